@@ -1,0 +1,1 @@
+//! Load generator, fault driver and history checker.

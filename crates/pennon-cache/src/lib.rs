@@ -1,0 +1,1 @@
+//! The page cache: RAM and disk tiers, and miss coalescing.

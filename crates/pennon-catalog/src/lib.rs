@@ -1,0 +1,1 @@
+//! Commit sequencing, change feed, placement, archive and cleanup.

@@ -1,0 +1,80 @@
+//! Commit requests: what a writer intends, before the leader rebases it.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Change, DataFile, DeletedRow, Fragment, FragmentId, KeyList, RowIdSequence, TableDefinition,
+    TableId, TransactionId, Version,
+};
+
+/// A data file that becomes one fragment.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NewFragment {
+    pub files: Vec<DataFile>,
+    pub row_count: u32,
+}
+
+/// An append, upsert or delete.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WriteIntent {
+    /// The commit conflicts with later commits that wrote one of its rows or keys.
+    pub base_version: Version,
+    /// The version at which keys and row ids were resolved to the addresses below. It is not
+    /// older than `base_version`.
+    pub resolved_version: Version,
+    /// The schema that the files were written with.
+    pub schema_hash: u64,
+    pub fragments: Vec<NewFragment>,
+    /// Each row that an upsert replaces, after the index of its replacement among the new rows.
+    /// Sorted by that index.
+    pub replaced_rows: Vec<(u32, DeletedRow)>,
+    pub deleted_rows: Vec<DeletedRow>,
+    /// As [`Change::written_keys`].
+    pub written_keys: KeyList,
+}
+
+/// Replaces fragments by one that holds the rows that were live in them at `read_version`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CompactionIntent {
+    pub read_version: Version,
+    pub source_fragment_ids: Vec<FragmentId>,
+    /// Sorted by row id. The leader assigns its id.
+    pub fragment: Fragment,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Intent {
+    /// Version 1 of a declared table. Only the fragments and keys of `write` are used.
+    Create {
+        definition: Arc<TableDefinition>,
+        write: WriteIntent,
+    },
+    Write(WriteIntent),
+    Compaction(CompactionIntent),
+    /// The commit of a Lance client: compare-and-swap on `parent_version`, with no rebase. The
+    /// other fields are those of [`crate::Operation::Lance`].
+    Lance {
+        parent_version: Version,
+        change: Change,
+        transaction: Bytes,
+        is_row_level: bool,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CommitRequest {
+    pub transaction_id: TransactionId,
+    pub table_id: TableId,
+    pub intent: Intent,
+}
+
+/// An acknowledged commit. A repeat of its transaction id gets the same result.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CommitResult {
+    pub version: Version,
+    /// The ids of the appended or upserted rows, in input order.
+    pub row_ids: RowIdSequence,
+}

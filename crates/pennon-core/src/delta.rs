@@ -1,0 +1,71 @@
+//! Deltas: commits as the leader resolved them.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    FragmentId, FragmentState, Index, KeyList, RowAddress, RowId, TableDefinition, TableId,
+    TransactionId, Version,
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeletedRow {
+    pub row_id: RowId,
+    pub address: RowAddress,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Operation {
+    /// Makes version 1, with a definition and possibly fragments.
+    Create,
+    /// Only adds fragments.
+    Append,
+    /// Deletes rows and adds fragments. A replaced row keeps its stable row id.
+    Upsert,
+    /// Only deletes rows.
+    Delete,
+    /// Replaces fragments by one that holds their live rows with the same ids and values.
+    Compaction,
+    /// Any commit of a Lance client.
+    Lance {
+        /// Lance's `Transaction` message exactly as the client wrote it.
+        transaction: Bytes,
+        /// Whether `deleted_rows`, `written_keys` and fragments with new ids describe every
+        /// change to row values and addresses, as they do for a native upsert. If not, the commit
+        /// conflicts with every write that was resolved before it, and row indexes are rebuilt.
+        is_row_level: bool,
+    },
+}
+
+/// The difference between two consecutive versions, applied in field order.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Change {
+    /// Rows that were live in the parent. A fragment that loses its last live row is removed.
+    pub deleted_rows: Vec<DeletedRow>,
+    pub removed_fragment_ids: Vec<FragmentId>,
+    /// New fragments, and replacements for fragments with the same id.
+    pub added_fragments: Vec<FragmentState>,
+    pub definition: Option<Arc<TableDefinition>>,
+    /// The complete new list.
+    pub indices: Option<Arc<Vec<Index>>>,
+    pub next_fragment_id: FragmentId,
+    pub next_row_id: u64,
+    /// In a table with a primary key: the keys of the live rows of the fragments with new ids, in
+    /// order, then the keys that the commit deletes, present or absent. Empty for a compaction.
+    pub written_keys: KeyList,
+}
+
+/// One version of one table.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Delta {
+    pub table_id: TableId,
+    pub version: Version,
+    pub transaction_id: TransactionId,
+    pub parent_transaction_id: TransactionId,
+    /// The leader's Unix time. It never decreases along a table's versions.
+    pub timestamp_ms: u64,
+    pub operation: Operation,
+    pub change: Change,
+}

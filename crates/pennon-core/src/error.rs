@@ -1,0 +1,101 @@
+//! The one error type that crosses crates and the network.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{RowId, Version};
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// The outcome of a failed request, by what the caller should do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ErrorKind {
+    /// Correct the request. Nothing changed.
+    InvalidInput,
+    /// Split the request. Nothing changed.
+    LimitExceeded,
+    NamespaceNotFound,
+    TableNotFound,
+    ColumnNotFound,
+    /// The version is not committed, or no longer retained.
+    VersionNotFound,
+    /// A tag, lease, API key, node or store object does not exist.
+    NotFound,
+    AlreadyExists,
+    NamespaceNotEmpty,
+    /// An append names a primary key that a live row has. The commit never lands.
+    DuplicateKey,
+    /// Another commit won, and this one never lands. Retry with a new base version and a new
+    /// transaction id.
+    Conflict,
+    /// The base version is older than the conflict window, or an upload is older than the upload
+    /// floor. The commit never lands. Retry as after a conflict.
+    Expired,
+    /// This attempt had no effect. Repeat it, on any node, with the same transaction id.
+    Unavailable,
+    /// As `Unavailable`, after a delay.
+    Overloaded,
+    /// The commit may or may not have landed. Repeat it with the same transaction id to find out.
+    OutcomeUnknown,
+    Unauthenticated,
+    PermissionDenied,
+    Unsupported,
+    Internal,
+}
+
+impl ErrorKind {
+    /// Whether the operation can succeed if the caller tries again as the kind describes.
+    pub fn is_retryable(self) -> bool {
+        self.is_transient() || matches!(self, Self::Conflict | Self::Expired)
+    }
+
+    /// Whether the identical request can succeed later or on another node.
+    pub fn is_transient(self) -> bool {
+        matches!(self, Self::Unavailable | Self::Overloaded | Self::OutcomeUnknown)
+    }
+}
+
+/// The commit that won a conflict.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Conflict {
+    pub winning_version: Version,
+    /// A primary key that both commits wrote.
+    pub key: Option<String>,
+    /// A row that both commits wrote.
+    pub row_id: Option<RowId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("{message}")]
+pub struct Error {
+    pub kind: ErrorKind,
+    pub message: String,
+    pub conflict: Option<Box<Conflict>>,
+}
+
+impl Error {
+    pub fn new(kind: ErrorKind, message: impl Into<String>) -> Self {
+        Self { kind, message: message.into(), conflict: None }
+    }
+
+    pub fn from_conflict(conflict: Conflict, message: impl Into<String>) -> Self {
+        Self { conflict: Some(Box::new(conflict)), ..Self::new(ErrorKind::Conflict, message) }
+    }
+}
+
+/// Builds an [`Error`]: `error!(TableNotFound, "table {name} does not exist")`.
+#[macro_export]
+macro_rules! error {
+    ($kind:ident, $($argument:tt)*) => {
+        $crate::Error::new($crate::ErrorKind::$kind, format!($($argument)*))
+    };
+}
+
+/// Returns an [`Error`] unless the condition holds.
+#[macro_export]
+macro_rules! ensure {
+    ($condition:expr, $kind:ident, $($argument:tt)*) => {
+        if !$condition {
+            return Err($crate::error!($kind, $($argument)*));
+        }
+    };
+}

@@ -1,0 +1,91 @@
+//! Fragments and their files.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use roaring::RoaringBitmap;
+use serde::{Deserialize, Serialize};
+
+use crate::{FileId, FragmentId, RowId, RowIdSequence, SharedObjectId, Version, VersionSequence};
+
+/// Where the bytes of a data file are stored.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum FileLocation {
+    /// Written by Pennon as the object `<table location>/data/<file id>.lance`.
+    Standalone,
+    /// Written by Pennon as a range of a shared object.
+    Shared { object_id: SharedObjectId, offset: u64 },
+    /// Written by a Lance client as the object `<table location>/data/<path>`.
+    External { path: String },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DataFile {
+    pub id: FileId,
+    pub location: FileLocation,
+    pub size_bytes: u64,
+    /// Lance's `DataFile` message without its path and size: field ids, column indices and the
+    /// file format version.
+    pub lance_metadata: Bytes,
+}
+
+/// The version at which each row was created and last updated.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lineage {
+    pub created_at: VersionSequence,
+    pub last_updated_at: VersionSequence,
+}
+
+/// The part of a fragment that a delete does not change.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fragment {
+    pub id: FragmentId,
+    pub physical_row_count: u32,
+    pub files: Vec<DataFile>,
+    /// In a table without stable row ids, these are the row addresses.
+    pub row_ids: RowIdSequence,
+    /// Empty in a table without stable row ids.
+    pub lineage: Lineage,
+    /// The remaining fields of Lance's `DataFragment` message. Empty when Pennon wrote it.
+    pub lance_metadata: Bytes,
+}
+
+impl Fragment {
+    pub fn get_size_bytes(&self) -> u64 {
+        self.files.iter().map(|file| file.size_bytes).sum()
+    }
+}
+
+/// The deleted rows of a fragment.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Deletions {
+    pub offsets: RoaringBitmap,
+    /// The version that last changed `offsets`. It names the generated deletion file.
+    pub version: Version,
+    /// Lance's `DeletionFile` message, while a file from a Lance client holds exactly `offsets`.
+    /// Otherwise empty.
+    pub lance_metadata: Bytes,
+}
+
+/// A fragment at one version.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FragmentState {
+    pub fragment: Arc<Fragment>,
+    pub deletions: Option<Arc<Deletions>>,
+}
+
+impl FragmentState {
+    pub fn is_deleted(&self, offset: u32) -> bool {
+        self.deletions.as_ref().is_some_and(|deletions| deletions.offsets.contains(offset))
+    }
+
+    pub fn get_live_row_count(&self) -> u32 {
+        let deleted_count = self.deletions.as_ref().map_or(0, |deletions| deletions.offsets.len());
+        self.fragment.physical_row_count - deleted_count as u32
+    }
+
+    /// The offset and row id of each row that is not deleted.
+    pub fn iter_live_rows(&self) -> impl Iterator<Item = (u32, RowId)> {
+        (0..).zip(self.fragment.row_ids.iter()).filter(|(offset, _)| !self.is_deleted(*offset))
+    }
+}

@@ -1,0 +1,102 @@
+//! Encoded primary keys. `pennon_rows::encode_keys` produces them from Arrow arrays.
+
+use serde::{Deserialize, Serialize};
+
+/// First byte of an integer key. The rest is the value as a zigzag-encoded 128-bit integer,
+/// little-endian, without trailing zero bytes, so that a key is the same for every integer type.
+const INTEGER_TAG: u8 = 0;
+/// First byte of a string or binary key. The rest is the value.
+const BYTES_TAG: u8 = 1;
+
+/// A packed list of encoded keys. Two keys are equal if and only if their bytes are.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "UncheckedKeyList")]
+pub struct KeyList {
+    bytes: Vec<u8>,
+    lengths: Vec<u32>,
+}
+
+#[derive(Deserialize)]
+struct UncheckedKeyList {
+    bytes: Vec<u8>,
+    lengths: Vec<u32>,
+}
+
+impl TryFrom<UncheckedKeyList> for KeyList {
+    type Error = &'static str;
+
+    fn try_from(list: UncheckedKeyList) -> Result<Self, Self::Error> {
+        let total_length: u64 = list.lengths.iter().copied().map(u64::from).sum();
+        if total_length != list.bytes.len() as u64 {
+            return Err("the key lengths do not add up to the length of the key bytes");
+        }
+        Ok(Self { bytes: list.bytes, lengths: list.lengths })
+    }
+}
+
+impl KeyList {
+    pub fn len(&self) -> usize {
+        self.lengths.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.lengths.is_empty()
+    }
+
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = &[u8]> + Clone {
+        let mut remainder = self.bytes.as_slice();
+        self.lengths.iter().map(move |&length| {
+            let key;
+            (key, remainder) = remainder.split_at(length as usize);
+            key
+        })
+    }
+
+    /// Appends a key taken from another list.
+    pub fn push_encoded(&mut self, key: &[u8]) {
+        self.bytes.extend_from_slice(key);
+        self.lengths.push(key.len() as u32);
+    }
+
+    pub fn push_integer(&mut self, value: impl Into<i128>) {
+        let value = value.into();
+        let zigzag = ((value << 1) ^ (value >> 127)) as u128;
+        let byte_count = 16 - zigzag.leading_zeros() as usize / 8;
+        self.push_tagged(INTEGER_TAG, &zigzag.to_le_bytes()[..byte_count]);
+    }
+
+    pub fn push_bytes(&mut self, value: &[u8]) {
+        self.push_tagged(BYTES_TAG, value);
+    }
+
+    fn push_tagged(&mut self, tag: u8, value: &[u8]) {
+        self.bytes.push(tag);
+        self.bytes.extend_from_slice(value);
+        self.lengths.push(value.len() as u32 + 1);
+    }
+}
+
+impl<'a> FromIterator<&'a [u8]> for KeyList {
+    fn from_iter<I: IntoIterator<Item = &'a [u8]>>(encoded_keys: I) -> Self {
+        let mut list = Self::default();
+        encoded_keys.into_iter().for_each(|key| list.push_encoded(key));
+        list
+    }
+}
+
+/// The value of an encoded integer key.
+pub fn decode_integer_key(key: &[u8]) -> Option<i128> {
+    let (&INTEGER_TAG, value) = key.split_first()? else { return None };
+    let mut padded = [0; 16];
+    padded.get_mut(..value.len())?.copy_from_slice(value);
+    let zigzag = u128::from_le_bytes(padded);
+    Some((zigzag >> 1) as i128 ^ -((zigzag & 1) as i128))
+}
+
+/// An encoded key as text, for error messages.
+pub fn format_key(key: &[u8]) -> String {
+    match decode_integer_key(key) {
+        Some(value) => value.to_string(),
+        None => String::from_utf8_lossy(key.get(1..).unwrap_or_default()).into_owned(),
+    }
+}

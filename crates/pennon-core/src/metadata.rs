@@ -1,0 +1,135 @@
+//! Catalog metadata that every cache node holds: names, placement and API keys.
+
+use std::{fmt, sync::Arc};
+
+use imbl::{OrdMap, OrdSet};
+use serde::{Deserialize, Serialize};
+
+use crate::{NodeId, RowId, TableId, Version};
+
+/// The components of a namespace's name. The root namespace has none.
+pub type NamespacePath = Vec<String>;
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TableName {
+    pub namespace: NamespacePath,
+    pub name: String,
+}
+
+impl TableName {
+    /// Separates components in an identifier, as in the Lance Namespace REST API.
+    pub const DELIMITER: &str = "$";
+
+    /// Splits an identifier such as `tenant$memories`.
+    pub fn parse_identifier(identifier: &str, delimiter: &str) -> Self {
+        let mut namespace: Vec<String> = identifier.split(delimiter).map(String::from).collect();
+        let name = namespace.pop().unwrap_or_default();
+        Self { namespace, name }
+    }
+}
+
+impl fmt::Display for TableName {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for component in &self.namespace {
+            write!(formatter, "{component}{}", Self::DELIMITER)?;
+        }
+        formatter.write_str(&self.name)
+    }
+}
+
+/// The properties of a table that are not versioned.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TableInfo {
+    pub id: TableId,
+    pub name: TableName,
+    /// The key prefix of the table's Lance directory in the bucket, with no trailing slash.
+    pub location: String,
+    /// False from the declaration of the table until its first commit.
+    pub is_created: bool,
+    /// How long a version stays readable after it is replaced.
+    pub retention_s: u64,
+    pub tags: OrdMap<String, Version>,
+    pub properties: OrdMap<String, String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CacheNodeInfo {
+    pub id: NodeId,
+    /// `host:port` of the binary transport.
+    pub rpc_address: String,
+    /// The base URL of the REST API and the S3 gateway.
+    pub url: String,
+    pub is_draining: bool,
+}
+
+/// The cache nodes that hold a table. It is a performance hint: any node answers correctly.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TablePlacement {
+    /// The replicas of each shard, its primary first. Most tables have one shard. The primary of
+    /// shard 0 takes the table's writes and compacts it.
+    pub shards: Vec<Vec<NodeId>>,
+    /// Nodes that are loading a shard before they take its traffic, with the shard's index.
+    pub warming_nodes: Vec<(u32, NodeId)>,
+}
+
+impl TablePlacement {
+    /// Row ids are assigned to shards in turn, in blocks of `1 << SHARD_BLOCK_BITS`.
+    pub const SHARD_BLOCK_BITS: u32 = 20;
+
+    pub fn get_shard_index(&self, row_id: RowId) -> usize {
+        // The fragment id of a row address takes part, so such tables spread as well.
+        ((row_id.0 >> Self::SHARD_BLOCK_BITS) + (row_id.0 >> 32)) as usize
+            % self.shards.len().max(1)
+    }
+
+    pub fn get_primary(&self) -> Option<NodeId> {
+        self.shards.first()?.first().copied()
+    }
+}
+
+/// Each permission includes those before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Permission {
+    Read,
+    Write,
+    Admin,
+}
+
+/// A permission on a namespace and everything below it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Grant {
+    pub namespace: NamespacePath,
+    pub permission: Permission,
+}
+
+impl Grant {
+    pub fn is_allowed(&self, namespace: &[String], permission: Permission) -> bool {
+        permission <= self.permission && namespace.starts_with(&self.namespace)
+    }
+}
+
+/// The BLAKE3 hash of an API key. The catalog does not store the key.
+pub type ApiKeyHash = [u8; 32];
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ApiKeyInfo {
+    pub name: String,
+    pub grant: Grant,
+}
+
+/// A clone takes constant time.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterMetadata {
+    /// The properties of each namespace but the root.
+    pub namespaces: OrdMap<NamespacePath, OrdMap<String, String>>,
+    pub tables: OrdMap<TableId, Arc<TableInfo>>,
+    pub table_ids: OrdMap<TableName, TableId>,
+    pub cache_nodes: OrdMap<NodeId, CacheNodeInfo>,
+    /// The cache nodes that have stopped reporting to the leader.
+    pub unreachable_nodes: OrdSet<NodeId>,
+    pub placements: OrdMap<TableId, Arc<TablePlacement>>,
+    /// Grows with every change to `cache_nodes`, `unreachable_nodes` or `placements`.
+    pub placement_epoch: u64,
+    pub api_keys: OrdMap<ApiKeyHash, ApiKeyInfo>,
+}

@@ -1,0 +1,155 @@
+//! The state of a table at one version.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use imbl::OrdMap;
+use roaring::RoaringBitmap;
+use serde::{Deserialize, Serialize};
+use uuid::Uuid;
+
+use crate::{
+    DeletedRow, Deletions, Delta, FragmentId, FragmentState, Result, TableId, TransactionId,
+    Version, ensure, error,
+};
+
+/// The part of a Lance manifest that appends, upserts and deletes do not change.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TableDefinition {
+    /// Lance's `Manifest` message with only the schema, configuration, metadata, feature flags
+    /// and storage format set, and its maps sorted.
+    pub lance_manifest: Bytes,
+    /// A hash of the schema with its field ids. Row pages and uncommitted files depend on it.
+    pub schema_hash: u64,
+    /// The name of the primary key column.
+    pub primary_key: Option<String>,
+    pub has_stable_row_ids: bool,
+}
+
+/// One segment of a Lance index.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Index {
+    pub uuid: Uuid,
+    pub name: String,
+    /// The fragments that the index covers. `None` for an index that records no coverage.
+    pub fragment_ids: Option<RoaringBitmap>,
+    /// Whether the index stores row addresses, which compaction would invalidate.
+    pub stores_row_addresses: bool,
+    /// Lance's `IndexMetadata` message without its fragment bitmap.
+    pub lance_metadata: Bytes,
+}
+
+/// A table at one version. A clone takes constant time and shares the fragments.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TableState {
+    pub table_id: TableId,
+    pub version: Version,
+    /// The transaction that produced `version`.
+    pub transaction_id: TransactionId,
+    pub timestamp_ms: u64,
+    pub definition: Arc<TableDefinition>,
+    pub fragments: OrdMap<FragmentId, FragmentState>,
+    pub indices: Arc<Vec<Index>>,
+    pub next_fragment_id: FragmentId,
+    pub next_row_id: u64,
+}
+
+impl TableState {
+    /// Version 0 of a table: the parent of its first delta. No reader sees it.
+    pub fn new_uncommitted(table_id: TableId) -> Self {
+        let definition = TableDefinition {
+            lance_manifest: Bytes::new(),
+            schema_hash: 0,
+            primary_key: None,
+            has_stable_row_ids: false,
+        };
+        Self {
+            table_id,
+            version: Version(0),
+            transaction_id: TransactionId::default(),
+            timestamp_ms: 0,
+            definition: Arc::new(definition),
+            fragments: OrdMap::new(),
+            indices: Arc::default(),
+            next_fragment_id: FragmentId(0),
+            next_row_id: 0,
+        }
+    }
+
+    pub fn is_parent_of(&self, delta: &Delta) -> bool {
+        delta.table_id == self.table_id
+            && delta.version == self.version.get_next()
+            && delta.parent_transaction_id == self.transaction_id
+    }
+
+    /// Advances to the version of `delta`, in time proportional to the change. Fails, and changes
+    /// nothing, unless this state is the parent of `delta` and holds the rows that it deletes.
+    pub fn apply_delta(&mut self, delta: &Delta) -> Result<()> {
+        ensure!(
+            self.is_parent_of(delta),
+            Internal,
+            "version {} of table {} (parent transaction {}) does not follow version {} (transaction {})",
+            delta.version,
+            delta.table_id,
+            delta.parent_transaction_id,
+            self.version,
+            self.transaction_id
+        );
+        let change = &delta.change;
+        for row in &change.deleted_rows {
+            self.check_live_row(row)?;
+        }
+        for row in &change.deleted_rows {
+            // A row that is listed twice may have emptied its fragment already.
+            let Some(state) = self.fragments.get_mut(&row.address.fragment_id) else { continue };
+            let deletions = Arc::make_mut(state.deletions.get_or_insert_with(|| {
+                let (offsets, lance_metadata) = Default::default();
+                Arc::new(Deletions { offsets, version: delta.version, lance_metadata })
+            }));
+            deletions.offsets.insert(row.address.offset);
+            deletions.version = delta.version;
+            deletions.lance_metadata = Bytes::new();
+            if state.get_live_row_count() == 0 {
+                self.fragments.remove(&row.address.fragment_id);
+            }
+        }
+        for fragment_id in &change.removed_fragment_ids {
+            self.fragments.remove(fragment_id);
+        }
+        for state in &change.added_fragments {
+            self.fragments.insert(state.fragment.id, state.clone());
+        }
+        if let Some(definition) = &change.definition {
+            self.definition = definition.clone();
+        }
+        if let Some(indices) = &change.indices {
+            self.indices = indices.clone();
+        }
+        self.next_fragment_id = change.next_fragment_id;
+        self.next_row_id = change.next_row_id;
+        self.version = delta.version;
+        self.transaction_id = delta.transaction_id;
+        self.timestamp_ms = delta.timestamp_ms;
+        Ok(())
+    }
+
+    /// Takes time proportional to the number of fragments.
+    pub fn count_live_rows(&self) -> u64 {
+        self.fragments.values().map(|state| u64::from(state.get_live_row_count())).sum()
+    }
+
+    fn check_live_row(&self, &DeletedRow { row_id, address }: &DeletedRow) -> Result<()> {
+        let is_live = self.fragments.get(&address.fragment_id).is_some_and(|state| {
+            state.fragment.row_ids.get_row_id(address.offset) == Some(row_id)
+                && !state.is_deleted(address.offset)
+        });
+        is_live.then_some(()).ok_or_else(|| {
+            error!(
+                Internal,
+                "row {row_id} is not live at {address:?} in version {} of table {}",
+                self.version,
+                self.table_id
+            )
+        })
+    }
+}

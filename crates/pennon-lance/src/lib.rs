@@ -1,0 +1,1 @@
+//! Lance manifests to and from deltas, and Lance file I/O.

@@ -1,0 +1,3 @@
+//! Wire messages and transports.
+
+pub mod service;

@@ -1,0 +1,1 @@
+//! The replicated log: openraft with a synced log and the restart rule.

@@ -1,0 +1,1 @@
+//! The cache node: fetch, write, prefetch, compaction, REST and the S3 gateway.

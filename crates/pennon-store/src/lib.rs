@@ -1,0 +1,1 @@
+//! The object store client: rate control, retries, hedging and shared uploads.

@@ -1,0 +1,3 @@
+//! The `pennon` binary.
+
+fn main() {}
