@@ -1,0 +1,97 @@
+//! The directory of one node, behind a trait so that the simulation runs the production log.
+
+use std::fs::{self, File};
+use std::io::{self, Read, Seek, SeekFrom, Write};
+use std::path::{Path, PathBuf};
+
+use futures::future::BoxFuture;
+
+pub type BlockingTask = Box<dyn FnOnce() + Send>;
+
+/// A flat directory. Every method but `run_blocking` may block, and is called from `run_blocking`.
+pub trait FileSystem: Send + Sync + 'static {
+    fn list_files(&self) -> io::Result<Vec<String>>;
+    /// Creates or empties a file.
+    fn create_file(&self, name: &str) -> io::Result<Box<dyn WritableFile>>;
+    fn open_file(&self, name: &str, offset: u64) -> io::Result<Box<dyn Read + Send>>;
+    fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()>;
+    fn remove_file(&self, name: &str) -> io::Result<()>;
+    /// Makes earlier creations, renames and removals durable.
+    fn sync_directory(&self) -> io::Result<()>;
+    /// Runs `task` where it delays no asynchronous task.
+    fn run_blocking(&self, task: BlockingTask) -> BoxFuture<'static, ()>;
+}
+
+pub trait WritableFile: Write + Send {
+    /// Makes earlier writes durable.
+    fn sync_data(&mut self) -> io::Result<()>;
+}
+
+impl WritableFile for File {
+    fn sync_data(&mut self) -> io::Result<()> {
+        File::sync_data(self)
+    }
+}
+
+/// A directory on a local disk, locked against other processes.
+pub struct DiskFileSystem {
+    path: PathBuf,
+    directory: File,
+}
+
+impl DiskFileSystem {
+    /// Creates the directory if it does not exist.
+    pub fn open(path: &Path) -> pennon_core::Result<Self> {
+        let open_directory = || {
+            fs::create_dir_all(path)?;
+            let directory = File::open(path)?;
+            directory.try_lock().map_err(|error| match error {
+                fs::TryLockError::WouldBlock => io::Error::other("another process is using it"),
+                fs::TryLockError::Error(error) => error,
+            })?;
+            File::open(path.join(".."))?.sync_all()?;
+            io::Result::Ok(Self { path: path.to_owned(), directory })
+        };
+        open_directory().map_err(|error| {
+            pennon_core::error!(InvalidInput, "cannot open directory {}: {error}", path.display())
+        })
+    }
+}
+
+impl FileSystem for DiskFileSystem {
+    fn list_files(&self) -> io::Result<Vec<String>> {
+        fs::read_dir(&self.path)?
+            .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
+            .collect()
+    }
+
+    fn create_file(&self, name: &str) -> io::Result<Box<dyn WritableFile>> {
+        Ok(Box::new(File::create(self.path.join(name))?))
+    }
+
+    fn open_file(&self, name: &str, offset: u64) -> io::Result<Box<dyn Read + Send>> {
+        let mut file = File::open(self.path.join(name))?;
+        file.seek(SeekFrom::Start(offset))?;
+        Ok(Box::new(file))
+    }
+
+    fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()> {
+        fs::rename(self.path.join(old_name), self.path.join(new_name))
+    }
+
+    fn remove_file(&self, name: &str) -> io::Result<()> {
+        fs::remove_file(self.path.join(name))
+    }
+
+    fn sync_directory(&self) -> io::Result<()> {
+        self.directory.sync_all()
+    }
+
+    fn run_blocking(&self, task: BlockingTask) -> BoxFuture<'static, ()> {
+        let handle = tokio::task::spawn_blocking(task);
+        Box::pin(async move {
+            // A caller detects a task that panicked or was cancelled by its missing result.
+            let _ = handle.await;
+        })
+    }
+}
