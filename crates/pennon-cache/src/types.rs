@@ -1,0 +1,74 @@
+//! The configuration and the results of the cache.
+
+use std::path::PathBuf;
+
+use bytes::Bytes;
+
+#[derive(Clone, Debug)]
+pub struct CacheConfig {
+    /// All memory of the cache: pages, indexes of both tiers and I/O buffers.
+    pub memory_bytes: u64,
+    /// The size of the cache file. 0 turns the disk tier off.
+    pub disk_bytes: u64,
+    /// The directory of the cache file. It is created if necessary.
+    pub directory: PathBuf,
+    /// If false, or if the kernel refuses io_uring, disk reads use `pread` on a thread pool.
+    pub use_io_uring: bool,
+}
+
+impl Default for CacheConfig {
+    fn default() -> Self {
+        Self {
+            memory_bytes: 256 << 20,
+            disk_bytes: 0,
+            directory: PathBuf::new(),
+            use_io_uring: true,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Lookup {
+    /// The record refers to cache memory, and keeps several MiB of it from reuse until it is
+    /// dropped. Copy a record that outlives the request.
+    Hit(Bytes),
+    /// [`crate::PageCache::read_records`] can read the record.
+    OnDisk,
+    Miss,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Admission {
+    Normal,
+    /// Probably read once. Such extents displace each other rather than the working set.
+    Scan,
+}
+
+/// Sizes now, and counts since the cache was opened.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct CacheStatistics {
+    /// The bytes of extents and records in RAM.
+    pub memory_live_bytes: u64,
+    /// All memory that the cache holds.
+    pub memory_used_bytes: u64,
+    /// The most that `memory_live_bytes` can reach without eviction, after the reservation.
+    pub memory_capacity_bytes: u64,
+    pub memory_eviction_count: u64,
+    pub disk_live_bytes: u64,
+    /// The most that `disk_live_bytes` can reach without eviction.
+    pub disk_capacity_bytes: u64,
+    /// The memory of the disk tier's index.
+    pub disk_index_bytes: u64,
+    pub disk_eviction_count: u64,
+    /// Records that were requested from the disk.
+    pub disk_record_count: u64,
+    /// Read requests to the disk for those records.
+    pub disk_read_count: u64,
+    pub disk_written_bytes: u64,
+    /// Failed reads and writes, and checksum mismatches.
+    pub disk_error_count: u64,
+    /// Extents that were kept in RAM only, because the disk was too slow or full.
+    pub disk_skipped_write_count: u64,
+    /// Loaders that `get_or_load` ran.
+    pub load_count: u64,
+}

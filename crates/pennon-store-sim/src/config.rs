@@ -1,0 +1,95 @@
+//! The simulator's configuration.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use pennon_core::{Result, ensure};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct StoreSimConfig {
+    /// Serves S3, in the path style, and the control routes.
+    pub address: SocketAddr,
+    pub data_dir: PathBuf,
+    /// The one bucket.
+    pub bucket: String,
+    pub access_key_id: String,
+    /// Required. It also authorizes the control routes.
+    pub secret_access_key: String,
+    /// The behavior at start.
+    pub behavior: Behavior,
+}
+
+impl Default for StoreSimConfig {
+    fn default() -> Self {
+        Self {
+            address: ([127, 0, 0, 1], 9000).into(),
+            data_dir: "store-sim".into(),
+            bucket: "pennon".into(),
+            access_key_id: "pennon".into(),
+            secret_access_key: String::new(),
+            behavior: Behavior::default(),
+        }
+    }
+}
+
+/// The `[store]` section of a workload, with the same keys and defaults.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Behavior {
+    /// Every request waits a uniform time in this range.
+    pub latency_ms: [f64; 2],
+    /// Reads and writes a second. The excess gets 503.
+    pub rate_limit: [f64; 2],
+    /// The share of requests that get 500. Half of the failed writes take effect.
+    pub error_rate: f64,
+    /// The speed of one request or response body.
+    pub body_bytes_per_s: f64,
+}
+
+impl Default for Behavior {
+    fn default() -> Self {
+        Self {
+            latency_ms: [40.0, 90.0],
+            rate_limit: [22_000.0, 14_000.0],
+            error_rate: 0.001,
+            body_bytes_per_s: 100e6,
+        }
+    }
+}
+
+impl Behavior {
+    /// No latency, limit or error.
+    pub const IDEAL: Self = Self {
+        latency_ms: [0.0; 2],
+        rate_limit: [1e12; 2],
+        error_rate: 0.0,
+        body_bytes_per_s: 1e15,
+    };
+
+    pub fn validate(&self) -> Result<()> {
+        let Self { latency_ms, rate_limit, error_rate, body_bytes_per_s } = *self;
+        ensure!(
+            0.0 <= latency_ms[0] && latency_ms[0] <= latency_ms[1] && latency_ms[1] <= 3.6e6,
+            InvalidInput,
+            "latency_ms {latency_ms:?} must be an ascending range from 0 to 3600000"
+        );
+        ensure!(
+            rate_limit.iter().all(|rate| rate.is_finite() && *rate >= 0.0),
+            InvalidInput,
+            "rate_limit {rate_limit:?} must be finite and not negative"
+        );
+        ensure!(
+            (0.0..=1.0).contains(&error_rate),
+            InvalidInput,
+            "error_rate {error_rate} must be from 0 to 1"
+        );
+        ensure!(
+            body_bytes_per_s >= 1.0,
+            InvalidInput,
+            "body_bytes_per_s {body_bytes_per_s} must be at least 1"
+        );
+        Ok(())
+    }
+}
