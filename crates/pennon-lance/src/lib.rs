@@ -12,9 +12,11 @@ use arrow::{
 };
 use async_trait::async_trait;
 use bytes::Bytes;
-pub use lance_namespace::{ErrorCode as NamespaceErrorCode, models as namespace_models};
+pub use lance_namespace::{
+    ErrorCode as NamespaceErrorCode, models as namespace_models, schema::arrow_schema_to_json,
+};
 pub use names::*;
-use pennon_core::{layout::FileNamer, *};
+use pennon_core::*;
 
 /// The definition of a new table, with stable row ids. Without `primary_key`, a key that the
 /// schema's field metadata declares is used.
@@ -35,10 +37,6 @@ impl TableSchema {
     }
     /// The index of the primary key among the top-level columns.
     pub fn get_primary_key_index(&self) -> Option<usize> {
-        todo!()
-    }
-    /// The schema as the Namespace REST API describes it.
-    pub fn build_json_schema(&self) -> Result<namespace_models::JsonArrowSchema> {
         todo!()
     }
 }
@@ -105,7 +103,7 @@ pub fn list_index_files(index: &Index) -> Result<Vec<(String, u64)>> {
 pub fn generate_manifest(
     state: &TableState,
     delta: Option<&Delta>,
-    namer: &FileNamer,
+    namer: &impl Sized,
 ) -> Result<Bytes> {
     todo!()
 }
