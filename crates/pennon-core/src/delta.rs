@@ -6,8 +6,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    FragmentId, FragmentState, Index, KeyList, RowAddress, RowId, TableDefinition, TableId,
-    TransactionId, Version,
+    CommitResult, FragmentId, FragmentState, Index, KeyList, RowAddress, RowId, RowIdSequence,
+    TableDefinition, TableId, TransactionId, Version,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,4 +68,22 @@ pub struct Delta {
     pub timestamp_ms: u64,
     pub operation: Operation,
     pub change: Change,
+}
+
+impl Delta {
+    pub fn get_commit_result(&self) -> CommitResult {
+        let mut row_ids = RowIdSequence::default();
+        if matches!(self.operation, Operation::Create | Operation::Append | Operation::Upsert) {
+            let fragments = self.change.added_fragments.iter().map(|state| &state.fragment);
+            fragments
+                .flat_map(|fragment| fragment.row_ids.iter_ranges())
+                .for_each(|range| row_ids.push_range(range));
+        }
+        CommitResult { version: self.version, row_ids }
+    }
+
+    /// Whether the commit may have changed rows that `change` does not list.
+    pub fn is_table_level(&self) -> bool {
+        matches!(self.operation, Operation::Lance { is_row_level: false, .. })
+    }
 }

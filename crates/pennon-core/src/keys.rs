@@ -12,12 +12,14 @@ const BYTES_TAG: u8 = 1;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "UncheckedKeyList")]
 pub struct KeyList {
+    #[serde(with = "serde_bytes")]
     bytes: Vec<u8>,
     lengths: Vec<u32>,
 }
 
 #[derive(Deserialize)]
 struct UncheckedKeyList {
+    #[serde(with = "serde_bytes")]
     bytes: Vec<u8>,
     lengths: Vec<u32>,
 }

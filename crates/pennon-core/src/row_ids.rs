@@ -1,11 +1,11 @@
-//! Run-length encoded per-row metadata of a fragment: row ids and versions.
+//! The row ids of a fragment, run-length encoded.
 
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{RowId, Version};
+use crate::RowId;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct RowIdRun {
@@ -86,55 +86,6 @@ impl FromIterator<RowId> for RowIdSequence {
     fn from_iter<I: IntoIterator<Item = RowId>>(row_ids: I) -> Self {
         let mut sequence = Self::default();
         row_ids.into_iter().for_each(|row_id| sequence.push(row_id));
-        sequence.runs.shrink_to_fit();
-        sequence
-    }
-}
-
-/// One version for each row of a fragment, in offset order.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct VersionSequence {
-    /// The offset after each run, and the run's version.
-    runs: SmallVec<[(u32, Version); 1]>,
-}
-
-impl VersionSequence {
-    pub fn from_run(version: Version, row_count: u32) -> Self {
-        let mut sequence = Self::default();
-        sequence.push_run(version, row_count);
-        sequence
-    }
-
-    pub fn push_run(&mut self, version: Version, row_count: u32) {
-        let end_offset = self.get_row_count() + row_count;
-        match self.runs.last_mut() {
-            Some(last_run) if last_run.1 == version => last_run.0 = end_offset,
-            _ if row_count > 0 => self.runs.push((end_offset, version)),
-            _ => {}
-        }
-    }
-
-    pub fn get_row_count(&self) -> u32 {
-        self.runs.last().map_or(0, |run| run.0)
-    }
-
-    pub fn get_version(&self, offset: u32) -> Option<Version> {
-        self.runs.get(self.runs.partition_point(|run| run.0 <= offset)).map(|run| run.1)
-    }
-
-    /// The offsets and the version of each run.
-    pub fn iter_runs(&self) -> impl ExactSizeIterator<Item = (Range<u32>, Version)> {
-        let mut start_offset = 0;
-        self.runs.iter().map(move |&(end_offset, version)| {
-            (std::mem::replace(&mut start_offset, end_offset)..end_offset, version)
-        })
-    }
-}
-
-impl FromIterator<Version> for VersionSequence {
-    fn from_iter<I: IntoIterator<Item = Version>>(versions: I) -> Self {
-        let mut sequence = Self::default();
-        versions.into_iter().for_each(|version| sequence.push_run(version, 1));
         sequence.runs.shrink_to_fit();
         sequence
     }

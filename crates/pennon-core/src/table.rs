@@ -138,7 +138,10 @@ impl TableState {
         self.fragments.values().map(|state| u64::from(state.get_live_row_count())).sum()
     }
 
-    fn check_live_row(&self, &DeletedRow { row_id, address }: &DeletedRow) -> Result<()> {
+    pub(crate) fn check_live_row(
+        &self,
+        &DeletedRow { row_id, address }: &DeletedRow,
+    ) -> Result<()> {
         let is_live = self.fragments.get(&address.fragment_id).is_some_and(|state| {
             state.fragment.row_ids.get_row_id(address.offset) == Some(row_id)
                 && !state.is_deleted(address.offset)

@@ -50,6 +50,9 @@ pub enum WriteOperation {
 pub struct WriteRequest {
     pub table_id: TableId,
     pub transaction_id: TransactionId,
+    /// Random for each client. A writer that lost a conflict has priority on those keys when it
+    /// retries.
+    pub writer_id: u64,
     /// With a base version, the write is rejected if a later commit wrote one of its rows or
     /// keys. Without one, it applies to whatever the table holds when it lands.
     pub base_version: Option<Version>,

@@ -1,0 +1,112 @@
+//! Store keys, and the names that generated manifests give to data files.
+
+use uuid::Uuid;
+use xxhash_rust::xxh3::xxh3_128;
+
+use crate::{DataFile, FileId, FileLocation, Result, SharedObjectId, TableId, ensure, error};
+
+/// The key prefix of the tables that are created through Pennon.
+pub const TABLE_PREFIX: &str = "tables";
+/// The key prefix of shared objects.
+pub const SHARED_OBJECT_PREFIX: &str = "_pennon/shared";
+/// The start of the name of every data file that Pennon writes.
+pub const FILE_NAME_PREFIX: &str = "pennon-";
+const FILE_NAME_SUFFIX: &str = ".lance";
+
+pub fn get_default_table_location(table_id: TableId) -> String {
+    format!("{TABLE_PREFIX}/{table_id}.lance")
+}
+
+/// The keys of shared objects sort by upload epoch.
+pub fn get_shared_object_key(object_id: SharedObjectId) -> String {
+    format!("{SHARED_OBJECT_PREFIX}/{}", object_id.0.simple())
+}
+
+/// The name of a [`FileLocation::Standalone`] file in its table's `data` directory.
+pub fn format_standalone_file_name(file_id: FileId) -> String {
+    format!("{FILE_NAME_PREFIX}{}{FILE_NAME_SUFFIX}", file_id.0.simple())
+}
+
+pub fn get_standalone_object_key(table_location: &str, file_id: FileId) -> String {
+    format!("{table_location}/data/{}", format_standalone_file_name(file_id))
+}
+
+/// The key of the object that holds `file`, and the file's offset in it.
+pub fn get_object_key(table_location: &str, file: &DataFile) -> (String, u64) {
+    match &file.location {
+        FileLocation::Standalone => (get_standalone_object_key(table_location, file.id), 0),
+        FileLocation::Shared { object_id, offset } => (get_shared_object_key(*object_id), *offset),
+        FileLocation::External { path } => (format!("{table_location}/data/{path}"), 0),
+    }
+}
+
+/// Converts the data files of one table to and from their names in manifests.
+///
+/// The name of a file in a shared object holds its range, so the gateway needs no lookup. The
+/// object also holds other tables' files, so the name ends in a MAC that binds it to the table.
+#[derive(Clone)]
+pub struct FileNamer {
+    mac_key: [u8; 32],
+}
+
+impl FileNamer {
+    pub fn new(cluster_secret: &str, table_id: TableId) -> Self {
+        let key_material = [&table_id.0.to_le_bytes(), cluster_secret.as_bytes()].concat();
+        Self { mac_key: blake3::derive_key("pennon shared file name 1", &key_material) }
+    }
+
+    pub fn format_file_name(&self, file: &DataFile) -> String {
+        match &file.location {
+            FileLocation::Standalone => format_standalone_file_name(file.id),
+            FileLocation::External { path } => path.clone(),
+            FileLocation::Shared { object_id, offset } => {
+                let (file_id, object_id) = (file.id.0.simple(), object_id.0.simple());
+                let fields = format!("{file_id}-{object_id}-{offset}-{}", file.size_bytes);
+                format!(
+                    "{FILE_NAME_PREFIX}{fields}-{:032x}{FILE_NAME_SUFFIX}",
+                    self.compute_mac(&fields)
+                )
+            }
+        }
+    }
+
+    /// The id and location of a file and, if it is in a shared object, its size. A name that does
+    /// not start with [`FILE_NAME_PREFIX`] is external.
+    pub fn parse_file_name(&self, name: &str) -> Result<(FileId, FileLocation, Option<u64>)> {
+        if name.starts_with(FILE_NAME_PREFIX) {
+            return self
+                .parse_generated_name(name)
+                .ok_or_else(|| error!(NotFound, "{name:?} is not a data file of this table"));
+        }
+        ensure!(
+            name.split('/').all(|component| !matches!(component, "" | "." | "..")),
+            InvalidInput,
+            "the data file path {name:?} is not a relative path inside the table"
+        );
+        let id = FileId(Uuid::from_u128(xxh3_128(name.as_bytes())));
+        Ok((id, FileLocation::External { path: name.to_owned() }, None))
+    }
+
+    fn parse_generated_name(&self, name: &str) -> Option<(FileId, FileLocation, Option<u64>)> {
+        let stem = name.strip_prefix(FILE_NAME_PREFIX)?.strip_suffix(FILE_NAME_SUFFIX)?;
+        let Some((fields, mac)) = stem.rsplit_once('-') else {
+            let id = FileId(stem.parse().ok()?);
+            let is_canonical = format_standalone_file_name(id) == name;
+            return is_canonical.then_some((id, FileLocation::Standalone, None));
+        };
+        // Integers compare in constant time.
+        if u128::from_str_radix(mac, 16).ok()? ^ self.compute_mac(fields) != 0 {
+            return None;
+        }
+        let mut fields = fields.split('-');
+        let id = FileId(fields.next()?.parse().ok()?);
+        let object_id = SharedObjectId(fields.next()?.parse().ok()?);
+        let location = FileLocation::Shared { object_id, offset: fields.next()?.parse().ok()? };
+        Some((id, location, Some(fields.next()?.parse().ok()?)))
+    }
+
+    fn compute_mac(&self, fields: &str) -> u128 {
+        let hash = blake3::keyed_hash(&self.mac_key, fields.as_bytes());
+        u128::from_le_bytes(std::array::from_fn(|index| hash.as_bytes()[index]))
+    }
+}

@@ -1,0 +1,309 @@
+//! The leader's rebase: turns a commit request into the delta that follows the head.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use foldhash::HashSet;
+use roaring::RoaringBitmap;
+
+use crate::{
+    Change, CommitRequest, CompactionIntent, Conflict, DeletedRow, Deletions, Delta, Error,
+    Fragment, FragmentId, FragmentState, Index, Intent, Lineage, Operation, Result, RowAddress,
+    RowId, RowIdSequence, TableDefinition, TableHistory, TableState, Version, VersionSequence,
+    WriteIntent, ensure, error,
+};
+
+/// Checks `request` against `history`, which includes the commits in flight, and assigns its
+/// version, fragment ids and row ids. The result always applies to the head of `history`.
+pub fn resolve_commit(
+    history: &TableHistory,
+    request: &CommitRequest,
+    now_ms: u64,
+) -> Result<Delta> {
+    let head = history.get_head();
+    let is_created = head.version >= Version::FIRST;
+    let (operation, change) = match &request.intent {
+        Intent::Create { definition, write } => {
+            ensure!(!is_created, AlreadyExists, "table {} already has a version", head.table_id);
+            let mut change = start_change(head);
+            add_fragments(&mut change, head, definition, write, &[])?;
+            change.definition = Some(definition.clone());
+            (Operation::Create, change)
+        }
+        Intent::Lance { parent_version, change, transaction, is_row_level } => {
+            check_lance_change(head, *parent_version, change)?;
+            let (transaction, is_row_level) = (transaction.clone(), *is_row_level);
+            (Operation::Lance { transaction, is_row_level }, change.clone())
+        }
+        _ if !is_created => {
+            return Err(error!(TableNotFound, "table {} has no version", head.table_id));
+        }
+        Intent::Write(write) => resolve_write(history, write)?,
+        Intent::Compaction(compaction) => {
+            (Operation::Compaction, resolve_compaction(history, compaction)?)
+        }
+    };
+    for row in &change.deleted_rows {
+        head.check_live_row(row)?;
+    }
+    Ok(Delta {
+        table_id: head.table_id,
+        version: head.version.get_next(),
+        transaction_id: request.transaction_id,
+        parent_transaction_id: head.transaction_id,
+        timestamp_ms: now_ms.max(head.timestamp_ms),
+        operation,
+        change,
+    })
+}
+
+fn start_change(head: &TableState) -> Change {
+    Change {
+        next_fragment_id: head.next_fragment_id,
+        next_row_id: head.next_row_id,
+        ..Change::default()
+    }
+}
+
+fn build_conflict(winning_version: Version, message: String) -> Error {
+    Error::from_conflict(Conflict { winning_version, key: None, row_id: None }, message)
+}
+
+fn allocate_fragment_id(change: &mut Change) -> Result<FragmentId> {
+    let id = change.next_fragment_id;
+    ensure!(id.0 < u32::MAX, LimitExceeded, "the table has used all {} fragment ids", u32::MAX);
+    change.next_fragment_id = FragmentId(id.0 + 1);
+    Ok(id)
+}
+
+fn check_lance_change(head: &TableState, parent_version: Version, change: &Change) -> Result<()> {
+    if parent_version < head.version {
+        let version = parent_version.get_next();
+        return Err(build_conflict(version, format!("version {version} already exists")));
+    }
+    ensure!(
+        parent_version == head.version,
+        VersionNotFound,
+        "parent version {parent_version} does not exist: the latest is {}",
+        head.version
+    );
+    ensure!(
+        head.version >= Version::FIRST || change.definition.is_some(),
+        InvalidInput,
+        "the first version of a table needs a schema"
+    );
+    ensure!(
+        change.next_fragment_id >= head.next_fragment_id && change.next_row_id >= head.next_row_id,
+        InvalidInput,
+        "the commit lowers the next fragment id or the next row id of version {parent_version}"
+    );
+    Ok(())
+}
+
+fn resolve_write(history: &TableHistory, write: &WriteIntent) -> Result<(Operation, Change)> {
+    let head = history.get_head();
+    let newest_version = write.base_version.max(write.resolved_version);
+    ensure!(
+        newest_version <= head.version,
+        VersionNotFound,
+        "base version {newest_version} does not exist: the latest is {}",
+        head.version
+    );
+    let mut rows: Vec<DeletedRow> = write.replaced_rows.iter().map(|(_, row)| *row).collect();
+    rows.extend(&write.deleted_rows);
+    let row_ids: Vec<RowId> = rows.iter().map(|row| row.row_id).collect();
+    let base_version = write.base_version.min(write.resolved_version);
+    history.check_conflicts(base_version, &write.written_keys, &row_ids)?;
+    if !write.fragments.is_empty() && write.schema_hash != head.definition.schema_hash {
+        let message = format!("the schema changed after base version {base_version}");
+        return Err(build_conflict(head.version, message));
+    }
+    follow_compactions(history, write.resolved_version, &mut rows)?;
+
+    let mut change = start_change(head);
+    add_fragments(&mut change, head, &head.definition, write, &rows[..write.replaced_rows.len()])?;
+    let operation = match (write.fragments.is_empty(), rows.is_empty()) {
+        (true, _) => Operation::Delete,
+        (false, true) => Operation::Append,
+        (false, false) => Operation::Upsert,
+    };
+    change.deleted_rows = rows;
+    Ok((operation, change))
+}
+
+/// Moves addresses of `resolved_version` to where compactions have since put the rows.
+fn follow_compactions(
+    history: &TableHistory,
+    resolved_version: Version,
+    rows: &mut [DeletedRow],
+) -> Result<()> {
+    let fragments = &history.get_head().fragments;
+    for row in rows {
+        let mut compactions = None;
+        while !fragments.contains_key(&row.address.fragment_id) {
+            let DeletedRow { row_id, address } = *row;
+            row.address = compactions
+                .get_or_insert_with(|| history.iter_compactions_after(resolved_version))
+                .find(|delta| delta.change.removed_fragment_ids.contains(&address.fragment_id))
+                .and_then(|delta| {
+                    let fragment = &delta.change.added_fragments.first()?.fragment;
+                    let offset = fragment.row_ids.find_offset(row_id)?;
+                    Some(RowAddress { fragment_id: fragment.id, offset })
+                })
+                .ok_or_else(|| {
+                    error!(
+                        Expired,
+                        "the address of row {row_id} at version {resolved_version} has expired"
+                    )
+                })?;
+        }
+    }
+    Ok(())
+}
+
+/// Adds the fragments and keys of `write`. `replaced_rows` are those of `write`, at the head.
+fn add_fragments(
+    change: &mut Change,
+    head: &TableState,
+    definition: &TableDefinition,
+    write: &WriteIntent,
+    replaced_rows: &[DeletedRow],
+) -> Result<()> {
+    let version = head.version.get_next();
+    let row_count: u64 = write.fragments.iter().map(|new| u64::from(new.row_count)).sum();
+    if definition.primary_key.is_some() && (write.written_keys.len() as u64) < row_count {
+        let message = format!("the table has a primary key since version {}", write.base_version);
+        return Err(build_conflict(head.version, message));
+    }
+    let indexes = write.replaced_rows.iter().map(|(index, _)| u64::from(*index));
+    let mut replacements = indexes.zip(replaced_rows).peekable();
+    let mut row_index = 0;
+    for new_fragment in &write.fragments {
+        ensure!(new_fragment.row_count > 0, InvalidInput, "a new fragment has no rows");
+        let id = allocate_fragment_id(change)?;
+        let end_index = row_index + u64::from(new_fragment.row_count);
+        let mut row_ids = RowIdSequence::default();
+        let mut lineage = Lineage::default();
+        if definition.has_stable_row_ids {
+            lineage.last_updated_at = VersionSequence::from_run(version, new_fragment.row_count);
+            while row_index < end_index {
+                let replacement =
+                    replacements.next_if(|(index, _)| (row_index..end_index).contains(index));
+                let new_row_count = replacement.map_or(end_index, |(index, _)| index) - row_index;
+                row_ids.push_range(change.next_row_id..change.next_row_id + new_row_count);
+                lineage.created_at.push_run(version, new_row_count as u32);
+                change.next_row_id += new_row_count;
+                row_index += new_row_count;
+                if let Some((_, row)) = replacement {
+                    let created_at = head.fragments.get(&row.address.fragment_id).and_then(|old| {
+                        old.fragment.lineage.created_at.get_version(row.address.offset)
+                    });
+                    row_ids.push(row.row_id);
+                    lineage.created_at.push_run(created_at.unwrap_or(Version::FIRST), 1);
+                    row_index += 1;
+                }
+            }
+        } else {
+            let RowId(first_row_id) = RowAddress { fragment_id: id, offset: 0 }.into();
+            row_ids.push_range(first_row_id..first_row_id + u64::from(new_fragment.row_count));
+        }
+        let fragment = Fragment {
+            id,
+            physical_row_count: new_fragment.row_count,
+            files: new_fragment.files.clone(),
+            row_ids,
+            lineage,
+            lance_metadata: Bytes::new(),
+        };
+        change
+            .added_fragments
+            .push(FragmentState { fragment: Arc::new(fragment), deletions: None });
+    }
+    ensure!(
+        !definition.has_stable_row_ids || replacements.next().is_none(),
+        InvalidInput,
+        "the indexes of the replaced rows are not ascending indexes of new rows"
+    );
+    change.written_keys = write.written_keys.clone();
+    Ok(())
+}
+
+/// Carries the deletes since `read_version` over to the new fragment, so that a compaction
+/// neither loses to a write nor brings a row back.
+fn resolve_compaction(history: &TableHistory, compaction: &CompactionIntent) -> Result<Change> {
+    let head = history.get_head();
+    let read_version = compaction.read_version;
+    ensure!(
+        (history.get_oldest_version()..=head.version).contains(&read_version),
+        Expired,
+        "the compaction read version {read_version}, which is outside the conflict window"
+    );
+    ensure!(head.definition.has_stable_row_ids, Unsupported, "compaction needs stable row ids");
+    let source_ids: HashSet<FragmentId> = compaction.source_fragment_ids.iter().copied().collect();
+    let mut offsets = RoaringBitmap::new();
+    for delta in history.iter_deltas_after(read_version) {
+        let change = &delta.change;
+        let replaced_ids = change.added_fragments.iter().map(|state| &state.fragment.id);
+        let is_schema_changed = change.definition.is_some() && delta.is_table_level();
+        if is_schema_changed
+            || replaced_ids.chain(&change.removed_fragment_ids).any(|id| source_ids.contains(id))
+        {
+            let message = format!("version {} rewrote a fragment of the compaction", delta.version);
+            return Err(build_conflict(delta.version, message));
+        }
+        let rows = change.deleted_rows.iter();
+        let rows = rows.filter(|row| source_ids.contains(&row.address.fragment_id));
+        offsets.extend(rows.filter_map(|row| compaction.fragment.row_ids.find_offset(row.row_id)));
+    }
+
+    let sources: Vec<&FragmentState> =
+        compaction.source_fragment_ids.iter().filter_map(|id| head.fragments.get(id)).collect();
+    let live_row_count: u64 =
+        sources.iter().map(|state| u64::from(state.get_live_row_count())).sum();
+    ensure!(
+        live_row_count + offsets.len() == u64::from(compaction.fragment.physical_row_count),
+        InvalidInput,
+        "the compacted fragment has {} rows, {} of them deleted, but its sources have {live_row_count} live rows",
+        compaction.fragment.physical_row_count,
+        offsets.len()
+    );
+    let mut change = start_change(head);
+    change.removed_fragment_ids = sources.iter().map(|state| state.fragment.id).collect();
+    if live_row_count > 0 {
+        let id = allocate_fragment_id(&mut change)?;
+        change.indices = move_index_coverage(head, &change.removed_fragment_ids, id)?;
+        let version = head.version.get_next();
+        let deletions = (!offsets.is_empty())
+            .then(|| Arc::new(Deletions { offsets, version, lance_metadata: Bytes::new() }));
+        let fragment = Arc::new(Fragment { id, ..compaction.fragment.clone() });
+        change.added_fragments.push(FragmentState { fragment, deletions });
+    }
+    Ok(change)
+}
+
+/// An index of row ids that covers all the sources covers the new fragment. An index of row
+/// addresses loses its coverage of them. Returns `None` if no index changes.
+fn move_index_coverage(
+    head: &TableState,
+    source_ids: &[FragmentId],
+    new_id: FragmentId,
+) -> Result<Option<Arc<Vec<Index>>>> {
+    let source_ids: RoaringBitmap = source_ids.iter().map(|id| id.0).collect();
+    let mut indices = head.indices.clone();
+    for (position, index) in head.indices.iter().enumerate() {
+        let Some(covered_ids) = &index.fragment_ids else { continue };
+        if covered_ids.is_disjoint(&source_ids) {
+            continue;
+        }
+        let mut new_covered_ids = covered_ids - &source_ids;
+        if !index.stores_row_addresses {
+            if !source_ids.is_subset(covered_ids) {
+                let message = format!("index {} covers only part of the compaction", index.name);
+                return Err(build_conflict(head.version, message));
+            }
+            new_covered_ids.insert(new_id.0);
+        }
+        Arc::make_mut(&mut indices)[position].fragment_ids = Some(new_covered_ids);
+    }
+    Ok((!Arc::ptr_eq(&indices, &head.indices)).then_some(indices))
+}

@@ -1,0 +1,187 @@
+//! Stale writes and compactions are resolved against a history and compared with a model.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bytes::Bytes;
+use pennon_core::*;
+use proptest::{
+    collection::{btree_set, vec},
+    prelude::*,
+};
+
+/// The row id and value of each key.
+type Rows = BTreeMap<u8, (RowId, u64)>;
+
+struct Harness {
+    history: TableHistory,
+    /// The key and value of each row of each file, by the file's timestamp.
+    files: Vec<Vec<(u8, u64)>>,
+    /// The keys that each version wrote, by version.
+    written_keys: Vec<Vec<u8>>,
+    expected_rows: Rows,
+}
+
+impl Harness {
+    fn new() -> Self {
+        let mut harness = Self {
+            history: TableHistory::new(TableState::new_uncommitted(TableId(1))),
+            files: Vec::new(),
+            written_keys: vec![Vec::new()],
+            expected_rows: Rows::new(),
+        };
+        let definition = Arc::new(TableDefinition {
+            lance_manifest: Bytes::new(),
+            schema_hash: 0,
+            primary_key: Some("id".into()),
+            has_stable_row_ids: true,
+        });
+        harness.commit(Intent::Create { definition, write: WriteIntent::default() }, &[]).unwrap();
+        harness
+    }
+
+    fn commit(&mut self, intent: Intent, keys: &[u8]) -> Result<CommitResult> {
+        let transaction_id = TransactionId::new(self.written_keys.len() as u64, 0);
+        let request = CommitRequest { transaction_id, table_id: TableId(1), intent };
+        let delta = Arc::new(resolve_commit(&self.history, &request, 0)?);
+        self.history.apply_delta(delta.clone()).unwrap();
+        self.written_keys.push(keys.to_vec());
+        Ok(delta.get_commit_result())
+    }
+
+    fn add_file(&mut self, rows: Vec<(u8, u64)>) -> Vec<DataFile> {
+        let id = FileId::new(self.files.len() as u64, 0);
+        self.files.push(rows);
+        let location = FileLocation::Standalone;
+        vec![DataFile { id, location, size_bytes: 1, lance_metadata: Bytes::new() }]
+    }
+
+    fn get_state(&self, lag: u64) -> TableState {
+        let version = self.history.get_head().version.0.saturating_sub(lag).max(1);
+        self.history.get_state(Version(version)).unwrap()
+    }
+
+    fn scan(&self, state: &TableState) -> Vec<(u8, u64, DeletedRow)> {
+        let mut rows = Vec::new();
+        for (&fragment_id, state) in &state.fragments {
+            let file = &self.files[state.fragment.files[0].id.get_timestamp_ms() as usize];
+            rows.extend(state.iter_live_rows().map(|(offset, row_id)| {
+                let (key, value) = file[offset as usize];
+                (key, value, DeletedRow { row_id, address: RowAddress { fragment_id, offset } })
+            }));
+        }
+        rows
+    }
+
+    fn write(&mut self, keys: &[u8], is_delete: bool, lag: u64) -> Result<CommitResult> {
+        let state = self.get_state(lag);
+        let live_rows = self.scan(&state);
+        let value = self.written_keys.len() as u64;
+        let mut write = WriteIntent {
+            base_version: state.version,
+            resolved_version: state.version,
+            ..WriteIntent::default()
+        };
+        for (index, &key) in (0..).zip(keys) {
+            write.written_keys.push_integer(key);
+            match live_rows.iter().find(|row| row.0 == key) {
+                Some(row) if is_delete => write.deleted_rows.push(row.2),
+                Some(row) => write.replaced_rows.push((index, row.2)),
+                None => {}
+            }
+        }
+        if !is_delete {
+            let files = self.add_file(keys.iter().map(|&key| (key, value)).collect());
+            write.fragments.push(NewFragment { files, row_count: keys.len() as u32 });
+        }
+        let result = self.commit(Intent::Write(write), keys)?;
+        if is_delete {
+            self.expected_rows.retain(|key, _| !keys.contains(key));
+        }
+        for (&key, row_id) in keys.iter().zip(result.row_ids.iter()) {
+            let old_row = self.expected_rows.insert(key, (row_id, value));
+            assert!(old_row.is_none_or(|row| row.0 == row_id), "an upsert changed a row id");
+        }
+        Ok(result)
+    }
+
+    fn compact(&mut self, fragment_mask: u8, lag: u64) -> Result<CommitResult> {
+        let state = self.get_state(lag);
+        let source_fragment_ids: Vec<FragmentId> = state
+            .fragments
+            .keys()
+            .copied()
+            .filter(|id| fragment_mask >> (id.0 % 8) & 1 == 1)
+            .collect();
+        let mut rows = self.scan(&state);
+        rows.retain(|row| source_fragment_ids.contains(&row.2.address.fragment_id));
+        rows.sort_by_key(|row| row.2.row_id);
+        let fragment = Fragment {
+            id: FragmentId(0),
+            physical_row_count: rows.len() as u32,
+            files: self.add_file(rows.iter().map(|row| (row.0, row.1)).collect()),
+            row_ids: rows.iter().map(|row| row.2.row_id).collect(),
+            lineage: Lineage::default(),
+            lance_metadata: Bytes::new(),
+        };
+        let intent =
+            CompactionIntent { read_version: state.version, source_fragment_ids, fragment };
+        self.commit(Intent::Compaction(intent), &[])
+    }
+}
+
+proptest! {
+    #[test]
+    fn only_overlapping_writes_conflict_and_compaction_changes_no_row(
+        steps in vec((0u8..4, btree_set(0u8..24, 1..4), 0u64..6, any::<u8>()), 1..80),
+    ) {
+        let mut harness = Harness::new();
+        for (operation, keys, lag, fragment_mask) in steps {
+            let keys: Vec<u8> = keys.into_iter().collect();
+            let base_version = harness.get_state(lag).version;
+            if operation == 0 {
+                let is_uncontended = harness
+                    .history
+                    .iter_deltas_after(base_version)
+                    .all(|delta| delta.operation != Operation::Compaction);
+                let result = harness.compact(fragment_mask, lag);
+                prop_assert!(result.is_ok() || !is_uncontended, "{result:?}");
+            } else {
+                let expected_winner = (base_version.0 as usize + 1..harness.written_keys.len())
+                    .rfind(|&version| harness.written_keys[version].iter().any(|key| keys.contains(key)));
+                let winner = harness.write(&keys, operation == 1, lag).err();
+                let winner = winner.map(|error| error.conflict.unwrap().winning_version.0 as usize);
+                prop_assert_eq!(winner, expected_winner);
+            }
+            let rows = harness.scan(harness.history.get_head());
+            prop_assert_eq!(rows.len(), harness.expected_rows.len());
+            let rows: Rows = rows.iter().map(|row| (row.0, (row.2.row_id, row.1))).collect();
+            prop_assert_eq!(&rows, &harness.expected_rows);
+        }
+    }
+}
+
+#[test]
+fn truncated_history_reconstructs_versions_and_expires_older_bases() {
+    let mut harness = Harness::new();
+    let mut states = Vec::new();
+    for index in 0..1500 {
+        harness.write(&[(index % 50) as u8], false, 0).unwrap();
+        states.push(harness.history.get_head().clone());
+    }
+    harness.history.truncate_before(Version(600));
+    let history: TableHistory =
+        postcard::from_bytes(&postcard::to_stdvec(&harness.history).unwrap()).unwrap();
+    for state in states.iter().step_by(7) {
+        let expected = (state.version >= Version(600)).then_some(state);
+        assert_eq!(history.get_state(state.version).as_ref(), expected);
+        assert_eq!(harness.history.get_state(state.version).as_ref(), expected);
+    }
+    let mut keys = KeyList::default();
+    keys.push_integer(99);
+    assert_eq!(history.check_conflicts(Version(600), &keys, &[]), Ok(()));
+    assert_eq!(
+        history.check_conflicts(Version(599), &keys, &[]).unwrap_err().kind,
+        ErrorKind::Expired
+    );
+    assert_eq!(history.iter_deltas_after(Version(2000)).count(), 0);
+}
