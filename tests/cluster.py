@@ -14,7 +14,7 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 import boto3
 import botocore.config
@@ -28,8 +28,10 @@ REPOSITORY_ROOT = Path(__file__).resolve().parent.parent
 BINARY = Path(os.environ.get("PENNON_BINARY", REPOSITORY_ROOT / "target/release/pennon"))
 GATEWAY_BUCKET = "pennon"
 
+T = TypeVar("T")
 
-def wait_until[T](condition: Callable[[], T | None], description: str, timeout_s: float = 90) -> T:
+
+def wait_until(condition: Callable[[], T | None], description: str, timeout_s: float = 90) -> T:
     """Polls `condition` until it returns a true value, and returns that value."""
     deadline = time.monotonic() + timeout_s
     while not (value := condition()):
