@@ -1,3 +1,5 @@
 //! Wire messages and transports.
 
+mod fetch_reply;
 pub mod service;
+pub mod transport;

@@ -2,10 +2,30 @@
 
 use bytes::Bytes;
 use pennon_core::{
-    FragmentId, KeyList, RowId, TableId, TableInfo, TableName, TablePlacement, TransactionId,
-    Version,
+    CacheNodeInfo, ClusterMetadata, FragmentId, KeyList, NodeId, RowId, TableId, TableInfo,
+    TableName, TablePlacement, TransactionId, Version,
 };
 use serde::{Deserialize, Serialize};
+
+pub use crate::fetch_reply::{FetchHeader, FetchReply, FetchReplyEncoder};
+
+/// The methods that a cache node serves to clients. Every body but [`FetchReply`] is postcard.
+pub mod method {
+    /// [`super::FetchRequest`] to [`super::FetchReply`].
+    pub const FETCH: u8 = 0;
+    /// [`super::WriteRequest`] to [`pennon_core::CommitResult`].
+    pub const WRITE: u8 = 1;
+    /// [`super::CreateTableRequest`] to [`super::TableDescription`].
+    pub const CREATE_TABLE: u8 = 2;
+    /// [`super::DescribeTableRequest`] to [`super::TableDescription`].
+    pub const DESCRIBE_TABLE: u8 = 3;
+    /// [`super::RoutingMapRequest`] to [`super::RoutingMap`].
+    pub const GET_ROUTING_MAP: u8 = 4;
+    /// [`super::PrefetchRequest`] to [`super::PrefetchReport`].
+    pub const PREFETCH: u8 = 5;
+    /// An empty body to an empty body.
+    pub const PING: u8 = 6;
+}
 
 /// The version that a read pins.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -96,4 +116,115 @@ pub struct PrefetchPlan {
     pub fragment_ids: Option<Vec<FragmentId>>,
     pub row_ids: Option<Vec<RowId>>,
     pub index: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PrefetchRequest {
+    pub table_id: TableId,
+    pub plan: PrefetchPlan,
+    /// The node answers when the plan is cached or after this long, and continues in either case.
+    /// Repeating the request with the report's version follows its progress.
+    pub wait_ms: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PrefetchFile {
+    /// The file's key in the gateway's bucket.
+    pub path: String,
+    /// The start and the end of each byte range.
+    pub ranges: Vec<(u64, u64)>,
+}
+
+/// What a plan resolves to, and how much of it is cached.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PrefetchReport {
+    pub version: Version,
+    pub files: Vec<PrefetchFile>,
+    pub total_bytes: u64,
+    pub cached_bytes: u64,
+    pub is_complete: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TableSelector {
+    Name(TableName),
+    Id(TableId),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DescribeTableRequest {
+    pub table: TableSelector,
+    pub version: VersionSelector,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RoutingMapRequest {
+    pub table_ids: Vec<TableId>,
+}
+
+/// A node answers it from its own metadata, with no read barrier.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RoutingMap {
+    pub placement_epoch: u64,
+    pub cache_nodes: Vec<CacheNodeStatus>,
+    /// For those of the requested tables that exist and that the caller may read.
+    pub placements: Vec<(TableId, TablePlacement)>,
+}
+
+impl RoutingMap {
+    pub fn new(
+        metadata: &ClusterMetadata,
+        table_ids: &[TableId],
+        is_readable: impl Fn(&TableInfo) -> bool,
+    ) -> Self {
+        let get_placement = |table_id: &TableId| {
+            metadata.tables.get(table_id).filter(|info| is_readable(info))?;
+            Some((*table_id, TablePlacement::clone(metadata.placements.get(table_id)?)))
+        };
+        Self {
+            placement_epoch: metadata.placement_epoch,
+            cache_nodes: CacheNodeStatus::list_nodes(metadata),
+            placements: table_ids.iter().filter_map(get_placement).collect(),
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CacheNodeStatus {
+    pub id: NodeId,
+    pub rpc_address: String,
+    pub url: String,
+    pub is_draining: bool,
+    /// Whether the node reports to the catalog leader.
+    pub is_reachable: bool,
+}
+
+impl CacheNodeStatus {
+    pub fn list_nodes(metadata: &ClusterMetadata) -> Vec<Self> {
+        let convert = |CacheNodeInfo { id, rpc_address, url, is_draining }| {
+            let is_reachable = !metadata.unreachable_nodes.contains(&id);
+            Self { id, rpc_address, url, is_draining, is_reachable }
+        };
+        metadata.cache_nodes.values().cloned().map(convert).collect()
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CatalogNodeStatus {
+    pub id: NodeId,
+    pub rpc_address: String,
+    pub is_voter: bool,
+    /// Whether the node answers and, if it has restarted, has caught up and may vote again.
+    pub is_readmitted: bool,
+}
+
+/// The JSON answer to `GET /v1/cluster`, for any valid API key. Clients start from it, so a node
+/// that cannot reach the catalog still answers, with no `leader_id`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterStatus {
+    pub leader_id: Option<NodeId>,
+    /// The cache node that answered.
+    pub node_id: NodeId,
+    pub catalog_nodes: Vec<CatalogNodeStatus>,
+    pub cache_nodes: Vec<CacheNodeStatus>,
 }

@@ -1,0 +1,195 @@
+//! The reply to a fetch. Neither the encoder nor the decoder copies a large row.
+//!
+//! The layout, little-endian: the version, schema hash and placement epoch (8 bytes each); the
+//! size of the schema and the number of entries (4 bytes each); the schema; one entry for each
+//! requested row, with its row id (8 bytes) and size (4 bytes); and the rows.
+
+use bytes::{Buf, BufMut, Bytes, BytesMut};
+use pennon_core::{Result, RowId, Version, ensure, error};
+
+use crate::transport::Body;
+
+const HEADER_BYTES: usize = 32;
+const ENTRY_BYTES: usize = 12;
+/// The size in the entry of an absent row.
+const ABSENT: u32 = u32::MAX;
+/// Copying a smaller part costs less than its slot in a vectored write.
+const MIN_UNCOPIED_PART_BYTES: usize = 256;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct FetchHeader {
+    pub version: Version,
+    /// The hash of the table's whole schema at `version`, whatever the projection.
+    pub schema_hash: u64,
+    /// The whole schema as an Arrow IPC stream, unless the request named its hash.
+    pub schema: Option<Bytes>,
+    pub placement_epoch: u64,
+}
+
+/// Takes the requested rows in request order.
+pub struct FetchReplyEncoder {
+    /// Everything before the rows.
+    prefix: Vec<u8>,
+    entry_count: u32,
+    /// The first part is a placeholder for `prefix`.
+    parts: Vec<Bytes>,
+    copied_parts: BytesMut,
+}
+
+impl FetchReplyEncoder {
+    pub fn new(header: &FetchHeader, expected_row_count: usize) -> Self {
+        let schema = header.schema.as_deref().unwrap_or_default();
+        let mut prefix =
+            Vec::with_capacity(HEADER_BYTES + schema.len() + expected_row_count * ENTRY_BYTES);
+        prefix.put_u64_le(header.version.0);
+        prefix.put_u64_le(header.schema_hash);
+        prefix.put_u64_le(header.placement_epoch);
+        prefix.put_u32_le(schema.len() as u32);
+        prefix.put_u32_le(0);
+        prefix.put_slice(schema);
+        let mut parts = Vec::with_capacity(expected_row_count + 1);
+        parts.push(Bytes::new());
+        Self { prefix, entry_count: 0, parts, copied_parts: BytesMut::new() }
+    }
+
+    pub fn push_absent(&mut self) {
+        self.push_entry(RowId(0), ABSENT);
+    }
+
+    pub fn push_row(&mut self, row_id: RowId, row: Bytes) {
+        self.push_row_parts(row_id, [row]);
+    }
+
+    /// Adds a row that is the concatenation of `parts`.
+    pub fn push_row_parts(&mut self, row_id: RowId, parts: impl IntoIterator<Item = Bytes>) {
+        let mut size = 0;
+        for part in parts {
+            size += part.len();
+            if part.len() < MIN_UNCOPIED_PART_BYTES {
+                self.copied_parts.extend_from_slice(&part);
+            } else {
+                self.flush_copied_parts();
+                self.parts.push(part);
+            }
+        }
+        self.push_entry(row_id, size as u32);
+    }
+
+    pub fn finish(mut self) -> Body {
+        self.flush_copied_parts();
+        self.prefix[HEADER_BYTES - 4..HEADER_BYTES]
+            .copy_from_slice(&self.entry_count.to_le_bytes());
+        self.parts[0] = self.prefix.into();
+        self.parts.into()
+    }
+
+    fn push_entry(&mut self, row_id: RowId, size: u32) {
+        self.prefix.put_u64_le(row_id.0);
+        self.prefix.put_u32_le(size);
+        self.entry_count += 1;
+    }
+
+    fn flush_copied_parts(&mut self) {
+        if !self.copied_parts.is_empty() {
+            self.parts.push(self.copied_parts.split().freeze());
+        }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct FetchReply {
+    pub header: FetchHeader,
+    /// The entries, then the rows.
+    bytes: Bytes,
+    entry_count: usize,
+}
+
+impl FetchReply {
+    pub fn decode(mut bytes: Bytes) -> Result<Self> {
+        let size = bytes.len();
+        let build_error = || error!(Internal, "a fetch reply of {size} bytes is truncated");
+        if size < HEADER_BYTES {
+            return Err(build_error());
+        }
+        let (version, schema_hash) = (Version(bytes.get_u64_le()), bytes.get_u64_le());
+        let placement_epoch = bytes.get_u64_le();
+        let (schema_size, entry_count) = (bytes.get_u32_le() as usize, bytes.get_u32_le() as usize);
+        let row_size = bytes.len().checked_sub(schema_size + entry_count * ENTRY_BYTES);
+        let row_size = row_size.ok_or_else(build_error)?;
+        // Copied, because clients keep the schema for longer than the reply.
+        let schema = (schema_size > 0).then(|| Bytes::copy_from_slice(&bytes[..schema_size]));
+        bytes.advance(schema_size);
+        let header = FetchHeader { version, schema_hash, schema, placement_epoch };
+        let reply = Self { header, bytes, entry_count };
+        let expected_size: usize = reply.iter_entries().flatten().map(|(_, size)| size).sum();
+        ensure!(
+            row_size == expected_size,
+            Internal,
+            "a fetch reply has {row_size} bytes of rows, but its entries name {expected_size}"
+        );
+        Ok(reply)
+    }
+
+    /// The number of requested rows, absent ones included.
+    pub fn get_entry_count(&self) -> usize {
+        self.entry_count
+    }
+
+    /// The id and the encoded row for each requested row, or `None` if it is absent.
+    pub fn iter_rows(&self) -> impl ExactSizeIterator<Item = Option<(RowId, &[u8])>> {
+        let mut rows = &self.bytes[self.entry_count * ENTRY_BYTES..];
+        self.iter_entries().map(move |entry| {
+            let (row_id, size) = entry?;
+            Some((row_id, rows.split_off(..size)?))
+        })
+    }
+
+    fn iter_entries(&self) -> impl ExactSizeIterator<Item = Option<(RowId, usize)>> {
+        self.bytes.chunks_exact(ENTRY_BYTES).take(self.entry_count).map(|mut entry| {
+            let (row_id, size) = (RowId(entry.get_u64_le()), entry.get_u32_le());
+            (size != ABSENT).then_some((row_id, size as usize))
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::{collection::vec, option, prelude::*};
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn reply_round_trips_and_any_truncation_is_refused(
+            rows in vec(option::of((any::<u64>(), vec(vec(any::<u8>(), 0..400), 0..3))), 0..8),
+            schema in option::of(vec(any::<u8>(), 1..20)),
+            truncated_size in any::<prop::sample::Index>(),
+        ) {
+            let schema = schema.map(Bytes::from);
+            let header = FetchHeader { version: Version(7), schema_hash: 8, schema, placement_epoch: 9 };
+            let mut encoder = FetchReplyEncoder::new(&header, 3);
+            for row in rows.clone() {
+                match row {
+                    Some((id, parts)) => encoder.push_row_parts(RowId(id), parts.into_iter().map(Bytes::from)),
+                    None => encoder.push_absent(),
+                }
+            }
+            let bytes = encoder.finish().into_bytes();
+            let reply = FetchReply::decode(bytes.clone()).unwrap();
+            prop_assert_eq!(&reply.header, &header);
+            let actual: Vec<_> = reply.iter_rows().map(|row| row.map(|(id, row)| (id.0, row.to_vec()))).collect();
+            let expected: Vec<_> = rows.into_iter().map(|row| row.map(|(id, parts)| (id, parts.concat()))).collect();
+            prop_assert_eq!(actual, expected);
+            prop_assert!(FetchReply::decode(bytes.slice(..truncated_size.index(bytes.len()))).is_err());
+        }
+
+        #[test]
+        fn arbitrary_bytes_decode_consistently_or_fail(
+            bytes in vec(prop_oneof![9 => Just(0u8), 2 => 0u8..4, 1 => any::<u8>()], 0..80),
+        ) {
+            if let Ok(reply) = FetchReply::decode(bytes.into()) {
+                prop_assert_eq!(reply.iter_rows().count(), reply.get_entry_count());
+            }
+        }
+    }
+}

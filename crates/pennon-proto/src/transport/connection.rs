@@ -1,0 +1,254 @@
+//! The calling side of one connection.
+//!
+//! A caller writes its request to the stream itself, which saves a task switch. A driver task
+//! reads the replies, and writes whatever did not fit in the stream.
+
+use std::{
+    collections::BTreeMap,
+    future::poll_fn,
+    io,
+    pin::Pin,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    task::{Context, Poll, Waker, ready},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use parking_lot::{Mutex, MutexGuard};
+use pennon_core::{Error, Result, ensure, error};
+use serde::{Serialize, de::DeserializeOwned};
+use tokio::{sync::oneshot, time::Instant};
+
+use super::{
+    Body, BoxStream, Credential, MAX_MESSAGE_BYTES, Stream, decode_message, encode_message,
+    frame::{FrameReader, MAX_IN_FLIGHT_COUNT, Message, REPLY_OK},
+    handshake::perform_client_handshake,
+    send_queue::SendQueue,
+};
+
+/// A connection is closed when calls have timed out for this long with no progress in between.
+const STALL_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Clones share the connection, which closes when they and all pending replies are dropped.
+#[derive(Clone)]
+pub struct Connection(Arc<Handle>);
+
+struct Handle {
+    shared: Arc<Shared>,
+    server_time_ms: u64,
+    opened_at: Instant,
+}
+
+struct Shared {
+    /// `None` once the connection is closed.
+    state: Mutex<Option<State>>,
+    is_closed: AtomicBool,
+}
+
+struct State {
+    stream: BoxStream,
+    send_queue: SendQueue,
+    /// Ordered, so that a simulation sees callers fail in the same order in every run.
+    reply_senders: BTreeMap<u32, oneshot::Sender<Result<Bytes>>>,
+    next_request_id: u32,
+    /// `None` until the driver's first poll.
+    driver_waker: Option<Waker>,
+    /// The first timeout since bytes were last received, or a blocked write last advanced.
+    stalled_since: Option<Instant>,
+}
+
+/// The reply to a request that has been queued. Dropping it does not cancel the request.
+pub struct PendingReply {
+    receiver: oneshot::Receiver<Result<Bytes>>,
+    _connection: Connection,
+}
+
+impl Future for PendingReply {
+    type Output = Result<Bytes>;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        Pin::new(&mut self.receiver).poll(context).map(|reply| {
+            reply.unwrap_or_else(|_| Err(error!(OutcomeUnknown, "the connection was closed")))
+        })
+    }
+}
+
+impl Connection {
+    /// Performs the handshake, with no timeout, and spawns the driver task.
+    pub async fn open(stream: impl Stream + 'static, credential: &Credential) -> Result<Self> {
+        Self::open_boxed(Box::new(stream), credential).await
+    }
+
+    pub(super) async fn open_boxed(mut stream: BoxStream, credential: &Credential) -> Result<Self> {
+        let server_time_ms = perform_client_handshake(&mut stream, credential).await?;
+        let state = State {
+            stream,
+            send_queue: SendQueue::default(),
+            reply_senders: BTreeMap::new(),
+            next_request_id: 0,
+            driver_waker: None,
+            stalled_since: None,
+        };
+        let shared = Arc::new(Shared { state: Mutex::new(Some(state)), is_closed: false.into() });
+        let mut driver = Driver { shared: shared.clone(), reader: FrameReader::default() };
+        tokio::spawn(async move {
+            if let Err(cause) = poll_fn(|context| driver.poll_stream(context)).await {
+                driver.shared.close(&cause.to_string());
+            }
+        });
+        Ok(Self(Arc::new(Handle { shared, server_time_ms, opened_at: Instant::now() })))
+    }
+
+    /// The server's Unix time at the handshake plus the time since then.
+    pub fn get_server_time_ms(&self) -> u64 {
+        self.0.server_time_ms.saturating_add(self.0.opened_at.elapsed().as_millis() as u64)
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.0.shared.is_closed.load(Ordering::Relaxed)
+    }
+
+    /// Fails the calls in flight with `OutcomeUnknown`.
+    pub fn close(&self) {
+        self.0.shared.close("the caller closed it");
+    }
+
+    /// Queues a request before it returns, so the handler sees requests in the order of these
+    /// calls. After an error, nothing was sent.
+    pub fn send(&self, method: u8, body: impl Into<Body>) -> Result<PendingReply> {
+        let body = body.into();
+        let size = body.get_size();
+        ensure!(
+            size <= MAX_MESSAGE_BYTES,
+            LimitExceeded,
+            "a request of {size} bytes exceeds the limit of {MAX_MESSAGE_BYTES}"
+        );
+        let (sender, receiver) = oneshot::channel();
+        let mut guard = self.0.shared.state.lock();
+        let state =
+            guard.as_mut().ok_or_else(|| error!(Unavailable, "the connection is closed"))?;
+        let request_id = state.register_call(sender)?;
+        let was_idle = state.send_queue.is_empty();
+        state.send_queue.push_ordered(request_id, method, body, size);
+        // If the stream is full, it wakes the driver when it has room.
+        if was_idle
+            && let Some(waker) = &state.driver_waker
+            && let Poll::Ready(Err(cause)) =
+                state.send_queue.poll_send(&mut Context::from_waker(waker), &mut state.stream)
+        {
+            drop(guard);
+            self.0.shared.close(&cause.to_string());
+        }
+        Ok(PendingReply { receiver, _connection: self.clone() })
+    }
+
+    /// Has no timeout.
+    pub async fn call(&self, method: u8, body: impl Into<Body>) -> Result<Bytes> {
+        self.send(method, body)?.await
+    }
+
+    /// As [`Self::call`], with postcard bodies.
+    pub async fn call_message<T: DeserializeOwned>(
+        &self,
+        method: u8,
+        request: &(impl Serialize + ?Sized),
+    ) -> Result<T> {
+        decode_message(&self.call(method, encode_message(request)?).await?)
+    }
+
+    /// Records that a call timed out. A peer that loses power or is partitioned does not close
+    /// its connections, so repeated timeouts with no progress close this one.
+    pub fn report_timeout(&self) {
+        let is_stalled = self.0.shared.state.lock().as_mut().is_some_and(|state| {
+            state.stalled_since.get_or_insert_with(Instant::now).elapsed() >= STALL_TIMEOUT
+        });
+        if is_stalled {
+            self.0.shared.close("the peer stopped answering");
+        }
+    }
+}
+
+impl Drop for Handle {
+    fn drop(&mut self) {
+        self.shared.close("the caller dropped it");
+    }
+}
+
+impl Shared {
+    fn close(&self, cause: &str) {
+        self.is_closed.store(true, Ordering::Relaxed);
+        let Some(state) = self.state.lock().take() else { return };
+        for sender in state.reply_senders.into_values() {
+            let _ = sender.send(Err(error!(OutcomeUnknown, "the connection was closed: {cause}")));
+        }
+        if let Some(waker) = state.driver_waker {
+            waker.wake();
+        }
+    }
+}
+
+impl State {
+    fn register_call(&mut self, sender: oneshot::Sender<Result<Bytes>>) -> Result<u32> {
+        ensure!(
+            self.reply_senders.len() < MAX_IN_FLIGHT_COUNT,
+            Overloaded,
+            "the connection has {MAX_IN_FLIGHT_COUNT} requests in flight"
+        );
+        // After the ids wrap around, a long call may still hold one.
+        while self.reply_senders.contains_key(&self.next_request_id) {
+            self.next_request_id = self.next_request_id.wrapping_add(1);
+        }
+        let request_id = self.next_request_id;
+        self.next_request_id = request_id.wrapping_add(1);
+        self.reply_senders.insert(request_id, sender);
+        Ok(request_id)
+    }
+}
+
+struct Driver {
+    shared: Arc<Shared>,
+    reader: FrameReader,
+}
+
+impl Driver {
+    fn poll_stream(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        let mut guard = self.shared.state.lock();
+        // Tokio's cooperative budget bounds this loop.
+        while let Some(state) = guard.as_mut() {
+            if !state.driver_waker.as_ref().is_some_and(|waker| waker.will_wake(context.waker())) {
+                state.driver_waker = Some(context.waker().clone());
+            }
+            let queued_size = state.send_queue.get_queued_size();
+            let _ = state.send_queue.poll_send(context, &mut state.stream)?;
+            if state.send_queue.get_queued_size() < queued_size {
+                state.stalled_since = None;
+            }
+            if !ready!(self.reader.poll_fill(context, &mut state.stream))? {
+                return Poll::Ready(Err(io::Error::other("the peer closed it")));
+            }
+            state.stalled_since = None;
+            while let Some(message) = self.reader.parse_message(|_| Ok(None))? {
+                let sender = state.reply_senders.remove(&message.request_id);
+                let sender = sender.ok_or_else(|| io::Error::other("a reply has no request"))?;
+                // The caller may have stopped waiting.
+                let _ = sender.send(decode_reply(message));
+            }
+            MutexGuard::bump(&mut guard);
+        }
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl Drop for Driver {
+    fn drop(&mut self) {
+        self.shared.close("its runtime stopped");
+    }
+}
+
+fn decode_reply(message: Message) -> Result<Bytes> {
+    let body = message.body?;
+    if message.code == REPLY_OK { Ok(body) } else { Err(decode_message::<Error>(&body)?) }
+}

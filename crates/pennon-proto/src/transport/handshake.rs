@@ -1,0 +1,214 @@
+//! The versioned, authenticated start of a connection.
+//!
+//! A client sends its API key, and the server accepts or refuses it. A node sends its id and a
+//! nonce, the server answers with its own nonce, and each side then proves with a MAC over both
+//! that it holds the cluster secret. The secret is never sent, and a proof cannot be replayed.
+
+use std::fmt;
+
+use pennon_core::{Error, NodeId, Result, ensure, error};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use super::{Handler, Stream, decode_message, encode_message};
+
+const MAGIC: [u8; 4] = *b"PNON";
+const PROTOCOL_VERSION: u16 = 1;
+/// The magic, the protocol version and the size of the message.
+const PREFIX_BYTES: usize = 8;
+/// Bounds what a peer can make the server allocate before it is authenticated.
+const MAX_HANDSHAKE_MESSAGE_BYTES: usize = 4096;
+
+type Nonce = [u8; 16];
+type Proof = [u8; 32];
+
+/// How the connecting side authenticates.
+#[derive(Clone)]
+pub enum Credential {
+    ApiKey(String),
+    Node { id: NodeId, cluster_secret: String },
+}
+
+/// The connecting side, as the server sees it.
+#[derive(Clone, PartialEq, Eq)]
+pub enum Peer {
+    /// The handler must check the key.
+    ApiKey(String),
+    /// It has proved that it holds the cluster secret.
+    Node(NodeId),
+}
+
+impl fmt::Debug for Credential {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::ApiKey(_) => formatter.write_str("ApiKey(..)"),
+            Self::Node { id, .. } => write!(formatter, "Node({id})"),
+        }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+enum Hello {
+    ApiKey(String),
+    Node { id: NodeId, nonce: Nonce },
+}
+
+#[derive(Serialize, Deserialize)]
+struct Welcome {
+    unix_time_ms: u64,
+    /// The server's proof, for a node.
+    proof: Option<Proof>,
+}
+
+/// The id that a node claims in the first bytes of a connection without TLS. It is `None` for an
+/// API key, and an error if `bytes` does not hold a whole hello message yet.
+pub fn parse_hello_node_id(bytes: &[u8]) -> Result<Option<NodeId>> {
+    let incomplete = || error!(InvalidInput, "the hello message is incomplete");
+    let (prefix, remainder) = bytes.split_first_chunk().ok_or_else(incomplete)?;
+    let message = remainder.get(..parse_prefix(prefix)?).ok_or_else(incomplete)?;
+    Ok(match decode_message(message)? {
+        Hello::ApiKey(_) => None,
+        Hello::Node { id, .. } => Some(id),
+    })
+}
+
+/// Returns the server's Unix time in milliseconds.
+pub(super) async fn perform_client_handshake(
+    stream: &mut impl Stream,
+    credential: &Credential,
+) -> Result<u64> {
+    let expected_proof = match credential {
+        Credential::ApiKey(api_key) => {
+            write_message(stream, &Hello::ApiKey(api_key.clone())).await?;
+            None
+        }
+        Credential::Node { id, cluster_secret } => {
+            let nonce = rand::random();
+            write_message(stream, &Hello::Node { id: *id, nonce }).await?;
+            let server_nonce = read_message::<Result<Nonce>>(stream).await??;
+            let [proof, server_proof] = compute_proofs(cluster_secret, *id, nonce, server_nonce);
+            write_message(stream, proof.as_bytes()).await?;
+            Some(server_proof)
+        }
+    };
+    let welcome = read_message::<Result<Welcome>>(stream).await??;
+    ensure!(
+        welcome.proof.map(blake3::Hash::from) == expected_proof,
+        Unauthenticated,
+        "the server does not hold the same cluster_secret"
+    );
+    Ok(welcome.unix_time_ms)
+}
+
+pub(super) async fn perform_server_handshake<H: Handler>(
+    stream: &mut impl Stream,
+    handler: &H,
+    cluster_secret: &str,
+) -> Result<H::Session> {
+    let authenticate = async {
+        let (peer, proof) = identify_peer(stream, cluster_secret).await?;
+        Ok((handler.authenticate(peer).await?, proof))
+    };
+    match authenticate.await {
+        Ok((session, proof)) => {
+            let welcome = Welcome { unix_time_ms: handler.get_unix_time_ms(), proof };
+            write_message(stream, &Ok::<_, Error>(welcome)).await?;
+            Ok(session)
+        }
+        Err(error) => Err(send_refusal(stream, error).await),
+    }
+}
+
+/// Reads the hello message and answers it with `error`, which it returns.
+pub(super) async fn refuse_handshake(stream: &mut impl Stream, error: Error) -> Error {
+    // Closing a socket with unread bytes would reset it before the peer reads the refusal.
+    let error = read_message::<Hello>(stream).await.err().unwrap_or(error);
+    send_refusal(stream, error).await
+}
+
+async fn send_refusal(stream: &mut impl Stream, error: Error) -> Error {
+    // The refusal is the cause to report, whether or not the peer receives it.
+    let _ = write_message(stream, &Err::<(), _>(&error)).await;
+    error
+}
+
+async fn identify_peer(
+    stream: &mut impl Stream,
+    cluster_secret: &str,
+) -> Result<(Peer, Option<Proof>)> {
+    let (id, nonce) = match read_message(stream).await? {
+        Hello::ApiKey(api_key) => return Ok((Peer::ApiKey(api_key), None)),
+        Hello::Node { id, nonce } => (id, nonce),
+    };
+    let server_nonce: Nonce = rand::random();
+    write_message(stream, &Ok::<_, Error>(server_nonce)).await?;
+    let [expected_proof, server_proof] = compute_proofs(cluster_secret, id, nonce, server_nonce);
+    // A comparison of `blake3::Hash` takes constant time.
+    let is_valid = expected_proof == read_message::<Proof>(stream).await?;
+    ensure!(is_valid, Unauthenticated, "node {id} does not hold the same cluster_secret");
+    Ok((Peer::Node(id), Some(server_proof.into())))
+}
+
+/// The proofs of the connecting node and of the server.
+fn compute_proofs(
+    secret: &str,
+    id: NodeId,
+    nonce: Nonce,
+    server_nonce: Nonce,
+) -> [blake3::Hash; 2] {
+    let key = blake3::derive_key("pennon transport node authentication 1", secret.as_bytes());
+    [0u8, 1].map(|side| {
+        blake3::keyed_hash(
+            &key,
+            &[&[side][..], &id.0.to_le_bytes(), &nonce, &server_nonce].concat(),
+        )
+    })
+}
+
+/// Returns the size of the message that follows.
+fn parse_prefix(prefix: &[u8; PREFIX_BYTES]) -> Result<usize> {
+    ensure!(
+        prefix.starts_with(&MAGIC),
+        Unsupported,
+        "the peer does not use the Pennon transport; check the address, and that both sides use TLS or neither"
+    );
+    let version = u16::from_le_bytes([prefix[4], prefix[5]]);
+    ensure!(
+        version == PROTOCOL_VERSION,
+        Unsupported,
+        "transport version {version} is unknown; this build supports version {PROTOCOL_VERSION}"
+    );
+    let size = usize::from(u16::from_le_bytes([prefix[6], prefix[7]]));
+    check_message_size(size)?;
+    Ok(size)
+}
+
+fn check_message_size(size: usize) -> Result<()> {
+    ensure!(
+        size <= MAX_HANDSHAKE_MESSAGE_BYTES,
+        LimitExceeded,
+        "a handshake message of {size} bytes exceeds the limit of {MAX_HANDSHAKE_MESSAGE_BYTES}"
+    );
+    Ok(())
+}
+
+async fn read_message<T: DeserializeOwned>(stream: &mut impl Stream) -> Result<T> {
+    let mut prefix = [0; PREFIX_BYTES];
+    stream.read_exact(&mut prefix).await.map_err(convert_io_error)?;
+    let mut message = vec![0; parse_prefix(&prefix)?];
+    stream.read_exact(&mut message).await.map_err(convert_io_error)?;
+    decode_message(&message)
+}
+
+async fn write_message(stream: &mut impl Stream, message: &impl Serialize) -> Result<()> {
+    let message = encode_message(message)?.into_bytes();
+    check_message_size(message.len())?;
+    let size = (message.len() as u16).to_le_bytes();
+    let bytes = [&MAGIC[..], &PROTOCOL_VERSION.to_le_bytes(), &size, &message].concat();
+    stream.write_all(&bytes).await.map_err(convert_io_error)?;
+    stream.flush().await.map_err(convert_io_error)
+}
+
+fn convert_io_error(cause: std::io::Error) -> Error {
+    error!(Unavailable, "the handshake failed: {cause}")
+}

@@ -1,0 +1,35 @@
+//! Multiplexed requests and replies over any byte stream.
+//!
+//! A connection starts with a versioned, authenticated handshake. A request is then a one-byte
+//! method and a body, and its reply is a body or an error.
+//!
+//! - Requests reach the handler in the order in which they were sent. Replies return in any
+//!   order, and a large reply is split into frames that interleave with the others.
+//! - A call that fails before it is sent gets `Unavailable`. One that loses its connection or
+//!   times out gets `OutcomeUnknown`.
+//! - An idle connection holds no buffer, and the only clock is tokio's.
+//!
+//! Method numbers: 0 to 63 for clients, 64 to 95 for cache peers, 96 to 127 for Raft, and 128 and
+//! above for the catalog.
+
+mod body;
+mod channel;
+mod connection;
+mod frame;
+mod handshake;
+mod send_queue;
+mod server;
+mod server_connection;
+mod socket;
+#[cfg(test)]
+mod tests;
+mod tls;
+
+pub use body::{Body, decode_message, encode_message};
+pub use channel::Channel;
+pub use connection::{Connection, PendingReply};
+pub use frame::MAX_MESSAGE_BYTES;
+pub use handshake::{Credential, Peer, parse_hello_node_id};
+pub use server::{Handler, ServerOptions, run_detached, serve, serve_connection};
+pub use socket::{BoxStream, Connector, Stream, TcpConnector, bind_listener};
+pub use tls::TlsConfig;

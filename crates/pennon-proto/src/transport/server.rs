@@ -1,0 +1,207 @@
+//! The accepting side: listeners, limits and the handler's contract.
+
+use std::{
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+
+use bytes::Bytes;
+use pennon_core::{Error, Result, ensure, error};
+use tokio::{
+    net::{TcpListener, TcpStream},
+    sync::Semaphore,
+    time::{sleep, timeout},
+};
+use tokio_rustls::TlsAcceptor;
+use tokio_util::{sync::CancellationToken, task::TaskTracker};
+
+use super::{
+    Body, Peer, Stream, TlsConfig,
+    frame::Reservation,
+    handshake::{perform_server_handshake, refuse_handshake},
+    server_connection::answer_requests,
+    socket::configure_socket,
+};
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+/// Connections over the limit that may be waiting for their refusal. Any more are just closed.
+const MAX_REFUSED_CONNECTION_COUNT: usize = 64;
+/// A smaller request takes nothing from the shared budget, so a fetch touches no shared counter.
+const MIN_BUDGETED_REQUEST_BYTES: usize = 16 << 10;
+
+pub trait Handler: Send + Sync + 'static {
+    /// What the handler knows about the peer of one connection.
+    type Session: Send + Sync + 'static;
+
+    fn authenticate(&self, peer: Peer) -> impl Future<Output = Result<Self::Session>> + Send;
+
+    /// Is called, and first polled, in the order of the connection's requests.
+    ///
+    /// The future runs on the connection's task, beside the connection's other requests, and is
+    /// dropped if the connection closes. Wrap work that computes for long, or that must run to
+    /// its end, in [`run_detached`]. The future is moved to the heap for each request, so box its
+    /// large, rare branches.
+    fn handle(
+        &self,
+        session: &Self::Session,
+        method: u8,
+        body: Bytes,
+    ) -> impl Future<Output = Result<Body>> + Send;
+
+    /// The time that the handshake reports.
+    fn get_unix_time_ms(&self) -> u64 {
+        SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+    }
+}
+
+/// Runs `future` on its own task, which continues if the returned future is dropped.
+pub fn run_detached<T: Send + 'static>(
+    future: impl Future<Output = Result<T>> + Send + 'static,
+) -> impl Future<Output = Result<T>> + Send {
+    let task = tokio::spawn(future);
+    async { task.await.map_err(|cause| error!(OutcomeUnknown, "the handler failed: {cause}"))? }
+}
+
+#[derive(Clone)]
+pub struct ServerOptions {
+    pub cluster_secret: String,
+    /// Used by [`serve`] only.
+    pub tls: Option<TlsAcceptor>,
+    /// Used by [`serve`] only.
+    pub max_connection_count: usize,
+    /// A larger request is refused with `LimitExceeded` as soon as its header arrives.
+    pub max_request_bytes: usize,
+    /// One permit for each byte of the large requests being received or handled, over all
+    /// connections. A request that does not fit is refused with `Overloaded`.
+    pub request_budget: Arc<Semaphore>,
+    /// How long requests in flight may take after the shutdown begins.
+    pub drain_timeout: Duration,
+}
+
+impl ServerOptions {
+    pub fn new(cluster_secret: impl Into<String>, tls: Option<&TlsConfig>) -> Result<Self> {
+        Ok(Self {
+            cluster_secret: cluster_secret.into(),
+            tls: tls.map(TlsConfig::build_server_config).transpose()?.map(Into::into),
+            max_connection_count: 65_536,
+            max_request_bytes: 256 << 20,
+            request_budget: Arc::new(Semaphore::new(1 << 30)),
+            drain_timeout: Duration::from_secs(2),
+        })
+    }
+
+    pub(super) fn admit_request(&self, size: usize) -> Result<Reservation> {
+        let limit = self.max_request_bytes;
+        ensure!(
+            size <= limit,
+            LimitExceeded,
+            "a request of {size} bytes exceeds the limit of {limit}"
+        );
+        if size < MIN_BUDGETED_REQUEST_BYTES {
+            return Ok(None);
+        }
+        let permit = self.request_budget.clone().try_acquire_many_owned(size as u32);
+        permit.map(Some).map_err(|_| error!(Overloaded, "no memory for a request of {size} bytes"))
+    }
+}
+
+/// Accepts connections until `shutdown`, and returns once they have drained.
+pub async fn serve<H: Handler>(
+    listener: TcpListener,
+    handler: Arc<H>,
+    options: ServerOptions,
+    shutdown: CancellationToken,
+) {
+    let options = Arc::new(options);
+    let connection_permits = Arc::new(Semaphore::new(options.max_connection_count));
+    let refusal_permits = Arc::new(Semaphore::new(MAX_REFUSED_CONNECTION_COUNT));
+    let tasks = TaskTracker::new();
+    while let Some(accepted) = shutdown.run_until_cancelled(listener.accept()).await {
+        let (stream, peer_address) = match accepted {
+            Ok(accepted) => accepted,
+            Err(cause) => {
+                tracing::warn!(%cause, "cannot accept a connection");
+                sleep(ACCEPT_RETRY_DELAY).await;
+                continue;
+            }
+        };
+        let permit = connection_permits.clone().try_acquire_owned();
+        let is_admitted = permit.is_ok();
+        let Ok(permit) = permit.or_else(|_| refusal_permits.clone().try_acquire_owned()) else {
+            continue;
+        };
+        let (handler, options, shutdown) = (handler.clone(), options.clone(), shutdown.clone());
+        tasks.spawn(async move {
+            let result = serve_socket(stream, is_admitted, &*handler, &options, &shutdown).await;
+            if let Err(error) = result {
+                tracing::debug!(%peer_address, %error, "closed a connection");
+            }
+            drop(permit);
+        });
+    }
+    drop(listener);
+    tasks.close();
+    tasks.wait().await;
+}
+
+async fn serve_socket<H: Handler>(
+    stream: TcpStream,
+    is_admitted: bool,
+    handler: &H,
+    options: &ServerOptions,
+    shutdown: &CancellationToken,
+) -> Result<()> {
+    let convert_error = |cause| error!(Unavailable, "cannot set up the connection: {cause}");
+    configure_socket(&stream).map_err(convert_error)?;
+    let Some(tls) = &options.tls else {
+        return serve_or_refuse(stream, is_admitted, handler, options, shutdown).await;
+    };
+    // Boxed, so that a connection without TLS does not pay for the size of its state.
+    let accept = || async { tls.accept(stream).await.map(Box::new).map_err(convert_error) };
+    let stream = run_handshake(accept, shutdown).await?;
+    serve_or_refuse(stream, is_admitted, handler, options, shutdown).await
+}
+
+async fn serve_or_refuse<H: Handler>(
+    mut stream: impl Stream,
+    is_admitted: bool,
+    handler: &H,
+    options: &ServerOptions,
+    shutdown: &CancellationToken,
+) -> Result<()> {
+    if is_admitted {
+        return serve_connection(stream, handler, options, shutdown).await;
+    }
+    let limit = options.max_connection_count;
+    let error: Error = error!(Overloaded, "the node is at its limit of {limit} connections");
+    run_handshake(|| async { Err(refuse_handshake(&mut stream, error).await) }, shutdown).await
+}
+
+/// Serves one stream until the peer closes it, or until it has drained after `shutdown`.
+pub async fn serve_connection<H: Handler>(
+    mut stream: impl Stream,
+    handler: &H,
+    options: &ServerOptions,
+    shutdown: &CancellationToken,
+) -> Result<()> {
+    let secret = &options.cluster_secret;
+    let handshake = || async { perform_server_handshake(&mut stream, handler, secret).await };
+    let session = run_handshake(handshake, shutdown).await?;
+    let handle = |method, body| handler.handle(&session, method, body);
+    // Polling a token locks it, so each connection polls its own.
+    answer_requests(stream, handle, options, &shutdown.child_token())
+        .await
+        .map_err(|cause| error!(Unavailable, "the connection failed: {cause}"))
+}
+
+/// Builds the handshake's future on the heap, so that an idle connection does not hold its state.
+async fn run_handshake<T, F: Future<Output = Result<T>>>(
+    start_handshake: impl FnOnce() -> F,
+    shutdown: &CancellationToken,
+) -> Result<T> {
+    Box::pin(shutdown.run_until_cancelled(timeout(HANDSHAKE_TIMEOUT, start_handshake())))
+        .await
+        .ok_or_else(|| error!(Unavailable, "the node is shutting down"))?
+        .map_err(|_| error!(Unavailable, "no handshake within {HANDSHAKE_TIMEOUT:?}"))?
+}

@@ -1,0 +1,79 @@
+//! Byte streams, and TCP sockets as the transport configures them.
+
+use std::{io, net::SocketAddr, time::Duration};
+
+use futures::future::BoxFuture;
+use pennon_core::{Result, error};
+use rustls::pki_types::ServerName;
+use socket2::{SockRef, TcpKeepalive};
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    net::{TcpListener, TcpSocket, TcpStream},
+};
+use tokio_rustls::TlsConnector;
+
+use super::TlsConfig;
+
+/// The kernel lowers it to `net.core.somaxconn`.
+const LISTEN_BACKLOG: u32 = 65_535;
+const KEEPALIVE_TIME: Duration = Duration::from_secs(60);
+
+pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
+
+pub type BoxStream = Box<dyn Stream>;
+
+/// Opens a stream to `host:port`.
+pub trait Connector: Send + Sync + 'static {
+    fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<BoxStream>>;
+}
+
+#[derive(Clone, Default)]
+pub struct TcpConnector {
+    tls: Option<TlsConnector>,
+}
+
+impl TcpConnector {
+    pub fn new(tls: Option<&TlsConfig>) -> Result<Self> {
+        Ok(Self { tls: tls.map(TlsConfig::build_client_config).transpose()?.map(Into::into) })
+    }
+}
+
+impl Connector for TcpConnector {
+    fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<BoxStream>> {
+        Box::pin(async move {
+            let stream = TcpStream::connect(address).await?;
+            configure_socket(&stream)?;
+            let Some(tls) = &self.tls else { return Ok(Box::new(stream) as BoxStream) };
+            let host = address.rsplit_once(':').map_or(address, |(host, _)| host);
+            let host = host.trim_matches(['[', ']']).to_owned();
+            let server_name = ServerName::try_from(host).map_err(io::Error::other)?;
+            Ok(Box::new(tls.connect(server_name, stream).await?))
+        })
+    }
+}
+
+/// Listens with a backlog for many clients that connect at once, and with `SO_REUSEADDR`.
+pub fn bind_listener(address: SocketAddr) -> Result<TcpListener> {
+    let bind = || {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        socket.listen(LISTEN_BACKLOG)
+    };
+    bind().map_err(|cause| error!(Unavailable, "cannot listen on {address}: {cause}"))
+}
+
+pub(super) fn configure_socket(stream: &TcpStream) -> io::Result<()> {
+    stream.set_nodelay(true)?;
+    let socket = SockRef::from(stream);
+    #[cfg(target_os = "linux")]
+    {
+        // Keeps a large reply in the send queue, where a small one can overtake it.
+        socket.set_tcp_notsent_lowat(1 << 20)?;
+        // Closes the socket of a peer that has stopped reading or acknowledging.
+        socket.set_tcp_user_timeout(Some(2 * KEEPALIVE_TIME))?;
+    }
+    socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_TIME))
+}

@@ -1,0 +1,315 @@
+use std::{
+    io,
+    sync::Arc,
+    task::{Context, Poll, Waker},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use futures::{FutureExt, future::join_all};
+use parking_lot::Mutex;
+use pennon_core::{ErrorKind, NodeId, Result, ensure, error};
+use proptest::{collection::vec, prelude::*};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt, duplex},
+    net::TcpStream,
+    sync::Semaphore,
+    task::JoinHandle,
+};
+use tokio_util::sync::CancellationToken;
+
+use super::{frame::FrameReader, send_queue::SendQueue, *};
+
+const ECHO: u8 = 0;
+/// Echoes once the test adds a permit to `gate`.
+const ECHO_AFTER_GATE: u8 = 1;
+const FAIL: u8 = 2;
+const SEND_LARGE_REPLY: u8 = 3;
+const TIMEOUT: Duration = Duration::from_secs(60);
+
+struct TestHandler {
+    gate: Semaphore,
+    request_sizes: Mutex<Vec<usize>>,
+}
+
+impl Handler for TestHandler {
+    type Session = ();
+
+    async fn authenticate(&self, peer: Peer) -> Result<()> {
+        let is_known = peer == Peer::ApiKey("key".into()) || peer == Peer::Node(NodeId(7));
+        ensure!(is_known, Unauthenticated, "unknown peer");
+        Ok(())
+    }
+
+    async fn handle(&self, _: &(), method: u8, body: Bytes) -> Result<Body> {
+        self.request_sizes.lock().push(body.len());
+        match method {
+            ECHO_AFTER_GATE => self.gate.acquire().await.unwrap().forget(),
+            FAIL => return Err(error!(TableNotFound, "no such table")),
+            SEND_LARGE_REPLY => return Ok(vec![build_bytes(1 << 20); 64].into()),
+            _ => {}
+        }
+        Ok(body.into())
+    }
+}
+
+struct TestServer {
+    address: String,
+    handler: Arc<TestHandler>,
+    shutdown: CancellationToken,
+    task: JoinHandle<()>,
+}
+
+impl TestServer {
+    fn start(address: &str, configure: impl FnOnce(&mut ServerOptions)) -> Self {
+        let mut options = ServerOptions::new("secret", None).unwrap();
+        options.drain_timeout = TIMEOUT;
+        configure(&mut options);
+        let listener = bind_listener(address.parse().unwrap()).unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let (handler, shutdown) = (build_handler(), CancellationToken::new());
+        let task = tokio::spawn(serve(listener, handler.clone(), options, shutdown.clone()));
+        Self { address, handler, shutdown, task }
+    }
+
+    fn start_default() -> Self {
+        Self::start("127.0.0.1:0", |_| {})
+    }
+
+    fn build_channel(&self, credential: Credential) -> Channel {
+        Channel::new(&self.address, Arc::new(TcpConnector::default()), credential)
+    }
+
+    async fn connect(&self) -> Result<Connection> {
+        self.build_channel(build_api_key()).get_connection().await
+    }
+}
+
+fn build_handler() -> Arc<TestHandler> {
+    Arc::new(TestHandler { gate: Semaphore::new(0), request_sizes: Mutex::default() })
+}
+
+fn build_api_key() -> Credential {
+    Credential::ApiKey("key".into())
+}
+
+fn build_node_credential(secret: &str) -> Credential {
+    Credential::Node { id: NodeId(7), cluster_secret: secret.into() }
+}
+
+fn build_bytes(size: usize) -> Bytes {
+    (0..size).map(|index| ((index + size) % 251) as u8).collect()
+}
+
+fn get_error_kind<T>(result: Result<T>) -> ErrorKind {
+    result.err().expect("the call should fail").kind
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn pipelined_requests_arrive_in_order_and_get_their_own_replies() {
+    let server = TestServer::start_default();
+    let connection = server.connect().await.unwrap();
+    let sizes = [0, 1, 3 << 20, 13, 43_000, 600_000, 200, 130_000].repeat(12);
+    let replies: Vec<_> = (sizes.iter().zip([ECHO, ECHO_AFTER_GATE, ECHO].iter().cycle()))
+        .map(|(&size, &method)| connection.send(method, build_bytes(size)).unwrap())
+        .collect();
+    assert_eq!(get_error_kind(connection.call(FAIL, Bytes::new()).await), ErrorKind::TableNotFound);
+    server.handler.gate.add_permits(sizes.len());
+    for (reply, &size) in join_all(replies).await.into_iter().zip(&sizes) {
+        assert!(reply.unwrap() == build_bytes(size), "wrong reply of {size} bytes");
+    }
+    assert_eq!(server.handler.request_sizes.lock()[..sizes.len()], sizes);
+}
+
+#[tokio::test]
+async fn small_reply_overtakes_large_reply() {
+    let server = TestServer::start_default();
+    let connection = server.connect().await.unwrap();
+    let mut large_reply = connection.send(SEND_LARGE_REPLY, Bytes::new()).unwrap();
+    connection.call(ECHO, build_bytes(10)).await.unwrap();
+    assert!((&mut large_reply).now_or_never().is_none());
+    assert_eq!(large_reply.await.unwrap().len(), 64 << 20);
+}
+
+#[tokio::test]
+async fn only_valid_credentials_are_accepted() {
+    let server = TestServer::start_default();
+    let call = async |credential| {
+        server.build_channel(credential).call(ECHO, build_bytes(3), TIMEOUT).await
+    };
+    assert_eq!(call(build_node_credential("secret")).await.unwrap(), build_bytes(3));
+    for credential in [build_node_credential("other"), Credential::ApiKey("other".into())] {
+        assert_eq!(get_error_kind(call(credential).await), ErrorKind::Unauthenticated);
+    }
+}
+
+#[tokio::test]
+async fn unknown_version_and_oversized_hello_are_refused_by_name() {
+    let server = TestServer::start_default();
+    let cases: [(&[u8], _); 3] = [
+        (b"PNON\x09\x00\x00\x00", "transport version 9 is unknown"),
+        (b"PNON\x01\x00\xff\xff", "exceeds the limit of 4096"),
+        (b"GET / HT", "does not use the Pennon transport"),
+    ];
+    for (prefix, expected_message) in cases {
+        let mut stream = TcpStream::connect(&server.address).await.unwrap();
+        stream.write_all(prefix).await.unwrap();
+        let mut reply = Vec::new();
+        stream.read_to_end(&mut reply).await.unwrap();
+        assert!(String::from_utf8_lossy(&reply).contains(expected_message));
+    }
+}
+
+#[tokio::test]
+async fn hello_names_the_node() {
+    let (client_stream, mut server_stream) = duplex(1024);
+    tokio::spawn(async { Connection::open(client_stream, &build_node_credential("secret")).await });
+    let mut hello = Vec::new();
+    server_stream.read_buf(&mut hello).await.unwrap();
+    assert_eq!(parse_hello_node_id(&hello), Ok(Some(NodeId(7))));
+    assert!(parse_hello_node_id(&hello[..hello.len() - 1]).is_err());
+}
+
+#[tokio::test]
+async fn requests_and_connections_past_a_limit_are_refused_and_others_continue() {
+    let server = TestServer::start("127.0.0.1:0", |options| {
+        options.max_connection_count = 1;
+        options.max_request_bytes = 1 << 20;
+        options.request_budget = Arc::new(Semaphore::new(1 << 20));
+    });
+    let connection = server.connect().await.unwrap();
+    assert_eq!(get_error_kind(server.connect().await), ErrorKind::Overloaded);
+    let echo = async |size| connection.call(ECHO, build_bytes(size)).await;
+    assert_eq!(get_error_kind(echo(8 << 20).await), ErrorKind::LimitExceeded);
+
+    let waiting_reply = connection.send(ECHO_AFTER_GATE, build_bytes(900_000)).unwrap();
+    assert_eq!(get_error_kind(echo(900_000).await), ErrorKind::Overloaded);
+    assert_eq!(echo(100).await.unwrap(), build_bytes(100));
+    server.handler.gate.add_permits(1);
+    waiting_reply.await.unwrap();
+    assert_eq!(echo(900_000).await.unwrap(), build_bytes(900_000));
+}
+
+#[tokio::test]
+async fn shutdown_finishes_requests_in_flight_and_channel_reconnects() {
+    let server = TestServer::start_default();
+    let channel = server.build_channel(build_api_key());
+    let connection = channel.get_connection().await.unwrap();
+    let waiting_reply = connection.send(ECHO_AFTER_GATE, build_bytes(5)).unwrap();
+    connection.call(ECHO, Bytes::new()).await.unwrap();
+
+    server.shutdown.cancel();
+    assert_eq!(get_error_kind(connection.call(ECHO, Bytes::new()).await), ErrorKind::Unavailable);
+    server.handler.gate.add_permits(1);
+    assert_eq!(waiting_reply.await.unwrap(), build_bytes(5));
+    server.task.await.unwrap();
+    assert!(connection.call(ECHO, Bytes::new()).await.unwrap_err().kind.is_transient());
+
+    let _server = TestServer::start(&server.address, |_| {});
+    assert_eq!(channel.call(ECHO, build_bytes(6), TIMEOUT).await.unwrap(), build_bytes(6));
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeated_timeouts_close_a_silent_connection() {
+    let (client_stream, server_stream) = duplex(1024);
+    tokio::spawn(async {
+        let options = ServerOptions::new("secret", None)?;
+        serve_connection(server_stream, &*build_handler(), &options, &CancellationToken::new())
+            .await
+    });
+    let connection = Connection::open(client_stream, &build_api_key()).await.unwrap();
+    let waiting_reply = connection.send(ECHO_AFTER_GATE, Bytes::new()).unwrap();
+    connection.report_timeout();
+    tokio::time::advance(TIMEOUT).await;
+    connection.call(ECHO, Bytes::new()).await.unwrap();
+    connection.report_timeout();
+    assert!(!connection.is_closed(), "a reply arrived between the timeouts");
+    tokio::time::advance(TIMEOUT).await;
+    connection.report_timeout();
+    assert_eq!(get_error_kind(waiting_reply.await), ErrorKind::OutcomeUnknown);
+}
+
+#[tokio::test]
+async fn tls_carries_calls_only_for_a_trusted_certificate() {
+    let directory = tempfile::tempdir().unwrap();
+    let [trusted, untrusted] = ["trusted", "untrusted"].map(|name| {
+        let identity = rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap();
+        let path = directory.path().join(name);
+        std::fs::write(&path, identity.cert.pem() + &identity.signing_key.serialize_pem()).unwrap();
+        let path = Some(path);
+        TlsConfig { certificate_file: path.clone(), private_key_file: path.clone(), ca_file: path }
+    });
+    let server = TestServer::start("127.0.0.1:0", |options| {
+        *options = ServerOptions::new("secret", Some(&trusted)).unwrap();
+    });
+    let call = async |tls| {
+        let connector = Arc::new(TcpConnector::new(tls).unwrap());
+        let channel = Channel::new(&server.address, connector, build_api_key());
+        channel.call(ECHO, build_bytes(5 << 20), TIMEOUT).await
+    };
+    assert!(call(Some(&trusted)).await.unwrap() == build_bytes(5 << 20));
+    assert!(call(Some(&untrusted)).await.unwrap_err().message.contains("certificate"));
+    assert!(call(None).await.is_err());
+}
+
+/// The messages in `bytes`, read at most `read_size` bytes at a time. `None` is a refused one.
+fn parse_messages(bytes: &[u8], read_size: usize) -> io::Result<Vec<(u32, Option<Bytes>)>> {
+    let admit = |size| {
+        ensure!(size < 2 << 20, LimitExceeded, "too large");
+        Ok(None)
+    };
+    let (mut reader, mut messages) = (FrameReader::default(), Vec::new());
+    for mut chunk in bytes.chunks(read_size) {
+        while !chunk.is_empty() {
+            let result = reader.poll_fill(&mut Context::from_waker(Waker::noop()), &mut chunk);
+            assert!(matches!(result, Poll::Ready(Ok(true))));
+            while let Some(message) = reader.parse_message(admit)? {
+                messages.push((message.request_id, message.body.ok()));
+            }
+        }
+    }
+    Ok(messages)
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(64))]
+    #[test]
+    fn interleaved_messages_survive_any_read_size(
+        part_sizes in vec(vec(prop_oneof![0..40usize, 0..900_000usize], 0..4), 1..20),
+        read_size in prop_oneof![7..40usize, 40..300_000usize],
+    ) {
+        let (mut queue, mut bytes, mut expected) = (SendQueue::default(), Vec::new(), Vec::new());
+        for (request_id, sizes) in (0..).zip(part_sizes) {
+            let body = Body { parts: sizes.into_iter().map(build_bytes).collect() };
+            let size = body.get_size();
+            expected.push((request_id, (size < 2 << 20).then(|| body.clone().into_bytes())));
+            queue.push_interleaved(request_id, 0, body, size);
+        }
+        prop_assert!(queue.poll_send(&mut Context::from_waker(Waker::noop()), &mut bytes).is_ready());
+        let mut actual = parse_messages(&bytes, read_size).unwrap();
+        actual.sort();
+        prop_assert!(actual == expected);
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(20_000))]
+    /// Mostly zero bytes, so that many inputs hold plausible headers.
+    #[test]
+    fn arbitrary_bytes_parse_the_same_at_any_read_size(
+        bytes in vec(prop_oneof![30 => Just(0u8), 3 => 0u8..6, 1 => any::<u8>()], 1..400),
+        read_size in 1..30usize,
+    ) {
+        let expected = parse_messages(&bytes, bytes.len()).ok();
+        prop_assert_eq!(parse_messages(&bytes, read_size).ok(), expected);
+    }
+
+    #[test]
+    fn arbitrary_hello_gets_a_session_only_with_the_key(message in vec(any::<u8>(), 0..40)) {
+        let hello = [b"PNON\x01\x00", &[message.len() as u8, 0][..], &message].concat();
+        let mut stream = tokio::io::join(hello.as_slice(), Vec::new());
+        let handler = build_handler();
+        let handshake = handshake::perform_server_handshake(&mut stream, &*handler, "secret");
+        prop_assert_eq!(handshake.now_or_never().unwrap().is_ok(), message == b"\x00\x03key");
+    }
+}

@@ -1,0 +1,87 @@
+//! TLS settings, shared by the transport and the HTTP listeners.
+
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use pennon_core::{Error, Result, ensure, error};
+use rustls::{
+    ClientConfig, RootCertStore, ServerConfig,
+    crypto::{CryptoProvider, aws_lc_rs},
+    pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
+};
+use rustls_platform_verifier::BuilderVerifierExt;
+use serde::{Deserialize, Serialize};
+
+/// Paths of PEM files. A listener needs the certificate and its key; a client needs neither.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct TlsConfig {
+    /// The certificate chain, valid for the host of each advertised address.
+    pub certificate_file: Option<PathBuf>,
+    pub private_key_file: Option<PathBuf>,
+    /// The authorities that sign the certificates of other nodes. `None` selects the system's.
+    pub ca_file: Option<PathBuf>,
+}
+
+impl TlsConfig {
+    pub fn build_server_config(&self) -> Result<Arc<ServerConfig>> {
+        let (Some(certificate_file), Some(key_file)) =
+            (&self.certificate_file, &self.private_key_file)
+        else {
+            return Err(error!(
+                InvalidInput,
+                "a TLS listener needs tls.certificate_file and tls.private_key_file"
+            ));
+        };
+        let key = PrivateKeyDer::from_pem_file(key_file).map_err(|cause| {
+            error!(InvalidInput, "cannot read a private key from {}: {cause}", key_file.display())
+        })?;
+        let certificates = read_certificates(certificate_file)?;
+        ServerConfig::builder_with_provider(build_provider())
+            .with_safe_default_protocol_versions()
+            .and_then(|builder| builder.with_no_client_auth().with_single_cert(certificates, key))
+            .map(Arc::new)
+            .map_err(convert_tls_error)
+    }
+
+    pub fn build_client_config(&self) -> Result<Arc<ClientConfig>> {
+        let builder = ClientConfig::builder_with_provider(build_provider())
+            .with_safe_default_protocol_versions()
+            .map_err(convert_tls_error)?;
+        let builder = match &self.ca_file {
+            None => builder.with_platform_verifier().map_err(convert_tls_error)?,
+            Some(ca_file) => {
+                let mut roots = RootCertStore::empty();
+                for certificate in read_certificates(ca_file)? {
+                    roots.add(certificate).map_err(convert_tls_error)?;
+                }
+                builder.with_root_certificates(roots)
+            }
+        };
+        Ok(Arc::new(builder.with_no_client_auth()))
+    }
+}
+
+fn build_provider() -> Arc<CryptoProvider> {
+    let mut provider = aws_lc_rs::default_provider();
+    // Prefers the fastest cipher: encryption is most of what TLS adds to a fetch.
+    let fastest_suite = aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256;
+    provider.cipher_suites.sort_by_key(|suite| *suite != fastest_suite);
+    Arc::new(provider)
+}
+
+fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>> {
+    let file_name = path.display();
+    let certificates: Vec<_> =
+        CertificateDer::pem_file_iter(path).and_then(Iterator::collect).map_err(|cause| {
+            error!(InvalidInput, "cannot read certificates from {file_name}: {cause}")
+        })?;
+    ensure!(!certificates.is_empty(), InvalidInput, "{file_name} holds no PEM certificate");
+    Ok(certificates)
+}
+
+fn convert_tls_error(cause: rustls::Error) -> Error {
+    error!(InvalidInput, "invalid TLS configuration: {cause}")
+}
