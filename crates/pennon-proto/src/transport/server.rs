@@ -186,8 +186,8 @@ pub async fn serve_connection<H: Handler>(
     shutdown: &CancellationToken,
 ) -> Result<()> {
     let secret = &options.cluster_secret;
-    let handshake = || async { perform_server_handshake(&mut stream, handler, secret).await };
-    let session = run_handshake(handshake, shutdown).await?;
+    let session =
+        run_handshake(|| perform_server_handshake(&mut stream, handler, secret), shutdown).await?;
     let handle = |method, body| handler.handle(&session, method, body);
     // Polling a token locks it, so each connection polls its own.
     answer_requests(stream, handle, options, &shutdown.child_token())
