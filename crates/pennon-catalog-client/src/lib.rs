@@ -1,1 +1,7 @@
 //! The connection of a cache node to the catalog: commits, change feed and read barrier.
+
+mod client;
+mod config;
+
+pub use client::CatalogClient;
+pub use config::{CatalogClientConfig, FeedSink};

@@ -48,6 +48,8 @@ pub struct TableInfo {
     pub is_created: bool,
     /// How long a version stays readable after it is replaced.
     pub retention_s: u64,
+    /// True while a compaction lease is held. The leader then rejects compactions.
+    pub is_compaction_paused: bool,
     pub tags: OrdMap<String, Version>,
     pub properties: OrdMap<String, String>,
 }

@@ -1,5 +1,6 @@
 //! Wire messages and transports.
 
 mod fetch_reply;
+pub mod catalog;
 pub mod service;
 pub mod transport;

@@ -1,0 +1,65 @@
+//! The configuration of a catalog node.
+
+use std::path::PathBuf;
+
+use pennon_core::NodeId;
+use pennon_store::StoreConfig;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PeerConfig {
+    pub id: NodeId,
+    /// The `host:port` at which other nodes reach it.
+    pub address: String,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct CatalogConfig {
+    pub node_id: NodeId,
+    pub data_dir: PathBuf,
+    /// The `host:port` to listen on.
+    pub rpc_address: String,
+    /// Every voter with its advertised address, this node included.
+    pub peers: Vec<PeerConfig>,
+    /// Allows this node to create a cluster, which it does only if the disks of all `peers` are
+    /// empty.
+    pub create_cluster: bool,
+    pub cluster_secret: String,
+    pub store: StoreConfig,
+    /// How long a version stays readable after it is replaced, unless its table sets a retention.
+    pub default_retention_s: u64,
+    /// How long transaction ids are remembered, and the least length of the conflict window.
+    pub transaction_lifetime_s: u64,
+    pub archive_interval_ms: u64,
+    pub cleanup_interval_ms: u64,
+    /// The age at which an object in a table's directory that no commit references is deleted. It
+    /// bounds the duration of one upload or index build.
+    pub orphan_age_s: u64,
+    /// A cache node that sends no heartbeat for this long is marked unreachable.
+    pub node_timeout_ms: u64,
+    /// How long a cache node is unreachable before its tables are copied to other nodes.
+    pub replication_delay_s: u64,
+}
+
+impl Default for CatalogConfig {
+    fn default() -> Self {
+        Self {
+            node_id: NodeId(1),
+            data_dir: PathBuf::new(),
+            rpc_address: "127.0.0.1:7400".into(),
+            peers: Vec::new(),
+            create_cluster: false,
+            cluster_secret: String::new(),
+            store: StoreConfig::default(),
+            default_retention_s: 7 * 24 * 3600,
+            transaction_lifetime_s: 120,
+            archive_interval_ms: 10_000,
+            cleanup_interval_ms: 30_000,
+            orphan_age_s: 24 * 3600,
+            node_timeout_ms: 900,
+            replication_delay_s: 60,
+        }
+    }
+}

@@ -1,0 +1,197 @@
+//! Messages between a cache node and the catalog.
+
+mod command;
+mod feed;
+
+use std::sync::Arc;
+
+pub use command::*;
+pub use feed::*;
+use pennon_core::{
+    CacheNodeInfo, CommitRequest, Delta, Error, NodeId, TableId, TableState, TransactionId, Version,
+};
+use serde::{Deserialize, Serialize};
+
+/// The transport methods of a catalog node. Only the leader answers those not marked otherwise.
+pub mod method {
+    /// Any node. `()` to `Option<(NodeId, String)>`: the leader that it knows, with its address.
+    pub const FIND_LEADER: u8 = 128;
+    /// `Vec<CommitOperation>` to `Vec<Result<Vec<CommitResult>>>`.
+    pub const COMMIT: u8 = 129;
+    /// `(TransactionId, Command)` to `CommandResult`.
+    pub const EXECUTE: u8 = 130;
+    /// `Query` to `QueryResult`.
+    pub const QUERY: u8 = 131;
+    /// `OpenSession` to `SessionPosition`.
+    pub const OPEN_SESSION: u8 = 132;
+    /// `SessionPosition` to `FeedBatch`.
+    pub const POLL_FEED: u8 = 133;
+    /// `ChangeSubscriptions` to `SessionPosition`.
+    pub const CHANGE_SUBSCRIPTIONS: u8 = 134;
+    /// `SessionId` to `BarrierReply`.
+    pub const READ_BARRIER: u8 = 135;
+    /// `Heartbeat` to `()`.
+    pub const HEARTBEAT: u8 = 136;
+    /// Any node. `()` to `CatalogStatus`.
+    pub const GET_STATUS: u8 = 137;
+    /// Any node. `()` to `()`: the operator's override of the restart rule.
+    pub const FORCE_ADMISSION: u8 = 138;
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum CommitOperation {
+    /// Commits to distinct tables. All land in one log entry, or none does.
+    Commit(Vec<CommitRequest>),
+    /// Records a final rejection, unless the transaction already has an outcome.
+    Reject { transaction_id: TransactionId, table_id: TableId, error: Error },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Query {
+    TableState { table_id: TableId, version: Version },
+    Delta { table_id: TableId, version: Version },
+    Versions { table_id: TableId, range: VersionRange },
+    TableStatus { table_id: TableId },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum QueryResult {
+    TableState(TableState),
+    Delta(Arc<Delta>),
+    Versions(Vec<VersionInfo>),
+    TableStatus(TableStatus),
+}
+
+/// One page of a table's retained versions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VersionRange {
+    /// The page starts after this version in the order of the listing.
+    pub after: Option<Version>,
+    /// At most [`Self::MAX_LIMIT`] versions are returned. A shorter page is the last one.
+    pub limit: usize,
+    pub is_descending: bool,
+}
+
+impl VersionRange {
+    pub const MAX_LIMIT: usize = 100_000;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum OperationKind {
+    Create,
+    Append,
+    Upsert,
+    Delete,
+    Compaction,
+    Lance,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VersionInfo {
+    pub version: Version,
+    pub transaction_id: TransactionId,
+    pub timestamp_ms: u64,
+    pub operation: OperationKind,
+}
+
+impl From<&Delta> for VersionInfo {
+    fn from(delta: &Delta) -> Self {
+        use pennon_core::Operation;
+        let operation = match delta.operation {
+            Operation::Create => OperationKind::Create,
+            Operation::Append => OperationKind::Append,
+            Operation::Upsert => OperationKind::Upsert,
+            Operation::Delete => OperationKind::Delete,
+            Operation::Compaction => OperationKind::Compaction,
+            Operation::Lance { .. } => OperationKind::Lance,
+        };
+        let Delta { version, transaction_id, timestamp_ms, .. } = *delta;
+        Self { version, transaction_id, timestamp_ms, operation }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TableStatus {
+    pub version: Version,
+    /// The newest version in the archive, or version 0. Only archived versions may be exported.
+    pub archived_version: Version,
+    pub exported_version: Option<Version>,
+    pub fragment_count: u64,
+    /// The size of the data files of the head.
+    pub size_bytes: u64,
+    /// Files that the head no longer references and that cleanup has not yet released.
+    pub garbage_file_count: u64,
+}
+
+/// The use of one table on one cache node.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TableLoad {
+    pub table_id: TableId,
+    pub fetches_per_s: f32,
+    pub cached_bytes: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct LoadReport {
+    /// The bytes of row pages that the node can hold: its disk budget, or else its RAM budget.
+    pub capacity_bytes: u64,
+    pub tables: Vec<TableLoad>,
+    /// The shards for which the node is in `warming_nodes` and that it has finished loading.
+    pub warmed_shards: Vec<(TableId, u32)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Heartbeat {
+    pub node: CacheNodeInfo,
+    /// Differs after each start of the node.
+    pub incarnation: u64,
+    /// The node's Unix time.
+    pub timestamp_ms: u64,
+    /// Present when it has changed, and in the first heartbeat of a session.
+    pub report: Option<LoadReport>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CatalogMemberStatus {
+    pub id: NodeId,
+    pub address: String,
+    pub is_voter: bool,
+    pub is_reachable: bool,
+    /// Whether the restart rule lets the node vote.
+    pub is_admitted: bool,
+    /// Why a reachable node is not admitted.
+    pub waiting_reason: Option<String>,
+    pub applied_index: Option<u64>,
+}
+
+/// The catalog as one of its nodes sees it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CatalogStatus {
+    pub leader_id: Option<NodeId>,
+    pub term: u64,
+    pub members: Vec<CatalogMemberStatus>,
+    pub backlog: Backlog,
+    /// The last load report of each cache node. Empty unless the leader answered.
+    pub cache_nodes: Vec<CacheNodeUsage>,
+}
+
+/// Totals over all tables.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Backlog {
+    pub table_count: u64,
+    pub fragment_count: u64,
+    /// Versions that the catalog holds in memory.
+    pub recent_version_count: u64,
+    pub unarchived_version_count: u64,
+    pub garbage_file_count: u64,
+    pub transaction_count: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CacheNodeUsage {
+    pub id: NodeId,
+    pub capacity_bytes: u64,
+    pub cached_bytes: u64,
+    pub fetches_per_s: u64,
+}

@@ -1,0 +1,160 @@
+//! Changes to the catalog other than commits.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use pennon_core::{
+    ApiKeyHash, ApiKeyInfo, Delta, LeaseId, NamespacePath, NodeId, Result, TableId, TableInfo,
+    TableName, TableState, Version, error,
+};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LeaseKind {
+    /// Retains one version.
+    Reader(Version),
+    /// Suspends compaction of the table.
+    Compaction,
+}
+
+/// An existing Lance table. The catalog replaces the table ids in `oldest_state` and `deltas`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Registration {
+    pub name: TableName,
+    pub location: String,
+    pub oldest_state: TableState,
+    /// The consecutive versions after `oldest_state`. Their retention starts at registration.
+    pub deltas: Vec<Delta>,
+    pub tags: BTreeMap<String, Version>,
+    pub properties: BTreeMap<String, String>,
+}
+
+/// Answered with [`CommandResult::Done`] unless the variant says otherwise.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Command {
+    /// The parent namespace must exist.
+    CreateNamespace {
+        path: NamespacePath,
+        properties: BTreeMap<String, String>,
+    },
+    /// The namespace must be empty.
+    DropNamespace {
+        path: NamespacePath,
+    },
+    /// Reserves a name, an id, a location and a placement for `Intent::Create` or a Lance client's
+    /// first commit. Answered with [`CommandResult::Table`].
+    DeclareTable {
+        name: TableName,
+        /// `None` selects the cluster's default.
+        retention_s: Option<u64>,
+        properties: BTreeMap<String, String>,
+    },
+    /// Cleanup later deletes everything under the table's location.
+    DropTable {
+        table_id: TableId,
+    },
+    RenameTable {
+        table_id: TableId,
+        new_name: TableName,
+    },
+    /// Answered with [`CommandResult::Table`]. The head counts as exported.
+    RegisterTable(Box<Registration>),
+    /// Forgets a table and keeps its files. Fails with `Conflict` unless the head is exported.
+    DeregisterTable {
+        table_id: TableId,
+    },
+    CreateTag {
+        table_id: TableId,
+        tag: String,
+        version: Version,
+    },
+    UpdateTag {
+        table_id: TableId,
+        tag: String,
+        version: Version,
+    },
+    DeleteTag {
+        table_id: TableId,
+        tag: String,
+    },
+    SetRetention {
+        table_id: TableId,
+        retention_s: u64,
+    },
+    /// Answered with [`CommandResult::Lease`].
+    AcquireLease {
+        table_id: TableId,
+        kind: LeaseKind,
+        duration_s: u64,
+    },
+    RenewLease {
+        table_id: TableId,
+        lease_id: LeaseId,
+        duration_s: u64,
+    },
+    ReleaseLease {
+        table_id: TableId,
+        lease_id: LeaseId,
+    },
+    /// Pins an archived version, not older than the exported one, as the exported version.
+    /// `object_keys` lists each object that this or an earlier export wrote and that the version
+    /// needs: manifest, deletion files and standalone copies of shared files. Cleanup deletes the
+    /// objects that only the previous export listed. Hold a reader lease while writing them.
+    RecordExport {
+        table_id: TableId,
+        version: Version,
+        object_keys: Vec<String>,
+    },
+    CreateApiKey {
+        hash: ApiKeyHash,
+        info: ApiKeyInfo,
+    },
+    RevokeApiKey {
+        name: String,
+    },
+    /// A draining node's tables move to other nodes, which are warmed first.
+    SetDraining {
+        node_id: NodeId,
+        is_draining: bool,
+    },
+    /// Forgets a cache node. A node that still runs joins again.
+    RemoveCacheNode {
+        node_id: NodeId,
+    },
+    AddVoter {
+        node_id: NodeId,
+        address: String,
+    },
+    RemoveVoter {
+        node_id: NodeId,
+    },
+    /// Returns once everything committed before it is in the archive.
+    Archive,
+    /// Adds the namespaces, tables and API keys of the newest archive that was written before this
+    /// cluster was created. Answered with [`CommandResult::Restored`].
+    Restore,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CommandResult {
+    Done,
+    Table(Arc<TableInfo>),
+    Lease(LeaseId),
+    /// Each table with the version that it was restored to.
+    Restored(Vec<(TableName, Version)>),
+}
+
+impl CommandResult {
+    pub fn into_table(self) -> Result<Arc<TableInfo>> {
+        let Self::Table(info) = self else {
+            return Err(error!(InvalidInput, "the transaction id belongs to another command"));
+        };
+        Ok(info)
+    }
+
+    pub fn into_lease(self) -> Result<LeaseId> {
+        let Self::Lease(lease_id) = self else {
+            return Err(error!(InvalidInput, "the transaction id belongs to another command"));
+        };
+        Ok(lease_id)
+    }
+}

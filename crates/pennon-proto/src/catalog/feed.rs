@@ -1,0 +1,126 @@
+//! The change feed. A session is an ordered queue of events on the leader for one cache node.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use imbl::OrdMap;
+use pennon_core::{
+    ApiKeyHash, ApiKeyInfo, CacheNodeInfo, ClusterMetadata, Delta, NamespacePath, NodeId,
+    TableHistory, TableId, TableInfo, TablePlacement, TransactionId, Version,
+};
+use serde::{Deserialize, Serialize};
+
+/// Random, so that no leader takes another's session for its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SessionId(pub u64);
+
+/// The first `event_count` events of a session.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SessionPosition {
+    pub session_id: SessionId,
+    pub event_count: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Subscription {
+    pub table_id: TableId,
+    /// The head that the subscriber holds.
+    pub known_head: Option<(Version, TransactionId)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OpenSession {
+    pub known_metadata_version: Option<u64>,
+    pub subscriptions: Vec<Subscription>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChangeSubscriptions {
+    pub session_id: SessionId,
+    pub added_tables: Vec<TableId>,
+    pub removed_tables: Vec<TableId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BarrierReply {
+    /// These events hold everything committed before the request was sent.
+    pub event_count: u64,
+    /// The time that the node should leave between two barrier requests.
+    pub min_interval_us: u32,
+}
+
+/// The events after the polled position, each an encoded [`FeedEvent`]. It is empty if none
+/// arrived within [`Self::MAX_WAIT_MS`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FeedBatch {
+    pub events: Vec<Bytes>,
+}
+
+impl FeedBatch {
+    pub const MAX_WAIT_MS: u64 = 1000;
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum FeedEvent {
+    Metadata {
+        version: u64,
+        metadata: Box<ClusterMetadata>,
+    },
+    MetadataChanges {
+        version: u64,
+        changes: Vec<MetadataChange>,
+    },
+    InstallTable(Box<TableHistory>),
+    Delta(Arc<Delta>),
+    /// The table does not exist. The subscription has ended.
+    DropTable(TableId),
+}
+
+/// Sets one entry of [`ClusterMetadata`], or removes it if the value is `None`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MetadataChange {
+    Namespace(NamespacePath, Option<OrdMap<String, String>>),
+    Table(TableId, Option<Arc<TableInfo>>),
+    CacheNode(NodeId, Option<CacheNodeInfo>),
+    Reachability { node_id: NodeId, is_reachable: bool },
+    Placement(TableId, Option<Arc<TablePlacement>>),
+    ApiKey(ApiKeyHash, Option<ApiKeyInfo>),
+}
+
+impl MetadataChange {
+    pub fn apply_to(self, metadata: &mut ClusterMetadata) {
+        if matches!(self, Self::CacheNode(..) | Self::Reachability { .. } | Self::Placement(..)) {
+            metadata.placement_epoch += 1;
+        }
+        match self {
+            Self::Namespace(path, value) => set_entry(&mut metadata.namespaces, path, value),
+            Self::Table(table_id, info) => {
+                if let Some(previous_info) = metadata.tables.get(&table_id) {
+                    metadata.table_ids.remove(&previous_info.name);
+                }
+                if let Some(info) = &info {
+                    metadata.table_ids.insert(info.name.clone(), table_id);
+                }
+                set_entry(&mut metadata.tables, table_id, info);
+            }
+            Self::CacheNode(node_id, info) => set_entry(&mut metadata.cache_nodes, node_id, info),
+            Self::Reachability { node_id, is_reachable: true } => {
+                metadata.unreachable_nodes.remove(&node_id);
+            }
+            Self::Reachability { node_id, is_reachable: false } => {
+                metadata.unreachable_nodes.insert(node_id);
+            }
+            Self::Placement(table_id, value) => {
+                set_entry(&mut metadata.placements, table_id, value)
+            }
+            Self::ApiKey(hash, info) => set_entry(&mut metadata.api_keys, hash, info),
+        }
+    }
+}
+
+fn set_entry<K: Ord + Clone, V: Clone>(map: &mut OrdMap<K, V>, key: K, value: Option<V>) {
+    match value {
+        Some(value) => map.insert(key, value),
+        None => map.remove(&key),
+    };
+}
