@@ -3,12 +3,14 @@
 use std::{sync::Arc, time::Duration};
 
 use pennon_core::{CacheNodeInfo, Delta, TableHistory, TableId};
+use pennon_proto::transport::TlsConfig;
 
 #[derive(Clone)]
 pub struct CatalogClientConfig {
     /// The RPC addresses of some catalog nodes. The client learns the leader's from them.
     pub addresses: Vec<String>,
     pub cluster_secret: String,
+    pub tls: Option<TlsConfig>,
     /// The cache node that the client registers and sends heartbeats for. `None` for a tool.
     pub node: Option<CacheNodeInfo>,
     /// How long a read barrier or a subscription waits for a leader.
@@ -22,6 +24,7 @@ impl CatalogClientConfig {
         Self {
             addresses,
             cluster_secret,
+            tls: None,
             node: None,
             barrier_timeout: Duration::from_secs(3),
             request_timeout: Duration::from_secs(5),

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use pennon_core::NodeId;
+use pennon_proto::transport::TlsConfig;
 use pennon_store::StoreConfig;
 use serde::{Deserialize, Serialize};
 
@@ -27,6 +28,7 @@ pub struct CatalogConfig {
     /// empty.
     pub create_cluster: bool,
     pub cluster_secret: String,
+    pub tls: Option<TlsConfig>,
     pub store: StoreConfig,
     /// How long a version stays readable after it is replaced, unless its table sets a retention.
     pub default_retention_s: u64,
@@ -52,6 +54,7 @@ impl Default for CatalogConfig {
             peers: Vec::new(),
             create_cluster: false,
             cluster_secret: String::new(),
+            tls: None,
             store: StoreConfig::default(),
             default_retention_s: 7 * 24 * 3600,
             transaction_lifetime_s: 120,
