@@ -2,6 +2,9 @@
 
 use std::fmt;
 
+use object_store::aws::{AmazonS3, AmazonS3Builder};
+use object_store::{ClientOptions, RetryConfig};
+use pennon_core::{Result, ensure, error};
 use serde::{Deserialize, Serialize};
 
 /// An S3 bucket. Nothing is read from `AWS_*` variables or from a metadata service unless
@@ -21,9 +24,14 @@ pub struct StoreConfig {
     pub max_concurrent_requests: usize,
     /// How long an operation is retried before it fails with `Unavailable`.
     pub retry_timeout_ms: u64,
-    /// The PUTs a second that this process aims to spend on commits, duplicates included. A higher
-    /// rate lowers commit latency and raises the store's bill.
+    /// The PUTs a second that this process may spend on commits, duplicates included. It sends
+    /// more only to keep up one PUT for `shared_files_per_put` commits.
     pub shared_puts_per_s: f64,
+    /// This many waiting files are uploaded at once, whatever `shared_puts_per_s` allows.
+    pub shared_files_per_put: usize,
+    /// Sends each commit's file in two PUTs and uses the first that the store confirms. This
+    /// lowers latency and masks errors, and doubles the bytes of small files in the store.
+    pub duplicate_shared_files: bool,
 }
 
 impl Default for StoreConfig {
@@ -37,8 +45,56 @@ impl Default for StoreConfig {
             use_environment_credentials: false,
             max_concurrent_requests: 512,
             retry_timeout_ms: 10_000,
-            shared_puts_per_s: 200.0,
+            shared_puts_per_s: 90.0,
+            shared_files_per_put: 7,
+            duplicate_shared_files: true,
         }
+    }
+}
+
+impl StoreConfig {
+    /// Builds a client that sends each request once and sets no timeout: [`crate::Store`] does both.
+    pub(crate) fn build_client(&self) -> Result<AmazonS3> {
+        let endpoint = &self.endpoint;
+        ensure!(
+            url::Url::parse(endpoint).is_ok_and(|url| ["http", "https"].contains(&url.scheme())),
+            InvalidInput,
+            "store.endpoint {endpoint:?} must be an http or https URL"
+        );
+        ensure!(
+            self.max_concurrent_requests > 0
+                && self.shared_files_per_put > 0
+                && self.shared_puts_per_s >= 1.0,
+            InvalidInput,
+            "store.max_concurrent_requests, store.shared_files_per_put and store.shared_puts_per_s must be at least 1"
+        );
+        let builder = if self.use_environment_credentials {
+            AmazonS3Builder::from_env()
+        } else {
+            // Without keys, object_store would ask the instance metadata service.
+            ensure!(
+                !self.access_key_id.is_empty() && !self.secret_access_key.is_empty(),
+                InvalidInput,
+                "set store.access_key_id and store.secret_access_key, or store.use_environment_credentials"
+            );
+            AmazonS3Builder::new()
+                .with_access_key_id(&self.access_key_id)
+                .with_secret_access_key(&self.secret_access_key)
+        };
+        let is_plain_http = endpoint.starts_with("http:");
+        let options = ClientOptions::new()
+            .with_allow_http(is_plain_http)
+            .with_timeout_disabled()
+            .with_pool_idle_timeout(std::time::Duration::from_secs(15));
+        builder
+            .with_client_options(options)
+            .with_endpoint(endpoint)
+            .with_bucket_name(&self.bucket)
+            .with_region(&self.region)
+            .with_unsigned_payload(true)
+            .with_retry(RetryConfig { max_retries: 0, ..Default::default() })
+            .build()
+            .map_err(|cause| error!(InvalidInput, "invalid store configuration: {cause}"))
     }
 }
 

@@ -1,0 +1,494 @@
+//! The S3 operations.
+
+use std::collections::{BTreeMap, HashMap};
+use std::fs::File;
+use std::io::{self, Read, Seek};
+use std::sync::Arc;
+use std::time::{Duration, Instant, UNIX_EPOCH};
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use s3s::dto::*;
+use s3s::{S3, S3Error, S3Request, S3Response, S3Result, s3_error};
+
+use crate::objects::{ObjectMetadata, ObjectWriter, Objects, StagedFile};
+
+/// Bodies move between the network and the disk in pieces of this size.
+const CHUNK_BYTES: usize = 1 << 20;
+const MIN_PART_BYTES: u64 = 5 << 20;
+const MAX_PART_NUMBER: i32 = 10_000;
+const MAX_KEY_COUNT: usize = 1000;
+/// An unfinished multipart upload is deleted after this time, or by a restart.
+const UPLOAD_LIFETIME: Duration = Duration::from_secs(3600);
+
+struct MultipartUpload {
+    key: String,
+    started_at: Instant,
+    parts: BTreeMap<i32, Arc<StagedFile>>,
+}
+
+pub(crate) struct Bucket {
+    name: String,
+    objects: Arc<Objects>,
+    /// By upload id, which becomes the file id of the object.
+    uploads: Mutex<HashMap<u64, MultipartUpload>>,
+}
+
+/// Lets `?` convert both kinds of error in a blocking task.
+struct Failure(S3Error);
+
+impl From<io::Error> for Failure {
+    fn from(cause: io::Error) -> Self {
+        tracing::error!(%cause, "the simulator's disk failed");
+        Self(s3_error!(InternalError, "{cause}"))
+    }
+}
+
+impl From<S3Error> for Failure {
+    fn from(error: S3Error) -> Self {
+        Self(error)
+    }
+}
+
+impl Bucket {
+    pub fn new(name: String, objects: Arc<Objects>) -> Self {
+        Self { name, objects, uploads: Mutex::default() }
+    }
+
+    fn check_name(&self, bucket: &str) -> S3Result {
+        (bucket == self.name)
+            .then_some(())
+            .ok_or_else(|| s3_error!(NoSuchBucket, "the only bucket is {}", self.name))
+    }
+
+    async fn run_blocking<T: Send + 'static>(
+        &self,
+        operation: impl FnOnce(&Objects) -> Result<T, Failure> + Send + 'static,
+    ) -> S3Result<T> {
+        let objects = self.objects.clone();
+        let result = tokio::task::spawn_blocking(move || operation(&objects)).await;
+        result.map_err(S3Error::internal_error)?.map_err(|failure| failure.0)
+    }
+
+    /// Writes `body` to a new file, and calls `finish` in the task that writes its last chunk.
+    async fn receive_body<T: Send + 'static>(
+        &self,
+        key: String,
+        body: Option<StreamingBlob>,
+        finish: impl FnOnce(&Objects, ObjectWriter) -> Result<T, Failure> + Send + 'static,
+    ) -> S3Result<T> {
+        let write_chunks =
+            move |objects: &Objects, writer: Option<ObjectWriter>, chunks: Vec<Bytes>| {
+                let mut writer = writer
+                    .map_or_else(|| objects.create_file(key, objects.allocate_file_id()), Ok)?;
+                chunks.iter().try_for_each(|chunk| writer.append_bytes(chunk))?;
+                Ok::<_, Failure>(writer)
+            };
+        let mut body = stream::iter(body).flatten();
+        let (mut writer, mut chunks, mut buffered_bytes) = (None, Vec::new(), 0);
+        while let Some(chunk) =
+            body.try_next().await.map_err(|cause| s3_error!(IncompleteBody, "{cause}"))?
+        {
+            buffered_bytes += chunk.len();
+            chunks.push(chunk);
+            if buffered_bytes >= CHUNK_BYTES {
+                let (write_chunks, chunks) = (write_chunks.clone(), std::mem::take(&mut chunks));
+                writer = Some(
+                    self.run_blocking(move |objects| write_chunks(objects, writer, chunks)).await?,
+                );
+                buffered_bytes = 0;
+            }
+        }
+        self.run_blocking(move |objects| finish(objects, write_chunks(objects, writer, chunks)?))
+            .await
+    }
+
+    fn access_upload<T>(
+        &self,
+        key: &str,
+        upload_id: &str,
+        access: impl FnOnce(&mut MultipartUpload) -> T,
+    ) -> S3Result<T> {
+        let mut uploads = self.uploads.lock();
+        let upload =
+            uploads.get_mut(&parse_upload_id(upload_id)?).filter(|upload| upload.key == key);
+        upload.map(access).ok_or_else(|| s3_error!(NoSuchUpload))
+    }
+
+    async fn remove_upload(&self, upload_id: u64) -> S3Result {
+        let upload = self.uploads.lock().remove(&upload_id);
+        self.run_blocking(move |_| Ok(upload.map(drop))).await.map(drop)
+    }
+}
+
+#[async_trait::async_trait]
+impl S3 for Bucket {
+    async fn head_bucket(
+        &self,
+        request: S3Request<HeadBucketInput>,
+    ) -> S3Result<S3Response<HeadBucketOutput>> {
+        self.check_name(&request.input.bucket).map(|()| S3Response::new(Default::default()))
+    }
+
+    async fn create_bucket(
+        &self,
+        request: S3Request<CreateBucketInput>,
+    ) -> S3Result<S3Response<CreateBucketOutput>> {
+        self.check_name(&request.input.bucket).map(|()| S3Response::new(Default::default()))
+    }
+
+    async fn head_object(
+        &self,
+        request: S3Request<HeadObjectInput>,
+    ) -> S3Result<S3Response<HeadObjectOutput>> {
+        let input = request.input;
+        self.check_name(&input.bucket)?;
+        let metadata = self.objects.get_metadata(&input.key).ok_or_else(|| s3_error!(NoSuchKey))?;
+        check_read_conditions(metadata, &input.if_match, &input.if_none_match)?;
+        Ok(S3Response::new(HeadObjectOutput {
+            content_length: Some(metadata.size_bytes as i64),
+            e_tag: Some(format_etag(metadata.file_id)),
+            last_modified: Some(get_timestamp(metadata)),
+            ..Default::default()
+        }))
+    }
+
+    async fn get_object(
+        &self,
+        request: S3Request<GetObjectInput>,
+    ) -> S3Result<S3Response<GetObjectOutput>> {
+        let GetObjectInput { bucket, key, range, if_match, if_none_match, .. } = request.input;
+        self.check_name(&bucket)?;
+        let output = self.run_blocking(move |objects| {
+            let (metadata, mut file) =
+                objects.open_object(&key)?.ok_or_else(|| s3_error!(NoSuchKey))?;
+            check_read_conditions(metadata, &if_match, &if_none_match)?;
+            let size_bytes = metadata.size_bytes;
+            let checked_range =
+                range.map(|range| range.check(size_bytes)).transpose().map_err(S3Error::from)?;
+            let std::ops::Range { start, end } = checked_range.unwrap_or(0..size_bytes);
+            file.seek_relative(start as i64)?;
+            Ok(GetObjectOutput {
+                body: Some(stream_file(file.take(end - start))?),
+                content_length: Some((end - start) as i64),
+                content_range: range
+                    .map(|_| format!("bytes {start}-{}/{size_bytes}", end.saturating_sub(1))),
+                e_tag: Some(format_etag(metadata.file_id)),
+                last_modified: Some(get_timestamp(metadata)),
+                ..Default::default()
+            })
+        });
+        output.await.map(S3Response::new)
+    }
+
+    async fn put_object(
+        &self,
+        request: S3Request<PutObjectInput>,
+    ) -> S3Result<S3Response<PutObjectOutput>> {
+        let PutObjectInput { bucket, key, body, if_match, if_none_match, .. } = request.input;
+        self.check_name(&bucket)?;
+        let commit = move |objects: &Objects, writer| {
+            objects.commit_file(writer, |current| {
+                check_write_conditions(current, &if_match, &if_none_match)
+            })
+        };
+        let e_tag = Some(format_etag(self.receive_body(key, body, commit).await?.file_id));
+        Ok(S3Response::new(PutObjectOutput { e_tag, ..Default::default() }))
+    }
+
+    async fn copy_object(
+        &self,
+        request: S3Request<CopyObjectInput>,
+    ) -> S3Result<S3Response<CopyObjectOutput>> {
+        let CopyObjectInput { bucket, key, copy_source, .. } = request.input;
+        let CopySource::Bucket { bucket: source_bucket, key: source_key, .. } = copy_source else {
+            return Err(s3_error!(NotImplemented, "the copy source must be a bucket and a key"));
+        };
+        self.check_name(&bucket).and(self.check_name(&source_bucket))?;
+        let copy = self.run_blocking(move |objects| {
+            let (_, source) =
+                objects.open_object(&source_key)?.ok_or_else(|| s3_error!(NoSuchKey))?;
+            let mut writer = objects.create_file(key, objects.allocate_file_id())?;
+            writer.append(source)?;
+            objects.commit_file(writer, |_| Ok(()))
+        });
+        let metadata = copy.await?;
+        let result = CopyObjectResult {
+            e_tag: Some(format_etag(metadata.file_id)),
+            last_modified: Some(get_timestamp(metadata)),
+            ..Default::default()
+        };
+        Ok(S3Response::new(CopyObjectOutput {
+            copy_object_result: Some(result),
+            ..Default::default()
+        }))
+    }
+
+    async fn delete_object(
+        &self,
+        request: S3Request<DeleteObjectInput>,
+    ) -> S3Result<S3Response<DeleteObjectOutput>> {
+        let DeleteObjectInput { bucket, key, .. } = request.input;
+        self.check_name(&bucket)?;
+        self.run_blocking(move |objects| Ok(objects.delete_object(&key)?)).await?;
+        Ok(S3Response::new(Default::default()))
+    }
+
+    async fn delete_objects(
+        &self,
+        request: S3Request<DeleteObjectsInput>,
+    ) -> S3Result<S3Response<DeleteObjectsOutput>> {
+        let DeleteObjectsInput { bucket, delete, .. } = request.input;
+        self.check_name(&bucket)?;
+        if delete.objects.len() > MAX_KEY_COUNT {
+            return Err(s3_error!(
+                MalformedXML,
+                "one request deletes at most {MAX_KEY_COUNT} objects"
+            ));
+        }
+        let deleted = self.run_blocking(move |objects| {
+            let delete_object = |identifier: ObjectIdentifier| {
+                objects.delete_object(&identifier.key)?;
+                Ok(DeletedObject { key: Some(identifier.key), ..Default::default() })
+            };
+            delete.objects.into_iter().map(delete_object).collect()
+        });
+        let deleted = Some(deleted.await?).filter(|_| delete.quiet != Some(true));
+        Ok(S3Response::new(DeleteObjectsOutput { deleted, ..Default::default() }))
+    }
+
+    async fn list_objects_v2(
+        &self,
+        request: S3Request<ListObjectsV2Input>,
+    ) -> S3Result<S3Response<ListObjectsV2Output>> {
+        let input = request.input;
+        self.check_name(&input.bucket)?;
+        let max_count = input
+            .max_keys
+            .map_or(MAX_KEY_COUNT, |count| (count.max(0) as usize).min(MAX_KEY_COUNT));
+        let listing = self.objects.list_objects(
+            input.prefix.as_deref().unwrap_or_default(),
+            input.delimiter.as_deref().unwrap_or_default(),
+            input
+                .continuation_token
+                .as_deref()
+                .or(input.start_after.as_deref())
+                .unwrap_or_default(),
+            max_count,
+        );
+        let describe_object = |(key, metadata): (String, ObjectMetadata)| Object {
+            key: Some(key),
+            size: Some(metadata.size_bytes as i64),
+            e_tag: Some(format_etag(metadata.file_id)),
+            last_modified: Some(get_timestamp(metadata)),
+            ..Default::default()
+        };
+        Ok(S3Response::new(ListObjectsV2Output {
+            name: Some(input.bucket),
+            prefix: input.prefix,
+            delimiter: input.delimiter,
+            max_keys: Some(max_count as i32),
+            key_count: Some((listing.objects.len() + listing.common_prefixes.len()) as i32),
+            is_truncated: Some(listing.next_start_after.is_some()),
+            next_continuation_token: listing.next_start_after,
+            contents: Some(listing.objects.into_iter().map(describe_object).collect()),
+            common_prefixes: Some(
+                listing
+                    .common_prefixes
+                    .into_iter()
+                    .map(|prefix| CommonPrefix { prefix: Some(prefix) })
+                    .collect(),
+            ),
+            ..Default::default()
+        }))
+    }
+
+    async fn create_multipart_upload(
+        &self,
+        request: S3Request<CreateMultipartUploadInput>,
+    ) -> S3Result<S3Response<CreateMultipartUploadOutput>> {
+        let CreateMultipartUploadInput { bucket, key, .. } = request.input;
+        self.check_name(&bucket)?;
+        let upload_id = self.objects.allocate_file_id();
+        let mut uploads = self.uploads.lock();
+        uploads.retain(|_, upload| upload.started_at.elapsed() < UPLOAD_LIFETIME);
+        uploads.insert(
+            upload_id,
+            MultipartUpload {
+                key: key.clone(),
+                started_at: Instant::now(),
+                parts: BTreeMap::new(),
+            },
+        );
+        Ok(S3Response::new(CreateMultipartUploadOutput {
+            bucket: Some(bucket),
+            key: Some(key),
+            upload_id: Some(upload_id.to_string()),
+            ..Default::default()
+        }))
+    }
+
+    async fn upload_part(
+        &self,
+        request: S3Request<UploadPartInput>,
+    ) -> S3Result<S3Response<UploadPartOutput>> {
+        let UploadPartInput { bucket, key, body, upload_id, part_number, .. } = request.input;
+        self.check_name(&bucket)?;
+        if !(1..=MAX_PART_NUMBER).contains(&part_number) {
+            return Err(s3_error!(
+                InvalidArgument,
+                "part number {part_number} is not from 1 to {MAX_PART_NUMBER}"
+            ));
+        }
+        let part = self.receive_body(key.clone(), body, |_, writer| Ok(writer.staged)).await?;
+        let e_tag = Some(format_etag(part.get_file_id()));
+        self.access_upload(&key, &upload_id, |upload| {
+            upload.parts.insert(part_number, Arc::new(part))
+        })?;
+        Ok(S3Response::new(UploadPartOutput { e_tag, ..Default::default() }))
+    }
+
+    async fn complete_multipart_upload(
+        &self,
+        request: S3Request<CompleteMultipartUploadInput>,
+    ) -> S3Result<S3Response<CompleteMultipartUploadOutput>> {
+        let CompleteMultipartUploadInput {
+            bucket,
+            key,
+            upload_id,
+            multipart_upload,
+            if_match,
+            if_none_match,
+            ..
+        } = request.input;
+        self.check_name(&bucket)?;
+        let file_id = parse_upload_id(&upload_id)?;
+        // As on S3, repeating a completion that took effect succeeds.
+        if self.objects.get_metadata(&key).is_none_or(|metadata| metadata.file_id != file_id) {
+            let listed_parts = multipart_upload.and_then(|upload| upload.parts).unwrap_or_default();
+            let parts = self
+                .access_upload(&key, &upload_id, |upload| select_parts(upload, &listed_parts))??;
+            let key = key.clone();
+            self.run_blocking(move |objects| {
+                let mut writer = objects.create_file(key, file_id)?;
+                parts.iter().try_for_each(|part| writer.append(part.open_contents()?))?;
+                objects.commit_file(writer, |current| {
+                    check_write_conditions(current, &if_match, &if_none_match)
+                })
+            })
+            .await?;
+        }
+        self.remove_upload(file_id).await?;
+        Ok(S3Response::new(CompleteMultipartUploadOutput {
+            bucket: Some(bucket),
+            key: Some(key),
+            e_tag: Some(format_etag(file_id)),
+            ..Default::default()
+        }))
+    }
+
+    async fn abort_multipart_upload(
+        &self,
+        request: S3Request<AbortMultipartUploadInput>,
+    ) -> S3Result<S3Response<AbortMultipartUploadOutput>> {
+        let AbortMultipartUploadInput { bucket, key, upload_id, .. } = request.input;
+        self.check_name(&bucket)?;
+        self.access_upload(&key, &upload_id, |_| ())?;
+        self.remove_upload(parse_upload_id(&upload_id)?).await?;
+        Ok(S3Response::new(Default::default()))
+    }
+}
+
+fn select_parts(
+    upload: &MultipartUpload,
+    listed_parts: &[CompletedPart],
+) -> S3Result<Vec<Arc<StagedFile>>> {
+    if !listed_parts.is_sorted_by(|left, right| left.part_number < right.part_number) {
+        return Err(s3_error!(InvalidPartOrder));
+    }
+    let find_part = |listed: &CompletedPart| {
+        let part = upload.parts.get(&listed.part_number?)?;
+        (listed.e_tag.as_ref()?.value() == format_etag(part.get_file_id()).value())
+            .then(|| part.clone())
+    };
+    let parts: Vec<_> = listed_parts
+        .iter()
+        .map(find_part)
+        .collect::<Option<_>>()
+        .ok_or_else(|| s3_error!(InvalidPart))?;
+    let (_, leading_parts) =
+        parts.split_last().ok_or_else(|| s3_error!(MalformedXML, "no part is listed"))?;
+    if leading_parts.iter().any(|part| part.get_size_bytes() < MIN_PART_BYTES) {
+        return Err(s3_error!(
+            EntityTooSmall,
+            "each part but the last needs {MIN_PART_BYTES} bytes"
+        ));
+    }
+    Ok(parts)
+}
+
+/// Reads the first chunk at once, so that a small response takes one blocking task.
+fn stream_file(mut file: io::Take<File>) -> io::Result<StreamingBlob> {
+    fn read_chunk(file: &mut io::Take<File>) -> io::Result<Bytes> {
+        let mut chunk = vec![0; file.limit().min(CHUNK_BYTES as u64) as usize];
+        file.read_exact(&mut chunk)?;
+        Ok(chunk.into())
+    }
+    let first_chunk = read_chunk(&mut file)?;
+    if file.limit() == 0 {
+        return Ok(s3s::Body::from(first_chunk).into());
+    }
+    let other_chunks = stream::try_unfold(file, |mut file| async move {
+        if file.limit() == 0 {
+            return Ok(None);
+        }
+        tokio::task::spawn_blocking(move || read_chunk(&mut file).map(|chunk| Some((chunk, file))))
+            .await?
+    });
+    Ok(StreamingBlob::wrap(stream::iter([Ok(first_chunk)]).chain(other_chunks)))
+}
+
+fn is_match(condition: &ETagCondition, metadata: ObjectMetadata) -> bool {
+    condition.as_etag().is_none_or(|etag| etag.weak_cmp(&format_etag(metadata.file_id)))
+}
+
+fn check_read_conditions(
+    metadata: ObjectMetadata,
+    if_match: &Option<ETagCondition>,
+    if_none_match: &Option<ETagCondition>,
+) -> S3Result {
+    match (if_match, if_none_match) {
+        (Some(condition), _) if !is_match(condition, metadata) => {
+            Err(s3_error!(PreconditionFailed))
+        }
+        (_, Some(condition)) if is_match(condition, metadata) => Err(s3_error!(NotModified)),
+        _ => Ok(()),
+    }
+}
+
+fn check_write_conditions(
+    current: Option<ObjectMetadata>,
+    if_match: &Option<ETagCondition>,
+    if_none_match: &Option<ETagCondition>,
+) -> Result<(), Failure> {
+    match current {
+        Some(metadata) => check_read_conditions(metadata, if_match, if_none_match)
+            .map_err(|_| s3_error!(PreconditionFailed).into()),
+        None if if_match.is_some() => Err(s3_error!(NoSuchKey).into()),
+        None => Ok(()),
+    }
+}
+
+fn parse_upload_id(upload_id: &str) -> S3Result<u64> {
+    upload_id.parse().map_err(|_| s3_error!(NoSuchUpload))
+}
+
+/// The suffix tells clients that the ETag is not an MD5 digest.
+fn format_etag(file_id: u64) -> ETag {
+    ETag::Strong(format!("{file_id:032x}-1"))
+}
+
+fn get_timestamp(metadata: ObjectMetadata) -> Timestamp {
+    (UNIX_EPOCH + Duration::from_nanos(metadata.modified_at_ns)).into()
+}

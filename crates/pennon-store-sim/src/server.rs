@@ -1,0 +1,196 @@
+//! The listener, and the control routes.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use http::header::AUTHORIZATION;
+use http::{Method, StatusCode};
+use hyper::service::service_fn;
+use hyper_util::rt::TokioIo;
+use pennon_core::{Result, ensure, error};
+use s3s::auth::{SecretKey, SimpleAuth};
+use s3s::service::S3ServiceBuilder;
+use s3s::{HttpError, HttpRequest, HttpResponse};
+use subtle::ConstantTimeEq;
+use tokio::net::{TcpListener, TcpSocket};
+use tokio::task::{JoinHandle, JoinSet};
+
+use crate::control::{BEHAVIOR_PATH, COUNTERS_PATH};
+use crate::objects::Objects;
+use crate::s3::Bucket;
+use crate::simulation::Simulation;
+use crate::{Behavior, Counters, StoreSimConfig};
+
+const LISTEN_BACKLOG: u32 = 4096;
+const MAX_CONTROL_BODY_BYTES: usize = 4096;
+
+struct Server {
+    config: StoreSimConfig,
+    objects: Arc<Objects>,
+    simulation: Simulation,
+}
+
+/// A simulator in this process. Dropping it stops it.
+pub struct StoreSim {
+    server: Arc<Server>,
+    listener_task: JoinHandle<()>,
+}
+
+impl StoreSim {
+    /// Port 0 in `config.address` selects a free port.
+    pub async fn start(mut config: StoreSimConfig) -> Result<Self> {
+        config.behavior.validate()?;
+        ensure!(
+            !config.secret_access_key.is_empty(),
+            InvalidInput,
+            "the store simulator needs a secret_access_key"
+        );
+        let data_dir = config.data_dir.clone();
+        let objects = tokio::task::spawn_blocking(move || Objects::open(&data_dir)).await;
+        let objects =
+            Arc::new(objects.unwrap_or_else(|cause| Err(cause.into())).map_err(|cause| {
+                error!(InvalidInput, "cannot open data_dir {}: {cause}", config.data_dir.display())
+            })?);
+        let listener = bind_listener(&mut config).map_err(|cause| {
+            error!(InvalidInput, "cannot listen on {}: {cause}", config.address)
+        })?;
+        let mut builder =
+            S3ServiceBuilder::new(Bucket::new(config.bucket.clone(), objects.clone()));
+        let secret_key = SecretKey::from(config.secret_access_key.as_str());
+        builder.set_auth(SimpleAuth::from_single(&config.access_key_id, secret_key));
+        let simulation = Simulation::new(builder.build(), config.behavior);
+        let server = Arc::new(Server { config, objects, simulation });
+        Ok(Self {
+            listener_task: tokio::spawn(server.clone().accept_connections(listener)),
+            server,
+        })
+    }
+
+    /// Starts on a free loopback port, with the default bucket and a random secret key.
+    pub async fn start_for_test(data_dir: &Path, behavior: Behavior) -> Result<Self> {
+        Self::start(StoreSimConfig {
+            address: ([127, 0, 0, 1], 0).into(),
+            data_dir: data_dir.into(),
+            secret_access_key: format!("{:032x}", rand::random::<u128>()),
+            behavior,
+            ..Default::default()
+        })
+        .await
+    }
+
+    /// The configuration, with the bound address.
+    pub fn get_config(&self) -> &StoreSimConfig {
+        &self.server.config
+    }
+
+    pub fn get_endpoint(&self) -> String {
+        format!("http://{}", self.server.config.address)
+    }
+
+    pub fn set_behavior(&self, behavior: Behavior) -> Result<()> {
+        self.server.simulation.set_behavior(behavior)
+    }
+
+    pub fn get_counters(&self) -> Counters {
+        self.server.get_counters()
+    }
+
+    /// Closes every connection, and returns once the port and the data directory are free.
+    pub async fn stop(self) {
+        let objects = Arc::downgrade(&self.server.objects);
+        drop(self);
+        while objects.strong_count() > 0 {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+    }
+}
+
+impl Drop for StoreSim {
+    fn drop(&mut self) {
+        self.listener_task.abort();
+    }
+}
+
+fn bind_listener(config: &mut StoreSimConfig) -> std::io::Result<TcpListener> {
+    let socket = if config.address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    // Accepted sockets inherit the option.
+    socket.set_nodelay(true)?;
+    socket.bind(config.address)?;
+    config.address = socket.local_addr()?;
+    socket.listen(LISTEN_BACKLOG)
+}
+
+impl Server {
+    async fn accept_connections(self: Arc<Self>, listener: TcpListener) {
+        let mut connections = JoinSet::new();
+        loop {
+            while connections.try_join_next().is_some() {}
+            match listener.accept().await {
+                Ok((stream, _)) => {
+                    let server = self.clone();
+                    connections.spawn(async move {
+                        let service =
+                            service_fn(|request: http::Request<hyper::body::Incoming>| {
+                                server.route_request(request.map(s3s::Body::from))
+                            });
+                        let builder = hyper::server::conn::http1::Builder::new();
+                        builder.serve_connection(TokioIo::new(stream), service).await
+                    });
+                }
+                Err(cause) => {
+                    tracing::warn!(%cause, "cannot accept a connection");
+                    tokio::time::sleep(Duration::from_millis(50)).await;
+                }
+            }
+        }
+    }
+
+    async fn route_request(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        if ![BEHAVIOR_PATH, COUNTERS_PATH].contains(&request.uri().path()) {
+            return self.simulation.serve_request(request).await;
+        }
+        let (status, body) = match self.serve_control_request(request).await {
+            Ok(json) => (StatusCode::OK, json),
+            Err(refusal) => refusal,
+        };
+        let mut response = HttpResponse::new(body.into());
+        *response.status_mut() = status;
+        Ok(response)
+    }
+
+    async fn serve_control_request(
+        &self,
+        mut request: HttpRequest,
+    ) -> Result<String, (StatusCode, String)> {
+        let token = request
+            .headers()
+            .get(AUTHORIZATION)
+            .and_then(|value| value.as_bytes().strip_prefix(b"Bearer "));
+        if !token.is_some_and(|token| token.ct_eq(self.config.secret_access_key.as_bytes()).into())
+        {
+            return Err((
+                StatusCode::UNAUTHORIZED,
+                "the bearer token must be the secret_access_key".into(),
+            ));
+        }
+        let result: Result<String, s3s::StdError> = async {
+            if request.uri().path() == COUNTERS_PATH {
+                return Ok(serde_json::to_string(&self.get_counters())?);
+            }
+            if request.method() == Method::PUT {
+                let body = request.body_mut().store_all_limited(MAX_CONTROL_BODY_BYTES).await?;
+                self.simulation.set_behavior(serde_json::from_slice(&body)?)?;
+            }
+            Ok(serde_json::to_string(&self.simulation.get_behavior())?)
+        }
+        .await;
+        result.map_err(|cause| (StatusCode::BAD_REQUEST, cause.to_string()))
+    }
+
+    fn get_counters(&self) -> Counters {
+        let (object_count, stored_bytes) = self.objects.get_usage();
+        Counters { object_count, stored_bytes, ..self.simulation.get_counters() }
+    }
+}

@@ -1,0 +1,238 @@
+//! Runs the reads, or the writes, of a store: limiter, timeouts, hedging and retries.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use object_store::RetryError;
+use parking_lot::Mutex;
+use pennon_core::{Error, ErrorKind, Result, error};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+
+use crate::StoreConfig;
+use crate::limiter::{Limiter, Permit, Priority};
+
+/// An attempt may take this long, and the time of its body at `SLOWEST_BYTES_PER_S`.
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(5);
+const SLOWEST_BYTES_PER_S: f64 = 1e6;
+const TYPICAL_BYTES_PER_S: f64 = 50e6;
+const MAX_BACKOFF_MS: u64 = 1000;
+/// Prefetch and maintenance may wait for a permit this many times longer than demand.
+const BACKGROUND_WAIT_FACTOR: u32 = 30;
+/// A request is hedged once it is slower than this quantile, by `HEDGE_MARGIN`.
+const HEDGE_QUANTILE: f64 = 0.95;
+const HEDGE_MARGIN: f64 = 1.2;
+const MIN_HEDGE_DELAY_S: f64 = 0.02;
+/// At most this share of requests is hedged, so that a slow store does not get twice the load.
+const MAX_HEDGE_SHARE: f64 = 0.05;
+const MAX_HEDGE_TOKENS: f64 = 20.0;
+
+pub(crate) struct Request<'a> {
+    /// The operation and its key, for errors.
+    pub description: (&'static str, &'a str),
+    pub priority: Priority,
+    /// The expected size of the body, in either direction.
+    pub body_bytes: u64,
+    /// Whether two attempts may be in flight at once.
+    pub is_hedgeable: bool,
+}
+
+struct Hedging {
+    /// A running estimate of `HEDGE_QUANTILE`, without the time of the body.
+    latency_s: f64,
+    tokens: f64,
+}
+
+pub(crate) struct Executor {
+    pub limiter: Arc<Limiter>,
+    retry_timeout: Duration,
+    hedging: Mutex<Hedging>,
+    request_count: AtomicU64,
+    request_counter: metrics::Counter,
+    throttle_counter: metrics::Counter,
+    failure_counter: metrics::Counter,
+    hedge_counter: metrics::Counter,
+}
+
+impl Executor {
+    pub fn new(config: &StoreConfig, kind: &'static str) -> Arc<Self> {
+        let limit_gauge = metrics::gauge!("pennon_store_concurrency_limit", "kind" => kind);
+        Arc::new(Self {
+            limiter: Limiter::new(config.max_concurrent_requests, limit_gauge),
+            retry_timeout: Duration::from_millis(config.retry_timeout_ms.min(u32::MAX.into())),
+            hedging: Mutex::new(Hedging { latency_s: 0.15, tokens: MAX_HEDGE_TOKENS }),
+            request_count: AtomicU64::new(0),
+            request_counter: metrics::counter!("pennon_store_requests_total", "kind" => kind),
+            throttle_counter: metrics::counter!("pennon_store_throttled_total", "kind" => kind),
+            failure_counter: metrics::counter!("pennon_store_failures_total", "kind" => kind),
+            hedge_counter: metrics::counter!("pennon_store_hedges_total", "kind" => kind),
+        })
+    }
+
+    pub fn get_request_count(&self) -> u64 {
+        self.request_count.load(Ordering::Relaxed)
+    }
+
+    /// Calls `send` until it succeeds, fails permanently, or the retry timeout has passed. The
+    /// first attempt uses `permit`, if given.
+    pub async fn execute_request<T, F>(
+        self: &Arc<Self>,
+        request: Request<'_>,
+        mut permit: Option<Permit>,
+        send: impl Fn() -> F,
+    ) -> Result<T>
+    where
+        T: Send + 'static,
+        F: Future<Output = object_store::Result<T>> + Send + 'static,
+    {
+        let (operation, key) = request.description;
+        let wait_factor =
+            if request.priority == Priority::Demand { 1 } else { BACKGROUND_WAIT_FACTOR };
+        let wait_deadline = Instant::now() + self.retry_timeout * wait_factor;
+        let (mut retry_deadline, mut backoff_ms) = (None, 0);
+        let mut last_error = error!(Unavailable, "the store is throttling requests");
+        loop {
+            let permit = match permit.take() {
+                Some(permit) => permit,
+                None => {
+                    match timeout_at(wait_deadline, self.limiter.acquire_permit(request.priority))
+                        .await
+                    {
+                        Ok(permit) => permit?,
+                        Err(_) => break,
+                    }
+                }
+            };
+            let retry_deadline =
+                *retry_deadline.get_or_insert_with(|| Instant::now() + self.retry_timeout);
+            last_error = match self.run_hedged_attempt(&request, permit, &send).await {
+                Ok(value) => return Ok(value),
+                Err(error) => error,
+            };
+            if !last_error.kind.is_transient() || Instant::now() >= retry_deadline {
+                break;
+            }
+            // An isolated failure is repeated at once.
+            if backoff_ms > 0 {
+                sleep(Duration::from_millis(rand::random_range(backoff_ms / 2..=backoff_ms))).await;
+            }
+            backoff_ms = (backoff_ms * 2).clamp(20, MAX_BACKOFF_MS);
+        }
+        Err(Error::new(
+            last_error.kind,
+            format!("object store {operation} of {key:?} failed: {last_error}"),
+        ))
+    }
+
+    async fn run_hedged_attempt<T, F>(
+        self: &Arc<Self>,
+        request: &Request<'_>,
+        permit: Permit,
+        send: &impl Fn() -> F,
+    ) -> Result<T>
+    where
+        T: Send + 'static,
+        F: Future<Output = object_store::Result<T>> + Send + 'static,
+    {
+        let start_attempt = |permit| self.clone().run_attempt(request.body_bytes, permit, send());
+        let mut attempt = Box::pin(start_attempt(permit));
+        if !request.is_hedgeable || request.priority != Priority::Demand {
+            return attempt.await;
+        }
+        let latency_s = self.hedging.lock().latency_s * HEDGE_MARGIN;
+        let delay_s =
+            latency_s.max(MIN_HEDGE_DELAY_S) + request.body_bytes as f64 / TYPICAL_BYTES_PER_S;
+        if let Ok(result) = timeout(Duration::from_secs_f64(delay_s), &mut attempt).await {
+            return result;
+        }
+        let Some(permit) = self.try_acquire_hedge_permit() else { return attempt.await };
+        let mut attempts = FuturesUnordered::from_iter([attempt, Box::pin(start_attempt(permit))]);
+        match attempts.next().await.expect("two attempts are in flight") {
+            Err(error) if error.kind.is_transient() => attempts.next().await.unwrap_or(Err(error)),
+            result => {
+                // Cancelling the slower attempt would close its connection.
+                tokio::spawn(attempts.count());
+                result
+            }
+        }
+    }
+
+    fn try_acquire_hedge_permit(&self) -> Option<Permit> {
+        let mut hedging = self.hedging.lock();
+        let permit = (hedging.tokens >= 1.0).then(|| self.limiter.try_acquire_spare_permit())??;
+        hedging.tokens -= 1.0;
+        self.hedge_counter.increment(1);
+        Some(permit)
+    }
+
+    async fn run_attempt<T>(
+        self: Arc<Self>,
+        body_bytes: u64,
+        permit: Permit,
+        attempt: impl Future<Output = object_store::Result<T>>,
+    ) -> Result<T> {
+        self.request_count.fetch_add(1, Ordering::Relaxed);
+        self.request_counter.increment(1);
+        let started_at = Instant::now();
+        let attempt_timeout =
+            ATTEMPT_TIMEOUT + Duration::from_secs_f64(body_bytes as f64 / SLOWEST_BYTES_PER_S);
+        let error = match timeout(attempt_timeout, attempt).await {
+            Ok(Ok(value)) => {
+                permit.report_answer(false);
+                self.record_latency(
+                    started_at.elapsed().as_secs_f64() - body_bytes as f64 / TYPICAL_BYTES_PER_S,
+                );
+                return Ok(value);
+            }
+            Ok(Err(cause)) => {
+                let status = find_status(&cause);
+                if matches!(status, Some(429 | 503)) {
+                    self.throttle_counter.increment(1);
+                    permit.report_answer(true);
+                }
+                Error::new(classify_error(&cause, status), cause.to_string())
+            }
+            Err(_) => error!(Unavailable, "no answer within {attempt_timeout:?}"),
+        };
+        self.failure_counter.increment(error.kind.is_transient().into());
+        Err(error)
+    }
+
+    /// Steps up and down in the ratio that balances at the quantile.
+    fn record_latency(&self, latency_s: f64) {
+        let mut hedging = self.hedging.lock();
+        let direction =
+            if latency_s > hedging.latency_s { HEDGE_QUANTILE } else { HEDGE_QUANTILE - 1.0 };
+        hedging.latency_s = (hedging.latency_s * (1.0 + 0.05 * direction)).max(1e-3);
+        hedging.tokens = (hedging.tokens + MAX_HEDGE_SHARE).min(MAX_HEDGE_TOKENS);
+    }
+}
+
+/// The HTTP status of a failed request, if it got an answer.
+fn find_status(error: &object_store::Error) -> Option<u16> {
+    std::iter::successors(Some(error as &dyn std::error::Error), |error| error.source())
+        .find_map(|error| error.downcast_ref::<RetryError>()?.status())
+        .map(|status| status.as_u16())
+}
+
+fn classify_error(error: &object_store::Error, status: Option<u16>) -> ErrorKind {
+    use object_store::Error::*;
+    match (error, status) {
+        // A conditional PUT that raced with another write, and did nothing.
+        (_, Some(409)) => ErrorKind::Unavailable,
+        (NotFound { .. }, _) => ErrorKind::NotFound,
+        (AlreadyExists { .. }, _) => ErrorKind::AlreadyExists,
+        (NotSupported { .. } | NotImplemented { .. }, _) => ErrorKind::Unsupported,
+        // The service's credentials are wrong, not those of its caller.
+        (PermissionDenied { .. } | Unauthenticated { .. }, _) => ErrorKind::Internal,
+        (Generic { .. }, Some(400..=499))
+            if !matches!(status, Some(408 | 429))
+                && !error.to_string().contains("RequestTimeout") =>
+        {
+            ErrorKind::InvalidInput
+        }
+        _ => ErrorKind::Unavailable,
+    }
+}

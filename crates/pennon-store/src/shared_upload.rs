@@ -1,0 +1,191 @@
+//! Packs the small files of concurrent commits into shared objects.
+//!
+//! A file is sent twice and is located in whichever copy the store confirms first. While requests
+//! are plentiful the second copy is a duplicate PUT of the same object. Otherwise it is part of
+//! the next object, which costs bytes but no request. A copy that loses is never referenced, and
+//! an object that holds only such copies is an orphan for cleanup.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use bytes::Bytes;
+use object_store::{PutMode, PutPayload};
+use pennon_core::layout::get_shared_object_key;
+use pennon_core::{Result, SharedObjectId, error};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, timeout, timeout_at};
+
+use crate::limiter::Permit;
+use crate::{Priority, Store};
+
+const MAX_QUEUED_FILE_COUNT: usize = 16_384;
+/// This many waiting bytes are sent at once: a larger body would add milliseconds to its commits.
+const PROMPT_PUT_BYTES: usize = 512 << 10;
+/// The size of an object when the store throttles and files accumulate.
+const MAX_OBJECT_BYTES: usize = 8 << 20;
+/// The bounds of the PUT token bucket. A PUT that the file count triggers may leave a debt.
+const MAX_TOKENS: f64 = 4.0;
+const MIN_TOKENS: f64 = -2.0;
+/// After this time the first copy of a file almost always wins, so no second one is sent.
+const MAX_SECOND_COPY_DELAY: Duration = Duration::from_millis(30);
+
+#[derive(Clone)]
+struct PendingFile {
+    data: Bytes,
+    /// Gets one result for each copy.
+    results: mpsc::Sender<Result<(SharedObjectId, u64)>>,
+}
+
+pub struct SharedUploader {
+    queue: mpsc::Sender<PendingFile>,
+    upload_timeout: Duration,
+}
+
+impl SharedUploader {
+    /// Files above this size are better uploaded as objects of their own.
+    pub const MAX_FILE_BYTES: usize = 1 << 20;
+
+    /// Must be called inside a Tokio runtime.
+    pub fn new(store: Arc<Store>) -> Self {
+        let (queue, receiver) = mpsc::channel(MAX_QUEUED_FILE_COUNT);
+        let upload_timeout = Duration::from_millis(store.config.retry_timeout_ms) * 2;
+        let dispatcher =
+            Dispatcher { store, queue: receiver, tokens: MAX_TOKENS, refilled_at: Instant::now() };
+        tokio::spawn(dispatcher.dispatch_files());
+        Self { queue, upload_timeout }
+    }
+
+    /// Returns the object and the offset of `data` in it, once the store has confirmed the object.
+    pub async fn upload(&self, data: Bytes) -> Result<(SharedObjectId, u64)> {
+        let (sender, mut results) = mpsc::channel(2);
+        self.queue.try_send(PendingFile { data, results: sender }).map_err(|_| {
+            error!(Overloaded, "{MAX_QUEUED_FILE_COUNT} files are waiting for the object store")
+        })?;
+        let mut last_result = Err(error!(
+            Unavailable,
+            "the object store confirmed no upload within {:?}", self.upload_timeout
+        ));
+        let _ = timeout(self.upload_timeout, async {
+            while last_result.is_err()
+                && let Some(result) = results.recv().await
+            {
+                last_result = result;
+            }
+        })
+        .await;
+        last_result
+    }
+}
+
+struct Dispatcher {
+    store: Arc<Store>,
+    queue: mpsc::Receiver<PendingFile>,
+    tokens: f64,
+    refilled_at: Instant,
+}
+
+impl Dispatcher {
+    async fn dispatch_files(mut self) {
+        // The files of the last object that may get their second copy in the next one.
+        let mut last_files: Vec<PendingFile> = Vec::new();
+        loop {
+            let expires_at = Instant::now() + MAX_SECOND_COPY_DELAY;
+            let first_file = loop {
+                tokio::select! {
+                    file = self.queue.recv() => break file,
+                    () = tokio::time::sleep_until(expires_at), if !last_files.is_empty() => last_files.clear(),
+                }
+            };
+            let Some(first_file) = first_file else { return };
+            let mut files = vec![first_file];
+            self.collect_files(&mut files).await;
+            // While the store throttles, this waits, and the object grows.
+            let permit = self.store.writes.limiter.acquire_permit(Priority::Demand).await.ok();
+            let mut size_bytes = count_bytes(&files);
+            while size_bytes < MAX_OBJECT_BYTES
+                && let Ok(file) = self.queue.try_recv()
+            {
+                size_bytes += file.data.len();
+                files.push(file);
+            }
+            self.refill_tokens();
+            self.tokens = (self.tokens - 1.0).max(MIN_TOKENS);
+
+            let is_duplicated =
+                self.store.config.duplicate_shared_files && size_bytes < PROMPT_PUT_BYTES;
+            let has_spare_token = is_duplicated && self.tokens >= MAX_TOKENS / 2.0;
+            let spare_permit = has_spare_token
+                .then(|| self.store.writes.limiter.try_acquire_spare_permit())
+                .flatten();
+            let next_files =
+                if is_duplicated && spare_permit.is_none() { files.clone() } else { Vec::new() };
+            let second_copies = std::mem::replace(&mut last_files, next_files);
+            if Instant::now() < expires_at {
+                files.extend(second_copies);
+            }
+            files.retain(|file| !file.results.is_closed());
+            if files.is_empty() {
+                continue;
+            }
+            let now_ms =
+                SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
+            let object_id = SharedObjectId::new(now_ms, rand::random());
+            if spare_permit.is_some() {
+                self.tokens -= 1.0;
+                tokio::spawn(put_object(
+                    self.store.clone(),
+                    object_id,
+                    files.clone(),
+                    spare_permit,
+                ));
+            }
+            tokio::spawn(put_object(self.store.clone(), object_id, files, permit));
+        }
+    }
+
+    /// Returns when there is a token for a PUT, or enough files or bytes for one.
+    async fn collect_files(&mut self, files: &mut Vec<PendingFile>) {
+        self.refill_tokens();
+        if self.tokens >= 1.0 {
+            return;
+        }
+        let config = &self.store.config;
+        let deadline = self.refilled_at
+            + Duration::from_secs_f64((1.0 - self.tokens) / config.shared_puts_per_s);
+        while files.len() < config.shared_files_per_put
+            && count_bytes(files) < PROMPT_PUT_BYTES
+            && let Ok(Some(file)) = timeout_at(deadline, self.queue.recv()).await
+        {
+            files.push(file);
+        }
+    }
+
+    fn refill_tokens(&mut self) {
+        let now = Instant::now();
+        let elapsed = now - std::mem::replace(&mut self.refilled_at, now);
+        self.tokens = (self.tokens + elapsed.as_secs_f64() * self.store.config.shared_puts_per_s)
+            .min(MAX_TOKENS);
+    }
+}
+
+fn count_bytes(files: &[PendingFile]) -> usize {
+    files.iter().map(|file| file.data.len()).sum()
+}
+
+async fn put_object(
+    store: Arc<Store>,
+    object_id: SharedObjectId,
+    files: Vec<PendingFile>,
+    permit: Option<Permit>,
+) {
+    let payload: PutPayload = files.iter().map(|file| file.data.clone()).collect();
+    let key = get_shared_object_key(object_id);
+    let result =
+        store.put_payload(&key, payload, PutMode::Overwrite, Priority::Demand, permit).await;
+    let mut offset = 0;
+    for file in files {
+        // The caller is gone if the other copy has won.
+        let _ = file.results.try_send(result.clone().map(|()| (object_id, offset)));
+        offset += file.data.len() as u64;
+    }
+}

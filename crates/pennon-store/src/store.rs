@@ -1,0 +1,299 @@
+//! The operations on a bucket.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::list::{PaginatedListOptions, PaginatedListStore};
+use object_store::memory::InMemory;
+use object_store::multipart::MultipartStore;
+use object_store::path::Path;
+use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutPayload};
+use pennon_core::{ErrorKind, Result, ensure, error};
+
+use crate::executor::{Executor, Request};
+use crate::limiter::Permit;
+use crate::{Priority, StoreConfig};
+
+/// The most keys that S3 lists or deletes in one request.
+const MAX_KEY_COUNT: usize = 1000;
+/// `get` reads objects of unknown size. It sets its timeout for this one.
+const UNKNOWN_BODY_BYTES: u64 = 64 << 20;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ObjectInfo {
+    pub key: String,
+    pub size_bytes: u64,
+    /// Unix time.
+    pub modified_at_ms: u64,
+}
+
+impl From<ObjectMeta> for ObjectInfo {
+    fn from(metadata: ObjectMeta) -> Self {
+        let modified_at_ms = metadata.last_modified.timestamp_millis().max(0) as u64;
+        Self { key: metadata.location.into(), size_bytes: metadata.size, modified_at_ms }
+    }
+}
+
+/// Requests sent, retries and hedges included.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct StoreStatistics {
+    pub read_count: u64,
+    pub write_count: u64,
+}
+
+/// A missing object is `NotFound`. An outage is `Unavailable`, after which a write may have
+/// taken effect.
+pub struct Store {
+    pub(crate) config: StoreConfig,
+    backend: Arc<dyn ObjectStore>,
+    pub(crate) multipart_backend: Option<Arc<dyn MultipartStore>>,
+    list_backend: Option<Arc<dyn PaginatedListStore>>,
+    reads: Arc<Executor>,
+    pub(crate) writes: Arc<Executor>,
+}
+
+impl Store {
+    pub fn new(config: StoreConfig) -> Result<Self> {
+        let client = Arc::new(config.build_client()?);
+        Ok(Self {
+            multipart_backend: Some(client.clone()),
+            list_backend: Some(client.clone()),
+            ..Self::from_backend(client, config)
+        })
+    }
+
+    /// For tests. It has no multipart operations, and an [`crate::Upload`] buffers its object.
+    pub fn from_object_store(backend: Arc<dyn ObjectStore>) -> Self {
+        Self::from_backend(backend, StoreConfig::default())
+    }
+
+    /// For tests.
+    pub fn new_in_memory() -> Self {
+        let backend = Arc::new(InMemory::new());
+        Self { multipart_backend: Some(backend.clone()), ..Self::from_object_store(backend) }
+    }
+
+    fn from_backend(backend: Arc<dyn ObjectStore>, config: StoreConfig) -> Self {
+        let (reads, writes) = (Executor::new(&config, "read"), Executor::new(&config, "write"));
+        Self { config, backend, multipart_backend: None, list_backend: None, reads, writes }
+    }
+
+    pub async fn get(&self, key: &str, priority: Priority) -> Result<Bytes> {
+        let request = Request {
+            description: ("GET", key),
+            priority,
+            body_bytes: UNKNOWN_BODY_BYTES,
+            is_hedgeable: true,
+        };
+        self.read_object(
+            request,
+            |backend, path| async move { backend.get(&path).await?.bytes().await },
+        )
+        .await
+    }
+
+    /// The result is shorter than `range` if the object ends inside it.
+    pub async fn get_range(
+        &self,
+        key: &str,
+        range: Range<u64>,
+        priority: Priority,
+    ) -> Result<Bytes> {
+        if range.is_empty() {
+            return Ok(Bytes::new());
+        }
+        let Range { start, end } = range;
+        let body_bytes = (end - start).min(u32::MAX.into());
+        let request =
+            Request { description: ("GET", key), priority, body_bytes, is_hedgeable: true };
+        self.read_object(request, |backend, path| async move {
+            backend.get_range(&path, start..end).await
+        })
+        .await
+    }
+
+    pub async fn head(&self, key: &str, priority: Priority) -> Result<ObjectInfo> {
+        let request =
+            Request { description: ("HEAD", key), priority, body_bytes: 0, is_hedgeable: true };
+        self.read_object(request, |backend, path| async move { backend.head(&path).await })
+            .await
+            .map(Into::into)
+    }
+
+    /// A delayed attempt may land later, so write each key with one content only.
+    pub async fn put(&self, key: &str, data: Bytes, priority: Priority) -> Result<()> {
+        self.put_payload(key, data.into(), PutMode::Overwrite, priority, None).await
+    }
+
+    /// Fails with `AlreadyExists` if the object exists with other contents.
+    pub async fn put_if_absent(&self, key: &str, data: Bytes, priority: Priority) -> Result<()> {
+        match self.put_payload(key, data.clone().into(), PutMode::Create, priority, None).await {
+            // The object may be that of an attempt, of this call or an earlier one, that failed
+            // but took effect.
+            Err(error) if error.kind == ErrorKind::AlreadyExists => {
+                match self.get(key, priority).await {
+                    Ok(existing) if existing == data => Ok(()),
+                    Err(read_error) if read_error.kind != ErrorKind::NotFound => Err(read_error),
+                    _ => Err(error),
+                }
+            }
+            result => result,
+        }
+    }
+
+    pub(crate) async fn put_payload(
+        &self,
+        key: &str,
+        payload: PutPayload,
+        mode: PutMode,
+        priority: Priority,
+        permit: Option<Permit>,
+    ) -> Result<()> {
+        let path = parse_key(key)?;
+        let (body_bytes, is_hedgeable) =
+            (payload.content_length() as u64, mode == PutMode::Overwrite);
+        let send = || {
+            let (backend, path, payload, mode) =
+                (self.backend.clone(), path.clone(), payload.clone(), mode.clone());
+            async move { backend.put_opts(&path, payload, mode.into()).await.map(drop) }
+        };
+        let request = Request { description: ("PUT", key), priority, body_bytes, is_hedgeable };
+        self.writes.execute_request(request, permit, send).await
+    }
+
+    /// All objects whose key starts with the string `prefix`, in key order.
+    pub async fn list(&self, prefix: &str, priority: Priority) -> Result<Vec<ObjectInfo>> {
+        let mut objects = Vec::<ObjectInfo>::new();
+        loop {
+            let start_after = objects.last().map(|object| object.key.as_str());
+            let (page, is_truncated) = self.request_page(prefix, start_after, priority).await?;
+            objects.extend(page);
+            if !is_truncated {
+                return Ok(objects);
+            }
+        }
+    }
+
+    /// The first 1,000 or fewer of them after the key `start_after`. Empty at the end.
+    pub async fn list_page(
+        &self,
+        prefix: &str,
+        start_after: Option<&str>,
+        priority: Priority,
+    ) -> Result<Vec<ObjectInfo>> {
+        Ok(self.request_page(prefix, start_after, priority).await?.0)
+    }
+
+    /// Also returns whether more pages may follow.
+    async fn request_page(
+        &self,
+        prefix: &str,
+        start_after: Option<&str>,
+        priority: Priority,
+    ) -> Result<(Vec<ObjectInfo>, bool)> {
+        let send = || {
+            let (backend, list_backend) = (self.backend.clone(), self.list_backend.clone());
+            let (prefix, offset) = (prefix.to_owned(), start_after.map(str::to_owned));
+            async move {
+                match list_backend {
+                    Some(backend) => list_natively(&*backend, &prefix, offset).await,
+                    None => list_by_filter(&*backend, &prefix, offset).await,
+                }
+            }
+        };
+        let request = Request {
+            description: ("LIST", prefix),
+            priority,
+            body_bytes: 1 << 20,
+            is_hedgeable: true,
+        };
+        let (objects, is_truncated) = self.reads.execute_request(request, None, send).await?;
+        Ok((objects.into_iter().map(Into::into).collect(), is_truncated))
+    }
+
+    /// Deletes 1,000 objects with each request. A missing object is not an error.
+    pub async fn delete_many(&self, keys: &[String], priority: Priority) -> Result<()> {
+        let paths: Vec<Path> = keys.iter().map(|key| parse_key(key)).collect::<Result<_>>()?;
+        for paths in paths.chunks(MAX_KEY_COUNT) {
+            let send = || {
+                let results =
+                    self.backend.delete_stream(stream::iter(paths.to_vec()).map(Ok).boxed());
+                results.map(|result| result.map(drop)).try_collect::<()>()
+            };
+            let request = Request {
+                description: ("DELETE", paths[0].as_ref()),
+                priority,
+                body_bytes: 16 << 20,
+                is_hedgeable: false,
+            };
+            self.writes.execute_request(request, None, send).await?;
+        }
+        Ok(())
+    }
+
+    pub fn get_statistics(&self) -> StoreStatistics {
+        StoreStatistics {
+            read_count: self.reads.get_request_count(),
+            write_count: self.writes.get_request_count(),
+        }
+    }
+
+    async fn read_object<T, F>(
+        &self,
+        request: Request<'_>,
+        send: impl Fn(Arc<dyn ObjectStore>, Path) -> F,
+    ) -> Result<T>
+    where
+        T: Send + 'static,
+        F: Future<Output = object_store::Result<T>> + Send + 'static,
+    {
+        let path = parse_key(request.description.1)?;
+        self.reads.execute_request(request, None, || send(self.backend.clone(), path.clone())).await
+    }
+}
+
+/// Refuses a key that object_store would normalize to another.
+pub(crate) fn parse_key(key: &str) -> Result<Path> {
+    let path =
+        Path::parse(key).map_err(|cause| error!(InvalidInput, "invalid object key: {cause}"))?;
+    ensure!(
+        !key.is_empty() && path.as_ref() == key,
+        InvalidInput,
+        "object key {key:?} is empty, or starts or ends with a slash"
+    );
+    Ok(path)
+}
+
+async fn list_natively(
+    backend: &dyn PaginatedListStore,
+    prefix: &str,
+    offset: Option<String>,
+) -> object_store::Result<(Vec<ObjectMeta>, bool)> {
+    let mut options = PaginatedListOptions { offset, ..Default::default() };
+    loop {
+        let page = backend.list_paginated(Some(prefix), options).await?;
+        // S3 may answer with an empty page before the end.
+        if !page.result.objects.is_empty() || page.page_token.is_none() {
+            return Ok((page.result.objects, page.page_token.is_some()));
+        }
+        options = PaginatedListOptions { page_token: page.page_token, ..Default::default() };
+    }
+}
+
+async fn list_by_filter(
+    backend: &dyn ObjectStore,
+    prefix: &str,
+    offset: Option<String>,
+) -> object_store::Result<(Vec<ObjectMeta>, bool)> {
+    let mut objects: Vec<ObjectMeta> = backend.list(None).try_collect().await?;
+    objects.retain(|object| {
+        object.location.as_ref().starts_with(prefix)
+            && Some(object.location.as_ref()) > offset.as_deref()
+    });
+    objects.sort_by(|left, right| left.location.cmp(&right.location));
+    let is_truncated = objects.len() > MAX_KEY_COUNT;
+    objects.truncate(MAX_KEY_COUNT);
+    Ok((objects, is_truncated))
+}
