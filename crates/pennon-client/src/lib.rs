@@ -1,1 +1,39 @@
 //! The Rust client.
+//!
+//! ```no_run
+//! # async fn example(batch: arrow::array::RecordBatch) -> pennon_client::Result<()> {
+//! use pennon_client::{Client, ClientOptions};
+//!
+//! let client = Client::connect(&["http://127.0.0.1:7500"], ClientOptions::new("my-key")).await?;
+//! let table = client.open_table("memories").await?;
+//! let commit = table.append(&batch.schema(), &[batch]).await?;
+//! let snapshot = table.open_snapshot(Some(commit.version)).await?;
+//! let rows = snapshot.take(commit.row_ids.iter().collect(), None).await?.to_record_batch()?;
+//! # Ok(())
+//! # }
+//! ```
+
+mod admin;
+mod bootstrap;
+mod client;
+mod fetched_rows;
+mod node;
+mod options;
+mod request;
+mod router;
+mod snapshot;
+mod table;
+
+pub use bootstrap::fetch_cluster_status;
+pub use client::{Client, CreateTableOptions};
+pub use fetched_rows::FetchedRows;
+pub use options::{ClientOptions, Consistency};
+pub use pennon_core::{
+    CommitResult, Error, ErrorKind, KeyList, NodeId, Result, RowId, TableId, TransactionId, Version,
+};
+pub use pennon_proto::{
+    service::{PrefetchPlan, PrefetchReport, RowSelector, VersionSelector, WriteOperation},
+    transport::TlsConfig,
+};
+pub use snapshot::Snapshot;
+pub use table::Table;

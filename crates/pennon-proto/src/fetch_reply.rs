@@ -144,6 +144,11 @@ impl FetchReply {
         })
     }
 
+    /// A row from [`Self::iter_rows`] as `Bytes` that share the reply's memory.
+    pub fn share_row(&self, row: &[u8]) -> Bytes {
+        self.bytes.slice_ref(row)
+    }
+
     fn iter_entries(&self) -> impl ExactSizeIterator<Item = Option<(RowId, usize)>> {
         self.bytes.chunks_exact(ENTRY_BYTES).take(self.entry_count).map(|mut entry| {
             let (row_id, size) = (RowId(entry.get_u64_le()), entry.get_u32_le());

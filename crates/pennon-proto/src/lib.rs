@@ -1,6 +1,7 @@
 //! Wire messages and transports.
 
-mod fetch_reply;
+pub mod admin;
 pub mod catalog;
+mod fetch_reply;
 pub mod service;
 pub mod transport;

@@ -25,6 +25,8 @@ pub mod method {
     pub const PREFETCH: u8 = 5;
     /// An empty body to an empty body.
     pub const PING: u8 = 6;
+    /// [`crate::admin::AdminRequest`] to the reply that its variant names.
+    pub const ADMINISTER: u8 = 7;
 }
 
 /// The version that a read pins.

@@ -1,0 +1,85 @@
+//! Listings, and changes to the catalog other than commits.
+
+use futures::future::join_all;
+use pennon_core::{ApiKeyInfo, NamespacePath, NodeId, Result, TableName};
+use pennon_proto::{
+    admin::{AdminRequest, TableSummary},
+    catalog::{CatalogStatus, Command, CommandResult, TableStatus, VersionInfo, VersionRange},
+    service::method,
+    transport::decode_message,
+};
+use serde::de::DeserializeOwned;
+
+use crate::{Client, Table, node::Traffic, request::Request};
+
+impl Client {
+    /// Applies a command at most once: namespaces, drop, rename, tags, retention, leases, API
+    /// keys, draining, catalog membership, archive and restore.
+    pub async fn execute(&self, command: Command) -> Result<CommandResult> {
+        let request =
+            AdminRequest::Execute { transaction_id: self.create_transaction_id(), command };
+        Request::new_write(&self.router, method::ADMINISTER, &request)?.send_and_decode().await
+    }
+
+    pub async fn drop_table(&self, identifier: &str) -> Result<()> {
+        let table_id = self.resolve_table(identifier).await?.info.id;
+        self.execute(Command::DropTable { table_id }).await.map(drop)
+    }
+
+    pub async fn resolve_table(&self, identifier: &str) -> Result<TableSummary> {
+        let name = TableName::parse_identifier(identifier, TableName::DELIMITER);
+        self.query(AdminRequest::ResolveTable(name)).await
+    }
+
+    /// The tables in and below `namespace` that the API key may read, sorted by name.
+    pub async fn list_tables(&self, namespace: NamespacePath) -> Result<Vec<TableSummary>> {
+        self.query(AdminRequest::ListTables(namespace)).await
+    }
+
+    pub async fn list_api_keys(&self) -> Result<Vec<ApiKeyInfo>> {
+        self.query(AdminRequest::ListApiKeys).await
+    }
+
+    /// Needs the admin permission on the root namespace.
+    pub async fn get_catalog_status(&self) -> Result<CatalogStatus> {
+        self.query(AdminRequest::GetCatalogStatus).await
+    }
+
+    /// Lets a restarted catalog node vote without its peers' confirmation. Acknowledged commits
+    /// that only the missing nodes hold are then lost.
+    pub async fn force_admission(&self, node_id: NodeId) -> Result<()> {
+        self.query(AdminRequest::ForceAdmission(node_id)).await
+    }
+
+    async fn query<T: DeserializeOwned>(&self, request: AdminRequest) -> Result<T> {
+        Request::new_read(&self.router, method::ADMINISTER, &request)?.send_and_decode().await
+    }
+}
+
+impl Table {
+    /// One page of the retained versions.
+    pub async fn list_versions(&self, range: VersionRange) -> Result<Vec<VersionInfo>> {
+        self.client.query(AdminRequest::ListVersions { table_id: self.get_id(), range }).await
+    }
+
+    pub async fn get_status(&self) -> Result<TableStatus> {
+        self.client.query(AdminRequest::GetTableStatus(self.get_id())).await
+    }
+
+    /// The bytes of this table that each of `node_ids` caches, or `None` if it does not answer.
+    pub async fn get_cached_bytes(&self, node_ids: &[NodeId]) -> Result<Vec<Option<u64>>> {
+        let router = &self.client.router;
+        let request = &Request::new_read(
+            router,
+            method::ADMINISTER,
+            &AdminRequest::GetCachedBytes(self.get_id()),
+        )?;
+        let nodes = &router.nodes.load_full();
+        let query_node = |node_id| async move {
+            let node = nodes.get(node_id).filter(|node| node.is_healthy())?;
+            let reply = node.call(Traffic::Read, request.method, request.body.clone());
+            decode_message(&tokio::time::timeout(request.timeout, reply).await.ok()?.ok()?).ok()
+        };
+        Ok(join_all(node_ids.iter().map(query_node)).await)
+    }
+}

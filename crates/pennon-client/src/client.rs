@@ -1,0 +1,113 @@
+//! The handle to a cluster.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::SystemTime,
+};
+
+use arrow::{array::RecordBatch, datatypes::Schema};
+use futures::future::try_join_all;
+use pennon_core::{NodeId, Result, TableId, TableName, TransactionId};
+use pennon_proto::{
+    admin::TableSummary,
+    service::{CreateTableRequest, TableDescription, method},
+};
+use pennon_rows::write_ipc_stream;
+
+use crate::{ClientOptions, Table, bootstrap::SeedUrls, request::Request, router::Router};
+
+#[derive(Clone, Debug, Default)]
+pub struct CreateTableOptions {
+    pub primary_key: Option<String>,
+    /// How long a version stays readable after it is replaced. `None` selects the cluster's default.
+    pub retention_s: Option<u64>,
+}
+
+/// Cheap to clone. Clones share connections and the routing map.
+///
+/// A table's identifier is its namespace components and its name, joined by `$`.
+#[derive(Clone)]
+pub struct Client {
+    pub(crate) router: Arc<Router>,
+    pub(crate) writer_id: u64,
+}
+
+impl Client {
+    /// Any one of `urls` must answer. With `https` URLs, every connection uses TLS.
+    pub async fn connect(urls: &[impl AsRef<str>], options: ClientOptions) -> Result<Self> {
+        let router = Router::connect(SeedUrls::parse(urls)?, options).await?;
+        Ok(Self { router, writer_id: rand::random() })
+    }
+
+    /// Opens every read connection to every healthy node now instead of on first use, and again
+    /// when a node returns after a failure.
+    pub async fn open_connections(&self) -> Result<()> {
+        let nodes = self.router.nodes.load_full();
+        let nodes = nodes.values().filter(|node| node.is_healthy());
+        try_join_all(nodes.map(|node| node.open_connections())).await.map(drop)
+    }
+
+    /// The fetches that each known node has answered.
+    pub fn get_fetch_counts(&self) -> BTreeMap<NodeId, u64> {
+        let nodes = self.router.nodes.load();
+        nodes.values().map(|node| (node.id, node.fetch_count.load(Relaxed))).collect()
+    }
+
+    /// The URL of a node that answers, for the REST API and the S3 gateway. It prefers
+    /// `replicas`.
+    pub(crate) fn select_url(&self, replicas: &[NodeId]) -> Option<String> {
+        let nodes = self.router.nodes.load();
+        let get_rank =
+            |id| replicas.iter().position(|&replica| replica == id).unwrap_or(usize::MAX);
+        let node = nodes.values().min_by_key(|node| (!node.is_healthy(), get_rank(node.id)))?;
+        Some(node.url.clone())
+    }
+
+    /// Stamped with the cluster's time, so the local clock may be wrong.
+    pub fn create_transaction_id(&self) -> TransactionId {
+        let server_time_ms =
+            self.router.nodes.load().values().find_map(|node| node.get_server_time_ms());
+        let get_local_time_ms =
+            || SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        TransactionId::new(server_time_ms.unwrap_or_else(get_local_time_ms), rand::random())
+    }
+
+    /// Commits `batches`, which may be empty, as version 1.
+    pub async fn create_table(
+        &self,
+        identifier: &str,
+        schema: &Schema,
+        batches: &[RecordBatch],
+        options: CreateTableOptions,
+    ) -> Result<Table> {
+        let request = CreateTableRequest {
+            name: TableName::parse_identifier(identifier, TableName::DELIMITER),
+            transaction_id: self.create_transaction_id(),
+            primary_key: options.primary_key,
+            retention_s: options.retention_s,
+            data: write_ipc_stream(schema, batches)?,
+        };
+        let request = Request::new_write(&self.router, method::CREATE_TABLE, &request)?;
+        let description: TableDescription = request.send_and_decode().await?;
+        let table = self.get_table(description.info.id);
+        table.record_description(&description)?;
+        Ok(table)
+    }
+
+    /// The handle stays bound to this table if its name is later dropped and created again.
+    pub async fn open_table(&self, identifier: &str) -> Result<Table> {
+        Ok(self.open_summarized_table(self.resolve_table(identifier).await?))
+    }
+
+    pub fn open_summarized_table(&self, summary: TableSummary) -> Table {
+        let table = self.get_table(summary.info.id);
+        table.entry.placement.store(Some(Arc::new(summary.placement)));
+        table
+    }
+
+    /// Sends no request. Keep the handle: it holds the table's placement and schema.
+    pub fn get_table(&self, table_id: TableId) -> Table {
+        Table { client: self.clone(), entry: self.router.get_table_entry(table_id) }
+    }
+}

@@ -1,0 +1,64 @@
+//! The answer to a fetch, as encoded rows or as Arrow.
+
+use std::sync::Arc;
+
+use arrow::{
+    array::{RecordBatch, UInt64Array},
+    datatypes::{DataType, Field, Schema},
+};
+use bytes::Bytes;
+use pennon_core::{NodeId, Result, Version, error};
+use pennon_proto::service::FetchReply;
+use pennon_rows::{RowCodec, read_ipc_stream};
+
+pub(crate) struct TableSchema {
+    pub hash: u64,
+    pub codec: RowCodec,
+}
+
+impl TableSchema {
+    pub fn parse(hash: u64, ipc_stream: Bytes) -> Result<Arc<Self>> {
+        Ok(Arc::new(Self { hash, codec: RowCodec::new(read_ipc_stream(ipc_stream)?.0)? }))
+    }
+}
+
+pub struct FetchedRows {
+    /// The version, and each requested row in the encoding of `pennon_rows`, projected.
+    pub reply: FetchReply,
+    /// The node that answered. For a table with several shards, that of the first row.
+    pub node_id: NodeId,
+    pub(crate) schema: Arc<TableSchema>,
+    pub(crate) columns: Option<Vec<String>>,
+}
+
+impl FetchedRows {
+    pub fn get_version(&self) -> Version {
+        self.reply.header.version
+    }
+
+    /// The codec of the table's whole rows at this version, whatever the projection.
+    pub fn get_table_codec(&self) -> &RowCodec {
+        &self.schema.codec
+    }
+
+    /// The requested columns of the rows that exist, in request order.
+    pub fn to_record_batch(&self) -> Result<RecordBatch> {
+        let rows: Vec<&[u8]> = self.reply.iter_rows().flatten().map(|(_, row)| row).collect();
+        match &self.columns {
+            None => self.schema.codec.decode_rows(&rows),
+            Some(columns) => self.schema.codec.project(columns)?.get_codec().decode_rows(&rows),
+        }
+    }
+
+    /// As [`Self::to_record_batch`], with `_rowid` as the last column.
+    pub fn to_record_batch_with_row_ids(&self) -> Result<RecordBatch> {
+        let (schema, mut columns, _) = self.to_record_batch()?.into_parts();
+        let row_ids = self.reply.iter_rows().flatten().map(|(row_id, _)| row_id.0);
+        columns.push(Arc::new(UInt64Array::from_iter_values(row_ids)));
+        let mut fields = schema.fields().to_vec();
+        fields.push(Arc::new(Field::new("_rowid", DataType::UInt64, true)));
+        let schema = Schema::new_with_metadata(fields, schema.metadata().clone());
+        RecordBatch::try_new(Arc::new(schema), columns)
+            .map_err(|cause| error!(Internal, "cannot add the _rowid column: {cause}"))
+    }
+}

@@ -1,0 +1,180 @@
+//! One cache node as a client sees it: its connections and whether it answers.
+
+use std::{
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use pennon_core::{NodeId, Result};
+use pennon_proto::{
+    service::{CacheNodeStatus, method},
+    transport::{Channel, Connection, Connector, Credential},
+};
+
+/// A node that takes longer to answer a ping is avoided until it answers one.
+const PING_TIMEOUT: Duration = Duration::from_millis(300);
+const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(50);
+const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// Low enough that opening thousands of connections does not delay the node's requests.
+const CONNECT_CONCURRENCY: usize = 8;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Traffic {
+    Read,
+    Write,
+}
+
+pub(crate) struct Node {
+    pub id: NodeId,
+    pub url: String,
+    read_channels: Vec<Channel>,
+    write_channel: Channel,
+    next_channel_index: AtomicUsize,
+    in_flight_count: AtomicUsize,
+    pub fetch_count: AtomicU64,
+    /// The catalog's opinion. It changes the order of nodes, and never excludes one.
+    is_reachable: AtomicBool,
+    is_down: AtomicBool,
+    is_probing: AtomicBool,
+    keeps_connections_open: AtomicBool,
+}
+
+impl Node {
+    pub fn new(
+        status: &CacheNodeStatus,
+        connection_count: usize,
+        connector: &Arc<dyn Connector>,
+        credential: &Credential,
+    ) -> Self {
+        let build_channel =
+            || Channel::new(&status.rpc_address, connector.clone(), credential.clone());
+        Self {
+            id: status.id,
+            url: status.url.clone(),
+            read_channels: std::iter::repeat_with(build_channel).take(connection_count).collect(),
+            write_channel: build_channel(),
+            next_channel_index: 0.into(),
+            in_flight_count: 0.into(),
+            fetch_count: 0.into(),
+            is_reachable: status.is_reachable.into(),
+            is_down: false.into(),
+            is_probing: false.into(),
+            keeps_connections_open: false.into(),
+        }
+    }
+
+    pub fn get_address(&self) -> &str {
+        self.write_channel.get_address()
+    }
+
+    pub fn get_in_flight_count(&self) -> usize {
+        self.in_flight_count.load(Relaxed)
+    }
+
+    pub fn set_reachable(&self, is_reachable: bool) {
+        self.is_reachable.store(is_reachable, Relaxed);
+    }
+
+    pub fn is_healthy(&self) -> bool {
+        self.is_reachable.load(Relaxed) && !self.is_down.load(Relaxed)
+    }
+
+    pub fn get_server_time_ms(&self) -> Option<u64> {
+        let mut channels = [&self.write_channel, &self.read_channels[0]].into_iter();
+        Some(channels.find_map(Channel::get_open_connection)?.get_server_time_ms())
+    }
+
+    /// Opens every read connection, now and whenever the node returns after a failure.
+    pub async fn open_connections(&self) -> Result<()> {
+        self.keeps_connections_open.store(true, Relaxed);
+        stream::iter(0..self.read_channels.len())
+            .map(|index| self.read_channels[index].get_connection())
+            .buffer_unordered(CONNECT_CONCURRENCY)
+            .try_for_each(|_| async { Ok(()) })
+            .await
+    }
+
+    /// Makes one attempt, with no timeout.
+    pub async fn call(
+        self: &Arc<Self>,
+        traffic: Traffic,
+        method: u8,
+        body: Bytes,
+    ) -> Result<Bytes> {
+        let channel = match traffic {
+            Traffic::Write => &self.write_channel,
+            Traffic::Read => {
+                let index = self.next_channel_index.fetch_add(1, Relaxed);
+                &self.read_channels[index % self.read_channels.len()]
+            }
+        };
+        let _in_flight = InFlightGuard::new(&self.in_flight_count);
+        let connection = channel.get_connection().await;
+        let reply = match &connection {
+            Ok(connection) => connection.call(method, body).await,
+            Err(error) => Err(error.clone()),
+        };
+        if reply.as_ref().is_err_and(|error| error.kind.is_transient())
+            && connection.as_ref().ok().is_none_or(Connection::is_closed)
+        {
+            self.is_down.store(true, Relaxed);
+            self.start_probe();
+        }
+        reply
+    }
+
+    /// Pings the node until it answers, unless that is under way.
+    pub fn start_probe(self: &Arc<Self>) {
+        if !self.is_probing.load(Relaxed) && !self.is_probing.swap(true, Relaxed) {
+            tokio::spawn(run_probe(Arc::downgrade(self)));
+        }
+    }
+
+    async fn ping(&self, timeout: Duration) -> Result<()> {
+        self.read_channels[0].call(method::PING, Bytes::new(), timeout).await?;
+        if self.is_down.load(Relaxed) && self.keeps_connections_open.load(Relaxed) {
+            // A connection that fails to open now is opened by the first request that uses it.
+            let _ = self.open_connections().await;
+        }
+        Ok(())
+    }
+}
+
+async fn run_probe(node: Weak<Node>) {
+    let mut interval = MIN_PROBE_INTERVAL;
+    while let Some(node) = node.upgrade() {
+        let result = node.ping(PING_TIMEOUT.max(interval)).await;
+        // A refusal, such as that of a revoked key, is an answer.
+        let is_down = result.is_err_and(|error| error.kind.is_transient());
+        node.is_down.store(is_down, Relaxed);
+        tokio::time::sleep(interval).await;
+        if !node.is_down.load(Relaxed) {
+            node.is_probing.store(false, Relaxed);
+            // A call may have failed just before that store, and found the probe still running.
+            if !node.is_down.load(Relaxed) || node.is_probing.swap(true, Relaxed) {
+                return;
+            }
+        }
+        interval = MAX_PROBE_INTERVAL.min(interval * 2);
+    }
+}
+
+struct InFlightGuard<'a>(&'a AtomicUsize);
+
+impl<'a> InFlightGuard<'a> {
+    fn new(count: &'a AtomicUsize) -> Self {
+        count.fetch_add(1, Relaxed);
+        Self(count)
+    }
+}
+
+impl Drop for InFlightGuard<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, Relaxed);
+    }
+}

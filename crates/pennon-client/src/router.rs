@@ -1,0 +1,210 @@
+//! The cached routing map. It is only a hint, since any node answers any request correctly.
+
+use std::{
+    collections::{BTreeMap, HashMap},
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use arc_swap::{ArcSwap, ArcSwapOption};
+use parking_lot::Mutex;
+use pennon_core::{NodeId, Result, TableId, TablePlacement, ensure};
+use pennon_proto::{
+    service::{CacheNodeStatus, RoutingMap, RoutingMapRequest, method},
+    transport::{Connector, Credential, TcpConnector},
+};
+use tokio::time::Instant;
+
+use crate::{
+    ClientOptions,
+    bootstrap::SeedUrls,
+    fetched_rows::TableSchema,
+    node::Node,
+    request::{Request, RetryState},
+};
+
+const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(100);
+/// The reply to a write has no placement epoch, so writers check it this often.
+const MAX_MAP_AGE: Duration = Duration::from_secs(2);
+const REFRESH_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub(crate) type NodeMap = BTreeMap<NodeId, Arc<Node>>;
+
+/// What a client remembers about a table while it has a handle to it.
+#[derive(Default)]
+pub(crate) struct TableEntry {
+    pub id: TableId,
+    /// `None` until it has been looked up.
+    pub placement: ArcSwapOption<TablePlacement>,
+    pub schema: ArcSwapOption<TableSchema>,
+    /// The highest version read or written, or 0.
+    pub seen_version: AtomicU64,
+    /// Until a linearizable read, `seen_version` may be below what a dropped handle has seen.
+    pub has_read_latest: AtomicBool,
+}
+
+pub(crate) struct Router {
+    pub options: ClientOptions,
+    pub nodes: ArcSwap<NodeMap>,
+    pub retry_state: RetryState,
+    seed_urls: SeedUrls,
+    connector: Arc<dyn Connector>,
+    tables: Mutex<HashMap<TableId, Weak<TableEntry>>>,
+    placement_epoch: AtomicU64,
+    is_refreshing: AtomicBool,
+    refreshed_at: Mutex<Instant>,
+}
+
+impl Router {
+    pub async fn connect(seed_urls: SeedUrls, options: ClientOptions) -> Result<Arc<Self>> {
+        ensure!(
+            options.connections_per_node > 0,
+            InvalidInput,
+            "connections_per_node must be at least 1"
+        );
+        let tls = seed_urls.uses_tls.then(|| options.build_tls_config());
+        let router = Arc::new(Self {
+            connector: Arc::new(TcpConnector::new(tls.as_ref())?),
+            options,
+            seed_urls,
+            nodes: ArcSwap::default(),
+            retry_state: RetryState::default(),
+            tables: Mutex::default(),
+            placement_epoch: 0.into(),
+            is_refreshing: false.into(),
+            refreshed_at: Mutex::new(Instant::now()),
+        });
+        router.discover_nodes().await?;
+        // Opens the first connection, which supplies the server's time.
+        let map = router.fetch_map(Vec::new(), router.options.read_timeout).await?;
+        router.placement_epoch.store(map.placement_epoch, Relaxed);
+        router.install_nodes(&map.cache_nodes);
+        Ok(router)
+    }
+
+    pub fn get_table_entry(&self, id: TableId) -> Arc<TableEntry> {
+        let mut tables = self.tables.lock();
+        tables.get(&id).and_then(Weak::upgrade).unwrap_or_else(|| {
+            if tables.len() == tables.capacity() {
+                tables.retain(|_, entry| entry.strong_count() > 0);
+            }
+            let entry = Arc::new(TableEntry { id, ..TableEntry::default() });
+            tables.insert(id, Arc::downgrade(&entry));
+            entry
+        })
+    }
+
+    pub async fn get_placement(
+        self: &Arc<Self>,
+        table: &TableEntry,
+    ) -> Result<Arc<TablePlacement>> {
+        if let Some(placement) = table.placement.load_full() {
+            return Ok(placement);
+        }
+        let mut map = Box::pin(self.fetch_map(vec![table.id], self.options.read_timeout)).await?;
+        self.observe_epoch(map.placement_epoch);
+        // A node that does not know the table yet is asked again by the next request.
+        let placement = map.placements.pop().map(|(_, placement)| Arc::new(placement));
+        table.placement.store(placement.clone());
+        Ok(placement.unwrap_or_default())
+    }
+
+    pub fn observe_epoch(self: &Arc<Self>, placement_epoch: u64) {
+        if placement_epoch > self.placement_epoch.load(Relaxed) {
+            self.start_refresh();
+        }
+    }
+
+    pub fn refresh_if_old(self: &Arc<Self>) {
+        if self.refreshed_at.lock().elapsed() > MAX_MAP_AGE {
+            self.start_refresh();
+        }
+    }
+
+    pub fn start_refresh(self: &Arc<Self>) {
+        if self.is_refreshing.load(Relaxed) || self.is_refreshing.swap(true, Relaxed) {
+            return;
+        }
+        let router = self.clone();
+        tokio::spawn(async move {
+            if let Err(error) = router.refresh_map().await {
+                tracing::debug!(%error, "cannot refresh the routing map");
+                // Every node may have a new address. The next failed request repeats this.
+                let _ = router.discover_nodes().await;
+            }
+            *router.refreshed_at.lock() = Instant::now();
+            tokio::time::sleep(MIN_REFRESH_INTERVAL).await;
+            router.is_refreshing.store(false, Relaxed);
+        });
+    }
+
+    async fn discover_nodes(&self) -> Result<()> {
+        let status = self.seed_urls.fetch_status(&self.options).await?;
+        ensure!(
+            !status.cache_nodes.is_empty(),
+            Unavailable,
+            "no cache node has joined the cluster"
+        );
+        self.install_nodes(&status.cache_nodes);
+        Ok(())
+    }
+
+    async fn refresh_map(self: &Arc<Self>) -> Result<()> {
+        let known_epoch = self.placement_epoch.load(Relaxed);
+        if self.fetch_map(Vec::new(), REFRESH_TIMEOUT).await?.placement_epoch <= known_epoch {
+            return Ok(());
+        }
+        let tables: HashMap<TableId, Arc<TableEntry>> = self
+            .tables
+            .lock()
+            .iter()
+            .filter_map(|(id, entry)| Some((*id, entry.upgrade()?)))
+            .collect();
+        let map = self.fetch_map(tables.keys().copied().collect(), REFRESH_TIMEOUT).await?;
+        if map.placement_epoch > known_epoch {
+            self.install_nodes(&map.cache_nodes);
+            for (table_id, placement) in map.placements {
+                if let Some(table) = tables.get(&table_id) {
+                    table.placement.store(Some(Arc::new(placement)));
+                }
+            }
+            self.placement_epoch.store(map.placement_epoch, Relaxed);
+        }
+        Ok(())
+    }
+
+    async fn fetch_map(
+        self: &Arc<Self>,
+        table_ids: Vec<TableId>,
+        timeout: Duration,
+    ) -> Result<RoutingMap> {
+        let request =
+            Request::new_read(self, method::GET_ROUTING_MAP, &RoutingMapRequest { table_ids })?;
+        Request { timeout, ..request }.send_and_decode().await
+    }
+
+    /// Keeps the connections of each node whose address is unchanged.
+    fn install_nodes(&self, statuses: &[CacheNodeStatus]) {
+        let old_nodes = self.nodes.load();
+        let credential = Credential::ApiKey(self.options.api_key.clone());
+        let connection_count = self.options.connections_per_node;
+        let get_node = |status: &CacheNodeStatus| {
+            let node = match old_nodes.get(&status.id) {
+                Some(node)
+                    if node.get_address() == status.rpc_address && node.url == status.url =>
+                {
+                    node.clone()
+                }
+                _ => Arc::new(Node::new(status, connection_count, &self.connector, &credential)),
+            };
+            node.set_reachable(status.is_reachable);
+            (status.id, node)
+        };
+        if !statuses.is_empty() {
+            self.nodes.store(Arc::new(statuses.iter().map(get_node).collect()));
+        }
+    }
+}

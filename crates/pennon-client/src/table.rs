@@ -1,0 +1,264 @@
+//! Reads and writes of one table.
+
+use std::sync::{
+    Arc,
+    atomic::Ordering::{Acquire, Relaxed, Release},
+};
+
+use arrow::{array::RecordBatch, datatypes::Schema};
+use bytes::Bytes;
+use futures::future::try_join_all;
+use pennon_core::{
+    CommitResult, NodeId, Result, RowId, TableId, TablePlacement, TransactionId, Version, error,
+};
+use pennon_proto::service::{
+    DescribeTableRequest, FetchReply, FetchReplyEncoder, FetchRequest, RowSelector,
+    TableDescription, TableSelector, VersionSelector, WriteOperation, WriteRequest, method,
+};
+use pennon_rows::write_ipc_stream;
+
+use crate::{
+    Client, Consistency, FetchedRows, Snapshot, fetched_rows::TableSchema, request::Request,
+    router::TableEntry,
+};
+
+/// Cheap to clone.
+#[derive(Clone)]
+pub struct Table {
+    pub(crate) client: Client,
+    pub(crate) entry: Arc<TableEntry>,
+}
+
+impl Table {
+    pub fn get_id(&self) -> TableId {
+        self.entry.id
+    }
+
+    pub fn get_client(&self) -> &Client {
+        &self.client
+    }
+
+    /// The URL of the healthy node that is best for this table's REST and gateway requests.
+    pub async fn select_url(&self) -> Result<String> {
+        let placement = self.client.router.get_placement(&self.entry).await?;
+        let url = self.client.select_url(get_replicas(&placement, 0));
+        url.ok_or_else(|| error!(Unavailable, "no cache node is known"))
+    }
+
+    /// Selects the latest version under the client's [`Consistency`].
+    pub fn select_latest_version(&self) -> VersionSelector {
+        let is_session = self.client.router.options.consistency == Consistency::Session;
+        if !(is_session && self.entry.has_read_latest.load(Acquire)) {
+            return VersionSelector::Latest;
+        }
+        VersionSelector::Session { min_version: Version(self.entry.seen_version.load(Relaxed)) }
+    }
+
+    /// `None` selects the latest version.
+    pub async fn describe(&self, version: Option<Version>) -> Result<TableDescription> {
+        let version = version.map_or_else(|| self.select_latest_version(), VersionSelector::Pinned);
+        let message = DescribeTableRequest { table: TableSelector::Id(self.get_id()), version };
+        let request = Request::new_read(&self.client.router, method::DESCRIBE_TABLE, &message)?;
+        let description = self.send_to_first_shard(request).await?;
+        self.record_description(&description)?;
+        Ok(description)
+    }
+
+    /// Pins `version`, or the latest version, with one fetch of no rows.
+    pub async fn open_snapshot(&self, version: Option<Version>) -> Result<Snapshot> {
+        let version = version.map_or_else(|| self.select_latest_version(), VersionSelector::Pinned);
+        let rows = self.fetch(version, RowSelector::RowIds(Vec::new()), None).await?;
+        Ok(Snapshot { table: self.clone(), version: rows.get_version(), schema: rows.schema })
+    }
+
+    /// Reads rows at one version, which the answer names. `None` selects all columns.
+    pub async fn fetch(
+        &self,
+        version: VersionSelector,
+        rows: RowSelector,
+        columns: Option<Vec<String>>,
+    ) -> Result<FetchedRows> {
+        self.fetch_with_schema(version, rows, columns, self.entry.schema.load_full()).await
+    }
+
+    pub async fn append(&self, schema: &Schema, batches: &[RecordBatch]) -> Result<CommitResult> {
+        let operation = WriteOperation::Append(write_ipc_stream(schema, batches)?);
+        self.write(self.client.create_transaction_id(), None, operation).await
+    }
+
+    /// With a `base_version`, fails with `Conflict` if a later commit wrote one of the keys.
+    pub async fn upsert(
+        &self,
+        schema: &Schema,
+        batches: &[RecordBatch],
+        base_version: Option<Version>,
+    ) -> Result<CommitResult> {
+        let operation = WriteOperation::Upsert(write_ipc_stream(schema, batches)?);
+        self.write(self.client.create_transaction_id(), base_version, operation).await
+    }
+
+    /// With a `base_version`, fails with `Conflict` if a later commit wrote one of the rows.
+    pub async fn delete(
+        &self,
+        rows: RowSelector,
+        base_version: Option<Version>,
+    ) -> Result<CommitResult> {
+        self.write(self.client.create_transaction_id(), base_version, WriteOperation::Delete(rows))
+            .await
+    }
+
+    /// Commits at most once. After `OutcomeUnknown`, call it again with the same arguments.
+    pub async fn write(
+        &self,
+        transaction_id: TransactionId,
+        base_version: Option<Version>,
+        operation: WriteOperation,
+    ) -> Result<CommitResult> {
+        let (table_id, writer_id) = (self.get_id(), self.client.writer_id);
+        let message = WriteRequest { table_id, transaction_id, writer_id, base_version, operation };
+        let request = Request::new_write(&self.client.router, method::WRITE, &message)?;
+        drop(message);
+        self.client.router.refresh_if_old();
+        let result: Result<CommitResult> = self.send_to_first_shard(request).await;
+        match &result {
+            Ok(commit) => self.record_version(commit.version),
+            Err(error) => error
+                .conflict
+                .iter()
+                .for_each(|conflict| self.record_version(conflict.winning_version)),
+        }
+        result
+    }
+
+    pub(crate) async fn send_to_first_shard<T: serde::de::DeserializeOwned>(
+        &self,
+        request: Request<'_>,
+    ) -> Result<T> {
+        let placement = self.client.router.get_placement(&self.entry).await?;
+        let (replicas, affinity) = (get_replicas(&placement, 0), self.get_id().0);
+        Request { replicas, affinity, ..request }.send_and_decode().await
+    }
+
+    pub(crate) fn record_description(&self, description: &TableDescription) -> Result<()> {
+        self.entry.placement.store(Some(Arc::new(description.placement.clone())));
+        self.record_version(description.version);
+        self.record_schema(description.schema_hash, description.schema.clone()).map(drop)
+    }
+
+    fn record_schema(&self, hash: u64, ipc_stream: Bytes) -> Result<Arc<TableSchema>> {
+        let schema = TableSchema::parse(hash, ipc_stream)?;
+        self.entry.schema.store(Some(schema.clone()));
+        Ok(schema)
+    }
+
+    fn record_version(&self, version: Version) {
+        // Most fetches see no new version, and then write nothing to the shared cache line.
+        if version.0 > self.entry.seen_version.load(Relaxed) {
+            self.entry.seen_version.fetch_max(version.0, Relaxed);
+        }
+    }
+
+    pub(crate) async fn fetch_with_schema(
+        &self,
+        version: VersionSelector,
+        rows: RowSelector,
+        columns: Option<Vec<String>>,
+        known_schema: Option<Arc<TableSchema>>,
+    ) -> Result<FetchedRows> {
+        let known_schema_hash = known_schema.as_ref().map(|schema| schema.hash);
+        let request =
+            FetchRequest { table_id: self.get_id(), version, rows, columns, known_schema_hash };
+        let placement = self.client.router.get_placement(&self.entry).await?;
+        let (reply, node_id) = match (&request.rows, placement.shards.len()) {
+            (RowSelector::RowIds(row_ids), 2..) if !row_ids.is_empty() => {
+                Box::pin(self.fetch_from_shards(&request, row_ids, &placement)).await?
+            }
+            // The shard of a key is not known before its row id is.
+            (_, shard_count) => {
+                let shard_index =
+                    if shard_count > 1 { rand::random_range(0..shard_count) } else { 0 };
+                self.fetch_from_shard(&request, get_replicas(&placement, shard_index)).await?
+            }
+        };
+        let header = &reply.header;
+        self.record_version(header.version);
+        if version == VersionSelector::Latest && !self.entry.has_read_latest.load(Relaxed) {
+            self.entry.has_read_latest.store(true, Release);
+        }
+        let schema = match (known_schema, &header.schema) {
+            (Some(schema), _) if schema.hash == header.schema_hash => schema,
+            (_, Some(ipc_stream)) => self.record_schema(header.schema_hash, ipc_stream.clone())?,
+            (_, None) => {
+                return Err(error!(Internal, "node {node_id} sent rows without their schema"));
+            }
+        };
+        Ok(FetchedRows { reply, node_id, schema, columns: request.columns })
+    }
+
+    async fn fetch_from_shard(
+        &self,
+        message: &FetchRequest,
+        replicas: &[NodeId],
+    ) -> Result<(FetchReply, NodeId)> {
+        let router = &self.client.router;
+        let request = Request::new_read(router, method::FETCH, message)?;
+        let (reply, node_id) =
+            Request { replicas, affinity: self.get_id().0, ..request }.send().await?;
+        let reply = FetchReply::decode(reply)?;
+        router.observe_epoch(reply.header.placement_epoch);
+        Ok((reply, node_id))
+    }
+
+    /// Unless the request names a version, the first row's shard chooses it for the others.
+    async fn fetch_from_shards(
+        &self,
+        request: &FetchRequest,
+        row_ids: &[RowId],
+        placement: &TablePlacement,
+    ) -> Result<(FetchReply, NodeId)> {
+        let mut groups: Vec<(usize, Vec<RowId>)> = Vec::new();
+        let mut assign_group = |&row_id: &RowId| {
+            let shard_index = placement.get_shard_index(row_id);
+            let index =
+                groups.iter().position(|group| group.0 == shard_index).unwrap_or(groups.len());
+            groups.resize(groups.len().max(index + 1), (shard_index, Vec::new()));
+            groups[index].1.push(row_id);
+            index
+        };
+        let group_indices: Vec<usize> = row_ids.iter().map(&mut assign_group).collect();
+        let fetch_group = |(shard_index, row_ids), version| async move {
+            let (rows, columns) = (RowSelector::RowIds(row_ids), request.columns.clone());
+            let request = FetchRequest { version, rows, columns, ..*request };
+            self.fetch_from_shard(&request, get_replicas(placement, shard_index)).await
+        };
+        let (mut replies, mut version) = (Vec::new(), request.version);
+        if !matches!(version, VersionSelector::Pinned(_)) {
+            replies.push(fetch_group(groups.remove(0), version).await?);
+            version = VersionSelector::Pinned(replies[0].0.header.version);
+        }
+        replies.extend(
+            try_join_all(groups.into_iter().map(|group| fetch_group(group, version))).await?,
+        );
+        Ok((merge_replies(&replies, &group_indices)?, replies[0].1))
+    }
+}
+
+pub(crate) fn get_replicas(placement: &TablePlacement, shard_index: usize) -> &[NodeId] {
+    placement.shards.get(shard_index).map_or(&[], Vec::as_slice)
+}
+
+/// Takes each row of the result from the reply that `reply_indices` names.
+fn merge_replies(replies: &[(FetchReply, NodeId)], reply_indices: &[usize]) -> Result<FetchReply> {
+    let mut encoder = FetchReplyEncoder::new(&replies[0].0.header, reply_indices.len());
+    let mut rows: Vec<_> = replies.iter().map(|(reply, _)| reply.iter_rows()).collect();
+    for &index in reply_indices {
+        match rows[index]
+            .next()
+            .ok_or_else(|| error!(Internal, "a fetch reply has too few rows"))?
+        {
+            Some((row_id, row)) => encoder.push_row(row_id, replies[index].0.share_row(row)),
+            None => encoder.push_absent(),
+        }
+    }
+    FetchReply::decode(encoder.finish().into_bytes())
+}

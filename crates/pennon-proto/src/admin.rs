@@ -1,0 +1,37 @@
+//! The messages of [`crate::service::method::ADMINISTER`].
+
+use pennon_core::{
+    NamespacePath, NodeId, TableId, TableInfo, TableName, TablePlacement, TransactionId,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::catalog::{Command, VersionRange};
+
+/// Each variant names the type of its reply.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum AdminRequest {
+    /// [`crate::catalog::CommandResult`]. Commands that only nodes may issue are refused.
+    Execute { transaction_id: TransactionId, command: Command },
+    /// [`TableSummary`]. The node does not open the table.
+    ResolveTable(TableName),
+    /// `Vec<TableSummary>`: the readable tables in and below a namespace.
+    ListTables(NamespacePath),
+    /// `Vec<VersionInfo>`.
+    ListVersions { table_id: TableId, range: VersionRange },
+    /// [`crate::catalog::TableStatus`].
+    GetTableStatus(TableId),
+    /// `u64`: the bytes of the table that the answering node caches.
+    GetCachedBytes(TableId),
+    /// `Vec<ApiKeyInfo>`.
+    ListApiKeys,
+    /// [`crate::catalog::CatalogStatus`].
+    GetCatalogStatus,
+    /// `()`. Overrides the restart rule on a catalog node.
+    ForceAdmission(NodeId),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TableSummary {
+    pub info: TableInfo,
+    pub placement: TablePlacement,
+}
