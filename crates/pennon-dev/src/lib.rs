@@ -1,1 +1,12 @@
-//! A local cluster of separate processes.
+//! A local cluster of separate processes, for `pennon dev`, the demo, the bench and tests.
+
+mod cluster;
+mod layout;
+mod node_config;
+mod options;
+mod process;
+
+pub use cluster::{LocalCluster, ReadyFile, StoreAccess};
+pub use layout::{NodeInfo, Role};
+pub use options::{CatalogProxy, ClusterOptions, ConfigOverrides};
+pub use process::raise_open_file_limit;
