@@ -1,0 +1,98 @@
+//! Measures file encoding, and row pages against the Lance reader, on rows of 4.3 KB in memory.
+//!
+//! `cargo run --release -p pennon-lance --example measure`
+
+#[path = "../tests/lance/fixture.rs"]
+mod fixture;
+
+use std::{
+    hint::black_box,
+    time::{Duration, Instant},
+};
+
+use arrow::datatypes::Schema;
+use fixture::{build_rows, write_fragment};
+use nix::{
+    sys::resource::{UsageWho, getrusage},
+    sys::time::TimeValLike,
+};
+use pennon_lance::{TableSchema, build_definition, encode_file, read_fragment, take_fragment_rows};
+use pennon_rows::RowCodec;
+use xxhash_rust::xxh3::xxh3_64;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const ROW_COUNT: u32 = 100_000;
+
+/// Counts all threads, because Lance encodes and decodes on its own pool.
+fn get_cpu_time_us() -> f64 {
+    let usage = getrusage(UsageWho::RUSAGE_SELF).unwrap();
+    (usage.user_time() + usage.system_time()).num_microseconds() as f64
+}
+
+/// Repeats `operation` for a second, and prints the mean cost of one call.
+async fn measure<T>(name: &str, mut operation: impl AsyncFnMut(u64) -> T) {
+    let (start, start_cpu_us) = (Instant::now(), get_cpu_time_us());
+    let mut call_count = 0;
+    while start.elapsed() < Duration::from_secs(1) {
+        black_box(operation(call_count).await);
+        call_count += 1;
+    }
+    let wall_us = start.elapsed().as_secs_f64() * 1e6 / call_count as f64;
+    let cpu_us = (get_cpu_time_us() - start_cpu_us) / call_count as f64;
+    println!("{name:<52} {cpu_us:>10.1} µs CPU {wall_us:>10.1} µs wall");
+}
+
+fn draw_offsets(seed: u64) -> [u32; 10] {
+    std::array::from_fn(|index| {
+        xxh3_64(&(seed * 10 + index as u64).to_le_bytes()) as u32 % ROW_COUNT
+    })
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn main() {
+    let rows = build_rows(0..ROW_COUNT.into());
+    let build_schema = |compression: &str| {
+        let metadata = [("lance-encoding:compression".to_owned(), compression.to_owned())];
+        let mut fields: Vec<_> =
+            rows.schema().fields().iter().map(|field| (**field).clone()).collect();
+        fields[2..].iter_mut().for_each(|field| field.set_metadata(metadata.clone().into()));
+        TableSchema::new(&build_definition(&Schema::new(fields), Some("id")).unwrap()).unwrap()
+    };
+    for compression in ["none", "fsst"] {
+        let schema = build_schema(compression);
+        for row_count in [1, 10, 41, 1000, 16_000] {
+            let batches = [rows.slice(0, row_count)];
+            let size_bytes = encode_file(&schema, &batches).await.unwrap().0.len();
+            let name =
+                format!("encode {row_count} rows, compression {compression}, {size_bytes} B");
+            measure(&name, async |_| encode_file(&schema, &batches).await.unwrap()).await;
+        }
+    }
+
+    let schema = build_schema("none");
+    let (fragment, source) = write_fragment(&schema, &rows).await;
+    measure("Lance reader: 10 random rows to Arrow", async |seed| {
+        let offsets = draw_offsets(seed);
+        take_fragment_rows(&schema, &fragment, &offsets, None, source.clone()).await.unwrap()
+    })
+    .await;
+    measure("Lance reader: 240 consecutive rows (1 MiB)", async |seed| {
+        let start = draw_offsets(seed)[0] / 2;
+        read_fragment(&schema, &fragment, start..start + 240, None, source.clone()).await.unwrap()
+    })
+    .await;
+
+    let codec = RowCodec::new(rows.schema()).unwrap();
+    let pages = codec.encode_batch(&rows).unwrap();
+    let gather_rows = |seed| draw_offsets(seed).map(|offset| pages.get_row(offset as usize));
+    measure("row pages: encode 240 rows", async |_| codec.encode_batch(&rows.slice(0, 240))).await;
+    measure("row pages: 10 random rows to a reply", async |seed| gather_rows(seed).concat()).await;
+    measure("row pages: 10 random rows to Arrow", async |seed| {
+        codec.decode_rows(&gather_rows(seed))
+    })
+    .await;
+    measure("a received reply of 10 rows to Arrow", async |_| codec.decode_rows(&gather_rows(0)))
+        .await;
+}

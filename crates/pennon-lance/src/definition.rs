@@ -1,0 +1,260 @@
+//! Table definitions: the schema, configuration and features of a manifest.
+
+use std::{
+    collections::{BTreeMap, HashMap},
+    sync::Arc,
+};
+
+use arrow::{
+    array::RecordBatch,
+    datatypes::{Schema as ArrowSchema, SchemaRef},
+};
+use lance_arrow::json::{convert_lance_json_to_arrow, has_json_fields, lance_json_to_arrow_json};
+use lance_core::datatypes::{LANCE_UNENFORCED_PRIMARY_KEY, Schema};
+use lance_file::{
+    format::pb::Field,
+    version::{ConcreteFileVersion, stable_file_version},
+};
+use lance_table::{
+    feature_flags::FLAG_STABLE_ROW_IDS,
+    format::{DataStorageFormat, Manifest, pb},
+};
+use lance_table_runtime::write::SchemaAdapter;
+use pennon_core::{Result, TableDefinition, ensure, error};
+use prost::{Message, encoding};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::{
+    encode::FileLayout,
+    error::Context,
+    flags::{FRAGMENT_FLAGS, check_feature_flags},
+    manifest::build_writer_version,
+};
+
+// Field numbers of Lance's `Manifest` and `Field` messages.
+const MANIFEST_FIELDS_TAG: u32 = 1;
+const MANIFEST_SCHEMA_METADATA_TAG: u32 = 5;
+const MANIFEST_CONFIG_TAG: u32 = 16;
+const MANIFEST_TABLE_METADATA_TAG: u32 = 19;
+const FIELD_METADATA_TAG: u32 = 10;
+
+/// The definition of a new table, with stable row ids. Without `primary_key`, a key that the
+/// schema's field metadata declares is used. The key column becomes non-nullable.
+pub fn build_definition(
+    schema: &ArrowSchema,
+    primary_key: Option<&str>,
+) -> Result<TableDefinition> {
+    ensure!(!schema.fields().is_empty(), InvalidInput, "a table needs at least one column");
+    let mut fields: Vec<_> = schema.fields().iter().map(|field| field.as_ref().clone()).collect();
+    if let Some(field) = fields.iter().find(|field| lance_core::is_system_column(field.name())) {
+        return Err(error!(InvalidInput, "the column name {:?} is reserved", field.name()));
+    }
+    if let Some(name) = primary_key {
+        let field = fields.iter_mut().find(|field| field.name() == name).ok_or_else(|| {
+            error!(ColumnNotFound, "the primary key column {name:?} is not in the schema")
+        })?;
+        field.set_nullable(false);
+        field.metadata_mut().insert(LANCE_UNENFORCED_PRIMARY_KEY.into(), "true".into());
+    }
+    let schema = Arc::new(ArrowSchema::new_with_metadata(fields, schema.metadata().clone()));
+    // Refuses the types on which Arrow cannot build an empty batch.
+    pennon_rows::RowCodec::new(schema.clone())?;
+    let stored_schema = convert_to_stored_types(&RecordBatch::new_empty(schema))?.schema();
+    let mut manifest = Manifest::new(
+        Schema::try_from(stored_schema.as_ref()).or_invalid("Lance cannot store the schema")?,
+        Arc::default(),
+        DataStorageFormat::new(stable_file_version()),
+        HashMap::new(),
+    );
+    manifest.reader_feature_flags = FLAG_STABLE_ROW_IDS;
+    manifest.writer_feature_flags = FLAG_STABLE_ROW_IDS;
+    let definition = extract_definition(&pb::Manifest::from(&manifest))?;
+    // Lance checks some types only when it builds their encoders.
+    crate::FileEncoder::new(&TableSchema::new(&definition)?)?;
+    Ok(definition)
+}
+
+/// Checks that Pennon supports the table, and keeps the parts of `manifest` that define it.
+pub(crate) fn extract_definition(manifest: &pb::Manifest) -> Result<TableDefinition> {
+    check_feature_flags(manifest)?;
+    ensure!(manifest.branch.is_none(), Unsupported, "Lance branches are not supported");
+    // An old manifest names no storage format. Lance infers it from the data files.
+    let parsed_manifest = Manifest::try_from(pb::Manifest {
+        fields: manifest.fields.clone(),
+        schema_metadata: manifest.schema_metadata.clone(),
+        data_format: manifest.data_format.clone(),
+        writer_feature_flags: manifest.writer_feature_flags,
+        fragments: manifest.fragments.iter().take(1).cloned().collect(),
+        ..Default::default()
+    })
+    .or_invalid("cannot parse the manifest")?;
+    let file_version = parsed_manifest.data_storage_format.lance_file_format();
+    check_schema(&parsed_manifest.schema, file_version)?;
+
+    let data_format = Some(pb::manifest::DataStorageFormat {
+        file_format: parsed_manifest.data_storage_format.file_format.clone(),
+        version: file_version.to_manifest_string().into(),
+    });
+    let mut encoded = pb::Manifest { data_format, ..Default::default() }.encode_to_vec();
+    append_schema(manifest, MANIFEST_FIELDS_TAG, MANIFEST_SCHEMA_METADATA_TAG, &mut encoded);
+    let schema_hash = xxh3_64(&encoded);
+    append_sorted_map(MANIFEST_CONFIG_TAG, &manifest.config, &mut encoded);
+    append_sorted_map(MANIFEST_TABLE_METADATA_TAG, &manifest.table_metadata, &mut encoded);
+    let scalars = pb::Manifest {
+        reader_feature_flags: manifest.reader_feature_flags & !FRAGMENT_FLAGS,
+        writer_feature_flags: manifest.writer_feature_flags & !FRAGMENT_FLAGS,
+        max_allocated_field_id: manifest.max_allocated_field_id,
+        ..Default::default()
+    };
+    encoded.extend(scalars.encode_to_vec());
+    Ok(TableDefinition {
+        lance_manifest: encoded.into(),
+        schema_hash,
+        primary_key: find_primary_key(&parsed_manifest.schema)?,
+        has_stable_row_ids: manifest.reader_feature_flags & FLAG_STABLE_ROW_IDS != 0,
+    })
+}
+
+fn check_schema(schema: &Schema, file_version: ConcreteFileVersion) -> Result<()> {
+    for field in schema.fields_pre_order() {
+        let name = &field.name;
+        ensure!(!field.is_blob(), Unsupported, "the blob column {name:?} is not supported");
+        // The legacy format keeps dictionary values in the manifest file.
+        ensure!(
+            file_version != ConcreteFileVersion::V1
+                || !field.logical_type.to_string().starts_with("dict:"),
+            Unsupported,
+            "the dictionary column {name:?} is not supported in the legacy Lance file format"
+        );
+    }
+    // Lance panics when it converts an unknown logical type.
+    std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| ArrowSchema::from(schema)))
+        .map_err(|_| error!(Unsupported, "the schema has a data type that Pennon does not know"))?;
+    schema.validate().or_invalid("the schema is not valid")
+}
+
+fn find_primary_key(schema: &Schema) -> Result<Option<String>> {
+    let key_fields = schema.unenforced_primary_key();
+    let Some(field) = key_fields.first() else { return Ok(None) };
+    let names: Vec<_> = key_fields.iter().map(|field| &field.name).collect();
+    ensure!(
+        key_fields.len() == 1 && field.parent_id < 0,
+        Unsupported,
+        "the primary key must be one top-level column, but the schema declares {names:?}"
+    );
+    ensure!(
+        pennon_rows::is_key_type(&field.data_type()),
+        InvalidInput,
+        "the primary key column {:?} has type {}, not an integer, date, timestamp, string or binary type",
+        field.name,
+        field.data_type()
+    );
+    Ok(Some(field.name.clone()))
+}
+
+/// Appends the fields and the schema metadata of `manifest`, in a deterministic order.
+pub(crate) fn append_schema(
+    manifest: &pb::Manifest,
+    fields_tag: u32,
+    metadata_tag: u32,
+    output: &mut Vec<u8>,
+) {
+    for field in &manifest.fields {
+        let mut encoded = Field { metadata: HashMap::new(), ..field.clone() }.encode_to_vec();
+        append_sorted_map(FIELD_METADATA_TAG, &field.metadata, &mut encoded);
+        encoding::bytes::encode(fields_tag, &encoded, output);
+    }
+    append_sorted_map(metadata_tag, &manifest.schema_metadata, output);
+}
+
+/// prost encodes a `HashMap` in iteration order, which differs between processes.
+fn append_sorted_map(tag: u32, map: &HashMap<String, impl AsRef<[u8]>>, output: &mut Vec<u8>) {
+    let entries: BTreeMap<String, Vec<u8>> =
+        map.iter().map(|(key, value)| (key.clone(), value.as_ref().to_vec())).collect();
+    encoding::btree_map::encode(
+        encoding::string::encode,
+        encoding::string::encoded_len,
+        encoding::bytes::encode,
+        encoding::bytes::encoded_len,
+        tag,
+        &entries,
+        output,
+    );
+}
+
+pub(crate) fn decode_definition(definition: &TableDefinition) -> Result<pb::Manifest> {
+    pb::Manifest::decode(definition.lance_manifest.clone())
+        .or_internal("cannot decode the table definition")
+}
+
+/// Converts JSON text to Lance's JSONB, and views to offset arrays.
+pub(crate) fn convert_to_stored_types(batch: &RecordBatch) -> Result<RecordBatch> {
+    SchemaAdapter::new(batch.schema())
+        .to_physical_batch(batch.clone())
+        .or_invalid("cannot convert the rows to Lance's types")
+}
+
+/// Converts Lance's JSONB to JSON text.
+pub(crate) fn convert_from_stored_types(batch: RecordBatch) -> Result<RecordBatch> {
+    if !batch.schema_ref().fields().iter().any(|field| has_json_fields(field)) {
+        return Ok(batch);
+    }
+    convert_lance_json_to_arrow(&batch).or_internal("cannot decode a JSON column")
+}
+
+/// A parsed [`TableDefinition`]. It depends only on what `schema_hash` covers.
+#[derive(Clone, Debug)]
+pub struct TableSchema {
+    /// Has no fragments and no feature flags.
+    pub(crate) manifest: Arc<Manifest>,
+    pub(crate) file_layout: Arc<FileLayout>,
+    arrow_schema: SchemaRef,
+    primary_key_index: Option<usize>,
+}
+
+impl TableSchema {
+    pub fn new(definition: &TableDefinition) -> Result<Self> {
+        let pb::Manifest { fields, schema_metadata, data_format, .. } =
+            decode_definition(definition)?;
+        let manifest = Manifest::try_from(pb::Manifest {
+            fields,
+            schema_metadata,
+            data_format,
+            // Lance trusts recorded row counts only in a manifest that names its writer.
+            writer_version: Some(build_writer_version()),
+            ..Default::default()
+        })
+        .or_internal("cannot parse the table definition")?;
+        let stored_schema = ArrowSchema::from(&manifest.schema);
+        let fields = stored_schema.fields().iter().map(|field| match has_json_fields(field) {
+            true => Arc::new(lance_json_to_arrow_json(field)),
+            false => field.clone(),
+        });
+        let arrow_schema =
+            ArrowSchema::new_with_metadata(fields.collect::<Vec<_>>(), stored_schema.metadata);
+        let primary_key = definition.primary_key.as_deref();
+        Ok(Self {
+            primary_key_index: primary_key.and_then(|name| arrow_schema.index_of(name).ok()),
+            arrow_schema: Arc::new(arrow_schema),
+            file_layout: Arc::new(FileLayout::new(&manifest)),
+            manifest: Arc::new(manifest),
+        })
+    }
+
+    /// The schema of the batches that this crate takes and returns.
+    pub fn get_arrow_schema(&self) -> &SchemaRef {
+        &self.arrow_schema
+    }
+
+    /// The index of the primary key among the top-level columns.
+    pub fn get_primary_key_index(&self) -> Option<usize> {
+        self.primary_key_index
+    }
+
+    /// Converts a user's batch to the table's schema with [`pennon_rows::conform_batch`], and to
+    /// the values that a read of its file returns: Lance normalizes JSON text.
+    pub fn conform_batch(&self, batch: &RecordBatch) -> Result<RecordBatch> {
+        let batch = pennon_rows::conform_batch(batch, &self.arrow_schema)?;
+        convert_from_stored_types(convert_to_stored_types(&batch)?)
+    }
+}

@@ -1,0 +1,176 @@
+//! Record batches to Lance data files.
+
+use std::{
+    io,
+    pin::Pin,
+    sync::Arc,
+    task::{Context as TaskContext, Poll},
+};
+
+use arrow::{array::RecordBatch, datatypes::DataType};
+use async_trait::async_trait;
+use bytes::Bytes;
+use lance_core::datatypes::{Field, Schema};
+use lance_encoding::constants::COMPRESSION_META_KEY;
+use lance_file::{
+    version::ConcreteFileVersion,
+    versions::{create_writer, data_file_columns},
+    writer::{FileWriter, FileWriterOptions},
+};
+use lance_io::{object_writer::WriteResult, traits::Writer};
+use lance_table::format::{Manifest, pb};
+use parking_lot::Mutex;
+use pennon_core::{Result, ensure};
+use prost::Message;
+use tokio::io::AsyncWrite;
+
+use crate::{TableSchema, definition::convert_to_stored_types, error::Context};
+
+/// What all the files that Pennon writes for one schema have in common.
+#[derive(Debug)]
+pub(crate) struct FileLayout {
+    version: ConcreteFileVersion,
+    /// The table's schema with Pennon's encoding options.
+    schema: Schema,
+    lance_metadata: Bytes,
+}
+
+impl FileLayout {
+    pub fn new(manifest: &Manifest) -> Self {
+        let mut schema = manifest.schema.clone();
+        schema.fields.iter_mut().for_each(disable_text_compression);
+        Self::from_schema(manifest.data_storage_format.lance_file_format(), schema)
+    }
+
+    fn from_schema(version: ConcreteFileVersion, schema: Schema) -> Self {
+        let (fields, column_indices) = data_file_columns(version, &schema);
+        let (file_major_version, file_minor_version) = version.to_data_file_numbers();
+        let file = pb::DataFile {
+            fields,
+            column_indices,
+            file_major_version,
+            file_minor_version,
+            ..Default::default()
+        };
+        Self { version, schema, lance_metadata: file.encode_to_vec().into() }
+    }
+}
+
+/// By default Lance trains an FSST table for every page of text, which costs more CPU than all
+/// other encoding (journal/file-encoding.md). A compression that the user chose is kept.
+fn disable_text_compression(field: &mut Field) {
+    field.children.iter_mut().for_each(disable_text_compression);
+    use DataType::*;
+    if matches!(field.data_type(), Utf8 | LargeUtf8 | Binary | LargeBinary) {
+        field.metadata.entry(COMPRESSION_META_KEY.into()).or_insert_with(|| "none".into());
+    }
+}
+
+/// Encodes one data file in memory. Returns its bytes and its `DataFile::lance_metadata`.
+pub async fn encode_file(schema: &TableSchema, batches: &[RecordBatch]) -> Result<(Bytes, Bytes)> {
+    let mut encoder = FileEncoder::new(schema)?;
+    for batch in batches {
+        encoder.encode_batch(batch).await?;
+    }
+    encoder.finish_file().await?;
+    Ok((encoder.output.take_bytes(), encoder.layout.lance_metadata.clone()))
+}
+
+/// Encodes one data file in bounded memory. The file is the concatenation of the returned chunks.
+pub struct FileEncoder {
+    writer: FileWriter,
+    layout: Arc<FileLayout>,
+    output: SharedBuffer,
+}
+
+impl FileEncoder {
+    pub fn new(schema: &TableSchema) -> Result<Self> {
+        let layout = schema.file_layout.clone();
+        ensure!(
+            layout.version != ConcreteFileVersion::V1,
+            Unsupported,
+            "Pennon does not write the legacy Lance file format: write with a Lance client, or overwrite the table with data_storage_version=\"stable\""
+        );
+        let output = SharedBuffer::default();
+        let sink = Box::new(FileSink { output: output.clone(), size_bytes: 0 });
+        // The input arrays are immutable, so Lance need not copy the ones that it buffers.
+        let options = FileWriterOptions { keep_original_array: Some(true), ..Default::default() };
+        let writer = create_writer(layout.version, sink, layout.schema.clone(), options)
+            .or_invalid("Lance cannot store the schema")?;
+        Ok(Self { writer, layout, output })
+    }
+
+    /// Returns the chunks that are complete, possibly none.
+    pub async fn write_batch(&mut self, batch: &RecordBatch) -> Result<Vec<Bytes>> {
+        self.encode_batch(batch).await?;
+        let chunk = self.output.take_bytes();
+        Ok(if chunk.is_empty() { Vec::new() } else { vec![chunk] })
+    }
+
+    /// Returns the remaining chunks and the file's `DataFile::lance_metadata`.
+    pub async fn finish(mut self) -> Result<(Vec<Bytes>, Bytes)> {
+        self.finish_file().await?;
+        Ok((vec![self.output.take_bytes()], self.layout.lance_metadata.clone()))
+    }
+
+    async fn encode_batch(&mut self, batch: &RecordBatch) -> Result<()> {
+        let batch = convert_to_stored_types(batch)?;
+        self.writer.write_batch(&batch).await.or_invalid("cannot encode the rows")
+    }
+
+    async fn finish_file(&mut self) -> Result<()> {
+        self.writer.finish().await.map(drop).or_invalid("cannot encode the rows")
+    }
+}
+
+/// The bytes that the Lance writer has written and the caller has not yet taken.
+#[derive(Clone, Default)]
+struct SharedBuffer(Arc<Mutex<Vec<u8>>>);
+
+impl SharedBuffer {
+    fn take_bytes(&self) -> Bytes {
+        std::mem::take(&mut *self.0.lock()).into()
+    }
+}
+
+struct FileSink {
+    output: SharedBuffer,
+    size_bytes: usize,
+}
+
+impl AsyncWrite for FileSink {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        _: &mut TaskContext<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        let mut output = self.output.0.lock();
+        if output.capacity() - output.len() < bytes.len() {
+            // Leaves room for the small buffers that follow a large one, so that it is not moved.
+            output.reserve(bytes.len() + bytes.len() / 2 + 4096);
+        }
+        output.extend_from_slice(bytes);
+        drop(output);
+        self.size_bytes += bytes.len();
+        Poll::Ready(Ok(bytes.len()))
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut TaskContext<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, _: &mut TaskContext<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+}
+
+#[async_trait]
+impl Writer for FileSink {
+    async fn tell(&mut self) -> lance_core::Result<usize> {
+        Ok(self.size_bytes)
+    }
+
+    async fn shutdown(&mut self) -> lance_core::Result<WriteResult> {
+        Ok(WriteResult { size: self.size_bytes, e_tag: None })
+    }
+}

@@ -1,0 +1,58 @@
+//! The Lance features that Pennon reads, writes and preserves.
+
+use lance_table::{feature_flags::*, format::pb};
+use pennon_core::{Result, error};
+
+/// Flags that follow from the fragments. A definition does not store them.
+pub(crate) const FRAGMENT_FLAGS: u64 =
+    FLAG_DELETION_FILES | FLAG_INLINE_DELETIONS | FLAG_SPILLED_ROW_LINEAGE;
+
+const SUPPORTED_FLAGS: u64 = FRAGMENT_FLAGS
+    | FLAG_STABLE_ROW_IDS
+    | FLAG_USE_V2_FORMAT_DEPRECATED
+    | FLAG_TABLE_CONFIG
+    | FLAG_DISABLE_TRANSACTION_FILE
+    | FLAG_COVERED_INDEX_METADATA
+    | FLAG_MIXED_DATA_FILE_VERSIONS
+    | FLAG_FRAGMENT_REUSE_INDEX
+    | FLAG_INDEPENDENT_COVERING_FIELDS
+    | FLAG_NON_REUSABLE_FIELD_IDS
+    | FLAG_ZONE_WRITE_SEEDS
+    | FLAG_ROW_ADDR_INDICES;
+
+pub(crate) fn check_feature_flags(manifest: &pb::Manifest) -> Result<()> {
+    let flags = (manifest.reader_feature_flags | manifest.writer_feature_flags) & !SUPPORTED_FLAGS;
+    if flags == 0 {
+        return Ok(());
+    }
+    let bit = flags.trailing_zeros();
+    let feature = match 1 << bit {
+        FLAG_BASE_PATHS => "base paths outside the table",
+        FLAG_UNSTABLE_DATA_OVERLAY_FILES => "data overlay files",
+        FLAG_MANAGED_BLOBS => "managed blobs",
+        FLAG_OBJECT_METADATA => "clustering or object metadata",
+        FLAG_DELETION_FILE_PATHS => "explicit deletion file paths",
+        _ => "unknown to this version of Pennon",
+    };
+    Err(error!(Unsupported, "the Lance feature flag 1<<{bit} ({feature}) is not supported"))
+}
+
+/// The [`FRAGMENT_FLAGS`] that `fragment` requires of readers and writers.
+pub(crate) fn compute_fragment_flags(fragment: &pb::DataFragment) -> u64 {
+    use pb::data_fragment::{
+        CreatedAtVersionSequence::ColumnCreatedAtVersions,
+        LastUpdatedAtVersionSequence::ColumnLastUpdatedAtVersions, RowIdSequence::ColumnRowIds,
+    };
+    let deletion_flags = match &fragment.deletion_file {
+        Some(file) if file.inline.is_some() => FLAG_DELETION_FILES | FLAG_INLINE_DELETIONS,
+        Some(_) => FLAG_DELETION_FILES,
+        None => 0,
+    };
+    let is_spilled = matches!(fragment.row_id_sequence, Some(ColumnRowIds(_)))
+        || matches!(fragment.created_at_version_sequence, Some(ColumnCreatedAtVersions(_)))
+        || matches!(
+            fragment.last_updated_at_version_sequence,
+            Some(ColumnLastUpdatedAtVersions(_))
+        );
+    deletion_flags | if is_spilled { FLAG_SPILLED_ROW_LINEAGE } else { 0 }
+}

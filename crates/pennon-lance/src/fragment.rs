@@ -1,0 +1,113 @@
+//! Fragments to Lance's `DataFragment` messages.
+
+use bytes::Bytes;
+use lance_table::{
+    format::pb::{
+        self,
+        data_fragment::{
+            CreatedAtVersionSequence::InlineCreatedAtVersions,
+            LastUpdatedAtVersionSequence::InlineLastUpdatedAtVersions, RowIdSequence::InlineRowIds,
+        },
+        deletion_file::DeletionFileType,
+    },
+    rowids::{RowIdSequence as LanceRowIds, segment::U64Segment},
+};
+use pennon_core::{
+    DataFile, Deletions, FragmentState, Result, RowIdSequence, VersionSequence, layout::FileNamer,
+};
+use prost::Message;
+
+use crate::{error::Context, names::GENERATED_DELETION_FILE_ID};
+
+/// The approximate size of a range segment. A bitmap takes one bit for each id that it spans.
+const RANGE_SEGMENT_BYTES: u64 = 12;
+
+pub(crate) fn build_fragment_message(
+    state: &FragmentState,
+    has_stable_row_ids: bool,
+    namer: &FileNamer,
+) -> Result<pb::DataFragment> {
+    let fragment = &state.fragment;
+    // It names the sequences that are stored in columns of a data file.
+    let mut message = pb::DataFragment::decode(fragment.lance_metadata.clone())
+        .or_internal("cannot decode a fragment's metadata")?;
+    message.id = fragment.id.0.into();
+    message.physical_rows = fragment.physical_row_count.into();
+    let files = fragment.files.iter();
+    let files = files.map(|file| build_file_message(file, namer.format_file_name(file)));
+    message.files = files.collect::<Result<_>>()?;
+    message.deletion_file = state.deletions.as_deref().map(build_deletion_message).transpose()?;
+    if has_stable_row_ids {
+        let lineage = &fragment.lineage;
+        message
+            .row_id_sequence
+            .get_or_insert_with(|| InlineRowIds(encode_row_ids(&fragment.row_ids)));
+        message
+            .created_at_version_sequence
+            .get_or_insert_with(|| InlineCreatedAtVersions(encode_versions(&lineage.created_at)));
+        message.last_updated_at_version_sequence.get_or_insert_with(|| {
+            InlineLastUpdatedAtVersions(encode_versions(&lineage.last_updated_at))
+        });
+    }
+    Ok(message)
+}
+
+pub(crate) fn build_file_message(file: &DataFile, path: String) -> Result<pb::DataFile> {
+    let message = pb::DataFile::decode(file.lance_metadata.clone())
+        .or_internal("cannot decode a data file's metadata")?;
+    Ok(pb::DataFile { path, file_size_bytes: file.size_bytes, ..message })
+}
+
+pub(crate) fn build_deletion_message(deletions: &Deletions) -> Result<pb::DeletionFile> {
+    if !deletions.lance_metadata.is_empty() {
+        return pb::DeletionFile::decode(deletions.lance_metadata.clone())
+            .or_internal("cannot decode a deletion file's metadata");
+    }
+    Ok(pb::DeletionFile {
+        file_type: DeletionFileType::Bitmap.into(),
+        read_version: deletions.version.0,
+        id: GENERATED_DELETION_FILE_ID,
+        num_deleted_rows: deletions.offsets.len(),
+        ..Default::default()
+    })
+}
+
+/// The contents of the file that [`crate::format_deletion_file_name`] names.
+pub fn generate_deletion_file(deletions: &Deletions) -> Bytes {
+    // Whether a bitmap has run containers depends on how it was built.
+    let mut offsets = deletions.offsets.clone();
+    offsets.remove_run_compression();
+    let mut contents = Vec::with_capacity(offsets.serialized_size());
+    offsets.serialize_into(&mut contents).expect("writing to a Vec does not fail");
+    contents.into()
+}
+
+fn build_range_segment(start: u64, end: u64) -> pb::U64Segment {
+    U64Segment::Range(start..end).into()
+}
+
+/// Takes time proportional to the runs, unless another encoding is smaller than ranges.
+fn encode_row_ids(row_ids: &RowIdSequence) -> Bytes {
+    let ranges = row_ids.iter_ranges();
+    let range_bytes = ranges.len() as u64 * RANGE_SEGMENT_BYTES;
+    let packed_sequence =
+        if ranges.len() > 2 && range_bytes > u64::from(row_ids.get_row_count()) / 4 {
+            let values: Vec<u64> = ranges.clone().flatten().collect();
+            let sequence = pb::RowIdSequence::from(LanceRowIds::from(values.as_slice()));
+            Some(sequence).filter(|sequence| (sequence.encoded_len() as u64) < range_bytes)
+        } else {
+            None
+        };
+    let sequence = packed_sequence.unwrap_or_else(|| pb::RowIdSequence {
+        segments: ranges.map(|range| build_range_segment(range.start, range.end)).collect(),
+    });
+    sequence.encode_to_vec().into()
+}
+
+fn encode_versions(versions: &VersionSequence) -> Vec<u8> {
+    let runs = versions.iter_runs().map(|(offsets, version)| pb::RowDatasetVersionRun {
+        span: Some(build_range_segment(offsets.start.into(), offsets.end.into())),
+        version: version.0,
+    });
+    pb::RowDatasetVersionSequence { runs: runs.collect() }.encode_to_vec()
+}

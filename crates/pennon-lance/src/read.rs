@@ -1,0 +1,186 @@
+//! Reads of fragments with the Lance reader.
+
+use std::{ops::Range, sync::Arc};
+
+use arrow::{
+    array::{RecordBatch, RecordBatchOptions},
+    compute::concat_batches,
+};
+use futures::{StreamExt, TryStreamExt, future::try_join_all};
+use lance_core::datatypes::Schema;
+use lance_file::version::ConcreteFileVersion;
+use lance_io::scheduler::{ScanScheduler, SchedulerConfig};
+use lance_table::format::DataFile as LanceDataFile;
+use lance_table_runtime::{FileFragment, FragReadConfig, FragmentReader};
+use pennon_core::{Fragment, Result, ensure, error};
+
+use crate::{
+    FileSource, TableSchema, definition::convert_from_stored_types, error::Context,
+    source::FragmentStore,
+};
+
+/// Reads physical rows, deleted ones included. `columns` are top-level names; `None` selects all.
+/// A column that no file of the fragment holds is null.
+pub async fn read_fragment(
+    schema: &TableSchema,
+    fragment: &Fragment,
+    offsets: Range<u32>,
+    columns: Option<&[String]>,
+    source: Arc<dyn FileSource>,
+) -> Result<RecordBatch> {
+    let (row_count, end_offset) = (offsets.len(), offsets.end);
+    let read_rows = async move |reader: FragmentReader| {
+        let tasks = reader.take_range(offsets, row_count as u32).await?;
+        tasks.buffered(4).try_collect().await
+    };
+    read_with(schema, fragment, row_count, end_offset, columns, source, read_rows).await
+}
+
+/// As [`read_fragment`], for the rows at `offsets`, in that order.
+pub async fn take_fragment_rows(
+    schema: &TableSchema,
+    fragment: &Fragment,
+    offsets: &[u32],
+    columns: Option<&[String]>,
+    source: Arc<dyn FileSource>,
+) -> Result<RecordBatch> {
+    let end_offset = offsets.iter().max().map_or(0, |offset| offset.saturating_add(1));
+    let read_rows = |reader: FragmentReader| async move {
+        Ok(vec![reader.take_as_batch(offsets, None).await?])
+    };
+    read_with(schema, fragment, offsets.len(), end_offset, columns, source, read_rows).await
+}
+
+async fn read_with<F: Future<Output = lance_core::Result<Vec<RecordBatch>>>>(
+    schema: &TableSchema,
+    fragment: &Fragment,
+    row_count: usize,
+    end_offset: u32,
+    columns: Option<&[String]>,
+    source: Arc<dyn FileSource>,
+    read_rows: impl FnOnce(FragmentReader) -> F,
+) -> Result<RecordBatch> {
+    let physical_row_count = fragment.physical_row_count;
+    ensure!(
+        end_offset <= physical_row_count,
+        Internal,
+        "offset {} is past the {physical_row_count} rows of fragment {}",
+        end_offset - 1,
+        fragment.id
+    );
+    let column_indices = find_columns(schema, columns)?;
+    let output_schema = schema.get_arrow_schema().project(&column_indices);
+    let output_schema = Arc::new(output_schema.or_internal("cannot project the schema")?);
+    let options = RecordBatchOptions::new().with_row_count(Some(row_count));
+    let arrays = if row_count == 0 || column_indices.is_empty() {
+        RecordBatch::new_empty(output_schema.clone()).columns().to_vec()
+    } else {
+        let projection = project_schema(schema, &column_indices);
+        let mut store = FragmentStore::new(&fragment.files, source);
+        if columns.is_none() {
+            store = store.load_small_files().await?;
+        }
+        let batches = store.run_operation(schema, physical_row_count, |fragment| async move {
+            let config = FragReadConfig::default()
+                .with_ignore_deletions(true)
+                .with_scan_scheduler(build_scheduler(&fragment).await?);
+            read_rows(fragment.open(&projection, config).await?).await
+        });
+        let batches = batches.await?;
+        let first_batch = batches.first().ok_or_else(|| error!(Internal, "Lance read no rows"))?;
+        let batch = concat_batches(first_batch.schema_ref(), &batches);
+        convert_from_stored_types(batch.or_internal("cannot join the batches")?)?.columns().to_vec()
+    };
+    RecordBatch::try_new_with_options(output_schema, arrays, &options.with_match_field_names(false))
+        .or_internal("a data file does not match the table's schema")
+}
+
+/// The lite scheduler polls reads on the caller's task, which saves a task for each read.
+async fn build_scheduler(fragment: &FileFragment) -> lance_core::Result<Arc<ScanScheduler>> {
+    let store = fragment.table().object_store(None).await?;
+    let config = SchedulerConfig::max_bandwidth(&store).with_lite_scheduler();
+    Ok(ScanScheduler::new(store, config))
+}
+
+fn find_columns(schema: &TableSchema, columns: Option<&[String]>) -> Result<Vec<usize>> {
+    let arrow_schema = schema.get_arrow_schema();
+    let Some(columns) = columns else { return Ok((0..arrow_schema.fields().len()).collect()) };
+    let find_column = |name: &String| {
+        arrow_schema
+            .index_of(name)
+            .map_err(|_| error!(ColumnNotFound, "column {name:?} does not exist"))
+    };
+    columns.iter().map(find_column).collect()
+}
+
+fn project_schema(schema: &TableSchema, column_indices: &[usize]) -> Schema {
+    let fields = column_indices.iter().map(|&index| schema.manifest.schema.fields[index].clone());
+    Schema { fields: fields.collect(), metadata: Default::default() }
+}
+
+/// The byte ranges that a scan of `columns` reads, file metadata included, each with the index of
+/// its file in `fragment.files`. The ranges of a file are sorted and disjoint.
+pub async fn get_column_ranges(
+    schema: &TableSchema,
+    fragment: &Fragment,
+    columns: Option<&[String]>,
+    source: Arc<dyn FileSource>,
+) -> Result<Vec<(usize, Range<u64>)>> {
+    if columns.is_none() {
+        return Ok(fragment.files.iter().map(|file| 0..file.size_bytes).enumerate().collect());
+    }
+    let field_ids = project_schema(schema, &find_columns(schema, columns)?).field_ids();
+    let list_ranges = |fragment: FileFragment| async move {
+        let files = fragment.metadata().files.iter();
+        try_join_all(files.map(|file| list_file_ranges(&fragment, file, &field_ids))).await
+    };
+    let store = FragmentStore::new(&fragment.files, source);
+    let file_ranges = store.run_operation(schema, fragment.physical_row_count, list_ranges).await?;
+    let mut merged_ranges: Vec<(usize, Range<u64>)> = Vec::new();
+    for (file_index, mut ranges) in file_ranges.into_iter().enumerate() {
+        ranges.sort_unstable_by_key(|range| range.start);
+        for range in ranges.into_iter().filter(|range| !range.is_empty()) {
+            match merged_ranges.last_mut() {
+                Some((index, last))
+                    if *index == file_index && range.start <= last.end + MAX_PADDING_BYTES =>
+                {
+                    last.end = last.end.max(range.end);
+                }
+                _ => merged_ranges.push((file_index, range)),
+            }
+        }
+    }
+    Ok(merged_ranges)
+}
+
+/// Lance aligns buffers to this many bytes.
+const MAX_PADDING_BYTES: u64 = 64;
+
+async fn list_file_ranges(
+    fragment: &FileFragment,
+    file: &LanceDataFile,
+    field_ids: &[i32],
+) -> lance_core::Result<Vec<Range<u64>>> {
+    let size = file.file_size_bytes.get().map_or(0, u64::from);
+    if !file.fields.iter().any(|id| field_ids.contains(id)) {
+        return Ok(Vec::new());
+    }
+    // The legacy format interleaves the columns of each row group.
+    if file.file_version()? == ConcreteFileVersion::V1 {
+        return Ok(std::iter::once(0..size).collect());
+    }
+    let path = fragment.table().data_dir().join(file.path.as_str());
+    let scheduler =
+        build_scheduler(fragment).await?.open_file(&path, &file.file_size_bytes).await?;
+    let metadata = fragment.get_file_metadata(&scheduler).await?;
+    let buffers = (file.fields.iter().zip(file.column_indices.iter()))
+        .filter(|(id, _)| field_ids.contains(id))
+        .filter_map(|(_, &index)| metadata.column_infos.get(usize::try_from(index).ok()?))
+        .flat_map(|column| {
+            let pages = column.page_infos.iter();
+            let page_buffers = pages.flat_map(|page| page.buffer_offsets_and_sizes.iter());
+            page_buffers.chain(column.buffer_offsets_and_sizes.iter())
+        });
+    let ranges = buffers.map(|&(offset, length)| offset..offset.saturating_add(length).min(size));
+    Ok(ranges.chain(std::iter::once(metadata.num_data_bytes..size)).collect())
+}

@@ -1,0 +1,268 @@
+//! Presents the files of one fragment to the Lance reader as an object store.
+
+use std::{
+    fmt,
+    ops::Range,
+    panic::AssertUnwindSafe,
+    sync::{Arc, LazyLock, OnceLock},
+};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::{FutureExt, StreamExt, future::try_join_all, stream::BoxStream};
+use lance_core::cache::LanceCache;
+use lance_io::object_store::ObjectStore as LanceStore;
+use lance_table::{
+    format::{Fragment as LanceFragment, pb},
+    io::commit::{ConditionalPutCommitHandler, ManifestLocation, ManifestNamingScheme},
+};
+use lance_table_runtime::{
+    FileFragment, Table, TableSession, TableState as LanceTableState,
+    branch_location::BranchLocation,
+    refs::{BranchIdentifier, Refs},
+};
+use object_store::{
+    CopyOptions, GetOptions, GetResult, GetResultPayload, ListResult, MultipartUpload, ObjectMeta,
+    ObjectStore, PutMultipartOptions, PutOptions, PutPayload, PutResult, path::Path,
+};
+use pennon_core::{DataFile, Error, Result, TableId, error};
+use url::Url;
+
+use crate::{TableSchema, error::Context, fragment::build_file_message};
+
+/// The budget of the process's cache of file footers and page tables.
+const METADATA_CACHE_BYTES: usize = 64 << 20;
+/// The size of the first read of a file's tail, and the largest gap that a merged read spans.
+const BLOCK_BYTES: usize = 64 << 10;
+/// A file of at most this size is read whole, in one round trip instead of up to four.
+const WHOLE_FILE_BYTES: u64 = 2 << 20;
+const READ_CONCURRENCY: usize = 64;
+
+static SESSION: LazyLock<Arc<TableSession>> = LazyLock::new(|| {
+    let metadata_cache = LanceCache::with_capacity(METADATA_CACHE_BYTES);
+    Arc::new(TableSession::with_caches(LanceCache::no_cache(), metadata_cache, Arc::default()))
+});
+
+/// Reads the data files of one table.
+#[async_trait]
+pub trait FileSource: Send + Sync + 'static {
+    /// File metadata is cached under this id and the file's.
+    fn get_table_id(&self) -> TableId;
+
+    /// `range` is relative to the start of `file`, and within it.
+    async fn read_range(&self, file: &DataFile, range: Range<u64>) -> Result<Bytes>;
+}
+
+/// The files of one fragment, for the duration of one read.
+pub(crate) struct FragmentStore {
+    source: Arc<dyn FileSource>,
+    files: Vec<DataFile>,
+    /// The contents of each file, if they have been read whole.
+    contents: Vec<Option<Bytes>>,
+    /// Lance flattens errors to text, so the first one of `source` is kept here.
+    source_error: OnceLock<Error>,
+}
+
+impl FragmentStore {
+    pub fn new(files: &[DataFile], source: Arc<dyn FileSource>) -> Self {
+        let contents = vec![None; files.len()];
+        Self { source, files: files.to_vec(), contents, source_error: OnceLock::new() }
+    }
+
+    /// Reads the files that are small enough, concurrently.
+    pub async fn load_small_files(mut self) -> Result<Self> {
+        let reads = self.files.iter().map(|file| async {
+            match file.size_bytes {
+                1..=WHOLE_FILE_BYTES => {
+                    self.source.read_range(file, 0..file.size_bytes).await.map(Some)
+                }
+                _ => Ok(None),
+            }
+        });
+        self.contents = try_join_all(reads).await?;
+        Ok(self)
+    }
+
+    /// Runs `operation` on a Lance fragment with these files, `row_count` rows and no deletions.
+    pub async fn run_operation<T, F: Future<Output = lance_core::Result<T>>>(
+        self,
+        schema: &TableSchema,
+        row_count: u32,
+        operation: impl FnOnce(FileFragment) -> F,
+    ) -> Result<T> {
+        let files = self.files.iter().map(|file| build_file_message(file, format_path(file)));
+        let fragment = LanceFragment::try_from(pb::DataFragment {
+            files: files.collect::<Result<_>>()?,
+            physical_rows: row_count.into(),
+            ..Default::default()
+        })
+        .or_invalid("the fragment is not valid")?;
+        let store = Arc::new(self);
+        let fragment = FileFragment::new(build_table(schema, store.clone()), fragment);
+        // The files of a Lance client are untrusted, and the decoders assert.
+        let result = AssertUnwindSafe(operation(fragment)).catch_unwind().await;
+        match (result, store.source_error.get()) {
+            (Ok(Ok(value)), _) => Ok(value),
+            (_, Some(source_error)) => Err(source_error.clone()),
+            (Ok(result), None) => result.or_internal("cannot read a data file"),
+            (Err(_), None) => Err(error!(Internal, "cannot read a data file: it is corrupt")),
+        }
+    }
+
+    async fn read_range(&self, file_index: usize, range: Range<u64>) -> Result<Bytes> {
+        let file = &self.files[file_index];
+        let bytes = match &self.contents[file_index] {
+            Some(contents) if contents.len() as u64 >= range.end => {
+                contents.slice(range.start as usize..range.end as usize)
+            }
+            _ => self.source.read_range(file, range.clone()).await?,
+        };
+        pennon_core::ensure!(
+            bytes.len() as u64 == range.end - range.start,
+            Internal,
+            "data file {} is shorter than its recorded size of {} bytes",
+            file.id,
+            file.size_bytes
+        );
+        Ok(bytes)
+    }
+}
+
+/// The name of a file in Lance's metadata cache.
+fn format_path(file: &DataFile) -> String {
+    format!("{}-{}", file.id, file.size_bytes)
+}
+
+fn build_table(schema: &TableSchema, store: Arc<FragmentStore>) -> Arc<Table> {
+    static STORE_URL: LazyLock<Url> =
+        LazyLock::new(|| Url::parse("memory:///").expect("the URL is valid"));
+    let uri = store.source.get_table_id().to_string();
+    // The source retries by itself.
+    let retry_count = 0;
+    let store = Arc::new(LanceStore::new(
+        store,
+        STORE_URL.clone(),
+        Some(BLOCK_BYTES),
+        None,
+        false,
+        true,
+        READ_CONCURRENCY,
+        retry_count,
+        None,
+    ));
+    let commit_handler = Arc::new(ConditionalPutCommitHandler);
+    let branch = BranchLocation { path: Path::default(), uri: uri.clone(), branch: None };
+    let refs = Refs::new(store.clone(), commit_handler.clone(), branch);
+    let manifest_location = ManifestLocation {
+        version: schema.manifest.version,
+        path: Path::default(),
+        size: None,
+        naming_scheme: ManifestNamingScheme::V2,
+        e_tag: None,
+        identity: None,
+        last_modified: None,
+    };
+    let metadata_cache = Arc::new(SESSION.metadata_cache().for_dataset(&uri));
+    let state = LanceTableState::new(
+        store,
+        Path::default(),
+        uri,
+        &schema.manifest,
+        manifest_location,
+        SESSION.clone(),
+        metadata_cache,
+        commit_handler,
+        Arc::new(BranchIdentifier::main()),
+        None,
+        None,
+        None,
+    );
+    Arc::new(Table::from_parts(state, schema.manifest.clone(), refs))
+}
+
+impl fmt::Debug for FragmentStore {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, formatter)
+    }
+}
+
+impl fmt::Display for FragmentStore {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "a fragment of table {}", self.source.get_table_id())
+    }
+}
+
+/// Lance does not retry this kind of error.
+fn build_store_error(cause: impl fmt::Display) -> object_store::Error {
+    object_store::Error::NotSupported { source: cause.to_string().into() }
+}
+
+fn refuse_operation<T>() -> object_store::Result<T> {
+    Err(build_store_error("a fragment's files can only be read"))
+}
+
+#[async_trait]
+impl ObjectStore for FragmentStore {
+    async fn get_opts(&self, path: &Path, options: GetOptions) -> object_store::Result<GetResult> {
+        let file_index =
+            self.files.iter().position(|file| path.filename() == Some(&format_path(file)));
+        let file_index = file_index.ok_or_else(|| build_store_error(format!("no file {path}")))?;
+        let size = self.files[file_index].size_bytes;
+        let range = match options.range {
+            _ if options.head => 0..0,
+            Some(range) => range.as_range(size).map_err(build_store_error)?,
+            None => 0..size,
+        };
+        let bytes = match range.is_empty() {
+            true => Bytes::new(),
+            false => self
+                .read_range(file_index, range.clone())
+                .await
+                .map_err(|error| build_store_error(self.source_error.get_or_init(|| error)))?,
+        };
+        let (last_modified, e_tag, version) = Default::default();
+        Ok(GetResult {
+            payload: GetResultPayload::Stream(futures::stream::iter([Ok(bytes)]).boxed()),
+            meta: ObjectMeta { location: path.clone(), last_modified, size, e_tag, version },
+            range,
+            attributes: Default::default(),
+            extensions: Default::default(),
+        })
+    }
+
+    async fn put_opts(
+        &self,
+        _: &Path,
+        _: PutPayload,
+        _: PutOptions,
+    ) -> object_store::Result<PutResult> {
+        refuse_operation()
+    }
+
+    async fn put_multipart_opts(
+        &self,
+        _: &Path,
+        _: PutMultipartOptions,
+    ) -> object_store::Result<Box<dyn MultipartUpload>> {
+        refuse_operation()
+    }
+
+    fn delete_stream(
+        &self,
+        _: BoxStream<'static, object_store::Result<Path>>,
+    ) -> BoxStream<'static, object_store::Result<Path>> {
+        futures::stream::iter([refuse_operation()]).boxed()
+    }
+
+    fn list(&self, _: Option<&Path>) -> BoxStream<'static, object_store::Result<ObjectMeta>> {
+        futures::stream::iter([refuse_operation()]).boxed()
+    }
+
+    async fn list_with_delimiter(&self, _: Option<&Path>) -> object_store::Result<ListResult> {
+        refuse_operation()
+    }
+
+    async fn copy_opts(&self, _: &Path, _: &Path, _: CopyOptions) -> object_store::Result<()> {
+        refuse_operation()
+    }
+}

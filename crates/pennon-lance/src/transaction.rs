@@ -1,0 +1,92 @@
+//! Lance transactions for native commits. A Lance client reads them to find its own conflicts.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use lance_table::format::pb::{
+    self,
+    transaction::{self, Operation as LanceOperation, UpdateMode, rewrite::RewriteGroup},
+};
+use pennon_core::{Delta, FragmentId, Operation, Result, TableState};
+use prost::{Message, encoding};
+
+use crate::definition::{append_schema, decode_definition};
+
+// Field numbers of Lance's `Transaction` and `Overwrite` messages.
+const TRANSACTION_OVERWRITE_TAG: u32 = 102;
+const OVERWRITE_SCHEMA_TAG: u32 = 2;
+const OVERWRITE_SCHEMA_METADATA_TAG: u32 = 3;
+
+/// The `Transaction` message of `delta`, which produced `state`. `fragments` are the messages of
+/// the fragments of `state`, sorted by id.
+pub(crate) fn generate_transaction(
+    state: &TableState,
+    delta: &Delta,
+    fragments: &[pb::DataFragment],
+) -> Result<Bytes> {
+    let change = &delta.change;
+    let find_fragment = |id: FragmentId| {
+        let index = fragments.binary_search_by_key(&id.0.into(), |fragment| fragment.id);
+        index.ok().map(|index| fragments[index].clone())
+    };
+    let added_fragments = change.added_fragments.iter();
+    let new_fragments =
+        added_fragments.filter_map(|added| find_fragment(added.fragment.id)).collect();
+    let deleted_from_ids: BTreeSet<_> =
+        change.deleted_rows.iter().map(|row| row.address.fragment_id).collect();
+    let (mut updated_fragments, mut removed_fragment_ids) = (Vec::new(), Vec::new());
+    for id in deleted_from_ids {
+        match find_fragment(id) {
+            Some(fragment) => updated_fragments.push(fragment),
+            None => removed_fragment_ids.push(id.0.into()),
+        }
+    }
+    let mut message = pb::Transaction {
+        read_version: delta.version.0 - 1,
+        uuid: delta.transaction_id.to_string(),
+        ..Default::default()
+    };
+    message.operation = Some(match &delta.operation {
+        Operation::Lance { transaction, .. } => return Ok(transaction.clone()),
+        Operation::Create => return encode_overwrite(&message, state, new_fragments),
+        Operation::Append => {
+            LanceOperation::Append(transaction::Append { fragments: new_fragments })
+        }
+        Operation::Delete => LanceOperation::Delete(transaction::Delete {
+            updated_fragments,
+            deleted_fragment_ids: removed_fragment_ids,
+            predicate: String::new(),
+        }),
+        Operation::Upsert => LanceOperation::Update(transaction::Update {
+            removed_fragment_ids,
+            updated_fragments,
+            new_fragments,
+            update_mode: UpdateMode::RewriteRows.into(),
+            ..Default::default()
+        }),
+        Operation::Compaction => {
+            // A delta holds only the ids of its sources, which is all that a conflict check reads.
+            let old_fragments = change.removed_fragment_ids.iter();
+            let old_fragments = old_fragments
+                .map(|id| pb::DataFragment { id: id.0.into(), ..Default::default() })
+                .collect();
+            let groups = vec![RewriteGroup { old_fragments, new_fragments }];
+            LanceOperation::Rewrite(transaction::Rewrite { groups, ..Default::default() })
+        }
+    });
+    Ok(message.encode_to_vec().into())
+}
+
+/// Encoded by hand, because the schema has maps.
+fn encode_overwrite(
+    header: &pb::Transaction,
+    state: &TableState,
+    fragments: Vec<pb::DataFragment>,
+) -> Result<Bytes> {
+    let mut overwrite = transaction::Overwrite { fragments, ..Default::default() }.encode_to_vec();
+    let manifest = decode_definition(&state.definition)?;
+    append_schema(&manifest, OVERWRITE_SCHEMA_TAG, OVERWRITE_SCHEMA_METADATA_TAG, &mut overwrite);
+    let mut encoded = header.encode_to_vec();
+    encoding::bytes::encode(TRANSACTION_OVERWRITE_TAG, &overwrite, &mut encoded);
+    Ok(encoded.into())
+}

@@ -1,0 +1,4 @@
+#[path = "../../../pennon-rows/tests/rows/arbitrary.rs"]
+mod arbitrary;
+mod files;
+mod fixture;
