@@ -1,10 +1,12 @@
 //! The directory of one node, behind a trait so that the simulation runs the production log.
 
 use std::fs::{self, File};
-use std::io::{self, Read, Seek, SeekFrom, Write};
+use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use futures::future::BoxFuture;
+use tokio::sync::oneshot;
 
 pub type BlockingTask = Box<dyn FnOnce() + Send>;
 
@@ -13,13 +15,40 @@ pub trait FileSystem: Send + Sync + 'static {
     fn list_files(&self) -> io::Result<Vec<String>>;
     /// Creates or empties a file.
     fn create_file(&self, name: &str) -> io::Result<Box<dyn WritableFile>>;
-    fn open_file(&self, name: &str, offset: u64) -> io::Result<Box<dyn Read + Send>>;
+    fn open_file(&self, name: &str) -> io::Result<Box<dyn Read + Send>>;
     fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()>;
     fn remove_file(&self, name: &str) -> io::Result<()>;
     /// Makes earlier creations, renames and removals durable.
     fn sync_directory(&self) -> io::Result<()>;
     /// Runs `task` where it delays no asynchronous task.
     fn run_blocking(&self, task: BlockingTask) -> BoxFuture<'static, ()>;
+}
+
+/// Runs `task` with `FileSystem::run_blocking` and returns its result.
+pub(crate) async fn run_io<T: Send + 'static>(
+    file_system: &Arc<dyn FileSystem>,
+    task: impl FnOnce(&dyn FileSystem) -> io::Result<T> + Send + 'static,
+) -> io::Result<T> {
+    let (sender, receiver) = oneshot::channel();
+    let task_file_system = file_system.clone();
+    file_system.run_blocking(Box::new(move || drop(sender.send(task(&*task_file_system))))).await;
+    receiver.await.unwrap_or_else(|_| Err(io::Error::other("a blocking task did not finish")))
+}
+
+/// The numbers of the files named `{prefix}{number}`, in ascending order.
+pub(crate) fn list_numbered_files(
+    file_system: &dyn FileSystem,
+    prefix: &str,
+) -> io::Result<Vec<u64>> {
+    let names = file_system.list_files()?;
+    let mut numbers: Vec<u64> =
+        names.iter().filter_map(|name| name.strip_prefix(prefix)?.parse().ok()).collect();
+    numbers.sort_unstable();
+    Ok(numbers)
+}
+
+pub(crate) fn format_file_name(prefix: &str, number: u64) -> String {
+    format!("{prefix}{number:020}")
 }
 
 pub trait WritableFile: Write + Send {
@@ -69,10 +98,8 @@ impl FileSystem for DiskFileSystem {
         Ok(Box::new(File::create(self.path.join(name))?))
     }
 
-    fn open_file(&self, name: &str, offset: u64) -> io::Result<Box<dyn Read + Send>> {
-        let mut file = File::open(self.path.join(name))?;
-        file.seek(SeekFrom::Start(offset))?;
-        Ok(Box::new(file))
+    fn open_file(&self, name: &str) -> io::Result<Box<dyn Read + Send>> {
+        Ok(Box::new(File::open(self.path.join(name))?))
     }
 
     fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()> {

@@ -1,15 +1,31 @@
 //! The replicated log: openraft with a synced log, snapshots and the restart rule.
+//!
+//! The crate starts no thread, reads only tokio's clock, and does its I/O through [`FileSystem`]
+//! and [`Network`], so that a simulation can run it unchanged.
 
+mod admission;
+mod applier;
 mod config;
 mod file_system;
+mod frame;
+mod handler;
+mod leadership;
+mod log;
+mod maintenance;
+mod messages;
 mod network;
 mod node;
+mod peers;
+mod snapshot;
 mod state_machine;
 mod status;
+#[cfg(test)]
+mod storage_tests;
+mod types;
 
 pub use config::RaftConfig;
 pub use file_system::{BlockingTask, DiskFileSystem, FileSystem, WritableFile};
-pub use network::{Network, RAFT_METHODS};
+pub use network::{ChannelNetwork, Network, RAFT_METHODS};
 pub use node::{Proposal, RaftNode};
 pub use state_machine::{SnapshotWriter, StateMachine};
 pub use status::{Admission, Leadership, MemberStatus, RaftStatus, Term};

@@ -3,7 +3,8 @@
 use pennon_core::NodeId;
 use serde::{Deserialize, Serialize};
 
-/// One period of leadership of one node. A later period has a greater term.
+/// One period in which a leader accepts proposals, named by the index of the entry that starts
+/// it. A later period is greater, on any node. One Raft term can hold several periods.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Term(pub u64);
 
@@ -11,8 +12,8 @@ pub struct Term(pub u64);
 pub struct Leadership {
     /// The id and RPC address of the leader that this node knows, which may be out of date.
     pub leader: Option<(NodeId, String)>,
-    /// Set while this node leads, has applied every entry of earlier terms and hears from a
-    /// quorum. It can become `None` and later return to the same term.
+    /// Set while this node leads and hears from a quorum, once it has applied every entry of
+    /// earlier periods.
     pub ready_term: Option<Term>,
 }
 
@@ -37,7 +38,8 @@ pub struct MemberStatus {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RaftStatus {
     pub node_id: NodeId,
-    pub term: Term,
+    /// The Raft term, which grows with each election.
+    pub term: u64,
     pub leader: Option<NodeId>,
     pub members: Vec<MemberStatus>,
 }

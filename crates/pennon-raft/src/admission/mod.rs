@@ -1,0 +1,167 @@
+//! The restart rule: a node cannot tell a current disk from an old or empty one, so it trusts none.
+//!
+//! 1. It answers only probes until it has saved the highest vote that its peers know.
+//! 2. It then follows a leader, and supports only candidates whose log meets a requirement.
+//! 3. It is admitted, and may campaign, once its own durable log meets that requirement.
+//!
+//! `rule` says which reports are enough, and `vote_token` covers campaigns that are in progress.
+
+mod rule;
+#[cfg(test)]
+mod rule_tests;
+mod vote_token;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use openraft::storage::{RaftLogStorage, RaftLogStorageExt};
+use openraft::{BasicNode, EntryPayload};
+use parking_lot::Mutex;
+use pennon_core::{Result, ensure};
+
+use self::rule::{Decision, Evidence, Requirement};
+pub use self::vote_token::{IssuedToken, ReceivedTokens, VoteToken};
+use crate::Admission;
+use crate::applier::Applier;
+use crate::messages::Probe;
+use crate::node::NodeState;
+use crate::peers::{PeerClientFactory, probe_peers};
+use crate::types::{Entry, LogId, Membership, Raft, Vote};
+
+pub struct AdmissionState {
+    status: Mutex<Admission>,
+    requirement: Mutex<Requirement>,
+    is_forced: AtomicBool,
+}
+
+impl AdmissionState {
+    pub fn new() -> Self {
+        Self {
+            status: Mutex::new(Admission::Waiting("it has not probed its peers yet".into())),
+            requirement: Mutex::new(Requirement::Unknown),
+            is_forced: AtomicBool::new(false),
+        }
+    }
+
+    pub fn get_status(&self) -> Admission {
+        self.status.lock().clone()
+    }
+
+    pub fn is_admitted(&self) -> bool {
+        *self.status.lock() == Admission::Admitted
+    }
+
+    pub fn force(&self) {
+        self.is_forced.store(true, Ordering::Relaxed);
+    }
+
+    pub fn check_candidate(&self, last_log_id: Option<LogId>) -> Result<()> {
+        let is_allowed = self.meets_requirement(last_log_id);
+        ensure!(
+            is_allowed,
+            Unavailable,
+            "this node has restarted, and the candidate may be behind"
+        );
+        Ok(())
+    }
+
+    fn meets_requirement(&self, last_log_id: Option<LogId>) -> bool {
+        Requirement::LogId(last_log_id) >= *self.requirement.lock()
+    }
+
+    /// Each requirement is sufficient, and an earlier one can name an entry that no log has now.
+    fn lower_requirement(&self, requirement: Requirement) {
+        let mut current = self.requirement.lock();
+        *current = requirement.min(*current);
+    }
+
+    fn set_status(&self, status: Admission) {
+        metrics::gauge!("pennon_raft_admitted").set(u8::from(status == Admission::Admitted));
+        if std::mem::replace(&mut *self.status.lock(), status.clone()) != status {
+            tracing::info!(?status, "the admission of this node has changed");
+        }
+    }
+}
+
+/// Probes the peers until this node is admitted, and starts openraft on the way.
+pub async fn run_admission(node: Arc<NodeState>, applier: Applier) -> Result<()> {
+    let probe = Probe { restarted_process: Some((node.get_id(), rand::random())) };
+    let mut unstarted_applier = Some(applier);
+    let mut addresses = node.get_addresses();
+    loop {
+        let configured = node.config.peers.iter().map(|(id, address)| (id.0, address.clone()));
+        let mut reports =
+            probe_peers(&node, addresses.into_iter().chain(configured).collect(), probe).await;
+        reports.insert(node.get_id(), node.build_report());
+        let evidence = Evidence {
+            node_id: node.get_id(),
+            reports: &reports,
+            create_cluster: node.config.create_cluster,
+            is_forced: node.admission.is_forced.load(Ordering::Relaxed),
+        };
+        addresses = node.resolve_addresses(&evidence.get_best_report().membership);
+        let reason = match evidence.decide() {
+            Decision::Wait(reason) => reason,
+            Decision::CreateCluster if unstarted_applier.is_none() => "no node has a log".into(),
+            Decision::CreateCluster => {
+                write_first_entry(&node).await?;
+                continue;
+            }
+            Decision::Follow { highest_vote, requirement } => {
+                if let Some(applier) = unstarted_applier.take() {
+                    start_raft(&node, applier, highest_vote).await?;
+                }
+                node.admission.lower_requirement(requirement);
+                match requirement {
+                    Requirement::Unknown => "no leader answers, and not all voters do".into(),
+                    Requirement::LogId(_) => "its log is behind".into(),
+                }
+            }
+        };
+        let last_log_id = node.log.lock_state().get_last_log_id();
+        if node.admission.meets_requirement(last_log_id) {
+            return admit(&node).await;
+        }
+        node.admission.set_status(Admission::Waiting(reason));
+        tokio::time::sleep(node.config.get_heartbeat_interval() / 2).await;
+    }
+}
+
+/// As `Raft::initialize`, which would also campaign.
+async fn write_first_entry(node: &NodeState) -> Result<()> {
+    tracing::info!(peers = ?node.config.peers, "creating a cluster");
+    let members = node.config.peers.iter().map(|(id, address)| (id.0, BasicNode::new(address)));
+    let entry = Entry {
+        log_id: LogId::new(Vote::new(0, node.get_id()).leader_id, 0),
+        payload: EntryPayload::Membership(Membership::from(
+            members.collect::<std::collections::BTreeMap<_, _>>(),
+        )),
+    };
+    let result = node.log.clone().blocking_append([entry]).await;
+    result.map_err(|cause| node.fail("write the log", cause))
+}
+
+async fn start_raft(node: &Arc<NodeState>, applier: Applier, vote: Option<Vote>) -> Result<()> {
+    let mut log = node.log.clone();
+    // An uncommitted vote rejects earlier leaders without claiming that its owner still leads.
+    let vote = vote.map(|vote| Vote { committed: false, ..vote });
+    let saved_vote = log.lock_state().checkpoint.vote;
+    if let Some(vote) = vote.filter(|&vote| Some(vote) > saved_vote) {
+        log.save_vote(&vote).await.map_err(|cause| node.fail("save a vote", cause))?;
+    }
+    let config = Arc::new(node.config.build_openraft_config()?);
+    let raft =
+        Raft::new(node.get_id(), config, PeerClientFactory(node.clone()), log, applier).await;
+    node.set_raft(raft.map_err(|cause| node.fail("start Raft", cause))?);
+    Ok(())
+}
+
+async fn admit(node: &NodeState) -> Result<()> {
+    node.log.flush().await.map_err(|cause| node.fail("write the log", cause))?;
+    node.admission.lower_requirement(Requirement::LogId(None));
+    node.admission.set_status(Admission::Admitted);
+    let raft = node.get_raft()?;
+    raft.runtime_config().elect(true);
+    // A pre-vote disturbs no leader, and saves a new cluster one election timeout.
+    raft.trigger().elect(true).await.map_err(|cause| node.fail("campaign", cause))
+}

@@ -1,0 +1,128 @@
+//! Decides, from the reports of its peers, what a restarted node may do.
+//!
+//! The node may have forgotten two kinds of promise: votes and acknowledged entries. Every quorum
+//! that counted one also contains other nodes, so the node can recover both from either
+//!
+//! - **all other voters**, in any state. A minority at most has lost its disk, so each quorum has a
+//!   member that remembers. A majority of such reports is not enough; or
+//! - **peers with restored votes that intersect every quorum**, this node not counted. They know
+//!   the highest elected vote. They may lack an entry that a leader will still commit with this
+//!   node's forgotten acknowledgement, so entries are recovered only from the owner of that vote,
+//!   whose log holds every entry that is committed or can be.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::Admission;
+use crate::messages::Report;
+use crate::types::{LogId, Vote};
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Decision {
+    /// Answer no Raft request, for this reason.
+    Wait(String),
+    CreateCluster,
+    /// Save `highest_vote` and follow a leader.
+    Follow {
+        highest_vote: Option<Vote>,
+        requirement: Requirement,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Requirement {
+    /// Support no candidate whose log ends before this id, and campaign only with such a log.
+    LogId(Option<LogId>),
+    /// Support no candidate. This orders after every log id.
+    Unknown,
+}
+
+pub struct Evidence<'a> {
+    pub node_id: u64,
+    /// The reports of this node and of the peers that answered, all made since this node started.
+    pub reports: &'a BTreeMap<u64, Report>,
+    pub create_cluster: bool,
+    pub is_forced: bool,
+}
+
+impl Evidence<'_> {
+    /// The report with the best log, whose membership is the newest that can be committed.
+    pub fn get_best_report(&self) -> &Report {
+        let own_report = &self.reports[&self.node_id];
+        self.reports.values().max_by_key(|report| report.last_log_id).unwrap_or(own_report)
+    }
+
+    pub fn decide(&self) -> Decision {
+        let best_report = self.get_best_report();
+        if best_report.last_log_id.is_none() {
+            return self.decide_creation();
+        }
+        let votes = self.reports.values().filter_map(|report| report.vote);
+        let highest_vote = votes.reduce(|left, right| if right > left { right } else { left });
+        let follow = |requirement| Decision::Follow { highest_vote, requirement };
+        let best_log = Requirement::LogId(best_report.last_log_id);
+        if self.is_forced {
+            return follow(best_log);
+        }
+
+        let voter_sets = best_report.membership.get_joint_config();
+        let has_majority = |predicate: &dyn Fn(u64) -> bool| {
+            voter_sets.iter().any(|voters| {
+                voters.iter().filter(|&&node_id| predicate(node_id)).count() > voters.len() / 2
+            })
+        };
+        let has_empty_disk = |node_id| self.reports.get(&node_id).is_some_and(is_empty);
+        if has_majority(&has_empty_disk) && best_report.last_log_id.is_some_and(|id| id.index > 0) {
+            return Decision::Wait(
+                "a majority of the voters have empty disks, so commits may be lost; \
+                 restore a disk or force admission"
+                    .into(),
+            );
+        }
+        let missing_ids = self.find_missing(best_report.membership.voter_ids());
+        if missing_ids.is_empty() {
+            return follow(best_log);
+        }
+        let is_unrestored = |node_id| {
+            node_id == self.node_id
+                || !self.reports.get(&node_id).is_some_and(|report| report.is_vote_restored)
+        };
+        if has_majority(&is_unrestored) {
+            return Decision::Wait(format!(
+                "voters {missing_ids:?} do not answer, and too few others have stayed up; \
+                 start them or force admission"
+            ));
+        }
+        let leader_report = highest_vote.filter(|vote| vote.committed).and_then(|vote| {
+            let report = self.reports.get(&vote.leader_id.node_id)?;
+            (report.vote == Some(vote) && report.admission == Admission::Admitted).then_some(report)
+        });
+        follow(leader_report.map_or(Requirement::Unknown, |it| Requirement::LogId(it.last_log_id)))
+    }
+
+    fn decide_creation(&self) -> Decision {
+        let node_ids = &self.reports[&self.node_id].configured_node_ids;
+        let missing_ids = self.find_missing(node_ids.iter().copied());
+        let reports = || self.reports.values();
+        Decision::Wait(if !self.create_cluster {
+            "no node that answers has a log, and create_cluster is not set".into()
+        } else if !node_ids.contains(&self.node_id) {
+            format!("node {} is not among its peers {node_ids:?}", self.node_id)
+        } else if !missing_ids.is_empty() {
+            format!("creating a cluster needs all peers, and {missing_ids:?} do not answer")
+        } else if reports().any(|report| report.configured_node_ids != *node_ids) {
+            "the nodes are configured with different peers".into()
+        } else if !reports().all(is_empty) {
+            "no node has a log, but some have voted in an earlier cluster".into()
+        } else {
+            return Decision::CreateCluster;
+        })
+    }
+
+    fn find_missing(&self, node_ids: impl Iterator<Item = u64>) -> BTreeSet<u64> {
+        node_ids.filter(|node_id| !self.reports.contains_key(node_id)).collect()
+    }
+}
+
+fn is_empty(report: &Report) -> bool {
+    report.vote.is_none() && report.last_log_id.is_none()
+}

@@ -1,0 +1,122 @@
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::rule::{Decision, Evidence, Requirement};
+use crate::Admission;
+use crate::messages::Report;
+use crate::types::{LogId, Membership, StoredMembership, Vote};
+
+const LEADER_ID: u64 = 2;
+
+fn get_vote() -> Vote {
+    Vote::new_committed(7, LEADER_ID)
+}
+
+fn get_log_id(index: u64) -> Option<LogId> {
+    Some(LogId::new(get_vote().leader_id, index))
+}
+
+fn create_empty_report(voter_count: u64) -> Report {
+    Report {
+        admission: Admission::Waiting(String::new()),
+        is_vote_restored: false,
+        vote: None,
+        last_log_id: None,
+        membership: StoredMembership::default(),
+        configured_node_ids: (1..=voter_count).collect(),
+        applied_index: None,
+        vote_token: Default::default(),
+    }
+}
+
+fn create_membership(voter_sets: Vec<BTreeSet<u64>>) -> StoredMembership {
+    StoredMembership::new(get_log_id(0), Membership::new_with_defaults(voter_sets, []))
+}
+
+fn create_restarted_report(voter_count: u64, last_index: u64) -> Report {
+    Report {
+        vote: Some(get_vote()),
+        last_log_id: get_log_id(last_index),
+        membership: create_membership(vec![(1..=voter_count).collect()]),
+        ..create_empty_report(voter_count)
+    }
+}
+
+fn create_running_report(voter_count: u64, last_index: u64) -> Report {
+    let restarted = create_restarted_report(voter_count, last_index);
+    Report { admission: Admission::Admitted, is_vote_restored: true, ..restarted }
+}
+
+/// Decides for node 1, whose disk is empty.
+fn decide(peers: &[(u64, Report)], create_cluster: bool, is_forced: bool) -> Decision {
+    let voter_count = peers[0].1.configured_node_ids.len() as u64;
+    let mut reports = BTreeMap::from_iter(peers.to_vec());
+    reports.insert(1, create_empty_report(voter_count));
+    Evidence { node_id: 1, reports: &reports, create_cluster, is_forced }.decide()
+}
+
+fn create_follow_decision(requirement: Requirement) -> Decision {
+    Decision::Follow { highest_vote: Some(get_vote()), requirement }
+}
+
+#[track_caller]
+fn assert_waits(decision: Decision, expected_reason: &str) {
+    assert!(
+        matches!(&decision, Decision::Wait(it) if it.contains(expected_reason)),
+        "{decision:?}"
+    );
+}
+
+#[test]
+fn one_lagging_peer_of_two_is_not_enough_unless_forced() {
+    let peers = [(3, create_running_report(3, 5))];
+    assert_waits(decide(&peers, true, false), "voters {2} do not answer");
+    let expected = create_follow_decision(Requirement::LogId(get_log_id(5)));
+    assert_eq!(decide(&peers, false, true), expected);
+}
+
+#[test]
+fn reports_of_all_restarted_voters_require_the_best_log() {
+    let peers = [(2, create_restarted_report(3, 5)), (3, create_restarted_report(3, 9))];
+    let expected = create_follow_decision(Requirement::LogId(get_log_id(9)));
+    assert_eq!(decide(&peers, false, false), expected);
+}
+
+#[test]
+fn three_running_peers_of_five_restore_the_vote_but_only_the_leader_sets_the_log() {
+    let decide_with = |node_ids: [u64; 3]| {
+        decide(&node_ids.map(|id| (id, create_running_report(5, 20 - id))), false, false)
+    };
+    assert_eq!(decide_with([3, 4, 5]), create_follow_decision(Requirement::Unknown));
+    let leader_log = Requirement::LogId(get_log_id(20 - LEADER_ID));
+    assert_eq!(decide_with([2, 4, 5]), create_follow_decision(leader_log));
+}
+
+#[test]
+fn restarted_peer_does_not_count_toward_a_quorum() {
+    let running = create_running_report(5, 9);
+    let peers = [(2, running.clone()), (3, running), (4, create_restarted_report(5, 9))];
+    assert_waits(decide(&peers, false, false), "voters {5} do not answer");
+}
+
+#[test]
+fn joint_membership_needs_reports_from_both_voter_sets() {
+    let membership = create_membership(vec![[1, 2, 3].into(), [1, 2, 4].into()]);
+    let report = Report { membership, ..create_running_report(3, 9) };
+    assert_waits(decide(&[(2, report.clone()), (3, report)], false, false), "voters {4}");
+}
+
+#[test]
+fn majority_of_empty_disks_needs_the_operator() {
+    let peers = [(2, create_empty_report(3)), (3, create_running_report(3, 9))];
+    assert_waits(decide(&peers, true, false), "empty disks");
+}
+
+#[test]
+fn cluster_is_created_only_on_request_and_when_all_peers_are_empty() {
+    let peers = [(2, create_empty_report(3)), (3, create_empty_report(3))];
+    assert_eq!(decide(&peers, true, false), Decision::CreateCluster);
+    assert_waits(decide(&peers, false, true), "create_cluster is not set");
+    assert_waits(decide(&peers[..1], true, true), "{3} do not answer");
+    let mismatched = [peers[0].clone(), (3, create_empty_report(5))];
+    assert_waits(decide(&mismatched, true, false), "different peers");
+}

@@ -1,0 +1,97 @@
+//! The receiving side of the requests between Raft nodes.
+
+use std::fmt::Display;
+use std::sync::Arc;
+
+use futures::FutureExt;
+use openraft::raft::{AppendResult, TransferLeaderRequest, TransferLeaderResponse, VoteRequest};
+use pennon_core::{Error, Result, ensure, error};
+use pennon_proto::transport::{Body, decode_message, encode_message};
+
+use crate::messages::{Append, AppendKind, AppendRejection, Ballot, Probe, method};
+use crate::node::NodeState;
+use crate::peers::probe_peers;
+use crate::types::Types;
+
+fn convert_error(cause: impl Display) -> Error {
+    error!(Unavailable, "{cause}")
+}
+
+pub async fn handle_request(node: &Arc<NodeState>, method: u8, body: &[u8]) -> Result<Body> {
+    let (target, message) = postcard::take_from_bytes::<u64>(body)
+        .map_err(|cause| error!(InvalidInput, "malformed Raft request: {cause}"))?;
+    let node_id = node.get_id();
+    ensure!(target == node_id, Unavailable, "this is node {node_id}, not node {target}");
+    node.check_running()?;
+    match method {
+        method::PROBE => {
+            let probe: Probe = decode_message(message)?;
+            // The token changes before the vote is read: see `vote_token`.
+            if let Some((peer_id, process_id)) = probe.restarted_process {
+                node.issued_token.record_restart(peer_id, process_id);
+            }
+            encode_message(&node.build_report())
+        }
+        method::APPEND => {
+            let result = handle_append(node, decode_message(message)?).await?;
+            encode_message(&result.map_err(AppendRejection::from))
+        }
+        method::PRE_VOTE => {
+            let request: VoteRequest<Types> = decode_message(message)?;
+            node.admission.check_candidate(request.last_log_id)?;
+            let response = node.get_raft()?.pre_vote(request).await.map_err(convert_error)?;
+            encode_message(&(response, node.issued_token.get()))
+        }
+        method::VOTE => {
+            let Ballot { request, vote_token } = decode_message(message)?;
+            node.admission.check_candidate(request.last_log_id)?;
+            node.issued_token.check(vote_token)?;
+            let response = node.get_raft()?.vote(request).await.map_err(convert_error)?;
+            node.issued_token.check(vote_token)?;
+            encode_message(&response)
+        }
+        method::SNAPSHOT_CHUNK => {
+            let (raft, chunk) = (node.get_raft()?.clone(), decode_message(message)?);
+            let receiver = node.snapshot_receiver.clone();
+            let task = tokio::spawn(async move { receiver.receive_chunk(&raft, chunk).await });
+            encode_message(&task.await.map_err(convert_error)??)
+        }
+        method::TRANSFER_LEADER => {
+            encode_message(&handle_transfer_leader(node, decode_message(message)?).await?)
+        }
+        _ => Err(error!(Unsupported, "unknown Raft method {method}")),
+    }
+}
+
+async fn handle_append(node: &NodeState, append: Append) -> Result<AppendResult<Types>> {
+    let (raft, Append { kind, request }) = (node.get_raft()?, append);
+    let previous_log_id = request.prev_log_id;
+    let (is_same_vote, has_previous_entry) = {
+        let log = node.log.lock_state();
+        (log.checkpoint.vote == Some(request.vote), log.contains(previous_log_id))
+    };
+    if kind == AppendKind::Heartbeat && is_same_vote && has_previous_entry {
+        // openraft replies in order, so it would hold this reply, and with it every read barrier,
+        // behind the fsync of earlier entries. The reply claims only that this node has granted no
+        // higher vote, and the log shows a vote before it is granted. One poll queues the request.
+        let _ = tokio::task::unconstrained(raft.append_entries(request)).now_or_never();
+        return Ok(Ok(previous_log_id));
+    }
+    if kind == AppendKind::Continuation && !has_previous_entry {
+        let wait = node.log.wait_until_contains(previous_log_id);
+        let _ = tokio::time::timeout(node.config.get_heartbeat_interval(), wait).await;
+    }
+    raft.append_entries(request).await.map_err(convert_error)
+}
+
+async fn handle_transfer_leader(
+    node: &Arc<NodeState>,
+    request: TransferLeaderRequest<Types>,
+) -> Result<TransferLeaderResponse<Types>> {
+    if *request.to_node_id() == node.get_id() {
+        ensure!(node.admission.is_admitted(), Unavailable, "this node may not campaign yet");
+        // This campaign has no pre-vote to collect vote tokens.
+        probe_peers(node, node.get_addresses(), Probe { restarted_process: None }).await;
+    }
+    node.get_raft()?.handle_transfer_leader(request).await.map_err(convert_error)
+}

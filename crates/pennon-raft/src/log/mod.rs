@@ -1,0 +1,203 @@
+//! The Raft log: every unpurged entry in memory, over a write-ahead log of segment files.
+//!
+//! A change is visible at once and is written in order by one task, which syncs all that arrived
+//! during its previous sync together. Only saving a vote waits for the disk, so a slow disk never
+//! stops heartbeats. After one failed write or sync, nothing is ever reported as durable again.
+
+mod segments;
+mod state;
+
+use std::fmt::Debug;
+use std::io;
+use std::ops::RangeBounds;
+use std::sync::Arc;
+
+use openraft::storage::{IOFlushed, RaftLogStorage};
+use openraft::type_config::TypeConfigExt;
+use openraft::{EntryPayload, LogIdOptionExt, RaftLogReader};
+use parking_lot::{Mutex, MutexGuard};
+use tokio::sync::{Notify, mpsc};
+use tokio::time::Instant;
+
+pub use self::segments::RecoveryOptions;
+use self::segments::SegmentWriter;
+use self::state::{Checkpoint, LogState, Record};
+use crate::FileSystem;
+use crate::file_system::run_io;
+use crate::types::{Entry, LogId, StoredMembership, Types, Vote, get_entry_bytes};
+
+/// The size of an append request, unless one entry is larger.
+const MAX_APPEND_BYTES: u64 = 1 << 20;
+const MAX_WRITES_PER_SYNC: usize = 1024;
+
+struct Write {
+    records: Vec<Record>,
+    callback: IOFlushed<Types>,
+}
+
+#[derive(Clone)]
+pub struct Log {
+    state: Arc<Mutex<LogState>>,
+    appended: Arc<Notify>,
+    /// Its entries are also in `state`, so it is bounded by the log's size.
+    writes: mpsc::UnboundedSender<Write>,
+}
+
+impl Log {
+    /// Also returns the task that writes, which ends with the first I/O error.
+    pub async fn open(
+        file_system: Arc<dyn FileSystem>,
+        options: RecoveryOptions,
+    ) -> io::Result<(Self, impl Future<Output = io::Result<()>>)> {
+        let recover =
+            move |file_system: &dyn FileSystem| segments::recover_log(file_system, &options);
+        let (state, writer) = run_io(&file_system, recover).await?;
+        let (writes, receiver) = mpsc::unbounded_channel();
+        let log = Self { state: Arc::new(Mutex::new(state)), appended: Arc::default(), writes };
+        Ok((log, run_writer(file_system, writer, receiver)))
+    }
+
+    pub fn lock_state(&self) -> MutexGuard<'_, LogState> {
+        self.state.lock()
+    }
+
+    /// The newest membership among the entries from `first_index` on.
+    pub fn find_membership(&self, first_index: u64) -> Option<StoredMembership> {
+        self.lock_state().iter_entries(first_index..).rev().find_map(|entry| match &entry.payload {
+            EntryPayload::Membership(membership) => {
+                Some(StoredMembership::new(Some(entry.log_id), membership.clone()))
+            }
+            _ => None,
+        })
+    }
+
+    pub async fn wait_until_contains(&self, log_id: Option<LogId>) {
+        loop {
+            let appended = self.appended.notified();
+            if self.lock_state().contains(log_id) {
+                return;
+            }
+            appended.await;
+        }
+    }
+
+    /// Returns once every earlier change is durable.
+    pub async fn flush(&self) -> io::Result<()> {
+        let (sender, receiver) = Types::oneshot();
+        self.submit(IOFlushed::signal(sender), |_| Vec::new())?;
+        receiver.await.map_err(|_| create_stopped_error())?
+    }
+
+    /// Queues the records under the lock, so that the disk gets them in the order of memory.
+    fn submit(
+        &self,
+        callback: IOFlushed<Types>,
+        build_records: impl FnOnce(Checkpoint) -> Vec<Record>,
+    ) -> io::Result<()> {
+        let mut state = self.lock_state();
+        let records = build_records(state.checkpoint);
+        records.iter().for_each(|record| state.apply_record(record.clone()));
+        self.writes.send(Write { records, callback }).map_err(|_| create_stopped_error())
+    }
+}
+
+fn create_stopped_error() -> io::Error {
+    io::Error::other("the log writer has stopped")
+}
+
+async fn run_writer(
+    file_system: Arc<dyn FileSystem>,
+    mut writer: SegmentWriter,
+    mut receiver: mpsc::UnboundedReceiver<Write>,
+) -> io::Result<()> {
+    let sync_seconds = metrics::histogram!("pennon_raft_log_sync_seconds");
+    let mut writes = Vec::new();
+    while receiver.recv_many(&mut writes, MAX_WRITES_PER_SYNC).await > 0 {
+        let started_at = Instant::now();
+        let obsolete_names;
+        (writer, writes, obsolete_names) = run_io(&file_system, move |file_system| {
+            let records = writes.iter().flat_map(|write| &write.records);
+            let obsolete_names = writer.write_records(file_system, records)?;
+            Ok((writer, writes, obsolete_names))
+        })
+        .await?;
+        sync_seconds.record(started_at.elapsed());
+        writes.drain(..).for_each(|write| write.callback.io_completed(Ok(())));
+        if !obsolete_names.is_empty() {
+            tokio::spawn(remove_files(file_system.clone(), obsolete_names));
+        }
+    }
+    Ok(())
+}
+
+async fn remove_files(file_system: Arc<dyn FileSystem>, names: Vec<String>) {
+    let remove = move |file_system: &dyn FileSystem| {
+        names.iter().try_for_each(|name| file_system.remove_file(name))
+    };
+    if let Err(error) = run_io(&file_system, remove).await {
+        tracing::warn!(%error, "cannot remove an obsolete log segment");
+    }
+}
+
+impl RaftLogReader<Types> for Log {
+    async fn try_get_log_entries<R: RangeBounds<u64> + Clone + Debug + Send>(
+        &mut self,
+        range: R,
+    ) -> io::Result<Vec<Entry>> {
+        Ok(self.lock_state().iter_entries(range).cloned().collect())
+    }
+
+    async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
+        let mut total_bytes = 0;
+        let fits = |entry: &&Entry| {
+            let is_first = total_bytes == 0;
+            total_bytes += get_entry_bytes(entry);
+            is_first || total_bytes <= MAX_APPEND_BYTES
+        };
+        Ok(self.lock_state().iter_entries(start..end).take_while(fits).cloned().collect())
+    }
+
+    async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
+        Ok(self.lock_state().checkpoint.vote)
+    }
+}
+
+impl RaftLogStorage<Types> for Log {
+    type LogReader = Self;
+
+    async fn get_log_state(&mut self) -> io::Result<openraft::LogState<Types>> {
+        let state = self.lock_state();
+        let last_purged_log_id = state.checkpoint.last_purged;
+        Ok(openraft::LogState { last_purged_log_id, last_log_id: state.get_last_log_id() })
+    }
+
+    async fn get_log_reader(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
+        self.submit(IOFlushed::noop(), |checkpoint| {
+            vec![Record::Checkpoint(Checkpoint { vote: Some(*vote), ..checkpoint })]
+        })?;
+        self.flush().await
+    }
+
+    async fn append<I>(&mut self, entries: I, callback: IOFlushed<Types>) -> io::Result<()>
+    where
+        I: IntoIterator<Item = Entry> + Send,
+    {
+        self.submit(callback, |_| entries.into_iter().map(Record::Entry).collect())?;
+        self.appended.notify_waiters();
+        Ok(())
+    }
+
+    async fn truncate_after(&mut self, last_log_id: Option<LogId>) -> io::Result<()> {
+        self.submit(IOFlushed::noop(), |_| vec![Record::Truncate(last_log_id.next_index())])
+    }
+
+    async fn purge(&mut self, log_id: LogId) -> io::Result<()> {
+        self.submit(IOFlushed::noop(), |checkpoint| {
+            vec![Record::Checkpoint(Checkpoint { last_purged: Some(log_id), ..checkpoint })]
+        })
+    }
+}

@@ -1,0 +1,202 @@
+//! The segment files of the log. Every function here blocks.
+//!
+//! A segment gets its name only once its start is durable, and is synced before the next one is
+//! created. Only the end of the last segment can therefore be torn by a power loss.
+
+use std::collections::VecDeque;
+use std::io::{self, Read};
+
+use openraft::LogIdOptionExt;
+
+use super::state::{Checkpoint, LogState, Record};
+use crate::file_system::{format_file_name, list_numbered_files};
+use crate::frame::{self, Magic};
+use crate::types::LogId;
+use crate::{FileSystem, WritableFile};
+
+const MAGIC: &Magic = b"PNRAFTLG";
+const PREFIX: &str = "log-";
+const TEMPORARY_NAME: &str = "log.tmp";
+
+struct Segment {
+    number: u64,
+    /// One more than the highest index ever written to the segment.
+    end_index: u64,
+}
+
+impl Segment {
+    fn track_record(&mut self, record: &Record) {
+        if let Record::Entry(entry) = record {
+            self.end_index = self.end_index.max(entry.log_id.index + 1);
+        }
+    }
+}
+
+pub struct SegmentWriter {
+    closed_segments: VecDeque<Segment>,
+    segment: Segment,
+    file: Box<dyn WritableFile>,
+    written_bytes: u64,
+    segment_bytes: u64,
+    checkpoint: Checkpoint,
+}
+
+impl SegmentWriter {
+    /// Writes and syncs `records`, and returns the names of the segments that are now obsolete.
+    pub fn write_records<'a>(
+        &mut self,
+        file_system: &dyn FileSystem,
+        records: impl Iterator<Item = &'a Record>,
+    ) -> io::Result<Vec<String>> {
+        if self.written_bytes >= self.segment_bytes {
+            self.start_next_segment(file_system)?;
+        }
+        let mut buffer = Vec::new();
+        for record in records {
+            frame::append_message(&mut buffer, record)?;
+            self.segment.track_record(record);
+            if let Record::Checkpoint(checkpoint) = record {
+                self.checkpoint = *checkpoint;
+            }
+        }
+        self.file.write_all(&buffer)?;
+        self.file.sync_data()?;
+        self.written_bytes += buffer.len() as u64;
+
+        let first_index = self.checkpoint.last_purged.next_index();
+        let is_obsolete = |segment: &mut Segment| segment.end_index <= first_index;
+        Ok(std::iter::from_fn(|| self.closed_segments.pop_front_if(is_obsolete))
+            .map(|segment| format_file_name(PREFIX, segment.number))
+            .collect())
+    }
+
+    fn start_next_segment(&mut self, file_system: &dyn FileSystem) -> io::Result<()> {
+        let segment = Segment { number: self.segment.number + 1, end_index: 0 };
+        let mut contents = frame::encode_header(MAGIC);
+        frame::append_message(&mut contents, &Record::Checkpoint(self.checkpoint))?;
+        self.file = create_segment(file_system, segment.number, &contents)?;
+        self.written_bytes = contents.len() as u64;
+        self.closed_segments.push_back(std::mem::replace(&mut self.segment, segment));
+        Ok(())
+    }
+}
+
+fn create_segment(
+    file_system: &dyn FileSystem,
+    number: u64,
+    contents: &[u8],
+) -> io::Result<Box<dyn WritableFile>> {
+    let mut file = file_system.create_file(TEMPORARY_NAME)?;
+    file.write_all(contents)?;
+    file.sync_data()?;
+    file_system.rename_file(TEMPORARY_NAME, &format_file_name(PREFIX, number))?;
+    file_system.sync_directory()?;
+    Ok(file)
+}
+
+pub struct RecoveryOptions {
+    pub node_id: u64,
+    pub segment_bytes: u64,
+    /// The last entry of the snapshot that this node restores.
+    pub snapshot_log_id: Option<LogId>,
+    /// Whether other voters can supply what a damaged file held.
+    pub can_discard_damage: bool,
+}
+
+/// Replays the log up to its first damaged record. What remains is a state that the disk once had,
+/// and the restart rule treats every disk as possibly old.
+pub fn recover_log(
+    file_system: &dyn FileSystem,
+    options: &RecoveryOptions,
+) -> io::Result<(LogState, SegmentWriter)> {
+    let numbers = list_numbered_files(file_system, PREFIX)?;
+    // Removals are not synced, so obsolete segments can reappear before a gap.
+    let first_position = (1..numbers.len()).rfind(|&at| numbers[at - 1] + 1 != numbers[at]);
+    let mut state = LogState::new(options.node_id);
+    let mut segments = VecDeque::new();
+    let mut contents = Vec::new();
+    for &number in &numbers[first_position.unwrap_or(0)..] {
+        let name = format_file_name(PREFIX, number);
+        contents.clear();
+        file_system.open_file(&name)?.read_to_end(&mut contents)?;
+        let segment = segments.push_back_mut(Segment { number, end_index: 0 });
+        let Err((valid_bytes, error)) = replay_segment(&contents, segment, &mut state) else {
+            continue;
+        };
+        let is_torn = Some(&number) == numbers.last()
+            && valid_bytes > 0
+            && (error.kind() == io::ErrorKind::UnexpectedEof
+                || contents[valid_bytes..].iter().all(|&byte| byte == 0));
+        let error = io::Error::new(error.kind(), format!("{name} at byte {valid_bytes}: {error}"));
+        if !frame::is_damage(&error) || !(is_torn || options.can_discard_damage) {
+            return Err(error);
+        }
+        tracing::warn!(%error, is_torn, "discarding the rest of the log");
+        contents.truncate(valid_bytes);
+        break;
+    }
+    if state.checkpoint.node_id != options.node_id {
+        return Err(io::Error::other(format!(
+            "the log belongs to node {}, not to node {}",
+            state.checkpoint.node_id, options.node_id
+        )));
+    }
+
+    if contents.is_empty() {
+        contents = frame::encode_header(MAGIC);
+    }
+    for record in align_with_snapshot(&state, options)? {
+        frame::append_message(&mut contents, &record)?;
+        state.apply_record(record);
+    }
+    let segment = segments.pop_back().unwrap_or(Segment { number: 0, end_index: 0 });
+    let kept_numbers = segments.front().unwrap_or(&segment).number..=segment.number;
+    for &number in numbers.iter().rev().filter(|number| !kept_numbers.contains(number)) {
+        file_system.remove_file(&format_file_name(PREFIX, number))?;
+        file_system.sync_directory()?;
+    }
+    // After a crash or a failed fsync the page cache can hold bytes that the disk lacks, and
+    // another fsync would not write them. A copy does.
+    let writer = SegmentWriter {
+        file: create_segment(file_system, segment.number, &contents)?,
+        closed_segments: segments,
+        segment,
+        written_bytes: contents.len() as u64,
+        segment_bytes: options.segment_bytes,
+        checkpoint: state.checkpoint,
+    };
+    Ok((state, writer))
+}
+
+/// An error comes with the length of the valid prefix of `contents`.
+fn replay_segment(
+    contents: &[u8],
+    segment: &mut Segment,
+    state: &mut LogState,
+) -> Result<(), (usize, io::Error)> {
+    let mut remainder = contents;
+    frame::read_header(&mut remainder, MAGIC).map_err(|error| (0, error))?;
+    while !remainder.is_empty() {
+        let offset = contents.len() - remainder.len();
+        let record = frame::read_message(&mut remainder).map_err(|error| (offset, error))?;
+        segment.track_record(&record);
+        state.apply_record(record);
+    }
+    Ok(())
+}
+
+/// Returns the records that leave only entries which continue the snapshot.
+fn align_with_snapshot(state: &LogState, options: &RecoveryOptions) -> io::Result<Vec<Record>> {
+    let first_index = state.checkpoint.last_purged.next_index();
+    let has_gap = first_index > options.snapshot_log_id.next_index()
+        || state.get_first_index().is_some_and(|index| index != first_index);
+    if has_gap && !options.can_discard_damage {
+        return Err(io::Error::other("a segment or a snapshot is missing or damaged"));
+    }
+    if !has_gap && state.contains(options.snapshot_log_id) {
+        return Ok(vec![Record::Checkpoint(state.checkpoint)]);
+    }
+    tracing::warn!(has_gap, "discarding a log that does not continue the snapshot");
+    let checkpoint = Checkpoint { last_purged: options.snapshot_log_id, ..state.checkpoint };
+    Ok(vec![Record::Truncate(0), Record::Checkpoint(checkpoint)])
+}

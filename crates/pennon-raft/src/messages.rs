@@ -1,0 +1,108 @@
+//! The requests and replies between Raft nodes.
+//!
+//! A request body is the id of the intended node, then the message. The id keeps a node that has
+//! taken over another's address from answering in its name.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use openraft::raft::{AppendEntriesRequest, AppendError, ConflictHint, VoteRequest};
+use serde::{Deserialize, Serialize};
+
+use crate::Admission;
+use crate::admission::VoteToken;
+use crate::types::{LogId, SnapshotMeta, StoredMembership, Types, Vote};
+
+pub mod method {
+    /// `Probe`, answered by `Report`.
+    pub const PROBE: u8 = 96;
+    /// `Append`, answered by `Result<Option<LogId>, AppendRejection>`.
+    pub const APPEND: u8 = 97;
+    /// `VoteRequest`, answered by `(VoteResponse, VoteToken)`.
+    pub const PRE_VOTE: u8 = 98;
+    /// `Ballot`, answered by `VoteResponse`.
+    pub const VOTE: u8 = 99;
+    /// `SnapshotChunk`, answered by `Option<SnapshotResponse>`.
+    pub const SNAPSHOT_CHUNK: u8 = 100;
+    /// `TransferLeaderRequest`, answered by `TransferLeaderResponse`.
+    pub const TRANSFER_LEADER: u8 = 101;
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Probe {
+    /// The node id and the random process id of a sender that is not yet admitted.
+    pub restarted_process: Option<(u64, u64)>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Report {
+    pub admission: Admission,
+    /// Whether `vote` is at least as high as every vote that this node has helped to elect.
+    pub is_vote_restored: bool,
+    pub vote: Option<Vote>,
+    pub last_log_id: Option<LogId>,
+    pub membership: StoredMembership,
+    pub configured_node_ids: BTreeSet<u64>,
+    pub applied_index: Option<u64>,
+    pub vote_token: VoteToken,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AppendKind {
+    /// The leader takes the reply as a sign of life, and not as a promise of durability.
+    Heartbeat,
+    First,
+    /// The request continues one that the leader sent earlier, and that may arrive later.
+    Continuation,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Append {
+    pub kind: AppendKind,
+    pub request: AppendEntriesRequest<Types>,
+}
+
+/// `AppendError`, which has no encoding of its own.
+#[derive(Serialize, Deserialize)]
+pub enum AppendRejection {
+    Conflict(LogId, Option<Vec<LogId>>),
+    HigherVote(Vote),
+}
+
+impl From<AppendError<Types>> for AppendRejection {
+    fn from(error: AppendError<Types>) -> Self {
+        match error {
+            AppendError::Conflict { log_id, hint } => {
+                Self::Conflict(log_id, hint.map(|it| it.log_ids))
+            }
+            AppendError::HigherVote(vote) => Self::HigherVote(vote),
+        }
+    }
+}
+
+impl From<AppendRejection> for AppendError<Types> {
+    fn from(rejection: AppendRejection) -> Self {
+        match rejection {
+            AppendRejection::Conflict(log_id, hint) => {
+                Self::Conflict { log_id, hint: hint.map(ConflictHint::new) }
+            }
+            AppendRejection::HigherVote(vote) => Self::HigherVote(vote),
+        }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Ballot {
+    pub request: VoteRequest<Types>,
+    pub vote_token: VoteToken,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct SnapshotChunk {
+    pub vote: Vote,
+    pub meta: SnapshotMeta,
+    pub transfer_id: u64,
+    pub offset: u64,
+    /// Empty in the last chunk.
+    pub data: Bytes,
+}

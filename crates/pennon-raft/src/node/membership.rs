@@ -1,0 +1,136 @@
+//! Inspecting and changing the members of the cluster, and handing leadership to one of them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use openraft::errors::{ClientWriteError, RaftError};
+use openraft::{BasicNode, ChangeMembers};
+use pennon_core::{Error, NodeId, Result, ensure, error};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::NodeState;
+use crate::messages::{Probe, Report};
+use crate::peers::probe_peers;
+use crate::types::{Raft, Types};
+use crate::{Admission, MemberStatus, RaftStatus};
+
+/// The time for a new node to copy the log and the snapshot. Repeating the request waits again.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(600);
+
+async fn collect_reports(
+    node: &Arc<NodeState>,
+    addresses: BTreeMap<u64, String>,
+) -> BTreeMap<u64, Report> {
+    let mut reports = probe_peers(node, addresses, Probe { restarted_process: None }).await;
+    reports.insert(node.get_id(), node.build_report());
+    reports
+}
+
+fn is_admitted(reports: &BTreeMap<u64, Report>, node_id: u64) -> bool {
+    reports.get(&node_id).is_some_and(|report| report.admission == Admission::Admitted)
+}
+
+pub async fn collect_status(node: &Arc<NodeState>) -> RaftStatus {
+    let membership = node.get_membership();
+    let addresses = node.resolve_addresses(&membership);
+    let reports = collect_reports(node, addresses.clone()).await;
+    let members = addresses.into_iter().map(|(node_id, address)| MemberStatus {
+        node_id: NodeId(node_id),
+        address,
+        is_voter: membership.voter_ids().any(|voter_id| voter_id == node_id),
+        admission: reports.get(&node_id).map(|report| report.admission.clone()),
+        applied_index: reports.get(&node_id).and_then(|report| report.applied_index),
+    });
+    RaftStatus {
+        node_id: node.config.node_id,
+        term: reports[&node.get_id()].vote.map_or(0, |vote| vote.leader_id.term),
+        leader: node.proposer.leadership.borrow().leader.as_ref().map(|(node_id, _)| *node_id),
+        members: members.collect(),
+    }
+}
+
+fn get_leading_raft(node: &NodeState) -> Result<&Raft> {
+    let is_ready = node.proposer.leadership.borrow().ready_term.is_some();
+    ensure!(is_ready, Unavailable, "node {} is not a leader with a quorum", node.get_id());
+    node.get_raft()
+}
+
+fn convert_error(cause: RaftError<Types, ClientWriteError<Types>>) -> Error {
+    error!(OutcomeUnknown, "the membership change did not finish; repeat it: {cause}")
+}
+
+/// The voters once a change that is in progress has finished.
+fn get_target_voters(node: &NodeState) -> BTreeSet<u64> {
+    node.get_membership().get_joint_config().last().cloned().unwrap_or_default()
+}
+
+pub async fn add_voter(node: &Arc<NodeState>, node_id: u64, address: String) -> Result<()> {
+    let raft = get_leading_raft(node)?;
+    if let Some(current) = node.get_addresses().get(&node_id) {
+        ensure!(*current == address, AlreadyExists, "node {node_id} is a member at {current}");
+    }
+    let addresses = BTreeMap::from([(node_id, address.clone())]);
+    let deadline = Instant::now() + CATCH_UP_TIMEOUT;
+    let mut is_member = node.get_membership().get_node(&node_id).is_some();
+    loop {
+        let reports = collect_reports(node, addresses.clone()).await;
+        let is_running = reports.contains_key(&node_id);
+        ensure!(is_running, NotFound, "no node with id {node_id} answers at {address}");
+        if !is_member {
+            raft.add_learner(node_id, BasicNode::new(&address), false)
+                .await
+                .map_err(convert_error)?;
+            is_member = true;
+        } else if is_admitted(&reports, node_id) {
+            break;
+        }
+        ensure!(Instant::now() < deadline, Unavailable, "node {node_id} is still copying the log");
+        sleep(node.config.get_heartbeat_interval()).await;
+        get_leading_raft(node)?;
+    }
+    let change = ChangeMembers::AddVoterIds([node_id].into());
+    raft.change_membership(change, false).await.map(drop).map_err(convert_error)
+}
+
+pub async fn remove_voter(node: &Arc<NodeState>, node_id: u64) -> Result<()> {
+    let raft = get_leading_raft(node)?;
+    let membership = node.get_membership();
+    ensure!(membership.get_node(&node_id).is_some(), NotFound, "node {node_id} is not a member");
+    let change = if membership.voter_ids().any(|voter_id| voter_id == node_id) {
+        let mut voters = get_target_voters(node);
+        voters.remove(&node_id);
+        let reports = collect_reports(node, node.get_addresses()).await;
+        let admitted_count = voters.iter().filter(|&&id| is_admitted(&reports, id)).count();
+        ensure!(
+            admitted_count > voters.len() / 2,
+            InvalidInput,
+            "removing node {node_id} would leave no quorum: {admitted_count} of voters {voters:?} \
+             are running and admitted"
+        );
+        ChangeMembers::RemoveVoters([node_id].into())
+    } else {
+        ChangeMembers::RemoveNodes([node_id].into())
+    };
+    raft.change_membership(change, false).await.map(drop).map_err(convert_error)
+}
+
+/// Does nothing unless this node leads and another voter can. Gives up after a timeout.
+pub async fn transfer_leadership(node: &Arc<NodeState>) {
+    let Ok(raft) = get_leading_raft(node) else { return };
+    let reports = collect_reports(node, node.get_addresses()).await;
+    let successor = get_target_voters(node)
+        .into_iter()
+        .filter(|&node_id| node_id != node.get_id() && is_admitted(&reports, node_id))
+        .max_by_key(|node_id| reports[node_id].last_log_id);
+    let Some(successor) = successor else { return };
+    raft.runtime_config().elect(false);
+    if raft.trigger().transfer_leader(successor).await.is_ok() {
+        let mut leadership = node.proposer.leadership.subscribe();
+        let wait = leadership.wait_for(|leadership| {
+            leadership.leader.as_ref().is_some_and(|(leader_id, _)| leader_id.0 != node.get_id())
+        });
+        let is_transferred = timeout(node.config.get_election_timeout() * 2, wait).await.is_ok();
+        tracing::info!(successor, is_transferred, "ended a leadership transfer");
+    }
+}

@@ -1,0 +1,228 @@
+//! The handle of a running Raft node.
+
+mod membership;
+mod state;
+
+use std::marker::PhantomData;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use openraft::ReadPolicy;
+use parking_lot::Mutex;
+use pennon_core::{Error, NodeId, Result, ensure, error};
+use pennon_proto::transport::Body;
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+
+pub use self::state::NodeState;
+use crate::admission::{AdmissionState, IssuedToken, run_admission};
+use crate::applier::{Applier, SharedStateMachine, share_state_machine};
+use crate::file_system::run_io;
+use crate::log::{Log, RecoveryOptions};
+use crate::snapshot::SnapshotStore;
+use crate::snapshot::transfer::SnapshotReceiver;
+use crate::{
+    FileSystem, Leadership, Network, RaftConfig, RaftStatus, StateMachine, Term, handler,
+    leadership, maintenance,
+};
+
+/// Resolves once the command is applied on this node. `Unavailable` means that the command is in
+/// no log, and `OutcomeUnknown` that it may still commit. On a leader that is cut off, it stays
+/// pending until the leader is reconnected.
+pub type Proposal<Output> = BoxFuture<'static, Result<Output>>;
+
+/// Dropping the handle stops the node.
+pub struct RaftNode<S: StateMachine> {
+    state: Arc<NodeState>,
+    tasks: Mutex<JoinSet<()>>,
+    state_machine: PhantomData<fn() -> S>,
+}
+
+impl<S: StateMachine> RaftNode<S> {
+    /// Reads the disk and returns without waiting for a peer. The caller must then pass
+    /// `RAFT_METHODS` to `handle_request`.
+    pub async fn start(
+        config: RaftConfig,
+        state_machine: S,
+        file_system: Arc<dyn FileSystem>,
+        network: Arc<dyn Network>,
+    ) -> Result<Arc<Self>> {
+        config.build_openraft_config()?;
+        let start = start_node(config, share_state_machine(state_machine), file_system, network);
+        let (state, tasks) =
+            start.await.map_err(|cause| error!(Internal, "cannot open the Raft log: {cause}"))?;
+        Ok(Arc::new(Self { state, tasks: Mutex::new(tasks), state_machine: PhantomData }))
+    }
+
+    /// Queues `command` at the time of the call. Commands of one term enter the log in call order
+    /// and with no gap: once one fails, this node accepts no other in that term. Dropping the
+    /// future does not cancel the command. The caller bounds the number of commands in flight.
+    pub fn propose(&self, term: Term, command: Bytes) -> Proposal<S::Output> {
+        let proposal = self.state.proposer.propose(term, command);
+        Box::pin(async move {
+            let output =
+                proposal.await?.value.into_inner().and_then(|output| output.downcast().ok());
+            Ok(*output.expect("a command returns the output of its state machine"))
+        })
+    }
+
+    /// Confirms with a quorum that this node leads, and returns an index at or above that of every
+    /// entry committed before the call, once this node has applied it. Uses no clock. Fails with
+    /// `Unavailable` on a follower or without a quorum.
+    pub async fn read_index(&self) -> Result<u64> {
+        let is_ready = self.state.proposer.leadership.borrow().ready_term.is_some();
+        ensure!(is_ready, Unavailable, "this node is not a leader with a quorum");
+        let linearizer = self.state.get_raft()?.get_read_linearizer(ReadPolicy::ReadIndex).await;
+        let linearizer = linearizer
+            .map_err(|cause| error!(Unavailable, "cannot confirm leadership: {cause}"))?;
+        let index = linearizer.read_log_id().index();
+        self.wait_until_applied(index).await?;
+        Ok(index)
+    }
+
+    /// Returns once `StateMachine::publish` has been called for `index` or a later one.
+    pub async fn wait_until_applied(&self, index: u64) -> Result<()> {
+        let mut published_index = self.state.published_index.clone();
+        let result = published_index.wait_for(|published| *published >= Some(index)).await;
+        result.map(drop).map_err(|_| error!(Unavailable, "the node has stopped"))
+    }
+
+    pub fn watch_leadership(&self) -> watch::Receiver<Leadership> {
+        self.state.proposer.leadership.subscribe()
+    }
+
+    /// The id and RPC address of each member, as this node knows them.
+    pub fn get_members(&self) -> Vec<(NodeId, String)> {
+        self.state.get_addresses().into_iter().map(|(id, address)| (NodeId(id), address)).collect()
+    }
+
+    /// Whether the restart rule lets this node campaign, and vote without restriction.
+    pub fn is_admitted(&self) -> bool {
+        self.state.admission.is_admitted()
+    }
+
+    /// Answers one of `RAFT_METHODS` from an authenticated node.
+    pub async fn handle_request(&self, method: u8, body: Bytes) -> Result<Bytes> {
+        handler::handle_request(&self.state, method, &body).await.map(Body::into_bytes)
+    }
+
+    /// Asks each member for its status, with a short timeout.
+    pub async fn get_status(&self) -> RaftStatus {
+        membership::collect_status(&self.state).await
+    }
+
+    /// On the leader: copies the log to a running node, then makes it a voter.
+    pub async fn add_voter(&self, node_id: NodeId, address: String) -> Result<()> {
+        membership::add_voter(&self.state, node_id.0, address).await
+    }
+
+    /// On the leader: removes a member, which may be the leader itself.
+    pub async fn remove_voter(&self, node_id: NodeId) -> Result<()> {
+        membership::remove_voter(&self.state, node_id.0).await
+    }
+
+    /// The operator's override: this node trusts its disk and the peers that answer. It can lose
+    /// acknowledged commits if its disk is older than it was when the node stopped.
+    pub fn force_admission(&self) {
+        tracing::warn!("an operator has overridden the restart rule");
+        self.state.admission.force();
+    }
+
+    /// Returns the error that stopped the node, such as a failed fsync. The process must exit.
+    pub async fn wait_for_failure(&self) -> Error {
+        self.state.failure.wait().await.clone()
+    }
+
+    /// Transfers leadership if this node leads, then stops. Keep serving `handle_request` until
+    /// it returns.
+    pub async fn shutdown(&self) {
+        membership::transfer_leadership(&self.state).await;
+        let mut tasks = std::mem::take(&mut *self.tasks.lock());
+        tasks.shutdown().await;
+        self.state.proposer.end_period();
+        if let Some(raft) = self.state.raft.get() {
+            let _ = raft.shutdown().await;
+        }
+    }
+}
+
+impl<S: StateMachine> Drop for RaftNode<S> {
+    fn drop(&mut self) {
+        // openraft's tasks hold the state, which holds openraft's handle, so they need a signal.
+        if let (Some(raft), Ok(runtime)) =
+            (self.state.raft.get().cloned(), tokio::runtime::Handle::try_current())
+        {
+            runtime.spawn(async move { raft.shutdown().await });
+        }
+    }
+}
+
+async fn start_node(
+    config: RaftConfig,
+    state_machine: SharedStateMachine,
+    file_system: Arc<dyn FileSystem>,
+    network: Arc<dyn Network>,
+) -> std::io::Result<(Arc<NodeState>, JoinSet<()>)> {
+    let can_discard_damage = config.peers.len() > 1;
+    let (store_file_system, chunk_bytes) = (file_system.clone(), config.snapshot_chunk_bytes);
+    let snapshots = run_io(&file_system, move |_| {
+        SnapshotStore::open(store_file_system, chunk_bytes, can_discard_damage).map(Arc::new)
+    })
+    .await?;
+    let options = RecoveryOptions {
+        node_id: config.node_id.0,
+        segment_bytes: config.segment_bytes,
+        snapshot_log_id: snapshots.get_current().and_then(|current| current.meta.last_log_id),
+        can_discard_damage,
+    };
+    let (log, log_writer) = Log::open(file_system, options).await?;
+    let applier = Applier::open(state_machine, snapshots.clone()).await?;
+    let state = Arc::new(NodeState {
+        config,
+        network,
+        log,
+        snapshot_receiver: SnapshotReceiver::new(snapshots.clone()),
+        snapshots,
+        published_index: applier.watch_published_index(),
+        proposer: Default::default(),
+        admission: AdmissionState::new(),
+        issued_token: IssuedToken::new(),
+        received_tokens: Default::default(),
+        is_leader_silent: Default::default(),
+        raft: Default::default(),
+        failure: Default::default(),
+        initial_membership: Default::default(),
+    });
+
+    let mut tasks = JoinSet::new();
+    let node = state.clone();
+    tasks.spawn(async move {
+        if let Err(cause) = log_writer.await {
+            node.fail("write the log", cause);
+        }
+    });
+    let node = state.clone();
+    tasks.spawn(async move {
+        if let Err(cause) = run_admission(node.clone(), applier).await {
+            node.fail("join the cluster", cause);
+        }
+    });
+    let node = state.clone();
+    tasks.spawn(async move {
+        let raft = node.raft.wait().await;
+        tokio::select! {
+            biased;
+            _ = node.failure.wait() => {}
+            _ = async {
+                tokio::join!(
+                    leadership::publish_leader(&node, raft),
+                    leadership::run_periods(&node, raft),
+                    async { node.fail("continue", maintenance::run_maintenance(&node, raft).await) },
+                )
+            } => {}
+        }
+        let _ = raft.shutdown().await;
+    });
+    Ok((state, tasks))
+}

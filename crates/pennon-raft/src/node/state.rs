@@ -1,0 +1,121 @@
+//! What the tasks of one node share.
+
+use std::collections::BTreeMap;
+use std::fmt::Display;
+use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, OnceLock};
+
+use openraft::async_runtime::WatchReceiver;
+use openraft::{BasicNode, LogIdOptionExt};
+use pennon_core::{Error, NodeId, Result, error};
+use tokio::sync::{SetOnce, watch};
+
+use crate::admission::{AdmissionState, IssuedToken, ReceivedTokens};
+use crate::leadership::Proposer;
+use crate::log::Log;
+use crate::messages::Report;
+use crate::snapshot::SnapshotStore;
+use crate::snapshot::transfer::SnapshotReceiver;
+use crate::types::{Raft, StoredMembership};
+use crate::{Network, RaftConfig};
+
+pub struct NodeState {
+    pub config: RaftConfig,
+    pub network: Arc<dyn Network>,
+    pub log: Log,
+    pub snapshots: Arc<SnapshotStore>,
+    pub snapshot_receiver: Arc<SnapshotReceiver>,
+    pub published_index: watch::Receiver<Option<u64>>,
+    pub proposer: Proposer,
+    pub admission: AdmissionState,
+    pub issued_token: IssuedToken,
+    pub received_tokens: ReceivedTokens,
+    /// Set while a leader without a quorum sends nothing, so that its followers campaign.
+    pub is_leader_silent: AtomicBool,
+    /// Set once the restart rule has restored the vote.
+    pub raft: SetOnce<Raft>,
+    pub failure: SetOnce<Error>,
+    /// The membership on the disk, which is searched for once.
+    pub initial_membership: OnceLock<StoredMembership>,
+}
+
+impl NodeState {
+    pub fn get_id(&self) -> u64 {
+        self.config.node_id.0
+    }
+
+    pub fn set_raft(&self, raft: Raft) {
+        assert!(self.raft.set(raft).is_ok(), "openraft is started once");
+    }
+
+    pub fn get_raft(&self) -> Result<&Raft> {
+        self.raft.get().ok_or_else(|| {
+            error!(Unavailable, "node {} has restarted and is waiting for its peers", self.get_id())
+        })
+    }
+
+    /// Stops the node from answering, and returns the first failure.
+    pub fn fail(&self, action: &str, cause: impl Display) -> Error {
+        let error = error!(Internal, "node {} cannot {action}: {cause}", self.get_id());
+        let _ = self.failure.set(error.clone());
+        self.proposer.end_period();
+        self.failure.get().cloned().unwrap_or(error)
+    }
+
+    pub fn check_running(&self) -> Result<()> {
+        self.failure.get().map_or(Ok(()), |failure| Err(error!(Unavailable, "{failure}")))
+    }
+
+    pub fn get_membership(&self) -> StoredMembership {
+        if let Some(raft) = self.raft.get() {
+            let membership = raft.server_metrics().borrow_watched().membership_config.clone();
+            // The metrics are empty until openraft has run for the first time.
+            if membership.log_id().is_some() {
+                return (*membership).clone();
+            }
+        }
+        if self.log.lock_state().get_last_log_id().is_none() {
+            return StoredMembership::default();
+        }
+        let find_membership = || {
+            let snapshot = self.snapshots.get_current().map(|it| it.meta).unwrap_or_default();
+            let first_index = snapshot.last_log_id.next_index();
+            self.log.find_membership(first_index).unwrap_or(snapshot.last_membership)
+        };
+        self.initial_membership.get_or_init(find_membership).clone()
+    }
+
+    pub fn resolve_address(&self, node_id: u64, member: &BasicNode) -> String {
+        self.config.peers.get(&NodeId(node_id)).unwrap_or(&member.addr).clone()
+    }
+
+    pub fn resolve_addresses(&self, membership: &StoredMembership) -> BTreeMap<u64, String> {
+        if membership.log_id().is_none() {
+            return self.config.peers.iter().map(|(id, address)| (id.0, address.clone())).collect();
+        }
+        membership.nodes().map(|(&id, member)| (id, self.resolve_address(id, member))).collect()
+    }
+
+    pub fn get_addresses(&self) -> BTreeMap<u64, String> {
+        self.resolve_addresses(&self.get_membership())
+    }
+
+    pub fn build_report(&self) -> Report {
+        // These two only advance, and are read first so that they hold for the vote and the log.
+        let (admission, is_vote_restored) = (self.admission.get_status(), self.raft.initialized());
+        let (vote, last_log_id) = {
+            let log = self.log.lock_state();
+            (log.checkpoint.vote, log.get_last_log_id())
+        };
+        Report {
+            admission,
+            is_vote_restored,
+            vote,
+            last_log_id,
+            membership: self.get_membership(),
+            configured_node_ids: self.config.peers.keys().map(|node_id| node_id.0).collect(),
+            applied_index: *self.published_index.borrow(),
+            vote_token: self.issued_token.get(),
+        }
+    }
+}

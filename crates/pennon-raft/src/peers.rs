@@ -1,0 +1,200 @@
+//! The sending side of the requests between Raft nodes.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use futures::future::{BoxFuture, join_all};
+use futures::stream::BoxStream;
+use futures::{Stream, StreamExt};
+use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
+use openraft::network::RPCOption;
+use openraft::raft::{
+    AppendEntriesRequest, AppendResult, SnapshotResponse, TransferLeaderRequest,
+    TransferLeaderResponse, VoteRequest, VoteResponse,
+};
+use openraft::{BasicNode, RaftNetworkFactory, RaftNetworkV2};
+use pennon_core::{Error, Result, ensure, error};
+use pennon_proto::transport::{decode_message, encode_message};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::messages::{Append, AppendKind, AppendRejection, Ballot, Probe, Report, method};
+use crate::node::NodeState;
+use crate::snapshot::{SnapshotFile, transfer};
+use crate::types::{Snapshot, Types, Vote, get_entry_bytes};
+
+/// Entries that arrive while this many requests are unanswered join the next request.
+const MAX_APPENDS_IN_FLIGHT: usize = 4;
+const MIN_APPENDED_BYTES_PER_MS: u64 = 1_000;
+
+type RpcResult<T> = Result<T, RPCError<Types>>;
+
+fn convert_error(error: Error) -> RPCError<Types> {
+    RPCError::Unreachable(Unreachable::new(&error))
+}
+
+/// Returns the reports of the nodes in `addresses` that answer in time, this node excepted.
+pub async fn probe_peers(
+    node: &Arc<NodeState>,
+    addresses: BTreeMap<u64, String>,
+    probe: Probe,
+) -> BTreeMap<u64, Report> {
+    let timeout = node.config.get_election_timeout() / 2;
+    let peers = addresses.into_iter().filter(|(node_id, _)| *node_id != node.get_id());
+    let calls = peers.map(|(target, address)| async move {
+        let peer = PeerClient { node: node.clone(), target, address, is_for_heartbeats: false };
+        let report: Report = peer.call(method::PROBE, &probe, timeout).await.ok()?;
+        node.received_tokens.insert(target, report.vote_token);
+        Some((target, report))
+    });
+    join_all(calls).await.into_iter().flatten().collect()
+}
+
+pub struct PeerClientFactory(pub Arc<NodeState>);
+
+impl RaftNetworkFactory<Types> for PeerClientFactory {
+    type Network = PeerClient;
+
+    async fn new_client(&mut self, target: u64, member: &BasicNode) -> PeerClient {
+        let address = self.0.resolve_address(target, member);
+        PeerClient { node: self.0.clone(), target, address, is_for_heartbeats: false }
+    }
+
+    async fn new_heartbeat_client(&mut self, target: u64, member: &BasicNode) -> PeerClient {
+        PeerClient { is_for_heartbeats: true, ..self.new_client(target, member).await }
+    }
+}
+
+pub struct PeerClient {
+    node: Arc<NodeState>,
+    target: u64,
+    address: String,
+    is_for_heartbeats: bool,
+}
+
+impl PeerClient {
+    async fn call<T: DeserializeOwned>(
+        &self,
+        method: u8,
+        message: &(impl Serialize + Sync),
+        timeout: Duration,
+    ) -> Result<T> {
+        let body = encode_message(&(self.target, message))?.into_bytes();
+        decode_message(&self.node.network.call(&self.address, method, body, timeout).await?)
+    }
+
+    /// Sends a request that keeps the follower from campaigning.
+    pub async fn call_as_leader<T: DeserializeOwned>(
+        &self,
+        method: u8,
+        message: &(impl Serialize + Sync),
+        timeout: Duration,
+    ) -> Result<T> {
+        let is_silent = self.node.is_leader_silent.load(Ordering::Relaxed);
+        ensure!(!is_silent, Unavailable, "this leader has no quorum and is allowing an election");
+        self.call(method, message, timeout).await
+    }
+
+    async fn send_append(
+        &self,
+        request: AppendEntriesRequest<Types>,
+        position: usize,
+    ) -> RpcResult<AppendResult<Types>> {
+        let election_timeout = self.node.config.get_election_timeout();
+        let (kind, timeout) = if self.is_for_heartbeats {
+            // The next heartbeat waits for this one, so two may be lost without an election.
+            (AppendKind::Heartbeat, election_timeout / 2)
+        } else {
+            let entry_bytes: u64 = request.entries.iter().map(get_entry_bytes).sum();
+            let transfer_time = Duration::from_millis(entry_bytes / MIN_APPENDED_BYTES_PER_MS);
+            let kind = if position == 0 { AppendKind::First } else { AppendKind::Continuation };
+            (kind, election_timeout * 2 + transfer_time)
+        };
+        let append = Append { kind, request };
+        let result: Result<_, AppendRejection> =
+            self.call_as_leader(method::APPEND, &append, timeout).await.map_err(convert_error)?;
+        Ok(result.map_err(Into::into))
+    }
+}
+
+impl RaftNetworkV2<Types> for PeerClient {
+    type SnapshotData = SnapshotFile;
+
+    async fn append_entries(
+        &mut self,
+        request: AppendEntriesRequest<Types>,
+        _: RPCOption,
+    ) -> RpcResult<AppendResult<Types>> {
+        self.send_append(request, 0).await
+    }
+
+    fn stream_append<'s, S>(
+        &'s mut self,
+        requests: S,
+        _: RPCOption,
+    ) -> BoxFuture<'s, RpcResult<BoxStream<'s, RpcResult<AppendResult<Types>>>>>
+    where
+        S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
+    {
+        let client = &*self;
+        let calls =
+            requests.enumerate().map(|(position, request)| client.send_append(request, position));
+        Box::pin(std::future::ready(Ok(calls.buffered(MAX_APPENDS_IN_FLIGHT).boxed())))
+    }
+
+    async fn pre_vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> RpcResult<VoteResponse<Types>> {
+        let timeout = self.node.config.get_election_timeout();
+        let (response, vote_token) =
+            self.call(method::PRE_VOTE, &request, timeout).await.map_err(convert_error)?;
+        self.node.received_tokens.insert(self.target, vote_token);
+        Ok(response)
+    }
+
+    async fn vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> RpcResult<VoteResponse<Types>> {
+        let vote_token = self.node.received_tokens.get_for_campaign(request.vote, self.target);
+        let vote_token = vote_token.ok_or_else(|| {
+            convert_error(error!(Unavailable, "node {} gave no vote token", self.target))
+        })?;
+        let timeout = self.node.config.get_election_timeout() * 4;
+        self.call(method::VOTE, &Ballot { request, vote_token }, timeout)
+            .await
+            .map_err(convert_error)
+    }
+
+    async fn full_snapshot(
+        &mut self,
+        vote: Vote,
+        snapshot: Snapshot,
+        cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
+        _: RPCOption,
+    ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        let send = transfer::send_snapshot(&self.node.snapshots, self, vote, snapshot.snapshot);
+        let result = tokio::select! {
+            biased;
+            closed = cancel => return Err(closed.into()),
+            result = send => result,
+        };
+        // A restart discards the damaged file, and lets another node lead and send its own.
+        let result = result.unwrap_or_else(|cause| Err(self.node.fail("read the snapshot", cause)));
+        result.map_err(|error| Unreachable::new(&error).into())
+    }
+
+    async fn transfer_leader(
+        &mut self,
+        request: TransferLeaderRequest<Types>,
+        _: RPCOption,
+    ) -> RpcResult<TransferLeaderResponse<Types>> {
+        let timeout = self.node.config.get_election_timeout() * 2;
+        self.call(method::TRANSFER_LEADER, &request, timeout).await.map_err(convert_error)
+    }
+}

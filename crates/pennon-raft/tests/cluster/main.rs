@@ -1,0 +1,96 @@
+//! Clusters on real sockets and disks. `pennon-simulation` tests faults.
+
+mod harness;
+
+use pennon_core::{ErrorKind, NodeId};
+use pennon_raft::Admission;
+
+use crate::harness::{Cluster, wait_until};
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn whole_cluster_restarts_by_itself() {
+    for voter_count in [1, 3] {
+        let mut cluster = Cluster::create(voter_count).await;
+        cluster.commit_commands(1_000).await;
+        for node_id in 1..=voter_count {
+            cluster.stop_node(node_id).await;
+        }
+        for node_id in 1..=voter_count {
+            cluster.start_node(node_id, false).await;
+        }
+        cluster.commit_commands(10).await;
+        cluster.check_commands().await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn wiped_voter_gets_a_snapshot_in_chunks() {
+    let mut cluster = Cluster::create(3).await;
+    cluster.commit_commands(1_000).await;
+    cluster.wait_for_admission().await;
+    let first_segment = "log-00000000000000000000";
+    for node_id in ["1", "2"] {
+        let path = cluster.directory.path().join(node_id).join(first_segment);
+        while path.exists() {
+            cluster.commit_commands(20).await;
+        }
+    }
+    cluster.stop_node(3).await;
+    std::fs::rename(cluster.directory.path().join("3"), cluster.directory.path().join("old"))
+        .unwrap();
+    cluster.start_node(3, true).await;
+    cluster.wait_for_admission().await;
+    cluster.check_commands().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restarted_voter_waits_for_a_missing_peer_until_the_operator_overrides() {
+    let mut cluster = Cluster::create(3).await;
+    cluster.commit_commands(10).await;
+    cluster.wait_for_admission().await;
+    cluster.check_commands().await;
+    cluster.stop_node(3).await;
+    cluster.stop_node(2).await;
+    cluster.start_node(2, false).await;
+    let raft = cluster.nodes[&2].raft.clone();
+    wait_until(async || match raft.get_status().await.members[1].admission.take()? {
+        Admission::Waiting(reason) => reason.contains("voters {3} do not answer").then_some(()),
+        Admission::Admitted => panic!("node 2 is admitted without node 3"),
+    })
+    .await;
+    raft.force_admission();
+    cluster.commit_commands(10).await;
+    cluster.check_commands().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn leader_is_replaced_by_a_new_voter() {
+    let mut cluster = Cluster::create(3).await;
+    cluster.commit_commands(1_000).await;
+    cluster.wait_for_admission().await;
+    let (leader_id, _) = cluster.wait_for_leader().await;
+    let leader = cluster.nodes[&leader_id].raft.clone();
+    let error = leader.add_voter(NodeId(4), cluster.get_address(1)).await.unwrap_err();
+    assert_eq!(error.kind, ErrorKind::NotFound, "{error}");
+
+    cluster.start_node(4, false).await;
+    leader.add_voter(NodeId(4), cluster.get_address(4)).await.unwrap();
+    leader.remove_voter(NodeId(leader_id)).await.unwrap();
+    cluster.stop_node(leader_id).await;
+    cluster.commit_commands(10).await;
+    cluster.check_commands().await;
+    let members = cluster.nodes[&4].raft.get_status().await.members;
+    assert!(members.iter().all(|member| member.is_voter));
+    assert!(members.iter().map(|member| member.node_id.0).eq(cluster.nodes.keys().copied()));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn follower_refuses_proposals_and_reads() {
+    let mut cluster = Cluster::create(3).await;
+    cluster.commit_commands(1).await;
+    let (leader_id, term) = cluster.wait_for_leader().await;
+    let follower = &cluster.nodes[&(leader_id % 3 + 1)].raft;
+    assert_eq!(follower.propose(term, "x".into()).await.unwrap_err().kind, ErrorKind::Unavailable);
+    assert_eq!(follower.read_index().await.unwrap_err().kind, ErrorKind::Unavailable);
+    cluster.check_commands().await;
+}
