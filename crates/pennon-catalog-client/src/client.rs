@@ -1,60 +1,175 @@
-//! The public handle.
-#![allow(unused_variables)]
+//! The public handle: requests to the leader, retried across leaders.
 
-use std::sync::Arc;
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
 
-use pennon_core::*;
-use pennon_proto::catalog::*;
-use tokio::{sync::watch, time::Instant};
+use futures::future::select_ok;
+use pennon_core::{
+    ClusterMetadata, CommitRequest, CommitResult, Delta, Error, ErrorKind, Result, TableId,
+    TableState, TransactionId, Version, ensure, error,
+};
+use pennon_proto::{
+    catalog::{
+        CatalogStatus, Clock, Command, CommandResult, CommitOperation, LoadReport, Query,
+        QueryResult, SharedRounds, TableStatus, VersionInfo, VersionRange, build_system_clock,
+        method,
+    },
+    transport::{Channel, Connector, Credential, TcpConnector, decode_message, encode_message},
+};
+use serde::{Serialize, de::DeserializeOwned};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep, timeout, timeout_at},
+};
+use tokio_util::task::AbortOnDropHandle;
 
-use crate::{CatalogClientConfig, FeedSink};
+use crate::{
+    CatalogClientConfig, FeedSink,
+    discovery::Discovery,
+    replica::Replica,
+    session::{RETRY_DELAY, Session, SessionManager},
+};
+
+const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+/// For requests that copy a log or read or write the archive.
+const SLOW_REQUEST_TIMEOUT: Duration = Duration::from_secs(600);
+const QUERY_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Sends a query and unwraps the result variant of the same name.
+macro_rules! send_query {
+    ($client:expr, $variant:ident $fields:tt) => {
+        match $client.shared.call(method::QUERY, &Query::$variant $fields, QUERY_TIMEOUT).await {
+            Ok(QueryResult::$variant(value)) => Ok(value),
+            Ok(_) => Err(error!(Internal, "the catalog answered another query")),
+            Err(error) => Err(convert_read_error(error)),
+        }
+    };
+}
 
 /// Cheap to clone. Its tasks stop when the last clone is dropped.
 #[derive(Clone)]
-pub struct CatalogClient;
+pub struct CatalogClient {
+    shared: Arc<Shared>,
+    _tasks: Arc<[AbortOnDropHandle<()>; 2]>,
+}
+
+struct Shared {
+    sessions: SessionManager,
+    barrier_rounds: SharedRounds<()>,
+    barrier_timeout: Duration,
+    request_timeout: Duration,
+    started_at: Instant,
+    /// Nanoseconds after `started_at`, plus 1. It is 0 until a barrier has passed.
+    last_barrier_offset_ns: AtomicU64,
+}
 
 impl CatalogClient {
     /// Returns at once. The metadata is empty until the first read barrier has passed.
     pub fn start(config: CatalogClientConfig, sink: Arc<dyn FeedSink>) -> Result<Self> {
-        todo!()
+        let connector = Arc::new(TcpConnector::new(config.tls.as_ref())?);
+        Self::start_with_environment(config, sink, connector, build_system_clock())
     }
-    /// Clones an `Arc`. On a hot path use `read_metadata`.
+
+    /// As [`Self::start`], on the given network and clock. `config.tls` is not used.
+    pub fn start_with_environment(
+        config: CatalogClientConfig,
+        sink: Arc<dyn FeedSink>,
+        connector: Arc<dyn Connector>,
+        clock: Clock,
+    ) -> Result<Self> {
+        ensure!(!config.addresses.is_empty(), InvalidInput, "no catalog address is configured");
+        let id = config.node.as_ref().map(|node| node.id).unwrap_or_default();
+        let credential = Credential::Node { id, cluster_secret: config.cluster_secret };
+        let discovery = Discovery::new(&config.addresses, connector, credential);
+        let shared = Arc::new(Shared {
+            sessions: SessionManager::new(discovery, Replica::new(sink), clock, config.node),
+            barrier_rounds: SharedRounds::default(),
+            barrier_timeout: config.barrier_timeout,
+            request_timeout: config.request_timeout,
+            started_at: Instant::now(),
+            last_barrier_offset_ns: AtomicU64::new(0),
+        });
+        let (for_sessions, for_barriers) = (shared.clone(), shared.clone());
+        let tasks = [
+            tokio::spawn(async move { for_sessions.sessions.run().await }),
+            tokio::spawn(async move {
+                for_barriers.barrier_rounds.run(|| for_barriers.run_barrier_round()).await;
+            }),
+        ];
+        Ok(Self { shared, _tasks: Arc::new(tasks.map(AbortOnDropHandle::new)) })
+    }
+
+    /// Clones an `Arc`. On a hot path use [`Self::read_metadata`].
     pub fn get_metadata(&self) -> Arc<ClusterMetadata> {
-        todo!()
+        self.shared.sessions.replica.metadata.load_full()
     }
+
     /// Reads the metadata with no contended write.
     pub fn read_metadata<T>(&self, read: impl FnOnce(&ClusterMetadata) -> T) -> T {
-        todo!()
+        read(&self.shared.sessions.replica.metadata.load())
     }
+
     pub fn watch_metadata(&self) -> watch::Receiver<Arc<ClusterMetadata>> {
-        todo!()
+        self.shared.sessions.replica.metadata_sender.subscribe()
     }
+
     /// Afterwards the sink and the metadata hold everything committed before the call.
     pub async fn pass_read_barrier(&self) -> Result<()> {
-        todo!()
+        self.shared.barrier_rounds.join_next_round().await
     }
+
     /// When the newest barrier that has passed was sent.
     pub fn get_last_barrier_sent_at(&self) -> Option<Instant> {
-        todo!()
+        let offset_ns =
+            self.shared.last_barrier_offset_ns.load(Ordering::Acquire).checked_sub(1)?;
+        Some(self.shared.started_at + Duration::from_nanos(offset_ns))
     }
-    /// Returns once the sink has the table. Repeating it is harmless.
+
+    /// Returns once the sink has the table, with everything committed before the first call.
+    /// After a timeout the sink may still get it.
     pub async fn subscribe(&self, table_id: TableId) -> Result<()> {
-        todo!()
+        let replica = &self.shared.sessions.replica;
+        // A table that is dropped meanwhile fails the second query.
+        for _ in 0..3 {
+            if replica.is_installed(table_id) {
+                return Ok(());
+            }
+            // The history does not travel in the feed, where it would delay read barriers.
+            let history = send_query!(self, RecentHistory { table_id })?;
+            match timeout(self.shared.barrier_timeout, replica.subscribe(history)).await {
+                Ok(Ok(())) => return Ok(()),
+                Ok(Err(_)) => {}
+                Err(_) => break,
+            }
+        }
+        Err(error!(Unavailable, "the subscription to table {table_id} did not complete"))
     }
-    /// The sink gets no call for the table after this returns. Do not call it from the sink.
+
+    /// The sink gets no call for the table after this returns. It waits for a call in progress, so
+    /// do not call it from the sink or under a lock that the sink takes.
     pub fn unsubscribe(&self, table_id: TableId) {
-        todo!()
+        self.shared.sessions.replica.unsubscribe(table_id);
     }
-    /// A rejection is not recorded: call `reject` before a client sees it.
+
+    /// A rejection is not recorded: call [`Self::reject`] before a client sees it.
     pub async fn commit(&self, request: CommitRequest) -> Result<CommitResult> {
-        todo!()
+        self.decide_one(CommitOperation::Commit(vec![request])).await
     }
+
+    /// Commits to distinct tables. All land, or none does.
     pub async fn commit_atomically(
         &self,
         requests: Vec<CommitRequest>,
     ) -> Result<Vec<CommitResult>> {
-        todo!()
+        let operation = CommitOperation::Commit(requests);
+        self.shared.call(method::COMMIT, &operation, self.shared.request_timeout).await
     }
+
     /// Returns the earlier outcome of the transaction, or else records `error` as its outcome.
     pub async fn reject(
         &self,
@@ -62,50 +177,162 @@ impl CatalogClient {
         table_id: TableId,
         error: Error,
     ) -> Result<CommitResult> {
-        todo!()
+        self.decide_one(CommitOperation::Reject { transaction_id, table_id, error }).await
     }
+
+    /// Any retained version, from the archive if necessary.
     pub async fn get_table_state(&self, table_id: TableId, version: Version) -> Result<TableState> {
-        todo!()
+        send_query!(self, TableState { table_id, version })
     }
+
+    /// The oldest version of a registered table has no delta, which is reported as `NotFound`.
     pub async fn get_delta(&self, table_id: TableId, version: Version) -> Result<Arc<Delta>> {
-        todo!()
+        send_query!(self, Delta { table_id, version })
     }
+
     /// Includes tagged, leased and exported versions.
     pub async fn list_versions(
         &self,
         table_id: TableId,
         range: VersionRange,
     ) -> Result<Vec<VersionInfo>> {
-        todo!()
+        send_query!(self, Versions { table_id, range })
     }
+
     pub async fn get_table_status(&self, table_id: TableId) -> Result<TableStatus> {
-        todo!()
+        send_query!(self, TableStatus { table_id })
     }
+
+    /// Stamped with the leader's time where it is known.
     pub fn new_transaction_id(&self) -> TransactionId {
-        todo!()
+        let sessions = &self.shared.sessions;
+        let leader_time_ms =
+            sessions.get_session().map(|open| open.connection.get_server_time_ms());
+        TransactionId::new(leader_time_ms.unwrap_or_else(|| (sessions.clock)()), rand::random())
     }
+
     /// Afterwards the metadata holds the command's effect.
     pub async fn execute(&self, command: Command) -> Result<CommandResult> {
-        todo!()
+        self.execute_once(self.new_transaction_id(), command).await
     }
-    /// As `execute`. A repeat of `transaction_id` returns the first result.
+
+    /// As [`Self::execute`]. A repeat of `transaction_id` returns the first outcome.
     pub async fn execute_once(
         &self,
         transaction_id: TransactionId,
         command: Command,
     ) -> Result<CommandResult> {
-        todo!()
+        let call_timeout = match command {
+            Command::AddVoter { .. } | Command::Archive | Command::Restore => SLOW_REQUEST_TIMEOUT,
+            _ => self.shared.request_timeout,
+        };
+        let result =
+            self.shared.call(method::EXECUTE, &(transaction_id, command), call_timeout).await?;
+        let barrier_result = self.pass_read_barrier().await;
+        barrier_result.map_err(|cause| error!(OutcomeUnknown, "{cause}"))?;
+        Ok(result)
     }
+
     /// Sets the report of the next heartbeat. Call it about once a second, and after warming.
     pub fn report_load(&self, report: LoadReport) {
-        todo!()
+        *self.shared.sessions.load_report.lock() = Some(Arc::new(report));
     }
+
     /// The leader's view, or that of any node if there is no leader.
     pub async fn get_status(&self) -> Result<CatalogStatus> {
-        todo!()
+        if let Some(session) = self.shared.sessions.get_session() {
+            let call = session.connection.call_message(method::GET_STATUS, &());
+            if let Ok(Ok(status)) = timeout(STATUS_TIMEOUT, call).await {
+                return Ok(status);
+            }
+        }
+        let get_node_status = |channel: Channel| {
+            Box::pin(
+                async move { channel.call_message(method::GET_STATUS, &(), STATUS_TIMEOUT).await },
+            )
+        };
+        let channels = self.shared.sessions.discovery.list_channels();
+        let calls: Vec<_> = channels.into_iter().map(get_node_status).collect();
+        select_ok(calls).await.map(|(status, _)| status).map_err(convert_read_error)
     }
+
     /// Overrides the restart rule on the catalog node at `address`.
     pub async fn force_admission(&self, address: &str) -> Result<()> {
-        todo!()
+        let channel = self.shared.sessions.discovery.get_channel(address);
+        channel.call_message(method::FORCE_ADMISSION, &(), self.shared.request_timeout).await
     }
+
+    async fn decide_one(&self, operation: CommitOperation) -> Result<CommitResult> {
+        let mut results: Vec<CommitResult> =
+            self.shared.call(method::COMMIT, &operation, self.shared.request_timeout).await?;
+        results.pop().ok_or_else(|| error!(Internal, "the catalog returned no commit result"))
+    }
+}
+
+impl Shared {
+    async fn run_barrier_round(&self) -> Result<()> {
+        let offset_ns = self.started_at.elapsed().as_nanos() as u64;
+        let pass_barrier = |session: Arc<Session>| async move { session.pass_read_barrier().await };
+        let result = self.retry_on_leader(self.barrier_timeout, pass_barrier).await;
+        self.barrier_rounds.set_min_interval_us(result.map_err(convert_read_error)?);
+        self.last_barrier_offset_ns.fetch_max(offset_ns + 1, Ordering::Release);
+        Ok(())
+    }
+
+    async fn call<T: DeserializeOwned>(
+        &self,
+        method: u8,
+        request: &impl Serialize,
+        call_timeout: Duration,
+    ) -> Result<T> {
+        let body = encode_message(request)?;
+        let send_request = |session: Arc<Session>| {
+            let body = body.clone();
+            async move { session.connection.call(method, body).await }
+        };
+        decode_message(&self.retry_on_leader(call_timeout, send_request).await?)
+    }
+
+    /// Repeats an idempotent request after transient errors. It fails with `OutcomeUnknown` if any
+    /// attempt may have taken effect.
+    async fn retry_on_leader<T, F: Future<Output = Result<T>>>(
+        &self,
+        call_timeout: Duration,
+        start_attempt: impl Fn(Arc<Session>) -> F,
+    ) -> Result<T> {
+        let deadline = Instant::now() + call_timeout;
+        let mut is_outcome_unknown = false;
+        let mut error = loop {
+            let session = match self.sessions.wait_for_session(self.barrier_timeout).await {
+                Ok(session) => session,
+                Err(error) => break error,
+            };
+            let attempt = session.closed.run_until_cancelled(start_attempt(session.clone()));
+            let error = match timeout_at(deadline, attempt).await {
+                Ok(Some(Err(error))) if error.kind.is_transient() => error,
+                Ok(Some(result)) => return result,
+                Ok(None) => error!(OutcomeUnknown, "the catalog leader changed"),
+                Err(_) => {
+                    error!(OutcomeUnknown, "the catalog did not answer within {call_timeout:?}")
+                }
+            };
+            is_outcome_unknown |= error.kind == ErrorKind::OutcomeUnknown;
+            if Instant::now() + RETRY_DELAY >= deadline {
+                break error;
+            }
+            sleep(RETRY_DELAY).await;
+        };
+        if is_outcome_unknown {
+            error.kind = ErrorKind::OutcomeUnknown;
+        }
+        Err(error)
+    }
+}
+
+/// A read has no effect, so it has no unknown outcome.
+fn convert_read_error(mut error: Error) -> Error {
+    if error.kind == ErrorKind::OutcomeUnknown {
+        error.kind = ErrorKind::Unavailable;
+    }
+    error
 }

@@ -2,6 +2,9 @@
 
 mod client;
 mod config;
+mod discovery;
+mod replica;
+mod session;
 
 pub use client::CatalogClient;
 pub use config::{CatalogClientConfig, FeedSink};

@@ -2,40 +2,57 @@
 
 mod command;
 mod feed;
+mod shared_rounds;
 
-use std::sync::Arc;
+use std::{sync::Arc, time::SystemTime};
 
 pub use command::*;
 pub use feed::*;
 use pennon_core::{
-    CacheNodeInfo, CommitRequest, Delta, Error, NodeId, TableId, TableState, TransactionId, Version,
+    CacheNodeInfo, CommitRequest, Delta, Error, NodeId, TableHistory, TableId, TableState,
+    TransactionId, Version,
 };
 use serde::{Deserialize, Serialize};
+pub use shared_rounds::SharedRounds;
 
 /// The transport methods of a catalog node. Only the leader answers those not marked otherwise.
 pub mod method {
-    /// Any node. `()` to `Option<(NodeId, String)>`: the leader that it knows, with its address.
+    /// Any node. `()` to `LeaderReply`.
     pub const FIND_LEADER: u8 = 128;
-    /// `Vec<CommitOperation>` to `Vec<Result<Vec<CommitResult>>>`.
+    /// `CommitOperation` to `Vec<CommitResult>`.
     pub const COMMIT: u8 = 129;
     /// `(TransactionId, Command)` to `CommandResult`.
     pub const EXECUTE: u8 = 130;
     /// `Query` to `QueryResult`.
     pub const QUERY: u8 = 131;
-    /// `OpenSession` to `SessionPosition`.
+    /// `Option<u64>`, the metadata version that the node holds, to `SessionId`.
     pub const OPEN_SESSION: u8 = 132;
     /// `SessionPosition` to `FeedBatch`.
     pub const POLL_FEED: u8 = 133;
-    /// `ChangeSubscriptions` to `SessionPosition`.
+    /// `ChangeSubscriptions` to `()`.
     pub const CHANGE_SUBSCRIPTIONS: u8 = 134;
     /// `SessionId` to `BarrierReply`.
     pub const READ_BARRIER: u8 = 135;
-    /// `Heartbeat` to `()`.
+    /// `Option<Heartbeat>` to `()`. A client that is no cache node sends `None`.
     pub const HEARTBEAT: u8 = 136;
     /// Any node. `()` to `CatalogStatus`.
     pub const GET_STATUS: u8 = 137;
     /// Any node. `()` to `()`: the operator's override of the restart rule.
     pub const FORCE_ADMISSION: u8 = 138;
+}
+
+/// Returns the Unix time in milliseconds. The simulation injects its own.
+pub type Clock = Arc<dyn Fn() -> u64 + Send + Sync>;
+
+pub fn build_system_clock() -> Clock {
+    Arc::new(|| SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64)
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LeaderReply {
+    /// Set if the answering node takes itself for the leader.
+    pub leader_term: Option<u64>,
+    pub member_addresses: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -48,14 +65,16 @@ pub enum CommitOperation {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Query {
+    RecentHistory { table_id: TableId },
     TableState { table_id: TableId, version: Version },
     Delta { table_id: TableId, version: Version },
     Versions { table_id: TableId, range: VersionRange },
     TableStatus { table_id: TableId },
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum QueryResult {
+    RecentHistory(Box<TableHistory>),
     TableState(TableState),
     Delta(Arc<Delta>),
     Versions(Vec<VersionInfo>),

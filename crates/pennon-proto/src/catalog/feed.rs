@@ -2,11 +2,10 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use imbl::OrdMap;
 use pennon_core::{
     ApiKeyHash, ApiKeyInfo, CacheNodeInfo, ClusterMetadata, Delta, NamespacePath, NodeId,
-    TableHistory, TableId, TableInfo, TablePlacement, TransactionId, Version,
+    TableHistory, TableId, TableInfo, TablePlacement, Version,
 };
 use serde::{Deserialize, Serialize};
 
@@ -21,23 +20,11 @@ pub struct SessionPosition {
     pub event_count: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Subscription {
-    pub table_id: TableId,
-    /// The head that the subscriber holds.
-    pub known_head: Option<(Version, TransactionId)>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct OpenSession {
-    pub known_metadata_version: Option<u64>,
-    pub subscriptions: Vec<Subscription>,
-}
-
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ChangeSubscriptions {
     pub session_id: SessionId,
-    pub added_tables: Vec<TableId>,
+    /// Each with the newest version that the subscriber holds.
+    pub added_tables: Vec<(TableId, Version)>,
     pub removed_tables: Vec<TableId>,
 }
 
@@ -49,11 +36,11 @@ pub struct BarrierReply {
     pub min_interval_us: u32,
 }
 
-/// The events after the polled position, each an encoded [`FeedEvent`]. It is empty if none
+/// The events after the polled position. It is empty if none
 /// arrived within [`Self::MAX_WAIT_MS`].
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct FeedBatch {
-    pub events: Vec<Bytes>,
+    pub events: Vec<FeedEvent>,
 }
 
 impl FeedBatch {
@@ -68,9 +55,12 @@ pub enum FeedEvent {
     },
     MetadataChanges {
         version: u64,
-        changes: Vec<MetadataChange>,
+        changes: Arc<[MetadataChange]>,
     },
+    /// Replaces the history of a subscriber that is behind the oldest recent version.
     InstallTable(Box<TableHistory>),
+    /// The earlier events have brought a new subscription up to the head.
+    CaughtUp(TableId),
     Delta(Arc<Delta>),
     /// The table does not exist. The subscription has ended.
     DropTable(TableId),

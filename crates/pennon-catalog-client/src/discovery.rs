@@ -1,0 +1,85 @@
+//! The catalog's addresses, and the search for its leader.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use futures::{StreamExt, stream::FuturesUnordered};
+use parking_lot::Mutex;
+use pennon_core::{Result, error};
+use pennon_proto::{
+    catalog::{LeaderReply, method},
+    transport::{Channel, Connector, Credential},
+};
+use tokio::time::{Instant, sleep, timeout_at};
+
+const PROBE_INTERVAL: Duration = Duration::from_millis(50);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+/// After this long a search ends, so that the next one includes newly learned addresses.
+const SEARCH_DURATION: Duration = Duration::from_millis(1500);
+
+pub(crate) struct Discovery {
+    connector: Arc<dyn Connector>,
+    credential: Credential,
+    channels: Mutex<BTreeMap<String, Channel>>,
+}
+
+impl Discovery {
+    pub fn new(
+        addresses: &[String],
+        connector: Arc<dyn Connector>,
+        credential: Credential,
+    ) -> Self {
+        let discovery = Self { connector, credential, channels: Mutex::default() };
+        addresses.iter().for_each(|address| drop(discovery.get_channel(address)));
+        discovery
+    }
+
+    pub fn get_channel(&self, address: &str) -> Channel {
+        let build_channel =
+            || Channel::new(address, self.connector.clone(), self.credential.clone());
+        self.channels.lock().entry(address.to_owned()).or_insert_with(build_channel).clone()
+    }
+
+    pub fn list_channels(&self) -> Vec<Channel> {
+        self.channels.lock().values().cloned().collect()
+    }
+
+    /// The first node that says it leads in `min_term` or later, with its term. Each node is probed
+    /// independently, so one that is paused delays nothing.
+    pub async fn find_leader(&self, min_term: u64) -> Result<(Channel, u64)> {
+        let deadline = Instant::now() + SEARCH_DURATION;
+        let probe = |channel: Channel, delay| async move {
+            sleep(delay).await;
+            let reply: Result<LeaderReply> =
+                channel.call_message(method::FIND_LEADER, &(), PROBE_TIMEOUT).await;
+            (channel, reply)
+        };
+        let mut probes: FuturesUnordered<_> = self
+            .list_channels()
+            .into_iter()
+            .map(|channel| probe(channel, Duration::ZERO))
+            .collect();
+        let mut last_error = None;
+        let mut has_reply = false;
+        while let Ok(Some((channel, reply))) = timeout_at(deadline, probes.next()).await {
+            match reply {
+                Ok(LeaderReply { leader_term, member_addresses }) => {
+                    has_reply = true;
+                    for address in member_addresses {
+                        if !self.channels.lock().contains_key(&address) {
+                            probes.push(probe(self.get_channel(&address), Duration::ZERO));
+                        }
+                    }
+                    if let Some(term) = leader_term.filter(|term| *term >= min_term) {
+                        return Ok((channel, term));
+                    }
+                }
+                Err(error) => last_error = Some(error),
+            }
+            probes.push(probe(channel, PROBE_INTERVAL));
+        }
+        Err(match last_error.filter(|_| !has_reply) {
+            Some(cause) => error!(Unavailable, "no catalog node is reachable: {cause}"),
+            None => error!(Unavailable, "no reachable catalog node leads a majority"),
+        })
+    }
+}

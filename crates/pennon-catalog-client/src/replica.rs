@@ -1,0 +1,180 @@
+//! The part of the catalog's state that this node follows: the metadata and its subscribed tables.
+
+use std::{
+    collections::{BTreeMap, btree_map::Entry},
+    sync::Arc,
+};
+
+use arc_swap::ArcSwap;
+use parking_lot::Mutex;
+use pennon_core::{ClusterMetadata, Delta, Result, TableHistory, TableId, Version, ensure};
+use pennon_proto::catalog::FeedEvent;
+use tokio::sync::{oneshot, watch};
+
+use crate::{FeedSink, session::Session};
+
+enum Subscription {
+    /// The sink gets the history once the feed has brought it up to the head.
+    CatchingUp {
+        history: Box<TableHistory>,
+        waiters: Vec<oneshot::Sender<()>>,
+    },
+    Installed {
+        version: Version,
+    },
+}
+
+impl Subscription {
+    fn get_version(&self) -> Version {
+        match self {
+            Self::CatchingUp { history, .. } => history.get_head().version,
+            Self::Installed { version } => *version,
+        }
+    }
+}
+
+/// Changes to `tables` are sent to `session` under one lock, so the leader sees them in order.
+#[derive(Default)]
+struct State {
+    tables: BTreeMap<TableId, Subscription>,
+    session: Option<Arc<Session>>,
+    metadata_version: Option<u64>,
+}
+
+pub(crate) struct Replica {
+    sink: Arc<dyn FeedSink>,
+    state: Mutex<State>,
+    pub metadata: ArcSwap<ClusterMetadata>,
+    pub metadata_sender: watch::Sender<Arc<ClusterMetadata>>,
+}
+
+impl Replica {
+    pub fn new(sink: Arc<dyn FeedSink>) -> Self {
+        let (state, metadata, metadata_sender) = Default::default();
+        Self { sink, state, metadata, metadata_sender }
+    }
+
+    pub fn get_metadata_version(&self) -> Option<u64> {
+        self.state.lock().metadata_version
+    }
+
+    pub fn is_installed(&self, table_id: TableId) -> bool {
+        matches!(self.state.lock().tables.get(&table_id), Some(Subscription::Installed { .. }))
+    }
+
+    /// Renews every subscription. It must precede the session's first read barrier.
+    pub fn attach_session(&self, session: &Arc<Session>) {
+        let mut state = self.state.lock();
+        let tables = state.tables.iter().map(|(id, table)| (*id, table.get_version())).collect();
+        session.change_subscriptions(tables, Vec::new());
+        state.session = Some(session.clone());
+    }
+
+    /// The receiver fails if the table is dropped or unsubscribed before it is installed.
+    pub fn subscribe(&self, history: Box<TableHistory>) -> oneshot::Receiver<()> {
+        let (sender, receiver) = oneshot::channel();
+        let (table_id, version) = (history.get_head().table_id, history.get_head().version);
+        let State { tables, session, .. } = &mut *self.state.lock();
+        let subscription = tables.entry(table_id).or_insert_with(|| {
+            if let Some(session) = session {
+                session.change_subscriptions(vec![(table_id, version)], Vec::new());
+            }
+            Subscription::CatchingUp { history, waiters: Vec::new() }
+        });
+        match subscription {
+            Subscription::CatchingUp { waiters, .. } => waiters.push(sender),
+            Subscription::Installed { .. } => sender.send(()).unwrap_or_default(),
+        }
+        receiver
+    }
+
+    pub fn unsubscribe(&self, table_id: TableId) {
+        let mut state = self.state.lock();
+        if let (Some(_), Some(session)) = (state.tables.remove(&table_id), &state.session) {
+            session.change_subscriptions(Vec::new(), vec![table_id]);
+        }
+    }
+
+    pub fn apply_event(&self, event: FeedEvent) -> Result<()> {
+        let mut state = self.state.lock();
+        match event {
+            FeedEvent::Metadata { version, metadata } => {
+                state.metadata_version = Some(version);
+                self.publish_metadata(*metadata);
+            }
+            FeedEvent::MetadataChanges { version, changes } => {
+                let mut metadata = ClusterMetadata::clone(&self.metadata.load());
+                changes.iter().for_each(|change| change.clone().apply_to(&mut metadata));
+                state.metadata_version = Some(version);
+                self.publish_metadata(metadata);
+            }
+            FeedEvent::Delta(delta) => {
+                if let Some(subscription) = state.tables.get_mut(&delta.table_id) {
+                    self.apply_delta(subscription, delta)?;
+                }
+            }
+            FeedEvent::InstallTable(history) => {
+                let head = history.get_head();
+                if let Some(subscription) = state.tables.get_mut(&head.table_id)
+                    && subscription.get_version() <= head.version
+                {
+                    self.install_table(subscription, *history);
+                }
+            }
+            FeedEvent::CaughtUp(table_id) => {
+                if let Some(subscription) = state.tables.get_mut(&table_id)
+                    && let Subscription::CatchingUp { history, .. } = subscription
+                {
+                    let history = TableHistory::clone(history);
+                    self.install_table(subscription, history);
+                }
+            }
+            FeedEvent::DropTable(table_id) => {
+                if let Entry::Occupied(entry) = state.tables.entry(table_id)
+                    && let Subscription::Installed { .. } = entry.remove()
+                {
+                    self.sink.drop_table(table_id);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn publish_metadata(&self, metadata: ClusterMetadata) {
+        let metadata = Arc::new(metadata);
+        self.metadata.store(metadata.clone());
+        self.metadata_sender.send_replace(metadata);
+    }
+
+    fn install_table(&self, subscription: &mut Subscription, history: TableHistory) {
+        let installed = Subscription::Installed { version: history.get_head().version };
+        self.sink.install_table(history);
+        if let Subscription::CatchingUp { waiters, .. } = std::mem::replace(subscription, installed)
+        {
+            waiters.into_iter().for_each(|waiter| waiter.send(()).unwrap_or_default());
+        }
+    }
+
+    fn apply_delta(&self, subscription: &mut Subscription, delta: Arc<Delta>) -> Result<()> {
+        let known_version = subscription.get_version();
+        // The queue may still hold the deltas of an earlier subscription to the table.
+        if delta.version <= known_version {
+            return Ok(());
+        }
+        ensure!(
+            delta.version == known_version.get_next(),
+            Internal,
+            "the feed skipped from version {known_version} to {} of table {}",
+            delta.version,
+            delta.table_id
+        );
+        match subscription {
+            Subscription::CatchingUp { history, .. } => history.apply_delta(delta)?,
+            Subscription::Installed { version } => {
+                *version = delta.version;
+                self.sink.apply_delta(delta);
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,221 @@
+//! The session with the leader, and the task that keeps one open.
+//!
+//! A leader confirms its leadership with a quorum before it opens a session, so each session
+//! starts from a state at least as new as everything that earlier sessions delivered.
+
+use std::{convert::Infallible, sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use pennon_core::{CacheNodeInfo, Error, Result, TableId, Version, error};
+use pennon_proto::{
+    catalog::{
+        BarrierReply, ChangeSubscriptions, Clock, FeedBatch, Heartbeat, LoadReport, SessionId,
+        SessionPosition, method,
+    },
+    transport::{Channel, Connection, encode_message},
+};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep, timeout, timeout_at},
+};
+use tokio_util::sync::CancellationToken;
+
+use crate::{discovery::Discovery, replica::Replica};
+
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(150);
+/// While a heartbeat is this late, the client looks for a newer leader but keeps the session.
+const SUSPICION_DELAY: Duration = Duration::from_millis(300);
+const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(5);
+const OPEN_TIMEOUT: Duration = Duration::from_secs(2);
+/// The pause after a failed attempt.
+pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(20);
+/// A request waits at least this long for a session, however long the outage has lasted.
+const MIN_SESSION_WAIT: Duration = Duration::from_millis(200);
+
+pub(crate) struct Session {
+    id: SessionId,
+    pub connection: Connection,
+    applied_event_count: watch::Sender<u64>,
+    pub closed: CancellationToken,
+}
+
+impl Session {
+    /// Queues the request before it returns. The feed carries the answer.
+    pub fn change_subscriptions(
+        &self,
+        added_tables: Vec<(TableId, Version)>,
+        removed_tables: Vec<TableId>,
+    ) {
+        let request = ChangeSubscriptions { session_id: self.id, added_tables, removed_tables };
+        // It fails only together with the session, and the next session renews all subscriptions.
+        let _ = encode_message(&request)
+            .and_then(|body| self.connection.send(method::CHANGE_SUBSCRIPTIONS, body));
+    }
+
+    /// Returns the least interval between barriers that the leader asks for, in microseconds.
+    pub async fn pass_read_barrier(&self) -> Result<u32> {
+        let reply: BarrierReply =
+            self.connection.call_message(method::READ_BARRIER, &self.id).await?;
+        let mut applied_event_count = self.applied_event_count.subscribe();
+        // `self` holds the sender, so the wait cannot fail.
+        let _ = applied_event_count.wait_for(|count| *count >= reply.event_count).await;
+        Ok(reply.min_interval_us)
+    }
+}
+
+#[derive(Clone)]
+enum SessionState {
+    Open(Arc<Session>),
+    Closed { since: Instant, cause: Error },
+}
+
+pub(crate) struct SessionManager {
+    pub discovery: Discovery,
+    pub replica: Replica,
+    pub clock: Clock,
+    pub load_report: Mutex<Option<Arc<LoadReport>>>,
+    node: Option<CacheNodeInfo>,
+    incarnation: u64,
+    state: watch::Sender<SessionState>,
+}
+
+impl SessionManager {
+    pub fn new(
+        discovery: Discovery,
+        replica: Replica,
+        clock: Clock,
+        node: Option<CacheNodeInfo>,
+    ) -> Self {
+        let cause = error!(Unavailable, "no catalog leader has been found yet");
+        let state = watch::Sender::new(SessionState::Closed { since: Instant::now(), cause });
+        let (load_report, incarnation) = (Mutex::default(), rand::random());
+        Self { discovery, replica, clock, load_report, node, incarnation, state }
+    }
+
+    pub fn get_session(&self) -> Option<Arc<Session>> {
+        match &*self.state.borrow() {
+            SessionState::Open(session) => Some(session.clone()),
+            SessionState::Closed { .. } => None,
+        }
+    }
+
+    /// Rides out an outage of up to `max_outage`, and fails promptly during a longer one.
+    pub async fn wait_for_session(&self, max_outage: Duration) -> Result<Arc<Session>> {
+        let mut receiver = self.state.subscribe();
+        let earliest_deadline = Instant::now() + MIN_SESSION_WAIT;
+        loop {
+            let state = receiver.borrow_and_update().clone();
+            match state {
+                SessionState::Open(session) => return Ok(session),
+                SessionState::Closed { since, cause } => {
+                    let deadline = earliest_deadline.max(since + max_outage);
+                    if timeout_at(deadline, receiver.changed()).await.is_err() {
+                        return Err(error!(Unavailable, "the catalog is unavailable: {cause}"));
+                    }
+                }
+            }
+        }
+    }
+
+    pub async fn run(&self) {
+        // A deposed leader may still claim its term, so the search prefers the newest term seen.
+        let mut min_term = 0;
+        loop {
+            let cause = match self.discovery.find_leader(min_term).await {
+                Ok((channel, term)) => {
+                    min_term = term;
+                    let Err(cause) = self.run_session(&channel, term).await;
+                    cause
+                }
+                Err(cause) => {
+                    // A cluster that was restored from the archive counts its terms again.
+                    min_term = 0;
+                    cause
+                }
+            };
+            self.state.send_modify(|state| {
+                let since = match state {
+                    SessionState::Open(session) => {
+                        tracing::info!(%cause, "closed the session with the catalog leader");
+                        session.closed.cancel();
+                        Instant::now()
+                    }
+                    SessionState::Closed { since, .. } => *since,
+                };
+                *state = SessionState::Closed { since, cause };
+            });
+            sleep(RETRY_DELAY).await;
+        }
+    }
+
+    async fn run_session(&self, channel: &Channel, term: u64) -> Result<Infallible> {
+        let connection = channel.get_connection().await?;
+        let metadata_version = self.replica.get_metadata_version();
+        let open = connection.call_message(method::OPEN_SESSION, &metadata_version);
+        let id = self.wait_unless_deposed(open, &connection, term, OPEN_TIMEOUT).await?;
+        let (applied_event_count, closed) = Default::default();
+        let session = Arc::new(Session { id, connection, applied_event_count, closed });
+        self.replica.attach_session(&session);
+        self.state.send_replace(SessionState::Open(session.clone()));
+        tracing::debug!(address = channel.get_address(), term, "opened a catalog session");
+        tokio::select! {
+            biased;
+            result = self.send_heartbeats(&session, term) => result,
+            result = self.follow_feed(&session) => result,
+        }
+    }
+
+    async fn follow_feed(&self, session: &Session) -> Result<Infallible> {
+        let mut position = SessionPosition { session_id: session.id, event_count: 0 };
+        loop {
+            let batch: FeedBatch =
+                session.connection.call_message(method::POLL_FEED, &position).await?;
+            position.event_count += batch.events.len() as u64;
+            batch.events.into_iter().try_for_each(|event| self.replica.apply_event(event))?;
+            session.applied_event_count.send_replace(position.event_count);
+        }
+    }
+
+    async fn send_heartbeats(&self, session: &Session, term: u64) -> Result<Infallible> {
+        let mut sent_report: Option<Arc<LoadReport>> = None;
+        loop {
+            let report = self.load_report.lock().clone();
+            let is_new = report.as_ref().map(Arc::as_ptr) != sent_report.as_ref().map(Arc::as_ptr);
+            let heartbeat = self.node.clone().map(|node| Heartbeat {
+                node,
+                incarnation: self.incarnation,
+                timestamp_ms: (self.clock)(),
+                report: report.as_deref().filter(|_| is_new).cloned(),
+            });
+            sent_report = report;
+            let call = session.connection.call_message::<()>(method::HEARTBEAT, &heartbeat);
+            self.wait_unless_deposed(call, &session.connection, term, HEARTBEAT_TIMEOUT).await?;
+            sleep(HEARTBEAT_INTERVAL).await;
+        }
+    }
+
+    /// Waits for a call to the leader of `term`. A slow leader keeps its session, and a paused or
+    /// isolated one loses it as soon as another node leads.
+    async fn wait_unless_deposed<T>(
+        &self,
+        call: impl Future<Output = Result<T>>,
+        connection: &Connection,
+        term: u64,
+        call_timeout: Duration,
+    ) -> Result<T> {
+        let find_successor = async {
+            sleep(SUSPICION_DELAY).await;
+            while self.discovery.find_leader(term + 1).await.is_err() {}
+        };
+        let cause = tokio::select! {
+            biased;
+            result = timeout(call_timeout, call) => match result {
+                Ok(result) => return result,
+                Err(_) => error!(Unavailable, "the leader did not answer within {call_timeout:?}"),
+            },
+            () = find_successor => error!(Unavailable, "the leader of term {term} was deposed"),
+        };
+        connection.close();
+        Err(cause)
+    }
+}

@@ -1,0 +1,127 @@
+//! One request for many callers. A cache node shares its read barriers this way, and the leader
+//! its ReadIndex rounds.
+//!
+//! A caller only ever gets the result of a round that started after it joined, which is what makes
+//! a shared barrier linearizable. Rounds overlap, so a caller does not wait for the previous one.
+
+use std::{
+    sync::atomic::{AtomicU32, Ordering},
+    time::Duration,
+};
+
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use pennon_core::{Result, error};
+use tokio::{
+    sync::{Notify, oneshot},
+    time::{Instant, sleep_until},
+};
+
+const MAX_CONCURRENT_ROUND_COUNT: usize = 8;
+
+type Waiters<T> = Vec<oneshot::Sender<Result<T>>>;
+
+pub struct SharedRounds<T> {
+    /// `None` once [`Self::run`] has been dropped.
+    waiters: Mutex<Option<Waiters<T>>>,
+    has_waiters: Notify,
+    min_interval_us: AtomicU32,
+}
+
+impl<T> Default for SharedRounds<T> {
+    fn default() -> Self {
+        let (has_waiters, min_interval_us) = Default::default();
+        Self { waiters: Mutex::new(Some(Vec::new())), has_waiters, min_interval_us }
+    }
+}
+
+impl<T: Clone> SharedRounds<T> {
+    /// Sets the least time between the starts of two rounds.
+    pub fn set_min_interval_us(&self, min_interval_us: u32) {
+        self.min_interval_us.store(min_interval_us, Ordering::Relaxed);
+    }
+
+    pub async fn join_next_round(&self) -> Result<T> {
+        let (sender, receiver) = oneshot::channel();
+        let waiter_count = self.waiters.lock().as_mut().map(move |waiters| {
+            waiters.push(sender);
+            waiters.len()
+        });
+        if waiter_count == Some(1) {
+            self.has_waiters.notify_one();
+        }
+        receiver.await.unwrap_or_else(|_| Err(error!(Unavailable, "the read barrier has stopped")))
+    }
+
+    /// Runs rounds until it is dropped. Each round must have a timeout.
+    pub async fn run<F: Future<Output = Result<T>>>(&self, start_round: impl Fn() -> F) {
+        let _closer = Closer(self);
+        let groups = stream::unfold(Instant::now(), |earliest_start| async move {
+            self.has_waiters.notified().await;
+            if Instant::now() < earliest_start {
+                sleep_until(earliest_start).await;
+            }
+            let waiters = std::mem::take(self.waiters.lock().as_mut()?);
+            let interval =
+                Duration::from_micros(self.min_interval_us.load(Ordering::Relaxed).into());
+            Some((waiters, Instant::now() + interval))
+        });
+        let run_round = |waiters: Waiters<T>| {
+            let round = start_round();
+            async move {
+                let result = round.await;
+                for waiter in waiters {
+                    // A waiter that was cancelled needs no result.
+                    let _ = waiter.send(result.clone());
+                }
+            }
+        };
+        groups.for_each_concurrent(MAX_CONCURRENT_ROUND_COUNT, run_round).await;
+    }
+}
+
+struct Closer<'a, T>(&'a SharedRounds<T>);
+
+impl<T> Drop for Closer<'_, T> {
+    fn drop(&mut self) {
+        self.0.waiters.lock().take();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::{future::join_all, poll};
+    use tokio::sync::Semaphore;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn caller_never_shares_a_round_that_started_before_it() {
+        let rounds = SharedRounds::<u32>::default();
+        let (round_count, completions) = (AtomicU32::new(0), Semaphore::new(0));
+        let mut runner =
+            Box::pin(
+                rounds.run(|| {
+                    let round_number = round_count.fetch_add(1, Ordering::Relaxed);
+                    let completion = completions.acquire();
+                    async move {
+                        completion.await.map(|_| round_number).map_err(|_| error!(Internal, ""))
+                    }
+                }),
+            );
+        let mut early_callers = Box::pin(join_all((0..3).map(|_| rounds.join_next_round())));
+        assert!(poll!(&mut early_callers).is_pending());
+        assert!(poll!(&mut runner).is_pending());
+        assert_eq!(round_count.load(Ordering::Relaxed), 1);
+
+        completions.add_permits(1);
+        let results = tokio::select! {
+            results = async { tokio::join!(early_callers, rounds.join_next_round()) } => results,
+            () = &mut runner => unreachable!(),
+        };
+        assert_eq!(results, (vec![Ok(0); 3], Ok(1)));
+
+        drop(runner);
+        assert!(rounds.join_next_round().await.is_err());
+    }
+}
