@@ -1,1 +1,27 @@
 //! The cache node: fetch, write, prefetch, compaction, REST and the S3 gateway.
+
+mod admission;
+pub mod auth;
+mod background;
+pub mod compaction;
+mod config;
+mod fetch;
+pub mod http;
+mod lifecycle;
+mod maintenance;
+mod node;
+pub mod pages;
+pub mod peers;
+mod placement;
+mod prefetch;
+mod rpc;
+pub mod stock;
+pub mod tables;
+pub mod write;
+
+pub use background::BackgroundRuntime;
+pub use config::CacheConfig;
+pub use fetch::FetchedRows;
+pub use lifecycle::{run, run_with_store};
+pub use node::Node;
+pub use tables::{Schemas, Table};

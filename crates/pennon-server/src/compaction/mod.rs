@@ -1,0 +1,2 @@
+//! Compaction.
+pub async fn run(_: std::sync::Arc<crate::Node>) {}

@@ -1,0 +1,179 @@
+//! Answers take and get.
+//!
+//! A fetch whose rows are all in RAM is answered by [`Node::try_fetch`], which does not wait,
+//! copies no row and holds only the read lock of one table's index. Everything else is in
+//! `waiting`.
+
+mod reply;
+mod waiting;
+
+use std::sync::{Arc, atomic::Ordering};
+
+use arrow::{
+    array::{RecordBatch, UInt64Array},
+    datatypes::{DataType, Field, Schema},
+};
+use bytes::Bytes;
+use pennon_cache::Lookup;
+use pennon_core::{Result, Version, ensure, error, limits::MAX_FETCH_ROW_COUNT};
+use pennon_proto::{
+    service::{FetchReply, FetchRequest, RowSelector, VersionSelector},
+    transport::Body,
+};
+use pennon_rows::{RowCodec, read_ipc_stream};
+use smallvec::SmallVec;
+
+use crate::{Node, Schemas, Table, tables::RowIndex};
+
+/// A larger fetch runs on a background thread.
+const MAX_INLINE_ROW_COUNT: usize = 1024;
+
+/// Who sent a fetch, which decides whether it may be forwarded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FetchOrigin {
+    Client,
+    /// A node that is not a warm replica of the table.
+    Peer,
+    /// A replica of another shard of the table.
+    Shard,
+}
+
+enum InlineFetch {
+    Done(Result<Body>),
+    NeedsBarrier,
+    NeedsWait,
+}
+
+/// The answer to a fetch, in request order.
+pub struct FetchedRows {
+    pub reply: FetchReply,
+    columns: Option<Vec<String>>,
+}
+
+impl FetchedRows {
+    pub fn get_version(&self) -> Version {
+        self.reply.header.version
+    }
+
+    /// The rows that are present, with a `_rowid` column after the requested ones.
+    pub fn to_record_batch(&self) -> Result<RecordBatch> {
+        let (schema, _) = read_ipc_stream(self.reply.header.schema.clone().unwrap_or_default())?;
+        let mut codec = RowCodec::new(schema)?;
+        if let Some(columns) = &self.columns {
+            codec = codec.project(columns)?.get_codec().clone();
+        }
+        let (row_ids, rows): (Vec<u64>, Vec<_>) =
+            self.reply.iter_rows().flatten().map(|(row_id, row)| (row_id.0, row)).unzip();
+        let (schema, mut arrays, _) = codec.decode_rows(&rows)?.into_parts();
+        arrays.push(Arc::new(UInt64Array::from(row_ids)));
+        let row_id_field = Arc::new(Field::new("_rowid", DataType::UInt64, true));
+        let fields: Vec<_> = schema.fields().iter().cloned().chain([row_id_field]).collect();
+        RecordBatch::try_new(
+            Arc::new(Schema::new_with_metadata(fields, schema.metadata().clone())),
+            arrays,
+        )
+        .map_err(|cause| error!(Internal, "cannot add the _rowid column: {cause}"))
+    }
+}
+
+impl Node {
+    /// The caller must have checked the permission.
+    pub async fn fetch(self: &Arc<Self>, request: &FetchRequest) -> Result<FetchedRows> {
+        let request = FetchRequest { known_schema_hash: None, ..request.clone() };
+        let body = self.answer_fetch(&request, FetchOrigin::Client).await?;
+        Ok(FetchedRows { reply: FetchReply::decode(body.into_bytes())?, columns: request.columns })
+    }
+
+    /// Returns an encoded [`FetchReply`].
+    pub(crate) async fn answer_fetch(
+        self: &Arc<Self>,
+        request: &FetchRequest,
+        origin: FetchOrigin,
+    ) -> Result<Body> {
+        let row_count = count_rows(&request.rows);
+        ensure!(
+            row_count <= MAX_FETCH_ROW_COUNT,
+            LimitExceeded,
+            "a fetch of {row_count} rows exceeds the limit of {MAX_FETCH_ROW_COUNT}"
+        );
+        if row_count > MAX_INLINE_ROW_COUNT {
+            return Box::pin(waiting::answer_large_fetch(self, request, origin)).await;
+        }
+        let mut has_passed_barrier = false;
+        loop {
+            match self.try_fetch(request, has_passed_barrier) {
+                InlineFetch::Done(result) => return result,
+                InlineFetch::NeedsBarrier => {}
+                InlineFetch::NeedsWait => break,
+            }
+            self.catalog.pass_read_barrier().await?;
+            has_passed_barrier = true;
+        }
+        Box::pin(waiting::answer_fetch(self, request, origin, has_passed_barrier)).await
+    }
+
+    /// With `has_passed_barrier`, a barrier has passed since the request arrived. Any open table
+    /// then holds everything committed before the request, however recently it was subscribed.
+    fn try_fetch(&self, request: &FetchRequest, has_passed_barrier: bool) -> InlineFetch {
+        let fetch = |table: &Arc<Table>| {
+            if !table.is_warm.load(Ordering::Relaxed) {
+                return InlineFetch::NeedsWait;
+            }
+            if !has_passed_barrier && self.needs_read_barrier(request.version, table.get_version())
+            {
+                return InlineFetch::NeedsBarrier;
+            }
+            self.try_fetch_rows(table, request).map_or(InlineFetch::NeedsWait, InlineFetch::Done)
+        };
+        self.tables.read_table(request.table_id, fetch).unwrap_or(InlineFetch::NeedsWait)
+    }
+
+    #[inline]
+    fn try_fetch_rows(&self, table: &Table, request: &FetchRequest) -> Option<Result<Body>> {
+        let version = table.select_version(request.version).ok()?;
+        let shared_index = table.head_index.load();
+        let index = shared_index.as_ref()?.try_read()?;
+        let located_rows = index.locate_rows(&request.rows, version).ok()?;
+        let addresses: SmallVec<[_; 16]> = located_rows
+            .iter()
+            .flatten()
+            .map(|row| index.locator.get_record_address(row.1))
+            .collect();
+        let mut rows = SmallVec::<[Bytes; 16]>::with_capacity(addresses.len());
+        self.cache.get_records(&addresses, |_, lookup| {
+            if let Lookup::Hit(row) = lookup {
+                rows.push(row);
+            }
+        });
+        if rows.len() < addresses.len() {
+            return None;
+        }
+        table.fetch_count.fetch_add(1, Ordering::Relaxed);
+        let row_ids = located_rows.iter().map(|row| row.map(|row| row.0));
+        Some(
+            check_request(&index, request)
+                .and_then(|schemas| self.encode_reply(request, schemas, version, row_ids, rows)),
+        )
+    }
+}
+
+fn count_rows(rows: &RowSelector) -> usize {
+    match rows {
+        RowSelector::RowIds(row_ids) => row_ids.len(),
+        RowSelector::Keys(keys) => keys.len(),
+    }
+}
+
+/// Returns the schema of the index's rows.
+#[inline]
+fn check_request<'a>(index: &'a RowIndex, request: &FetchRequest) -> Result<&'a Arc<Schemas>> {
+    let schemas = index.schemas.as_ref().map_err(Clone::clone)?;
+    ensure!(
+        matches!(request.version, VersionSelector::Pinned(_))
+            || !matches!(&request.rows, RowSelector::RowIds(row_ids) if !row_ids.is_empty())
+            || schemas.definition.has_stable_row_ids,
+        InvalidInput,
+        "the table has no stable row ids, so a take must name the version that its row ids came from"
+    );
+    Ok(schemas)
+}

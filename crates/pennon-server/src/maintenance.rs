@@ -1,0 +1,96 @@
+//! Truncates histories, keeps the process within its memory budget and publishes gauges.
+
+use std::{
+    sync::{Arc, atomic::Ordering},
+    time::{Duration, SystemTime},
+};
+
+use metrics::{counter, gauge};
+
+use crate::{
+    Node, Table,
+    pages::{self, FragmentPages},
+    tables::RowIndex,
+};
+
+const INTERVAL: Duration = Duration::from_secs(1);
+/// A table's cached bytes are measured in one of this many rounds.
+const MEASUREMENT_ROUND_COUNT: u64 = 8;
+
+pub async fn run(node: Arc<Node>) {
+    let retention = Duration::from_secs(node.config.history_s);
+    for round in 0u64.. {
+        let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        let mut tables = node.list_open_tables();
+        let mut index_bytes = 0;
+        for table in &tables {
+            pages::remove_released_pages(&node, table.truncate_history(now_ms, retention));
+            index_bytes += table.measure_memory_bytes().await;
+            if round.wrapping_add(table.get_id().0).is_multiple_of(MEASUREMENT_ROUND_COUNT) {
+                table.cached_bytes.store(measure_cached_bytes(&node, table), Ordering::Relaxed);
+            }
+            tokio::task::coop::consume_budget().await;
+        }
+        if index_bytes > node.config.memory_bytes / 2 {
+            drop_key_indexes(&mut tables, index_bytes - node.config.memory_bytes / 2).await;
+        }
+        node.cache.set_reserved_bytes(node.admission.get_reserved_bytes() + index_bytes);
+        publish_metrics(&node, tables.len(), index_bytes);
+        drop(tables);
+        tokio::time::sleep(INTERVAL).await;
+    }
+}
+
+/// Estimates from one extent of each fragment, so that the cost does not grow with the bytes.
+fn measure_cached_bytes(node: &Node, table: &Table) -> u64 {
+    let state = table.get_head();
+    let fragments = state.fragments.values().map(|fragment_state| &fragment_state.fragment);
+    let cached_fragments = fragments.filter(|&fragment| {
+        let pages =
+            FragmentPages::new(state.table_id, state.definition.schema_hash, fragment.clone());
+        node.cache.contains(
+            pages.layout.get_extent_key(rand::random_range(0..pages.count_extents().max(1))),
+        )
+    });
+    cached_fragments.map(|fragment| fragment.get_size_bytes()).sum()
+}
+
+/// Frees `excess_bytes` by dropping the key indexes of the least fetched tables.
+async fn drop_key_indexes(tables: &mut [Arc<Table>], mut excess_bytes: u64) {
+    tables.sort_by_cached_key(|table| table.fetch_count.load(Ordering::Relaxed));
+    for index in tables.iter().filter_map(|table| table.head_index.load_full()) {
+        let freed_bytes = index.write(RowIndex::drop_key_index).await;
+        excess_bytes = excess_bytes.saturating_sub(freed_bytes as u64);
+        if excess_bytes == 0 {
+            return;
+        }
+    }
+}
+
+fn publish_metrics(node: &Node, table_count: usize, index_bytes: u64) {
+    let statistics = node.cache.get_statistics();
+    for (name, value) in [
+        ("pennon_open_tables", table_count as u64),
+        ("pennon_connections", node.admission.get_connection_count()),
+        ("pennon_index_bytes", index_bytes),
+        ("pennon_cache_memory_live_bytes", statistics.memory_live_bytes),
+        ("pennon_cache_memory_used_bytes", statistics.memory_used_bytes),
+        ("pennon_cache_memory_capacity_bytes", statistics.memory_capacity_bytes),
+        ("pennon_cache_disk_live_bytes", statistics.disk_live_bytes),
+        ("pennon_cache_disk_capacity_bytes", statistics.disk_capacity_bytes),
+        ("pennon_cache_disk_index_bytes", statistics.disk_index_bytes),
+    ] {
+        gauge!(name).set(value as f64);
+    }
+    for (name, value) in [
+        ("pennon_cache_memory_evictions_total", statistics.memory_eviction_count),
+        ("pennon_cache_disk_evictions_total", statistics.disk_eviction_count),
+        ("pennon_cache_disk_records_total", statistics.disk_record_count),
+        ("pennon_cache_disk_reads_total", statistics.disk_read_count),
+        ("pennon_cache_disk_written_bytes_total", statistics.disk_written_bytes),
+        ("pennon_cache_disk_errors_total", statistics.disk_error_count),
+        ("pennon_cache_disk_skipped_writes_total", statistics.disk_skipped_write_count),
+    ] {
+        counter!(name).absolute(value);
+    }
+}

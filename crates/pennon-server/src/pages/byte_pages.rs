@@ -1,0 +1,281 @@
+//! Reads ranges of store objects through the cache.
+//!
+//! Each extent has one owner among the cache nodes, chosen by rendezvous hashing, and only the
+//! owner reads it from the store. Store objects are immutable, so a page is never stale.
+
+use std::{ops::Range, sync::Arc};
+
+use bytes::{Buf, Bytes};
+use futures::{StreamExt, TryStreamExt, stream};
+use pennon_cache::{Admission, Extent, ExtentKey};
+use pennon_core::{DataFile, NodeId, Result, TableInfo, ensure, layout::get_object_key};
+use pennon_proto::transport::{Body, decode_message, encode_message};
+use pennon_store::Priority;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128_with_seed};
+
+use super::LoadOptions;
+use crate::{
+    Node,
+    peers::{encode_extents, method},
+};
+
+/// The unit of store reads.
+pub const BYTE_EXTENT_BYTES: u64 = Extent::TARGET_BYTES as u64;
+/// The unit of disk reads.
+const PAGE_BYTES: u64 = 16 << 10;
+const READ_CONCURRENCY: usize = 16;
+/// Hash seeds that separate the kinds of cache keys.
+const BYTE_EXTENT_SEED: u64 = 1;
+const OBJECT_SIZE_SEED: u64 = 2;
+
+/// A whole store object, or a file inside a shared one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoredFile {
+    pub key: String,
+    pub offset: u64,
+    pub size_bytes: u64,
+}
+
+impl StoredFile {
+    pub fn for_object(key: &str, size_bytes: u64) -> Self {
+        Self { key: key.to_owned(), offset: 0, size_bytes }
+    }
+
+    pub fn for_data_file(table_location: &str, file: &DataFile) -> Self {
+        let (key, offset) = get_object_key(table_location, file);
+        Self { key, offset, size_bytes: file.size_bytes }
+    }
+
+    /// The key of an extent that holds exactly `range` of the file.
+    pub(super) fn get_range_key(&self, range: &Range<u64>, seed: u64) -> ExtentKey {
+        let numbers = [self.offset, self.size_bytes, range.start, range.end].map(u64::to_le_bytes);
+        ExtentKey(xxh3_128_with_seed(&[numbers.as_flattened(), self.key.as_bytes()].concat(), seed))
+    }
+
+    pub(crate) fn get_extent_range(&self, extent_index: u64) -> Range<u64> {
+        let start = extent_index * BYTE_EXTENT_BYTES;
+        start..self.size_bytes.min(start + BYTE_EXTENT_BYTES)
+    }
+
+    pub(crate) fn get_extent_key(&self, extent_index: u64) -> ExtentKey {
+        self.get_range_key(&self.get_extent_range(extent_index), BYTE_EXTENT_SEED)
+    }
+
+    pub(crate) fn get_extent_indexes(range: &Range<u64>) -> Range<u64> {
+        range.start / BYTE_EXTENT_BYTES..range.end.div_ceil(BYTE_EXTENT_BYTES)
+    }
+
+    /// Splits the file's contents into its extents.
+    pub(super) fn build_extents(&self, data: &Bytes) -> impl Iterator<Item = (ExtentKey, Extent)> {
+        Self::get_extent_indexes(&(0..self.size_bytes)).map(|extent_index| {
+            let range = self.get_extent_range(extent_index);
+            let data = data.slice(range.start as usize..range.end as usize);
+            (self.get_extent_key(extent_index), Extent::from_chunks(data, PAGE_BYTES as usize))
+        })
+    }
+}
+
+fn get_object_size_key(key: &str) -> ExtentKey {
+    ExtentKey(xxh3_128_with_seed(key.as_bytes(), OBJECT_SIZE_SEED))
+}
+
+fn encode_object_size(size_bytes: u64) -> Extent {
+    Extent::from_records(&[size_bytes.to_le_bytes()])
+}
+
+#[derive(Serialize, Deserialize)]
+struct LoadByteExtentRequest {
+    file: StoredFile,
+    extent_index: u64,
+    is_demand: bool,
+    is_scan: bool,
+}
+
+impl Node {
+    /// The size of an immutable object. Concurrent calls share one request to the store.
+    pub async fn get_object_size(self: &Arc<Self>, key: &str) -> Result<u64> {
+        let read_size = || {
+            let (store, key) = (self.store.clone(), key.to_owned());
+            async move { Ok(encode_object_size(store.head(&key, Priority::Demand).await?.size_bytes)) }
+        };
+        let extent =
+            self.cache.get_or_load(get_object_size_key(key), Admission::Normal, read_size).await?;
+        Ok(extent.get_data().as_ref().get_u64_le())
+    }
+
+    /// Saves [`Self::get_object_size`] its request.
+    pub fn record_object_size(&self, key: &str, size_bytes: u64) {
+        if !self.cache.contains(get_object_size_key(key)) {
+            self.cache.insert(
+                get_object_size_key(key),
+                encode_object_size(size_bytes),
+                Admission::Normal,
+            );
+        }
+    }
+
+    /// Reads a range of an immutable object into one buffer.
+    pub async fn read_object(
+        self: &Arc<Self>,
+        key: &str,
+        object_size: u64,
+        range: Range<u64>,
+        priority: Priority,
+    ) -> Result<Bytes> {
+        self.read_stored_file(&StoredFile::for_object(key, object_size), range, priority).await
+    }
+
+    /// As [`Self::read_object`], with `range` relative to the start of `file`.
+    pub async fn read_file(
+        self: &Arc<Self>,
+        table: &TableInfo,
+        file: &DataFile,
+        range: Range<u64>,
+        priority: Priority,
+    ) -> Result<Bytes> {
+        self.read_stored_file(&StoredFile::for_data_file(&table.location, file), range, priority)
+            .await
+    }
+
+    pub async fn read_stored_file(
+        self: &Arc<Self>,
+        file: &StoredFile,
+        range: Range<u64>,
+        priority: Priority,
+    ) -> Result<Bytes> {
+        ensure!(
+            range.start <= range.end && range.end <= file.size_bytes,
+            InvalidInput,
+            "the range {range:?} is not within the {} bytes of the file",
+            file.size_bytes
+        );
+        let is_scan =
+            priority == Priority::Maintenance || range.end - range.start >= BYTE_EXTENT_BYTES;
+        let admission = if is_scan { Admission::Scan } else { Admission::Normal };
+        let mut data = Vec::with_capacity((range.end - range.start) as usize);
+        let mut reads = stream::iter(StoredFile::get_extent_indexes(&range))
+            .map(|extent_index| {
+                self.read_extent_part(
+                    file,
+                    extent_index,
+                    &range,
+                    LoadOptions { priority, admission },
+                )
+            })
+            .buffered(READ_CONCURRENCY);
+        while let Some(parts) = reads.try_next().await? {
+            parts.iter().for_each(|part| data.extend_from_slice(part));
+        }
+        Ok(data.into())
+    }
+
+    /// Whether this node holds all of `range`.
+    pub(super) fn has_byte_pages(&self, file: &StoredFile, range: &Range<u64>) -> bool {
+        StoredFile::get_extent_indexes(range)
+            .all(|index| self.cache.contains(file.get_extent_key(index)))
+    }
+
+    /// The bytes of `range` that lie in one extent.
+    async fn read_extent_part(
+        self: &Arc<Self>,
+        file: &StoredFile,
+        extent_index: u64,
+        range: &Range<u64>,
+        options: LoadOptions,
+    ) -> Result<Vec<Bytes>> {
+        let (key, extent_range) =
+            (file.get_extent_key(extent_index), file.get_extent_range(extent_index));
+        let start = range.start.max(extent_range.start) - extent_range.start;
+        let end = range.end.min(extent_range.end) - extent_range.start;
+        if end - start < BYTE_EXTENT_BYTES / 4 {
+            let page_indexes = start / PAGE_BYTES..end.div_ceil(PAGE_BYTES);
+            let addresses: Vec<_> = page_indexes.clone().map(|index| (key, index as u32)).collect();
+            let trim_page = |(page, index): (Option<Bytes>, u64)| {
+                let page_start = index * PAGE_BYTES;
+                let page_end = (end - page_start).min(PAGE_BYTES);
+                Some(page?.slice(start.saturating_sub(page_start) as usize..page_end as usize))
+            };
+            let pages = self.cache.read_records(&addresses).await;
+            if let Some(parts) = pages.into_iter().zip(page_indexes).map(trim_page).collect() {
+                return Ok(parts);
+            }
+        }
+        let extent = self.load_byte_extent(file, extent_index, options).await?;
+        Ok(vec![extent.get_data().slice(start as usize..end as usize)])
+    }
+
+    pub(crate) async fn load_byte_extent(
+        self: &Arc<Self>,
+        file: &StoredFile,
+        extent_index: u64,
+        options: LoadOptions,
+    ) -> Result<Extent> {
+        let key = file.get_extent_key(extent_index);
+        let start_load = || {
+            let node = self.clone();
+            let request = LoadByteExtentRequest {
+                file: file.clone(),
+                extent_index,
+                is_demand: options.priority == Priority::Demand,
+                is_scan: options.admission == Admission::Scan,
+            };
+            async move {
+                metrics::counter!("pennon_byte_extent_misses_total").increment(1);
+                let owner = node.find_extent_owner(key);
+                if owner != node.info.id
+                    && let Some(result) = node
+                        .peers
+                        .delegate_load(owner, method::LOAD_BYTE_EXTENT, encode_message(&request)?)
+                        .await
+                {
+                    return result;
+                }
+                let range = request.file.get_extent_range(extent_index);
+                let data = node.read_store_range(&request.file, range, options.priority).await?;
+                Ok(Extent::from_chunks(data, PAGE_BYTES as usize))
+            }
+        };
+        self.cache.get_or_load(key, options.admission, start_load).await
+    }
+
+    /// Reads exactly `range` of `file` with no cache.
+    pub(super) async fn read_store_range(
+        &self,
+        file: &StoredFile,
+        range: Range<u64>,
+        priority: Priority,
+    ) -> Result<Bytes> {
+        let object_range = file.offset + range.start..file.offset + range.end;
+        let data = self.store.get_range(&file.key, object_range.clone(), priority).await?;
+        ensure!(
+            data.len() as u64 == range.end - range.start,
+            Internal,
+            "the object {:?} ends inside the range {object_range:?}",
+            file.key
+        );
+        Ok(data)
+    }
+
+    pub(super) fn find_extent_owner(&self, key: ExtentKey) -> NodeId {
+        self.catalog.read_metadata(|metadata| {
+            let node_ids =
+                metadata.cache_nodes.keys().filter(|id| !metadata.unreachable_nodes.contains(*id));
+            let get_weight = |id: &&NodeId| xxh3_64_with_seed(&key.0.to_le_bytes(), id.0);
+            *node_ids.max_by_key(get_weight).unwrap_or(&self.info.id)
+        })
+    }
+}
+
+/// Answers [`method::LOAD_BYTE_EXTENT`].
+pub async fn serve_byte_extent(node: &Arc<Node>, body: &[u8]) -> Result<Body> {
+    let LoadByteExtentRequest { file, extent_index, is_demand, is_scan } = decode_message(body)?;
+    let key = file.get_extent_key(extent_index);
+    // The owner delegates no load, so two nodes never wait for each other.
+    ensure!(node.find_extent_owner(key) == node.info.id, Unavailable, "this node is not the owner");
+    let options = LoadOptions {
+        priority: if is_demand { Priority::Demand } else { Priority::Prefetch },
+        admission: if is_scan { Admission::Scan } else { Admission::Normal },
+    };
+    encode_extents(&[(key, node.load_byte_extent(&file, extent_index, options).await?)])
+}

@@ -1,0 +1,142 @@
+//! Puts the pages of a new file into the caches before its commit, so that it causes no miss.
+
+use std::{
+    collections::BTreeMap,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use bytes::Bytes;
+use futures::future::join_all;
+use pennon_cache::{Admission, Extent, ExtentKey};
+use pennon_core::{DataFile, NodeId, TableId, TableInfo};
+use pennon_proto::transport::encode_message;
+use pennon_rows::EncodedRows;
+
+use super::{PageLayout, StoredFile};
+use crate::{
+    Node,
+    peers::{encode_extents, method},
+};
+
+/// A replica that misses a fill copies the pages from a peer when it sees the commit.
+const FILL_TIMEOUT: Duration = Duration::from_millis(500);
+const MAX_FILL_EXTENT_COUNT: usize = 4;
+/// How long after a read by a Lance client a table's new files are cached as byte pages.
+const GATEWAY_READER_LIFETIME: Duration = Duration::from_secs(600);
+const GATEWAY_READER_REPORT_INTERVAL: Duration = Duration::from_secs(60);
+
+impl Node {
+    /// Caches `rows`, which start at `first_offset` of a new fragment with `files` and `row_count`
+    /// rows, on this node and on the table's other replicas. Only whole extents are cached, so
+    /// split a fragment at multiples of [`super::get_rows_per_extent`]. It is best effort, and a
+    /// paused replica delays it by `FILL_TIMEOUT`.
+    pub async fn fill_row_pages(
+        self: &Arc<Self>,
+        table_id: TableId,
+        schema_hash: u64,
+        files: &[DataFile],
+        row_count: u32,
+        first_offset: u32,
+        rows: EncodedRows,
+    ) {
+        let layout = PageLayout::new(table_id, schema_hash, files, row_count);
+        let build_extent = |extent_index| {
+            let offsets = layout.get_extent_offsets(extent_index, row_count);
+            let start = offsets.start.checked_sub(first_offset)? as usize;
+            let record_offsets = rows.offsets.get(start..=start + offsets.len())?.to_vec();
+            Some((
+                layout.get_extent_key(extent_index),
+                Extent::new(rows.data.clone(), record_offsets),
+            ))
+        };
+        let end_offset = row_count.min(first_offset + rows.get_row_count() as u32);
+        let extent_indexes =
+            layout.get_extent_index(first_offset)..layout.count_extents(end_offset);
+        let extents: Vec<_> = extent_indexes.filter_map(build_extent).collect();
+        let mut node_ids = self.list_replicas(table_id, None);
+        if !node_ids.contains(&self.info.id) {
+            node_ids.push(self.info.id);
+        }
+        join_all(node_ids.into_iter().map(|node_id| self.send_extents(node_id, &extents))).await;
+    }
+
+    /// Caches the contents of a new file for the gateway, if a Lance client has read the table
+    /// recently. It is best effort.
+    pub async fn fill_byte_pages(
+        self: &Arc<Self>,
+        table: &TableInfo,
+        file: &DataFile,
+        data: Bytes,
+    ) {
+        if !self.has_gateway_readers(table.id) || data.len() as u64 != file.size_bytes {
+            return;
+        }
+        let mut extents_by_owner = BTreeMap::<NodeId, Vec<_>>::new();
+        for (key, extent) in StoredFile::for_data_file(&table.location, file).build_extents(&data) {
+            extents_by_owner.entry(self.find_extent_owner(key)).or_default().push((key, extent));
+        }
+        join_all(
+            extents_by_owner.iter().map(|(owner, extents)| self.send_extents(*owner, extents)),
+        )
+        .await;
+    }
+
+    pub fn has_gateway_readers(&self, table_id: TableId) -> bool {
+        let read_at = self.tables.read_table(table_id, |table| *table.gateway_read_at.lock());
+        read_at.flatten().is_some_and(|read_at| read_at.elapsed() < GATEWAY_READER_LIFETIME)
+    }
+
+    /// Records that a Lance client has opened the table. At most once a minute, it tells the
+    /// primary and warms the table's footers and indexes.
+    pub fn record_gateway_reader(self: &Arc<Self>, table: &Arc<crate::Table>) {
+        let mut read_at = table.gateway_read_at.lock();
+        if read_at.is_some_and(|read_at| read_at.elapsed() < GATEWAY_READER_REPORT_INTERVAL) {
+            return;
+        }
+        *read_at = Some(Instant::now());
+        let (node, table) = (self.clone(), table.clone());
+        self.background.spawn(async move {
+            if let Some(&primary) = node.list_replicas(table.get_id(), None).first()
+                && primary != node.info.id
+                && let Ok(request) = encode_message(&table.get_id())
+            {
+                let report =
+                    node.peers.call(primary, method::RECORD_GATEWAY_READER, request, FILL_TIMEOUT);
+                report.await.ok();
+            }
+            crate::prefetch::warm_metadata(&node, &table).await;
+        });
+    }
+
+    /// Answers [`method::INSERT_EXTENTS`].
+    pub(crate) async fn insert_extents(&self, extents: &[(ExtentKey, Extent)]) {
+        match extents {
+            [(key, extent)] => self.cache.insert(*key, extent.clone(), Admission::Normal),
+            _ => {
+                for (key, extent) in extents {
+                    self.cache
+                        .insert_with_backpressure(*key, extent.clone(), Admission::Normal)
+                        .await;
+                }
+            }
+        }
+    }
+
+    async fn send_extents(&self, node_id: NodeId, extents: &[(ExtentKey, Extent)]) {
+        if node_id == self.info.id {
+            return self.insert_extents(extents).await;
+        }
+        for chunk in extents.chunks(MAX_FILL_EXTENT_COUNT) {
+            let send = async {
+                self.peers
+                    .call(node_id, method::INSERT_EXTENTS, encode_extents(chunk)?, FILL_TIMEOUT)
+                    .await
+            };
+            if let Err(error) = send.await {
+                metrics::counter!("pennon_failed_fills_total").increment(1);
+                return tracing::debug!(%node_id, %error, "cannot fill a replica");
+            }
+        }
+    }
+}

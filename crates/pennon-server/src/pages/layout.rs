@@ -1,0 +1,121 @@
+//! The cache keys of row pages. Every node derives the same keys from a fragment's metadata.
+
+use std::{ops::Range, sync::Arc};
+
+use pennon_cache::{Extent, ExtentKey};
+use pennon_core::{DataFile, Fragment, TableId, TableState};
+use xxhash_rust::xxh3::Xxh3Default;
+
+/// Part of every key. Change it with the row format or with the rows in an extent, so that a disk
+/// tier or a peer of another release is not misread.
+const ROW_PAGE_FORMAT: &[u8] = b"pennon row pages 1";
+/// Bounds an extent whose rows are much larger than their compressed form.
+const MAX_EXTENT_BITS: u32 = 12;
+/// An odd constant with mixed bits, so that the keys of a fragment's extents differ in all bits.
+const EXTENT_KEY_STEP: u128 = 0x9E37_79B9_7F4A_7C15_F39C_C060_5CED_C835;
+
+/// An extent and the index of a record in it.
+pub type RecordAddress = (ExtentKey, u32);
+
+/// A power of two that makes an extent of these files' rows between half of
+/// [`Extent::TARGET_BYTES`] and all of it.
+pub fn get_rows_per_extent(files: &[DataFile], row_count: u32) -> u32 {
+    let size_bytes: u64 = files.iter().map(|file| file.size_bytes).sum();
+    let target_row_count = Extent::TARGET_BYTES as u64 * u64::from(row_count) / size_bytes.max(1);
+    1 << target_row_count.max(1).ilog2().min(MAX_EXTENT_BITS)
+}
+
+/// Maps the offsets of one fragment to records.
+#[derive(Clone, Copy, Debug)]
+pub struct PageLayout {
+    first_key: [u64; 2],
+    extent_bits: u32,
+}
+
+impl PageLayout {
+    pub fn new(table_id: TableId, schema_hash: u64, files: &[DataFile], row_count: u32) -> Self {
+        let extent_bits = get_rows_per_extent(files, row_count).ilog2();
+        let mut hasher = Xxh3Default::new();
+        hasher.update(ROW_PAGE_FORMAT);
+        for word in [table_id.0, schema_hash, row_count.into(), extent_bits.into()] {
+            hasher.update(&word.to_le_bytes());
+        }
+        for file in files {
+            hasher.update(file.id.0.as_bytes());
+            hasher.update(&(file.lance_metadata.len() as u64).to_le_bytes());
+            hasher.update(&file.lance_metadata);
+        }
+        let hash = hasher.digest128();
+        Self { first_key: [(hash >> 64) as u64, hash as u64], extent_bits }
+    }
+
+    pub fn for_fragment(table_id: TableId, schema_hash: u64, fragment: &Fragment) -> Self {
+        Self::new(table_id, schema_hash, &fragment.files, fragment.physical_row_count)
+    }
+
+    /// The layout of the rows that old versions still read after the fragment's pages were
+    /// dropped: one extent for each row.
+    pub fn get_retained_layout(self) -> Self {
+        Self { first_key: self.first_key.map(|word| !word), extent_bits: 0 }
+    }
+
+    #[inline]
+    pub fn get_extent_key(self, extent_index: u32) -> ExtentKey {
+        let first_key = u128::from(self.first_key[0]) << 64 | u128::from(self.first_key[1]);
+        ExtentKey(first_key.wrapping_add(EXTENT_KEY_STEP.wrapping_mul(extent_index.into())))
+    }
+
+    #[inline]
+    pub fn get_extent_index(self, offset: u32) -> u32 {
+        offset >> self.extent_bits
+    }
+
+    #[inline]
+    pub fn get_record_address(self, offset: u32) -> RecordAddress {
+        (self.get_extent_key(self.get_extent_index(offset)), offset & ((1 << self.extent_bits) - 1))
+    }
+
+    pub fn count_extents(self, row_count: u32) -> u32 {
+        row_count.div_ceil(1 << self.extent_bits)
+    }
+
+    pub fn get_extent_offsets(self, extent_index: u32, row_count: u32) -> Range<u32> {
+        let start = extent_index << self.extent_bits;
+        start..row_count.min(start.saturating_add(1 << self.extent_bits))
+    }
+}
+
+/// A fragment with the layout of its row pages.
+#[derive(Clone)]
+pub struct FragmentPages {
+    pub fragment: Arc<Fragment>,
+    pub layout: PageLayout,
+}
+
+impl FragmentPages {
+    pub fn new(table_id: TableId, schema_hash: u64, fragment: Arc<Fragment>) -> Self {
+        Self { layout: PageLayout::for_fragment(table_id, schema_hash, &fragment), fragment }
+    }
+
+    pub fn count_extents(&self) -> u32 {
+        self.layout.count_extents(self.fragment.physical_row_count)
+    }
+
+    pub fn get_extent_offsets(&self, extent_index: u32) -> Range<u32> {
+        self.layout.get_extent_offsets(extent_index, self.fragment.physical_row_count)
+    }
+
+    pub fn iter_extent_keys(&self) -> impl Iterator<Item = ExtentKey> + use<> {
+        let layout = self.layout;
+        (0..self.count_extents()).map(move |extent_index| layout.get_extent_key(extent_index))
+    }
+}
+
+/// The keys of all row pages of one version.
+pub fn iter_extent_keys(state: &TableState) -> impl Iterator<Item = ExtentKey> {
+    state.fragments.values().flat_map(|fragment_state| {
+        let fragment = fragment_state.fragment.clone();
+        FragmentPages::new(state.table_id, state.definition.schema_hash, fragment)
+            .iter_extent_keys()
+    })
+}

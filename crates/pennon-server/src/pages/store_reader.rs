@@ -1,0 +1,93 @@
+//! Decodes rows from the store, reading each byte about once.
+
+use std::{ops::Range, sync::Arc};
+
+use arrow::array::RecordBatch;
+use async_trait::async_trait;
+use bytes::Bytes;
+use pennon_cache::{Admission, Extent};
+use pennon_core::{DataFile, Fragment, Result, TableId, TableInfo, ensure};
+use pennon_lance::{FileSource, read_fragment};
+use pennon_store::Priority;
+
+use super::{RowSource, StoredFile};
+use crate::Node;
+
+/// Reads up to this size are cached, because every extent of a file repeats those of its metadata.
+const MAX_CACHED_READ_BYTES: u64 = 64 << 10;
+const EXACT_RANGE_SEED: u64 = 3;
+
+impl Node {
+    pub(crate) async fn read_from_store(
+        self: &Arc<Self>,
+        source: &RowSource,
+        fragment: &Fragment,
+        offsets: Range<u32>,
+        columns: Option<&[String]>,
+        priority: Priority,
+    ) -> Result<RecordBatch> {
+        let reader = StoreReader {
+            node: self.clone(),
+            table: self.get_table_info(source.table_id).await?,
+            priority,
+            is_whole_fragment: offsets == (0..fragment.physical_row_count),
+        };
+        let batch = read_fragment(
+            &source.schemas.lance,
+            fragment,
+            offsets.clone(),
+            columns,
+            Arc::new(reader),
+        )
+        .await?;
+        ensure!(
+            batch.num_rows() == offsets.len(),
+            Internal,
+            "fragment {} has {} rows at offsets {offsets:?}",
+            fragment.id,
+            batch.num_rows()
+        );
+        Ok(batch)
+    }
+}
+
+struct StoreReader {
+    node: Arc<Node>,
+    table: Arc<TableInfo>,
+    priority: Priority,
+    is_whole_fragment: bool,
+}
+
+impl StoreReader {
+    async fn read_cached_range(&self, file: StoredFile, range: Range<u64>) -> Result<Bytes> {
+        let key = file.get_range_key(&range, EXACT_RANGE_SEED);
+        let (node, priority) = (self.node.clone(), self.priority);
+        let start_load = || async move {
+            let data = node.read_store_range(&file, range, priority).await?;
+            Ok(Extent::new(data.clone(), vec![0, data.len() as u32]))
+        };
+        Ok(self.node.cache.get_or_load(key, Admission::Scan, start_load).await?.get_data().clone())
+    }
+}
+
+#[async_trait]
+impl FileSource for StoreReader {
+    fn get_table_id(&self) -> TableId {
+        self.table.id
+    }
+
+    async fn read_range(&self, data_file: &DataFile, range: Range<u64>) -> Result<Bytes> {
+        let (node, priority) = (&self.node, self.priority);
+        let file = StoredFile::for_data_file(&self.table.location, data_file);
+        if node.has_byte_pages(&file, &range) {
+            return node.read_stored_file(&file, range, priority).await;
+        }
+        // The Lance reader reads a small file whole, for each of its extents.
+        let is_repeated =
+            range.end - range.start <= MAX_CACHED_READ_BYTES || range == (0..file.size_bytes);
+        if is_repeated && !self.is_whole_fragment {
+            return self.read_cached_range(file, range).await;
+        }
+        node.read_store_range(&file, range, priority).await
+    }
+}

@@ -1,0 +1,224 @@
+//! The listener of the binary transport: authorization and dispatch.
+
+use std::{sync::Arc, time::Instant};
+
+use bytes::Bytes;
+use pennon_cache::ExtentKey;
+use pennon_core::{Permission, Result, TableId, ensure, error};
+use pennon_proto::{
+    service::{
+        CreateTableRequest, DescribeTableRequest, FetchRequest, PrefetchRequest, RoutingMap,
+        RoutingMapRequest, TableSelector, VersionSelector, WriteRequest, method,
+    },
+    transport::{self, Body, Handler, Peer, ServerOptions, decode_message, encode_message},
+};
+use tokio::net::TcpListener;
+use tokio_util::sync::CancellationToken;
+
+use crate::{
+    Node,
+    admission::ConnectionGuard,
+    auth::{self, Principal},
+    fetch::FetchOrigin,
+    pages,
+    peers::{self, decode_extents, encode_extents},
+    stock,
+    tables::RowIndex,
+    write,
+};
+
+pub async fn serve(
+    node: Arc<Node>,
+    listener: TcpListener,
+    shutdown: CancellationToken,
+) -> Result<()> {
+    let options = ServerOptions {
+        max_connection_count: node.config.max_connection_count,
+        ..ServerOptions::new(&node.config.cluster_secret, node.config.tls.as_ref())?
+    };
+    transport::serve(listener, Arc::new(RpcHandler { node }), options, shutdown).await;
+    Ok(())
+}
+
+struct RpcHandler {
+    node: Arc<Node>,
+}
+
+struct Session {
+    /// `None` for a node of the cluster, which may call every method.
+    principal: Option<Principal>,
+    _connection: ConnectionGuard,
+}
+
+impl Handler for RpcHandler {
+    type Session = Session;
+
+    async fn authenticate(&self, peer: Peer) -> Result<Session> {
+        let principal = match peer {
+            Peer::ApiKey(api_key) => Some(auth::authenticate(&self.node, &api_key).await?),
+            Peer::Node(_) => None,
+        };
+        Ok(Session { principal, _connection: self.node.admission.track_connection() })
+    }
+
+    async fn handle(&self, session: &Session, method: u8, body: Bytes) -> Result<Body> {
+        let origin = match method {
+            method::FETCH => FetchOrigin::Client,
+            peers::method::FETCH_FROM_REPLICA if session.principal.is_none() => FetchOrigin::Peer,
+            peers::method::FETCH_FROM_SHARD if session.principal.is_none() => FetchOrigin::Shard,
+            _ => return Box::pin(self.handle_other_method(session, method, body)).await,
+        };
+        let request: FetchRequest = decode_message(&body)?;
+        drop(body);
+        if !self.is_allowed_on_all_tables(session, Permission::Read) {
+            Box::pin(self.check_table_permission(session, request.table_id, Permission::Read))
+                .await?;
+        }
+        self.node.answer_fetch(&request, origin).await
+    }
+}
+
+impl RpcHandler {
+    fn is_allowed_on_all_tables(&self, session: &Session, permission: Permission) -> bool {
+        session.principal.is_none_or(|principal| {
+            self.node.catalog.read_metadata(|metadata| {
+                principal.get_grant(metadata).is_ok_and(|grant| grant.is_allowed(&[], permission))
+            })
+        })
+    }
+
+    fn check_permission(
+        &self,
+        session: &Session,
+        namespace: &[String],
+        permission: Permission,
+    ) -> Result<()> {
+        session.principal.map_or(Ok(()), |principal| {
+            self.node.catalog.read_metadata(|metadata| {
+                principal.check_permission(metadata, namespace, permission)
+            })
+        })
+    }
+
+    /// The error does not name the table's namespace, which the caller may not know.
+    async fn check_table_permission(
+        &self,
+        session: &Session,
+        table_id: TableId,
+        permission: Permission,
+    ) -> Result<()> {
+        let Some(principal) = session.principal else { return Ok(()) };
+        let is_allowed = || {
+            self.node.catalog.read_metadata(|metadata| {
+                let grant = principal.get_grant(metadata)?;
+                let info = metadata.tables.get(&table_id);
+                Result::Ok(
+                    info.is_some_and(|info| grant.is_allowed(&info.name.namespace, permission)),
+                )
+            })
+        };
+        if !is_allowed()? {
+            self.node.get_table_info(table_id).await?;
+            ensure!(
+                is_allowed()?,
+                PermissionDenied,
+                "the API key lacks the {permission:?} permission on table {table_id}"
+            );
+        }
+        Ok(())
+    }
+
+    async fn handle_other_method(
+        &self,
+        session: &Session,
+        method: u8,
+        body: Bytes,
+    ) -> Result<Body> {
+        let node = self.node.clone();
+        match method {
+            method::WRITE => {
+                let request: WriteRequest = decode_message(&body)?;
+                self.check_table_permission(session, request.table_id, Permission::Write).await?;
+                let write = async move { write::write_rows(&node, request).await };
+                encode_message(&transport::run_detached(write).await?)
+            }
+            method::CREATE_TABLE => {
+                let request: CreateTableRequest = decode_message(&body)?;
+                self.check_permission(session, &request.name.namespace, Permission::Write)?;
+                let table_id =
+                    transport::run_detached(
+                        async move { write::create_table(&node, request).await },
+                    )
+                    .await?;
+                encode_message(&self.node.describe_table(table_id, VersionSelector::Latest).await?)
+            }
+            method::DESCRIBE_TABLE => {
+                let request: DescribeTableRequest = decode_message(&body)?;
+                let table_id = match request.table {
+                    TableSelector::Id(table_id) => table_id,
+                    TableSelector::Name(name) => {
+                        self.check_permission(session, &name.namespace, Permission::Read)?;
+                        node.resolve_table(&name).await?.id
+                    }
+                };
+                self.check_table_permission(session, table_id, Permission::Read).await?;
+                encode_message(&node.describe_table(table_id, request.version).await?)
+            }
+            method::GET_ROUTING_MAP => {
+                let request: RoutingMapRequest = decode_message(&body)?;
+                let metadata = node.catalog.get_metadata();
+                let grant = session
+                    .principal
+                    .as_ref()
+                    .map(|principal| principal.get_grant(&metadata))
+                    .transpose()?;
+                encode_message(&RoutingMap::new(&metadata, &request.table_ids, |info| {
+                    grant.is_none_or(|grant| {
+                        grant.is_allowed(&info.name.namespace, Permission::Read)
+                    })
+                }))
+            }
+            method::PREFETCH => {
+                let request: PrefetchRequest = decode_message(&body)?;
+                self.check_table_permission(session, request.table_id, Permission::Read).await?;
+                encode_message(&node.prefetch(request).await?)
+            }
+            method::PING => Ok(Body::default()),
+            _ if session.principal.is_none() => handle_peer_method(&node, method, body).await,
+            _ => Err(error!(Unsupported, "method {method} is not served to clients")),
+        }
+    }
+}
+
+async fn handle_peer_method(node: &Arc<Node>, method: u8, body: Bytes) -> Result<Body> {
+    use peers::method::*;
+    match method {
+        GET_EXTENTS => {
+            let mut extents = Vec::new();
+            for key in decode_message::<Vec<u128>>(&body)?.into_iter().map(ExtentKey) {
+                extents.extend(node.cache.get_extent(key).await.map(|extent| (key, extent)));
+            }
+            encode_extents(&extents)
+        }
+        INSERT_EXTENTS => {
+            node.insert_extents(&decode_extents(body)?).await;
+            Ok(Body::default())
+        }
+        LOAD_ROW_EXTENT => pages::serve_row_extent(node, &body).await,
+        LOAD_BYTE_EXTENT => pages::serve_byte_extent(node, &body).await,
+        RECORD_GATEWAY_READER => {
+            *node.open_table(decode_message(&body)?).await?.gateway_read_at.lock() =
+                Some(Instant::now());
+            Ok(Body::default())
+        }
+        HAS_KEY_INDEX => {
+            let table = node.tables.get_table(decode_message(&body)?);
+            match table.and_then(|table| table.head_index.load_full()) {
+                Some(index) => encode_message(&index.read(RowIndex::has_key_index).await),
+                None => encode_message(&false),
+            }
+        }
+        STOCK => stock::handle_peer_request(node, body).await.map(Body::from),
+        _ => Err(error!(Unsupported, "method {method} is not served by a cache node")),
+    }
+}

@@ -1,0 +1,150 @@
+//! Applies the change feed to a table's history and index.
+//!
+//! Every read barrier waits for the feed, so the feed's task applies only small deltas to the
+//! index. A background task applies the others and rebuilds the index, and only the fetches of that
+//! table's newest versions wait for it.
+
+use std::sync::Arc;
+
+use pennon_core::{Delta, Operation, Result, TableHistory, TableState, Version};
+
+use super::{
+    RowIndex, SharedRowIndex, Table,
+    table::{HistoryState, estimate_delta_bytes, estimate_history_bytes},
+};
+use crate::{Node, pages};
+
+/// A delta that writes more rows is applied in the background.
+const MAX_INLINE_ROW_COUNT: usize = 1024;
+
+impl Table {
+    /// Replaces the history, at the start of a subscription or after the node fell behind.
+    pub(super) fn install_history(self: &Arc<Self>, node: &Arc<Node>, history: TableHistory) {
+        let mut state = self.state.lock();
+        state.delta_bytes = estimate_history_bytes(&history);
+        state.history = history;
+        self.start_index_update(node, &mut state);
+        self.publish_version(state.history.get_head().version);
+    }
+
+    pub(super) fn apply_delta(
+        self: &Arc<Self>,
+        node: &Arc<Node>,
+        delta: &Arc<Delta>,
+    ) -> Result<()> {
+        let mut state = self.state.lock();
+        state.history.apply_delta(delta.clone())?;
+        state.delta_bytes += estimate_delta_bytes(delta);
+        let apply_inline = |index: &Arc<SharedRowIndex>| {
+            let is_applied = index.try_write(|index| try_apply_delta(index, delta)) == Some(true);
+            if is_applied {
+                schedule_compactions(node, index, delta);
+            }
+            is_applied
+        };
+        let is_inline =
+            !state.is_index_updating && count_written_rows(delta) <= MAX_INLINE_ROW_COUNT;
+        if !(is_inline && self.head_index.load().as_ref().is_some_and(apply_inline)) {
+            self.start_index_update(node, &mut state);
+        }
+        self.publish_version(delta.version);
+        Ok(())
+    }
+
+    fn start_index_update(self: &Arc<Self>, node: &Arc<Node>, state: &mut HistoryState) {
+        let is_created = state.history.get_head().version >= Version::FIRST;
+        if is_created && !std::mem::replace(&mut state.is_index_updating, true) {
+            node.background.spawn(self.clone().update_index(node.clone()));
+        }
+    }
+
+    async fn update_index(self: Arc<Self>, node: Arc<Node>) {
+        loop {
+            let history = self.get_history();
+            if !self.advance_index(&node, &history).await {
+                let index = SharedRowIndex::new(self.build_index(&history));
+                if let Some(previous_index) = self.head_index.swap(Some(index)) {
+                    self.add_old_index(previous_index);
+                }
+            }
+            self.changed.notify_waiters();
+            let mut state = self.state.lock();
+            if state.history.get_head().version == history.get_head().version {
+                state.is_index_updating = false;
+                return;
+            }
+        }
+    }
+
+    /// Returns false if the index cannot reach the head of `history`.
+    async fn advance_index(self: &Arc<Self>, node: &Arc<Node>, history: &TableHistory) -> bool {
+        let Some(index) = self.head_index.load_full() else { return false };
+        let mut version = index.read(RowIndex::get_version).await;
+        while version < history.get_head().version {
+            version = version.get_next();
+            let Some(delta) = history.get_delta(version) else { return false };
+            if !index.write(|index| try_apply_delta(index, delta)).await {
+                return false;
+            }
+            schedule_compactions(node, &index, delta);
+        }
+        true
+    }
+
+    /// Builds an index of the head of `history` and of as many versions before it as possible.
+    fn build_index(&self, history: &TableHistory) -> RowIndex {
+        let definition = &history.get_head().definition;
+        let last_break = history.iter_deltas_after(Version(0)).rev().find(|delta| {
+            // A new definition may be the head's and still differ from the one before it.
+            delta.change.definition.is_some() || !RowIndex::can_apply(definition, delta)
+        });
+        let first_state = match last_break {
+            None => history.get_oldest_state().clone(),
+            // Applying the first delta fills the key index with no read of the key column.
+            Some(delta) if delta.operation == Operation::Create => TableState {
+                definition: definition.clone(),
+                ..TableState::new_uncommitted(self.get_id())
+            },
+            Some(delta) => history.get_state(delta.version).expect("the history holds the delta"),
+        };
+        let mut index = RowIndex::new(&first_state, self.get_schema(definition));
+        for delta in history.iter_deltas_after(first_state.version) {
+            index.apply_delta(delta);
+            index.skip_pending_compactions();
+        }
+        index.truncate_before(Version::FIRST);
+        index
+    }
+}
+
+fn try_apply_delta(index: &mut RowIndex, delta: &Arc<Delta>) -> bool {
+    let can_apply = RowIndex::can_apply(&index.definition, delta);
+    if can_apply {
+        index.apply_delta(delta);
+    }
+    can_apply
+}
+
+fn schedule_compactions(node: &Arc<Node>, index: &Arc<SharedRowIndex>, delta: &Delta) {
+    if delta.operation == Operation::Compaction {
+        node.background.spawn(pages::process_compactions(
+            node.clone(),
+            delta.table_id,
+            index.clone(),
+        ));
+    }
+}
+
+fn count_written_rows(delta: &Delta) -> usize {
+    let change = &delta.change;
+    match delta.operation {
+        Operation::Compaction => 0,
+        Operation::Lance { .. } if !change.removed_fragment_ids.is_empty() => usize::MAX,
+        _ => {
+            let fragments = change.added_fragments.iter().map(|state| &state.fragment);
+            let added_count: usize =
+                fragments.map(|fragment| fragment.physical_row_count as usize).sum();
+            change.deleted_rows.len() + added_count.max(change.written_keys.len())
+        }
+    }
+}

@@ -1,0 +1,221 @@
+//! A dense hash map from a fixed-size key to a row id.
+//!
+//! A standard hash map doubles, so it takes 19 to 39 bytes for a 16-byte entry and stalls its
+//! readers while it rehashes. This one keeps its load factor between 0.68 and 0.85 (19 to 23.5
+//! bytes), and rehashes one shard of a few thousand entries at a time (linear hashing).
+
+use std::hash::{BuildHasher, Hash};
+
+use foldhash::quality::RandomState;
+use pennon_core::RowId;
+
+/// A shard is split when the mean entry count exceeds this.
+const SHARD_ENTRY_COUNT: usize = 4096;
+const MAX_LOAD_PERCENT: usize = 85;
+const RESIZED_LOAD_PERCENT: usize = 68;
+const MIN_LOAD_PERCENT: usize = 50;
+/// Marks an empty bucket. No row has this id: a fragment has fewer than 2^32 rows.
+const NO_ROW_ID: RowId = RowId(u64::MAX);
+
+/// Open addressing with linear probing. At least one bucket is empty.
+struct Shard<K> {
+    buckets: Box<[(K, RowId)]>,
+    entry_count: usize,
+}
+
+impl<K: Copy + Default + Eq + Hash> Shard<K> {
+    fn with_capacity(entry_count: usize) -> Self {
+        let bucket_count = entry_count * 100 / RESIZED_LOAD_PERCENT + 2;
+        Self { buckets: vec![(K::default(), NO_ROW_ID); bucket_count].into(), entry_count: 0 }
+    }
+
+    fn from_entries(entries: &[(K, RowId)], hasher: &RandomState) -> Self {
+        let mut shard = Self::with_capacity(entries.len());
+        for &(key, row_id) in entries {
+            shard.buckets[shard.find_bucket(key, hasher.hash_one(key))] = (key, row_id);
+        }
+        Self { entry_count: entries.len(), ..shard }
+    }
+
+    fn list_entries(&self) -> Vec<(K, RowId)> {
+        self.buckets.iter().copied().filter(|entry| entry.1 != NO_ROW_ID).collect()
+    }
+
+    /// Uses the high half of the hash. The low half selects the shard.
+    #[inline]
+    fn get_home_bucket(&self, hash: u64) -> usize {
+        (((hash >> 32) * self.buckets.len() as u64) >> 32) as usize
+    }
+
+    #[inline]
+    fn get_next_bucket(&self, index: usize) -> usize {
+        if index + 1 == self.buckets.len() { 0 } else { index + 1 }
+    }
+
+    /// The bucket that holds `key`, or the empty one where it belongs.
+    #[inline]
+    fn find_bucket(&self, key: K, hash: u64) -> usize {
+        let mut index = self.get_home_bucket(hash);
+        while self.buckets[index].1 != NO_ROW_ID && self.buckets[index].0 != key {
+            index = self.get_next_bucket(index);
+        }
+        index
+    }
+
+    /// Empties a bucket, and moves back the entries whose probe sequence passed through it.
+    fn clear_bucket(&mut self, mut empty_index: usize, hasher: &RandomState) {
+        let bucket_count = self.buckets.len();
+        let mut index = self.get_next_bucket(empty_index);
+        while self.buckets[index].1 != NO_ROW_ID {
+            let home_index = self.get_home_bucket(hasher.hash_one(self.buckets[index].0));
+            let get_distance = |from: usize| (index + bucket_count - from) % bucket_count;
+            if get_distance(home_index) >= get_distance(empty_index) {
+                self.buckets[empty_index] = self.buckets[index];
+                empty_index = index;
+            }
+            index = self.get_next_bucket(index);
+        }
+        self.buckets[empty_index].1 = NO_ROW_ID;
+        self.entry_count -= 1;
+    }
+}
+
+pub struct KeyMap<K> {
+    shards: Vec<Shard<K>>,
+    hasher: RandomState,
+    entry_count: usize,
+    bucket_count: usize,
+}
+
+impl<K: Copy + Default + Eq + Hash> Default for KeyMap<K> {
+    fn default() -> Self {
+        let shard = Shard::with_capacity(0);
+        let bucket_count = shard.buckets.len();
+        Self { shards: vec![shard], hasher: RandomState::default(), entry_count: 0, bucket_count }
+    }
+}
+
+impl<K: Copy + Default + Eq + Hash> KeyMap<K> {
+    pub fn get_entry_count(&self) -> usize {
+        self.entry_count
+    }
+
+    pub fn get_size_bytes(&self) -> usize {
+        self.bucket_count * size_of::<(K, RowId)>() + self.shards.capacity() * size_of::<Shard<K>>()
+    }
+
+    /// Starts loading the bucket of `key` into the CPU cache, so that the cache misses of several
+    /// lookups overlap.
+    #[inline]
+    pub fn prefetch_key(&self, key: K) {
+        let hash = self.hasher.hash_one(key);
+        let shard = &self.shards[self.get_shard_index(hash)];
+        std::hint::black_box(shard.buckets[shard.get_home_bucket(hash)].1);
+    }
+
+    #[inline]
+    pub fn get_row_id(&self, key: K) -> Option<RowId> {
+        let hash = self.hasher.hash_one(key);
+        let shard = &self.shards[self.get_shard_index(hash)];
+        Some(shard.buckets[shard.find_bucket(key, hash)].1).filter(|row_id| *row_id != NO_ROW_ID)
+    }
+
+    /// Returns the previous row id of `key`.
+    pub fn insert_key(&mut self, key: K, row_id: RowId) -> Option<RowId> {
+        let hash = self.hasher.hash_one(key);
+        let shard_index = self.get_shard_index(hash);
+        let shard = &mut self.shards[shard_index];
+        let bucket = &mut shard.buckets[shard.find_bucket(key, hash)];
+        let (_, previous_row_id) = std::mem::replace(bucket, (key, row_id));
+        if previous_row_id != NO_ROW_ID {
+            return Some(previous_row_id);
+        }
+        shard.entry_count += 1;
+        self.entry_count += 1;
+        if shard.entry_count * 100 > shard.buckets.len() * MAX_LOAD_PERCENT {
+            self.resize_shard(shard_index);
+        }
+        if self.entry_count > self.shards.len() * SHARD_ENTRY_COUNT {
+            self.split_next_shard();
+        }
+        None
+    }
+
+    pub fn remove_key(&mut self, key: K) -> Option<RowId> {
+        let hash = self.hasher.hash_one(key);
+        let shard_index = self.get_shard_index(hash);
+        let shard = &mut self.shards[shard_index];
+        let bucket_index = shard.find_bucket(key, hash);
+        let row_id = Some(shard.buckets[bucket_index].1).filter(|row_id| *row_id != NO_ROW_ID)?;
+        shard.clear_bucket(bucket_index, &self.hasher);
+        self.entry_count -= 1;
+        if (shard.entry_count + 2) * 100 < shard.buckets.len() * MIN_LOAD_PERCENT {
+            self.resize_shard(shard_index);
+        }
+        Some(row_id)
+    }
+
+    #[inline]
+    fn get_shard_index(&self, hash: u64) -> usize {
+        let mask = self.shards.len().next_power_of_two() - 1;
+        let index = hash as usize & mask;
+        if index < self.shards.len() { index } else { index & (mask >> 1) }
+    }
+
+    fn resize_shard(&mut self, shard_index: usize) {
+        self.replace_shard(shard_index, &self.shards[shard_index].list_entries());
+    }
+
+    fn replace_shard(&mut self, shard_index: usize, entries: &[(K, RowId)]) {
+        let shard = Shard::from_entries(entries, &self.hasher);
+        self.bucket_count += shard.buckets.len();
+        self.bucket_count -= std::mem::replace(&mut self.shards[shard_index], shard).buckets.len();
+    }
+
+    fn split_next_shard(&mut self) {
+        let new_index = self.shards.len();
+        let old_index = new_index - (new_index + 1).next_power_of_two() / 2;
+        self.shards.push(Shard { buckets: Box::default(), entry_count: 0 });
+        let (moved_entries, kept_entries): (Vec<_>, Vec<_>) = self.shards[old_index]
+            .list_entries()
+            .into_iter()
+            .partition(|entry| self.get_shard_index(self.hasher.hash_one(entry.0)) == new_index);
+        self.replace_shard(old_index, &kept_entries);
+        self.replace_shard(new_index, &moved_entries);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashMap;
+
+    use rand::{RngExt, SeedableRng, rngs::SmallRng};
+
+    use super::*;
+
+    #[test]
+    fn key_map_agrees_with_standard_hash_map() {
+        let mut random = SmallRng::seed_from_u64(1);
+        let (mut map, mut expected) = (KeyMap::<u64>::default(), HashMap::new());
+        for step in 0..400_000 {
+            let key = random.random_range(0..50_000);
+            let insert_probability = if step < 200_000 { 0.8 } else { 0.1 };
+            if random.random_bool(insert_probability) {
+                assert_eq!(map.insert_key(key, RowId(step)), expected.insert(key, RowId(step)));
+            } else {
+                assert_eq!(map.remove_key(key), expected.remove(&key));
+            }
+        }
+        assert_eq!(map.get_entry_count(), expected.len());
+        assert!((0..50_000).all(|key| map.get_row_id(key) == expected.get(&key).copied()));
+    }
+
+    #[test]
+    fn integer_key_takes_at_most_24_bytes_at_every_size() {
+        let mut map = KeyMap::<u64>::default();
+        for key in 1..=1_000_000 {
+            map.insert_key(key, RowId(key));
+            assert!(key < 256 || map.get_size_bytes() as u64 <= 24 * key, "{key} keys");
+        }
+    }
+}

@@ -1,0 +1,355 @@
+//! Finds the page of a row id at any of a table's recent versions.
+//!
+//! The locator holds the location of every row at the head, and an undo log of the locations that
+//! rows had before they were replaced or deleted. A compaction changes no value, so it makes no
+//! undo entry: its rows stay at their old locations until [`RowLocator::move_rows`] switches them
+//! to pages that exist, and both locations are correct meanwhile.
+
+use std::{collections::VecDeque, ops::Range, sync::Arc};
+
+use foldhash::HashMap;
+use pennon_core::{
+    Delta, Fragment, FragmentId, FragmentState, Operation, RowAddress, RowId, TableId, TableState,
+    Version,
+};
+
+use super::{
+    location_map::{Location, LocationMap},
+    undo_log::UndoLog,
+};
+use crate::pages::{FragmentPages, PageLayout, RecordAddress};
+
+/// A fragment that the head or the undo log refers to.
+struct Slot {
+    /// Where a fetch looks first: the fragment's pages, or its retained rows once it is retired.
+    layout: PageLayout,
+    /// The rows that have this slot at the head, plus one until the compaction that made the
+    /// fragment is finished.
+    reference_count: u32,
+    fragment: Arc<Fragment>,
+    created_version: Version,
+    /// The slot of the fragment that this one was compacted into.
+    successor: Option<u32>,
+    /// The rows that stayed cached when the fragment was retired.
+    retained_offsets: Option<Box<[u32]>>,
+}
+
+/// The cached pages of a fragment that no retained version reads.
+pub struct ReleasedFragment {
+    pub pages: FragmentPages,
+    pub retained_offsets: Option<Box<[u32]>>,
+}
+
+pub struct RowLocator {
+    table_id: TableId,
+    schema_hash: u64,
+    version: Version,
+    head_locations: LocationMap,
+    undo_log: UndoLog<RowId, Option<Location>>,
+    /// For each version from the oldest: a bound on all row ids that existed up to that version.
+    /// It saves an undo entry for each appended row.
+    row_id_limits: VecDeque<u64>,
+    slots: Vec<Option<Slot>>,
+    free_slots: Vec<u32>,
+    slots_by_fragment: HashMap<FragmentId, u32>,
+    /// Slots that only the undo log refers to, after the first version that does not need them.
+    unreferenced_slots: VecDeque<(Version, u32)>,
+    live_row_count: u64,
+}
+
+impl RowLocator {
+    pub fn new(state: &TableState) -> Self {
+        let mut locator = Self {
+            table_id: state.table_id,
+            schema_hash: state.definition.schema_hash,
+            version: state.version,
+            head_locations: LocationMap::default(),
+            undo_log: UndoLog::default(),
+            row_id_limits: VecDeque::from([0]),
+            slots: Vec::new(),
+            free_slots: Vec::new(),
+            slots_by_fragment: HashMap::default(),
+            unreferenced_slots: VecDeque::new(),
+            live_row_count: 0,
+        };
+        state.fragments.values().for_each(|fragment| locator.add_fragment(fragment, 0));
+        locator
+    }
+
+    pub fn get_version(&self) -> Version {
+        self.version
+    }
+
+    pub fn get_oldest_version(&self) -> Version {
+        Version(self.version.0 + 1 - self.row_id_limits.len() as u64)
+    }
+
+    pub fn get_live_row_count(&self) -> u64 {
+        self.live_row_count
+    }
+
+    /// No row id at or above the result is present at `version`, which must be retained.
+    #[inline]
+    pub fn get_row_id_limit(&self, version: Version) -> u64 {
+        self.row_id_limits[(version.0 - self.get_oldest_version().0) as usize]
+    }
+
+    /// The location of a row at `version`, which must be retained.
+    #[inline]
+    pub fn locate_row(&self, row_id: RowId, version: Version) -> Option<Location> {
+        if version != self.version {
+            if row_id.0 >= self.get_row_id_limit(version) {
+                return None;
+            }
+            if let Some(location) = self.undo_log.get_value(&row_id, version) {
+                return location;
+            }
+        }
+        self.head_locations.get_location(row_id)
+    }
+
+    /// Where the cache holds the row at `location`.
+    #[inline]
+    pub fn get_record_address(&self, location: Location) -> RecordAddress {
+        self.get_slot(location.slot).layout.get_record_address(location.offset)
+    }
+
+    pub fn get_fragment(&self, location: Location) -> &Arc<Fragment> {
+        &self.get_slot(location.slot).fragment
+    }
+
+    /// The address of a row in the table's head, which a compaction changes at once.
+    pub fn get_head_address(&self, row_id: RowId) -> Option<RowAddress> {
+        let location = self.head_locations.get_location(row_id)?;
+        let slot = self.find_final_slot(location.slot);
+        let fragment = &self.get_slot(slot).fragment;
+        let offset = if slot == location.slot {
+            location.offset
+        } else {
+            fragment.row_ids.find_offset(row_id)?
+        };
+        Some(RowAddress { fragment_id: fragment.id, offset })
+    }
+
+    /// Whether the commit of `version` created the fragment rather than replaced its metadata.
+    pub fn is_created_at(&self, fragment_id: FragmentId, version: Version) -> bool {
+        self.slots_by_fragment
+            .get(&fragment_id)
+            .is_some_and(|&slot| self.get_slot(slot).created_version == version)
+    }
+
+    /// The rows that are absent at the head and present at a retained version, after the version
+    /// that deleted them.
+    pub fn list_deleted_rows(&self) -> Vec<(Version, RowId)> {
+        self.undo_log
+            .iter()
+            .filter(|(row_id, _)| self.head_locations.get_location(*row_id).is_none())
+            .filter_map(|(row_id, changes)| Some((changes.last()?.0, row_id)))
+            .collect()
+    }
+
+    /// Advances to the next version. `delta` must describe its change row by row, and a
+    /// compaction must preserve row ids.
+    pub fn apply_delta(&mut self, delta: &Delta) {
+        assert_eq!(delta.version, self.version.get_next(), "deltas must be applied in order");
+        let row_id_limit = self.get_row_id_limit(self.version);
+        self.row_id_limits.push_back(row_id_limit);
+        self.version = delta.version;
+        let change = &delta.change;
+        if delta.operation == Operation::Compaction {
+            let Some(state) = change.added_fragments.first() else { return };
+            let successor = self.allocate_slot(&state.fragment, 1);
+            for fragment_id in &change.removed_fragment_ids {
+                if let Some(&slot) = self.slots_by_fragment.get(fragment_id) {
+                    self.get_slot_mut(slot).successor = Some(successor);
+                }
+            }
+            return;
+        }
+        change.deleted_rows.iter().for_each(|row| self.delete_row(row.row_id));
+        change.removed_fragment_ids.iter().for_each(|&id| self.remove_fragment(id));
+        for state in &change.added_fragments {
+            if !self.slots_by_fragment.contains_key(&state.fragment.id) {
+                self.add_fragment(state, row_id_limit);
+            }
+        }
+    }
+
+    /// Switches the rows at `offsets` of a compacted fragment from its sources to the fragment.
+    /// Compactions must be processed in version order.
+    pub fn move_rows(&mut self, fragment: &Fragment, offsets: Range<u32>) {
+        let Some(&slot) = self.slots_by_fragment.get(&fragment.id) else { return };
+        // Consecutive rows are inserted together, which keeps whole blocks in constant space.
+        let mut run = (0..0, 0);
+        for offset in offsets {
+            let Some(row_id) = fragment.row_ids.get_row_id(offset) else { break };
+            let Some(location) = self.head_locations.get_location(row_id) else { continue };
+            if self.get_slot(location.slot).successor != Some(slot) {
+                continue;
+            }
+            self.get_slot_mut(slot).reference_count += 1;
+            self.remove_reference(location.slot);
+            let (row_ids, first_offset) = &mut run;
+            let run_length = (row_ids.end - row_ids.start) as u32;
+            if row_ids.end == row_id.0 && *first_offset + run_length == offset {
+                row_ids.end += 1;
+            } else {
+                let (row_ids, offset) =
+                    std::mem::replace(&mut run, (row_id.0..row_id.0 + 1, offset));
+                self.head_locations.insert_run(row_ids, Location { slot, offset });
+            }
+        }
+        self.head_locations.insert_run(run.0, Location { slot, offset: run.1 });
+    }
+
+    /// Call it once for each compacted fragment, after [`Self::move_rows`] has covered it.
+    pub fn finish_compaction(&mut self, fragment_id: FragmentId) {
+        if let Some(&slot) = self.slots_by_fragment.get(&fragment_id) {
+            self.remove_reference(slot);
+        }
+    }
+
+    pub fn find_fragment(&self, fragment_id: FragmentId) -> Option<&Arc<Fragment>> {
+        Some(&self.get_slot(*self.slots_by_fragment.get(&fragment_id)?).fragment)
+    }
+
+    /// Those of a fragment's `offsets` that only older versions read.
+    pub fn list_replaced_offsets(&self, fragment: &Fragment, offsets: Range<u32>) -> Vec<u32> {
+        let Some(&slot) = self.slots_by_fragment.get(&fragment.id) else { return Vec::new() };
+        let is_replaced = |&offset: &u32| {
+            fragment.row_ids.get_row_id(offset).is_some_and(|row_id| {
+                let location = Some(Location { slot, offset });
+                self.undo_log.get_changes(&row_id).iter().any(|change| change.1 == location)
+            })
+        };
+        offsets.filter(is_replaced).collect()
+    }
+
+    /// Directs reads of a compacted source to its retained rows, so that its pages can be dropped.
+    pub fn retire_fragment(&mut self, fragment_id: FragmentId, retained_offsets: Vec<u32>) {
+        let Some(&slot) = self.slots_by_fragment.get(&fragment_id) else { return };
+        let slot = self.get_slot_mut(slot);
+        if slot.retained_offsets.replace(retained_offsets.into()).is_none() {
+            slot.layout = slot.layout.get_retained_layout();
+        }
+    }
+
+    /// Forgets the versions before `oldest_version`, and the fragments that only they read.
+    pub fn truncate_before(&mut self, oldest_version: Version) -> Vec<ReleasedFragment> {
+        let oldest_version = oldest_version.clamp(self.get_oldest_version(), self.version);
+        self.row_id_limits.drain(..(oldest_version.0 - self.get_oldest_version().0) as usize);
+        self.undo_log.truncate_before(oldest_version);
+        let mut released_fragments = Vec::new();
+        while let Some((_, index)) =
+            self.unreferenced_slots.pop_front_if(|entry| entry.0 <= oldest_version)
+        {
+            let slot = self.slots[index as usize].take().expect("a slot is released once");
+            self.slots_by_fragment.remove(&slot.fragment.id);
+            self.free_slots.push(index);
+            released_fragments.push(ReleasedFragment {
+                pages: FragmentPages::new(self.table_id, self.schema_hash, slot.fragment),
+                retained_offsets: slot.retained_offsets,
+            });
+        }
+        released_fragments
+    }
+
+    pub fn get_size_bytes(&self) -> usize {
+        self.head_locations.get_size_bytes()
+            + self.undo_log.get_size_bytes()
+            + self.row_id_limits.capacity() * size_of::<u64>()
+            + self.slots.capacity() * size_of::<Option<Slot>>()
+            + self.slots_by_fragment.capacity() * size_of::<(FragmentId, u32)>()
+            + self.unreferenced_slots.capacity() * size_of::<(Version, u32)>()
+    }
+
+    #[inline]
+    fn get_slot(&self, slot: u32) -> &Slot {
+        self.slots[slot as usize].as_ref().expect("a referenced slot is allocated")
+    }
+
+    fn get_slot_mut(&mut self, slot: u32) -> &mut Slot {
+        self.slots[slot as usize].as_mut().expect("a referenced slot is allocated")
+    }
+
+    fn find_final_slot(&self, mut slot: u32) -> u32 {
+        while let Some(successor) = self.get_slot(slot).successor {
+            slot = successor;
+        }
+        slot
+    }
+
+    fn allocate_slot(&mut self, fragment: &Arc<Fragment>, reference_count: u32) -> u32 {
+        let index = self.free_slots.pop().unwrap_or_else(|| {
+            self.slots.push(None);
+            self.slots.len() as u32 - 1
+        });
+        self.slots[index as usize] = Some(Slot {
+            layout: PageLayout::for_fragment(self.table_id, self.schema_hash, fragment),
+            reference_count,
+            fragment: fragment.clone(),
+            created_version: self.version,
+            successor: None,
+            retained_offsets: None,
+        });
+        self.slots_by_fragment.insert(fragment.id, index);
+        index
+    }
+
+    fn remove_reference(&mut self, index: u32) {
+        let slot = self.get_slot_mut(index);
+        slot.reference_count -= 1;
+        if slot.reference_count == 0 {
+            self.unreferenced_slots.push_back((self.version, index));
+        }
+    }
+
+    fn delete_row(&mut self, row_id: RowId) {
+        if let Some(location) = self.head_locations.remove_row(row_id) {
+            self.undo_log.record_change(row_id, self.version, Some(location));
+            self.remove_reference(location.slot);
+            self.live_row_count -= 1;
+        }
+    }
+
+    fn remove_fragment(&mut self, fragment_id: FragmentId) {
+        let Some(&slot) = self.slots_by_fragment.get(&fragment_id) else { return };
+        let fragment = self.get_slot(slot).fragment.clone();
+        for row_id in fragment.row_ids.iter() {
+            let location = self.head_locations.get_location(row_id);
+            if location.is_some_and(|location| self.find_final_slot(location.slot) == slot) {
+                self.delete_row(row_id);
+            }
+        }
+    }
+
+    /// Row ids below `parent_row_id_limit` may have existed before, and get undo entries.
+    fn add_fragment(&mut self, state: &FragmentState, parent_row_id_limit: u64) {
+        let row_count = state.get_live_row_count();
+        let slot = self.allocate_slot(&state.fragment, row_count + 1);
+        self.remove_reference(slot);
+        self.live_row_count += u64::from(row_count);
+        let mut insert_run = |row_ids: Range<u64>, offset: u32| {
+            for row_id in (row_ids.start..row_ids.end.min(parent_row_id_limit)).map(RowId) {
+                self.delete_row(row_id);
+                self.undo_log.record_change(row_id, self.version, None);
+            }
+            let row_id_limit = self.row_id_limits.back_mut().expect("the head is retained");
+            *row_id_limit = row_ids.end.max(*row_id_limit);
+            self.head_locations.insert_run(row_ids, Location { slot, offset });
+        };
+        let mut deleted_offsets =
+            state.deletions.iter().flat_map(|deletions| &deletions.offsets).peekable();
+        let mut offset = 0;
+        for mut row_ids in state.fragment.row_ids.iter_ranges() {
+            let end_offset = offset + (row_ids.end - row_ids.start) as u32;
+            while let Some(deleted_offset) = deleted_offsets.next_if(|&next| next < end_offset) {
+                let deleted_row_id = row_ids.start + u64::from(deleted_offset - offset);
+                insert_run(row_ids.start..deleted_row_id, offset);
+                (row_ids.start, offset) = (deleted_row_id + 1, deleted_offset + 1);
+            }
+            insert_run(row_ids, offset);
+            offset = end_offset;
+        }
+    }
+}

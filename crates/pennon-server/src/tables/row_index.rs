@@ -1,0 +1,225 @@
+//! The locator and key index for a range of versions that share a schema.
+
+use std::{
+    collections::VecDeque,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use parking_lot::{Mutex, RwLock, RwLockReadGuard};
+use pennon_core::{Delta, Operation, Result, RowId, TableDefinition, TableState, Version};
+use pennon_proto::service::RowSelector;
+use smallvec::SmallVec;
+
+use super::{
+    Location, ReleasedFragment, Schemas,
+    key_index::{KeyDigest, KeyIndex},
+    locator::RowLocator,
+    schemas::have_same_rows,
+};
+
+/// How long a thread blocks on the index's lock before it does other work instead.
+const LOCK_TIMEOUT: Duration = Duration::from_micros(100);
+const LOCK_RETRY_DELAY: Duration = Duration::from_millis(1);
+/// Keys of rows that were deleted by row id stay in the key index. It is rebuilt once they exceed
+/// the live rows by this many.
+const MAX_STALE_KEY_COUNT: u64 = 65_536;
+
+/// One entry for each requested row: `None` if the row is absent.
+pub type LocatedRows = SmallVec<[Option<(RowId, Location)>; 16]>;
+
+/// Why an index cannot answer a lookup.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum IndexGap {
+    /// Another index must answer for this version.
+    VersionNotCovered,
+    /// The key index must be built, or extended to this version.
+    KeysNotIndexed,
+}
+
+pub struct RowIndex {
+    pub locator: RowLocator,
+    pub(super) keys: Option<KeyIndex>,
+    pub definition: Arc<TableDefinition>,
+    /// An error if Pennon cannot serve rows of this schema.
+    pub schemas: Result<Arc<Schemas>>,
+    /// Compactions whose rows the locator has not moved yet, oldest first.
+    pub pending_compactions: VecDeque<Arc<Delta>>,
+    /// No commit after this version can have changed the key of an existing row.
+    pub(super) stable_keys_version: Version,
+}
+
+impl RowIndex {
+    pub fn new(state: &TableState, schemas: Result<Arc<Schemas>>) -> Self {
+        let has_no_keys_to_read =
+            state.definition.primary_key.is_some() && state.fragments.is_empty();
+        Self {
+            locator: RowLocator::new(state),
+            keys: has_no_keys_to_read.then(KeyIndex::default),
+            definition: state.definition.clone(),
+            schemas,
+            pending_compactions: VecDeque::new(),
+            stable_keys_version: state.version,
+        }
+    }
+
+    pub fn get_version(&self) -> Version {
+        self.locator.get_version()
+    }
+
+    pub fn has_key_index(&self) -> bool {
+        self.keys.is_some()
+    }
+
+    /// Returns the bytes that it freed.
+    pub fn drop_key_index(&mut self) -> usize {
+        self.keys.take().as_ref().map_or(0, KeyIndex::get_size_bytes)
+    }
+
+    /// Whether an index of a table with `definition` can apply `delta`, instead of being rebuilt.
+    pub fn can_apply(definition: &TableDefinition, delta: &Delta) -> bool {
+        let change = &delta.change;
+        let changes_fragments = !(change.deleted_rows.is_empty()
+            && change.removed_fragment_ids.is_empty()
+            && change.added_fragments.is_empty());
+        change.definition.as_ref().is_none_or(|new| have_same_rows(definition, new))
+            && !(delta.is_table_level() && changes_fragments)
+            && (delta.operation != Operation::Compaction || definition.has_stable_row_ids)
+    }
+
+    /// Advances to the next version. [`Self::can_apply`] must hold.
+    pub fn apply_delta(&mut self, delta: &Arc<Delta>) {
+        let parent_row_id_limit = self.locator.get_row_id_limit(self.get_version());
+        self.locator.apply_delta(delta);
+        match delta.operation {
+            Operation::Compaction => self.pending_compactions.push_back(delta.clone()),
+            Operation::Lance { .. } => {
+                let rewrites_rows = (delta.change.added_fragments.iter())
+                    .filter(|state| self.locator.is_created_at(state.fragment.id, delta.version))
+                    .flat_map(|state| state.fragment.row_ids.iter_ranges())
+                    .any(|row_ids| row_ids.start < parent_row_id_limit);
+                if rewrites_rows {
+                    self.stable_keys_version = delta.version;
+                }
+            }
+            _ => {}
+        }
+        self.keys.take_if(|keys| !keys.apply_delta(delta, &self.locator));
+    }
+
+    /// Moves the rows of all pending compactions without building pages.
+    pub fn skip_pending_compactions(&mut self) {
+        for delta in std::mem::take(&mut self.pending_compactions) {
+            for state in &delta.change.added_fragments {
+                self.locator.move_rows(&state.fragment, 0..state.fragment.physical_row_count);
+                self.locator.finish_compaction(state.fragment.id);
+            }
+            for &fragment_id in &delta.change.removed_fragment_ids {
+                self.locator.retire_fragment(fragment_id, Vec::new());
+            }
+        }
+    }
+
+    pub fn is_covering(&self, version: Version, needs_keys: bool) -> bool {
+        let oldest_key_version =
+            self.keys.as_ref().map_or(self.stable_keys_version, |keys| keys.oldest_version);
+        (self.locator.get_oldest_version()..=self.get_version()).contains(&version)
+            && (!needs_keys || version >= oldest_key_version)
+    }
+
+    /// Each step runs over all rows before the next, so that their CPU cache misses overlap.
+    #[inline]
+    pub fn locate_rows(
+        &self,
+        rows: &RowSelector,
+        version: Version,
+    ) -> Result<LocatedRows, IndexGap> {
+        if !self.is_covering(version, matches!(rows, RowSelector::Keys(_))) {
+            return Err(IndexGap::VersionNotCovered);
+        }
+        let locate_row = |row_id| Some((row_id, self.locator.locate_row(row_id, version)?));
+        let encoded_keys = match rows {
+            RowSelector::RowIds(row_ids) => {
+                return Ok(row_ids.iter().copied().map(locate_row).collect());
+            }
+            RowSelector::Keys(encoded_keys) => encoded_keys,
+        };
+        let index = self.keys.as_ref().ok_or(IndexGap::KeysNotIndexed)?;
+        let keys: SmallVec<[_; 16]> = encoded_keys.iter().map(KeyDigest::new).collect();
+        keys.iter().for_each(|&key| index.prefetch_key(key));
+        let row_ids: SmallVec<[_; 16]> = if version == self.get_version() {
+            keys.iter().map(|&key| index.get_head_row_id(key)).collect()
+        } else {
+            keys.iter().map(|&key| index.get_row_id(key, version)).collect()
+        };
+        let located_rows: LocatedRows = row_ids.iter().map(|&row_id| locate_row(row_id?)).collect();
+        if !index.is_complete_at(version) && located_rows.contains(&None) {
+            return Err(IndexGap::KeysNotIndexed);
+        }
+        Ok(located_rows)
+    }
+
+    pub fn truncate_before(&mut self, oldest_version: Version) -> Vec<ReleasedFragment> {
+        let released_fragments = self.locator.truncate_before(oldest_version);
+        let max_key_count = 2 * self.locator.get_live_row_count() + MAX_STALE_KEY_COUNT;
+        self.keys.take_if(|keys| keys.get_key_count() as u64 > max_key_count);
+        if let Some(keys) = &mut self.keys {
+            keys.truncate_before(self.locator.get_oldest_version());
+        }
+        released_fragments
+    }
+
+    pub fn get_size_bytes(&self) -> usize {
+        self.locator.get_size_bytes() + self.keys.as_ref().map_or(0, KeyIndex::get_size_bytes)
+    }
+}
+
+/// A [`RowIndex`] behind a lock that never blocks a thread for longer than `LOCK_TIMEOUT`, so that
+/// a bulk change to one table does not delay the fetches of others.
+pub struct SharedRowIndex {
+    index: RwLock<RowIndex>,
+    /// Held while the key index is built or extended. The index is not truncated meanwhile.
+    pub(super) key_build_lock: Arc<tokio::sync::Mutex<()>>,
+    /// Held by the task that processes `pending_compactions`.
+    pub compaction_lock: tokio::sync::Mutex<()>,
+    /// Maintained once the index is no longer the head's.
+    pub(super) last_used_at: Mutex<Instant>,
+}
+
+impl SharedRowIndex {
+    pub fn new(index: RowIndex) -> Arc<Self> {
+        Arc::new(Self {
+            index: RwLock::new(index),
+            key_build_lock: Arc::default(),
+            compaction_lock: Default::default(),
+            last_used_at: Mutex::new(Instant::now()),
+        })
+    }
+
+    #[inline]
+    pub fn try_read(&self) -> Option<RwLockReadGuard<'_, RowIndex>> {
+        self.index.try_read_for(LOCK_TIMEOUT)
+    }
+
+    pub fn try_write<T>(&self, write: impl FnOnce(&mut RowIndex) -> T) -> Option<T> {
+        self.index.try_write_for(LOCK_TIMEOUT).map(|mut index| write(&mut index))
+    }
+
+    pub async fn read<T>(&self, read: impl FnOnce(&RowIndex) -> T) -> T {
+        loop {
+            if let Some(index) = self.try_read() {
+                return read(&index);
+            }
+            tokio::time::sleep(LOCK_RETRY_DELAY).await;
+        }
+    }
+
+    pub async fn write<T>(&self, write: impl FnOnce(&mut RowIndex) -> T) -> T {
+        loop {
+            if let Some(mut index) = self.index.try_write_for(LOCK_TIMEOUT) {
+                return write(&mut index);
+            }
+            tokio::time::sleep(LOCK_RETRY_DELAY).await;
+        }
+    }
+}

@@ -1,0 +1,237 @@
+//! One subscribed table.
+
+use std::{
+    collections::VecDeque,
+    pin::pin,
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, AtomicU64, Ordering},
+    },
+    time::{Duration, Instant},
+};
+
+use arc_swap::ArcSwapOption;
+use parking_lot::Mutex;
+use pennon_core::{
+    Delta, Error, Fragment, Result, TableDefinition, TableHistory, TableId, TableState, Version,
+};
+use tokio::sync::Notify;
+
+use super::{ReleasedFragment, Schemas, SharedRowIndex, schemas::have_same_rows};
+
+const MAX_SCHEMA_COUNT: usize = 4;
+const MAX_OLD_INDEX_COUNT: usize = 16;
+/// The heap memory of a delta and of a fragment, without their lists.
+const DELTA_BYTES: usize = 512;
+const FRAGMENT_BYTES: usize = 640;
+/// The heap memory of one key, deleted row or run of row ids.
+const LIST_ENTRY_BYTES: usize = 16;
+
+pub(super) struct HistoryState {
+    pub history: TableHistory,
+    /// An estimate of the memory of the history's deltas.
+    pub delta_bytes: usize,
+    /// While a background task brings the index up to date, no other task advances it.
+    pub is_index_updating: bool,
+}
+
+pub struct Table {
+    id: TableId,
+    /// The head's version. It is stored after a small delta has been applied to the index.
+    version: AtomicU64,
+    /// The index of the newest versions. It may lag behind `version`.
+    pub(crate) head_index: ArcSwapOption<SharedRowIndex>,
+    /// Fetches that this node answered from its own cache.
+    pub(crate) fetch_count: AtomicU64,
+    /// Whether this node is a replica, and has copied what its peers had cached.
+    pub(crate) is_warm: AtomicBool,
+    /// Set before the subscription ends: the error for requests that still hold this table.
+    closing_error: OnceLock<Error>,
+    pub(super) state: Mutex<HistoryState>,
+    /// Indexes of versions before `head_index`, the most recently added first.
+    old_indexes: Mutex<VecDeque<Arc<SharedRowIndex>>>,
+    /// Held while an index of an old version is built, so that concurrent fetches share it.
+    pub(super) old_index_build_lock: tokio::sync::Mutex<()>,
+    schemas: Mutex<VecDeque<Arc<Schemas>>>,
+    /// Signals a change to `version`, `head_index` or `closing_error`.
+    pub(super) changed: Notify,
+    /// When a Lance client last read the table's files, through any node.
+    pub(crate) gateway_read_at: Mutex<Option<Instant>>,
+    /// Whether the table was opened since the flag was last cleared.
+    pub(crate) was_opened: AtomicBool,
+    /// The size of the head's files times the share of their row pages that this node holds.
+    pub(crate) cached_bytes: AtomicU64,
+}
+
+impl Table {
+    pub(super) fn new(history: TableHistory) -> Self {
+        Self {
+            id: history.get_head().table_id,
+            version: AtomicU64::new(history.get_head().version.0),
+            head_index: ArcSwapOption::empty(),
+            fetch_count: AtomicU64::new(0),
+            is_warm: AtomicBool::new(false),
+            closing_error: OnceLock::new(),
+            state: Mutex::new(HistoryState {
+                delta_bytes: estimate_history_bytes(&history),
+                history,
+                is_index_updating: false,
+            }),
+            old_indexes: Mutex::default(),
+            old_index_build_lock: Default::default(),
+            schemas: Mutex::default(),
+            changed: Notify::new(),
+            gateway_read_at: Mutex::default(),
+            was_opened: AtomicBool::new(true),
+            cached_bytes: AtomicU64::new(0),
+        }
+    }
+
+    pub fn get_id(&self) -> TableId {
+        self.id
+    }
+
+    /// The newest version that this node holds. It is 0 for a table that is only declared.
+    pub fn get_version(&self) -> Version {
+        Version(self.version.load(Ordering::Acquire))
+    }
+
+    pub fn get_history(&self) -> TableHistory {
+        self.read_history(TableHistory::clone)
+    }
+
+    /// Cheaper than [`Self::get_history`] if `read` is short. The change feed waits for it.
+    pub fn read_history<T>(&self, read: impl FnOnce(&TableHistory) -> T) -> T {
+        read(&self.state.lock().history)
+    }
+
+    pub fn get_head(&self) -> TableState {
+        self.read_history(|history| history.get_head().clone())
+    }
+
+    /// Waits, with no timeout, until this node holds `version`. Fails if the subscription ends.
+    pub async fn wait_for_version(&self, version: Version) -> Result<()> {
+        self.wait_until(|| (self.get_version() >= version).then_some(())).await
+    }
+
+    pub fn get_schema(&self, definition: &TableDefinition) -> Result<Arc<Schemas>> {
+        let mut cached_schemas = self.schemas.lock();
+        let is_match = |schemas: &&Arc<Schemas>| have_same_rows(&schemas.definition, definition);
+        if let Some(schemas) = cached_schemas.iter().find(is_match) {
+            return Ok(schemas.clone());
+        }
+        let schemas = Arc::new(Schemas::new(definition)?);
+        cached_schemas.push_front(schemas.clone());
+        cached_schemas.truncate(MAX_SCHEMA_COUNT);
+        Ok(schemas)
+    }
+
+    /// Fails once the table is dropped or no longer followed. A read of the latest version must
+    /// call it after the read barrier.
+    pub fn check_open(&self) -> Result<()> {
+        self.closing_error.get().map_or(Ok(()), |error| Err(error.clone()))
+    }
+
+    pub(super) fn close(&self, error: Error) {
+        self.closing_error.get_or_init(|| error);
+        self.changed.notify_waiters();
+    }
+
+    pub(super) fn publish_version(&self, version: Version) {
+        self.version.store(version.0, Ordering::Release);
+        self.changed.notify_waiters();
+    }
+
+    pub(super) async fn wait_until<T>(&self, mut poll: impl FnMut() -> Option<T>) -> Result<T> {
+        loop {
+            let changed = pin!(self.changed.notified());
+            if let Some(value) = poll() {
+                return Ok(value);
+            }
+            self.check_open()?;
+            changed.await;
+        }
+    }
+
+    pub(super) fn list_old_indexes(&self) -> Vec<Arc<SharedRowIndex>> {
+        self.old_indexes.lock().iter().cloned().collect()
+    }
+
+    pub(super) fn add_old_index(&self, index: Arc<SharedRowIndex>) {
+        *index.last_used_at.lock() = Instant::now();
+        let mut old_indexes = self.old_indexes.lock();
+        old_indexes.push_front(index);
+        old_indexes.truncate(MAX_OLD_INDEX_COUNT);
+    }
+
+    /// Forgets the versions that were replaced more than `retention` before `now_ms`.
+    pub(crate) fn truncate_history(
+        &self,
+        now_ms: u64,
+        retention: Duration,
+    ) -> Vec<ReleasedFragment> {
+        /// Bounds how long the change feed waits for the history's lock.
+        const MAX_STEP_DELTA_COUNT: usize = 128;
+        self.old_indexes.lock().retain(|index| index.last_used_at.lock().elapsed() < retention);
+        let index = self.head_index.load_full();
+        // A key index that is being built needs the deltas since the start of the build.
+        let Ok(_key_build_guard) =
+            index.as_ref().map(|index| index.key_build_lock.try_lock()).transpose()
+        else {
+            return Vec::new();
+        };
+        let expiry_ms = now_ms.saturating_sub(retention.as_millis() as u64);
+        let oldest_version = loop {
+            let mut state = self.state.lock();
+            let oldest_version = state.history.get_oldest_version();
+            let (delta_count, delta_bytes) = (state.history.iter_deltas_after(oldest_version))
+                .take(MAX_STEP_DELTA_COUNT)
+                .take_while(|delta| delta.timestamp_ms < expiry_ms)
+                .fold((0, 0), |(count, bytes), delta| {
+                    (count + 1, bytes + estimate_delta_bytes(delta))
+                });
+            if delta_count == 0 || state.is_index_updating {
+                break oldest_version;
+            }
+            state.history.truncate_before(Version(oldest_version.0 + delta_count));
+            state.delta_bytes -= delta_bytes;
+            parking_lot::MutexGuard::unlock_fair(state);
+        };
+        let is_expired = |index: &&Arc<SharedRowIndex>| {
+            index
+                .try_read()
+                .is_some_and(|index| index.locator.get_oldest_version() < oldest_version)
+        };
+        (index.as_ref().filter(is_expired))
+            .and_then(|index| index.try_write(|index| index.truncate_before(oldest_version)))
+            .unwrap_or_default()
+    }
+
+    /// An estimate of the memory of the table's history and indexes.
+    pub(crate) async fn measure_memory_bytes(&self) -> u64 {
+        let mut size_bytes = {
+            let state = self.state.lock();
+            state.delta_bytes + state.history.get_head().fragments.len() * FRAGMENT_BYTES
+        };
+        for index in self.list_old_indexes().into_iter().chain(self.head_index.load_full()) {
+            size_bytes += index.read(|index| index.get_size_bytes()).await;
+        }
+        size_bytes as u64
+    }
+}
+
+pub(super) fn estimate_history_bytes(history: &TableHistory) -> usize {
+    history.iter_deltas_after(Version(0)).map(|delta| estimate_delta_bytes(delta)).sum()
+}
+
+pub(super) fn estimate_delta_bytes(delta: &Delta) -> usize {
+    let change = &delta.change;
+    let estimate_fragment_bytes = |fragment: &Fragment| {
+        let run_count = fragment.row_ids.iter_ranges().len();
+        FRAGMENT_BYTES + 3 * run_count * LIST_ENTRY_BYTES
+    };
+    let fragments = change.added_fragments.iter().map(|state| &state.fragment);
+    DELTA_BYTES
+        + (change.written_keys.len() + change.deleted_rows.len()) * LIST_ENTRY_BYTES
+        + fragments.map(|fragment| estimate_fragment_bytes(fragment)).sum::<usize>()
+}
