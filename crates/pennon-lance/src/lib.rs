@@ -12,6 +12,7 @@ mod names;
 mod read;
 mod source;
 mod transaction;
+mod translate;
 
 pub use definition::{TableSchema, build_definition};
 pub use encode::{FileEncoder, encode_file};
@@ -24,3 +25,7 @@ pub use manifest::generate_manifest;
 pub use names::*;
 pub use read::{get_column_ranges, read_fragment, take_fragment_rows};
 pub use source::FileSource;
+pub use translate::{
+    HistoryTranslator, RowTransaction, TableSource, TranslatedCommit, check_unique_keys,
+    translate_manifest, translate_row_transaction,
+};

@@ -1,0 +1,152 @@
+//! The difference between two states.
+
+use std::sync::Arc;
+
+use pennon_core::{
+    Change, DeletedRow, Deletions, FragmentState, Result, RowAddress, TableState, ensure,
+};
+use roaring::{RoaringBitmap, RoaringTreemap};
+
+/// A commit that writes or deletes more rows lists neither rows nor keys. It then conflicts with
+/// every write in flight, but its catalog record stays small.
+pub(super) const MAX_ROW_LEVEL_ROW_COUNT: u64 = 100_000;
+
+/// The change from `parent` to `state`, by whole fragments. It renames the generated deletion files
+/// that `state` restores, since the version that named them may expire first.
+pub(super) fn compute_change(parent: &TableState, state: &mut TableState) -> Change {
+    let mut added_fragments = Vec::new();
+    for (id, new) in &state.fragments.clone() {
+        let old = parent.fragments.get(id);
+        if old.is_some_and(|old| old.fragment == new.fragment && is_same_deletions(old, new)) {
+            continue;
+        }
+        let mut new = new.clone();
+        if !old.is_some_and(|old| is_same_deletions(old, &new))
+            && let Some(deletions) = &mut new.deletions
+        {
+            *deletions = Arc::new(Deletions { version: state.version, ..(**deletions).clone() });
+        }
+        state.fragments.insert(*id, new.clone());
+        added_fragments.push(new);
+    }
+    let removed_ids = parent.fragments.keys().filter(|id| !state.fragments.contains_key(*id));
+    Change {
+        removed_fragment_ids: removed_ids.copied().collect(),
+        added_fragments,
+        definition: (parent.definition != state.definition).then(|| state.definition.clone()),
+        indices: (parent.indices != state.indices).then(|| state.indices.clone()),
+        next_fragment_id: state.next_fragment_id,
+        next_row_id: state.next_row_id,
+        ..Change::default()
+    }
+}
+
+fn is_same_deletions(old: &FragmentState, new: &FragmentState) -> bool {
+    match (&old.deletions, &new.deletions) {
+        (Some(old), Some(new)) => Arc::ptr_eq(old, new) || old == new,
+        (old, new) => old.is_none() && new.is_none(),
+    }
+}
+
+/// The offsets that are live in `old` and deleted in `new`. With no `new`, all the live offsets.
+pub(super) fn find_deleted_offsets(
+    old: &FragmentState,
+    new: Option<&RoaringBitmap>,
+) -> RoaringBitmap {
+    let mut offsets = new.cloned().unwrap_or_else(|| {
+        let mut all_offsets = RoaringBitmap::new();
+        all_offsets.insert_range(0..old.fragment.physical_row_count);
+        all_offsets
+    });
+    if let Some(deletions) = &old.deletions {
+        offsets -= &deletions.offsets;
+    }
+    offsets
+}
+
+/// `offsets` must be within the fragment.
+pub(super) fn iter_rows(
+    state: &FragmentState,
+    offsets: RoaringBitmap,
+) -> impl Iterator<Item = DeletedRow> {
+    let fragment = &state.fragment;
+    offsets.into_iter().filter_map(|offset| {
+        let address = RowAddress { fragment_id: fragment.id, offset };
+        Some(DeletedRow { row_id: fragment.row_ids.get_row_id(offset)?, address })
+    })
+}
+
+/// The rows of `parent` that `change` deletes or moves, in the fragments that it changes.
+fn iter_released_rows(parent: &TableState, change: &Change) -> impl Iterator<Item = DeletedRow> {
+    let removed = change.removed_fragment_ids.iter().map(|id| (&parent.fragments[id], None));
+    let replaced = change.added_fragments.iter().filter_map(|new| {
+        let old = parent.fragments.get(&new.fragment.id)?;
+        if old.fragment.row_ids != new.fragment.row_ids {
+            return Some((old, None));
+        }
+        Some((old, Some(&new.deletions.as_ref()?.offsets)))
+    });
+    removed.chain(replaced).flat_map(|(old, new)| iter_rows(old, find_deleted_offsets(old, new)))
+}
+
+/// The rows that `change` deletes, in address order for each fragment. `None` if the change is not
+/// just a few deleted rows and new fragments.
+pub(super) fn list_deleted_rows(
+    parent: &TableState,
+    state: &TableState,
+    change: &Change,
+) -> Option<Vec<DeletedRow>> {
+    let mut new_row_count = 0;
+    for new in &change.added_fragments {
+        match parent.fragments.get(&new.fragment.id) {
+            Some(old) if old.fragment != new.fragment => return None,
+            Some(_) => {}
+            None => new_row_count += u64::from(new.fragment.physical_row_count),
+        }
+    }
+    let has_keys = state.definition.primary_key.is_some();
+    if parent.definition.schema_hash != state.definition.schema_hash
+        || has_keys && new_row_count > MAX_ROW_LEVEL_ROW_COUNT
+    {
+        return None;
+    }
+    let max_row_count = MAX_ROW_LEVEL_ROW_COUNT as usize;
+    let rows: Vec<_> = iter_released_rows(parent, change).take(max_row_count + 1).collect();
+    (rows.len() <= max_row_count).then_some(rows)
+}
+
+/// Checks that each new row has an unused id, or that of a row which the commit deletes.
+pub(super) fn check_row_ids(
+    parent: &TableState,
+    state: &TableState,
+    change: &Change,
+) -> Result<()> {
+    let (mut row_ids, mut row_count) = (RoaringTreemap::new(), 0);
+    for new in &change.added_fragments {
+        let old = parent.fragments.get(&new.fragment.id);
+        if old.is_some_and(|old| old.fragment.row_ids == new.fragment.row_ids) {
+            continue;
+        }
+        row_count += u64::from(new.get_live_row_count());
+        match new.deletions {
+            Some(_) => row_ids.extend(new.iter_live_rows().map(|(_, row_id)| row_id.0)),
+            None => new.fragment.row_ids.iter_ranges().for_each(|range| {
+                row_ids.insert_range(range);
+            }),
+        }
+    }
+    ensure!(row_ids.len() == row_count, InvalidInput, "two new rows have the same row id");
+    row_ids.remove_range(parent.next_row_id..state.next_row_id);
+    if !row_ids.is_empty() {
+        iter_released_rows(parent, change).for_each(|row| {
+            row_ids.remove(row.row_id.0);
+        });
+    }
+    ensure!(
+        row_ids.is_empty(),
+        InvalidInput,
+        "a new row has the id {}, which is neither newly assigned nor that of a row that the commit replaces",
+        row_ids.min().unwrap_or_default()
+    );
+    Ok(())
+}

@@ -1,0 +1,77 @@
+//! The manifests of an existing table to its history.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use lance_table::format::pb;
+use pennon_core::{Delta, Operation, Result, TableState, TransactionId, Version, ensure};
+
+use super::{
+    TableSource,
+    change::compute_change,
+    fragments::{FragmentTranslator, Trust},
+    parse::ParsedManifest,
+};
+use crate::TableSchema;
+
+/// Translates the manifests of a table in ascending order of version.
+pub struct HistoryTranslator {
+    source: Arc<dyn TableSource>,
+    state: TableState,
+    /// The fragments of the last manifest. An unchanged one is not read again.
+    messages: Vec<pb::DataFragment>,
+}
+
+impl HistoryTranslator {
+    pub fn new(source: Arc<dyn TableSource>) -> Self {
+        let state = TableState::new_uncommitted(source.get_table_id());
+        Self { source, state, messages: Vec::new() }
+    }
+
+    /// The state of the last manifest.
+    pub fn get_state(&self) -> &TableState {
+        &self.state
+    }
+
+    /// Returns the delta from the last manifest. It applies only if `version` is the next one.
+    pub async fn translate_next(
+        &mut self,
+        version: Version,
+        manifest_file: &Bytes,
+    ) -> Result<Delta> {
+        let manifest = ParsedManifest::parse(manifest_file)?;
+        let parent = &self.state;
+        let mut state = manifest.build_empty_state(parent)?;
+        ensure!(state.version == version, InvalidInput, "the file holds version {}", state.version);
+        // Unique in the table, and older than any id that the catalog accepts.
+        state.transaction_id = TransactionId::new(0, version.0.into());
+        if state.definition.has_stable_row_ids != parent.definition.has_stable_row_ids {
+            self.messages.clear();
+        }
+        let schema = TableSchema::new(&state.definition)?;
+        let translator =
+            FragmentTranslator::new(&state, &schema, self.source.clone(), Trust::Registered);
+        state.fragments =
+            translator.translate_all(parent, &self.messages, &manifest.message.fragments).await?;
+        let transaction = match manifest.message.transaction_file.as_str() {
+            name if manifest.transaction.is_empty() && !name.is_empty() && !name.contains('/') => {
+                match self.source.read_object(&format!("_transactions/{name}")).await {
+                    Err(error) if error.kind == pennon_core::ErrorKind::NotFound => Bytes::new(),
+                    result => result?,
+                }
+            }
+            _ => manifest.transaction,
+        };
+        let delta = Delta {
+            change: compute_change(parent, &mut state),
+            table_id: state.table_id,
+            version,
+            transaction_id: state.transaction_id,
+            parent_transaction_id: parent.transaction_id,
+            timestamp_ms: state.timestamp_ms,
+            operation: Operation::Lance { transaction, is_row_level: false },
+        };
+        (self.state, self.messages) = (state, manifest.message.fragments);
+        Ok(delta)
+    }
+}

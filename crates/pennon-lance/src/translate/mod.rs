@@ -1,0 +1,148 @@
+//! The manifests of Lance clients to deltas.
+//!
+//! A manifest is first translated to a whole [`TableState`], reusing the fragments that it shares
+//! with its parent, and the delta is the difference of the two states. The translation therefore
+//! does not depend on the operation. The transaction only limits what the difference may be.
+
+mod change;
+mod fragments;
+mod history;
+mod keys;
+mod parse;
+mod permissions;
+mod rebase;
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+pub use history::HistoryTranslator;
+pub use keys::check_unique_keys;
+use pennon_core::{
+    DeletedRow, FragmentId, Intent, KeyList, Result, TableState, Version, ensure, error,
+    format_key, layout::FileNamer,
+};
+pub use rebase::{RowTransaction, translate_row_transaction};
+
+use self::{
+    change::{check_row_ids, compute_change, list_deleted_rows},
+    fragments::{FragmentTranslator, Trust},
+    parse::ParsedManifest,
+    permissions::{Base, Permissions},
+};
+use crate::{FileSource, TableSchema, manifest::build_state_message};
+
+/// Reads the objects and versions of one table. Paths are relative to the table's location.
+#[async_trait]
+pub trait TableSource: FileSource {
+    fn get_file_namer(&self) -> &FileNamer;
+    async fn read_object(&self, path: &str) -> Result<Bytes>;
+    async fn get_object_size(&self, path: &str) -> Result<u64>;
+    async fn get_table_state(&self, version: Version) -> Result<TableState>;
+}
+
+/// A commit that is valid, provided that it passes [`Self::check_existing_rows`].
+pub struct TranslatedCommit {
+    pub intent: Intent,
+    /// The keys to look up in the table before the commit.
+    pub new_keys: KeyList,
+    /// The rows that may have one of `new_keys`.
+    released_rows: ReleasedRows,
+}
+
+enum ReleasedRows {
+    /// The rows that are not live in `state`, and those of the fragments whose keys were read.
+    AbsentFrom { state: TableState, read_fragment_ids: Vec<FragmentId> },
+    /// Sorted by row id.
+    Listed(Vec<DeletedRow>),
+}
+
+impl TranslatedCommit {
+    /// `existing_rows` holds the live row, if any, that has each of `new_keys` before the commit.
+    pub fn check_existing_rows(&self, existing_rows: &[Option<DeletedRow>]) -> Result<()> {
+        let is_released = |row: &DeletedRow| match &self.released_rows {
+            ReleasedRows::Listed(rows) => {
+                rows.binary_search_by_key(&row.row_id, |row| row.row_id).is_ok()
+            }
+            ReleasedRows::AbsentFrom { state, read_fragment_ids } => {
+                let fragment = state.fragments.get(&row.address.fragment_id);
+                fragment.is_none_or(|fragment| fragment.is_deleted(row.address.offset))
+                    || read_fragment_ids.binary_search(&row.address.fragment_id).is_ok()
+            }
+        };
+        let mut rows = self.new_keys.iter().zip(existing_rows);
+        match rows.find(|(_, row)| row.is_some_and(|row| !is_released(&row))) {
+            Some((key, _)) => {
+                Err(error!(DuplicateKey, "a row with primary key {} exists", format_key(key)))
+            }
+            None => Ok(()),
+        }
+    }
+}
+
+/// Translates and checks the manifest file that a Lance client built on `parent`.
+pub async fn translate_manifest(
+    parent: &TableState,
+    manifest_file: Bytes,
+    source: Arc<dyn TableSource>,
+) -> Result<TranslatedCommit> {
+    let manifest = ParsedManifest::parse(&manifest_file)?;
+    let (version, expected_version) = (manifest.message.version, parent.version.get_next());
+    ensure!(
+        version == expected_version.0,
+        InvalidInput,
+        "the manifest is of version {version}, but is committed as version {expected_version}"
+    );
+    let permissions = Permissions::from_transaction(&manifest.transaction)?;
+    let base = match permissions.base {
+        Base::Parent => parent.clone(),
+        Base::Empty => TableState::new_uncommitted(parent.table_id),
+        Base::Restored(version) => source.get_table_state(version).await?,
+    };
+    let base_messages = build_state_message(&base, source.get_file_namer())?.fragments;
+    let mut state = manifest.build_empty_state(parent)?;
+    permissions.check_definition(&base, &state)?;
+    permissions.check_fragment_messages(&base_messages, &manifest.message.fragments)?;
+    let schema = TableSchema::new(&state.definition)?;
+    let translator = FragmentTranslator::new(&state, &schema, source.clone(), Trust::Untrusted);
+    state.fragments =
+        translator.translate_all(&base, &base_messages, &manifest.message.fragments).await?;
+    permissions.check_state(&base, &state, parent.next_fragment_id)?;
+
+    let mut change = compute_change(parent, &mut state);
+    let is_restore = matches!(permissions.base, Base::Restored(_));
+    if state.definition.has_stable_row_ids && !is_restore {
+        check_row_ids(parent, &state, &change)?;
+    }
+    let mut deleted_rows = match permissions.base {
+        Base::Parent => list_deleted_rows(parent, &state, &change),
+        _ => None,
+    };
+    // A restored version had unique keys.
+    let mut written = keys::WrittenKeys::default();
+    if !is_restore {
+        written = keys::read_written_keys(&base, &state, &schema, &source).await?;
+    }
+    if let Some(rows) = &deleted_rows {
+        let new_fragments = written.fragment_ids.iter().map(|id| &state.fragments[id]);
+        let row_ids = new_fragments.flat_map(|new| new.iter_live_rows()).map(|row| row.1).collect();
+        match keys::list_changed_keys(parent, rows, &written.keys, row_ids, &schema, &source)
+            .await?
+        {
+            Some(keys) => change.written_keys = keys,
+            None => deleted_rows = None,
+        }
+    }
+    let is_row_level = deleted_rows.is_some();
+    if let Some(rows) = deleted_rows {
+        change.deleted_rows = rows;
+        change.removed_fragment_ids.clear();
+    }
+    let keeps_other_rows = written.fragment_ids.len() < state.fragments.len();
+    let (parent_version, transaction) = (parent.version, manifest.transaction);
+    Ok(TranslatedCommit {
+        intent: Intent::Lance { parent_version, change, transaction, is_row_level },
+        new_keys: if keeps_other_rows { written.keys } else { KeyList::default() },
+        released_rows: ReleasedRows::AbsentFrom { state, read_fragment_ids: written.fragment_ids },
+    })
+}

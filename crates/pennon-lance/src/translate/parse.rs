@@ -1,0 +1,76 @@
+//! Manifest files to their messages.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use lance_table::format::{MAGIC, pb};
+use pennon_core::{FragmentId, Result, TableState, Version, ensure, error};
+use prost::Message;
+
+use crate::{definition::extract_definition, error::Context, index::translate_index};
+
+pub(super) struct ParsedManifest {
+    pub message: pb::Manifest,
+    indices: Vec<pb::IndexMetadata>,
+    /// Empty if the transaction is not inline.
+    pub transaction: Bytes,
+}
+
+impl ParsedManifest {
+    pub fn parse(file: &Bytes) -> Result<Self> {
+        let footer = file.last_chunk::<16>().filter(|footer| footer.ends_with(MAGIC));
+        let offset = footer.and_then(|footer| footer.first_chunk()).ok_or_else(|| {
+            error!(InvalidInput, "the manifest file does not end with Lance's magic number")
+        })?;
+        let read_section = |offset: u64| {
+            let section = file.get(offset as usize..).and_then(<[u8]>::split_first_chunk);
+            section
+                .and_then(|(length, bytes)| bytes.get(..u32::from_le_bytes(*length) as usize))
+                .ok_or_else(|| {
+                    error!(InvalidInput, "the manifest file has no section at offset {offset}")
+                })
+        };
+        let message =
+            pb::Manifest::decode(file.slice_ref(read_section(u64::from_le_bytes(*offset))?))
+                .or_invalid("cannot decode the manifest")?;
+        let index_section = message.index_section.map(read_section).transpose()?;
+        let indices = pb::IndexSection::decode(index_section.unwrap_or_default())
+            .or_invalid("cannot decode the manifest's indexes")?
+            .indices;
+        let transaction_offset =
+            message.transaction_section.or(message.transaction_section_deprecated);
+        let transaction = transaction_offset.map(read_section).transpose()?.unwrap_or_default();
+        // A copy, because a delta must not keep the whole file in memory.
+        Ok(Self { transaction: Bytes::copy_from_slice(transaction), message, indices })
+    }
+
+    /// The manifest's state without its fragments. It never lowers the counters of `parent`.
+    pub fn build_empty_state(&self, parent: &TableState) -> Result<TableState> {
+        let message = &self.message;
+        let definition = extract_definition(message)?;
+        let indices = self.indices.iter();
+        let indices = indices.map(|index| translate_index(index, definition.has_stable_row_ids));
+        let fragment_ids = message.fragments.iter().map(|fragment| fragment.id);
+        let max_fragment_id = fragment_ids.chain(message.max_fragment_id.map(u64::from)).max();
+        ensure!(
+            max_fragment_id.is_none_or(|id| id < u32::MAX.into()),
+            InvalidInput,
+            "a fragment id is not below {}",
+            u32::MAX
+        );
+        let next_fragment_id = FragmentId(max_fragment_id.map_or(0, |id| id as u32 + 1));
+        ensure!(message.next_row_id < 1 << 63, InvalidInput, "the next row id is not below 2^63");
+        let timestamp = message.timestamp.unwrap_or_default();
+        let timestamp_ms = timestamp.seconds.saturating_mul(1000).max(0) as u64
+            + timestamp.nanos.max(0) as u64 / 1_000_000;
+        Ok(TableState {
+            version: Version(message.version),
+            timestamp_ms: timestamp_ms.max(parent.timestamp_ms),
+            indices: Arc::new(indices.collect::<Result<_>>()?),
+            definition: Arc::new(definition),
+            next_fragment_id: next_fragment_id.max(parent.next_fragment_id),
+            next_row_id: message.next_row_id.max(parent.next_row_id),
+            ..TableState::new_uncommitted(parent.table_id)
+        })
+    }
+}

@@ -1,0 +1,311 @@
+//! What a transaction allows its manifest to change.
+
+use std::collections::HashSet;
+
+use lance_table::{
+    format::{
+        pb::{self, transaction::Operation},
+        pb_actions::action::Action,
+    },
+    system_index::{frag_reuse::FRAG_REUSE_INDEX_NAME, mem_wal::MEM_WAL_INDEX_NAME},
+};
+use pennon_core::{FragmentId, Result, TableState, Version, ensure, error};
+use prost::Message;
+
+use super::fragments::find_message;
+use crate::{definition::decode_definition, error::Context};
+
+/// The version that a manifest is compared with.
+#[derive(Clone, Copy, Default)]
+pub(super) enum Base {
+    #[default]
+    Parent,
+    Empty,
+    Restored(Version),
+}
+
+#[derive(Default)]
+pub(super) struct Permissions {
+    pub base: Base,
+    operation_name: &'static str,
+    data_file_paths: HashSet<String>,
+    deletion_file_ids: HashSet<u64>,
+    removed_fragment_ids: HashSet<u64>,
+    index_uuids: HashSet<Vec<u8>>,
+    can_add_fragments: bool,
+    /// Compaction reserves the ids of its fragments in an earlier version.
+    can_use_reserved_fragment_ids: bool,
+    /// Whether an existing fragment may lose files or columns.
+    can_replace_columns: bool,
+    can_change_schema: bool,
+    can_change_config: bool,
+}
+
+impl Permissions {
+    pub fn from_transaction(transaction: &[u8]) -> Result<Self> {
+        ensure!(
+            !transaction.is_empty(),
+            Unsupported,
+            "the manifest holds no transaction: the Lance client is too old, or the transaction exceeds Lance's limit of 20 MiB"
+        );
+        let transaction =
+            pb::Transaction::decode(transaction).or_invalid("cannot decode the transaction")?;
+        let operation = transaction.operation.ok_or_else(|| {
+            error!(Unsupported, "the transaction's operation is unknown to this version of Pennon")
+        })?;
+        let mut permissions = Self::default();
+        permissions.operation_name = permissions.allow_operation(operation)?;
+        Ok(permissions)
+    }
+
+    /// Returns the operation's name.
+    fn allow_operation(&mut self, operation: Operation) -> Result<&'static str> {
+        let refuse = |name| Err(error!(Unsupported, "the Lance operation {name} is not supported"));
+        Ok(match operation {
+            Operation::Append(append) => {
+                self.allow_new_fragments(append.fragments);
+                "Append"
+            }
+            Operation::Delete(delete) => {
+                delete.updated_fragments.iter().for_each(|fragment| self.allow_deletions(fragment));
+                self.removed_fragment_ids.extend(delete.deleted_fragment_ids);
+                "Delete"
+            }
+            Operation::Update(update) => {
+                self.allow_new_fragments(update.new_fragments);
+                self.allow_new_fragments(update.updated_fragments);
+                self.removed_fragment_ids.extend(update.removed_fragment_ids);
+                self.can_replace_columns = true;
+                "Update"
+            }
+            Operation::Overwrite(overwrite) => {
+                self.allow_new_fragments(overwrite.fragments);
+                self.base = Base::Empty;
+                // Older clients start the ids at 0 again.
+                self.can_use_reserved_fragment_ids = true;
+                (self.can_change_schema, self.can_change_config) = (true, true);
+                "Overwrite"
+            }
+            Operation::Rewrite(rewrite) => {
+                let groups = rewrite
+                    .groups
+                    .into_iter()
+                    .map(|group| (group.old_fragments, group.new_fragments));
+                for (old_fragments, new_fragments) in
+                    groups.chain([(rewrite.old_fragments, rewrite.new_fragments)])
+                {
+                    self.removed_fragment_ids
+                        .extend(old_fragments.iter().map(|fragment| fragment.id));
+                    self.allow_new_fragments(new_fragments);
+                }
+                self.allow_indices(rewrite.rewritten_indices.into_iter().map(|index| index.new_id));
+                self.can_use_reserved_fragment_ids = true;
+                "Rewrite"
+            }
+            Operation::CreateIndex(create) => {
+                self.allow_indices(create.new_indices.into_iter().map(|index| index.uuid));
+                "CreateIndex"
+            }
+            Operation::Merge(merge) => {
+                self.allow_new_fragments(merge.fragments);
+                (self.can_replace_columns, self.can_change_schema) = (true, true);
+                "Merge"
+            }
+            Operation::Project(_) => {
+                (self.can_replace_columns, self.can_change_schema) = (true, true);
+                "Project"
+            }
+            Operation::DataReplacement(replacement) => {
+                let files = replacement.replacements.into_iter().flat_map(|group| group.new_file);
+                self.data_file_paths.extend(files.map(|file| file.path));
+                self.can_replace_columns = true;
+                "DataReplacement"
+            }
+            Operation::UpdateConfig(_) => {
+                (self.can_change_schema, self.can_change_config) = (true, true);
+                "UpdateConfig"
+            }
+            Operation::Restore(restore) => {
+                self.base = Base::Restored(Version(restore.version));
+                "Restore"
+            }
+            Operation::ReserveFragments(_) => "ReserveFragments",
+            Operation::CompositeOperation(composite) => {
+                let mut actions = composite.steps.into_iter().flat_map(|step| step.actions);
+                actions.try_for_each(|action| self.allow_action(action.action))?;
+                "CompositeOperation"
+            }
+            Operation::Clone(_) => return refuse("Clone"),
+            Operation::UpdateBases(_) => return refuse("UpdateBases"),
+            Operation::DataOverlay(_) => return refuse("DataOverlay"),
+            Operation::UpdateMemWalState(_) => return refuse("UpdateMemWalState"),
+        })
+    }
+
+    fn allow_action(&mut self, action: Option<Action>) -> Result<()> {
+        use lance_table::format::pb_actions::r#ref::Kind::Committed;
+        match action {
+            Some(Action::AddFragment(_)) => {
+                (self.can_add_fragments, self.can_use_reserved_fragment_ids) = (true, true);
+            }
+            Some(Action::AddDataFile(add)) => {
+                self.data_file_paths.extend(add.file.map(|file| file.path))
+            }
+            Some(Action::SetDeletionFile(set)) => {
+                self.deletion_file_ids.extend(set.deletion_file.map(|file| file.id))
+            }
+            Some(Action::RemoveFragment(remove)) => {
+                if let Some(Committed(id)) = remove.fragment.and_then(|fragment| fragment.kind) {
+                    self.removed_fragment_ids.insert(id);
+                }
+            }
+            Some(Action::TombstoneFieldData(_)) => self.can_replace_columns = true,
+            Some(Action::AddField(_) | Action::AlterField(_) | Action::DropField(_)) => {
+                (self.can_replace_columns, self.can_change_schema) = (true, true);
+            }
+            Some(Action::ConfigUpdate(_)) => {
+                (self.can_change_schema, self.can_change_config) = (true, true)
+            }
+            Some(Action::AddIndexSegment(add)) => self.allow_indices([add.uuid]),
+            Some(Action::ResetTable(_)) => self.base = Base::Empty,
+            Some(
+                Action::AddBase(_) | Action::AddOverlays(_) | Action::UpdateCompactedSsTables(_),
+            )
+            | None => {
+                return Err(error!(Unsupported, "an action of the transaction is not supported"));
+            }
+            Some(_) => {}
+        }
+        Ok(())
+    }
+
+    fn allow_new_fragments(&mut self, fragments: Vec<pb::DataFragment>) {
+        self.can_add_fragments = true;
+        for fragment in fragments {
+            self.allow_deletions(&fragment);
+            self.data_file_paths.extend(fragment.files.into_iter().map(|file| file.path));
+        }
+    }
+
+    fn allow_deletions(&mut self, fragment: &pb::DataFragment) {
+        let Some(file) = &fragment.deletion_file else { return };
+        self.deletion_file_ids.insert(file.id);
+        // Lance drops a fragment whose deletion file holds all its rows.
+        if file.num_deleted_rows == fragment.physical_rows {
+            self.removed_fragment_ids.insert(fragment.id);
+        }
+    }
+
+    fn allow_indices(&mut self, uuids: impl IntoIterator<Item = Option<pb::Uuid>>) {
+        self.index_uuids.extend(uuids.into_iter().flatten().map(|uuid| uuid.uuid));
+    }
+
+    fn require(&self, is_allowed: bool, describe_change: impl FnOnce() -> String) -> Result<()> {
+        ensure!(
+            is_allowed,
+            InvalidInput,
+            "the manifest {}, which its {} transaction does not allow",
+            describe_change(),
+            self.operation_name
+        );
+        Ok(())
+    }
+
+    /// Checks the schema, the configuration and the indexes.
+    pub fn check_definition(&self, base: &TableState, state: &TableState) -> Result<()> {
+        let (old, new) = (&base.definition, &state.definition);
+        let is_new_table = base.version < Version::FIRST;
+        self.require(self.can_change_schema || old.schema_hash == new.schema_hash, || {
+            "changes the schema".into()
+        })?;
+        self.require(is_new_table || old.has_stable_row_ids == new.has_stable_row_ids, || {
+            "turns stable row ids on or off".into()
+        })?;
+        let (old, new) = (decode_definition(old)?, decode_definition(new)?);
+        let is_config_kept = old.config == new.config && old.table_metadata == new.table_metadata;
+        self.require(self.can_change_config || is_config_kept, || {
+            "changes the configuration".into()
+        })?;
+        for index in state.indices.iter() {
+            ensure!(
+                index.name != MEM_WAL_INDEX_NAME,
+                Unsupported,
+                "Lance's MemWAL is not supported"
+            );
+            // A Rewrite message does not hold the fragment reuse index that it adds.
+            let is_allowed = index.name == FRAG_REUSE_INDEX_NAME
+                || self.index_uuids.contains(index.uuid.as_bytes().as_slice())
+                || base.indices.iter().any(|old| old.uuid == index.uuid);
+            self.require(is_allowed, || format!("adds index {:?}", index.name))?;
+        }
+        Ok(())
+    }
+
+    /// Checks the names of data files, before any file is read. Both lists are sorted by id.
+    pub fn check_fragment_messages(
+        &self,
+        base_messages: &[pb::DataFragment],
+        messages: &[pb::DataFragment],
+    ) -> Result<()> {
+        for message in messages {
+            let base_message = find_message(base_messages, message.id);
+            let base_files = base_message.map_or(&[][..], |message| &message.files);
+            for pb::DataFile { path, .. } in &message.files {
+                let is_kept = base_files.iter().any(|file| &file.path == path);
+                self.require(is_kept || self.data_file_paths.contains(path), || {
+                    format!("adds data file {path:?} to fragment {}", message.id)
+                })?;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn check_state(
+        &self,
+        base: &TableState,
+        state: &TableState,
+        first_unused_id: FragmentId,
+    ) -> Result<()> {
+        for id in base.fragments.keys().filter(|id| !state.fragments.contains_key(*id)) {
+            self.require(self.removed_fragment_ids.contains(&id.0.into()), || {
+                format!("removes fragment {id}")
+            })?;
+        }
+        for (id, new) in &state.fragments {
+            let Some(old) = base.fragments.get(id) else {
+                self.require(self.can_add_fragments, || format!("adds fragment {id}"))?;
+                self.require(*id >= first_unused_id || self.can_use_reserved_fragment_ids, || {
+                    format!("reuses the fragment id {id}")
+                })?;
+                continue;
+            };
+            if old.fragment != new.fragment {
+                self.require(old.fragment.row_ids == new.fragment.row_ids, || {
+                    format!("changes the rows of fragment {id}")
+                })?;
+                let keeps_files =
+                    old.fragment.files.iter().all(|file| new.fragment.files.contains(file));
+                self.require(keeps_files || self.can_replace_columns, || {
+                    format!("removes or changes a data file of fragment {id}")
+                })?;
+            }
+            let (old_count, new_count) = (old.get_live_row_count(), new.get_live_row_count());
+            if old.deletions != new.deletions {
+                let keeps_deletions = old.deletions.as_ref().is_none_or(|old| {
+                    new.deletions.as_ref().is_some_and(|new| old.offsets.is_subset(&new.offsets))
+                });
+                self.require(keeps_deletions, || format!("undeletes a row of fragment {id}"))?;
+                let file = new
+                    .deletions
+                    .as_deref()
+                    .map(crate::fragment::build_deletion_message)
+                    .transpose()?;
+                let is_named = file.is_some_and(|file| self.deletion_file_ids.contains(&file.id));
+                self.require(old_count == new_count || is_named, || {
+                    format!("deletes rows of fragment {id}")
+                })?;
+            }
+        }
+        Ok(())
+    }
+}
