@@ -49,3 +49,7 @@ def scan_and_check_take(table: RemoteTable, dataset: lance.LanceDataset) -> pa.T
     taken = table.take(row_ids=scanned["_rowid"].to_pylist(), version=dataset.version)
     assert taken.select(scanned.column_names).to_pylist() == scanned.to_pylist()
     return scanned
+
+
+def upsert_rows(dataset: lance.LanceDataset, rows: pa.Table) -> None:
+    dataset.merge_insert("id").when_matched_update_all().when_not_matched_insert_all().execute(rows)

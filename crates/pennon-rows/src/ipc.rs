@@ -21,22 +21,63 @@ const MAX_BUFFERLESS_LENGTH: u64 = 1 << 16;
 
 /// Parses and validates untrusted input. The arrays share the memory of `stream` where aligned.
 pub fn read_ipc_stream(stream: Bytes) -> Result<(SchemaRef, Vec<RecordBatch>)> {
-    check_declared_sizes(&stream)?;
-    // Arrow's decoder panics on some malformed schemas and buffer ranges.
-    catch_unwind(std::panic::AssertUnwindSafe(|| decode_stream(stream)))
-        .unwrap_or_else(|_| Err(ArrowError::IpcError("a message is malformed".into())))
-        .map_err(|error| error!(InvalidInput, "the data is not a valid Arrow IPC stream: {error}"))
+    let mut decoder = IpcStreamDecoder::default();
+    let batches = decoder.decode_messages(stream)?;
+    Ok((decoder.finish()?, batches))
 }
 
-fn decode_stream(stream: Bytes) -> Result<(SchemaRef, Vec<RecordBatch>), ArrowError> {
-    let (mut decoder, mut buffer) = (StreamDecoder::new(), Buffer::from(stream));
-    let mut batches = Vec::new();
-    while !buffer.is_empty() {
-        batches.extend(decoder.decode(&mut buffer)?);
+/// As [`read_ipc_stream`], for a stream that arrives in pieces.
+#[derive(Default)]
+pub struct IpcStreamDecoder(StreamDecoder);
+
+impl IpcStreamDecoder {
+    /// The size of the message that `prefix` starts with. A result above the length of `prefix`
+    /// is a lower bound.
+    pub fn measure_message(prefix: &[u8]) -> Result<usize> {
+        let mut remainder = prefix;
+        let Some(header_length) = split_header_length(&mut remainder) else {
+            return Ok(prefix.len() + 1);
+        };
+        let header_end = prefix.len() - remainder.len() + header_length;
+        match remainder.get(..header_length) {
+            None | Some([]) => Ok(header_end),
+            Some(header) => {
+                let message = root_as_message(header).map_err(build_stream_error)?;
+                Ok(header_end.saturating_add(message.bodyLength() as usize))
+            }
+        }
     }
-    decoder.finish()?;
-    let schema = decoder.schema().ok_or(ArrowError::IpcError("it has no schema".into()))?;
-    Ok((schema, batches))
+
+    /// `messages` must end at the end of a message.
+    pub fn decode_messages(&mut self, messages: Bytes) -> Result<Vec<RecordBatch>> {
+        check_declared_sizes(&messages)?;
+        let decode = || {
+            let (mut buffer, mut batches) = (Buffer::from(messages), Vec::new());
+            while !buffer.is_empty() {
+                batches.extend(self.0.decode(&mut buffer)?);
+            }
+            Ok(batches)
+        };
+        // Arrow's decoder panics on some malformed schemas and buffer ranges.
+        catch_unwind(std::panic::AssertUnwindSafe(decode))
+            .unwrap_or_else(|_| Err(ArrowError::IpcError("a message is malformed".into())))
+            .map_err(build_stream_error)
+    }
+
+    /// Known once the message after the schema has been decoded.
+    pub fn get_schema(&self) -> Option<SchemaRef> {
+        self.0.schema()
+    }
+
+    /// Checks that the stream is complete.
+    pub fn finish(&mut self) -> Result<SchemaRef> {
+        self.0.finish().map_err(build_stream_error)?;
+        self.get_schema().ok_or_else(|| build_stream_error("it has no schema"))
+    }
+}
+
+fn build_stream_error(cause: impl std::fmt::Display) -> pennon_core::Error {
+    error!(InvalidInput, "the data is not a valid Arrow IPC stream: {cause}")
 }
 
 /// Refuses a small stream that declares large arrays, before anything is allocated for them.
@@ -75,15 +116,19 @@ fn check_declared_sizes(mut stream: &[u8]) -> Result<()> {
 fn split_message<'a>(
     stream: &mut &'a [u8],
 ) -> Option<(Option<arrow::ipc::RecordBatch<'a>>, &'a [u8])> {
-    const CONTINUATION_MARKER: u32 = u32::MAX;
-    let header_length = match split_u32(stream)? {
-        CONTINUATION_MARKER => split_u32(stream)?,
-        length => length,
-    };
-    let message = root_as_message(stream.split_off(..header_length as usize)?).ok()?;
+    let header_length = split_header_length(stream)?;
+    let message = root_as_message(stream.split_off(..header_length)?).ok()?;
     let body = stream.split_off(..message.bodyLength() as usize)?;
     let dictionary_batch = || message.header_as_dictionary_batch()?.data();
     Some((message.header_as_record_batch().or_else(dictionary_batch), body))
+}
+
+fn split_header_length(stream: &mut &[u8]) -> Option<usize> {
+    const CONTINUATION_MARKER: u32 = u32::MAX;
+    match split_u32(stream)? {
+        CONTINUATION_MARKER => Some(split_u32(stream)? as usize),
+        length => Some(length as usize),
+    }
 }
 
 /// With no batches, the stream holds only the schema.

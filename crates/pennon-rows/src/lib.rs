@@ -23,5 +23,5 @@ mod layout;
 
 pub use codec::{EncodedRows, Projection, RowCodec};
 pub use conform::conform_batch;
-pub use ipc::{MAX_DECOMPRESSED_BYTES, read_ipc_stream, write_ipc_stream};
+pub use ipc::{IpcStreamDecoder, MAX_DECOMPRESSED_BYTES, read_ipc_stream, write_ipc_stream};
 pub use keys::{encode_keys, is_key_type};
