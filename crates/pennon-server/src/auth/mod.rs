@@ -4,6 +4,11 @@
 //! the key. A [`Principal`] holds no grant: each check reads the current metadata, so revoking a
 //! key also stops its open connections and its gateway credentials.
 
+mod commands;
+mod credentials;
+
+pub use commands::{execute_command, list_api_keys};
+pub use credentials::GatewayCredentials;
 use pennon_core::{ApiKeyHash, ClusterMetadata, Grant, Permission, Result, TableName};
 use pennon_core::{ensure, error};
 

@@ -1,0 +1,136 @@
+//! Manifests, deletion files and tag files, generated from the catalog's state.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use pennon_cache::{Admission, Extent, ExtentKey};
+use pennon_core::{
+    Deletions, ErrorKind, FragmentId, Result, TableId, TableInfo, Version, error, layout::FileNamer,
+};
+use pennon_lance::{format_manifest_name, generate_deletion_file, generate_manifest};
+use pennon_proto::{catalog::VersionRange, service::VersionSelector};
+use serde::{Deserialize, Serialize};
+
+use super::path::VERSIONS_DIRECTORY;
+use crate::Node;
+
+pub fn get_manifest_key(info: &TableInfo, version: Version) -> String {
+    format!("{}/{VERSIONS_DIRECTORY}{}", info.location, format_manifest_name(version))
+}
+
+pub async fn get_manifest(node: &Arc<Node>, table_id: TableId, version: Version) -> Result<Bytes> {
+    let generate = |node: Arc<Node>| async move {
+        let table = node.open_table(table_id).await?;
+        node.resolve_version(&table, VersionSelector::Pinned(version)).await?;
+        let state = node.get_table_state(&table, version).await?;
+        let delta = match table.get_history().get_delta(version) {
+            Some(delta) => Some(delta.clone()),
+            // The oldest version of a registered table has no delta.
+            None => ignore_missing_version(node.catalog.get_delta(table_id, version).await)?,
+        };
+        let namer = FileNamer::new(&node.config.cluster_secret, table_id);
+        generate_manifest(&state, delta.as_deref(), &namer)
+    };
+    load_cached_file(node, format!("manifest {table_id} {version}"), generate).await
+}
+
+pub(super) async fn get_deletion_file(
+    node: &Arc<Node>,
+    table_id: TableId,
+    fragment_id: FragmentId,
+    version: Version,
+) -> Result<Bytes> {
+    let generate = |node: Arc<Node>| async move {
+        let deletions = find_deletions(&node, table_id, fragment_id, version).await?;
+        Ok(generate_deletion_file(&deletions))
+    };
+    load_cached_file(node, format!("deletions {table_id} {fragment_id} {version}"), generate).await
+}
+
+/// The deletions that `version` gave to a fragment. That version may have expired while later
+/// ones still name the file: the first retained version after it then does, or, after a restore,
+/// the head or a tagged version.
+async fn find_deletions(
+    node: &Arc<Node>,
+    table_id: TableId,
+    fragment_id: FragmentId,
+    version: Version,
+) -> Result<Arc<Deletions>> {
+    let table = &node.open_table(table_id).await?;
+    let find_at = |candidate| async move {
+        let state = async {
+            node.resolve_version(table, VersionSelector::Pinned(candidate)).await?;
+            node.get_table_state(table, candidate).await
+        };
+        let deletions = ignore_missing_version(state.await)?
+            .and_then(|state| state.fragments.get(&fragment_id)?.deletions.clone());
+        Result::Ok(deletions.filter(|deletions| deletions.version == version))
+    };
+    for candidate in [table.get_version(), version] {
+        if let Some(deletions) = find_at(candidate).await? {
+            return Ok(deletions);
+        }
+    }
+    let range = VersionRange { after: Some(version), limit: 1, is_descending: false };
+    let next_versions = node.catalog.list_versions(table_id, range).await?;
+    let tags =
+        node.catalog.read_metadata(|metadata| Some(metadata.tables.get(&table_id)?.tags.clone()));
+    let tagged_versions = tags.into_iter().flatten().map(|(_, tagged_version)| tagged_version);
+    let candidates: Vec<_> =
+        next_versions.iter().map(|info| info.version).chain(tagged_versions).collect();
+    for candidate in candidates.into_iter().filter(|candidate| *candidate > version) {
+        if let Some(deletions) = find_at(candidate).await? {
+            return Ok(deletions);
+        }
+    }
+    Err(error!(
+        NotFound,
+        "no retained version has the deletions of fragment {fragment_id} at version {version}"
+    ))
+}
+
+fn ignore_missing_version<T>(result: Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(error) if error.kind == ErrorKind::VersionNotFound => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+/// A generated file depends only on `identity`, and on the build that generates it.
+async fn load_cached_file<F: Future<Output = Result<Bytes>> + Send + 'static>(
+    node: &Arc<Node>,
+    identity: String,
+    generate: impl FnOnce(Arc<Node>) -> F,
+) -> Result<Bytes> {
+    const CONTEXT: &str = concat!("pennon generated file ", env!("CARGO_PKG_VERSION"));
+    let hash = blake3::derive_key(
+        CONTEXT,
+        format!("{identity} {}", node.config.cluster_secret).as_bytes(),
+    );
+    let key = ExtentKey(u128::from_le_bytes(std::array::from_fn(|index| hash[index])));
+    let load_extent = || {
+        let file = generate(node.clone());
+        async move { Ok(Extent::from_chunks(file.await?, usize::MAX)) }
+    };
+    Ok(node.cache.get_or_load(key, Admission::Scan, load_extent).await?.get_data().clone())
+}
+
+/// The contents of a file in `_refs/tags/`.
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub(super) struct TagFile {
+    pub branch: Option<String>,
+    pub version: Version,
+    #[serde(default)]
+    pub manifest_size: usize,
+    #[serde(default)]
+    pub metadata: serde_json::Map<String, serde_json::Value>,
+}
+
+pub(super) async fn get_tag_file(node: &Arc<Node>, info: &TableInfo, tag: &str) -> Result<Bytes> {
+    let version =
+        *info.tags.get(tag).ok_or_else(|| error!(NotFound, "tag {tag:?} does not exist"))?;
+    let manifest_size = get_manifest(node, info.id, version).await?.len();
+    let file = TagFile { branch: None, version, manifest_size, metadata: Default::default() };
+    Ok(serde_json::to_vec(&file).expect("a tag must encode as JSON").into())
+}

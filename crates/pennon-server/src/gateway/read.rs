@@ -1,0 +1,102 @@
+//! GET and HEAD.
+
+use std::{ops::Range, sync::Arc};
+
+use bytes::Bytes;
+use futures::{Stream, StreamExt, stream};
+use pennon_core::{DataFile, ErrorKind, Result, TableInfo, error, layout::FileNamer};
+use pennon_store::Priority;
+
+use super::{
+    ObjectPath,
+    generated::{get_deletion_file, get_manifest, get_tag_file},
+    session::Session,
+};
+use crate::Node;
+
+/// A response is read in chunks of this size, aligned in the object.
+const CHUNK_BYTES: u64 = 2 << 20;
+const CHUNK_COUNT_IN_FLIGHT: usize = 4;
+
+#[derive(Clone)]
+enum Contents {
+    Generated(Bytes),
+    DataFile(Arc<TableInfo>, DataFile),
+    Stored(Arc<str>),
+}
+
+#[derive(Clone)]
+pub(super) struct Object {
+    node: Arc<Node>,
+    contents: Contents,
+    pub size_bytes: u64,
+}
+
+impl Object {
+    pub async fn open(session: &Session, key: &str) -> Result<Self> {
+        let Session { node, info, .. } = session;
+        let from_bytes = |bytes: Bytes| (bytes.len() as u64, Contents::Generated(bytes));
+        let open_stored =
+            || async { Ok((node.get_object_size(key).await?, Contents::Stored(key.into()))) };
+        let (size_bytes, contents) = match session.parse_path(key)? {
+            ObjectPath::Manifest(version) => {
+                from_bytes(get_manifest(node, info.id, version).await?)
+            }
+            ObjectPath::Tag(tag) => {
+                from_bytes(get_tag_file(node, &*session.read_current_info().await?, tag).await?)
+            }
+            ObjectPath::StagedManifest(_) | ObjectPath::Reserved => {
+                return Err(error!(NotFound, "{key:?} does not exist"));
+            }
+            ObjectPath::GeneratedDeletionFile(fragment_id, version) => {
+                match get_deletion_file(node, info.id, fragment_id, version).await {
+                    // A table that was deregistered and registered again names exported files.
+                    Err(error) if error.kind == ErrorKind::NotFound => open_stored().await?,
+                    file => from_bytes(file?),
+                }
+            }
+            ObjectPath::GeneratedDataFile(name) => {
+                match FileNamer::new(&node.config.cluster_secret, info.id).parse_file_name(name)? {
+                    (id, location, Some(size_bytes)) => {
+                        let file =
+                            DataFile { id, location, size_bytes, lance_metadata: Bytes::new() };
+                        (size_bytes, Contents::DataFile(info.clone(), file))
+                    }
+                    _ => open_stored().await?,
+                }
+            }
+            ObjectPath::Transaction | ObjectPath::ClientFile | ObjectPath::ReadOnlyFile => {
+                open_stored().await?
+            }
+        };
+        Ok(Self { node: node.clone(), contents, size_bytes })
+    }
+
+    /// `range` must be within the object.
+    pub fn stream_range(self, range: Range<u64>) -> impl Stream<Item = Result<Bytes>> + Send {
+        let chunk_starts =
+            (range.start / CHUNK_BYTES * CHUNK_BYTES..range.end).step_by(CHUNK_BYTES as usize);
+        stream::iter(chunk_starts)
+            .map(move |start| {
+                self.clone().read_range(start.max(range.start)..range.end.min(start + CHUNK_BYTES))
+            })
+            .buffered(CHUNK_COUNT_IN_FLIGHT)
+    }
+
+    async fn read_range(self, range: Range<u64>) -> Result<Bytes> {
+        match &self.contents {
+            Contents::Generated(bytes) => Ok(bytes.slice(range.start as usize..range.end as usize)),
+            Contents::DataFile(info, file) => {
+                self.node.read_file(info, file, range, Priority::Demand).await
+            }
+            Contents::Stored(key) => {
+                self.node.read_object(key, self.size_bytes, range, Priority::Demand).await
+            }
+        }
+    }
+}
+
+/// A key and a size identify an object, since only tags change and nothing caches those.
+pub(super) fn compute_e_tag(key: &str, size_bytes: u64) -> String {
+    format!("{:.16}-{size_bytes}", blake3::hash(key.as_bytes()).to_hex().as_str())
+}

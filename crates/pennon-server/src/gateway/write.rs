@@ -1,0 +1,146 @@
+//! PUT, multipart uploads and DELETE: each goes to the catalog, creates a new object, or is refused.
+
+use bytes::Bytes;
+use pennon_core::{Error, ErrorKind, Result, Version, ensure, error};
+use pennon_proto::catalog::Command;
+use pennon_store::Priority;
+
+use super::{
+    ObjectPath, generated::TagFile, path::format_staging_e_tag, read::compute_e_tag,
+    session::Session,
+};
+use crate::stock::{StagedManifest, commit_staged_manifests, stage_manifest};
+
+/// The limit on one PUT or one part, and on a manifest.
+pub(super) const MAX_UPLOAD_BYTES: usize = 128 << 20;
+
+/// Returns the ETag. `is_create_only` is `If-None-Match: *`.
+pub(super) async fn put_object(
+    session: &Session,
+    key: &str,
+    data: Bytes,
+    is_create_only: bool,
+) -> Result<String> {
+    let (node, handle) = (&session.node, session.get_writer()?);
+    let e_tag = compute_e_tag(key, data.len() as u64);
+    let describe_manifest = |version: Version, key: String| StagedManifest {
+        table_id: session.info.id,
+        version,
+        key,
+        node_id: node.info.id,
+    };
+    match session.parse_path(key)? {
+        ObjectPath::StagedManifest(version) => {
+            stage_manifest(node, handle, &describe_manifest(version, key.into()), data).await?;
+            return Ok(format_staging_e_tag(node.info.id));
+        }
+        // A client that was opened without the namespace commits by creating the final manifest.
+        ObjectPath::Manifest(version) => {
+            let staged = describe_manifest(version, format!("{key}-{}", uuid::Uuid::new_v4()));
+            stage_manifest(node, handle, &staged, data).await?;
+            commit_staged_manifests(node, vec![staged]).await?;
+        }
+        ObjectPath::Tag(tag) => put_tag(session, tag, &data, is_create_only).await?,
+        ObjectPath::Transaction => {}
+        ObjectPath::ClientFile => {
+            node.store.put_if_absent(key, data.clone(), Priority::Demand).await.map_err(
+                |error| {
+                    if error.kind == ErrorKind::AlreadyExists {
+                        build_overwrite_error(key)
+                    } else {
+                        error
+                    }
+                },
+            )?;
+            node.fill_byte_pages(key, data).await;
+            handle.record_upload(node, key);
+        }
+        _ => return Err(build_unwritable_error(key)),
+    }
+    Ok(e_tag)
+}
+
+async fn put_tag(session: &Session, tag: &str, data: &[u8], is_create_only: bool) -> Result<()> {
+    let TagFile { branch, version, metadata, .. } = serde_json::from_slice(data)
+        .map_err(|cause| error!(InvalidInput, "the file of tag {tag:?} is malformed: {cause}"))?;
+    ensure!(branch.is_none(), Unsupported, "branches are not supported");
+    ensure!(metadata.is_empty(), Unsupported, "tag metadata is not supported");
+    let (table_id, tag) = (session.info.id, tag.to_owned());
+    let command =
+        match is_create_only || !session.read_current_info().await?.tags.contains_key(&tag) {
+            true => Command::CreateTag { table_id, tag, version },
+            false => Command::UpdateTag { table_id, tag, version },
+        };
+    session.node.catalog.execute(command).await.map(drop)
+}
+
+/// Checks that the caller may upload `key` in parts.
+pub(super) fn check_multipart_key(session: &Session, key: &str) -> Result<()> {
+    session.get_writer()?;
+    match session.parse_path(key)? {
+        ObjectPath::ClientFile | ObjectPath::StagedManifest(_) | ObjectPath::Transaction => Ok(()),
+        _ => Err(build_unwritable_error(key)),
+    }
+}
+
+/// Returns the ETag.
+pub(super) async fn complete_upload(
+    session: &Session,
+    key: &str,
+    upload_id: &str,
+    part_e_tags: Vec<String>,
+) -> Result<String> {
+    check_multipart_key(session, key)?;
+    let (node, store) = (&session.node, &session.node.store);
+    match store.head(key, Priority::Demand).await {
+        Err(error) if error.kind == ErrorKind::NotFound => {}
+        Err(error) => return Err(error),
+        Ok(_) => return Err(build_overwrite_error(key)),
+    }
+    store.complete_multipart(key, upload_id, part_e_tags, Priority::Demand).await?;
+    let size_bytes = node.get_object_size(key).await?;
+    if !matches!(session.parse_path(key)?, ObjectPath::StagedManifest(_)) {
+        session.get_writer()?.record_upload(node, key);
+        return Ok(compute_e_tag(key, size_bytes));
+    }
+    let manifest = async {
+        ensure!(
+            size_bytes <= MAX_UPLOAD_BYTES as u64,
+            LimitExceeded,
+            "the manifest has {size_bytes} bytes, and the limit is {MAX_UPLOAD_BYTES}"
+        );
+        store.get(key, Priority::Demand).await
+    };
+    let manifest = manifest.await;
+    store.delete_many(&[key.to_owned()], Priority::Demand).await?;
+    put_object(session, key, manifest?, false).await
+}
+
+/// Deletes only tags. A client also removes the files of its failed commit: those requests
+/// succeed, and leave the files to Pennon's cleanup, which knows what versions need.
+pub(super) async fn delete_object(session: &Session, key: &str) -> Result<()> {
+    let handle = session.get_writer()?;
+    match session.parse_path(key)? {
+        ObjectPath::Tag(tag) => {
+            let command = Command::DeleteTag { table_id: session.info.id, tag: tag.into() };
+            session.node.catalog.execute(command).await.map(drop)
+        }
+        ObjectPath::StagedManifest(_) | ObjectPath::Transaction => Ok(()),
+        ObjectPath::ClientFile if handle.has_uncommitted_upload(key) => Ok(()),
+        _ => Err(error!(
+            PermissionDenied,
+            "{key:?} cannot be deleted: Pennon removes old versions and their files itself, after the table's retention period"
+        )),
+    }
+}
+
+fn build_overwrite_error(key: &str) -> Error {
+    error!(AlreadyExists, "{key:?} exists, and objects cannot be overwritten")
+}
+
+fn build_unwritable_error(key: &str) -> Error {
+    error!(
+        PermissionDenied,
+        "{key:?} cannot be written: the gateway accepts new data, deletion and index files, manifests and tags, but no branches or detached versions"
+    )
+}

@@ -1,0 +1,81 @@
+//! Accepts HTTP/1.1 connections, with optional TLS.
+
+use std::{sync::Arc, time::Duration};
+
+use axum::{Router, serve::Listener};
+use hyper::server::conn::http1;
+use hyper_util::{
+    rt::{TokioIo, TokioTimer},
+    service::TowerToHyperService,
+};
+use pennon_proto::transport::BoxStream;
+use tokio::{
+    net::{TcpListener, TcpStream},
+    sync::Semaphore,
+    time::timeout,
+};
+use tokio_rustls::TlsAcceptor;
+use tokio_util::{sync::CancellationToken, task::TaskTracker};
+
+/// A connection past this number is closed at once.
+const MAX_CONNECTION_COUNT: usize = 16_384;
+const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Also the timeout of an idle connection. Clients close theirs sooner, so none finds it closed.
+const HEADER_TIMEOUT: Duration = Duration::from_secs(120);
+const MAX_CONNECTION_BUFFER_BYTES: usize = 128 << 10;
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub(super) async fn accept_connections(
+    mut listener: TcpListener,
+    tls: Option<TlsAcceptor>,
+    router: Router,
+    shutdown: CancellationToken,
+) {
+    let permits = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
+    let tasks = TaskTracker::new();
+    // Axum's `accept` waits and retries after an error such as running out of file descriptors.
+    while let Some((stream, address)) =
+        shutdown.run_until_cancelled(Listener::accept(&mut listener)).await
+    {
+        let Ok(permit) = permits.clone().try_acquire_owned() else {
+            metrics::counter!("pennon_http_refused_connections_total").increment(1);
+            continue;
+        };
+        let connection = serve_connection(stream, tls.clone(), router.clone(), shutdown.clone());
+        tasks.spawn(async move {
+            if let Err(error) = connection.await {
+                tracing::debug!(%address, %error, "closed an HTTP connection");
+            }
+            drop(permit);
+        });
+    }
+    drop(listener);
+    tasks.close();
+    if timeout(DRAIN_TIMEOUT, tasks.wait()).await.is_err() {
+        tracing::warn!(connection_count = tasks.len(), "stopping with HTTP requests in flight");
+    }
+}
+
+async fn serve_connection(
+    stream: TcpStream,
+    tls: Option<TlsAcceptor>,
+    router: Router,
+    shutdown: CancellationToken,
+) -> Result<(), axum::BoxError> {
+    stream.set_nodelay(true)?;
+    let stream: BoxStream = match tls {
+        Some(acceptor) => Box::new(timeout(TLS_HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await??),
+        None => Box::new(stream),
+    };
+    let connection = http1::Builder::new()
+        .timer(TokioTimer::new())
+        .header_read_timeout(HEADER_TIMEOUT)
+        .max_buf_size(MAX_CONNECTION_BUFFER_BYTES)
+        .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router));
+    tokio::pin!(connection);
+    if let Some(result) = shutdown.run_until_cancelled(connection.as_mut()).await {
+        return Ok(result?);
+    }
+    connection.as_mut().graceful_shutdown();
+    Ok(connection.await?)
+}
