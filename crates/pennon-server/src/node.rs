@@ -65,7 +65,7 @@ impl Node {
         let node = Arc::new(Self {
             peers: Peers::new(&config, catalog.clone())?,
             background: BackgroundRuntime::start()?,
-            writes: Default::default(),
+            writes: crate::write::WriteState::new(store.clone(), config.memory_bytes),
             stock: Default::default(),
             tables: TableRegistry::default(),
             admission: AdmissionControl::new(config.memory_bytes),

@@ -35,6 +35,8 @@ pub mod method {
     pub const RECORD_GATEWAY_READER: u8 = 70;
     /// A table id to whether the node has built the table's key index.
     pub const HAS_KEY_INDEX: u8 = 71;
+    /// A `WriteRequest` to its `CommitResult`.
+    pub const FORWARD_WRITE: u8 = 80;
     /// Served by `stock::handle_peer_request`.
     pub const STOCK: u8 = 95;
 }

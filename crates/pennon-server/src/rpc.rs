@@ -218,6 +218,11 @@ async fn handle_peer_method(node: &Arc<Node>, method: u8, body: Bytes) -> Result
                 None => encode_message(&false),
             }
         }
+        FORWARD_WRITE => {
+            let (node, request) = (node.clone(), decode_message(&body)?);
+            let write = async move { write::write_rows(&node, request).await };
+            encode_message(&transport::run_detached(write).await?)
+        }
         STOCK => stock::handle_peer_request(node, body).await.map(Body::from),
         _ => Err(error!(Unsupported, "method {method} is not served by a cache node")),
     }

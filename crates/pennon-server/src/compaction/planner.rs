@@ -1,0 +1,221 @@
+//! Chooses the fragments of a table to merge.
+
+use std::collections::BTreeMap;
+
+use foldhash::HashSet;
+use pennon_core::{FileLocation, FragmentId, FragmentState, TableState};
+
+/// A merge that nothing forces makes its largest source at least this many times larger, so a row
+/// is rewritten once for each such factor of growth.
+const GROWTH_FACTOR: u64 = 8;
+/// A merge that nothing forces waits for this many sources, to share its store write, unless the
+/// output reaches `MIN_OUTPUT_BYTES`.
+const MIN_SOURCE_COUNT: usize = 32;
+const MIN_OUTPUT_BYTES: u64 = 4 << 20;
+const MAX_SOURCE_COUNT: usize = 4096;
+const MAX_OUTPUT_ROW_COUNT: u64 = 1 << 20;
+/// A fragment below this size joins any merge: rewriting it costs less than keeping it.
+const TINY_FRAGMENT_BYTES: u64 = 64 << 10;
+/// A file leaves its shared object at this age, so that the object can be deleted.
+const MAX_SHARED_FILE_AGE_MS: u64 = 60_000;
+/// The deleted share of a fragment that forces a rewrite.
+const MAX_DELETED_SHARE: f64 = 0.4;
+/// The same, in a table that has had no commit for `IDLE_TIME_MS`.
+const MAX_IDLE_DELETED_SHARE: f64 = 0.1;
+const IDLE_TIME_MS: u64 = 300_000;
+/// An index of row addresses keeps its coverage of a fragment with this many live rows.
+const MIN_ADDRESS_INDEXED_ROW_COUNT: u32 = 1024;
+
+/// Fragments to merge into one.
+pub struct CompactionPlan {
+    pub sources: Vec<FragmentState>,
+    pub estimated_bytes: u64,
+}
+
+struct Candidate<'a> {
+    state: &'a FragmentState,
+    live_bytes: u64,
+    is_shared: bool,
+    is_forced: bool,
+}
+
+/// The next merge among the fragments that are not in `excluded_ids`.
+pub fn plan_compaction(
+    table: &TableState,
+    excluded_ids: &HashSet<FragmentId>,
+    max_output_bytes: u64,
+    now_ms: u64,
+) -> Option<CompactionPlan> {
+    // Without stable row ids, a merge would change the ids that readers hold.
+    if !table.definition.has_stable_row_ids {
+        return None;
+    }
+    let is_idle = now_ms.saturating_sub(table.timestamp_ms) >= IDLE_TIME_MS;
+    let max_deleted_share = if is_idle { MAX_IDLE_DELETED_SHARE } else { MAX_DELETED_SHARE };
+    // Fragments merge only with those that the same indexes of row ids cover.
+    let mut groups: BTreeMap<Vec<usize>, Vec<Candidate>> = BTreeMap::new();
+    for (id, state) in &table.fragments {
+        let fragment = &state.fragment;
+        if excluded_ids.contains(id) || !fragment.lance_metadata.is_empty() {
+            continue;
+        }
+        let live_row_count = state.get_live_row_count();
+        let live_share = f64::from(live_row_count) / f64::from(fragment.physical_row_count.max(1));
+        let (address_indexes, row_id_indexes): (Vec<usize>, Vec<usize>) = (0..table.indices.len())
+            .filter(|&index| {
+                table.indices[index].fragment_ids.as_ref().is_some_and(|ids| ids.contains(id.0))
+            })
+            .partition(|&index| table.indices[index].stores_row_addresses);
+        if !address_indexes.is_empty()
+            && live_row_count >= MIN_ADDRESS_INDEXED_ROW_COUNT
+            && live_share > 0.5
+        {
+            continue;
+        }
+        let shared_file =
+            fragment.files.iter().find(|file| matches!(file.location, FileLocation::Shared { .. }));
+        let is_overdue = shared_file.is_some_and(|file| {
+            now_ms.saturating_sub(file.id.get_timestamp_ms()) >= MAX_SHARED_FILE_AGE_MS
+        });
+        groups.entry(row_id_indexes).or_default().push(Candidate {
+            state,
+            live_bytes: (fragment.get_size_bytes() as f64 * live_share) as u64,
+            is_shared: shared_file.is_some(),
+            is_forced: is_overdue || 1.0 - live_share >= max_deleted_share,
+        });
+    }
+    groups.into_values().find_map(|candidates| plan_group(candidates, max_output_bytes))
+}
+
+fn plan_group(mut candidates: Vec<Candidate>, max_output_bytes: u64) -> Option<CompactionPlan> {
+    let is_required = |candidate: &Candidate| {
+        candidate.is_forced || candidate.is_shared || candidate.live_bytes < TINY_FRAGMENT_BYTES
+    };
+    candidates.sort_by_key(|candidate| {
+        (!candidate.is_forced, !is_required(candidate), candidate.live_bytes)
+    });
+    // The longest prefix that fits the output and is worth writing.
+    let mut best_prefix = None;
+    let (mut total_bytes, mut total_row_count) = (0, 0);
+    for (index, candidate) in candidates.iter().enumerate().take(MAX_SOURCE_COUNT) {
+        total_bytes += candidate.live_bytes;
+        total_row_count += u64::from(candidate.state.get_live_row_count());
+        if index > 0 && (total_bytes > max_output_bytes || total_row_count > MAX_OUTPUT_ROW_COUNT) {
+            break;
+        }
+        let is_due = candidates[0].is_forced
+            || index + 1 >= MIN_SOURCE_COUNT
+            || total_bytes >= MIN_OUTPUT_BYTES;
+        if is_due && (is_required(candidate) || candidate.live_bytes * GROWTH_FACTOR <= total_bytes)
+        {
+            best_prefix = Some((index + 1, total_bytes));
+        }
+    }
+    let (source_count, estimated_bytes) = best_prefix?;
+    let sources =
+        candidates[..source_count].iter().map(|candidate| candidate.state.clone()).collect();
+    Some(CompactionPlan { sources, estimated_bytes })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use bytes::Bytes;
+    use pennon_core::*;
+
+    use super::*;
+
+    const ROW_BYTES: u64 = 4300;
+
+    fn create_table() -> TableState {
+        let mut table = TableState::new_uncommitted(TableId(1));
+        Arc::make_mut(&mut table.definition).has_stable_row_ids = true;
+        table
+    }
+
+    fn add_fragment(table: &mut TableState, row_count: u32, is_shared: bool, now_ms: u64) {
+        let id = table.next_fragment_id;
+        table.next_fragment_id.0 += 1;
+        let location = match is_shared {
+            true => FileLocation::Shared { object_id: SharedObjectId::default(), offset: 0 },
+            false => FileLocation::Standalone,
+        };
+        let size_bytes = u64::from(row_count) * ROW_BYTES;
+        let file = DataFile {
+            id: FileId::new(now_ms, 0),
+            location,
+            size_bytes,
+            lance_metadata: Bytes::new(),
+        };
+        let fragment = Arc::new(Fragment {
+            id,
+            physical_row_count: row_count,
+            files: vec![file],
+            row_ids: RowIdSequence::default(),
+            lineage: Lineage::default(),
+            lance_metadata: Bytes::new(),
+        });
+        table.fragments.insert(id, FragmentState { fragment, deletions: None });
+    }
+
+    fn plan_source_ids(table: &TableState, now_ms: u64) -> Vec<u32> {
+        let plan = plan_compaction(table, &HashSet::default(), 128 << 20, now_ms);
+        plan.iter().flat_map(|plan| &plan.sources).map(|state| state.fragment.id.0).collect()
+    }
+
+    fn add_index(table: &mut TableState, fragment_ids: &[u32], stores_row_addresses: bool) {
+        Arc::make_mut(&mut table.indices).push(Index {
+            uuid: uuid::Uuid::nil(),
+            name: "index".into(),
+            fragment_ids: Some(fragment_ids.iter().copied().collect()),
+            stores_row_addresses,
+            lance_metadata: Bytes::new(),
+        });
+    }
+
+    #[test]
+    fn small_commits_leave_few_fragments_at_bounded_write_amplification() {
+        let mut table = create_table();
+        let (commit_count, mut rewritten_row_count) = (20_000, 0);
+        for now_ms in 0..commit_count {
+            add_fragment(&mut table, 4, true, now_ms);
+            let source_ids = plan_source_ids(&table, now_ms);
+            if !source_ids.is_empty() {
+                let sources = source_ids.iter().map(|&id| table.fragments.remove(&FragmentId(id)));
+                let row_count: u32 = sources.map(|state| state.unwrap().get_live_row_count()).sum();
+                add_fragment(&mut table, row_count, false, now_ms);
+                rewritten_row_count += u64::from(row_count);
+            }
+            assert!(table.fragments.len() < 64);
+        }
+        assert!(rewritten_row_count < 4 * commit_count * 4, "{rewritten_row_count}");
+    }
+
+    #[test]
+    fn idle_table_releases_its_shared_files_and_deleted_rows() {
+        let mut table = create_table();
+        add_fragment(&mut table, 1000, false, 0);
+        add_fragment(&mut table, 1, true, 0);
+        let deletions = Deletions {
+            offsets: (0..200).collect(),
+            version: Version(1),
+            lance_metadata: Bytes::new(),
+        };
+        table.fragments[&FragmentId(0)].deletions = Some(Arc::new(deletions));
+        assert_eq!(plan_source_ids(&table, 0), [0; 0]);
+        assert_eq!(plan_source_ids(&table, MAX_SHARED_FILE_AGE_MS), [1]);
+        assert_eq!(plan_source_ids(&table, IDLE_TIME_MS), [1, 0]);
+    }
+
+    #[test]
+    fn merge_respects_index_coverage() {
+        let mut table = create_table();
+        for row_count in [1, 2, 3, 2000] {
+            add_fragment(&mut table, row_count, true, 0);
+        }
+        add_index(&mut table, &[0], false);
+        add_index(&mut table, &[1, 3], true);
+        assert_eq!(plan_source_ids(&table, MAX_SHARED_FILE_AGE_MS), [1, 2]);
+    }
+}
