@@ -1,15 +1,142 @@
-//! Load generator, fault driver and history checker.
+//! Load generator, fault driver and history checker. `docs/benchmarks.md` is its manual.
+//!
+//! A run has one coordinator ([`run`]), which also does all commits, and any number of
+//! single-threaded [`worker`] processes, which do the fetches. [`generator`] defines the data and
+//! the traffic, and [`check`] the correctness rules.
 
-use std::process::ExitCode;
+mod capacity;
+mod check;
+mod clock;
+mod comparison;
+mod deployment;
+mod generator;
+mod latency;
+mod overload;
+mod peers;
+mod protocol;
+mod report;
+mod run;
+mod service;
+mod statistics;
+mod worker;
+mod workload;
+
+use std::{
+    net::SocketAddr,
+    path::{Path, PathBuf},
+    process::ExitCode,
+};
+
+use anyhow::{Context, Result, bail};
+use tokio::{
+    runtime::Builder,
+    signal::unix::{SignalKind, signal},
+    task::LocalSet,
+};
 
 /// The subcommands of `pennon bench`.
 #[derive(Debug, clap::Subcommand)]
 pub enum BenchCommand {
-    /// Runs a workload
-    Run,
+    /// Runs a workload, checks every answer, and exits with 0 only if it passes
+    Run(RunArguments),
+    /// Finds the highest rate at which a workload passes
+    Capacity(capacity::CapacityArguments),
+    /// Compares fetches with Valkey's MGET and with a bare gather-and-send server
+    Peers(comparison::ComparisonArguments),
+    /// Offers twice the capacity, and measures the answered rate and the recovery
+    Overload(overload::OverloadArguments),
+    /// Sends fetches for a `bench run --listen` on another machine
+    Worker(worker::WorkerArguments),
+    #[command(hide = true)]
+    BareServer {
+        #[arg(long)]
+        address: SocketAddr,
+    },
+}
+
+#[derive(Debug, clap::Args)]
+pub struct RunArguments {
+    /// Writes the report as an HTML page with charts over time
+    #[arg(long, value_name = "OUT")]
+    html: Option<PathBuf>,
+    /// Lets only the correctness rules decide the exit code
+    #[arg(long)]
+    correctness_only: bool,
+    #[command(flatten)]
+    workload: run::WorkloadArguments,
+}
+
+/// The result of a subcommand that ran to its end.
+enum Verdict {
+    Passed,
+    Failed,
+}
+
+impl Verdict {
+    fn save_json(
+        path: Option<&Path>,
+        report: &impl serde::Serialize,
+        has_passed: bool,
+    ) -> Result<Self> {
+        if let Some(path) = path {
+            write_output(path, &serde_json::to_string_pretty(report)?)?;
+        }
+        Ok(if has_passed { Self::Passed } else { Self::Failed })
+    }
+}
+
+fn write_output(path: &Path, contents: &str) -> Result<()> {
+    std::fs::write(path, contents).with_context(|| format!("cannot write {}", path.display()))
 }
 
 /// Runs a subcommand on runtimes of its own. Call it outside any Tokio runtime.
-pub fn run_command(_command: BenchCommand) -> anyhow::Result<ExitCode> {
-    todo!()
+pub fn run_command(command: BenchCommand) -> Result<ExitCode> {
+    pennon_dev::raise_open_file_limit()?;
+    let is_single_threaded =
+        matches!(command, BenchCommand::Worker(_) | BenchCommand::BareServer { .. });
+    let mut builder = if is_single_threaded {
+        Builder::new_current_thread()
+    } else {
+        Builder::new_multi_thread()
+    };
+    builder.worker_threads((deployment::get_core_count() / 8).max(2));
+    let runtime = builder.enable_all().build()?;
+    // After a signal, dropping the subcommand stops its processes and deletes its data.
+    let verdict = LocalSet::new().block_on(&runtime, async {
+        let (mut interrupt, mut terminate) =
+            (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+        tokio::select! {
+            verdict = tokio::task::spawn_local(execute_command(command)) => verdict?,
+            _ = interrupt.recv() => bail!("interrupted"),
+            _ = terminate.recv() => bail!("terminated"),
+        }
+    });
+    Ok(match verdict? {
+        Verdict::Passed => ExitCode::SUCCESS,
+        Verdict::Failed => ExitCode::FAILURE,
+    })
+}
+
+async fn execute_command(command: BenchCommand) -> Result<Verdict> {
+    match command {
+        BenchCommand::Run(arguments) => {
+            let report = arguments.workload.run_workload().await?;
+            println!("{report}");
+            if let Some(path) = &arguments.html {
+                write_output(path, &report.render_html())?;
+            }
+            let has_passed =
+                if arguments.correctness_only { report.is_correct } else { report.passed };
+            Verdict::save_json(arguments.workload.json.as_deref(), &report, has_passed)
+        }
+        BenchCommand::Capacity(arguments) => capacity::find_capacity(&arguments).await,
+        BenchCommand::Peers(arguments) => comparison::compare_servers(&arguments).await,
+        BenchCommand::Overload(arguments) => overload::measure_overload(&arguments).await,
+        BenchCommand::Worker(arguments) => {
+            worker::run_worker(arguments).await.map(|()| Verdict::Passed)
+        }
+        BenchCommand::BareServer { address } => {
+            peers::serve_rows(address).await.map(|()| Verdict::Passed)
+        }
+    }
 }

@@ -1,0 +1,250 @@
+//! Rules 1 to 3, and the linearizability of `latest`.
+
+use std::{collections::VecDeque, num::NonZeroU64, sync::Arc};
+
+use pennon_core::Version;
+use pennon_rows::RowCodec;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{Rule, TableModel, Violations};
+use crate::{
+    generator::{Generation, Generator, mix_bits, read_edges},
+    workload::Columns,
+};
+
+/// A latest answer without a commit that is this old violates rule 3.
+const MAX_STALENESS_S: f64 = 1.0;
+/// A latest answer without a commit that is this old counts as infinitely slow.
+const MAX_TIMED_STALENESS_S: f64 = 0.1;
+
+/// A hash of the checked parts of a row, or `None` if the row is absent.
+pub type Fingerprint = Option<NonZeroU64>;
+
+/// Reduces received and expected rows to comparable fingerprints.
+pub struct RowVerifier {
+    generator: Arc<Generator>,
+    /// Indexed by [`Columns`].
+    codecs: [RowCodec; 3],
+}
+
+/// The fingerprint of a malformed row. Those of other rows are odd.
+const MALFORMED: Fingerprint = NonZeroU64::new(2);
+
+fn fold_column(state: u64, length: usize, [first, last]: [u64; 2]) -> u64 {
+    mix_bits(mix_bits(state.wrapping_add(length as u64) ^ first) ^ last)
+}
+
+impl RowVerifier {
+    pub fn new(generator: Arc<Generator>) -> Self {
+        let codec = RowCodec::new(generator.schema.clone()).expect("the schema is supported");
+        let codecs = [Columns::All, Columns::Text, Columns::Vector].map(|columns| {
+            let Some(names) = columns.get_projection() else { return codec.clone() };
+            codec.project(&names).expect("the columns exist").get_codec().clone()
+        });
+        Self { generator, codecs }
+    }
+
+    pub fn fingerprint_received_row(
+        &self,
+        id: u64,
+        row: Option<&[u8]>,
+        columns: Columns,
+        is_fully_checked: bool,
+    ) -> Fingerprint {
+        let (row, codec) = (row?, &self.codecs[columns as usize]);
+        let has_key = columns == Columns::All;
+        if has_key && codec.get_column(row, 0) != Some(&id.to_le_bytes()) {
+            return MALFORMED;
+        }
+        let mut state = 0;
+        for index in 0..columns.list_columns().len() {
+            let Some(value) = codec.get_column(row, index + usize::from(has_key)) else {
+                return MALFORMED;
+            };
+            let parts = if is_fully_checked { [xxh3_64(value), 0] } else { read_edges(value) };
+            state = fold_column(state, value.len(), parts);
+        }
+        NonZeroU64::new(state | 1)
+    }
+
+    pub fn fingerprint_expected_row(
+        &self,
+        (table, id): (u32, u64),
+        generation: Option<Generation>,
+        columns: Columns,
+        is_fully_checked: bool,
+    ) -> Fingerprint {
+        let row = self.generator.get_row(table, id, generation?);
+        let state = columns.list_columns().iter().fold(0, |state, &column| {
+            let value = row[column as usize];
+            if !is_fully_checked {
+                return fold_column(state, value.length, value.get_edges());
+            }
+            let mut bytes = Vec::new();
+            value.append_bytes(&mut bytes);
+            fold_column(state, value.length, [xxh3_64(&bytes), 0])
+        });
+        NonZeroU64::new(state | 1)
+    }
+
+    /// Compares a row with the model at `fetch.version`. Returns a description of a difference.
+    pub fn find_difference(
+        &self,
+        model: &TableModel,
+        fetch: &AnsweredFetch,
+        id: u64,
+        received: Fingerprint,
+    ) -> Option<String> {
+        let is_match = |generation| {
+            let (columns, is_fully_checked) = (fetch.columns, fetch.is_fully_checked);
+            received
+                == self.fingerprint_expected_row(
+                    (fetch.table, id),
+                    generation,
+                    columns,
+                    is_fully_checked,
+                )
+        };
+        let expected = model.get_generation(id, fetch.version);
+        if is_match(expected) || model.is_uncertain(id) {
+            return None;
+        }
+        let writes = model.get_writes(id);
+        let generations = writes.iter().map(|write| Some(write.get_generation()));
+        let describe = |generation| match generation {
+            None => "an absent row".to_owned(),
+            Some(0) => "the loaded row".to_owned(),
+            Some(generation) => format!("the row of commit {}", generation - 1),
+        };
+        let actual = generations.chain([Some(0), None]).find(|&generation| is_match(generation));
+        let versions: Vec<_> = writes.iter().map(|write| write.get_version().0).collect();
+        Some(format!(
+            "table {} id {id} at version {} (pin {:?}, {:.3} s): expected {}, got {}; the id was \
+             written at versions {versions:?}",
+            fetch.table,
+            fetch.version,
+            fetch.pin,
+            fetch.min_sent_s,
+            describe(expected),
+            actual.map_or("unknown bytes".to_owned(), describe),
+        ))
+    }
+}
+
+/// A fetch that got an answer.
+#[derive(Clone, Copy, Debug)]
+pub struct AnsweredFetch {
+    pub table: u32,
+    pub columns: Columns,
+    pub is_fully_checked: bool,
+    pub pin: Option<Version>,
+    /// The version that the answer names.
+    pub version: Version,
+    /// The highest version of the table that was received before the fetch was sent.
+    pub seen_version: Version,
+    /// A lower bound of the time of sending, on the clock of the acknowledgements.
+    pub min_sent_s: f64,
+    /// An upper bound of the time of the answer, on the same clock.
+    pub max_received_s: f64,
+}
+
+/// The age of the oldest acknowledged commit that a latest answer lacks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Freshness {
+    /// It lacks none, or the fetch is pinned.
+    Linearizable,
+    /// At most 100 ms.
+    Recent,
+    /// Over 100 ms.
+    Stale,
+}
+
+/// Holds the fingerprints of answers until the watermark passes them. `T` is the caller's context.
+pub struct FetchChecker<T> {
+    verifier: RowVerifier,
+    fetches: VecDeque<(AnsweredFetch, usize, T)>,
+    rows: VecDeque<(u64, Fingerprint)>,
+    pub violations: Violations,
+}
+
+impl<T> FetchChecker<T> {
+    pub fn new(generator: Arc<Generator>) -> Self {
+        Self {
+            verifier: RowVerifier::new(generator),
+            fetches: VecDeque::with_capacity(1 << 16),
+            rows: VecDeque::with_capacity(1 << 20),
+            violations: Violations::default(),
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.fetches.is_empty()
+    }
+
+    pub fn push_answer<'a>(
+        &mut self,
+        fetch: AnsweredFetch,
+        ids: &[u64],
+        rows: impl ExactSizeIterator<Item = Option<&'a [u8]>>,
+        context: T,
+    ) {
+        if rows.len() != ids.len() || fetch.pin.is_some_and(|pin| pin != fetch.version) {
+            self.violations.record_violation(Rule::WrongAnswer, || {
+                format!("{} rows for {} ids in {fetch:?}", rows.len(), ids.len())
+            });
+        }
+        let row_count = ids.len().min(rows.len());
+        self.rows.extend(ids.iter().zip(rows).map(|(&id, row)| {
+            let (columns, is_fully_checked) = (fetch.columns, fetch.is_fully_checked);
+            (id, self.verifier.fingerprint_received_row(id, row, columns, is_fully_checked))
+        }));
+        self.fetches.push_back((fetch, row_count, context));
+    }
+
+    /// Checks the oldest answer if it arrived before the watermark. Returns whether its rows are
+    /// right, its freshness and its context.
+    pub fn check_next(
+        &mut self,
+        models: &[TableModel],
+        watermark_s: f64,
+    ) -> Option<(bool, Freshness, T)> {
+        let (fetch, row_count, context) =
+            self.fetches.pop_front_if(|(fetch, ..)| fetch.max_received_s < watermark_s)?;
+        let model = &models[fetch.table as usize];
+        let mut is_correct = true;
+        for (id, received) in self.rows.drain(..row_count) {
+            // An answer older than the model's history is a violation of rule 3 already.
+            if is_correct
+                && fetch.version >= model.oldest_version
+                && let Some(difference) = self.verifier.find_difference(model, &fetch, id, received)
+            {
+                self.violations.record_violation(Rule::WrongAnswer, || difference);
+                is_correct = false;
+            }
+        }
+        Some((is_correct, self.check_freshness(model, &fetch), context))
+    }
+
+    fn check_freshness(&mut self, model: &TableModel, fetch: &AnsweredFetch) -> Freshness {
+        if fetch.pin.is_some() {
+            return Freshness::Linearizable;
+        }
+        if fetch.version < fetch.seen_version {
+            self.violations.record_violation(Rule::VersionRegression, || format!("{fetch:?}"));
+        }
+        let get_required_version = |age_s| model.get_highest_version_at(fetch.min_sent_s - age_s);
+        if fetch.version >= get_required_version(0.0) {
+            return Freshness::Linearizable;
+        }
+        if fetch.version >= get_required_version(MAX_TIMED_STALENESS_S) {
+            return Freshness::Recent;
+        }
+        let required_version = get_required_version(MAX_STALENESS_S);
+        if fetch.version < required_version {
+            self.violations.record_violation(Rule::StaleLatest, || {
+                format!("version {required_version} was acknowledged over 1 s before {fetch:?}")
+            });
+        }
+        Freshness::Stale
+    }
+}

@@ -1,0 +1,99 @@
+//! Rules 4, 5, 7 and 8, by comparing a table's version list with the acknowledgements.
+
+use std::collections::BTreeMap;
+
+use foldhash::HashSet;
+use pennon_core::{TransactionId, Version};
+use pennon_proto::catalog::{OperationKind, VersionInfo};
+
+use super::{Rule, Violations};
+
+/// The acknowledgements of one table that its version list has not confirmed yet.
+pub struct VersionChecker {
+    table_label: String,
+    /// The list has been compared up to this version.
+    checked_version: Version,
+    /// With the rule that the loss of the commit violates.
+    acknowledgements: BTreeMap<Version, (TransactionId, Rule)>,
+    /// Attempts that may have landed without an acknowledgement.
+    unknown_ids: HashSet<TransactionId>,
+    pub maintenance_version_count: u64,
+}
+
+impl VersionChecker {
+    pub fn new(table_label: String, checked_version: Version) -> Self {
+        Self {
+            table_label,
+            checked_version,
+            acknowledgements: BTreeMap::new(),
+            unknown_ids: HashSet::default(),
+            maintenance_version_count: 0,
+        }
+    }
+
+    pub fn get_checked_version(&self) -> Version {
+        self.checked_version
+    }
+
+    pub fn record_unknown_outcome(&mut self, transaction_id: TransactionId) {
+        self.unknown_ids.insert(transaction_id);
+    }
+
+    /// `is_leader_cut_off` tells whether a paused or isolated leader could have acknowledged it.
+    pub fn record_acknowledgement(
+        &mut self,
+        version: Version,
+        transaction_id: TransactionId,
+        is_leader_cut_off: bool,
+        violations: &mut Violations,
+    ) {
+        let rule = if is_leader_cut_off { Rule::MinorityCommit } else { Rule::LostCommit };
+        if version <= self.checked_version
+            || self.acknowledgements.insert(version, (transaction_id, rule)).is_some()
+        {
+            violations.record_violation(Rule::GapOrFork, || {
+                format!("{}: version {version} was assigned twice", self.table_label)
+            });
+        }
+    }
+
+    /// `versions` is the list after the checked version. Every commit up to `settled_version`
+    /// must have its outcome recorded, and must have been acknowledged before the list was read.
+    pub fn check_version_list(
+        &mut self,
+        versions: &[VersionInfo],
+        settled_version: Version,
+        violations: &mut Violations,
+    ) {
+        let label = &self.table_label;
+        for info in versions.iter().take_while(|info| info.version <= settled_version) {
+            let previous_version = std::mem::replace(&mut self.checked_version, info.version);
+            if info.version != previous_version.get_next() {
+                violations.record_violation(Rule::GapOrFork, || {
+                    format!("{label}: version {} follows {previous_version}", info.version)
+                });
+            }
+            match self.acknowledgements.remove(&info.version) {
+                Some((transaction_id, _)) if transaction_id == info.transaction_id => {}
+                Some((transaction_id, rule)) => violations.record_violation(rule, || {
+                    format!("{label}: {transaction_id} was acknowledged as {info:?}")
+                }),
+                None if info.operation == OperationKind::Compaction => {
+                    self.maintenance_version_count += 1;
+                }
+                None if self.unknown_ids.remove(&info.transaction_id) => {}
+                None => violations.record_violation(Rule::NotExactlyOnce, || {
+                    format!("{label}: no commit was acknowledged as {info:?}")
+                }),
+            }
+        }
+        while let Some(entry) = self.acknowledgements.first_entry()
+            && *entry.key() <= settled_version
+        {
+            let (version, (transaction_id, rule)) = entry.remove_entry();
+            violations.record_violation(rule, || {
+                format!("{label}: version {version} of {transaction_id} is not in the version list")
+            });
+        }
+    }
+}

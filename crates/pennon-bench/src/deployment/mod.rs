@@ -1,0 +1,44 @@
+//! The servers that a run measures.
+
+mod local;
+mod process_usage;
+mod proxy;
+mod sampler;
+
+pub use local::{ClusterArguments, LocalDeployment, LocalSettings};
+pub use process_usage::{count_own_sockets, describe_hardware, get_core_count, read_own_cpu_s};
+pub use sampler::{NodeRole, Sample, Sampler};
+
+use crate::{peers::PeerServers, protocol::Target, service::Endpoint};
+
+pub enum Deployment {
+    Local(Box<LocalDeployment>),
+    Remote { endpoint: Endpoint, metrics_urls: Vec<String> },
+    Peer(PeerServers),
+}
+
+impl Deployment {
+    /// `None` for a peer.
+    pub fn get_endpoint(&self) -> Option<&Endpoint> {
+        match self {
+            Self::Local(local) => Some(&local.endpoint),
+            Self::Remote { endpoint, .. } => Some(endpoint),
+            Self::Peer(_) => None,
+        }
+    }
+
+    pub fn get_local(&self) -> Option<&LocalDeployment> {
+        match self {
+            Self::Local(local) => Some(local),
+            _ => None,
+        }
+    }
+
+    pub fn get_target(&self) -> Target {
+        match self {
+            Self::Local(local) => Target::Pennon { urls: local.endpoint.urls.clone() },
+            Self::Remote { endpoint, .. } => Target::Pennon { urls: endpoint.urls.clone() },
+            Self::Peer(servers) => Target::Peer { addresses: servers.addresses.clone() },
+        }
+    }
+}

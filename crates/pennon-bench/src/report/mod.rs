@@ -1,0 +1,360 @@
+//! The report of one run, and its pass criteria.
+
+mod chart;
+mod criteria;
+mod series;
+mod text;
+
+use std::collections::BTreeMap;
+
+use serde::Serialize;
+pub use series::Point;
+
+use crate::{
+    check::{Rule, Violations},
+    deployment::{NodeRole, Sample, describe_hardware},
+    latency::{Latencies, LatencySummary},
+    run::WorkloadArguments,
+    statistics::{CommitStatistics, FetchStatistics, Timeline},
+    workload::{Action, Workload},
+};
+
+/// The length of the periods in each of which the fetch p99 must pass, and their fewest fetches.
+const WINDOW_S: usize = 10;
+const MIN_WINDOW_FETCH_COUNT: u64 = 1000;
+
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct Topology {
+    pub catalog_node_count: usize,
+    pub cache_node_count: usize,
+    pub worker_count: usize,
+    pub writer_client_count: usize,
+}
+
+/// Everything that a run has recorded.
+#[derive(Default)]
+pub struct Measurements {
+    pub topology: Topology,
+    pub load_s: f64,
+    pub preload_s: f64,
+    pub fetches: FetchStatistics,
+    pub commits: CommitStatistics,
+    /// From the start of loading until the last request has finished.
+    pub samples: Vec<Sample>,
+    /// At the start and at the end of the measured period.
+    pub period_samples: [Sample; 2],
+    pub coordinator_cpu_s: f64,
+    pub audited_row_count: u64,
+    /// Crashes, and an audit that could not finish.
+    pub service_errors: Vec<String>,
+}
+
+/// Rates and counts cover the measured period. An infinite or unknown figure is `null` in JSON.
+#[derive(Serialize)]
+pub struct Report {
+    pub workload: String,
+    pub passed: bool,
+    /// Whether there was no violation and no crash, and the audit finished.
+    pub is_correct: bool,
+    /// The criteria that the run has missed.
+    pub failures: Vec<String>,
+    pub fetches_per_s: f64,
+    pub fetch_p99_ms: f64,
+    pub commits_per_s: f64,
+    pub commit_p99_ms: f64,
+    pub fetches_per_cpu_s: f64,
+    pub store_reads_per_s: f64,
+    pub store_writes_per_s: f64,
+    pub violation_count: u64,
+    pub violations: Violations,
+    pub hardware: String,
+    #[serde(flatten)]
+    pub topology: Topology,
+    pub load_s: f64,
+    pub preload_s: f64,
+    pub fetches: FetchReport,
+    pub commits: CommitReport,
+    pub resources: ResourceReport,
+    /// `None` unless the bench runs the store simulator.
+    pub store: Option<StoreReport>,
+    pub events: Vec<EventReport>,
+    pub series: Vec<Point>,
+}
+
+#[derive(Serialize)]
+pub struct RequestReport {
+    pub offered_per_s: f64,
+    pub latency: LatencySummary,
+    pub recovery_latency: LatencySummary,
+    /// Outside recovery windows.
+    pub failure_count: u64,
+    /// The count and the first message of each kind of error, in all phases.
+    pub errors: BTreeMap<String, (u64, String)>,
+}
+
+#[derive(Serialize)]
+pub struct FetchReport {
+    #[serde(flatten)]
+    pub requests: RequestReport,
+    /// For each 10 s. `None` with fewer than 1,000 counted fetches.
+    pub window_p99_ms: Vec<Option<f64>>,
+    pub rows_per_s: f64,
+    pub bytes_per_s: f64,
+    pub absent_row_share: f64,
+    pub connection_count: u64,
+    pub start_delay: LatencySummary,
+    pub scan_failure_count: u64,
+    /// In all phases.
+    pub latest_count: u64,
+    pub non_linearizable_count: u64,
+    pub clock_uncertainty_ms: f64,
+}
+
+#[derive(Serialize)]
+pub struct CommitReport {
+    #[serde(flatten)]
+    pub requests: RequestReport,
+    pub rows_per_s: f64,
+    pub conflict_count: u64,
+    /// In all phases.
+    pub max_latency_ms: f64,
+    pub max_stall_ms: f64,
+    pub given_up_count: u64,
+    pub median_writer_mean_ms: f64,
+    pub slowest_writer_mean_ms: f64,
+    pub maintenance_version_count: u64,
+    pub audited_row_count: u64,
+    pub election_count: Option<u64>,
+}
+
+#[derive(Serialize)]
+pub struct ResourceReport {
+    pub service_cores: f64,
+    /// The mean number of busy cores of each node.
+    pub node_cores: BTreeMap<String, f64>,
+    pub leader_id: Option<u64>,
+    pub client_cpu_us_per_fetch: f64,
+    pub worker_cores: f64,
+    pub coordinator_cores: f64,
+    pub peak_ram_bytes: u64,
+    /// Each node's share at the time of the peak.
+    pub node_ram_bytes: BTreeMap<String, u64>,
+    pub ram_budget_bytes: u64,
+    pub peak_cache_disk_bytes: u64,
+    pub disk_budget_bytes: u64,
+    pub peak_catalog_disk_bytes: u64,
+    /// At the start and at the end of the measured period.
+    pub fragment_counts: [Option<u64>; 2],
+}
+
+#[derive(Serialize)]
+pub struct StoreReport {
+    pub read_count: u64,
+    pub write_count: u64,
+    pub throttled_count: u64,
+    pub read_bytes: u64,
+    pub written_bytes: u64,
+    pub writes_per_commit: f64,
+    /// Bytes sent to the store over the bytes of appended and upserted rows.
+    pub write_amplification: f64,
+    pub stored_bytes: u64,
+    /// Pennon commits only after the store has confirmed the upload, so this is 0 by design. The
+    /// audit checks it by reading after the loss of a cache node.
+    pub acknowledged_unstored_bytes: u64,
+}
+
+#[derive(Serialize)]
+pub struct EventReport {
+    pub action: Action,
+    pub start_s: f64,
+    pub end_s: f64,
+}
+
+impl RequestReport {
+    fn new(timeline: &Timeline, duration_s: f64) -> Self {
+        let latency = Latencies::merge_all(timeline.seconds.iter().map(|second| &second.counted))
+            .summarize_latencies();
+        let recovery_latency =
+            Latencies::merge_all(timeline.seconds.iter().map(|second| &second.recovery))
+                .summarize_latencies();
+        Self {
+            offered_per_s: (latency.count + recovery_latency.count) as f64 / duration_s,
+            latency,
+            recovery_latency,
+            failure_count: timeline.sum_seconds(|second| second.failure_count),
+            errors: timeline.errors.clone(),
+        }
+    }
+}
+
+impl FetchReport {
+    fn new(statistics: &FetchStatistics, duration_s: f64) -> Self {
+        let windows = statistics.timeline.seconds.chunks(WINDOW_S).map(|seconds| {
+            let latencies = Latencies::merge_all(seconds.iter().map(|second| &second.counted));
+            (latencies.get_count() >= MIN_WINDOW_FETCH_COUNT)
+                .then(|| latencies.get_quantile_ms(0.99))
+        });
+        Self {
+            requests: RequestReport::new(&statistics.timeline, duration_s),
+            window_p99_ms: windows.collect(),
+            rows_per_s: statistics.row_count as f64 / duration_s,
+            bytes_per_s: statistics.byte_count as f64 / duration_s,
+            absent_row_share: statistics.absent_row_count as f64
+                / statistics.row_count.max(1) as f64,
+            connection_count: statistics.connection_count,
+            start_delay: statistics.start_delays.summarize_latencies(),
+            scan_failure_count: statistics.scan_failure_count,
+            latest_count: statistics.latest_count,
+            non_linearizable_count: statistics.non_linearizable_count,
+            clock_uncertainty_ms: statistics.clock_uncertainty_s * 1e3,
+        }
+    }
+}
+
+impl CommitReport {
+    fn new(measurements: &Measurements, duration_s: f64) -> Self {
+        let statistics = &measurements.commits;
+        let writer_totals = statistics.writer_totals.iter().filter(|(_, count)| *count > 0);
+        let mut means_ms: Vec<f64> =
+            writer_totals.map(|(total_s, count)| total_s * 1e3 / *count as f64).collect();
+        means_ms.sort_by(f64::total_cmp);
+        let mut terms = measurements.samples.iter().filter_map(|sample| Some(sample.leader?.1));
+        Self {
+            requests: RequestReport::new(&statistics.timeline, duration_s),
+            rows_per_s: statistics.row_count as f64 / duration_s,
+            conflict_count: statistics.conflict_count,
+            max_latency_ms: statistics.max_latency_s * 1e3,
+            max_stall_ms: statistics.max_stall_s * 1e3,
+            given_up_count: statistics.failed_count,
+            median_writer_mean_ms: means_ms.get(means_ms.len() / 2).copied().unwrap_or(0.0),
+            slowest_writer_mean_ms: means_ms.last().copied().unwrap_or(0.0),
+            maintenance_version_count: statistics.maintenance_version_count,
+            audited_row_count: measurements.audited_row_count,
+            election_count: terms
+                .next()
+                .map(|first_term| terms.max().unwrap_or(0).saturating_sub(first_term)),
+        }
+    }
+}
+
+impl ResourceReport {
+    fn new(workload: &Workload, measurements: &Measurements, fetch_count: u64) -> Self {
+        let ([start, end], duration_s) = (&measurements.period_samples, workload.duration_s);
+        let samples = || measurements.samples.iter().chain([start, end]);
+        let find_peak_disk_bytes =
+            |role| samples().map(|sample| sample.sum_disk_bytes(role)).max().unwrap_or(0);
+        let ram_peak = samples().max_by_key(|sample| sample.sum_ram_bytes()).unwrap_or(end);
+        let node_cores = start.nodes.iter().zip(end.nodes.values());
+        Self {
+            service_cores: (end.sum_service_cpu_s() - start.sum_service_cpu_s()) / duration_s,
+            node_cores: node_cores
+                .map(|((label, start), end)| {
+                    (label.clone(), (end.cpu_s - start.cpu_s) / duration_s)
+                })
+                .collect(),
+            leader_id: end.leader.map(|(leader_id, _)| leader_id.0),
+            client_cpu_us_per_fetch: measurements.fetches.cpu_s * 1e6 / fetch_count as f64,
+            worker_cores: measurements.fetches.cpu_s / duration_s,
+            coordinator_cores: measurements.coordinator_cpu_s / duration_s,
+            peak_ram_bytes: ram_peak.sum_ram_bytes(),
+            node_ram_bytes: ram_peak
+                .nodes
+                .iter()
+                .map(|(label, node)| (label.clone(), node.ram_bytes))
+                .collect(),
+            ram_budget_bytes: workload.get_ram_budget_bytes(),
+            peak_cache_disk_bytes: find_peak_disk_bytes(NodeRole::Cache),
+            disk_budget_bytes: workload.get_disk_budget_bytes(),
+            peak_catalog_disk_bytes: find_peak_disk_bytes(NodeRole::Catalog),
+            fragment_counts: [start, end].map(|sample| Some(sample.backlog?.fragment_count)),
+        }
+    }
+}
+
+impl StoreReport {
+    fn new(workload: &Workload, measurements: &Measurements, commit_count: u64) -> Option<Self> {
+        let (start, end) =
+            (measurements.period_samples[0].store?, measurements.period_samples[1].store?);
+        let (write_count, written_bytes) =
+            (end.write_count - start.write_count, end.written_bytes - start.written_bytes);
+        let row_bytes =
+            measurements.commits.written_row_count as f64 * workload.get_mean_row_bytes();
+        Some(Self {
+            read_count: end.read_count - start.read_count,
+            write_count,
+            throttled_count: end.throttled_read_count + end.throttled_write_count
+                - (start.throttled_read_count + start.throttled_write_count),
+            read_bytes: end.read_bytes - start.read_bytes,
+            written_bytes,
+            writes_per_commit: write_count as f64 / commit_count as f64,
+            write_amplification: written_bytes as f64 / row_bytes,
+            stored_bytes: end.stored_bytes,
+            acknowledged_unstored_bytes: 0,
+        })
+    }
+}
+
+impl Report {
+    pub fn new(
+        arguments: &WorkloadArguments,
+        workload: &Workload,
+        measurements: Measurements,
+    ) -> Self {
+        let duration_s = workload.duration_s;
+        let [fetch_count, commit_count] =
+            [&measurements.fetches.timeline, &measurements.commits.timeline]
+                .map(|timeline| timeline.sum_seconds(|second| second.success_count));
+        let (fetches, commits) = (
+            FetchReport::new(&measurements.fetches, duration_s),
+            CommitReport::new(&measurements, duration_s),
+        );
+        let resources = ResourceReport::new(workload, &measurements, fetch_count);
+        let store = StoreReport::new(workload, &measurements, commit_count);
+        let get_store_rate = |get_count: fn(&StoreReport) -> u64| {
+            store.as_ref().map_or(f64::NAN, |store| get_count(store) as f64 / duration_s)
+        };
+        let mut violations = measurements.fetches.violations.clone();
+        violations.merge_from(measurements.commits.violations.clone());
+        if !arguments.read_options.session && fetches.non_linearizable_count > 0 {
+            violations.0.entry(Rule::NonLinearizableLatest).or_default().count +=
+                fetches.non_linearizable_count;
+        }
+        let events = workload.events.iter().map(|event| {
+            let end_s = if event.action == Action::WipeCache {
+                event.at_s
+            } else {
+                event.at_s + event.duration_s.unwrap_or(duration_s)
+            };
+            EventReport { action: event.action, start_s: event.at_s, end_s: end_s.min(duration_s) }
+        });
+        let mut report = Self {
+            workload: arguments.file.file_stem().unwrap_or_default().to_string_lossy().into_owned(),
+            passed: false,
+            is_correct: violations.count_violations() == 0
+                && measurements.service_errors.is_empty(),
+            failures: measurements.service_errors.clone(),
+            fetches_per_s: fetch_count as f64 / duration_s,
+            fetch_p99_ms: fetches.requests.latency.p99_ms,
+            commits_per_s: commit_count as f64 / duration_s,
+            commit_p99_ms: commits.requests.latency.p99_ms,
+            fetches_per_cpu_s: fetch_count as f64 / (resources.service_cores * duration_s),
+            store_reads_per_s: get_store_rate(|store| store.read_count),
+            store_writes_per_s: get_store_rate(|store| store.write_count),
+            violation_count: violations.count_violations(),
+            violations,
+            hardware: describe_hardware(),
+            topology: measurements.topology,
+            load_s: measurements.load_s,
+            preload_s: measurements.preload_s,
+            fetches,
+            commits,
+            resources,
+            store,
+            events: events.filter(|event| event.start_s < duration_s).collect(),
+            series: series::build_series(&measurements),
+        };
+        report.failures.extend(criteria::list_missed_criteria(&report, &workload.pass));
+        report.passed = report.failures.is_empty();
+        report
+    }
+}

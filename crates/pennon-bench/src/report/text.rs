@@ -1,0 +1,178 @@
+//! The report as text. Its last line is the summary.
+
+use std::fmt::{Display, Formatter, Result};
+
+use super::{Report, RequestReport, Topology, criteria::format_number};
+
+impl Display for Topology {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> Result {
+        let Self { catalog_node_count, cache_node_count, worker_count, .. } = self;
+        write!(
+            formatter,
+            "{catalog_node_count} catalog nodes, {cache_node_count} cache nodes, {worker_count} workers"
+        )
+    }
+}
+
+impl Display for RequestReport {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> Result {
+        writeln!(formatter, "  latency     {}", self.latency)?;
+        if self.recovery_latency.count > 0 {
+            writeln!(formatter, "  in recovery {}", self.recovery_latency)?;
+        }
+        for (kind, (count, message)) in &self.errors {
+            writeln!(formatter, "  error       {count} {kind}, first {message}")?;
+        }
+        Ok(())
+    }
+}
+
+fn format_megabytes(byte_count: u64) -> String {
+    format!("{:.0} MB", byte_count as f64 / 1e6)
+}
+
+fn format_optional(value: Option<impl Display>) -> String {
+    value.map_or("-".to_owned(), |value| value.to_string())
+}
+
+impl Report {
+    pub fn format_summary(&self) -> String {
+        let failures: Vec<_> =
+            self.failures.iter().filter_map(|failure| failure.lines().next()).collect();
+        format!(
+            "{} {}: {:.0} fetches/s, p99 {:.2} ms; {:.0} commits/s, p99 {:.0} ms; {:.0} fetches/CPU-s; \
+             {} violations{}{}",
+            if self.passed { "PASS" } else { "FAIL" },
+            self.workload,
+            self.fetches_per_s,
+            self.fetch_p99_ms,
+            self.commits_per_s,
+            self.commit_p99_ms,
+            self.fetches_per_cpu_s,
+            self.violation_count,
+            if self.passed { "" } else { "; missed: " },
+            failures.join(", ")
+        )
+    }
+
+    fn write_fetches(&self, formatter: &mut Formatter<'_>) -> Result {
+        let fetches = &self.fetches;
+        writeln!(
+            formatter,
+            "fetches       {:.0}/s of {:.0}/s offered, {:.0} rows/s, {:.1} MB/s, {:.2}% absent rows, {} failed, {} connections",
+            self.fetches_per_s,
+            fetches.requests.offered_per_s,
+            fetches.rows_per_s,
+            fetches.bytes_per_s / 1e6,
+            fetches.absent_row_share * 100.0,
+            fetches.requests.failure_count,
+            fetches.connection_count
+        )?;
+        fetches.requests.fmt(formatter)?;
+        let windows: Vec<_> = fetches
+            .window_p99_ms
+            .iter()
+            .map(|p99_ms| format_optional(p99_ms.map(format_number)))
+            .collect();
+        writeln!(formatter, "  p99 by 10 s {}", windows.join(" "))?;
+        writeln!(formatter, "  start delay {}", fetches.start_delay)?;
+        writeln!(
+            formatter,
+            "  latest      {} of {} answers not linearizable (clocks within {:.2} ms)",
+            fetches.non_linearizable_count, fetches.latest_count, fetches.clock_uncertainty_ms
+        )
+    }
+
+    fn write_commits(&self, formatter: &mut Formatter<'_>) -> Result {
+        let commits = &self.commits;
+        writeln!(
+            formatter,
+            "commits       {:.0}/s of {:.0}/s offered, {:.0} rows/s, {} conflicts, {} given up, {} clients",
+            self.commits_per_s,
+            commits.requests.offered_per_s,
+            commits.rows_per_s,
+            commits.conflict_count,
+            commits.given_up_count,
+            self.topology.writer_client_count
+        )?;
+        commits.requests.fmt(formatter)?;
+        writeln!(
+            formatter,
+            "  writers     mean latency {:.1} ms for the median one, {:.1} ms for the slowest; longest stall {:.0} ms",
+            commits.median_writer_mean_ms, commits.slowest_writer_mean_ms, commits.max_stall_ms
+        )?;
+        writeln!(
+            formatter,
+            "  catalog     {} elections, {} maintenance versions, fragments {} to {}, {} rows audited",
+            format_optional(commits.election_count),
+            commits.maintenance_version_count,
+            format_optional(self.resources.fragment_counts[0]),
+            format_optional(self.resources.fragment_counts[1]),
+            commits.audited_row_count
+        )
+    }
+
+    fn write_resources(&self, formatter: &mut Formatter<'_>) -> Result {
+        let resources = &self.resources;
+        writeln!(
+            formatter,
+            "CPU           service {:.2} cores, workers {:.2} cores ({:.1} us a fetch), coordinator {:.2} cores; leader {}",
+            resources.service_cores,
+            resources.worker_cores,
+            resources.client_cpu_us_per_fetch,
+            resources.coordinator_cores,
+            format_optional(resources.leader_id)
+        )?;
+        writeln!(
+            formatter,
+            "peak          RAM {} of {}, cache disk {} of {}, catalog disk {}",
+            format_megabytes(resources.peak_ram_bytes),
+            format_megabytes(resources.ram_budget_bytes),
+            format_megabytes(resources.peak_cache_disk_bytes),
+            format_megabytes(resources.disk_budget_bytes),
+            format_megabytes(resources.peak_catalog_disk_bytes)
+        )?;
+        let nodes = resources.node_cores.iter().zip(resources.node_ram_bytes.values());
+        let nodes: Vec<_> = nodes
+            .map(|((label, cores), ram_bytes)| {
+                format!("{label} {cores:.2} cores {}", format_megabytes(*ram_bytes))
+            })
+            .collect();
+        for line in nodes.chunks(4) {
+            writeln!(formatter, "  nodes       {}", line.join(", "))?;
+        }
+        let Some(store) = &self.store else { return Ok(()) };
+        writeln!(
+            formatter,
+            "store         {:.1} reads/s ({}), {:.1} writes/s ({}), {} throttled; {:.3} writes a commit, \
+             write amplification {:.2}; holds {}",
+            self.store_reads_per_s,
+            format_megabytes(store.read_bytes),
+            self.store_writes_per_s,
+            format_megabytes(store.written_bytes),
+            store.throttled_count,
+            store.writes_per_commit,
+            store.write_amplification,
+            format_megabytes(store.stored_bytes)
+        )
+    }
+}
+
+impl Display for Report {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> Result {
+        writeln!(formatter, "machine       {}; {}", self.hardware, self.topology)?;
+        writeln!(
+            formatter,
+            "phases        load {:.1} s, preload {:.1} s",
+            self.load_s, self.preload_s
+        )?;
+        self.write_fetches(formatter)?;
+        self.write_commits(formatter)?;
+        self.write_resources(formatter)?;
+        self.violations.fmt(formatter)?;
+        for failure in self.failures.iter().filter(|failure| failure.contains('\n')) {
+            writeln!(formatter, "{failure}")?;
+        }
+        formatter.write_str(&self.format_summary())
+    }
+}

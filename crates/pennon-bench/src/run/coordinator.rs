@@ -1,0 +1,315 @@
+//! The phases of one run, in order.
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::{Result, bail};
+use parking_lot::Mutex;
+use pennon_client::{Client, Table, fetch_cluster_status};
+use pennon_core::Version;
+use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
+
+use super::{
+    WorkloadArguments,
+    audit::{Auditor, read_head_versions},
+    events::EventDriver,
+    ledger::Ledger,
+    sizing,
+    workers::{Broadcaster, Workers},
+    writers::Writers,
+};
+use crate::{
+    clock::{RunClock, get_monotonic_s},
+    deployment::{Deployment, Sample, Sampler, get_core_count, read_own_cpu_s},
+    generator::Generator,
+    protocol::{LoadedTable, ToCoordinator, ToWorker, WorkerSetup},
+    report::{Measurements, Report, Topology},
+    service::{create_table_name_prefix, retry_transient, wait_for_voters},
+    statistics::FetchStatistics,
+    workload::WorkloadSource,
+};
+
+/// How often acknowledgements are sent to the workers, and the watermark if there are none.
+const BROADCAST_INTERVAL: Duration = Duration::from_millis(2);
+const IDLE_BROADCAST_INTERVAL_S: f64 = 0.02;
+/// The time for the start message to reach every worker.
+const START_DELAY_S: f64 = 0.05;
+const CONTROL_TIMEOUT_S: f64 = 10.0;
+
+struct Coordinator<'a> {
+    arguments: &'a WorkloadArguments,
+    generator: Arc<Generator>,
+    deployment: &'a Deployment,
+    /// `None` for a peer.
+    client: Option<Client>,
+    sampler: Arc<Sampler>,
+    workers: Workers,
+    measurements: Measurements,
+}
+
+pub async fn coordinate_run(
+    arguments: &WorkloadArguments,
+    source: WorkloadSource,
+    generator: Arc<Generator>,
+    deployment: &Arc<Deployment>,
+) -> Result<Report> {
+    let client = match deployment.get_endpoint() {
+        Some(endpoint) => Some(endpoint.connect_client(1, CONTROL_TIMEOUT_S).await?),
+        None => None,
+    };
+    let topology = read_topology(arguments, &generator, deployment).await?;
+    let sampler = Arc::new(Sampler::new(deployment.clone(), client.clone())?);
+    let sampling = AbortOnDropHandle::new(tokio::spawn(sampler.clone().record_samples()));
+    let credentials =
+        deployment.get_endpoint().map(|endpoint| endpoint.credentials.clone()).unwrap_or_default();
+    let workers =
+        Workers::start(topology.worker_count, arguments.remote.listen, &credentials).await?;
+    let measurements = Measurements { topology, ..Measurements::default() };
+    let mut coordinator =
+        Coordinator { arguments, generator, deployment, client, sampler, workers, measurements };
+    let result = async {
+        let tables = coordinator.load_tables(source).await?;
+        coordinator.run_traffic(&tables).await
+    };
+    let result = result.await;
+    // The task shares the deployment, which must be dropped when this run ends.
+    sampling.abort();
+    sampling.await.ok();
+    result?;
+    Ok(Report::new(arguments, &coordinator.generator.workload, coordinator.measurements))
+}
+
+async fn read_topology(
+    arguments: &WorkloadArguments,
+    generator: &Generator,
+    deployment: &Deployment,
+) -> Result<Topology> {
+    let (catalog_node_count, cache_node_count) = match (deployment, deployment.get_endpoint()) {
+        (Deployment::Peer(servers), _) => (0, servers.addresses.len()),
+        (_, Some(endpoint)) => {
+            let options = endpoint.build_options(1, CONTROL_TIMEOUT_S)?;
+            let status = retry_transient(|| fetch_cluster_status(&endpoint.urls, &options)).await?;
+            (
+                status.catalog_nodes.len(),
+                status.cache_nodes.iter().filter(|node| node.is_reachable).count(),
+            )
+        }
+        (_, None) => bail!("the deployment has no servers"),
+    };
+    let derived_count =
+        sizing::count_workers(&generator.workload, cache_node_count, get_core_count());
+    let worker_count = arguments.workers.unwrap_or(derived_count);
+    Ok(Topology { catalog_node_count, cache_node_count, worker_count, writer_client_count: 0 })
+}
+
+impl Coordinator<'_> {
+    async fn load_tables(&mut self, source: WorkloadSource) -> Result<Vec<LoadedTable>> {
+        let (workload, topology) = (&self.generator.workload, self.measurements.topology);
+        let data_gb = workload.data.rows as f64 * workload.get_mean_row_bytes() / 1e9;
+        eprintln!("loading {data_gb:.2} GB in {} tables: {topology}", workload.data.tables);
+        let started_s = get_monotonic_s();
+        let mut setup = WorkerSetup {
+            source,
+            target: self.deployment.get_target(),
+            options: self.arguments.read_options,
+            worker_index: 0,
+            worker_count: topology.worker_count as u64,
+            connections_per_node: sizing::count_worker_connections_per_node(
+                workload,
+                topology.cache_node_count,
+                topology.worker_count,
+            ),
+            table_name_prefix: create_table_name_prefix("bench"),
+            is_same_machine: self.arguments.remote.listen.is_none(),
+        };
+        for index in 0..topology.worker_count {
+            setup.worker_index = index as u64;
+            self.workers.send_message(index, &ToWorker::Load(setup.clone())).await?;
+        }
+        let mut tables = vec![LoadedTable::default(); workload.data.tables as usize];
+        for reply in self.workers.collect_replies().await? {
+            let ToCoordinator::Loaded(loaded_tables) = reply else { bail!("expected Loaded") };
+            loaded_tables.into_iter().for_each(|(index, table)| tables[index as usize] = table);
+        }
+        self.measurements.load_s = get_monotonic_s() - started_s;
+        Ok(tables)
+    }
+
+    async fn connect_writers(&mut self, tables: &[LoadedTable]) -> Result<Option<Arc<Writers>>> {
+        let has_writes =
+            self.generator.workload.write.rate > 0.0 || self.arguments.closed_loop_writers;
+        let Some(endpoint) = self.deployment.get_endpoint().filter(|_| has_writes) else {
+            return Ok(None);
+        };
+        let (table_ids, topology) =
+            (tables.iter().map(|table| table.id).collect(), &mut self.measurements.topology);
+        let writers = Writers::connect(
+            self.generator.clone(),
+            endpoint,
+            table_ids,
+            topology.cache_node_count,
+        )
+        .await?;
+        topology.writer_client_count = writers.get_client_count();
+        Ok(Some(Arc::new(writers)))
+    }
+
+    async fn preload_tables(&mut self) -> Result<()> {
+        eprintln!("loaded in {:.1} s; preloading", self.measurements.load_s);
+        let started_s = get_monotonic_s();
+        self.workers.broadcaster.broadcast_message(&ToWorker::Preload);
+        self.workers.collect_replies().await?;
+        self.measurements.preload_s = get_monotonic_s() - started_s;
+        Ok(())
+    }
+
+    fn start_clock(&self) -> RunClock {
+        let origin_s = get_monotonic_s() + START_DELAY_S;
+        self.workers.broadcaster.broadcast_message(&ToWorker::Start { origin_s });
+        let workload = &self.generator.workload;
+        let unix_time_s = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64();
+        eprintln!(
+            "preloaded in {:.1} s; the measured period starts in {} s, at Unix time {:.3}, and lasts {} s",
+            self.measurements.preload_s,
+            workload.warmup_s,
+            unix_time_s + START_DELAY_S + workload.warmup_s,
+            workload.duration_s
+        );
+        RunClock { origin_s }
+    }
+
+    async fn run_traffic(&mut self, tables: &[LoadedTable]) -> Result<()> {
+        self.workers.broadcaster.broadcast_message(&ToWorker::Connect(tables.to_vec()));
+        self.workers.collect_replies().await?;
+        let writers = self.connect_writers(tables).await?;
+        let handles: Vec<Table> = self
+            .client
+            .iter()
+            .flat_map(|client| tables.iter().map(|table| client.get_table(table.id)))
+            .collect();
+        let head_versions: Vec<Version> = read_head_versions(&handles).await?;
+        let generator = &self.generator.clone();
+        let ledger =
+            Ledger::new(generator.clone(), RunClock { origin_s: 0.0 }, tables, &head_versions);
+        let ledger = Arc::new(Mutex::new(ledger));
+        self.preload_tables().await?;
+
+        let clock = self.start_clock();
+        ledger.lock().clock = clock;
+        let broadcaster = self.workers.broadcaster.clone();
+        let _broadcasting =
+            AbortOnDropHandle::new(tokio::spawn(broadcast_outcomes(ledger.clone(), broadcaster)));
+        let is_closed_loop = self.arguments.closed_loop_writers;
+        let commits = writers.map(|writers| {
+            AbortOnDropHandle::new(tokio::spawn(writers.run_commits(
+                ledger.clone(),
+                clock,
+                is_closed_loop,
+            )))
+        });
+        let (sampler, traffic_end) = (&self.sampler.clone(), CancellationToken::new());
+        let event_driver = self.deployment.get_local().map(|local| EventDriver {
+            workload: &generator.workload,
+            local,
+            sampler,
+            fetch_counts: self.workers.fetch_counts.clone(),
+            clock,
+            traffic_end: traffic_end.clone(),
+            killed_cache_node: Mutex::default(),
+        });
+        let auditor = Auditor { generator, tables: &handles, ledger: &ledger, clock };
+        let finish_traffic = async {
+            let replies = self.workers.collect_replies().await?;
+            futures::future::OptionFuture::from(commits).await.transpose()?;
+            traffic_end.cancel();
+            Ok(replies)
+        };
+        let run_events = async {
+            futures::future::OptionFuture::from(event_driver.as_ref().map(EventDriver::run_events))
+                .await
+                .transpose()
+        };
+        let (replies, period, ..) = tokio::try_join!(
+            finish_traffic,
+            async { Ok(sample_period(sampler, generator, clock).await) },
+            run_events,
+            auditor.check_versions_periodically(),
+        )?;
+        let measurements = &mut self.measurements;
+        (measurements.period_samples, measurements.coordinator_cpu_s) = period;
+        measurements.fetches = merge_statistics(replies)?;
+        measurements.samples = sampler.samples.lock().clone();
+
+        if let Err(error) = self.audit_service(&auditor, event_driver.as_ref()).await {
+            self.measurements.service_errors.push(format!("the audit did not finish: {error:#}"));
+        }
+        if let Some(local) = self.deployment.get_local() {
+            self.measurements.service_errors.extend(local.list_crashes()?);
+        }
+        let mut ledger = ledger.lock();
+        ledger.take_outcomes();
+        ledger.statistics.maintenance_version_count =
+            ledger.version_checkers.iter().map(|checker| checker.maintenance_version_count).sum();
+        self.measurements.commits = std::mem::take(&mut ledger.statistics);
+        Ok(())
+    }
+
+    async fn audit_service(
+        &mut self,
+        auditor: &Auditor<'_>,
+        event_driver: Option<&EventDriver<'_>>,
+    ) -> Result<()> {
+        let Some(client) = &self.client else { return Ok(()) };
+        eprintln!("auditing");
+        wait_for_voters(client).await?;
+        if let Some(driver) = event_driver {
+            let (local, cluster) = (driver.local, &driver.local.cluster);
+            cluster.wait_until_ready().await?;
+            local.save_metrics().await?;
+            let leader_id = cluster.find_leader().await?;
+            tokio::try_join!(
+                local.destroy_node(leader_id),
+                local.destroy_node(driver.find_busiest_cache_node())
+            )?;
+        }
+        self.measurements.audited_row_count = auditor.audit_tables().await?;
+        Ok(())
+    }
+}
+
+async fn broadcast_outcomes(ledger: Arc<Mutex<Ledger>>, broadcaster: Broadcaster) {
+    let mut timer = tokio::time::interval(BROADCAST_INTERVAL);
+    timer.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+    let mut sent_watermark_s = f64::NEG_INFINITY;
+    loop {
+        timer.tick().await;
+        let (outcomes, watermark_s) = ledger.lock().take_outcomes();
+        if !outcomes.is_empty() || watermark_s > sent_watermark_s + IDLE_BROADCAST_INTERVAL_S {
+            sent_watermark_s = watermark_s;
+            broadcaster.broadcast_message(&ToWorker::Outcomes { outcomes, watermark_s });
+        }
+    }
+}
+
+/// The samples at both ends of the measured period, and this process's CPU time between them.
+async fn sample_period(
+    sampler: &Sampler,
+    generator: &Generator,
+    clock: RunClock,
+) -> ([Sample; 2], f64) {
+    let take_sample_at = |time_s| async move {
+        clock.sleep_until(time_s).await;
+        (read_own_cpu_s(), sampler.take_sample().await)
+    };
+    let (start_cpu_s, start_sample) = take_sample_at(generator.workload.warmup_s).await;
+    let (end_cpu_s, end_sample) = take_sample_at(generator.workload.get_end_s()).await;
+    ([start_sample, end_sample], end_cpu_s - start_cpu_s)
+}
+
+fn merge_statistics(replies: Vec<ToCoordinator>) -> Result<FetchStatistics> {
+    let mut total = FetchStatistics::default();
+    for reply in replies {
+        let ToCoordinator::Finished(statistics) = reply else { bail!("expected Finished") };
+        total.merge_from(*statistics);
+    }
+    Ok(total)
+}

@@ -1,0 +1,137 @@
+//! `pennon bench run`: the coordinator of one run. It starts the cluster and the workers, runs the
+//! writers, applies the events and audits the result.
+
+mod audit;
+mod coordinator;
+mod events;
+mod ledger;
+mod sizing;
+mod workers;
+mod writers;
+
+use std::{net::SocketAddr, path::PathBuf, sync::Arc};
+
+use anyhow::{Result, ensure};
+
+use crate::{
+    deployment::{ClusterArguments, Deployment, LocalDeployment},
+    generator::Generator,
+    peers::{PeerKind, PeerServers},
+    protocol::ReadOptions,
+    report::Report,
+    service::{Credentials, Endpoint},
+    workload::{Action, Columns, Workload, WorkloadSource},
+};
+
+/// What all subcommands that run a workload accept.
+#[derive(Clone, Debug, clap::Args)]
+pub struct WorkloadArguments {
+    /// A workload in the format of workloads/README.md
+    pub file: PathBuf,
+    /// Overrides a key of the workload, as in read.rate=5000 or 'event=[]'
+    #[arg(long = "set", value_name = "KEY=VALUE")]
+    pub assignments: Vec<String>,
+    /// Writes the report as JSON
+    #[arg(long, value_name = "OUT")]
+    pub json: Option<PathBuf>,
+    /// Worker processes that send the fetches [default: derived from the rate]
+    #[arg(long, value_name = "COUNT")]
+    pub workers: Option<usize>,
+    /// Keeps one commit in flight for each writer, ignoring write.rate's arrival times
+    #[arg(long)]
+    pub closed_loop_writers: bool,
+    #[command(flatten)]
+    pub read_options: ReadOptions,
+    /// Measures another server in Pennon's place. Requires write.rate=0
+    #[arg(long, conflicts_with = "url")]
+    pub peer: Option<PeerKind>,
+    #[command(flatten)]
+    pub cluster: ClusterArguments,
+    #[command(flatten)]
+    pub remote: RemoteArguments,
+}
+
+#[derive(Clone, Debug, clap::Args)]
+#[command(next_help_heading = "Running cluster")]
+pub struct RemoteArguments {
+    /// URLs of cache nodes. Store and node events must then be injected from outside
+    #[arg(long, value_delimiter = ',')]
+    pub url: Vec<String>,
+    #[command(flatten)]
+    pub credentials: Credentials,
+    /// The metrics URL of each catalog and cache node, for their CPU time and memory
+    #[arg(long, value_delimiter = ',', requires = "url")]
+    pub metrics_url: Vec<String>,
+    /// Waits here for --workers processes of `bench worker`, instead of starting them
+    #[arg(long, value_name = "ADDRESS", requires_all = ["url", "workers"])]
+    pub listen: Option<SocketAddr>,
+}
+
+impl WorkloadArguments {
+    /// The same arguments with further overrides of the workload.
+    pub fn add_assignments(&self, assignments: impl IntoIterator<Item = String>) -> Self {
+        let mut arguments = self.clone();
+        arguments.assignments.extend(assignments);
+        arguments
+    }
+
+    pub fn read_source(&self) -> Result<WorkloadSource> {
+        WorkloadSource::read_file(&self.file, &self.assignments)
+    }
+
+    fn check_mode(&self, workload: &Workload) -> Result<()> {
+        ensure!(self.workers != Some(0), "--workers must be at least 1");
+        let has_writes = workload.write.rate > 0.0 || self.closed_loop_writers;
+        ensure!(!(self.read_options.take && has_writes), "--take requires --set write.rate=0");
+        if self.peer.is_some() {
+            ensure!(!has_writes, "--peer requires --set write.rate=0");
+            let has_all_columns =
+                workload.read.columns.iter_entries().all(|columns| columns == Columns::All);
+            ensure!(has_all_columns, "--peer requires --set read.columns=all");
+            let has_faults = workload.events.iter().any(|event| event.action.is_node_fault());
+            ensure!(!has_faults, "--peer requires --set 'event=[]'");
+        }
+        Ok(())
+    }
+
+    async fn start_deployment(&self, workload: &Workload) -> Result<Deployment> {
+        if let Some(kind) = self.peer {
+            let fewest_servers = sizing::count_servers(workload)
+                .max(kind.count_servers_for_rate(workload.read.rate));
+            let server_count = self.cluster.cache_nodes.unwrap_or(fewest_servers);
+            return Ok(Deployment::Peer(PeerServers::start(kind, server_count).await?));
+        }
+        let RemoteArguments { url, credentials, metrics_url, .. } = self.remote.clone();
+        if url.is_empty() {
+            let settings =
+                sizing::derive_local_settings(workload, self.cluster.catalog_nodes.unwrap_or(3));
+            return Ok(Deployment::Local(Box::new(
+                LocalDeployment::start(&self.cluster, settings).await?,
+            )));
+        }
+        for event in &workload.events {
+            if event.action.is_node_fault()
+                || matches!(event.action, Action::StoreLatency | Action::StoreErrors)
+            {
+                eprintln!("not applied to a running cluster, inject it from outside: {event:?}");
+            }
+        }
+        Ok(Deployment::Remote {
+            endpoint: Endpoint { urls: url, credentials },
+            metrics_urls: metrics_url,
+        })
+    }
+
+    /// Runs all phases on a new deployment.
+    pub async fn run_workload(&self) -> Result<Report> {
+        let source = self.read_source()?;
+        let generator = Arc::new(Generator::new(source.parse_workload()?));
+        self.check_mode(&generator.workload)?;
+        let deployment = Arc::new(self.start_deployment(&generator.workload).await?);
+        let result = coordinator::coordinate_run(self, source, generator, &deployment).await;
+        match deployment.get_local() {
+            Some(local) => result.map_err(|error| local.explain_error(error)),
+            None => result,
+        }
+    }
+}

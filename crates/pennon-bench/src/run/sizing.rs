@@ -1,0 +1,100 @@
+//! Node counts, budgets and worker counts that follow from a workload.
+
+use pennon_store_sim::Behavior;
+
+use crate::{
+    deployment::LocalSettings,
+    workload::{Action, IntegerRange, Workload},
+};
+
+/// Leaves room for other files under a limit of 20,000 for each process.
+const MAX_CONNECTIONS_PER_PROCESS: u64 = 16_000;
+/// A worker's CPU time for a fetch, and for each byte of its answer.
+const WORKER_FETCH_COST_S: f64 = 15e-6;
+const WORKER_BYTE_COST_S: f64 = 0.3e-9;
+/// Low enough that queueing in a worker stays far below the limit on the start delay.
+const WORKER_UTILIZATION: f64 = 0.5;
+/// The share of the RAM budget that is set aside for each catalog node: a constant, and an amount
+/// for each commit that is still retained.
+const CATALOG_BASE_BYTES: f64 = 96e6;
+const CATALOG_BYTES_PER_COMMIT: f64 = 2500.0;
+const CATALOG_HISTORY_S: f64 = 150.0;
+const EXECUTABLE_BYTES: f64 = 64e6;
+
+fn get_peak_rate(workload: &Workload, rate: f64, action: Action) -> f64 {
+    let events = workload.events.iter().filter(|event| event.action == action);
+    rate * events.map(|event| event.value).fold(1.0, f64::max)
+}
+
+fn count_lost_nodes(workload: &Workload) -> usize {
+    workload.has_event(Action::KillCache).into()
+}
+
+pub fn count_servers(workload: &Workload) -> usize {
+    let needed_count = workload.read.connections.div_ceil(MAX_CONNECTIONS_PER_PROCESS) as usize;
+    (needed_count + count_lost_nodes(workload)).max(3)
+}
+
+pub fn derive_local_settings(workload: &Workload, catalog_node_count: usize) -> LocalSettings {
+    let retained_commit_count = workload.write.rate * workload.get_end_s().min(CATALOG_HISTORY_S);
+    let catalog_bytes = CATALOG_BASE_BYTES + CATALOG_BYTES_PER_COMMIT * retained_commit_count;
+    let reserved_bytes = (catalog_node_count as f64 * catalog_bytes + EXECUTABLE_BYTES) as u64;
+    let (budget_bytes, store) = (workload.get_ram_budget_bytes(), &workload.store);
+    LocalSettings {
+        cache_node_count: count_servers(workload),
+        memory_bytes: budget_bytes - reserved_bytes.min(budget_bytes / 2),
+        // The file system needs some blocks of its own.
+        disk_bytes: workload.get_disk_budget_bytes() / 200 * 199,
+        store_behavior: Behavior {
+            latency_ms: store.latency_ms,
+            rate_limit: store.rate_limit,
+            error_rate: store.error_rate,
+            ..Behavior::default()
+        },
+        has_proxies: workload.has_event(Action::IsolateLeader),
+    }
+}
+
+/// `read.connections` stay open also while a node is lost.
+fn count_connections_per_node(workload: &Workload, node_count: usize) -> u64 {
+    workload.read.connections.div_ceil((node_count - count_lost_nodes(workload)).max(1) as u64)
+}
+
+pub fn count_worker_connections_per_node(
+    workload: &Workload,
+    node_count: usize,
+    worker_count: usize,
+) -> usize {
+    (count_connections_per_node(workload, node_count) as usize).div_ceil(worker_count)
+}
+
+pub fn count_workers(workload: &Workload, node_count: usize, core_count: usize) -> usize {
+    let answer_bytes =
+        workload.read.k.compute_mean(IntegerRange::get_mean) * workload.get_mean_row_bytes();
+    let fetch_cost_s = WORKER_FETCH_COST_S + WORKER_BYTE_COST_S * answer_bytes;
+    let busy_core_count =
+        get_peak_rate(workload, workload.read.rate, Action::ReadRate) * fetch_cost_s;
+    // Loading is limited by the workers too.
+    let loading_count = (workload.get_data_bytes() / 4e9).ceil().min(workload.data.tables.into());
+    let count = ((busy_core_count / WORKER_UTILIZATION).ceil().max(loading_count) as usize)
+        .min(core_count / 2);
+    let connection_count = count_connections_per_node(workload, node_count) * node_count as u64;
+    count.max(connection_count.div_ceil(MAX_CONNECTIONS_PER_PROCESS) as usize)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::workload::WorkloadSource;
+
+    #[test]
+    fn connections_fit_the_nodes_that_remain_after_a_loss() {
+        let text = "[read]\nconnections = 40000\n[[event]]\nat_s = 1\naction = \"kill_cache\"";
+        let workload = WorkloadSource(text.into()).parse_workload().unwrap();
+        let node_count = count_servers(&workload);
+        let worker_count = count_workers(&workload, node_count, 2);
+        let per_node = count_worker_connections_per_node(&workload, node_count, worker_count);
+        assert!(per_node * worker_count * (node_count - 1) >= 40_000);
+        assert!(per_node * worker_count.max(node_count) <= MAX_CONNECTIONS_PER_PROCESS as usize);
+    }
+}

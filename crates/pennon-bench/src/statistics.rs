@@ -1,0 +1,160 @@
+//! What the workers and the writers count. Requests belong to the second in which they were
+//! scheduled, counted from the start of the measured period.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{check::Violations, latency::Latencies, workload::Workload};
+
+const MAX_ERROR_KIND_COUNT: usize = 16;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Second {
+    pub counted: Latencies,
+    /// Requests that touch a recovery window.
+    pub recovery: Latencies,
+    /// Correct answers, or acknowledged commits.
+    pub success_count: u64,
+    /// Failures outside recovery windows.
+    pub failure_count: u64,
+}
+
+impl Second {
+    pub fn merge_latencies(&self) -> Latencies {
+        Latencies::merge_all([&self.counted, &self.recovery])
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Timing {
+    pub scheduled_s: f64,
+    pub finished_s: f64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RequestResult {
+    Success,
+    /// Not a failure, but infinitely slow.
+    Stale,
+    Failure,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Timeline {
+    pub seconds: Vec<Second>,
+    /// The count and the first message of each kind of error, in all phases.
+    pub errors: BTreeMap<String, (u64, String)>,
+}
+
+impl Timeline {
+    pub fn new(workload: &Workload) -> Self {
+        let seconds = vec![Second::default(); workload.duration_s.ceil() as usize];
+        Self { seconds, errors: BTreeMap::new() }
+    }
+
+    /// Returns whether the request belongs to the measured period.
+    pub fn record_request(
+        &mut self,
+        workload: &Workload,
+        timing: Timing,
+        result: RequestResult,
+    ) -> bool {
+        let offset_s = timing.scheduled_s - workload.warmup_s;
+        let Some(second) = self.seconds.get_mut(offset_s as usize).filter(|_| offset_s >= 0.0)
+        else {
+            return false;
+        };
+        let latency_s = match result {
+            RequestResult::Success => timing.finished_s - timing.scheduled_s,
+            RequestResult::Stale | RequestResult::Failure => f64::INFINITY,
+        };
+        second.success_count += u64::from(result != RequestResult::Failure);
+        if workload.touches_recovery_window(timing.scheduled_s, timing.finished_s) {
+            second.recovery.record_latency(latency_s);
+        } else {
+            second.counted.record_latency(latency_s);
+            second.failure_count += u64::from(result == RequestResult::Failure);
+        }
+        true
+    }
+
+    pub fn record_error(&mut self, error: &pennon_core::Error, time_s: f64) {
+        let entry = self.errors.entry(format!("{:?}", error.kind));
+        entry.or_insert_with(|| (0, format!("at {time_s:.2} s: {error}"))).0 += 1;
+    }
+
+    pub fn merge_from(&mut self, other: Self) {
+        self.seconds.resize(other.seconds.len(), Second::default());
+        for (second, other_second) in self.seconds.iter_mut().zip(other.seconds) {
+            second.counted.merge_from(&other_second.counted);
+            second.recovery.merge_from(&other_second.recovery);
+            second.success_count += other_second.success_count;
+            second.failure_count += other_second.failure_count;
+        }
+        for (kind, (count, message)) in other.errors.into_iter().take(MAX_ERROR_KIND_COUNT) {
+            self.errors.entry(kind).or_insert((0, message)).0 += count;
+        }
+    }
+
+    pub fn sum_seconds(&self, get_count: impl Fn(&Second) -> u64) -> u64 {
+        self.seconds.iter().map(get_count).sum()
+    }
+}
+
+/// Counts cover the measured period unless they say otherwise.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct FetchStatistics {
+    pub timeline: Timeline,
+    /// From the scheduled time to the start of the fetch.
+    pub start_delays: Latencies,
+    pub row_count: u64,
+    pub absent_row_count: u64,
+    pub byte_count: u64,
+    /// In all phases.
+    pub latest_count: u64,
+    /// Latest answers without a commit acknowledged before they were sent, in all phases.
+    pub non_linearizable_count: u64,
+    pub scan_failure_count: u64,
+    pub connection_count: u64,
+    pub cpu_s: f64,
+    /// The width of the bounds on the coordinator's clock at the end.
+    pub clock_uncertainty_s: f64,
+    pub violations: Violations,
+}
+
+impl FetchStatistics {
+    pub fn merge_from(&mut self, other: Self) {
+        self.timeline.merge_from(other.timeline);
+        self.start_delays.merge_from(&other.start_delays);
+        self.row_count += other.row_count;
+        self.absent_row_count += other.absent_row_count;
+        self.byte_count += other.byte_count;
+        self.latest_count += other.latest_count;
+        self.non_linearizable_count += other.non_linearizable_count;
+        self.scan_failure_count += other.scan_failure_count;
+        self.connection_count += other.connection_count;
+        self.cpu_s += other.cpu_s;
+        self.clock_uncertainty_s = self.clock_uncertainty_s.max(other.clock_uncertainty_s);
+        self.violations.merge_from(other.violations);
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct CommitStatistics {
+    pub timeline: Timeline,
+    pub conflict_count: u64,
+    pub row_count: u64,
+    /// The sum of the latencies and the number of commits of each writer.
+    pub writer_totals: Vec<(f64, u64)>,
+    /// In all phases.
+    pub max_latency_s: f64,
+    /// Commits that were given up, in all phases.
+    pub failed_count: u64,
+    /// The longest time without an acknowledgement while a commit was in flight.
+    pub max_stall_s: f64,
+    /// Appended and upserted rows.
+    pub written_row_count: u64,
+    pub maintenance_version_count: u64,
+    pub violations: Violations,
+}
