@@ -42,6 +42,8 @@ pub struct CacheConfig {
     pub history_s: u64,
     /// How long a stopping node serves while its tables move to other nodes.
     pub drain_timeout_s: u64,
+    /// How long the credentials that `describe` issues for the S3 gateway are valid.
+    pub gateway_credential_lifetime_s: u64,
     pub store: StoreConfig,
     pub tls: Option<TlsConfig>,
 }
@@ -64,6 +66,7 @@ impl Default for CacheConfig {
             max_connection_count: 65_536,
             history_s: 125,
             drain_timeout_s: 0,
+            gateway_credential_lifetime_s: 3600,
             store: StoreConfig::default(),
             tls: None,
         }

@@ -6,6 +6,7 @@ mod background;
 pub mod compaction;
 mod config;
 mod fetch;
+mod gateway;
 pub mod http;
 mod lifecycle;
 mod maintenance;
@@ -14,9 +15,11 @@ pub mod pages;
 pub mod peers;
 mod placement;
 mod prefetch;
+mod register;
 mod rpc;
 pub mod stock;
 pub mod tables;
+mod translate;
 pub mod write;
 
 pub use background::BackgroundRuntime;
@@ -25,3 +28,7 @@ pub use fetch::FetchedRows;
 pub use lifecycle::{run, run_with_store};
 pub use node::Node;
 pub use tables::{Schemas, Table};
+
+fn get_unix_time_ms() -> u64 {
+    std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+}

@@ -2,7 +2,7 @@
 
 use std::{
     sync::{Arc, atomic::Ordering},
-    time::{Duration, SystemTime},
+    time::Duration,
 };
 
 use metrics::{counter, gauge};
@@ -20,7 +20,7 @@ const MEASUREMENT_ROUND_COUNT: u64 = 8;
 pub async fn run(node: Arc<Node>) {
     let retention = Duration::from_secs(node.config.history_s);
     for round in 0u64.. {
-        let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        let now_ms = crate::get_unix_time_ms();
         let mut tables = node.list_open_tables();
         let mut index_bytes = 0;
         for table in &tables {

@@ -8,7 +8,7 @@ use pennon_core::{
     Deletions, ErrorKind, FragmentId, Result, TableId, TableInfo, Version, error, layout::FileNamer,
 };
 use pennon_lance::{format_manifest_name, generate_deletion_file, generate_manifest};
-use pennon_proto::{catalog::VersionRange, service::VersionSelector};
+use pennon_proto::catalog::VersionRange;
 use serde::{Deserialize, Serialize};
 
 use super::path::VERSIONS_DIRECTORY;
@@ -21,13 +21,8 @@ pub fn get_manifest_key(info: &TableInfo, version: Version) -> String {
 pub async fn get_manifest(node: &Arc<Node>, table_id: TableId, version: Version) -> Result<Bytes> {
     let generate = |node: Arc<Node>| async move {
         let table = node.open_table(table_id).await?;
-        node.resolve_version(&table, VersionSelector::Pinned(version)).await?;
         let state = node.get_table_state(&table, version).await?;
-        let delta = match table.get_history().get_delta(version) {
-            Some(delta) => Some(delta.clone()),
-            // The oldest version of a registered table has no delta.
-            None => ignore_missing_version(node.catalog.get_delta(table_id, version).await)?,
-        };
+        let delta = node.get_delta(table_id, version).await?;
         let namer = FileNamer::new(&node.config.cluster_secret, table_id);
         generate_manifest(&state, delta.as_deref(), &namer)
     };
@@ -58,12 +53,10 @@ async fn find_deletions(
 ) -> Result<Arc<Deletions>> {
     let table = &node.open_table(table_id).await?;
     let find_at = |candidate| async move {
-        let state = async {
-            node.resolve_version(table, VersionSelector::Pinned(candidate)).await?;
-            node.get_table_state(table, candidate).await
+        let deletions = match node.get_table_state(table, candidate).await {
+            Err(error) if error.kind == ErrorKind::VersionNotFound => None,
+            state => state?.fragments.get(&fragment_id).and_then(|state| state.deletions.clone()),
         };
-        let deletions = ignore_missing_version(state.await)?
-            .and_then(|state| state.fragments.get(&fragment_id)?.deletions.clone());
         Result::Ok(deletions.filter(|deletions| deletions.version == version))
     };
     for candidate in [table.get_version(), version] {
@@ -87,13 +80,6 @@ async fn find_deletions(
         NotFound,
         "no retained version has the deletions of fragment {fragment_id} at version {version}"
     ))
-}
-
-fn ignore_missing_version<T>(result: Result<T>) -> Result<Option<T>> {
-    match result {
-        Err(error) if error.kind == ErrorKind::VersionNotFound => Ok(None),
-        result => result.map(Some),
-    }
 }
 
 /// A generated file depends only on `identity`, and on the build that generates it.

@@ -4,7 +4,7 @@ use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, stream};
-use pennon_core::{DataFile, ErrorKind, Result, TableInfo, error, layout::FileNamer};
+use pennon_core::{DataFile, ErrorKind, Result, error, layout::FileNamer};
 use pennon_store::Priority;
 
 use super::{
@@ -12,7 +12,7 @@ use super::{
     generated::{get_deletion_file, get_manifest, get_tag_file},
     session::Session,
 };
-use crate::Node;
+use crate::{Node, pages::StoredFile};
 
 /// A response is read in chunks of this size, aligned in the object.
 const CHUNK_BYTES: u64 = 2 << 20;
@@ -21,8 +21,7 @@ const CHUNK_COUNT_IN_FLIGHT: usize = 4;
 #[derive(Clone)]
 enum Contents {
     Generated(Bytes),
-    DataFile(Arc<TableInfo>, DataFile),
-    Stored(Arc<str>),
+    Stored(StoredFile),
 }
 
 #[derive(Clone)]
@@ -36,11 +35,15 @@ impl Object {
     pub async fn open(session: &Session, key: &str) -> Result<Self> {
         let Session { node, info, .. } = session;
         let from_bytes = |bytes: Bytes| (bytes.len() as u64, Contents::Generated(bytes));
-        let open_stored =
-            || async { Ok((node.get_object_size(key).await?, Contents::Stored(key.into()))) };
+        let open_stored = || async {
+            let size_bytes = node.get_object_size(key).await?;
+            Result::Ok((size_bytes, Contents::Stored(StoredFile::for_object(key, size_bytes))))
+        };
         let (size_bytes, contents) = match session.parse_path(key)? {
             ObjectPath::Manifest(version) => {
-                from_bytes(get_manifest(node, info.id, version).await?)
+                let manifest = get_manifest(node, info.id, version).await?;
+                node.record_gateway_reader(&node.open_table(info.id).await?);
+                from_bytes(manifest)
             }
             ObjectPath::Tag(tag) => {
                 from_bytes(get_tag_file(node, &*session.read_current_info().await?, tag).await?)
@@ -60,7 +63,10 @@ impl Object {
                     (id, location, Some(size_bytes)) => {
                         let file =
                             DataFile { id, location, size_bytes, lance_metadata: Bytes::new() };
-                        (size_bytes, Contents::DataFile(info.clone(), file))
+                        (
+                            size_bytes,
+                            Contents::Stored(StoredFile::for_data_file(&info.location, &file)),
+                        )
                     }
                     _ => open_stored().await?,
                 }
@@ -86,11 +92,9 @@ impl Object {
     async fn read_range(self, range: Range<u64>) -> Result<Bytes> {
         match &self.contents {
             Contents::Generated(bytes) => Ok(bytes.slice(range.start as usize..range.end as usize)),
-            Contents::DataFile(info, file) => {
-                self.node.read_file(info, file, range, Priority::Demand).await
-            }
-            Contents::Stored(key) => {
-                self.node.read_object(key, self.size_bytes, range, Priority::Demand).await
+
+            Contents::Stored(file) => {
+                self.node.read_stored_file(file, range, Priority::Demand).await
             }
         }
     }

@@ -295,7 +295,7 @@ pub(super) async fn take_rows(
     let body = pennon_rows::write_ipc_stream(&batch.schema(), &[batch])?;
     let headers = [
         (CONTENT_TYPE.as_str(), "application/vnd.apache.arrow.stream".to_owned()),
-        ("x-pennon-version", fetched.version.to_string()),
+        ("x-pennon-version", fetched.get_version().to_string()),
         ("x-pennon-table-id", info.id.to_string()),
     ];
     Ok((headers, body).into_response())

@@ -1,13 +1,13 @@
 //! Routes on a table as a whole.
 
-use std::{collections::HashMap, time::Duration};
+use std::collections::HashMap;
 
 use axum::Json;
 use pennon_core::{Permission, Result, TableInfo, TableName, TableState, error};
 use pennon_lance::{arrow_schema_to_json, namespace_models::*};
 use pennon_proto::{
     catalog::Command,
-    service::{PrefetchPlan, PrefetchReport},
+    service::{PrefetchPlan, PrefetchReport, PrefetchRequest},
 };
 use serde_json::{Value, json};
 
@@ -192,7 +192,7 @@ pub(super) async fn register_table(
     let info = register::register_table(
         &call.node,
         call.get_table_name(),
-        location.trim_end_matches('/'),
+        location.trim_end_matches('/').to_owned(),
         properties,
     )
     .await?;
@@ -220,5 +220,5 @@ pub(super) async fn prefetch_table(
 ) -> ApiResult<Json<PrefetchReport>> {
     let info = call.resolve_table(Permission::Read).await?;
     let wait_ms = call.get_parameter("wait_ms")?.unwrap_or(DEFAULT_PREFETCH_WAIT_MS);
-    Ok(Json(call.node.prefetch(info.id, plan, Duration::from_millis(wait_ms)).await?))
+    Ok(Json(call.node.prefetch(PrefetchRequest { table_id: info.id, plan, wait_ms }).await?))
 }

@@ -56,6 +56,23 @@ impl Node {
         }
     }
 
+    /// The commit that made `version`. `None` if the version has expired, or is the oldest of a
+    /// registered table.
+    pub async fn get_delta(
+        &self,
+        table_id: TableId,
+        version: Version,
+    ) -> Result<Option<Arc<pennon_core::Delta>>> {
+        let table = self.open_table(table_id).await?;
+        if let Some(delta) = table.read_history(|history| history.get_delta(version).cloned()) {
+            return Ok(Some(delta));
+        }
+        match self.catalog.get_delta(table_id, version).await {
+            Err(error) if error.kind == pennon_core::ErrorKind::VersionNotFound => Ok(None),
+            delta => delta.map(Some),
+        }
+    }
+
     pub async fn describe_table(
         &self,
         table_id: TableId,
