@@ -17,6 +17,7 @@ mod admin;
 mod bootstrap;
 mod client;
 mod fetched_rows;
+mod lease;
 mod node;
 mod options;
 mod request;
@@ -27,6 +28,7 @@ mod table;
 pub use bootstrap::fetch_cluster_status;
 pub use client::{Client, CreateTableOptions};
 pub use fetched_rows::FetchedRows;
+pub use lease::Lease;
 pub use options::{ClientOptions, Consistency};
 pub use pennon_core::{
     CommitResult, Error, ErrorKind, KeyList, NodeId, Result, RowId, TableId, TransactionId, Version,

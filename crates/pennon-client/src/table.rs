@@ -5,7 +5,10 @@ use std::sync::{
     atomic::Ordering::{Acquire, Relaxed, Release},
 };
 
-use arrow::{array::RecordBatch, datatypes::Schema};
+use arrow::{
+    array::RecordBatch,
+    datatypes::{Schema, SchemaRef},
+};
 use bytes::Bytes;
 use futures::future::try_join_all;
 use pennon_core::{
@@ -36,6 +39,11 @@ impl Table {
 
     pub fn get_client(&self) -> &Client {
         &self.client
+    }
+
+    /// The schema of the version that was last read, if any was.
+    pub fn get_cached_schema(&self) -> Option<SchemaRef> {
+        Some(self.entry.schema.load().as_ref()?.codec.get_schema().clone())
     }
 
     /// The URL of the healthy node that is best for this table's REST and gateway requests.

@@ -83,6 +83,9 @@ impl LocalCluster {
         );
         options.data_dir = std::path::absolute(&options.data_dir)?;
         let directory_lock = lock_directory(&options.data_dir)?;
+        if let Some(path) = options.ready_file.as_ref().filter(|path| path.exists()) {
+            fs::remove_file(path).with_context(|| format!("cannot remove {}", path.display()))?;
+        }
         let mut state = ClusterState::load_or_create(&options)?;
         let mut nodes = state.plan_nodes(&options)?;
         // The ready file lists the simulator last.
@@ -116,6 +119,9 @@ impl LocalCluster {
         cluster.wait_until_ready().await?;
         state.is_created = true;
         state.save(&options.data_dir)?;
+        if let Some(path) = &options.ready_file {
+            write_private_file(path, &serde_json::to_vec_pretty(&cluster.build_ready_file())?)?;
+        }
         Ok(cluster)
     }
 
@@ -160,10 +166,6 @@ impl LocalCluster {
             ca_file: self.ca_file.clone(),
             nodes: self.get_nodes(),
         }
-    }
-
-    pub fn write_ready_file(&self, path: &Path) -> Result<()> {
-        write_private_file(path, &serde_json::to_vec_pretty(&self.build_ready_file())?)
     }
 
     /// Waits until a leader exists, every voter is readmitted, and every cache node serves. Fails

@@ -40,6 +40,8 @@ pub struct ClusterOptions {
     pub binary: PathBuf,
     /// Holds each node's data, configuration file and log. A second start on it keeps the data.
     pub data_dir: PathBuf,
+    /// Removed at the start, and written atomically once the cluster serves.
+    pub ready_file: Option<PathBuf>,
     /// Cannot change between starts on one `data_dir`.
     pub catalog_node_count: usize,
     pub cache_node_count: usize,
@@ -62,6 +64,7 @@ impl ClusterOptions {
         Ok(Self {
             binary: std::env::current_exe().context("cannot find the current executable")?,
             data_dir: data_dir.into(),
+            ready_file: None,
             catalog_node_count: 3,
             cache_node_count: 3,
             memory_bytes: 1 << 30,

@@ -1,5 +1,6 @@
 //! The cache node: fetch, write, prefetch, compaction, REST and the S3 gateway.
 
+mod admin;
 mod admission;
 pub mod auth;
 mod background;

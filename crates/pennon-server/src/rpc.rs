@@ -16,7 +16,7 @@ use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    Node,
+    Node, admin,
     admission::ConnectionGuard,
     auth::{self, Principal},
     fetch::FetchOrigin,
@@ -182,6 +182,9 @@ impl RpcHandler {
                 let request: PrefetchRequest = decode_message(&body)?;
                 self.check_table_permission(session, request.table_id, Permission::Read).await?;
                 encode_message(&node.prefetch(request).await?)
+            }
+            method::ADMINISTER if let Some(principal) = &session.principal => {
+                admin::answer_request(&node, principal, decode_message(&body)?).await
             }
             method::PING => Ok(Body::default()),
             _ if session.principal.is_none() => handle_peer_method(&node, method, body).await,

@@ -1,3 +1,71 @@
-//! The `pennon` binary.
+//! The `pennon` command.
 
-fn main() {}
+mod admin;
+mod demo;
+mod dev;
+mod node;
+mod signals;
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::{Parser, Subcommand};
+use pennon_catalog::CatalogConfig;
+use pennon_server::CacheConfig;
+use pennon_store_sim::StoreSimConfig;
+
+use crate::node::NodeArguments;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+#[derive(Parser)]
+#[command(name = "pennon", version, about)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Starts a local cluster, fetches beside commits, kills the leader and prints the latencies
+    Demo,
+    /// Runs a local cluster until SIGINT or SIGTERM
+    Dev(dev::DevArguments),
+    /// Runs a catalog node
+    Catalog(NodeArguments<CatalogConfig>),
+    /// Runs a cache node
+    Cache(NodeArguments<CacheConfig>),
+    /// Runs the object store simulator
+    StoreSim(NodeArguments<StoreSimConfig>),
+    /// Runs a workload and checks every answer
+    #[command(subcommand)]
+    Bench(Box<pennon_bench::BenchCommand>),
+    #[command(flatten)]
+    Admin(admin::AdminCommand),
+}
+
+fn main() -> ExitCode {
+    run_command(Arguments::parse().command).unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::FAILURE
+    })
+}
+
+fn run_command(command: Command) -> Result<ExitCode> {
+    pennon_dev::raise_open_file_limit()?;
+    match command {
+        Command::Demo => tokio::runtime::Runtime::new()?.block_on(demo::run_demo()),
+        Command::Dev(arguments) => run_on_this_thread(dev::run_cluster(arguments)),
+        Command::Catalog(arguments) => node::run_node(arguments),
+        Command::Cache(arguments) => node::run_node(arguments),
+        Command::StoreSim(arguments) => node::run_node(arguments),
+        Command::Bench(command) => return pennon_bench::run_command(*command),
+        Command::Admin(command) => run_on_this_thread(admin::run_command(command)),
+    }
+    .map(|()| ExitCode::SUCCESS)
+}
+
+fn run_on_this_thread(future: impl Future<Output = Result<()>>) -> Result<()> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(future)
+}

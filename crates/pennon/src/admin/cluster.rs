@@ -1,0 +1,127 @@
+//! The commands about nodes and the catalog as a whole.
+
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use pennon_client::fetch_cluster_status;
+use pennon_core::NodeId;
+use pennon_proto::{
+    admin::TableSummary,
+    catalog::{Command, CommandResult},
+};
+use serde_json::json;
+
+use super::{
+    Target,
+    output::{print_json, print_rows},
+};
+
+const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(500);
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
+
+#[derive(clap::Subcommand)]
+pub enum MembershipCommand {
+    /// Makes a running catalog node a voter, once it has caught up
+    AddVoter {
+        node_id: u64,
+        /// HOST:PORT
+        address: String,
+    },
+    /// Removes a catalog node from the voters
+    RemoveVoter { node_id: u64 },
+    /// Forgets a cache node that has stopped
+    RemoveCacheNode { node_id: u64 },
+    /// Lets a restarted catalog node vote although too few of its peers remain to confirm its log
+    ForceAdmit {
+        node_id: u64,
+        /// Confirms that acknowledged commits which only the missing nodes hold are lost
+        #[arg(long, required = true)]
+        accept_data_loss: bool,
+    },
+}
+
+pub async fn print_status(target: &Target) -> Result<()> {
+    let status = fetch_cluster_status(&target.url, &target.build_options()?).await?;
+    if target.json {
+        return print_json(&status);
+    }
+    let catalog_rows = status.catalog_nodes.iter().map(|node| {
+        let state = match (status.leader_id == Some(node.id), node.is_readmitted, node.is_voter) {
+            (true, ..) => "leader",
+            (_, false, _) => "unreachable or catching up",
+            (_, _, true) => "follower",
+            (_, _, false) => "learner",
+        };
+        [json!(node.id), json!("catalog"), json!(state), json!(node.rpc_address), json!(null)]
+    });
+    let cache_rows = status.cache_nodes.iter().map(|node| {
+        let state = match (node.is_reachable, node.is_draining) {
+            (false, _) => "unreachable",
+            (_, true) => "draining",
+            (_, false) => "serving",
+        };
+        [json!(node.id), json!("cache"), json!(state), json!(node.rpc_address), json!(node.url)]
+    });
+    print_rows(
+        target,
+        ["id", "role", "state", "rpc_address", "url"],
+        catalog_rows.chain(cache_rows),
+    )?;
+    if status.leader_id.is_none() {
+        eprintln!(
+            "Node {} knows no catalog leader. The catalog nodes' logs say what they wait for.",
+            status.node_id
+        );
+    }
+    Ok(())
+}
+
+pub async fn change_membership(target: &Target, command: MembershipCommand) -> Result<()> {
+    let command = match command {
+        MembershipCommand::AddVoter { node_id, address } => {
+            Command::AddVoter { node_id: NodeId(node_id), address }
+        }
+        MembershipCommand::RemoveVoter { node_id } => {
+            Command::RemoveVoter { node_id: NodeId(node_id) }
+        }
+        MembershipCommand::RemoveCacheNode { node_id } => {
+            Command::RemoveCacheNode { node_id: NodeId(node_id) }
+        }
+        MembershipCommand::ForceAdmit { node_id, .. } => {
+            return Ok(target.connect().await?.force_admission(NodeId(node_id)).await?);
+        }
+    };
+    target.execute(command).await
+}
+
+pub async fn set_draining(target: &Target, node_id: NodeId, is_draining: bool) -> Result<()> {
+    let client = target.connect().await?;
+    client.execute(Command::SetDraining { node_id, is_draining }).await?;
+    if !is_draining {
+        return Ok(());
+    }
+    let (deadline, mut last_count) = (tokio::time::Instant::now() + DRAIN_TIMEOUT, None);
+    while tokio::time::Instant::now() < deadline {
+        let is_on_node = |table: &&TableSummary| {
+            table.placement.shards.iter().flatten().any(|&id| id == node_id)
+        };
+        let table_count = client.list_tables(Vec::new()).await?.iter().filter(is_on_node).count();
+        if last_count.replace(table_count) != Some(table_count) {
+            eprintln!("Node {node_id} holds {table_count} tables.");
+        }
+        if table_count == 0 {
+            return Ok(());
+        }
+        tokio::time::sleep(DRAIN_POLL_INTERVAL).await;
+    }
+    bail!("node {node_id} still holds tables after {DRAIN_TIMEOUT:?}")
+}
+
+pub async fn restore_catalog(target: &Target) -> Result<()> {
+    let CommandResult::Restored(tables) = target.connect().await?.execute(Command::Restore).await?
+    else {
+        bail!("the catalog's answer lists no restored tables");
+    };
+    let rows = tables.into_iter().map(|(name, version)| [json!(name.to_string()), json!(version)]);
+    print_rows(target, ["table", "restored_version"], rows)
+}

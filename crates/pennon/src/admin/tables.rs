@@ -1,0 +1,121 @@
+//! The commands about tables and namespaces.
+
+use anyhow::Result;
+use chrono::{DateTime, SecondsFormat};
+use futures::{StreamExt, TryStreamExt, stream};
+use pennon_core::{NamespacePath, NodeId};
+use pennon_proto::{
+    admin::TableSummary,
+    catalog::{Command, VersionInfo, VersionRange},
+};
+use serde_json::json;
+
+use super::{Target, output::print_rows, parse_namespace};
+
+const STATUS_CONCURRENCY: usize = 32;
+
+#[derive(clap::Subcommand)]
+pub enum NamespaceCommand {
+    /// Creates a namespace, named with $ between its components; its parent must exist
+    Create { namespace: String },
+    /// Drops an empty namespace
+    Drop { namespace: String },
+}
+
+impl From<NamespaceCommand> for Command {
+    fn from(command: NamespaceCommand) -> Self {
+        match command {
+            NamespaceCommand::Create { namespace } => Self::CreateNamespace {
+                path: parse_namespace(&namespace),
+                properties: Default::default(),
+            },
+            NamespaceCommand::Drop { namespace } => {
+                Self::DropNamespace { path: parse_namespace(&namespace) }
+            }
+        }
+    }
+}
+
+pub async fn print_tables(target: &Target, namespace: NamespacePath) -> Result<()> {
+    let client = &target.connect().await?;
+    let build_row = |TableSummary { info, placement }| async move {
+        let status = client.get_table(info.id).get_status().await?;
+        anyhow::Ok([
+            json!(info.name.to_string()),
+            json!(info.id),
+            json!(status.version),
+            json!(status.exported_version),
+            json!(status.fragment_count),
+            json!(status.size_bytes),
+            json!(placement.shards.concat()),
+        ])
+    };
+    let tables = stream::iter(client.list_tables(namespace).await?);
+    let rows: Vec<_> = tables.map(build_row).buffered(STATUS_CONCURRENCY).try_collect().await?;
+    print_rows(
+        target,
+        ["name", "id", "version", "exported_version", "fragment_count", "size_bytes", "nodes"],
+        rows,
+    )
+}
+
+pub async fn print_history(target: &Target, identifier: &str, limit: usize) -> Result<()> {
+    anyhow::ensure!(
+        limit <= VersionRange::MAX_LIMIT,
+        "--limit must be at most {}",
+        VersionRange::MAX_LIMIT
+    );
+    let client = target.connect().await?;
+    let info = client.resolve_table(identifier).await?.info;
+    let range = VersionRange { after: None, limit, is_descending: true };
+    let build_row = |VersionInfo { version, transaction_id, timestamp_ms, operation }| {
+        let time = DateTime::from_timestamp_millis(timestamp_ms as i64);
+        let time = time.map(|time| time.to_rfc3339_opts(SecondsFormat::Millis, true));
+        let tags: Vec<_> =
+            info.tags.iter().filter(|tag| *tag.1 == version).map(|tag| tag.0).collect();
+        [json!(version), json!(time), json!(operation), json!(transaction_id), json!(tags)]
+    };
+    let versions = client.get_table(info.id).list_versions(range).await?;
+    print_rows(
+        target,
+        ["version", "time", "operation", "transaction_id", "tags"],
+        versions.into_iter().map(build_row),
+    )
+}
+
+pub async fn print_placement(target: &Target, identifier: &str) -> Result<()> {
+    let client = target.connect().await?;
+    let TableSummary { info, placement } = client.resolve_table(identifier).await?;
+    let mut copies: Vec<(u32, NodeId, &str)> = Vec::new();
+    for (shard_index, node_ids) in (0..).zip(&placement.shards) {
+        let roles = ["primary"].into_iter().chain(std::iter::repeat("replica"));
+        copies.extend(
+            node_ids.iter().zip(roles).map(|(&node_id, role)| (shard_index, node_id, role)),
+        );
+    }
+    copies.extend(
+        placement
+            .warming_nodes
+            .iter()
+            .map(|&(shard_index, node_id)| (shard_index, node_id, "warming")),
+    );
+    let table = client.get_table(info.id);
+    let shard_bytes = table.get_status().await?.size_bytes / placement.shards.len().max(1) as u64;
+    let cached_sizes =
+        table.get_cached_bytes(&copies.iter().map(|copy| copy.1).collect::<Vec<_>>()).await?;
+    let build_row = |((shard_index, node_id, role), cached_bytes): (_, Option<u64>)| {
+        // Cached rows are not compressed, so they can be larger than their files.
+        let percent = cached_bytes
+            .and_then(|size| (100 * size).checked_div(shard_bytes))
+            .map(|percent| percent.min(100));
+        [json!(shard_index), json!(node_id), json!(role), json!(cached_bytes), json!(percent)]
+    };
+    let rows = copies.into_iter().zip(cached_sizes).map(build_row);
+    print_rows(target, ["shard", "node_id", "role", "cached_bytes", "cached_percent"], rows)
+}
+
+pub async fn set_retention(target: &Target, identifier: &str, retention_s: u64) -> Result<()> {
+    let client = target.connect().await?;
+    let table_id = client.resolve_table(identifier).await?.info.id;
+    Ok(client.execute(Command::SetRetention { table_id, retention_s }).await.map(drop)?)
+}

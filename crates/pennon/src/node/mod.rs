@@ -1,0 +1,140 @@
+//! Runs one node: its runtime, logging, metrics and shutdown.
+
+mod monitoring;
+mod settings;
+
+use std::{io::IsTerminal, net::SocketAddr, num::NonZeroUsize, time::Duration};
+
+use anyhow::{Context, Result};
+use pennon_catalog::CatalogConfig;
+use pennon_proto::transport::TlsConfig;
+use pennon_server::CacheConfig;
+use pennon_store_sim::StoreSimConfig;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+pub use settings::NodeArguments;
+use tokio_util::sync::CancellationToken;
+use tracing_subscriber::EnvFilter;
+
+use crate::signals::watch_shutdown_signals;
+
+/// s3s logs every 404 as an error, and openraft and Lance log routine events as information.
+const DEFAULT_LOG_FILTER: &str = "warn,pennon=info,s3s=off";
+/// How long blocking tasks may delay the exit after the node has stopped.
+const RUNTIME_SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The configuration of one kind of node.
+pub trait Role: Default + Serialize + DeserializeOwned {
+    /// Whether a panic in any task ends the process.
+    const ABORTS_ON_PANIC: bool = false;
+    /// Limits the default number of worker threads, which is the number of cores.
+    const MAX_DEFAULT_WORKER_COUNT: usize = usize::MAX;
+
+    fn get_tls(&self) -> Option<&TlsConfig>;
+    async fn run(self, shutdown: CancellationToken) -> pennon_core::Result<()>;
+}
+
+impl Role for CatalogConfig {
+    // A voter that has lost a task could keep its leadership and decide nothing.
+    const ABORTS_ON_PANIC: bool = true;
+    const MAX_DEFAULT_WORKER_COUNT: usize = 8;
+
+    fn get_tls(&self) -> Option<&TlsConfig> {
+        self.tls.as_ref()
+    }
+
+    async fn run(self, shutdown: CancellationToken) -> pennon_core::Result<()> {
+        pennon_catalog::run(self, shutdown).await
+    }
+}
+
+impl Role for CacheConfig {
+    fn get_tls(&self) -> Option<&TlsConfig> {
+        self.tls.as_ref()
+    }
+
+    async fn run(self, shutdown: CancellationToken) -> pennon_core::Result<()> {
+        pennon_server::run(self, shutdown).await
+    }
+}
+
+impl Role for StoreSimConfig {
+    fn get_tls(&self) -> Option<&TlsConfig> {
+        None
+    }
+
+    async fn run(self, shutdown: CancellationToken) -> pennon_core::Result<()> {
+        pennon_store_sim::run(self, shutdown).await
+    }
+}
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum LogFormat {
+    #[default]
+    Text,
+    Json,
+}
+
+/// The keys that every role's configuration has beside its own.
+#[derive(Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct ProcessConfig {
+    /// 0 selects the role's default.
+    worker_threads: u16,
+    metrics_address: Option<SocketAddr>,
+    /// The bearer token of `/metrics`. Required unless `metrics_address` is a loopback address.
+    metrics_token: Option<String>,
+    log_filter: String,
+    log_format: LogFormat,
+}
+
+impl Default for ProcessConfig {
+    fn default() -> Self {
+        Self {
+            worker_threads: 0,
+            metrics_address: None,
+            metrics_token: None,
+            log_filter: DEFAULT_LOG_FILTER.into(),
+            log_format: LogFormat::Text,
+        }
+    }
+}
+
+pub fn run_node<R: Role>(arguments: NodeArguments<R>) -> Result<()> {
+    let (process, config) = arguments.load_config()?;
+    if arguments.prints_config {
+        return settings::print_config(&process, &config);
+    }
+    initialize_logging(&process, R::ABORTS_ON_PANIC)?;
+    let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
+    let worker_count = match process.worker_threads {
+        0 => core_count.min(R::MAX_DEFAULT_WORKER_COUNT),
+        count => count.into(),
+    };
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(worker_count)
+        .enable_all()
+        .build()?;
+    let result = runtime.block_on(async {
+        monitoring::start_listener(&process, config.get_tls())?;
+        Ok(config.run(watch_shutdown_signals()?).await?)
+    });
+    runtime.shutdown_timeout(RUNTIME_SHUTDOWN_TIMEOUT);
+    result
+}
+
+fn initialize_logging(process: &ProcessConfig, aborts_on_panic: bool) -> Result<()> {
+    let filter = EnvFilter::try_new(&process.log_filter).context("invalid log_filter")?;
+    let builder = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+    match process.log_format {
+        LogFormat::Text => builder.with_ansi(std::io::stderr().is_terminal()).init(),
+        LogFormat::Json => builder.json().flatten_event(true).init(),
+    }
+    std::panic::set_hook(Box::new(move |panic| {
+        tracing::error!(backtrace = %std::backtrace::Backtrace::capture(), "{panic}");
+        if aborts_on_panic {
+            std::process::abort();
+        }
+    }));
+    Ok(())
+}

@@ -1,0 +1,121 @@
+//! Serves `/metrics`, `/health` and `/ready` on a node's `metrics_address`.
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::{Result, ensure};
+use axum::{
+    Router,
+    extract::State,
+    http::{HeaderMap, StatusCode, header::AUTHORIZATION},
+    routing::get,
+};
+use hyper_util::{rt::TokioIo, service::TowerToHyperService};
+use metrics_exporter_prometheus::{PrometheusBuilder, PrometheusHandle};
+use nix::sys::{
+    resource::{UsageWho, getrusage},
+    time::TimeValLike,
+};
+use pennon_proto::transport::{BoxStream, TlsConfig, bind_listener};
+use tokio::{
+    net::{TcpListener, TcpStream},
+    sync::Semaphore,
+    time::{sleep, timeout},
+};
+use tokio_rustls::TlsAcceptor;
+
+use super::ProcessConfig;
+
+/// Each upkeep moves histogram samples out of their unbounded buffers.
+const UPKEEP_INTERVAL: Duration = Duration::from_secs(5);
+const CONNECTION_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_CONNECTION_COUNT: usize = 64;
+
+#[derive(Clone)]
+struct Monitor {
+    recorder: PrometheusHandle,
+    /// Hashes compare in constant time.
+    authorization_hash: Option<blake3::Hash>,
+}
+
+pub(super) fn start_listener(process: &ProcessConfig, tls: Option<&TlsConfig>) -> Result<()> {
+    let Some(address) = process.metrics_address else { return Ok(()) };
+    let token = process.metrics_token.as_ref().filter(|token| !token.is_empty());
+    ensure!(
+        address.ip().is_loopback() || token.is_some(),
+        "metrics_token must be set, because metrics_address {address} is not a loopback address"
+    );
+    let tls = tls.map(TlsConfig::build_server_config).transpose()?.map(TlsAcceptor::from);
+    let recorder = PrometheusBuilder::new().install_recorder()?;
+    let authorization_hash = token.map(|token| blake3::hash(format!("Bearer {token}").as_bytes()));
+    let router = Router::new()
+        .route("/metrics", get(render_metrics))
+        .route("/health", get("ok\n"))
+        .route("/ready", get(report_readiness))
+        .with_state(Monitor { recorder: recorder.clone(), authorization_hash });
+    tokio::spawn(accept_connections(bind_listener(address)?, tls, router));
+    tokio::spawn(async move {
+        loop {
+            sleep(UPKEEP_INTERVAL).await;
+            recorder.run_upkeep();
+        }
+    });
+    Ok(())
+}
+
+async fn accept_connections(mut listener: TcpListener, tls: Option<TlsAcceptor>, router: Router) {
+    let permits = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
+    while let Ok(permit) = permits.clone().acquire_owned().await {
+        let (stream, _) = axum::serve::Listener::accept(&mut listener).await;
+        let serve =
+            timeout(CONNECTION_TIMEOUT, serve_connection(stream, tls.clone(), router.clone()));
+        tokio::spawn(async move { (serve.await, permit) });
+    }
+}
+
+async fn serve_connection(
+    stream: TcpStream,
+    tls: Option<TlsAcceptor>,
+    router: Router,
+) -> Result<()> {
+    let stream: BoxStream = match tls {
+        Some(tls) => Box::new(tls.accept(stream).await?),
+        None => Box::new(stream),
+    };
+    let mut builder = hyper::server::conn::http1::Builder::new();
+    Ok(builder
+        .keep_alive(false)
+        .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router))
+        .await?)
+}
+
+async fn render_metrics(
+    State(monitor): State<Monitor>,
+    headers: HeaderMap,
+) -> Result<String, StatusCode> {
+    let header_hash = headers.get(AUTHORIZATION).map(|header| blake3::hash(header.as_bytes()));
+    if monitor.authorization_hash.is_some() && header_hash != monitor.authorization_hash {
+        return Err(StatusCode::UNAUTHORIZED);
+    }
+    if let Ok(usage) = getrusage(UsageWho::RUSAGE_SELF) {
+        let cpu_time_us = (usage.user_time() + usage.system_time()).num_microseconds();
+        metrics::gauge!("process_cpu_seconds_total").set(cpu_time_us as f64 / 1e6);
+    }
+    if let Some(size) = read_resident_bytes() {
+        metrics::gauge!("process_resident_memory_bytes").set(size as f64);
+    }
+    Ok(monitor.recorder.render())
+}
+
+async fn report_readiness(State(monitor): State<Monitor>) -> (StatusCode, &'static str) {
+    if monitor.recorder.render().lines().any(|line| line == "pennon_ready 1") {
+        (StatusCode::OK, "ready\n")
+    } else {
+        (StatusCode::SERVICE_UNAVAILABLE, "not ready\n")
+    }
+}
+
+fn read_resident_bytes() -> Option<u64> {
+    let status = std::fs::read_to_string("/proc/self/status").ok()?;
+    let size = status.lines().find_map(|line| line.strip_prefix("VmRSS:")?.strip_suffix("kB"))?;
+    Some(size.trim().parse::<u64>().ok()? << 10)
+}

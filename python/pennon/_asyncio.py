@@ -1,0 +1,195 @@
+"""The asyncio API. Each method behaves as its namesake in the synchronous API.
+
+Cancelling a write does not cancel its commit.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import json
+import os
+from collections.abc import AsyncIterator, Sequence
+from contextlib import AbstractAsyncContextManager, asynccontextmanager, suppress
+from typing import TYPE_CHECKING
+
+import pyarrow as pa
+
+from . import _lance, _native
+from ._dispatcher import run_call
+from ._errors import PennonError
+from ._inputs import Rows, Values, convert_initial_rows, convert_keys, convert_row_ids
+from ._requests import (
+    Consistency,
+    DatabaseBase,
+    PrefetchPlan,
+    SnapshotBase,
+    TableBase,
+    import_rows,
+    parse_versions,
+    prepare_connect,
+    split_namespace,
+)
+from ._results import CommitResult, PrefetchReport, TableDescription, VersionInfo
+
+if TYPE_CHECKING:
+    import lance
+
+
+async def connect_async(
+    url: str | Sequence[str] | None = None,
+    api_key: str | None = None,
+    *,
+    ca_file: str | os.PathLike[str] | None = None,
+    consistency: Consistency = "linearizable",
+    read_timeout_s: float = 30,
+    write_timeout_s: float = 60,
+) -> AsyncDatabase:
+    call, credentials = prepare_connect(
+        url, api_key, ca_file, consistency, read_timeout_s, write_timeout_s
+    )
+    return AsyncDatabase(await run_call(call), credentials)
+
+
+class AsyncDatabase(DatabaseBase):
+    async def create_table(
+        self,
+        name: str,
+        data: Rows | pa.Schema = (),
+        primary_key: str | None = None,
+        *,
+        schema: pa.Schema | None = None,
+        retention_s: int | None = None,
+    ) -> AsyncTable:
+        rows = convert_initial_rows(data, schema)
+        return AsyncTable(
+            name,
+            await run_call(self._client.create_table(name, rows, primary_key, retention_s)),
+            self._credentials,
+        )
+
+    async def open_table(self, name: str) -> AsyncTable:
+        return AsyncTable(name, await run_call(self._client.open_table(name)), self._credentials)
+
+    async def drop_table(self, name: str) -> None:
+        await run_call(self._client.drop_table(name))
+
+    async def list_tables(self, namespace: str = "") -> list[str]:
+        return await run_call(self._client.list_tables(split_namespace(namespace)))
+
+    async def create_namespace(self, namespace: str) -> None:
+        await run_call(self._client.create_namespace(split_namespace(namespace)))
+
+
+class AsyncTable(TableBase):
+    async def append(self, data: Rows, *, transaction_id: str | None = None) -> CommitResult:
+        return CommitResult(*await run_call(self._prepare_write(data, False, None, transaction_id)))
+
+    async def upsert(
+        self, data: Rows, base_version: int | None = None, *, transaction_id: str | None = None
+    ) -> CommitResult:
+        return CommitResult(
+            *await run_call(self._prepare_write(data, True, base_version, transaction_id))
+        )
+
+    async def delete(
+        self,
+        keys: Values | None = None,
+        *,
+        row_ids: Values | None = None,
+        base_version: int | None = None,
+        transaction_id: str | None = None,
+    ) -> CommitResult:
+        return CommitResult(
+            *await run_call(self._prepare_delete(keys, row_ids, base_version, transaction_id))
+        )
+
+    async def commit(
+        self, transaction: lance.Transaction, *, transaction_id: str | None = None
+    ) -> int:
+        return await asyncio.to_thread(
+            _lance.commit_transaction,
+            await self.describe(),
+            self._credentials,
+            transaction,
+            transaction_id or self._table.create_transaction_id(),
+        )
+
+    async def snapshot(self, version: int | None = None) -> AsyncSnapshot:
+        return AsyncSnapshot(self, await run_call(self._prepare_snapshot(version)))
+
+    async def take(
+        self, row_ids: Values, columns: Sequence[str] | None = None, *, with_row_id: bool = False
+    ) -> pa.Table:
+        return import_rows(
+            await run_call(self._table.fetch(convert_row_ids(row_ids), columns, with_row_id))
+        )
+
+    async def get(
+        self, keys: Values, columns: Sequence[str] | None = None, *, with_row_id: bool = False
+    ) -> pa.Table:
+        return import_rows(
+            await run_call(self._table.fetch(self._convert_keys(keys), columns, with_row_id))
+        )
+
+    async def describe(self) -> TableDescription:
+        return TableDescription(**json.loads(await run_call(self._table.describe(None))))
+
+    async def list_versions(self, limit: int = 100, before: int | None = None) -> list[VersionInfo]:
+        return parse_versions(await run_call(self._table.list_versions(before, limit)))
+
+    def pause_compaction(self) -> AbstractAsyncContextManager[None]:
+        return _hold_lease(self._table.pause_compaction())
+
+
+class AsyncSnapshot(SnapshotBase):
+    async def take(
+        self, row_ids: Values, columns: Sequence[str] | None = None, *, with_row_id: bool = False
+    ) -> pa.Table:
+        return import_rows(
+            await run_call(self._snapshot.fetch(convert_row_ids(row_ids), columns, with_row_id))
+        )
+
+    async def get(
+        self, keys: Values, columns: Sequence[str] | None = None, *, with_row_id: bool = False
+    ) -> pa.Table:
+        return import_rows(
+            await run_call(
+                self._snapshot.fetch(convert_keys(keys, self._key_type), columns, with_row_id)
+            )
+        )
+
+    async def prefetch(
+        self,
+        columns: Sequence[str] | None = None,
+        *,
+        fragment_ids: Sequence[int] | None = None,
+        row_ids: Values | None = None,
+        index: str | None = None,
+        timeout_s: float = 600,
+    ) -> PrefetchReport:
+        plan = PrefetchPlan(
+            columns=columns, fragment_ids=fragment_ids, row_ids=row_ids, index=index
+        )
+        return PrefetchReport(**json.loads(await run_call(self._prepare_prefetch(plan, timeout_s))))
+
+    async def describe(self) -> TableDescription:
+        return TableDescription(**json.loads(await run_call(self._table.describe(self.version))))
+
+    async def to_lance(self) -> lance.LanceDataset:
+        return await asyncio.to_thread(
+            _lance.open_dataset, await self.describe(), self._credentials
+        )
+
+    def retain_version(self) -> AbstractAsyncContextManager[None]:
+        return _hold_lease(self._snapshot.retain_version())
+
+
+@asynccontextmanager
+async def _hold_lease(acquisition: _native.Call[_native.Lease]) -> AsyncIterator[None]:
+    lease = await run_call(acquisition)
+    try:
+        yield
+    finally:
+        # The lease expires by itself, so a failure must not hide the outcome of the block.
+        with suppress(PennonError):
+            await run_call(lease.release())

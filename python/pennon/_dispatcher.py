@@ -1,0 +1,46 @@
+"""Delivers the results of native calls to an asyncio event loop."""
+
+from __future__ import annotations
+
+import asyncio
+import itertools
+from typing import Any, TypeVar
+from weakref import WeakKeyDictionary
+
+from . import _native
+
+T = TypeVar("T")
+
+
+class _Dispatcher:
+    def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
+        self.queue = _native.CompletionQueue()
+        self.futures: dict[int, asyncio.Future[Any]] = {}
+        self.call_ids = itertools.count()
+        loop.add_reader(self.queue.fileno(), self._deliver_results)
+
+    def _deliver_results(self) -> None:
+        for call_id, result in self.queue.take_results():
+            future = self.futures.get(call_id)
+            if future is None or future.cancelled():
+                continue
+            if isinstance(result, BaseException):
+                future.set_exception(result)
+            else:
+                future.set_result(result)
+
+
+_dispatchers: WeakKeyDictionary[asyncio.AbstractEventLoop, _Dispatcher] = WeakKeyDictionary()
+
+
+async def run_call(call: _native.Call[T]) -> T:
+    loop = asyncio.get_running_loop()
+    dispatcher = _dispatchers.get(loop) or _dispatchers.setdefault(loop, _Dispatcher(loop))
+    call_id = next(dispatcher.call_ids)
+    future: asyncio.Future[T] = loop.create_future()
+    dispatcher.futures[call_id] = future
+    try:
+        call.start(dispatcher.queue, call_id)
+        return await future
+    finally:
+        del dispatcher.futures[call_id]

@@ -1,0 +1,158 @@
+"""Builds the native calls that the synchronous and the asyncio API share."""
+
+from __future__ import annotations
+
+import json
+import os
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from functools import cached_property
+from typing import Literal, TypedDict
+
+import pyarrow as pa
+
+from . import _native
+from ._errors import InvalidInputError
+from ._inputs import Rows, Values, convert_keys, convert_row_ids, convert_rows, find_key_type
+from ._results import VersionInfo
+
+DELIMITER = "$"
+Consistency = Literal["linearizable", "session"]
+
+
+class PrefetchPlan(TypedDict):
+    columns: Sequence[str] | None
+    fragment_ids: Sequence[int] | None
+    row_ids: Values | None
+    index: str | None
+
+
+@dataclass(frozen=True)
+class Credentials:
+    api_key: str = field(repr=False)
+    ca_file: str | None
+
+
+def prepare_connect(
+    url: str | Sequence[str] | None,
+    api_key: str | None,
+    ca_file: str | os.PathLike[str] | None,
+    consistency: Consistency,
+    read_timeout_s: float,
+    write_timeout_s: float,
+) -> tuple[_native.Call[_native.Client], Credentials]:
+    url = _get_setting(None, "url") if url is None else url
+    urls = url.split(",") if isinstance(url, str) else list(url)
+    ca_file = ca_file or os.environ.get("PENNON_CA_FILE")
+    credentials = Credentials(_get_setting(api_key, "api_key"), os.fspath(ca_file or "") or None)
+    if consistency not in ("linearizable", "session"):
+        raise InvalidInputError(f"consistency must be linearizable or session, not {consistency!r}")
+    is_session = consistency == "session"
+    timeouts = read_timeout_s, write_timeout_s
+    call = _native.connect(urls, credentials.api_key, credentials.ca_file, is_session, *timeouts)
+    return call, credentials
+
+
+def _get_setting(value: str | None, name: str) -> str:
+    variable_name = f"PENNON_{name.upper()}"
+    if value is None and variable_name not in os.environ:
+        raise InvalidInputError(f"pass {name}, or set {variable_name}")
+    return os.environ[variable_name] if value is None else value
+
+
+def split_namespace(namespace: str) -> list[str]:
+    return namespace.split(DELIMITER) if namespace else []
+
+
+def import_rows(batch: _native.ArrowBatch) -> pa.Table:
+    return pa.Table.from_batches(
+        [pa.RecordBatch._import_from_c_capsule(*batch.__arrow_c_array__())]
+    )
+
+
+def parse_versions(text: str) -> list[VersionInfo]:
+    return [VersionInfo(**version) for version in json.loads(text)]
+
+
+def _check_version(version: int | None, name: str) -> int | None:
+    if version is not None and not 0 <= version < 2**64:
+        raise InvalidInputError(f"{name} {version} is out of range")
+    return version
+
+
+class DatabaseBase:
+    def __init__(self, client: _native.Client, credentials: Credentials) -> None:
+        self._client = client
+        self._credentials = credentials
+
+    def create_transaction_id(self) -> str:
+        """An id for one write. Repeating the write with it within 120 s commits only once."""
+        return self._client.create_transaction_id()
+
+
+class TableBase:
+    def __init__(self, name: str, table: _native.Table, credentials: Credentials) -> None:
+        self.name = name
+        self._table = table
+        self._credentials = credentials
+
+    def __repr__(self) -> str:
+        return f"{type(self).__name__}({self.name!r})"
+
+    def _get_cached_schema(self) -> pa.Schema:
+        return pa.schema(self._table.get_cached_schema() or [])
+
+    def _convert_keys(self, keys: Values) -> pa.Table:
+        return convert_keys(keys, find_key_type(self._get_cached_schema()))
+
+    def _prepare_snapshot(self, version: int | None) -> _native.Call[_native.Snapshot]:
+        return self._table.open_snapshot(_check_version(version, "version"))
+
+    def _prepare_write(
+        self, data: Rows, is_upsert: bool, base_version: int | None, transaction_id: str | None
+    ) -> _native.Call[tuple[int, list[int]]]:
+        rows = convert_rows(data, self._get_cached_schema())
+        base_version = _check_version(base_version, "base_version")
+        return self._table.write_rows(rows, is_upsert, base_version, transaction_id)
+
+    def _prepare_delete(
+        self,
+        keys: Values | None,
+        row_ids: Values | None,
+        base_version: int | None,
+        transaction_id: str | None,
+    ) -> _native.Call[tuple[int, list[int]]]:
+        if keys is not None and row_ids is None:
+            rows = self._convert_keys(keys)
+        elif row_ids is not None and keys is None:
+            rows = convert_row_ids(row_ids)
+        else:
+            raise InvalidInputError("pass exactly one of keys and row_ids")
+        return self._table.delete(
+            rows, _check_version(base_version, "base_version"), transaction_id
+        )
+
+
+class SnapshotBase:
+    def __init__(self, table: TableBase, snapshot: _native.Snapshot) -> None:
+        self.version = snapshot.get_version()
+        self._table = table._table
+        self._credentials = table._credentials
+        self._snapshot = snapshot
+
+    def __repr__(self) -> str:
+        return f"{type(self).__name__}(version={self.version})"
+
+    @cached_property
+    def schema(self) -> pa.Schema:
+        return pa.schema(self._snapshot.get_schema())
+
+    @cached_property
+    def _key_type(self) -> pa.DataType | None:
+        return find_key_type(self.schema)
+
+    def _prepare_prefetch(self, plan: PrefetchPlan, timeout_s: float) -> _native.Call[str]:
+        row_ids = None if plan["row_ids"] is None else convert_row_ids(plan["row_ids"])
+        return self._snapshot.prefetch(
+            json.dumps({**plan, "row_ids": row_ids}, default=int), timeout_s
+        )

@@ -1,0 +1,42 @@
+"""The values that requests return."""
+
+from dataclasses import dataclass
+from typing import Any
+
+
+@dataclass(frozen=True)
+class CommitResult:
+    version: int
+    row_ids: list[int]
+    """The `_rowid` of each appended or upserted row, in input order."""
+
+
+@dataclass(frozen=True)
+class TableDescription:
+    name: str
+    version: int
+    primary_key: str | None
+    row_count: int
+    fragment_count: int
+    location: str
+    """The key prefix of the table's Lance directory in the bucket."""
+    url: str
+    """The cache node that is best placed for the table's REST and S3 requests."""
+
+
+@dataclass(frozen=True)
+class VersionInfo:
+    version: int
+    timestamp_ms: int
+    operation: str
+    transaction_id: str
+
+
+@dataclass(frozen=True)
+class PrefetchReport:
+    version: int
+    files: list[dict[str, Any]]
+    """The `path` and the byte `ranges` of each file that the plan reads."""
+    total_bytes: int
+    cached_bytes: int
+    is_complete: bool

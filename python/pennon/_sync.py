@@ -1,0 +1,209 @@
+"""The synchronous API. Every object may be shared between threads."""
+
+from __future__ import annotations
+
+import json
+import os
+from collections.abc import Iterator, Sequence
+from contextlib import AbstractContextManager, contextmanager, suppress
+from typing import TYPE_CHECKING
+
+import pyarrow as pa
+
+from . import _lance, _native
+from ._errors import PennonError
+from ._inputs import Rows, Values, convert_initial_rows, convert_keys, convert_row_ids
+from ._requests import (
+    Consistency,
+    DatabaseBase,
+    PrefetchPlan,
+    SnapshotBase,
+    TableBase,
+    import_rows,
+    parse_versions,
+    prepare_connect,
+    split_namespace,
+)
+from ._results import CommitResult, PrefetchReport, TableDescription, VersionInfo
+
+if TYPE_CHECKING:
+    import lance
+
+
+def connect(
+    url: str | Sequence[str] | None = None,
+    api_key: str | None = None,
+    *,
+    ca_file: str | os.PathLike[str] | None = None,
+    consistency: Consistency = "linearizable",
+    read_timeout_s: float = 30,
+    write_timeout_s: float = 60,
+) -> Database:
+    """Connects through the URL of any cache node, or through any one of several.
+
+    `url`, `api_key` and `ca_file` default to `PENNON_URL`, `PENNON_API_KEY` and `PENNON_CA_FILE`.
+    With `consistency="session"`, a read of the latest version saves a round trip to the catalog,
+    and may miss other clients' commits of about the last 50 ms.
+    """
+    call, credentials = prepare_connect(
+        url, api_key, ca_file, consistency, read_timeout_s, write_timeout_s
+    )
+    return Database(call.wait(), credentials)
+
+
+class Database(DatabaseBase):
+    """A cluster. A table in a namespace is named `namespace$table`."""
+
+    def create_table(
+        self,
+        name: str,
+        data: Rows | pa.Schema = (),
+        primary_key: str | None = None,
+        *,
+        schema: pa.Schema | None = None,
+        retention_s: int | None = None,
+    ) -> Table:
+        """Commits `data`, which may be only a schema, as version 1.
+
+        Without `schema`, the types of dicts and pandas columns are inferred, and float lists named
+        `vector` become fixed-size lists of float32.
+        """
+        rows = convert_initial_rows(data, schema)
+        return Table(
+            name,
+            self._client.create_table(name, rows, primary_key, retention_s).wait(),
+            self._credentials,
+        )
+
+    def open_table(self, name: str) -> Table:
+        return Table(name, self._client.open_table(name).wait(), self._credentials)
+
+    def drop_table(self, name: str) -> None:
+        self._client.drop_table(name).wait()
+
+    def list_tables(self, namespace: str = "") -> list[str]:
+        """The names of the readable tables in and below `namespace`."""
+        return self._client.list_tables(split_namespace(namespace)).wait()
+
+    def create_namespace(self, namespace: str) -> None:
+        self._client.create_namespace(split_namespace(namespace)).wait()
+
+
+class Table(TableBase):
+    """One table, even if its name is later dropped and created again."""
+
+    def append(self, data: Rows, *, transaction_id: str | None = None) -> CommitResult:
+        """Raises `DuplicateKeyError` if a live row has one of the keys."""
+        return CommitResult(*self._prepare_write(data, False, None, transaction_id).wait())
+
+    def upsert(
+        self, data: Rows, base_version: int | None = None, *, transaction_id: str | None = None
+    ) -> CommitResult:
+        """Raises `ConflictError` if a commit after `base_version` wrote one of the keys."""
+        return CommitResult(*self._prepare_write(data, True, base_version, transaction_id).wait())
+
+    def delete(
+        self,
+        keys: Values | None = None,
+        *,
+        row_ids: Values | None = None,
+        base_version: int | None = None,
+        transaction_id: str | None = None,
+    ) -> CommitResult:
+        """Raises `ConflictError` if a commit after `base_version` wrote one of the rows."""
+        return CommitResult(
+            *self._prepare_delete(keys, row_ids, base_version, transaction_id).wait()
+        )
+
+    def commit(self, transaction: lance.Transaction, *, transaction_id: str | None = None) -> int:
+        """Commits uncommitted pylance work, which the server rebases. Returns the new version."""
+        return _lance.commit_transaction(
+            self.describe(),
+            self._credentials,
+            transaction,
+            transaction_id or self._table.create_transaction_id(),
+        )
+
+    def snapshot(self, version: int | None = None) -> Snapshot:
+        """Pins `version`, or the latest version."""
+        return Snapshot(self, self._prepare_snapshot(version).wait())
+
+    def take(
+        self, row_ids: Values, columns: Sequence[str] | None = None, *, with_row_id: bool = False
+    ) -> pa.Table:
+        """As `Snapshot.take` at the latest version, in one request."""
+        return import_rows(self._table.fetch(convert_row_ids(row_ids), columns, with_row_id).wait())
+
+    def get(
+        self, keys: Values, columns: Sequence[str] | None = None, *, with_row_id: bool = False
+    ) -> pa.Table:
+        """As `Snapshot.get` at the latest version, in one request."""
+        return import_rows(self._table.fetch(self._convert_keys(keys), columns, with_row_id).wait())
+
+    def describe(self) -> TableDescription:
+        return TableDescription(**json.loads(self._table.describe(None).wait()))
+
+    def list_versions(self, limit: int = 100, before: int | None = None) -> list[VersionInfo]:
+        """The retained versions below `before`, the newest first."""
+        return parse_versions(self._table.list_versions(before, limit).wait())
+
+    def pause_compaction(self) -> AbstractContextManager[None]:
+        """Suspends compaction, which would conflict with a long pylance operation."""
+        return _hold_lease(self._table.pause_compaction())
+
+
+class Snapshot(SnapshotBase):
+    """A table at one `version`, with its `schema`."""
+
+    def take(
+        self, row_ids: Values, columns: Sequence[str] | None = None, *, with_row_id: bool = False
+    ) -> pa.Table:
+        """The rows with these Lance `_rowid`s, in request order. Absent ones are left out."""
+        return import_rows(
+            self._snapshot.fetch(convert_row_ids(row_ids), columns, with_row_id).wait()
+        )
+
+    def get(
+        self, keys: Values, columns: Sequence[str] | None = None, *, with_row_id: bool = False
+    ) -> pa.Table:
+        """The rows with these primary keys, in request order. Absent ones are left out."""
+        return import_rows(
+            self._snapshot.fetch(convert_keys(keys, self._key_type), columns, with_row_id).wait()
+        )
+
+    def prefetch(
+        self,
+        columns: Sequence[str] | None = None,
+        *,
+        fragment_ids: Sequence[int] | None = None,
+        row_ids: Values | None = None,
+        index: str | None = None,
+        timeout_s: float = 600,
+    ) -> PrefetchReport:
+        """Loads what a query will read into the cache. After `timeout_s`, reports the progress."""
+        plan = PrefetchPlan(
+            columns=columns, fragment_ids=fragment_ids, row_ids=row_ids, index=index
+        )
+        return PrefetchReport(**json.loads(self._prepare_prefetch(plan, timeout_s).wait()))
+
+    def describe(self) -> TableDescription:
+        return TableDescription(**json.loads(self._table.describe(self.version).wait()))
+
+    def to_lance(self) -> lance.LanceDataset:
+        """This version as a pylance dataset that reads and commits through Pennon."""
+        return _lance.open_dataset(self.describe(), self._credentials)
+
+    def retain_version(self) -> AbstractContextManager[None]:
+        """Keeps this version readable beyond the table's retention."""
+        return _hold_lease(self._snapshot.retain_version())
+
+
+@contextmanager
+def _hold_lease(acquisition: _native.Call[_native.Lease]) -> Iterator[None]:
+    lease = acquisition.wait()
+    try:
+        yield
+    finally:
+        # The lease expires by itself, so a failure must not hide the outcome of the block.
+        with suppress(PennonError):
+            lease.release().wait()

@@ -1,0 +1,20 @@
+//! The native module of the `pennon` package. `pennon/_native.pyi` describes its interface.
+//!
+//! Each method that sends a request returns a [`call::Call`], which the synchronous API waits for
+//! and the asyncio API starts. No thread of this module ever takes the GIL.
+
+mod arrow_capsules;
+mod call;
+mod client;
+mod table;
+
+#[pyo3::pymodule]
+mod _native {
+    #[pymodule_export]
+    use crate::{
+        arrow_capsules::{ArrowBatch, ArrowSchema},
+        call::{Call, CompletionQueue},
+        client::{Client, connect},
+        table::{Lease, Snapshot, Table},
+    };
+}

@@ -1,0 +1,214 @@
+//! Tables, snapshots and leases.
+
+use parking_lot::Mutex;
+use pennon_client::{FetchedRows, RowSelector, WriteOperation};
+use pennon_core::{Error, ErrorKind, KeyList, Result, RowId, TransactionId, Version, error};
+use pennon_proto::catalog::VersionRange;
+use pennon_rows::{encode_keys, write_ipc_stream};
+use pyo3::{prelude::*, types::PyList};
+use serde_json::json;
+
+use crate::{
+    arrow_capsules::{ArrowBatch, ArrowSchema, import_table},
+    call::{Attached, Call, convert_error},
+    client::{convert_timeout, encode_json},
+};
+
+/// `rows` is a list of row ids, or an Arrow table with one column of keys.
+fn import_row_selector(rows: &Bound<'_, PyAny>) -> PyResult<RowSelector> {
+    if let Ok(row_ids) = rows.cast::<PyList>() {
+        let convert = |item: Bound<'_, PyAny>| {
+            let build_error = |_| {
+                convert_error(error!(
+                    InvalidInput,
+                    "row id {item:?} is not an integer from 0 to 2**64 - 1"
+                ))
+            };
+            item.extract().map(RowId).map_err(build_error)
+        };
+        return row_ids.iter().map(convert).collect::<PyResult<_>>().map(RowSelector::RowIds);
+    }
+    let mut keys = KeyList::default();
+    for column in import_table(rows)?.1.iter().flat_map(|batch| batch.columns()) {
+        encode_keys(column).map_err(convert_error)?.iter().for_each(|key| keys.push_encoded(key));
+    }
+    Ok(RowSelector::Keys(keys))
+}
+
+fn export_rows(rows: FetchedRows, with_row_id: bool) -> Result<ArrowBatch> {
+    if with_row_id { rows.to_record_batch_with_row_ids() } else { rows.to_record_batch() }
+        .map(ArrowBatch)
+}
+
+#[pyclass(frozen)]
+pub struct Table(pub Attached<pennon_client::Table>);
+
+impl Table {
+    /// The operation is built by the call, so that encoding it does not hold the GIL.
+    fn prepare_write(
+        &self,
+        base_version: Option<u64>,
+        transaction_id: Option<&str>,
+        build_operation: impl FnOnce() -> Result<WriteOperation> + Send + 'static,
+    ) -> PyResult<Call> {
+        let transaction_id = match transaction_id {
+            None => self.0.get_value()?.get_client().create_transaction_id(),
+            Some(text) => TransactionId(text.parse().map_err(|cause| {
+                convert_error(error!(InvalidInput, "invalid transaction_id {text:?}: {cause}"))
+            })?),
+        };
+        let add_retry_hint = move |error: Error| match error.kind {
+            ErrorKind::OutcomeUnknown => {
+                error!(
+                    OutcomeUnknown,
+                    "{error}; repeat the call with transaction_id=\"{transaction_id}\""
+                )
+            }
+            _ => error,
+        };
+        self.0.prepare_call(|table| async move {
+            let result =
+                table.write(transaction_id, base_version.map(Version), build_operation()?).await;
+            let result = result.map_err(add_retry_hint)?;
+            Ok((result.version.0, result.row_ids.iter().map(|row_id| row_id.0).collect::<Vec<_>>()))
+        })
+    }
+}
+
+#[pymethods]
+impl Table {
+    fn get_cached_schema(&self) -> PyResult<Option<ArrowSchema>> {
+        Ok(self.0.get_value()?.get_cached_schema().map(ArrowSchema))
+    }
+
+    fn create_transaction_id(&self) -> PyResult<String> {
+        Ok(self.0.get_value()?.get_client().create_transaction_id().to_string())
+    }
+
+    fn write_rows(
+        &self,
+        data: &Bound<'_, PyAny>,
+        is_upsert: bool,
+        base_version: Option<u64>,
+        transaction_id: Option<&str>,
+    ) -> PyResult<Call> {
+        let (schema, batches) = import_table(data)?;
+        let wrap = if is_upsert { WriteOperation::Upsert } else { WriteOperation::Append };
+        self.prepare_write(base_version, transaction_id, move || {
+            write_ipc_stream(&schema, &batches).map(wrap)
+        })
+    }
+
+    fn delete(
+        &self,
+        rows: &Bound<'_, PyAny>,
+        base_version: Option<u64>,
+        transaction_id: Option<&str>,
+    ) -> PyResult<Call> {
+        let rows = import_row_selector(rows)?;
+        self.prepare_write(base_version, transaction_id, || Ok(WriteOperation::Delete(rows)))
+    }
+
+    fn open_snapshot(&self, version: Option<u64>) -> PyResult<Call> {
+        let executor = self.0.executor;
+        self.0.prepare_call(|table| async move {
+            Ok(Snapshot(Attached::new(executor, table.open_snapshot(version.map(Version)).await?)))
+        })
+    }
+
+    fn fetch(
+        &self,
+        rows: &Bound<'_, PyAny>,
+        columns: Option<Vec<String>>,
+        with_row_id: bool,
+    ) -> PyResult<Call> {
+        let rows = import_row_selector(rows)?;
+        self.0.prepare_call(|table| async move {
+            export_rows(
+                table.fetch(table.select_latest_version(), rows, columns).await?,
+                with_row_id,
+            )
+        })
+    }
+
+    fn describe(&self, version: Option<u64>) -> PyResult<Call> {
+        self.0.prepare_call(|table| async move {
+            let description = table.describe(version.map(Version)).await?;
+            let info = description.info;
+            encode_json(&json!({
+                "name": info.name.to_string(), "location": info.location, "version": description.version,
+                "primary_key": description.primary_key, "row_count": description.row_count,
+                "fragment_count": description.fragment_count, "url": table.select_url().await?,
+            }))
+        })
+    }
+
+    fn list_versions(&self, before: Option<u64>, limit: usize) -> PyResult<Call> {
+        let range = VersionRange { after: before.map(Version), limit, is_descending: true };
+        self.0.prepare_call(|table| async move { encode_json(&table.list_versions(range).await?) })
+    }
+
+    fn pause_compaction(&self) -> PyResult<Call> {
+        let executor = self.0.executor;
+        self.0.prepare_call(|table| async move {
+            Ok(Lease(Attached::new(executor, Mutex::new(Some(table.pause_compaction().await?)))))
+        })
+    }
+}
+
+#[pyclass(frozen)]
+pub struct Snapshot(Attached<pennon_client::Snapshot>);
+
+#[pymethods]
+impl Snapshot {
+    fn get_version(&self) -> PyResult<u64> {
+        Ok(self.0.get_value()?.get_version().0)
+    }
+
+    fn get_schema(&self) -> PyResult<ArrowSchema> {
+        Ok(ArrowSchema(self.0.get_value()?.get_schema().clone()))
+    }
+
+    fn fetch(
+        &self,
+        rows: &Bound<'_, PyAny>,
+        columns: Option<Vec<String>>,
+        with_row_id: bool,
+    ) -> PyResult<Call> {
+        let rows = import_row_selector(rows)?;
+        self.0.prepare_call(|snapshot| async move {
+            export_rows(snapshot.fetch(rows, columns).await?, with_row_id)
+        })
+    }
+
+    fn prefetch(&self, plan: &str, timeout_s: f64) -> PyResult<Call> {
+        let plan = serde_json::from_str(plan).map_err(|cause| {
+            convert_error(error!(InvalidInput, "invalid prefetch plan: {cause}"))
+        })?;
+        let wait = convert_timeout("timeout_s", timeout_s)?;
+        self.0.prepare_call(
+            |snapshot| async move { encode_json(&snapshot.prefetch(plan, wait).await?) },
+        )
+    }
+
+    fn retain_version(&self) -> PyResult<Call> {
+        let executor = self.0.executor;
+        self.0.prepare_call(|snapshot| async move {
+            Ok(Lease(Attached::new(executor, Mutex::new(Some(snapshot.retain_version().await?)))))
+        })
+    }
+}
+
+#[pyclass(frozen)]
+pub struct Lease(Attached<Mutex<Option<pennon_client::Lease>>>);
+
+#[pymethods]
+impl Lease {
+    fn release(&self) -> PyResult<Call> {
+        let lease = self.0.get_value()?.lock().take();
+        let lease = lease.ok_or_else(|| {
+            convert_error(error!(InvalidInput, "the lease has already been released"))
+        })?;
+        Ok(self.0.executor.prepare_call(lease.release()))
+    }
+}
