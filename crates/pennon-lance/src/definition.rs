@@ -27,7 +27,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::{
     encode::FileLayout,
     error::Context,
-    flags::{FRAGMENT_FLAGS, check_feature_flags},
+    flags::{FLAG_EXPORTED, FRAGMENT_FLAGS, check_feature_flags},
     manifest::build_writer_version,
 };
 
@@ -102,7 +102,7 @@ pub(crate) fn extract_definition(manifest: &pb::Manifest) -> Result<TableDefinit
     append_sorted_map(MANIFEST_TABLE_METADATA_TAG, &manifest.table_metadata, &mut encoded);
     let scalars = pb::Manifest {
         reader_feature_flags: manifest.reader_feature_flags & !FRAGMENT_FLAGS,
-        writer_feature_flags: manifest.writer_feature_flags & !FRAGMENT_FLAGS,
+        writer_feature_flags: manifest.writer_feature_flags & !(FRAGMENT_FLAGS | FLAG_EXPORTED),
         max_allocated_field_id: manifest.max_allocated_field_id,
         ..Default::default()
     };

@@ -7,7 +7,11 @@ use pennon_core::{Result, error};
 pub(crate) const FRAGMENT_FLAGS: u64 =
     FLAG_DELETION_FILES | FLAG_INLINE_DELETIONS | FLAG_SPILLED_ROW_LINEAGE;
 
+/// A writer flag that no Lance release knows, so Lance reads such a table and refuses to write it.
+pub(crate) const FLAG_EXPORTED: u64 = 1 << 62;
+
 const SUPPORTED_FLAGS: u64 = FRAGMENT_FLAGS
+    | FLAG_EXPORTED
     | FLAG_STABLE_ROW_IDS
     | FLAG_USE_V2_FORMAT_DEPRECATED
     | FLAG_TABLE_CONFIG

@@ -21,7 +21,9 @@ pub use index::list_index_files;
 pub use lance_namespace::{
     ErrorCode as NamespaceErrorCode, models as namespace_models, schema::arrow_schema_to_json,
 };
-pub use manifest::generate_manifest;
+pub use manifest::{
+    generate_manifest, generate_read_only_manifest, is_generated_manifest, is_read_only_manifest,
+};
 pub use names::*;
 pub use read::{get_column_ranges, read_fragment, take_fragment_rows};
 pub use source::FileSource;

@@ -10,8 +10,12 @@ use pennon_core::{Delta, Result, TableState, error, layout::FileNamer};
 use prost::Message;
 
 use crate::{
-    definition::decode_definition, flags::compute_fragment_flags, fragment::build_fragment_message,
-    index::build_index_message, transaction::generate_transaction,
+    definition::decode_definition,
+    flags::{FLAG_EXPORTED, compute_fragment_flags},
+    fragment::build_fragment_message,
+    index::build_index_message,
+    transaction::generate_transaction,
+    translate::ParsedManifest,
 };
 
 /// The version is that of the manifest format, so that two releases generate the same bytes.
@@ -30,7 +34,38 @@ pub fn generate_manifest(
     delta: Option<&Delta>,
     namer: &FileNamer,
 ) -> Result<Bytes> {
+    encode_manifest_file(build_state_message(state, namer)?, state, delta)
+}
+
+/// As [`generate_manifest`], with a writer flag that makes Lance refuse to commit on top of it.
+pub fn generate_read_only_manifest(
+    state: &TableState,
+    delta: Option<&Delta>,
+    namer: &FileNamer,
+) -> Result<Bytes> {
     let mut message = build_state_message(state, namer)?;
+    message.writer_feature_flags |= FLAG_EXPORTED;
+    encode_manifest_file(message, state, delta)
+}
+
+/// Whether Pennon wrote the manifest `file`.
+pub fn is_generated_manifest(file: &Bytes) -> bool {
+    let writer =
+        ParsedManifest::parse(file).ok().and_then(|manifest| manifest.message.writer_version);
+    writer.is_some_and(|writer| writer.library == build_writer_version().library)
+}
+
+/// Whether [`generate_read_only_manifest`] produced `file`.
+pub fn is_read_only_manifest(file: &Bytes) -> bool {
+    ParsedManifest::parse(file)
+        .is_ok_and(|manifest| manifest.message.writer_feature_flags & FLAG_EXPORTED != 0)
+}
+
+fn encode_manifest_file(
+    mut message: pb::Manifest,
+    state: &TableState,
+    delta: Option<&Delta>,
+) -> Result<Bytes> {
     let mut file = Vec::new();
     if !state.indices.is_empty() {
         let indices = state.indices.iter().map(build_index_message).collect::<Result<_>>()?;

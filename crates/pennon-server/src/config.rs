@@ -44,6 +44,10 @@ pub struct CacheConfig {
     pub drain_timeout_s: u64,
     /// How long the credentials that `describe` issues for the S3 gateway are valid.
     pub gateway_credential_lifetime_s: u64,
+    /// A table that takes commits without a pause is exported to the bucket this often.
+    pub export_interval_s: u64,
+    /// The mean rate of the export's store requests. 0 turns the export off.
+    pub export_requests_per_s: u32,
     pub store: StoreConfig,
     pub tls: Option<TlsConfig>,
 }
@@ -67,6 +71,8 @@ impl Default for CacheConfig {
             history_s: 125,
             drain_timeout_s: 0,
             gateway_credential_lifetime_s: 3600,
+            export_interval_s: 300,
+            export_requests_per_s: 8,
             store: StoreConfig::default(),
             tls: None,
         }

@@ -45,6 +45,7 @@ pub async fn run_with_store(
             tasks.spawn_on(maintenance::run(node.clone()), background);
             tasks.spawn_on(placement::run(node.clone()), background);
             tasks.spawn_on(compaction::run(node.clone()), background);
+            tasks.spawn_on(crate::export::run(node.clone()), background);
             node.set_ready(true);
             tracing::info!(url = node.info.url, rpc_address = node.info.rpc_address, "serving");
             on_ready(&node);

@@ -1,20 +1,175 @@
-//! Registers and deregisters Lance tables.
+//! Adopting an existing Lance table in place, and leaving one.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
-use pennon_core::{Result, TableId, TableInfo, TableName, error};
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use pennon_core::{
+    DataFile, Error, ErrorKind, Result, TableId, TableInfo, TableName, TableState, Version, ensure,
+    error,
+    layout::{FileNamer, get_object_key},
+};
+use pennon_lance::{FileSource, HistoryTranslator, TableSource, check_unique_keys};
+use pennon_proto::catalog::{Command, Registration};
+use pennon_store::Priority;
 
-use crate::Node;
+use crate::{
+    Node,
+    export::{Directory, export_final_version},
+};
 
+/// Older versions stay in the bucket, but Pennon neither serves nor protects them.
+const MAX_VERSION_COUNT: usize = 1000;
+const READ_CONCURRENCY: usize = 16;
+/// Each commit that lands during a deregistration makes it start again.
+const MAX_DEREGISTRATION_ATTEMPT_COUNT: usize = 3;
+
+/// Adds the table at `location` to the catalog, with its tags and its newest consecutive versions.
+/// It writes nothing to the store.
 pub async fn register_table(
-    _: &Arc<Node>,
-    _: TableName,
-    _: String,
-    _: BTreeMap<String, String>,
+    node: &Arc<Node>,
+    name: TableName,
+    location: &str,
+    properties: BTreeMap<String, String>,
 ) -> Result<Arc<TableInfo>> {
-    Err(error!(Unsupported, "registering a table is not implemented"))
+    let source = Arc::new(BucketTable {
+        node: node.clone(),
+        location: location.to_owned(),
+        // Metadata is cached under the id, and the table has none yet.
+        table_id: TableId(rand::random::<u64>() | 1 << 63),
+        namer: FileNamer::new(&node.config.cluster_secret, TableId::default()),
+    });
+    let registration = node.background.run(read_registration(source, name, properties)).await?;
+    node.catalog.execute(Command::RegisterTable(Box::new(registration))).await?.into_table()
 }
 
-pub async fn deregister_table(_: &Arc<Node>, _: TableId) -> Result<()> {
-    Err(error!(Unsupported, "deregistering a table is not implemented"))
+async fn read_registration(
+    source: Arc<BucketTable>,
+    name: TableName,
+    properties: BTreeMap<String, String>,
+) -> Result<Registration> {
+    let (store, location) = (&source.node.store, &source.location);
+    let directory = Directory::list(store, location, Priority::Demand).await?;
+    let tags = directory.read_tags(store).await?;
+    let versions = select_versions(&directory.manifest_keys, &tags).map_err(|cause| {
+        Error::new(cause.kind, format!("cannot register {location:?}: {cause}"))
+    })?;
+    let reads = versions.map(Version).map(|version| {
+        let (store, key) = (store.clone(), directory.manifest_keys[&version].clone());
+        async move { store.get(&key, Priority::Demand).await.map(|file| (version, file)) }
+    });
+    let mut files = stream::iter(reads.collect::<Vec<_>>()).buffered(READ_CONCURRENCY);
+    let mut translator = HistoryTranslator::new(source.clone());
+    let (mut oldest_state, mut deltas) = (None, Vec::new());
+    while let Some((version, file)) = files.try_next().await? {
+        let delta = translator.translate_next(version, &file).await.map_err(|cause| {
+            Error::new(
+                cause.kind,
+                format!("cannot register version {version} of {location:?}: {cause}"),
+            )
+        })?;
+        match oldest_state {
+            None => oldest_state = Some(translator.get_state().clone()),
+            Some(_) => deltas.push(delta),
+        }
+    }
+    // Lance declares primary keys but does not enforce them.
+    check_unique_keys(translator.get_state(), source.clone()).await?;
+    let oldest_state = oldest_state.expect("at least one version was selected");
+    Ok(Registration { name, location: location.clone(), oldest_state, deltas, tags, properties })
+}
+
+/// The newest consecutive versions. They go back to the oldest tag, whose files cleanup would
+/// otherwise delete.
+fn select_versions(
+    manifest_keys: &BTreeMap<Version, String>,
+    tags: &BTreeMap<String, Version>,
+) -> Result<Range<u64>> {
+    let (&Version(head), _) = manifest_keys
+        .last_key_value()
+        .ok_or_else(|| error!(TableNotFound, "it has no manifest in _versions/"))?;
+    let is_present = |version: &u64| manifest_keys.contains_key(&Version(*version));
+    let consecutive_versions = (1..=head).rev().take_while(is_present);
+    let mut first = consecutive_versions.clone().take(MAX_VERSION_COUNT).last().unwrap_or(head);
+    let oldest = consecutive_versions.last().unwrap_or(head);
+    for (tag, &Version(version)) in tags {
+        ensure!(
+            (oldest..=head).contains(&version),
+            Unsupported,
+            "tag {tag:?} names version {version}, but only versions {oldest} to {head} are consecutive; delete the tag first"
+        );
+        first = first.min(version);
+    }
+    Ok(first..head.saturating_add(1))
+}
+
+/// Removes the table from the catalog, and leaves its last version and its tags in the bucket as a
+/// plain, writable Lance table.
+pub async fn deregister_table(node: &Arc<Node>, table_id: TableId) -> Result<()> {
+    let (background, node) = (&node.background, node.clone());
+    let deregister = async move {
+        for _ in 0..MAX_DEREGISTRATION_ATTEMPT_COUNT {
+            // Holds back this node's compactions, which are commits too.
+            let _pause = node.writes.pause_commits(table_id).await;
+            node.catalog.execute(Command::Archive).await?;
+            export_final_version(&node, table_id).await?;
+            match node.catalog.execute(Command::DeregisterTable { table_id }).await {
+                Err(error) if error.kind == ErrorKind::Conflict => {}
+                result => return result.map(drop),
+            }
+        }
+        Err(error!(
+            Conflict,
+            "the table is taking commits; stop its writers before deregistering it"
+        ))
+    };
+    background.run(deregister).await
+}
+
+/// A table that is not in the catalog. Its objects bypass the cache, since they may yet change.
+struct BucketTable {
+    node: Arc<Node>,
+    location: String,
+    table_id: TableId,
+    namer: FileNamer,
+}
+
+#[async_trait]
+impl FileSource for BucketTable {
+    fn get_table_id(&self) -> TableId {
+        self.table_id
+    }
+
+    async fn read_range(&self, file: &DataFile, range: Range<u64>) -> Result<Bytes> {
+        let (key, offset) = get_object_key(&self.location, file);
+        self.node
+            .store
+            .get_range(&key, offset + range.start..offset + range.end, Priority::Demand)
+            .await
+    }
+}
+
+#[async_trait]
+impl TableSource for BucketTable {
+    fn get_file_namer(&self) -> &FileNamer {
+        &self.namer
+    }
+
+    async fn read_object(&self, path: &str) -> Result<Bytes> {
+        self.node.store.get(&format!("{}/{path}", self.location), Priority::Demand).await
+    }
+
+    async fn get_object_size(&self, path: &str) -> Result<u64> {
+        Ok(self
+            .node
+            .store
+            .head(&format!("{}/{path}", self.location), Priority::Demand)
+            .await?
+            .size_bytes)
+    }
+
+    async fn get_table_state(&self, version: Version) -> Result<TableState> {
+        Err(error!(VersionNotFound, "version {version} is not in the catalog"))
+    }
 }

@@ -132,7 +132,7 @@ async fn read_row_keys(
     };
     let groups =
         rows.chunk_by(|first, second| first.address.fragment_id == second.address.fragment_id);
-    concatenate_keys(groups.map(|rows| read_keys(rows)).collect()).await
+    concatenate_keys(groups.map(&read_keys).collect()).await
 }
 
 async fn concatenate_keys(reads: Vec<impl Future<Output = Result<ArrayRef>>>) -> Result<KeyList> {

@@ -18,6 +18,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 pub use history::HistoryTranslator;
 pub use keys::check_unique_keys;
+pub(crate) use parse::ParsedManifest;
 use pennon_core::{
     DeletedRow, FragmentId, Intent, KeyList, Result, TableState, Version, ensure, error,
     format_key, layout::FileNamer,
@@ -27,7 +28,6 @@ pub use rebase::{RowTransaction, translate_row_transaction};
 use self::{
     change::{check_row_ids, compute_change, list_deleted_rows},
     fragments::{FragmentTranslator, Trust},
-    parse::ParsedManifest,
     permissions::{Base, Permissions},
 };
 use crate::{FileSource, TableSchema, manifest::build_state_message};

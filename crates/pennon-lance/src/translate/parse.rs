@@ -9,7 +9,7 @@ use prost::Message;
 
 use crate::{definition::extract_definition, error::Context, index::translate_index};
 
-pub(super) struct ParsedManifest {
+pub(crate) struct ParsedManifest {
     pub message: pb::Manifest,
     indices: Vec<pb::IndexMetadata>,
     /// Empty if the transaction is not inline.

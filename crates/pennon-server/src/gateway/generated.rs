@@ -29,7 +29,7 @@ pub async fn get_manifest(node: &Arc<Node>, table_id: TableId, version: Version)
     load_cached_file(node, format!("manifest {table_id} {version}"), generate).await
 }
 
-pub(super) async fn get_deletion_file(
+pub async fn get_deletion_file(
     node: &Arc<Node>,
     table_id: TableId,
     fragment_id: FragmentId,
@@ -104,7 +104,7 @@ async fn load_cached_file<F: Future<Output = Result<Bytes>> + Send + 'static>(
 /// The contents of a file in `_refs/tags/`.
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "camelCase")]
-pub(super) struct TagFile {
+pub struct TagFile {
     pub branch: Option<String>,
     pub version: Version,
     #[serde(default)]

@@ -13,8 +13,8 @@ mod service;
 mod session;
 mod write;
 
-pub use generated::{get_manifest, get_manifest_key};
-pub use path::{ObjectPath, parse_staging_node_id};
+pub use generated::{TagFile, get_deletion_file, get_manifest, get_manifest_key};
+pub use path::{ObjectPath, TAG_SUFFIX, TAGS_DIRECTORY, VERSIONS_DIRECTORY, parse_staging_node_id};
 pub use service::build_service;
 pub use session::issue_storage_options;
 

@@ -3,10 +3,10 @@
 use pennon_core::{FragmentId, NodeId, Result, Version, ensure, error, layout::FILE_NAME_PREFIX};
 use pennon_lance::{parse_deletion_file_name, parse_manifest_name};
 
-pub(super) const VERSIONS_DIRECTORY: &str = "_versions/";
+pub const VERSIONS_DIRECTORY: &str = "_versions/";
 pub(super) const REFS_DIRECTORY: &str = "_refs/";
-pub(super) const TAGS_DIRECTORY: &str = "_refs/tags/";
-pub(super) const TAG_SUFFIX: &str = ".json";
+pub const TAGS_DIRECTORY: &str = "_refs/tags/";
+pub const TAG_SUFFIX: &str = ".json";
 const STAGING_E_TAG_PREFIX: &str = "staged-on-";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -95,6 +95,7 @@ fn build_router() -> Router<Service> {
         .route("/insert", post(rows::insert_rows))
         .route("/merge_insert", post(rows::merge_rows))
         .route("/delete_rows", post(rows::delete_rows))
+        .route("/commit_transaction", post(rows::commit_transaction))
         .route("/take", post(rows::take_rows))
         .route("/version/create", post(versions::create_version))
         .route("/version/describe", post(versions::describe_version))

@@ -268,6 +268,23 @@ pub(super) async fn delete_rows(
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
+pub(super) struct CommitTransactionRequest {
+    transaction: pennon_lance::RowTransaction,
+}
+
+pub(super) async fn commit_transaction(
+    JsonCall(call, CommitTransactionRequest { transaction }): JsonCall<CommitTransactionRequest>,
+) -> ApiResult<Json<Value>> {
+    let (info, transaction_id) =
+        (call.resolve_table(Permission::Write).await?, call.get_transaction_id()?);
+    let result =
+        crate::translate::commit_transaction(&call.node, info.id, transaction_id, transaction)
+            .await?;
+    Ok(Json(json!({"version": result.version, "transaction_id": transaction_id})))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 pub(super) struct TakeRequest {
     row_ids: Option<Vec<RowId>>,
     keys: Option<Vec<Value>>,

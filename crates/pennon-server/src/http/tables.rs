@@ -192,7 +192,7 @@ pub(super) async fn register_table(
     let info = register::register_table(
         &call.node,
         call.get_table_name(),
-        location.trim_end_matches('/').to_owned(),
+        location.trim_end_matches('/'),
         properties,
     )
     .await?;

@@ -93,7 +93,7 @@ pub async fn write_stream(
     finalize_outcome(node, options.table_id, options.transaction_id, write.await).await
 }
 
-async fn finalize_outcome(
+pub(crate) async fn finalize_outcome(
     node: &Node,
     table_id: TableId,
     transaction_id: TransactionId,
