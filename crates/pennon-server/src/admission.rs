@@ -5,7 +5,7 @@ use std::sync::{
     atomic::{AtomicU64, Ordering},
 };
 
-use pennon_core::{Result, error};
+use pennon_core::{Error, ErrorKind, Result};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 /// The code, thread stacks, metadata and allocator state of the process.
@@ -27,6 +27,7 @@ pub struct AdmissionControl {
     /// One permit for each extent that is being read from the store and decoded.
     pub extent_loads: Semaphore,
     connection_count: Arc<AtomicU64>,
+    refused_fetches: metrics::Counter,
 }
 
 /// Counts one connection while it lives.
@@ -49,19 +50,20 @@ impl AdmissionControl {
             max_waiting_row_count,
             extent_loads: Semaphore::new((buffer_bytes / EXTENT_LOAD_BYTES).max(32) as usize),
             connection_count: Arc::default(),
+            refused_fetches: metrics::counter!("pennon_refused_fetches_total"),
         }
     }
 
     /// Admits a fetch that cannot be answered from RAM.
     pub fn admit_waiting_fetch(&self, row_count: usize) -> Result<SemaphorePermit<'_>> {
         let permit_count = row_count.clamp(1, self.max_waiting_row_count / 2) as u32;
-        self.waiting_rows.try_acquire_many(permit_count).map_err(|_| {
-            metrics::counter!("pennon_refused_fetches_total").increment(1);
-            error!(
-                Overloaded,
-                "fetches of {} rows are waiting for data", self.max_waiting_row_count
-            )
-        })
+        let permit = self.waiting_rows.try_acquire_many(permit_count);
+        permit.map_err(|_| self.refuse_fetch("too many fetches are waiting for data"))
+    }
+
+    pub fn refuse_fetch(&self, reason: &str) -> Error {
+        self.refused_fetches.increment(1);
+        Error::new(ErrorKind::Overloaded, reason)
     }
 
     pub fn track_connection(&self) -> ConnectionGuard {

@@ -36,6 +36,9 @@ pub struct CacheConfig {
     pub disk_bytes: u64,
     /// If false, or if the kernel refuses io_uring, disk reads use `pread`.
     pub use_io_uring: bool,
+    /// The threads that serve `rpc_address`, each with its own event loop. The default is the
+    /// number of worker threads. With 0, the worker threads serve it, with no overload control.
+    pub rpc_threads: Option<usize>,
     /// The most connections to `rpc_address`.
     pub max_connection_count: usize,
     /// How long a replaced version stays in memory. Older ones are read from the catalog.
@@ -67,6 +70,7 @@ impl Default for CacheConfig {
             memory_bytes: 1 << 30,
             disk_bytes: 0,
             use_io_uring: true,
+            rpc_threads: None,
             max_connection_count: 65_536,
             history_s: 125,
             drain_timeout_s: 0,

@@ -19,6 +19,7 @@ mod placement;
 mod prefetch;
 mod register;
 mod rpc;
+mod rpc_threads;
 pub mod stock;
 pub mod tables;
 mod translate;

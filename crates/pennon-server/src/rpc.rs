@@ -12,7 +12,7 @@ use pennon_proto::{
     },
     transport::{self, Body, Handler, Peer, ServerOptions, decode_message, encode_message},
 };
-use tokio::net::TcpListener;
+use tokio::{net::TcpListener, runtime::Handle};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
@@ -22,6 +22,7 @@ use crate::{
     fetch::FetchOrigin,
     pages,
     peers::{self, decode_extents, encode_extents},
+    rpc_threads::{RpcThreads, is_thread_overloaded},
     stock,
     tables::RowIndex,
     write,
@@ -32,16 +33,23 @@ pub async fn serve(
     listener: TcpListener,
     shutdown: CancellationToken,
 ) -> Result<()> {
+    let worker_runtime = Handle::current();
+    let thread_count = node.config.rpc_threads.unwrap_or(worker_runtime.metrics().num_workers());
+    let threads = RpcThreads::start(thread_count)?;
     let options = ServerOptions {
+        connection_runtimes: threads.runtimes.clone(),
         max_connection_count: node.config.max_connection_count,
         ..ServerOptions::new(&node.config.cluster_secret, node.config.tls.as_ref())?
     };
-    transport::serve(listener, Arc::new(RpcHandler { node }), options, shutdown).await;
+    transport::serve(listener, Arc::new(RpcHandler { node, worker_runtime }), options, shutdown)
+        .await;
     Ok(())
 }
 
 struct RpcHandler {
     node: Arc<Node>,
+    /// Runs the requests that must finish even if their connection closes.
+    worker_runtime: Handle,
 }
 
 struct Session {
@@ -68,6 +76,12 @@ impl Handler for RpcHandler {
             peers::method::FETCH_FROM_SHARD if session.principal.is_none() => FetchOrigin::Shard,
             _ => return Box::pin(self.handle_other_method(session, method, body)).await,
         };
+        if is_thread_overloaded() {
+            return Err(self
+                .node
+                .admission
+                .refuse_fetch("the node has more fetches than it can answer"));
+        }
         let request: FetchRequest = decode_message(&body)?;
         drop(body);
         if !self.is_allowed_on_all_tables(session, Permission::Read) {
@@ -79,6 +93,14 @@ impl Handler for RpcHandler {
 }
 
 impl RpcHandler {
+    fn run_detached<T: Send + 'static>(
+        &self,
+        future: impl Future<Output = Result<T>> + Send + 'static,
+    ) -> impl Future<Output = Result<T>> + Send {
+        let _context = self.worker_runtime.enter();
+        transport::run_detached(future)
+    }
+
     fn is_allowed_on_all_tables(&self, session: &Session, permission: Permission) -> bool {
         session.principal.is_none_or(|principal| {
             self.node.catalog.read_metadata(|metadata| {
@@ -140,15 +162,13 @@ impl RpcHandler {
                 let request: WriteRequest = decode_message(&body)?;
                 self.check_table_permission(session, request.table_id, Permission::Write).await?;
                 let write = async move { write::write_rows(&node, request).await };
-                encode_message(&transport::run_detached(write).await?)
+                encode_message(&self.run_detached(write).await?)
             }
             method::CREATE_TABLE => {
                 let request: CreateTableRequest = decode_message(&body)?;
                 self.check_permission(session, &request.name.namespace, Permission::Write)?;
-                let table_id =
-                    transport::run_detached(
-                        async move { write::create_table(&node, request).await },
-                    )
+                let table_id = self
+                    .run_detached(async move { write::create_table(&node, request).await })
                     .await?;
                 encode_message(&self.node.describe_table(table_id, VersionSelector::Latest).await?)
             }

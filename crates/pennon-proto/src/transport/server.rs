@@ -9,6 +9,7 @@ use bytes::Bytes;
 use pennon_core::{Error, Result, ensure, error};
 use tokio::{
     net::{TcpListener, TcpStream},
+    runtime::Handle,
     sync::Semaphore,
     time::{sleep, timeout},
 };
@@ -70,6 +71,8 @@ pub struct ServerOptions {
     pub tls: Option<TlsAcceptor>,
     /// Used by [`serve`] only.
     pub max_connection_count: usize,
+    /// [`serve`] assigns connections to these in turn, or to its own runtime if there are none.
+    pub connection_runtimes: Vec<Handle>,
     /// A larger request is refused with `LimitExceeded` as soon as its header arrives.
     pub max_request_bytes: usize,
     /// One permit for each byte of the large requests being received or handled, over all
@@ -85,6 +88,7 @@ impl ServerOptions {
             cluster_secret: cluster_secret.into(),
             tls: tls.map(TlsConfig::build_server_config).transpose()?.map(Into::into),
             max_connection_count: 65_536,
+            connection_runtimes: Vec::new(),
             max_request_bytes: 256 << 20,
             request_budget: Arc::new(Semaphore::new(1 << 30)),
             drain_timeout: Duration::from_secs(2),
@@ -117,6 +121,8 @@ pub async fn serve<H: Handler>(
     let connection_permits = Arc::new(Semaphore::new(options.max_connection_count));
     let refusal_permits = Arc::new(Semaphore::new(MAX_REFUSED_CONNECTION_COUNT));
     let tasks = TaskTracker::new();
+    let (own_runtime, mut runtimes) =
+        (Handle::current(), options.connection_runtimes.iter().cycle());
     while let Some(accepted) = shutdown.run_until_cancelled(listener.accept()).await {
         let (stream, peer_address) = match accepted {
             Ok(accepted) => accepted,
@@ -132,13 +138,16 @@ pub async fn serve<H: Handler>(
             continue;
         };
         let (handler, options, shutdown) = (handler.clone(), options.clone(), shutdown.clone());
-        tasks.spawn(async move {
+        // The socket leaves this runtime's event loop and joins that of its task.
+        let stream = stream.into_std();
+        let connection = async move {
             let result = serve_socket(stream, is_admitted, &*handler, &options, &shutdown).await;
             if let Err(error) = result {
                 tracing::debug!(%peer_address, %error, "closed a connection");
             }
             drop(permit);
-        });
+        };
+        tasks.spawn_on(connection, runtimes.next().unwrap_or(&own_runtime));
     }
     drop(listener);
     tasks.close();
@@ -146,13 +155,14 @@ pub async fn serve<H: Handler>(
 }
 
 async fn serve_socket<H: Handler>(
-    stream: TcpStream,
+    stream: std::io::Result<std::net::TcpStream>,
     is_admitted: bool,
     handler: &H,
     options: &ServerOptions,
     shutdown: &CancellationToken,
 ) -> Result<()> {
     let convert_error = |cause| error!(Unavailable, "cannot set up the connection: {cause}");
+    let stream = stream.and_then(TcpStream::from_std).map_err(convert_error)?;
     configure_socket(&stream).map_err(convert_error)?;
     let Some(tls) = &options.tls else {
         return serve_or_refuse(stream, is_admitted, handler, options, shutdown).await;

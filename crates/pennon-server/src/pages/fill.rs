@@ -69,11 +69,20 @@ impl Node {
         file: &DataFile,
         data: Bytes,
     ) {
-        if !self.has_gateway_readers(table.id) || data.len() as u64 != file.size_bytes {
-            return;
+        if self.has_gateway_readers(table.id) && data.len() as u64 == file.size_bytes {
+            self.fill_stored_file(&StoredFile::for_data_file(&table.location, file), data).await;
         }
+    }
+
+    /// Caches an object that the store has confirmed. It is best effort.
+    pub async fn fill_object(&self, key: &str, data: Bytes) {
+        self.record_object_size(key, data.len() as u64);
+        self.fill_stored_file(&StoredFile::for_object(key, data.len() as u64), data).await;
+    }
+
+    async fn fill_stored_file(&self, file: &StoredFile, data: Bytes) {
         let mut extents_by_owner = BTreeMap::<NodeId, Vec<_>>::new();
-        for (key, extent) in StoredFile::for_data_file(&table.location, file).build_extents(&data) {
+        for (key, extent) in file.build_extents(&data) {
             extents_by_owner.entry(self.find_extent_owner(key)).or_default().push((key, extent));
         }
         join_all(

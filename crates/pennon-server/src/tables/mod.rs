@@ -10,6 +10,8 @@ mod registry;
 mod row_index;
 mod schemas;
 mod table;
+#[cfg(test)]
+mod tests;
 mod undo_log;
 mod versions;
 
