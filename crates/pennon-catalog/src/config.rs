@@ -2,8 +2,9 @@
 
 use std::path::PathBuf;
 
-use pennon_core::NodeId;
+use pennon_core::{NodeId, Result, ensure};
 use pennon_proto::transport::TlsConfig;
+use pennon_raft::RaftConfig;
 use pennon_store::StoreConfig;
 use serde::{Deserialize, Serialize};
 
@@ -64,5 +65,34 @@ impl Default for CatalogConfig {
             node_timeout_ms: 900,
             replication_delay_s: 60,
         }
+    }
+}
+
+impl CatalogConfig {
+    pub fn build_raft_config(&self) -> RaftConfig {
+        let peers = self.peers.iter().map(|peer| (peer.id, peer.address.clone())).collect();
+        RaftConfig { create_cluster: self.create_cluster, ..RaftConfig::new(self.node_id, peers) }
+    }
+
+    pub(crate) fn validate(&self) -> Result<()> {
+        ensure!(!self.cluster_secret.is_empty(), InvalidInput, "cluster_secret is not set");
+        let node_id = self.node_id;
+        let own_entry_count = self.peers.iter().filter(|peer| peer.id == node_id).count();
+        ensure!(own_entry_count == 1, InvalidInput, "peers must list node_id {node_id} once");
+        for (name, value) in [
+            ("transaction_lifetime_s", self.transaction_lifetime_s),
+            ("archive_interval_ms", self.archive_interval_ms),
+            ("cleanup_interval_ms", self.cleanup_interval_ms),
+            ("orphan_age_s", self.orphan_age_s),
+            ("node_timeout_ms", self.node_timeout_ms),
+        ] {
+            let max_value = u64::from(u32::MAX);
+            ensure!(
+                (1..=max_value).contains(&value),
+                InvalidInput,
+                "{name} is {value}, outside the range from 1 to {max_value}"
+            );
+        }
+        Ok(())
     }
 }

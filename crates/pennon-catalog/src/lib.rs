@@ -1,12 +1,75 @@
 //! Commit sequencing, change feed, placement, archive and cleanup.
 
+mod archive;
+mod cleanup;
+mod clock;
 mod config;
+mod feed;
+mod leader;
+mod machine;
+mod node;
+mod placement;
+mod queries;
+mod sequencer;
+mod state;
+
+use std::sync::Arc;
 
 pub use config::{CatalogConfig, PeerConfig};
-use pennon_core::Result;
+pub use node::{CatalogNode, Environment};
+use pennon_core::{Result, ensure, error};
+use pennon_proto::{
+    catalog::build_system_clock,
+    transport::{Credential, MAX_MESSAGE_BYTES, ServerOptions, TcpConnector, bind_listener, serve},
+};
+use pennon_raft::{ChannelNetwork, DiskFileSystem};
+use pennon_store::Store;
+use tokio::net::{TcpListener, lookup_host};
 use tokio_util::sync::CancellationToken;
 
 /// Serves a catalog node until `shutdown` is cancelled or its disk fails.
-pub async fn run(_config: CatalogConfig, _shutdown: CancellationToken) -> Result<()> {
-    todo!()
+pub async fn run(config: CatalogConfig, shutdown: CancellationToken) -> Result<()> {
+    let address =
+        lookup_host(&config.rpc_address).await.ok().and_then(|mut addresses| addresses.next());
+    let address = address.ok_or_else(|| {
+        error!(InvalidInput, "cannot resolve rpc_address {:?}", config.rpc_address)
+    })?;
+    let store = Arc::new(Store::new(config.store.clone())?);
+    run_with_store(config, bind_listener(address)?, store, shutdown).await
+}
+
+/// As [`run`], with a listener and a store in place of `config.rpc_address` and `config.store`.
+pub async fn run_with_store(
+    config: CatalogConfig,
+    listener: TcpListener,
+    store: Arc<Store>,
+    shutdown: CancellationToken,
+) -> Result<()> {
+    config.validate()?;
+    ensure!(!config.data_dir.as_os_str().is_empty(), InvalidInput, "data_dir is not set");
+    let mut options = ServerOptions::new(&config.cluster_secret, config.tls.as_ref())?;
+    options.max_request_bytes = MAX_MESSAGE_BYTES;
+    let credential =
+        Credential::Node { id: config.node_id, cluster_secret: config.cluster_secret.clone() };
+    let environment = Environment {
+        clock: build_system_clock(),
+        file_system: Arc::new(DiskFileSystem::open(&config.data_dir)?),
+        network: Arc::new(ChannelNetwork::new(
+            Arc::new(TcpConnector::new(config.tls.as_ref())?),
+            credential,
+        )),
+        store,
+        raft_config: config.build_raft_config(),
+    };
+    let node = CatalogNode::start(config, environment).await?;
+    let stop_serving = CancellationToken::new();
+    let supervise = async {
+        let _stop_guard = stop_serving.drop_guard_ref();
+        let failure = shutdown.run_until_cancelled(node.wait_for_failure()).await;
+        if failure.is_none() {
+            node.shutdown().await;
+        }
+        failure.map_or(Ok(()), Err)
+    };
+    tokio::join!(supervise, serve(listener, node.clone(), options, stop_serving.clone())).0
 }

@@ -1,0 +1,120 @@
+//! The bytes of an archive object: blocks, of which the last is the [`Trailer`], then the trailer's
+//! offset. A block is a magic, a format version, a checksum and a postcard value.
+
+use bytes::Bytes;
+use imbl::OrdMap;
+use pennon_core::{ClusterMetadata, Result, TableId, ensure, error};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{ArchiveUpdate, TableArchive};
+use crate::state::Retention;
+
+pub(crate) const ARCHIVE_PREFIX: &str = "_pennon/archive/";
+pub(super) const FOOTER_BYTES: u64 = 8;
+const MAGIC: [u8; 4] = *b"PNAR";
+const FORMAT_VERSION: u8 = 1;
+const HEADER_BYTES: usize = 13;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct BlockAddress {
+    pub object_id: u64,
+    pub offset: u64,
+    pub size_bytes: u64,
+}
+
+/// What a restore needs from an object.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Trailer {
+    pub update: ArchiveUpdate,
+    /// Every table's archive before `update`.
+    pub directory: Option<OrdMap<TableId, TableArchive>>,
+    /// Present with a directory, and when it has changed.
+    pub metadata: Option<(ClusterMetadata, OrdMap<TableId, Retention>)>,
+}
+
+pub(super) fn format_object_key(object_id: u64) -> String {
+    format!("{ARCHIVE_PREFIX}{object_id:020}")
+}
+
+pub(crate) fn parse_object_id(key: &str) -> Option<u64> {
+    key.strip_prefix(ARCHIVE_PREFIX)?.parse().ok()
+}
+
+pub(super) fn encode_block(value: &impl Serialize) -> Bytes {
+    let header = [&MAGIC[..], &[FORMAT_VERSION], &[0; 8]].concat();
+    let mut block = postcard::to_extend(value, header).expect("an archive block is serializable");
+    let checksum = xxh3_64(&block[HEADER_BYTES..]);
+    block[HEADER_BYTES - 8..HEADER_BYTES].copy_from_slice(&checksum.to_le_bytes());
+    block.into()
+}
+
+pub(super) fn decode_block<T: DeserializeOwned>(block: &[u8]) -> Result<T> {
+    ensure!(
+        block.len() >= HEADER_BYTES && block[..4] == MAGIC,
+        Internal,
+        "the bytes are not an archive block"
+    );
+    let (header, payload) = block.split_at(HEADER_BYTES);
+    ensure!(
+        header[4] == FORMAT_VERSION,
+        Unsupported,
+        "the archive block has format version {}, and this build reads version {FORMAT_VERSION}",
+        header[4]
+    );
+    ensure!(
+        header[5..] == xxh3_64(payload).to_le_bytes(),
+        Internal,
+        "the archive block has a wrong checksum"
+    );
+    postcard::from_bytes(payload)
+        .map_err(|cause| error!(Internal, "the archive block is malformed: {cause}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use pennon_core::{ErrorKind, TableState};
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::{archive::Checkpoint, state::GarbageEntry};
+
+    fn build_block() -> Vec<u8> {
+        encode_block(&Checkpoint { state: TableState::new_uncommitted(TableId(7)), delta: None })
+            .into()
+    }
+
+    #[test]
+    fn unknown_format_version_is_refused() {
+        let mut block = build_block();
+        assert_eq!(decode_block::<Checkpoint>(&block).unwrap().state.table_id, TableId(7));
+        block[4] = 2;
+        assert_eq!(decode_block::<Checkpoint>(&block).unwrap_err().kind, ErrorKind::Unsupported);
+    }
+
+    proptest! {
+        #[test]
+        fn damaged_block_is_refused(index: prop::sample::Index, mask in 1..=u8::MAX) {
+            let mut block = build_block();
+            let index = index.index(block.len());
+            prop_assert!(decode_block::<Checkpoint>(&block[..index]).is_err());
+            block[index] ^= mask;
+            prop_assert!(decode_block::<Checkpoint>(&block).is_err());
+        }
+
+        /// Small values are mostly valid lengths and tags, so decoding gets far.
+        #[test]
+        fn arbitrary_payload_with_a_valid_checksum_never_panics(
+            payload in prop::collection::vec(prop_oneof![4 => 0..3u8, 1 => Just(16), 1 => any::<u8>()], 0..400)
+        ) {
+            let block = [&MAGIC[..], &[FORMAT_VERSION], &xxh3_64(&payload).to_le_bytes(), &payload].concat();
+            let errors = [
+                decode_block::<Checkpoint>(&block).err(),
+                decode_block::<Trailer>(&block).err(),
+                decode_block::<Vec<pennon_core::Delta>>(&block).err(),
+                decode_block::<Vec<GarbageEntry>>(&block).err(),
+            ];
+            prop_assert!(errors.iter().flatten().all(|error| error.message.contains("malformed")));
+        }
+    }
+}

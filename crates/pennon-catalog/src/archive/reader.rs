@@ -1,0 +1,255 @@
+//! Reading any held version of a table, from memory where possible and else from the archive.
+//! Retention is the caller's concern.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::RangeInclusive,
+    sync::Arc,
+};
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use pennon_core::{Delta, Error, ErrorKind, Result, Version, error};
+use pennon_proto::catalog::VersionInfo;
+use pennon_store::{Priority, Store};
+use serde::de::DeserializeOwned;
+
+use super::{
+    BlockAddress, Checkpoint, Span,
+    format::{decode_block, format_object_key},
+};
+use crate::state::{Pin, TableRecord};
+
+const CACHE_BYTES: u64 = 32 << 20;
+const MAX_CONCURRENT_READ_COUNT: usize = 64;
+
+/// First in, first out.
+#[derive(Default)]
+struct BlockCache {
+    blocks: BTreeMap<BlockAddress, Bytes>,
+    insertion_order: VecDeque<BlockAddress>,
+    size_bytes: u64,
+}
+
+impl BlockCache {
+    fn insert_block(&mut self, address: BlockAddress, block: &[u8]) {
+        if address.size_bytes > CACHE_BYTES / 2 || self.blocks.contains_key(&address) {
+            return;
+        }
+        // A copy, as `block` may be a slice of a much larger receive buffer.
+        self.blocks.insert(address, Bytes::copy_from_slice(block));
+        self.insertion_order.push_back(address);
+        self.size_bytes += address.size_bytes;
+        while let Some(oldest) =
+            self.insertion_order.pop_front_if(|_| self.size_bytes > CACHE_BYTES)
+        {
+            self.blocks.remove(&oldest);
+            self.size_bytes -= oldest.size_bytes;
+        }
+    }
+}
+
+pub(crate) struct ArchiveReader {
+    store: Arc<Store>,
+    cache: Mutex<BlockCache>,
+}
+
+impl ArchiveReader {
+    pub fn new(store: Arc<Store>) -> Self {
+        Self { store, cache: Mutex::default() }
+    }
+
+    /// Reads a block for maintenance, past the cache.
+    pub async fn read_uncached_block<T: DeserializeOwned>(
+        &self,
+        address: BlockAddress,
+    ) -> Result<T> {
+        decode_block(&self.fetch_block(address, Priority::Maintenance).await?)
+    }
+
+    pub async fn load_checkpoint(
+        &self,
+        table: &TableRecord,
+        version: Version,
+    ) -> Result<Checkpoint> {
+        let (state, delta) = (table.history.get_state(version), table.history.get_delta(version));
+        if let Some(state) = state.filter(|_| delta.is_some() || table.archive.open_span.is_none())
+        {
+            return Ok(Checkpoint { state, delta: delta.cloned() });
+        }
+        let mut checkpoint = match table.archive.excerpts.get(&version) {
+            Some(address) => self.read_block(*address).await?,
+            None => {
+                let span = self.load_span(table, version).await?;
+                let (mut checkpoint, deltas): (Checkpoint, _) = futures::try_join!(
+                    self.read_block(span.checkpoint),
+                    self.read_deltas(table, &span, span.first_version.get_next()..=version)
+                )?;
+                checkpoint.state.table_id = table.history.get_head().table_id;
+                for delta in deltas {
+                    checkpoint.state.apply_delta(&delta)?;
+                    checkpoint.delta = Some(delta);
+                }
+                checkpoint
+            }
+        };
+        // A restored table has another id than its blocks.
+        checkpoint.state.table_id = table.history.get_head().table_id;
+        if let Some(delta) = &mut checkpoint.delta {
+            Arc::make_mut(delta).table_id = checkpoint.state.table_id;
+        }
+        Ok(checkpoint)
+    }
+
+    /// `None` for the oldest version of a registered table.
+    pub async fn load_delta(
+        &self,
+        table: &TableRecord,
+        version: Version,
+    ) -> Result<Option<Arc<Delta>>> {
+        if let Some(delta) = table.history.get_delta(version) {
+            return Ok(Some(delta.clone()));
+        }
+        if let Some(delta) = self.load_archived_deltas(table, version..=version).await?.pop() {
+            return Ok(Some(delta));
+        }
+        Ok(self.load_checkpoint(table, version).await?.delta)
+    }
+
+    pub async fn load_pin(&self, table: &TableRecord, version: Version) -> Result<Pin> {
+        Ok(match self.load_delta(table, version).await? {
+            Some(delta) => Pin::from_delta(&delta),
+            None => Pin::from_state(&self.load_checkpoint(table, version).await?.state),
+        })
+    }
+
+    pub async fn load_version_infos(
+        &self,
+        table: &TableRecord,
+        versions: RangeInclusive<Version>,
+    ) -> Result<Vec<VersionInfo>> {
+        let (mut next_version, last_version) = versions.into_inner();
+        let mut infos = Vec::new();
+        while next_version <= last_version {
+            if table.history.get_delta(next_version).is_none() {
+                let deltas = self.load_archived_deltas(table, next_version..=last_version).await?;
+                if let Some(last_delta) = deltas.last() {
+                    next_version = last_delta.version.get_next();
+                    infos.extend(deltas.iter().map(|delta| VersionInfo::from(&**delta)));
+                    continue;
+                }
+            }
+            infos.push(self.load_pin(table, next_version).await?.info);
+            next_version = next_version.get_next();
+        }
+        Ok(infos)
+    }
+
+    /// The oldest version that is the head or was replaced at or after `horizon_ms`.
+    pub async fn find_oldest_retained_version(
+        &self,
+        table: &TableRecord,
+        horizon_ms: u64,
+    ) -> Result<Version> {
+        let find_in_memory = || {
+            let mut deltas = table.history.iter_deltas_after(Version(0));
+            let successor = deltas.find(|delta| delta.timestamp_ms >= horizon_ms);
+            successor.map_or(table.get_version(), |delta| Version(delta.version.0 - 1))
+        };
+        let archive = &table.archive;
+        let version = match &archive.open_span {
+            Some(open_span) if table.history.get_oldest_state().timestamp_ms >= horizon_ms => {
+                let closed_span =
+                    archive.closed_spans.iter().find(|span| span.last_timestamp_ms >= horizon_ms);
+                let span = match closed_span {
+                    Some(closed_span) => self.read_block(closed_span.address).await?,
+                    None => open_span.clone(),
+                };
+                self.find_in_span(&span, horizon_ms).await?.unwrap_or_else(find_in_memory)
+            }
+            _ => find_in_memory(),
+        };
+        Ok(version.max(Version::FIRST))
+    }
+
+    async fn find_in_span(&self, span: &Span, horizon_ms: u64) -> Result<Option<Version>> {
+        let Some(segment) =
+            span.segments.iter().find(|segment| segment.last_timestamp_ms >= horizon_ms)
+        else {
+            return Ok(None);
+        };
+        let deltas: Vec<Delta> = self.read_block(segment.address).await?;
+        let successor = deltas.iter().find(|delta| delta.timestamp_ms >= horizon_ms);
+        Ok(successor.map(|delta| Version(delta.version.0 - 1)))
+    }
+
+    /// The deltas of `versions` that one span holds. It is empty if the first is in no segment.
+    async fn load_archived_deltas(
+        &self,
+        table: &TableRecord,
+        versions: RangeInclusive<Version>,
+    ) -> Result<Vec<Arc<Delta>>> {
+        match self.load_span(table, *versions.start()).await {
+            Ok(span) if span.first_version < *versions.start() => {
+                self.read_deltas(table, &span, versions).await
+            }
+            Err(error) if error.kind != ErrorKind::VersionNotFound => Err(error),
+            _ => Ok(Vec::new()),
+        }
+    }
+
+    /// The oldest span that holds `version`.
+    async fn load_span(&self, table: &TableRecord, version: Version) -> Result<Arc<Span>> {
+        let closed_span =
+            table.archive.closed_spans.iter().find(|span| span.last_version >= version);
+        let span = match closed_span.filter(|span| span.first_version <= version) {
+            Some(closed_span) => Some(self.read_block(closed_span.address).await?),
+            None => table.archive.open_span.clone(),
+        };
+        span.filter(|span| (span.first_version..=span.get_last_version()).contains(&version))
+            .ok_or_else(|| error!(VersionNotFound, "version {version} is not in the archive"))
+    }
+
+    async fn read_deltas(
+        &self,
+        table: &TableRecord,
+        span: &Span,
+        versions: RangeInclusive<Version>,
+    ) -> Result<Vec<Arc<Delta>>> {
+        let start =
+            span.segments.partition_point(|segment| segment.last_version < *versions.start());
+        let end = span.segments.partition_point(|segment| segment.last_version < *versions.end());
+        let segments =
+            span.segments.iter().take(end + 1).skip(start).filter(|_| !versions.is_empty());
+        let reads: Vec<_> =
+            segments.map(|segment| self.read_block::<Vec<Delta>>(segment.address)).collect();
+        let segments: Vec<_> =
+            stream::iter(reads).buffered(MAX_CONCURRENT_READ_COUNT).try_collect().await?;
+        let table_id = table.history.get_head().table_id;
+        let deltas =
+            segments.into_iter().flatten().filter(|delta| versions.contains(&delta.version));
+        Ok(deltas.map(|delta| Arc::new(Delta { table_id, ..delta })).collect())
+    }
+
+    async fn read_block<T: DeserializeOwned>(&self, address: BlockAddress) -> Result<T> {
+        let cached_block = self.cache.lock().blocks.get(&address).cloned();
+        if let Some(block) = cached_block {
+            return decode_block(&block);
+        }
+        let block = self.fetch_block(address, Priority::Demand).await?;
+        let value = decode_block(&block)?;
+        self.cache.lock().insert_block(address, &block);
+        Ok(value)
+    }
+
+    async fn fetch_block(&self, address: BlockAddress, priority: Priority) -> Result<Bytes> {
+        let key = format_object_key(address.object_id);
+        let range = address.offset..address.offset.saturating_add(address.size_bytes);
+        // An object is missing if the caller's state is older than the last cleanup.
+        let result = self.store.get_range(&key, range, priority).await;
+        result.map_err(|cause| {
+            Error::new(ErrorKind::Unavailable, format!("cannot read {key}: {cause}"))
+        })
+    }
+}

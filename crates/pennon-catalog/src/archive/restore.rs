@@ -1,0 +1,132 @@
+//! Restoring the tables of an earlier cluster from its archive into a new cluster.
+//!
+//! The archive may lack the last versions that the earlier cluster acknowledged, so their numbers
+//! are used again. Each table therefore gets a new id. Cleanup deletes no unreferenced object that
+//! is older than the new cluster, so the files of the lost versions stay in the store.
+
+use imbl::OrdMap;
+use pennon_core::{
+    ClusterMetadata, ErrorKind, Result, TableId, TableInfo, TableName, TableState, Version, error,
+};
+use pennon_proto::catalog::Command;
+use pennon_store::{Priority, Store};
+
+use super::{
+    ARCHIVE_PREFIX, ArchiveReader, TableArchive,
+    format::{FOOTER_BYTES, Trailer, decode_block, format_object_key, parse_object_id},
+};
+use crate::{
+    leader::Leader,
+    state::{Record, Retention, TableImport, TableRecord},
+};
+
+#[derive(Default)]
+struct ArchivedCatalog {
+    metadata: ClusterMetadata,
+    retentions: OrdMap<TableId, Retention>,
+    tables: OrdMap<TableId, TableArchive>,
+}
+
+/// Returns each table with its version. A repeat skips what has been restored. The caller holds the
+/// leader's archive lock.
+pub(crate) async fn restore_catalog(leader: &Leader) -> Result<Vec<(TableName, Version)>> {
+    let context = &leader.context;
+    // The first entry of a cluster sets its creation time.
+    leader.sequencer.submit_record(Record::ReserveArchiveObject).await?;
+    let state = context.replica.clone_state();
+    let catalog = load_catalog(&context.store, state.created_at_ms).await?;
+
+    let namespaces = catalog.metadata.namespaces.into_iter().map(|(path, properties)| {
+        Command::CreateNamespace { path, properties: properties.into_iter().collect() }
+    });
+    let api_keys = catalog
+        .metadata
+        .api_keys
+        .into_iter()
+        .map(|(hash, info)| Command::CreateApiKey { hash, info });
+    for command in namespaces.chain(api_keys).collect::<Vec<_>>() {
+        match leader.log_command(context.new_transaction_id(), command).await {
+            Err(error) if error.kind != ErrorKind::AlreadyExists => return Err(error),
+            _ => {}
+        }
+    }
+
+    let mut restored_versions = Vec::new();
+    let mut imports = Vec::new();
+    for (table_id, info) in &catalog.metadata.tables {
+        let archive = catalog.tables.get(table_id).filter(|archive| archive.open_span.is_some());
+        let (Some(archive), Some(retention)) = (archive, catalog.retentions.get(table_id)) else {
+            continue;
+        };
+        restored_versions.push((info.name.clone(), archive.get_last_version()));
+        let existing_info =
+            state.metadata.table_ids.get(&info.name).map(|id| &state.metadata.tables[id]);
+        if existing_info.is_none_or(|existing_info| existing_info.location != info.location) {
+            imports.push(async move {
+                let import = build_import(&context.archive, info, archive, *retention).await?;
+                leader.sequencer.submit_record(Record::ImportTable(Box::new(import))).await
+            });
+        }
+    }
+    crate::leader::run_concurrently(imports).await?;
+    restored_versions.sort();
+    Ok(restored_versions)
+}
+
+async fn build_import(
+    reader: &ArchiveReader,
+    info: &TableInfo,
+    archive: &TableArchive,
+    retention: Retention,
+) -> Result<TableImport> {
+    let mut table = TableRecord::new(TableState::new_uncommitted(info.id), retention, 0);
+    table.archive = archive.clone();
+    let head = reader.load_checkpoint(&table, archive.get_last_version()).await?.state;
+    let mut pins = Vec::new();
+    for version in info.tags.values() {
+        pins.push(reader.load_pin(&table, *version).await?);
+    }
+    Ok(TableImport { info: info.clone(), head, retention, archive: table.archive, pins })
+}
+
+/// Replays the trailers from the last directory to the newest object before `created_at_ms`.
+async fn load_catalog(store: &Store, created_at_ms: u64) -> Result<ArchivedCatalog> {
+    let objects = store.list(ARCHIVE_PREFIX, Priority::Demand).await?;
+    let object_ids = objects.iter().filter_map(|object| parse_object_id(&object.key));
+    let object_id = object_ids.filter(|id| *id < created_at_ms).max().ok_or_else(|| {
+        error!(
+            NotFound,
+            "the store has no object under {ARCHIVE_PREFIX} from before this cluster was created"
+        )
+    })?;
+    let mut trailers = vec![read_trailer(store, object_id).await?];
+    while let Some(Trailer { update, directory: None, .. }) = trailers.last() {
+        let previous_id = update.previous_object_id.filter(|id| Some(*id) < update.object_id);
+        let previous_id =
+            previous_id.ok_or_else(|| error!(Internal, "the archive has no directory"))?;
+        trailers.push(read_trailer(store, previous_id).await?);
+    }
+    let mut catalog = ArchivedCatalog::default();
+    for trailer in trailers.into_iter().rev() {
+        catalog.tables = trailer.directory.unwrap_or(catalog.tables);
+        if let Some((metadata, retentions)) = trailer.metadata {
+            (catalog.metadata, catalog.retentions) = (metadata, retentions);
+        }
+        for update in &trailer.update.tables {
+            catalog.tables.entry(update.table_id).or_default().apply_update(update);
+        }
+    }
+    Ok(catalog)
+}
+
+async fn read_trailer(store: &Store, object_id: u64) -> Result<Trailer> {
+    let key = format_object_key(object_id);
+    let size_bytes = store.head(&key, Priority::Demand).await?.size_bytes;
+    let footer_offset = size_bytes.saturating_sub(FOOTER_BYTES);
+    let footer = store.get_range(&key, footer_offset..size_bytes, Priority::Demand).await?;
+    let trailer_offset =
+        footer[..].try_into().ok().map(u64::from_le_bytes).filter(|offset| *offset < footer_offset);
+    let trailer_offset =
+        trailer_offset.ok_or_else(|| error!(Internal, "{key} has a malformed footer"))?;
+    decode_block(&store.get_range(&key, trailer_offset..footer_offset, Priority::Demand).await?)
+}

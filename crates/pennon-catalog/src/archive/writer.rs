@@ -1,0 +1,260 @@
+//! Writing one archive object.
+//!
+//! It holds only committed state, under a key that a committed entry reserved. An object from a
+//! leader that was deposed meanwhile is therefore correct, though no state refers to it.
+
+use imbl::OrdMap;
+use pennon_core::{Result, TableId, Version, error};
+use pennon_store::{Priority, Upload};
+use serde::Serialize;
+
+use super::{
+    ArchiveReader, ArchiveUpdate, BlockAddress, Checkpoint, ClosedSpan, Segment, Span, TableUpdate,
+    format::{Trailer, encode_block, format_object_key},
+};
+use crate::{
+    leader::Leader,
+    state::{CatalogState, GarbageBatch, Output, Record, TableRecord},
+};
+
+const MAX_SPAN_SEGMENT_COUNT: usize = 256;
+/// A span is closed once replaying it costs more than its checkpoint, and more than this.
+const MIN_SPAN_COST_BYTES: u64 = 512 << 10;
+/// What one more store request costs a reader, in bytes.
+const SEGMENT_COST_BYTES: u64 = 4 << 10;
+/// A span that is older than this many intervals, and than twice the retention, is closed, so that
+/// an idle table does not keep old objects.
+const MAX_SPAN_INTERVAL_COUNT: u64 = 360;
+const DIRECTORY_INTERVAL_OBJECT_COUNT: u32 = 64;
+
+/// Archives everything that is committed. The caller holds the leader's archive lock.
+pub(crate) async fn archive_state(leader: &Leader) -> Result<()> {
+    let context = &leader.context;
+    let max_span_age_ms = context.config.archive_interval_ms * MAX_SPAN_INTERVAL_COUNT;
+    let mut state = context.replica.clone_state();
+    let mut writer = None;
+    // A new cluster with no table writes nothing, or a later restore would choose its archive.
+    let is_in_use = state.archive.last_object_id.is_some() || !state.tables.is_empty();
+    if is_in_use && state.metadata_version != state.archive.metadata_version
+        || state
+            .tables
+            .values()
+            .any(|table| TablePlan::new(&state, table, max_span_age_ms).has_work())
+    {
+        let Output::ArchiveObjectId(object_id) =
+            leader.sequencer.submit_record(Record::ReserveArchiveObject).await?
+        else {
+            return Err(error!(Internal, "the reservation returned no object id"));
+        };
+        let upload =
+            context.store.start_upload(&format_object_key(object_id), Priority::Maintenance);
+        writer = Some(ObjectWriter { object_id, upload, size_bytes: 0 });
+        state = context.replica.clone_state();
+    }
+    let head = state.archive;
+    let mut update = ArchiveUpdate {
+        previous_object_id: head.last_object_id,
+        object_id: writer.as_ref().map(|writer| writer.object_id),
+        has_directory: head.last_object_id.is_none()
+            || head.needs_directory
+            || head.object_count_since_directory >= DIRECTORY_INTERVAL_OBJECT_COUNT,
+        metadata_version: state.metadata_version,
+        clock_ms: state.floors.clock_ms,
+        tables: Vec::new(),
+    };
+    if let Some(mut writer) = writer {
+        for (table_id, table) in &state.tables {
+            let plan = TablePlan::new(&state, table, max_span_age_ms);
+            if plan.has_work() {
+                update
+                    .tables
+                    .push(plan.write_blocks(*table_id, &context.archive, &mut writer).await?);
+                tokio::task::yield_now().await;
+            }
+        }
+        let trailer_address = writer.write_block(&build_trailer(&state, &update)).await?;
+        writer.upload.write(trailer_address.offset.to_le_bytes().to_vec().into()).await?;
+        leader.confirm_leadership().await?;
+        let size_bytes = writer.upload.finish().await?;
+        metrics::counter!("pennon_archive_objects_total").increment(1);
+        metrics::counter!("pennon_archive_bytes_total").increment(size_bytes);
+    }
+    leader.sequencer.submit_record(Record::Archive(Box::new(update))).await.map(drop)
+}
+
+fn build_trailer(state: &CatalogState, update: &ArchiveUpdate) -> Trailer {
+    let directory =
+        || state.tables.iter().map(|(id, table)| (*id, table.archive.clone())).collect();
+    let metadata = || {
+        let retentions = state.tables.iter().map(|(id, table)| (*id, table.retention)).collect();
+        (
+            pennon_core::ClusterMetadata { placements: OrdMap::new(), ..state.metadata.clone() },
+            retentions,
+        )
+    };
+    let has_metadata =
+        update.has_directory || state.metadata_version != state.archive.metadata_version;
+    Trailer {
+        update: update.clone(),
+        directory: update.has_directory.then(directory),
+        metadata: has_metadata.then(metadata),
+    }
+}
+
+struct ObjectWriter {
+    object_id: u64,
+    upload: Upload,
+    size_bytes: u64,
+}
+
+impl ObjectWriter {
+    async fn write_block(&mut self, value: &impl Serialize) -> Result<BlockAddress> {
+        let block = encode_block(value);
+        let (object_id, offset) = (self.object_id, self.size_bytes);
+        let address = BlockAddress { object_id, offset, size_bytes: block.len() as u64 };
+        self.size_bytes += address.size_bytes;
+        self.upload.write(block).await?;
+        Ok(address)
+    }
+}
+
+/// What the next object must hold for one table.
+struct TablePlan<'a> {
+    table: &'a TableRecord,
+    expired_span_count: usize,
+    is_span_too_old: bool,
+}
+
+impl<'a> TablePlan<'a> {
+    fn new(state: &CatalogState, table: &'a TableRecord, max_span_age_ms: u64) -> Self {
+        let horizon_ms = state.get_cleanup_horizon_ms(table);
+        let closed_spans = table.archive.closed_spans.iter();
+        let max_age_ms = max_span_age_ms.max(table.retention.get_duration_ms().saturating_mul(2));
+        // An object id is the time of its reservation.
+        let is_too_old = |span: &Span| {
+            span.checkpoint.object_id.saturating_add(max_age_ms) < state.floors.clock_ms
+        };
+        Self {
+            table,
+            expired_span_count: closed_spans
+                .take_while(|span| span.last_timestamp_ms < horizon_ms)
+                .count(),
+            is_span_too_old: table.archive.open_span.as_deref().is_some_and(is_too_old),
+        }
+    }
+
+    fn has_work(&self) -> bool {
+        self.table.archive.get_last_version() < self.table.get_version()
+            || self.expired_span_count > 0
+            || self.is_span_too_old
+            || self.has_unpinned_excerpt()
+    }
+
+    fn has_unpinned_excerpt(&self) -> bool {
+        self.table.archive.excerpts.keys().any(|version| !self.table.pins.contains_key(version))
+    }
+
+    async fn write_blocks(
+        &self,
+        table_id: TableId,
+        reader: &ArchiveReader,
+        writer: &mut ObjectWriter,
+    ) -> Result<TableUpdate> {
+        let mut update = TableUpdate {
+            table_id,
+            expired_span_count: self.expired_span_count,
+            ..TableUpdate::default()
+        };
+        self.write_deltas(&mut update, reader, writer).await?;
+        if self.expired_span_count > 0 || self.has_unpinned_excerpt() {
+            update.excerpts = Some(self.write_excerpts(reader, writer).await?);
+        }
+        let garbage = &self.table.garbage;
+        if garbage.pending.len() >= GarbageBatch::ENTRY_COUNT {
+            let entries: Vec<_> = garbage.pending.iter().collect();
+            let first_indexes = (garbage.first_pending_index..).step_by(GarbageBatch::ENTRY_COUNT);
+            for (entries, first_index) in
+                entries.chunks_exact(GarbageBatch::ENTRY_COUNT).zip(first_indexes)
+            {
+                let address = writer.write_block(&entries).await?;
+                update.garbage_batches.push(GarbageBatch::new(address, first_index, entries));
+            }
+        }
+        Ok(update)
+    }
+
+    async fn write_deltas(
+        &self,
+        update: &mut TableUpdate,
+        reader: &ArchiveReader,
+        writer: &mut ObjectWriter,
+    ) -> Result<()> {
+        let (history, archive) = (&self.table.history, &self.table.archive);
+        let head = history.get_head();
+        let deltas: Vec<_> = history.iter_deltas_after(archive.get_last_version()).collect();
+        if !deltas.is_empty() {
+            let address = writer.write_block(&deltas).await?;
+            update.segment = Some(Segment {
+                address,
+                last_version: head.version,
+                last_timestamp_ms: head.timestamp_ms,
+            });
+        }
+        let Some(open_span) = &archive.open_span else {
+            let state = history.get_oldest_state().clone();
+            let first_version = state.version;
+            let checkpoint = writer.write_block(&Checkpoint { state, delta: None }).await?;
+            update.new_span =
+                Some(Span { checkpoint, first_version, segments: Vec::from_iter(update.segment) });
+            return Ok(());
+        };
+        let segments = || open_span.segments.iter().chain(&update.segment);
+        let cost_bytes: u64 =
+            segments().map(|segment| segment.address.size_bytes + SEGMENT_COST_BYTES).sum();
+        if !self.is_span_too_old
+            && segments().count() < MAX_SPAN_SEGMENT_COUNT
+            && cost_bytes < open_span.checkpoint.size_bytes.max(MIN_SPAN_COST_BYTES)
+        {
+            return Ok(());
+        }
+        let span = Span { segments: segments().copied().collect(), ..**open_span };
+        if !span.segments.is_empty() {
+            update.closed_span = Some(ClosedSpan {
+                address: writer.write_block(&span).await?,
+                first_object_id: span.checkpoint.object_id,
+                first_version: span.first_version,
+                last_version: head.version,
+                last_timestamp_ms: head.timestamp_ms,
+            });
+        }
+        let delta = reader.load_delta(self.table, head.version).await?;
+        let checkpoint = writer.write_block(&Checkpoint { state: head.clone(), delta }).await?;
+        update.new_span =
+            Some(Span { checkpoint, first_version: head.version, segments: Vec::new() });
+        Ok(())
+    }
+
+    /// Gives each pinned version of the expired spans a checkpoint of its own.
+    async fn write_excerpts(
+        &self,
+        reader: &ArchiveReader,
+        writer: &mut ObjectWriter,
+    ) -> Result<OrdMap<Version, BlockAddress>> {
+        let archive = &self.table.archive;
+        let last_expired_span =
+            archive.closed_spans.iter().take(self.expired_span_count).next_back();
+        let end_version = last_expired_span.map_or(Version(0), |span| span.last_version);
+        let mut excerpts = OrdMap::new();
+        for &version in self.table.pins.keys() {
+            let address = match archive.excerpts.get(&version) {
+                Some(address) => *address,
+                None if version < end_version => {
+                    writer.write_block(&reader.load_checkpoint(self.table, version).await?).await?
+                }
+                None => continue,
+            };
+            excerpts.insert(version, address);
+        }
+        Ok(excerpts)
+    }
+}

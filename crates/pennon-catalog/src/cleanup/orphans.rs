@@ -1,0 +1,109 @@
+//! Deleting the old objects in a table's directory that no commit references: the files of failed
+//! commits, index builds and exports.
+
+use std::collections::BTreeSet;
+
+use pennon_core::{FileLocation, Result, TableId};
+use pennon_store::Priority;
+
+use super::{commit_marks, delete_objects};
+use crate::{
+    leader::{Leader, run_concurrently},
+    state::{CatalogState, GarbageEntry, Record, StoredObject, TableRecord, list_objects},
+};
+
+const MAX_MARKED_OBJECT_COUNT: usize = 10_000;
+
+/// Visits each table about twice in each orphan age.
+pub(super) async fn sweep_orphans(leader: &Leader) -> Result<()> {
+    let config = &leader.context.config;
+    let state = leader.context.replica.clone_state();
+    // Random choice needs no cursor that would have to survive a change of leader.
+    let probability = config.cleanup_interval_ms as f64 / (config.orphan_age_s * 500) as f64;
+    let is_chosen = |table: &TableRecord| {
+        table.added_at_ms < state.floors.upload_ms && rand::random_bool(probability.min(1.0))
+    };
+    let tables = state.tables.iter().filter(|(_, table)| is_chosen(table));
+    let sweeps =
+        tables.map(|(table_id, table)| mark_orphans(leader, &state, *table_id, table)).collect();
+    delete_objects(leader, &run_concurrently(sweeps).await?.concat()).await
+}
+
+/// Returns the keys that may be deleted.
+async fn mark_orphans(
+    leader: &Leader,
+    state: &CatalogState,
+    table_id: TableId,
+    table: &TableRecord,
+) -> Result<Vec<String>> {
+    let location = &state.get_table_info(table_id)?.location;
+    let mut orphans = list_old_objects(leader, state, table, location).await?;
+    for object in iter_referenced_objects(table) {
+        orphans.remove(&object);
+    }
+    for batch in &table.garbage.batches {
+        if orphans.is_empty() {
+            break;
+        }
+        let entries: Vec<GarbageEntry> =
+            leader.context.archive.read_uncached_block(batch.address).await?;
+        for entry in entries {
+            orphans.remove(&entry.object);
+        }
+    }
+    if orphans.is_empty() {
+        return Ok(Vec::new());
+    }
+    let objects = orphans.into_iter().take(MAX_MARKED_OBJECT_COUNT).collect();
+    commit_marks(leader, location, Record::MarkOrphans { table_id, objects }).await
+}
+
+/// The objects that were written after the table was added and before the upload floor.
+async fn list_old_objects(
+    leader: &Leader,
+    state: &CatalogState,
+    table: &TableRecord,
+    location: &str,
+) -> Result<BTreeSet<StoredObject>> {
+    let prefix = format!("{location}/");
+    let objects = leader.context.store.list(&prefix, Priority::Maintenance).await?;
+    // Such fragments may reference files in ways that the catalog does not interpret.
+    let mut fragments = table.history.get_head().fragments.values();
+    let has_opaque_fragment = fragments.any(|state| !state.fragment.lance_metadata.is_empty());
+    let (mut old_objects, mut kept_objects) = (BTreeSet::new(), BTreeSet::new());
+    for info in &objects {
+        let Some(key) = info.key.strip_prefix(&prefix) else { continue };
+        let is_swept = match key.split_once('/') {
+            Some(("data", name)) => {
+                !has_opaque_fragment && name.ends_with(".lance") && !name.contains('/')
+            }
+            Some(("_deletions" | "_indices", _)) => true,
+            _ => false,
+        };
+        let object = StoredObject::from_relative_key(key);
+        let is_below_floor = !matches!(object, StoredObject::Standalone(id) if id.get_timestamp_ms() >= state.floors.upload_ms);
+        if is_swept
+            && is_below_floor
+            && (table.added_at_ms..state.floors.upload_ms).contains(&info.modified_at_ms)
+        {
+            old_objects.insert(object);
+        } else {
+            kept_objects.insert(object);
+        }
+    }
+    Ok(&old_objects - &kept_objects)
+}
+
+/// Those of the head, the export and the garbage in memory.
+fn iter_referenced_objects(table: &TableRecord) -> impl Iterator<Item = StoredObject> {
+    let head = table.history.get_head();
+    // An export in progress may have copied a shared file.
+    let files = head.fragments.values().flat_map(|state| &state.fragment.files);
+    let copies = files
+        .filter(|file| matches!(file.location, FileLocation::Shared { .. }))
+        .map(|file| StoredObject::Standalone(file.id));
+    let exported_objects = table.export.iter().flat_map(|export| export.objects.iter());
+    list_objects(head)
+        .chain(copies)
+        .chain(exported_objects.chain(table.garbage.iter_unspilled_objects()).cloned())
+}

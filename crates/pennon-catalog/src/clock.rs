@@ -1,0 +1,48 @@
+//! The time that the leader commits.
+//!
+//! The committed clock never goes back, and it expires transaction ids, leases and versions. One
+//! clock that jumps ahead must not do that, so the leader's time is capped by the cache nodes'.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use pennon_proto::catalog::Clock;
+
+use crate::state::CatalogState;
+
+/// How far a commit's timestamp may be ahead of the committed clock.
+const MAX_TIMESTAMP_LEAD_MS: u64 = 5000;
+/// Covers the age of a heartbeat and ordinary skew, so that the cap normally does not apply.
+const MAX_LEADER_LEAD_MS: u64 = 2000;
+
+pub(crate) struct LeaderClock {
+    wall_clock: Clock,
+    /// The median time in the last heartbeats, or 0 before the first.
+    median_node_time_ms: AtomicU64,
+}
+
+impl LeaderClock {
+    pub fn new(wall_clock: Clock) -> Self {
+        Self { wall_clock, median_node_time_ms: AtomicU64::new(0) }
+    }
+
+    pub fn set_node_times(&self, mut times_ms: Vec<u64>) {
+        times_ms.sort_unstable();
+        if let Some(median_ms) = times_ms.get(times_ms.len() / 2) {
+            self.median_node_time_ms.store(*median_ms, Ordering::Relaxed);
+        }
+    }
+
+    pub fn get_confirmed_time_ms(&self, state: &CatalogState) -> u64 {
+        let wall_time_ms = (self.wall_clock)();
+        if state.metadata.cache_nodes.is_empty() {
+            return wall_time_ms;
+        }
+        let median_ms = self.median_node_time_ms.load(Ordering::Relaxed);
+        wall_time_ms.min(median_ms.saturating_add(MAX_LEADER_LEAD_MS)).max(state.floors.clock_ms)
+    }
+
+    pub fn get_commit_time_ms(&self, state: &CatalogState) -> u64 {
+        let clock_ms = state.floors.clock_ms;
+        (self.wall_clock)().clamp(clock_ms, clock_ms + MAX_TIMESTAMP_LEAD_MS)
+    }
+}

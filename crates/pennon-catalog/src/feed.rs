@@ -1,0 +1,216 @@
+//! The change feed: one queue of events for each cache node. A commit costs one lookup and one
+//! push for each subscriber of its table.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use pennon_core::{Result, TableId, Version, ensure, error};
+use pennon_proto::catalog::{
+    ChangeSubscriptions, FeedBatch, FeedEvent, SessionId, SessionPosition,
+};
+use tokio::{
+    sync::Notify,
+    time::{Instant, timeout},
+};
+
+use crate::state::CatalogState;
+
+/// A session that is not polled for this long is closed, which bounds its queue.
+const SESSION_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_SESSION_COUNT: usize = 10_000;
+const MAX_BATCH_EVENT_COUNT: usize = 4096;
+
+struct Session {
+    /// Each event with the index of its log entry, or 0 if it answers a subscription.
+    events: VecDeque<(u64, FeedEvent)>,
+    delivered_count: u64,
+    polled_at: Instant,
+    has_events: Arc<Notify>,
+}
+
+impl Session {
+    fn push_event(&mut self, log_index: u64, event: FeedEvent) {
+        self.events.push_back((log_index, event));
+        if self.events.len() == 1 {
+            self.has_events.notify_one();
+        }
+    }
+}
+
+impl Drop for Session {
+    fn drop(&mut self) {
+        self.has_events.notify_one();
+    }
+}
+
+#[derive(Default)]
+struct Sessions {
+    sessions: BTreeMap<SessionId, Session>,
+    subscribers: BTreeMap<TableId, Vec<SessionId>>,
+}
+
+impl Sessions {
+    fn get_session(&mut self, id: SessionId) -> Result<&mut Session> {
+        self.sessions.get_mut(&id).ok_or_else(|| error!(Unavailable, "the feed session has ended"))
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Feed(Mutex<Sessions>);
+
+impl Feed {
+    /// The caller holds the lock of `state`.
+    pub fn open_session(
+        &self,
+        state: &CatalogState,
+        known_metadata_version: Option<u64>,
+    ) -> Result<SessionId> {
+        let sessions = &mut self.0.lock().sessions;
+        ensure!(
+            sessions.len() < MAX_SESSION_COUNT,
+            Overloaded,
+            "the leader has {MAX_SESSION_COUNT} feed sessions"
+        );
+        let (events, has_events) = Default::default();
+        let mut session =
+            Session { events, delivered_count: 0, polled_at: Instant::now(), has_events };
+        if known_metadata_version != Some(state.metadata_version) {
+            let metadata = Box::new(state.metadata.clone());
+            session
+                .push_event(0, FeedEvent::Metadata { version: state.metadata_version, metadata });
+        }
+        let id = SessionId(rand::random());
+        sessions.insert(id, session);
+        Ok(id)
+    }
+
+    /// The caller holds the lock of `state`.
+    pub fn change_subscriptions(
+        &self,
+        state: &CatalogState,
+        request: ChangeSubscriptions,
+    ) -> Result<()> {
+        let id = request.session_id;
+        let feed = &mut *self.0.lock();
+        for table_id in request.removed_tables {
+            if let Some(subscribers) = feed.subscribers.get_mut(&table_id) {
+                subscribers.retain(|subscriber| *subscriber != id);
+            }
+        }
+        for (table_id, known_version) in request.added_tables {
+            if queue_missed_versions(feed.get_session(id)?, state, table_id, known_version) {
+                let subscribers = feed.subscribers.entry(table_id).or_default();
+                if !subscribers.contains(&id) {
+                    subscribers.push(id);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// The caller holds the lock of the state.
+    pub fn publish_events(&self, log_index: u64, events: Vec<FeedEvent>) {
+        let Sessions { sessions, subscribers } = &mut *self.0.lock();
+        for event in events {
+            let table_id = match &event {
+                FeedEvent::Delta(delta) => delta.table_id,
+                FeedEvent::DropTable(table_id) => *table_id,
+                _ => {
+                    sessions
+                        .values_mut()
+                        .for_each(|session| session.push_event(log_index, event.clone()));
+                    continue;
+                }
+            };
+            for id in subscribers.get(&table_id).into_iter().flatten() {
+                if let Some(session) = sessions.get_mut(id) {
+                    session.push_event(log_index, event.clone());
+                }
+            }
+            if matches!(event, FeedEvent::DropTable(_)) {
+                subscribers.remove(&table_id);
+            }
+        }
+    }
+
+    /// The length of the session's prefix that holds every event up to `log_index`.
+    pub fn count_events_through(&self, id: SessionId, log_index: u64) -> Result<u64> {
+        let mut feed = self.0.lock();
+        let session = feed.get_session(id)?;
+        let last_position = session.events.iter().rposition(|(index, _)| *index <= log_index);
+        Ok(session.delivered_count + last_position.map_or(0, |position| position as u64 + 1))
+    }
+
+    /// A reply is lost only with its connection, which ends the session, so events are sent once.
+    pub async fn poll_events(&self, position: SessionPosition) -> Result<FeedBatch> {
+        let has_events = self.0.lock().get_session(position.session_id)?.has_events.clone();
+        loop {
+            let batch = self.take_batch(position)?;
+            let max_wait = Duration::from_millis(FeedBatch::MAX_WAIT_MS);
+            if !batch.events.is_empty() || timeout(max_wait, has_events.notified()).await.is_err() {
+                return Ok(batch);
+            }
+        }
+    }
+
+    pub fn count_sessions(&self) -> usize {
+        self.0.lock().sessions.len()
+    }
+
+    pub fn close_sessions(&self) {
+        *self.0.lock() = Sessions::default();
+    }
+
+    pub fn close_idle_sessions(&self) {
+        let Sessions { sessions, subscribers } = &mut *self.0.lock();
+        let session_count = sessions.len();
+        sessions.retain(|_, session| session.polled_at.elapsed() < SESSION_TIMEOUT);
+        if sessions.len() < session_count {
+            subscribers.values_mut().for_each(|ids| ids.retain(|id| sessions.contains_key(id)));
+        }
+    }
+
+    fn take_batch(&self, position: SessionPosition) -> Result<FeedBatch> {
+        let mut feed = self.0.lock();
+        let session = feed.get_session(position.session_id)?;
+        ensure!(
+            position.event_count == session.delivered_count,
+            Unavailable,
+            "the poll starts after event {}, but {} were sent",
+            position.event_count,
+            session.delivered_count
+        );
+        let event_count = session.events.len().min(MAX_BATCH_EVENT_COUNT);
+        session.polled_at = Instant::now();
+        session.delivered_count += event_count as u64;
+        Ok(FeedBatch {
+            events: session.events.drain(..event_count).map(|(_, event)| event).collect(),
+        })
+    }
+}
+
+/// Returns whether the table exists.
+fn queue_missed_versions(
+    session: &mut Session,
+    state: &CatalogState,
+    table_id: TableId,
+    known_version: Version,
+) -> bool {
+    let Ok(table) = state.get_table(table_id) else {
+        session.push_event(0, FeedEvent::DropTable(table_id));
+        return false;
+    };
+    if known_version < table.history.get_oldest_version() {
+        session.push_event(0, FeedEvent::InstallTable(Box::new(table.history.clone())));
+    } else {
+        for delta in table.history.iter_deltas_after(known_version) {
+            session.push_event(0, FeedEvent::Delta(delta.clone()));
+        }
+        session.push_event(0, FeedEvent::CaughtUp(table_id));
+    }
+    true
+}

@@ -1,0 +1,276 @@
+//! One period of leadership: its tasks, and the requests that only a leader answers.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use pennon_core::{CommitResult, LeaseId, Result, TransactionId, ensure, error};
+use pennon_proto::{
+    catalog::{
+        BarrierReply, Command, CommandResult, CommitOperation, Heartbeat, LeaseKind, SessionId,
+        SharedRounds, method,
+    },
+    transport::{Body, decode_message, encode_message, run_detached},
+};
+use pennon_raft::Term;
+use tokio::{
+    task::JoinSet,
+    time::{MissedTickBehavior, interval, sleep},
+};
+
+use crate::{
+    archive::{archive_state, restore_catalog},
+    cleanup::Cleaner,
+    clock::LeaderClock,
+    node::Context,
+    placement::NodeMonitor,
+    queries::{TableView, answer_query},
+    sequencer::{Request, Sequencer},
+    state::{CommandContext, Output, Record},
+};
+
+/// A cache node leaves at least this long between read barriers.
+const MIN_BARRIER_INTERVAL_US: u32 = 1000;
+/// The interval grows with the number of nodes, so the leader gets at most 33,000 barriers a second.
+const BARRIER_INTERVAL_PER_SESSION_US: u32 = 30;
+/// Spaces the ReadIndex rounds of a large cluster, and delays none in a small one.
+const READ_INDEX_INTERVAL_PER_SESSION_US: u32 = 5;
+const MAX_CONCURRENT_TASK_COUNT: usize = 32;
+
+pub(crate) struct Leader {
+    pub context: Arc<Context>,
+    pub term: Term,
+    pub sequencer: Sequencer,
+    pub clock: Arc<LeaderClock>,
+    pub nodes: NodeMonitor,
+    read_rounds: SharedRounds<u64>,
+    archive_lock: tokio::sync::Mutex<()>,
+}
+
+impl Leader {
+    /// Dropping the tasks ends the period. One finishes only if leadership is lost.
+    pub fn start(context: Arc<Context>, term: Term) -> (Arc<Self>, JoinSet<()>) {
+        let (sequencer, queue) = Sequencer::new();
+        let clock = Arc::new(LeaderClock::new(context.clock.clone()));
+        let mut tasks = JoinSet::new();
+        let sequencer_task = queue.run(context.clone(), clock.clone(), term);
+        tasks.spawn(async {
+            if let Err(error) = sequencer_task.await {
+                tracing::info!(%error, "the sequencer has stopped");
+            }
+        });
+        let (nodes, read_rounds, archive_lock) = Default::default();
+        let leader =
+            Arc::new(Self { context, term, sequencer, clock, nodes, read_rounds, archive_lock });
+        tasks.spawn(leader.clone().run_read_rounds());
+        tasks.spawn(NodeMonitor::run(leader.clone()));
+        tasks.spawn(leader.clone().run_archiver());
+        tasks.spawn(leader.clone().run_cleanup());
+        (leader, tasks)
+    }
+
+    /// Confirms with a quorum that this node leads, and returns an applied index that covers
+    /// everything committed before the call.
+    pub async fn confirm_leadership(&self) -> Result<u64> {
+        self.read_rounds.join_next_round().await
+    }
+
+    /// Answers on the connection's task, except for requests that compute or wait for long.
+    pub async fn handle_request(self: Arc<Self>, method: u8, body: Bytes) -> Result<Body> {
+        let replica = &self.context.replica;
+        match method {
+            method::COMMIT => encode_message(&self.decide_commit(decode_message(&body)?).await?),
+            method::READ_BARRIER => {
+                encode_message(&self.pass_read_barrier(decode_message(&body)?).await?)
+            }
+            method::POLL_FEED => {
+                encode_message(&replica.feed.poll_events(decode_message(&body)?).await?)
+            }
+            method::CHANGE_SUBSCRIPTIONS => {
+                let request = decode_message(&body)?;
+                encode_message(&replica.feed.change_subscriptions(&replica.state.lock(), request)?)
+            }
+            method::HEARTBEAT => {
+                if let Some(heartbeat) = decode_message::<Option<Heartbeat>>(&body)? {
+                    self.nodes.record_heartbeat(heartbeat);
+                }
+                encode_message(&())
+            }
+            method::OPEN_SESSION => {
+                self.confirm_leadership().await?;
+                let metadata_version = decode_message(&body)?;
+                encode_message(&replica.feed.open_session(&replica.state.lock(), metadata_version)?)
+            }
+            method::QUERY => {
+                run_detached(async move {
+                    self.confirm_leadership().await?;
+                    encode_message(&answer_query(&self.context, decode_message(&body)?).await?)
+                })
+                .await
+            }
+            method::EXECUTE => {
+                run_detached(async move {
+                    let (transaction_id, command) = decode_message(&body)?;
+                    encode_message(&self.execute_command(transaction_id, command).await?)
+                })
+                .await
+            }
+            _ => Err(error!(Unsupported, "the catalog has no method {method}")),
+        }
+    }
+
+    pub async fn log_command(
+        &self,
+        transaction_id: TransactionId,
+        command: Command,
+    ) -> Result<CommandResult> {
+        let pinned_version = match command {
+            Command::CreateTag { table_id, version, .. }
+            | Command::UpdateTag { table_id, version, .. }
+            | Command::RecordExport { table_id, version, .. }
+            | Command::AcquireLease { table_id, kind: LeaseKind::Reader(version), .. } => {
+                Some((table_id, version))
+            }
+            _ => None,
+        };
+        let mut context = CommandContext {
+            default_retention_s: self.context.config.default_retention_s,
+            // A JSON number holds 53 bits.
+            lease_id: LeaseId(rand::random_range(1..1 << 53)),
+            pin: None,
+        };
+        if let Some((table_id, version)) = pinned_version {
+            let prepare_pin =
+                async { TableView::new(&self.context, table_id)?.prepare_pin(version).await };
+            // A final error goes through the log, where a repeat finds its first outcome instead.
+            context.pin = match prepare_pin.await {
+                Err(error) if error.kind.is_transient() => return Err(error),
+                result => Some(result),
+            };
+        }
+        let record = Record::Command { transaction_id, command: Box::new(command), context };
+        match self.sequencer.submit_record(record).await? {
+            Output::Command(result) => Ok(result),
+            _ => Err(error!(InvalidInput, "transaction {transaction_id} is not a command")),
+        }
+    }
+
+    async fn execute_command(
+        &self,
+        transaction_id: TransactionId,
+        command: Command,
+    ) -> Result<CommandResult> {
+        match command {
+            Command::AddVoter { node_id, address } => {
+                self.context.raft.add_voter(node_id, address).await?
+            }
+            Command::RemoveVoter { node_id } => self.context.raft.remove_voter(node_id).await?,
+            Command::Archive => {
+                self.confirm_leadership().await?;
+                let _guard = self.archive_lock.lock().await;
+                archive_state(self).await?;
+            }
+            Command::Restore => {
+                let _guard = self.archive_lock.lock().await;
+                let restored_versions = restore_catalog(self).await?;
+                archive_state(self).await?;
+                return Ok(CommandResult::Restored(restored_versions));
+            }
+            command => {
+                self.check_transaction_time(transaction_id)?;
+                return self.log_command(transaction_id, command).await;
+            }
+        }
+        Ok(CommandResult::Done)
+    }
+
+    async fn decide_commit(&self, operation: CommitOperation) -> Result<Vec<CommitResult>> {
+        let request = match operation {
+            CommitOperation::Commit(requests) => {
+                requests
+                    .iter()
+                    .try_for_each(|request| self.check_transaction_time(request.transaction_id))?;
+                Request::Commit(requests)
+            }
+            CommitOperation::Reject { transaction_id, table_id, error } => {
+                self.check_transaction_time(transaction_id)?;
+                ensure!(
+                    !error.kind.is_transient(),
+                    InvalidInput,
+                    "{:?} is not a rejection",
+                    error.kind
+                );
+                Request::Record(Record::Reject { transaction_id, table_id, error })
+            }
+        };
+        match self.sequencer.submit_request(request).await? {
+            Output::Commits(results) => Ok(results),
+            _ => Err(error!(InvalidInput, "the transaction id belongs to a command")),
+        }
+    }
+
+    /// An id from the future would be remembered for too long. It becomes valid later, so the
+    /// refusal is not a rejection.
+    fn check_transaction_time(&self, transaction_id: TransactionId) -> Result<()> {
+        let lead_ms =
+            transaction_id.get_timestamp_ms().saturating_sub(self.context.get_unix_time_ms());
+        ensure!(
+            lead_ms <= self.context.config.transaction_lifetime_s * 1000,
+            Unavailable,
+            "the timestamp of transaction {transaction_id} is {lead_ms} ms ahead of the leader's clock"
+        );
+        Ok(())
+    }
+
+    async fn pass_read_barrier(&self, session_id: SessionId) -> Result<BarrierReply> {
+        let log_index = self.confirm_leadership().await?;
+        let feed = &self.context.replica.feed;
+        let interval_us = feed.count_sessions() as u32 * BARRIER_INTERVAL_PER_SESSION_US;
+        Ok(BarrierReply {
+            event_count: feed.count_events_through(session_id, log_index)?,
+            min_interval_us: interval_us.max(MIN_BARRIER_INTERVAL_US),
+        })
+    }
+
+    async fn run_read_rounds(self: Arc<Self>) {
+        let round_counter = metrics::counter!("pennon_catalog_read_index_rounds_total");
+        let start_round = || {
+            round_counter.increment(1);
+            let session_count = self.context.replica.feed.count_sessions() as u32;
+            self.read_rounds
+                .set_min_interval_us(session_count * READ_INDEX_INTERVAL_PER_SESSION_US);
+            self.context.raft.read_index()
+        };
+        self.read_rounds.run(start_round).await;
+    }
+
+    async fn run_archiver(self: Arc<Self>) {
+        let mut ticks = interval(Duration::from_millis(self.context.config.archive_interval_ms));
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        ticks.reset();
+        loop {
+            ticks.tick().await;
+            let _guard = self.archive_lock.lock().await;
+            if let Err(error) = archive_state(&self).await {
+                tracing::warn!(%error, "cannot archive");
+            }
+        }
+    }
+
+    async fn run_cleanup(self: Arc<Self>) {
+        let mut cleaner = Cleaner::new(&self);
+        loop {
+            sleep(Duration::from_millis(self.context.config.cleanup_interval_ms)).await;
+            if let Err(error) = cleaner.run_round().await {
+                tracing::warn!(%error, "cannot finish cleanup");
+            }
+        }
+    }
+}
+
+/// Runs a bounded number of `tasks` at a time, and returns their results in order.
+pub(crate) async fn run_concurrently<T>(
+    tasks: Vec<impl Future<Output = Result<T>>>,
+) -> Result<Vec<T>> {
+    stream::iter(tasks).buffered(MAX_CONCURRENT_TASK_COUNT).try_collect().await
+}

@@ -1,0 +1,130 @@
+//! The state machine that Raft drives, and the formats of log entries and snapshots.
+
+use std::{
+    io::{self, BufReader, Read},
+    sync::Arc,
+};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use pennon_core::Result;
+use pennon_raft::{SnapshotWriter, StateMachine};
+use serde::{Serialize, de::DeserializeOwned};
+
+use crate::{
+    feed::Feed,
+    state::{CatalogState, Output, Record},
+};
+
+const ENTRY_FORMAT_VERSION: u8 = 1;
+const SNAPSHOT_HEADER: &[u8; 8] = b"PNCATS\0\x01";
+
+/// The applied state. Events enter the feed under the state's lock, so a subscription that starts
+/// under that lock misses none.
+#[derive(Default)]
+pub(crate) struct Replica {
+    pub state: Mutex<CatalogState>,
+    pub feed: Feed,
+}
+
+impl Replica {
+    pub fn clone_state(&self) -> CatalogState {
+        self.state.lock().clone()
+    }
+}
+
+/// Builds a log entry: the format version, then records.
+pub(crate) struct EntryEncoder(Vec<u8>);
+
+impl EntryEncoder {
+    pub fn new() -> Self {
+        Self(vec![ENTRY_FORMAT_VERSION])
+    }
+
+    pub fn push_record(&mut self, record: &Record) {
+        self.0 = postcard::to_extend(record, std::mem::take(&mut self.0))
+            .expect("a record is serializable");
+    }
+
+    pub fn get_size(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn finish(self) -> Bytes {
+        self.0.into_boxed_slice().into()
+    }
+}
+
+pub(crate) struct Machine(pub Arc<Replica>);
+
+impl StateMachine for Machine {
+    type Output = Vec<Result<Output>>;
+
+    /// Panics on an entry that it cannot read, since skipping one would fork the state.
+    fn apply(&mut self, index: u64, command: Bytes) -> Self::Output {
+        let Some((&ENTRY_FORMAT_VERSION, mut remainder)) = command.split_first() else {
+            panic!(
+                "log entry {index} has format version {:?}, not {ENTRY_FORMAT_VERSION}",
+                command.first()
+            );
+        };
+        let mut records: Vec<Record> = Vec::new();
+        while !remainder.is_empty() {
+            let record;
+            (record, remainder) = postcard::take_from_bytes(remainder)
+                .unwrap_or_else(|cause| panic!("log entry {index} is malformed: {cause}"));
+            records.push(record);
+        }
+        let mut state = self.0.state.lock();
+        let outputs = records.iter().map(|record| state.apply_record(record)).collect();
+        self.0.feed.publish_events(index, state.take_events());
+        outputs
+    }
+
+    fn publish(&mut self, _last_index: u64) {}
+
+    /// Each table is a frame of its own, so a snapshot is never in memory as a whole.
+    fn capture_snapshot(&self) -> SnapshotWriter {
+        let mut state = self.0.clone_state();
+        Box::new(move |writer| {
+            let tables = std::mem::take(&mut state.tables);
+            writer.write_all(SNAPSHOT_HEADER)?;
+            write_frame(writer, &(state, tables.len()))?;
+            tables.into_iter().try_for_each(|table| write_frame(writer, &table))
+        })
+    }
+
+    fn restore(&mut self, reader: &mut dyn Read) -> io::Result<()> {
+        let mut reader = BufReader::new(reader);
+        let mut header = [0; SNAPSHOT_HEADER.len()];
+        reader.read_exact(&mut header)?;
+        if header != *SNAPSHOT_HEADER {
+            return Err(io::Error::other(format!(
+                "the catalog snapshot has the unknown header {header:?}"
+            )));
+        }
+        let (mut state, table_count): (CatalogState, usize) = read_frame(&mut reader)?;
+        for _ in 0..table_count {
+            let (table_id, table) = read_frame(&mut reader)?;
+            state.tables.insert(table_id, table);
+        }
+        let mut applied_state = self.0.state.lock();
+        self.0.feed.close_sessions();
+        std::mem::swap(&mut *applied_state, &mut state);
+        Ok(())
+    }
+}
+
+fn write_frame(writer: &mut dyn io::Write, value: &impl Serialize) -> io::Result<()> {
+    let bytes = postcard::to_stdvec(value).map_err(io::Error::other)?;
+    writer.write_all(&(bytes.len() as u64).to_le_bytes())?;
+    writer.write_all(&bytes)
+}
+
+fn read_frame<T: DeserializeOwned>(reader: &mut impl Read) -> io::Result<T> {
+    let mut size = [0; 8];
+    reader.read_exact(&mut size)?;
+    let mut bytes = Vec::new();
+    reader.take(u64::from_le_bytes(size)).read_to_end(&mut bytes)?;
+    postcard::from_bytes(&bytes).map_err(io::Error::other)
+}

@@ -1,0 +1,252 @@
+//! The leader's view of the cache nodes, from their heartbeats. It commits what has changed.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use pennon_core::{CacheNodeInfo, NodeId, TableId};
+use pennon_proto::catalog::{CacheNodeUsage, Heartbeat, LoadReport, MetadataChange};
+use tokio::{
+    sync::Notify,
+    time::{Instant, timeout},
+};
+
+use super::planner::{NodeInput, NodeState, TableInput, plan_placements};
+use crate::{
+    leader::Leader,
+    state::{CatalogState, Record, TableRecord},
+};
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+const PLAN_INTERVAL: Duration = Duration::from_secs(1);
+/// A longer gap between two checks means that the leader itself was stalled.
+const MAX_CHECK_GAP: Duration = Duration::from_millis(400);
+/// The extra time that nodes get to find a new leader.
+const ELECTION_GRACE: Duration = Duration::from_secs(1);
+/// The weight of the newest second in a table's smoothed fetch rate.
+const LOAD_SMOOTHING_WEIGHT: f64 = 0.2;
+
+#[derive(Clone)]
+struct NodeReport {
+    info: CacheNodeInfo,
+    incarnation: u64,
+    timestamp_ms: u64,
+    received_at: Instant,
+    load: Arc<LoadReport>,
+}
+
+#[derive(Default)]
+pub(crate) struct NodeMonitor {
+    reports: Mutex<BTreeMap<NodeId, NodeReport>>,
+    has_new_node: Notify,
+}
+
+impl NodeMonitor {
+    pub fn record_heartbeat(&self, heartbeat: Heartbeat) {
+        let Heartbeat { node: info, incarnation, timestamp_ms, report } = heartbeat;
+        let mut reports = self.reports.lock();
+        let previous = reports.get(&info.id).filter(|previous| previous.incarnation == incarnation);
+        if previous.is_none() {
+            self.has_new_node.notify_one();
+        }
+        let load =
+            report.map(Arc::new).or_else(|| Some(previous?.load.clone())).unwrap_or_default();
+        reports.insert(
+            info.id,
+            NodeReport { info, incarnation, timestamp_ms, received_at: Instant::now(), load },
+        );
+    }
+
+    pub fn list_usage(&self) -> Vec<CacheNodeUsage> {
+        let build_usage = |report: &NodeReport| CacheNodeUsage {
+            id: report.info.id,
+            capacity_bytes: report.load.capacity_bytes,
+            cached_bytes: report.load.tables.iter().map(|table| table.cached_bytes).sum(),
+            fetches_per_s: report.load.tables.iter().map(|table| table.fetches_per_s).sum::<f32>()
+                as u64,
+        };
+        let reports = self.reports.lock().clone();
+        reports.values().map(build_usage).collect()
+    }
+
+    pub async fn run(leader: Arc<Leader>) {
+        let started_at = Instant::now();
+        let mut controller = Controller {
+            leader: &leader,
+            started_at,
+            listening_since: started_at + ELECTION_GRACE,
+            planned_at: started_at,
+            table_loads: BTreeMap::new(),
+        };
+        loop {
+            let slept_at = Instant::now();
+            // A timeout is the usual case.
+            let _ = timeout(CHECK_INTERVAL, leader.nodes.has_new_node.notified()).await;
+            if slept_at.elapsed() > MAX_CHECK_GAP {
+                controller.listening_since = Instant::now();
+            }
+            if let Some(record) = controller.build_record()
+                && let Err(error) = leader.sequencer.submit_record(record).await
+            {
+                tracing::debug!(%error, "cannot commit a placement change");
+            }
+        }
+    }
+}
+
+struct Controller<'a> {
+    leader: &'a Leader,
+    started_at: Instant,
+    /// Silence before this time does not count against a node.
+    listening_since: Instant,
+    planned_at: Instant,
+    /// Smoothed fetches a second.
+    table_loads: BTreeMap<TableId, f64>,
+}
+
+impl Controller<'_> {
+    fn build_record(&mut self) -> Option<Record> {
+        let context = &self.leader.context;
+        let node_timeout = Duration::from_millis(context.config.node_timeout_ms);
+        let (mut metadata, known_incarnations) = {
+            let state = context.replica.state.lock();
+            (state.metadata.clone(), state.incarnations.clone())
+        };
+        let reports = {
+            let mut reports = self.leader.nodes.reports.lock();
+            reports.retain(|id, report| {
+                metadata.cache_nodes.contains_key(id) || report.received_at.elapsed() < node_timeout
+            });
+            reports.clone()
+        };
+        let fresh_reports =
+            || reports.values().filter(|report| report.received_at.elapsed() < node_timeout);
+        self.leader
+            .clock
+            .set_node_times(fresh_reports().map(|report| report.timestamp_ms).collect());
+
+        let (mut changes, mut incarnations) = (Vec::new(), Vec::new());
+        let mut restarted_nodes = BTreeSet::new();
+        for NodeReport { info, incarnation, .. } in fresh_reports() {
+            let known_info = metadata.cache_nodes.get(&info.id);
+            let is_draining = known_info.is_some_and(|known_info| known_info.is_draining);
+            let info = CacheNodeInfo { is_draining, ..info.clone() };
+            let known_incarnation = known_incarnations.get(&info.id);
+            if known_incarnation != Some(incarnation) {
+                incarnations.push((info.id, *incarnation));
+                restarted_nodes.extend(known_incarnation.map(|_| info.id));
+            }
+            if metadata.unreachable_nodes.contains(&info.id) {
+                changes.push(MetadataChange::Reachability { node_id: info.id, is_reachable: true });
+            }
+            if known_info != Some(&info) {
+                changes.push(MetadataChange::CacheNode(info.id, Some(info)));
+            }
+        }
+        for &node_id in metadata.cache_nodes.keys() {
+            let heard_at = reports.get(&node_id).map_or(self.listening_since, |report| {
+                report.received_at.max(self.listening_since)
+            });
+            if heard_at.elapsed() >= node_timeout && !metadata.unreachable_nodes.contains(&node_id)
+            {
+                tracing::warn!(%node_id, "a cache node has stopped reporting");
+                changes.push(MetadataChange::Reachability { node_id, is_reachable: false });
+            }
+        }
+
+        let is_periodic = self.planned_at.elapsed() >= PLAN_INTERVAL;
+        let is_warmed = |report: &NodeReport| {
+            report.load.warmed_shards.iter().any(|(table_id, shard_index)| {
+                let placement = metadata.placements.get(table_id);
+                placement.is_some_and(|placement| {
+                    placement.warming_nodes.contains(&(*shard_index, report.info.id))
+                })
+            })
+        };
+        if is_periodic
+            || !changes.is_empty()
+            || !incarnations.is_empty()
+            || fresh_reports().any(is_warmed)
+        {
+            changes.iter().for_each(|change| change.clone().apply_to(&mut metadata));
+            let build_node = |info: &CacheNodeInfo| {
+                let report = reports.get(&info.id);
+                let silence = report.map_or(self.started_at, |report| report.received_at).elapsed();
+                let state = match metadata.unreachable_nodes.contains(&info.id) {
+                    true if info.is_draining
+                        || silence.as_secs() >= context.config.replication_delay_s =>
+                    {
+                        NodeState::Lost
+                    }
+                    true => NodeState::Unreachable,
+                    false if info.is_draining => NodeState::Draining,
+                    false => NodeState::Serving,
+                };
+                NodeInput {
+                    id: info.id,
+                    state,
+                    capacity_bytes: report.map_or(0, |report| report.load.capacity_bytes),
+                    has_restarted: restarted_nodes.contains(&info.id),
+                    warmed_shards: report
+                        .iter()
+                        .flat_map(|report| &report.load.warmed_shards)
+                        .copied()
+                        .collect(),
+                }
+            };
+            let nodes: Vec<_> = metadata.cache_nodes.values().map(build_node).collect();
+            let tables =
+                self.describe_tables(&context.replica.clone_state(), fresh_reports(), is_periodic);
+            let placements = plan_placements(&nodes, &tables, is_periodic).into_iter();
+            changes.extend(
+                placements.map(|(id, placement)| {
+                    MetadataChange::Placement(id, Some(Arc::new(placement)))
+                }),
+            );
+        }
+        if is_periodic {
+            self.planned_at = Instant::now();
+        }
+        (!changes.is_empty() || !incarnations.is_empty())
+            .then_some(Record::Placement { changes, incarnations })
+    }
+
+    fn describe_tables<'r>(
+        &mut self,
+        state: &CatalogState,
+        reports: impl Iterator<Item = &'r NodeReport>,
+        is_periodic: bool,
+    ) -> Vec<TableInput> {
+        let mut usage: BTreeMap<TableId, (f64, u64)> = BTreeMap::new();
+        for table in reports.flat_map(|report| &report.load.tables) {
+            let (fetches_per_s, cached_bytes) = usage.entry(table.table_id).or_default();
+            *fetches_per_s += f64::from(table.fetches_per_s.max(0.0));
+            *cached_bytes = table.cached_bytes.max(*cached_bytes);
+        }
+        let weight = if is_periodic { LOAD_SMOOTHING_WEIGHT } else { 0.0 };
+        // A new leader has no smoothed rates, and must not take hot tables for cold ones.
+        let is_new_leader = self.listening_since.elapsed() < PLAN_INTERVAL;
+        let describe_table = |(&id, table): (&TableId, &Arc<TableRecord>)| {
+            let (current_load, cached_bytes) = usage.get(&id).copied().unwrap_or_default();
+            let previous_load = self.table_loads.get(&id).copied().unwrap_or_default();
+            let smoothed_load = previous_load + weight * (current_load - previous_load);
+            TableInput {
+                id,
+                placement: state.metadata.placements.get(&id).cloned().unwrap_or_default(),
+                size_bytes: table.size_bytes.max(cached_bytes),
+                row_id_count: table.history.get_head().next_row_id,
+                fetches_per_s: if is_new_leader {
+                    smoothed_load.max(current_load)
+                } else {
+                    smoothed_load
+                },
+            }
+        };
+        let tables: Vec<_> = state.tables.iter().map(describe_table).collect();
+        self.table_loads = tables.iter().map(|table| (table.id, table.fetches_per_s)).collect();
+        tables
+    }
+}

@@ -1,0 +1,466 @@
+//! One step from the current placement toward a balanced one. It is a pure function.
+//!
+//! A copy is added by warming it, and a surplus replica is dropped from the most burdened node once
+//! the new copy serves. A move is those two steps, so a shard never has fewer copies during it.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use pennon_core::{NodeId, TableId, TablePlacement};
+
+use super::get_primary_rank;
+
+/// Further copies are added up to this share of the capacity, and kept up to the second share.
+const ADD_UTILIZATION: f64 = 0.90;
+const KEEP_UTILIZATION: f64 = 0.96;
+/// A replica of a hot shard should carry at most this share of a node's mean load. The shard keeps
+/// its copies until its load has halved.
+const HOT_LOAD_SHARE: f64 = 0.5;
+/// Load below this, for one node or one replica, justifies no copy or move.
+const MIN_FETCHES_PER_S: f64 = 2000.0;
+/// Shards move once a node is this far from the mean, in load or in bytes.
+const LOAD_TOLERANCE: f64 = 0.08;
+const BYTES_TOLERANCE: f64 = 0.25;
+/// What a shard costs a node besides its rows. It also spreads empty tables.
+const SHARD_OVERHEAD_BYTES: f64 = 16_384.0;
+/// A table is split once a shard takes this share of the smallest node.
+const SPLIT_CAPACITY_SHARE: f64 = 0.5;
+const MAX_WARMING_SHARDS_PER_NODE: usize = 256;
+const MAX_MOVES_PER_STEP: usize = 64;
+
+/// In the order in which replicas are listed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum NodeState {
+    Serving,
+    Draining,
+    /// Expected to return, so it still counts as a copy.
+    Unreachable,
+    Lost,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct NodeInput {
+    pub id: NodeId,
+    pub state: NodeState,
+    /// 0 if the node has not reported it.
+    pub capacity_bytes: u64,
+    pub has_restarted: bool,
+    pub warmed_shards: BTreeSet<(TableId, u32)>,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct TableInput {
+    pub id: TableId,
+    pub placement: Arc<TablePlacement>,
+    pub size_bytes: u64,
+    pub row_id_count: u64,
+    pub fetches_per_s: f64,
+}
+
+/// Nodes are indexes into the planner's lists.
+#[derive(Clone, Default)]
+struct Shard {
+    bytes: f64,
+    load: f64,
+    replicas: Vec<usize>,
+    warming: Vec<usize>,
+    /// The replicas that finished warming in this step.
+    promoted: Vec<usize>,
+    /// The nodes that will hold the shard once warming has finished.
+    planned: Vec<usize>,
+    desired_count: usize,
+}
+
+impl Shard {
+    fn is_on_node(&self, node: usize) -> bool {
+        self.replicas.contains(&node) || self.warming.contains(&node)
+    }
+
+    fn get_replica_load(&self) -> f64 {
+        self.load / self.desired_count as f64
+    }
+}
+
+/// What the planned copies ask of one node.
+#[derive(Clone, Copy, Default)]
+struct Account {
+    capacity: f64,
+    bytes: f64,
+    load: f64,
+    warming_count: usize,
+}
+
+struct Planner<'a> {
+    nodes: &'a [NodeInput],
+    accounts: Vec<Account>,
+    /// The nodes that should hold copies: the serving and the unreachable ones.
+    members: Vec<usize>,
+    mean_load: f64,
+    mean_utilization: f64,
+}
+
+/// Returns the placements that change. Copies are added, dropped and moved for balance only if
+/// `is_rebalancing`; failover and the promotion of warmed copies always happen.
+pub(super) fn plan_placements(
+    nodes: &[NodeInput],
+    tables: &[TableInput],
+    is_rebalancing: bool,
+) -> Vec<(TableId, TablePlacement)> {
+    if !nodes.iter().any(|node| node.state == NodeState::Serving) {
+        return Vec::new();
+    }
+    let mut planner = Planner::new(nodes);
+    let node_indexes: BTreeMap<NodeId, usize> = nodes.iter().map(|node| node.id).zip(0..).collect();
+    let (mut shards, mut shard_counts) = (Vec::new(), Vec::new());
+    for table in tables {
+        let table_shards = planner.read_shards(table, &node_indexes);
+        shard_counts.push(table_shards.len());
+        shards.extend(table_shards);
+    }
+    planner.choose_copy_counts(&mut shards);
+    planner.plan_existing_copies(&mut shards);
+    for shard in &mut shards {
+        planner.add_copies(shard, is_rebalancing);
+    }
+    if is_rebalancing && planner.members.iter().all(|&node| nodes[node].state == NodeState::Serving)
+    {
+        planner.move_shards(&mut shards);
+    }
+
+    let mut shards = shards.into_iter();
+    let placements = tables.iter().zip(shard_counts).map(|(table, shard_count)| {
+        (table, planner.build_placement(table.id, shards.by_ref().take(shard_count)))
+    });
+    placements
+        .filter(|(table, placement)| *placement != *table.placement)
+        .map(|(table, placement)| (table.id, placement))
+        .collect()
+}
+
+impl<'a> Planner<'a> {
+    fn new(nodes: &'a [NodeInput]) -> Self {
+        // A node that has not reported is assumed to be like the largest that has.
+        let max_capacity =
+            nodes.iter().map(|node| node.capacity_bytes).max().filter(|bytes| *bytes > 0);
+        let build_account = |node: &NodeInput| {
+            let capacity = Some(node.capacity_bytes).filter(|bytes| *bytes > 0).or(max_capacity);
+            Account { capacity: capacity.unwrap_or(u64::MAX) as f64, ..Account::default() }
+        };
+        let is_member = |node: &usize| {
+            matches!(nodes[*node].state, NodeState::Serving | NodeState::Unreachable)
+        };
+        Self {
+            nodes,
+            accounts: nodes.iter().map(build_account).collect(),
+            members: (0..nodes.len()).filter(is_member).collect(),
+            mean_load: MIN_FETCHES_PER_S,
+            mean_utilization: 1.0,
+        }
+    }
+
+    fn is_reachable(&self, node: usize) -> bool {
+        self.nodes[node].state <= NodeState::Draining
+    }
+
+    fn is_serving(&self, node: usize) -> bool {
+        self.nodes[node].state == NodeState::Serving
+    }
+
+    /// Applies losses, restarts and finished warming, and splits a table that is too large.
+    fn read_shards(
+        &self,
+        table: &TableInput,
+        node_indexes: &BTreeMap<NodeId, usize>,
+    ) -> Vec<Shard> {
+        let placement = &table.placement;
+        let find_node = |id: &NodeId| {
+            node_indexes.get(id).copied().filter(|node| self.nodes[*node].state != NodeState::Lost)
+        };
+        let read_shard = |shard_index: u32| {
+            let replica_ids = placement.shards.get(shard_index as usize).into_iter().flatten();
+            let mut shard =
+                Shard { replicas: replica_ids.filter_map(find_node).collect(), ..Shard::default() };
+            let warming_ids =
+                placement.warming_nodes.iter().filter(|(index, _)| *index == shard_index);
+            for node in warming_ids
+                .filter_map(|(_, id)| find_node(id))
+                .filter(|node| self.nodes[*node].state != NodeState::Draining)
+            {
+                let is_warmed = self.nodes[node].warmed_shards.contains(&(table.id, shard_index));
+                if is_warmed && self.is_serving(node) {
+                    shard.promoted.push(node)
+                } else {
+                    shard.warming.push(node)
+                }
+            }
+            shard.replicas.extend(&shard.promoted);
+            if shard
+                .replicas
+                .iter()
+                .any(|&node| self.is_reachable(node) && !self.nodes[node].has_restarted)
+            {
+                shard
+                    .warming
+                    .extend(shard.replicas.extract_if(.., |node| self.nodes[*node].has_restarted));
+            }
+            shard
+        };
+        let mut shards: Vec<Shard> =
+            (0..placement.shards.len().max(1) as u32).map(read_shard).collect();
+
+        let min_capacity =
+            self.members.iter().map(|node| self.accounts[*node].capacity).fold(f64::MAX, f64::min);
+        let block_count = table.row_id_count >> TablePlacement::SHARD_BLOCK_BITS;
+        // Doubling keeps each row on its nodes: shard i becomes shards i and i + count.
+        if table.size_bytes as f64 / shards.len() as f64 > SPLIT_CAPACITY_SHARE * min_capacity
+            && shards.len() < self.members.len()
+            && 2 * shards.len() as u64 <= block_count
+        {
+            shards.extend_from_within(..);
+        }
+        let shard_count = shards.len() as f64;
+        for shard in &mut shards {
+            shard.bytes = table.size_bytes as f64 / shard_count + SHARD_OVERHEAD_BYTES;
+            shard.load = table.fetches_per_s / shard_count;
+        }
+        shards
+    }
+
+    /// Every shard gets one copy. The remaining capacity goes to further copies, hottest first.
+    fn choose_copy_counts(&mut self, shards: &mut [Shard]) {
+        let member_count = self.members.len();
+        let capacity: f64 = self.members.iter().map(|node| self.accounts[*node].capacity).sum();
+        let total_load: f64 = shards.iter().map(|shard| shard.load).sum();
+        self.mean_load = (total_load / member_count as f64).max(MIN_FETCHES_PER_S);
+        let max_replica_load = (HOT_LOAD_SHARE * self.mean_load).max(MIN_FETCHES_PER_S);
+        let mut used_bytes: f64 = shards.iter().map(|shard| shard.bytes).sum();
+
+        // An existing copy ranks higher and has a higher limit, so that choices do not oscillate.
+        let mut candidates = Vec::new();
+        for (index, shard) in shards.iter_mut().enumerate() {
+            shard.desired_count = 1;
+            for copy_count in 2..=member_count {
+                let exists = copy_count <= shard.replicas.len() + shard.warming.len();
+                let load = shard.load / (copy_count - 1) as f64 * if exists { 2.0 } else { 1.0 };
+                if copy_count > 2 && load <= max_replica_load {
+                    break;
+                }
+                let is_needed_for_load = load > max_replica_load;
+                candidates.push((
+                    is_needed_for_load,
+                    (load + f64::from(exists)) / shard.bytes,
+                    index,
+                    exists,
+                ));
+            }
+        }
+        candidates.sort_by(|left, right| right.0.cmp(&left.0).then(right.1.total_cmp(&left.1)));
+        for (_, _, index, exists) in candidates {
+            let limit = capacity * if exists { KEEP_UTILIZATION } else { ADD_UTILIZATION };
+            if used_bytes + shards[index].bytes <= limit {
+                used_bytes += shards[index].bytes;
+                shards[index].desired_count += 1;
+            }
+        }
+        self.mean_utilization = (used_bytes / capacity).max(f64::MIN_POSITIVE);
+    }
+
+    /// Chooses which of the existing copies stay, and drops the others unless warming needs them.
+    fn plan_existing_copies(&mut self, shards: &mut [Shard]) {
+        for shard in shards.iter_mut() {
+            let copies = shard.replicas.iter().chain(&shard.warming).copied();
+            shard.planned =
+                copies.filter(|node| self.nodes[*node].state != NodeState::Draining).collect();
+            shard.planned.iter().for_each(|node| self.charge_copy(*node, shard, 1.0));
+            shard.warming.iter().for_each(|node| self.accounts[*node].warming_count += 1);
+        }
+        for shard in shards {
+            while shard.planned.len() > shard.desired_count {
+                let rank = |node: usize| {
+                    let is_old = !shard.warming.contains(&node) && !shard.promoted.contains(&node);
+                    (!self.is_reachable(node), is_old, self.get_burden(node))
+                };
+                let compare = |left: &usize, right: &usize| {
+                    rank(*left).partial_cmp(&rank(*right)).unwrap_or(std::cmp::Ordering::Equal)
+                };
+                let Some(node) = shard.planned.iter().copied().max_by(compare) else { break };
+                self.unplan_copy(shard, node);
+            }
+            shard.warming.retain(|node| shard.planned.contains(node));
+            let is_complete =
+                shard.planned.len() == shard.desired_count && shard.warming.is_empty();
+            if is_complete && shard.planned.iter().any(|node| self.is_reachable(*node)) {
+                shard.replicas.retain(|node| shard.planned.contains(node));
+            }
+        }
+    }
+
+    fn add_copies(&mut self, shard: &mut Shard, is_rebalancing: bool) {
+        // With no source to warm from, a node takes the traffic at once and loads from the store.
+        if !shard.replicas.iter().any(|node| self.is_reachable(*node)) {
+            if let Some(position) = shard.warming.iter().position(|node| self.is_serving(*node)) {
+                shard.replicas.push(shard.warming.remove(position));
+            } else if let Some(node) = self.choose_node(shard, |_| true) {
+                shard.replicas.push(node);
+                self.plan_copy(shard, node);
+            }
+        }
+        while is_rebalancing
+            && shard.planned.len() < shard.desired_count
+            && let Some(node) = self.choose_node(shard, |account| {
+                account.warming_count < MAX_WARMING_SHARDS_PER_NODE
+                    && (shard.planned.is_empty() || account.has_room_for(shard))
+            })
+        {
+            self.start_warming(shard, node);
+        }
+        // A draining node that cannot be replaced still lets go of a shard that has another copy.
+        if is_rebalancing
+            && shard.warming.is_empty()
+            && shard.planned.iter().any(|node| self.is_reachable(*node))
+            && self.choose_node(shard, |account| account.has_room_for(shard)).is_none()
+        {
+            shard.replicas.retain(|node| shard.planned.contains(node));
+        }
+    }
+
+    /// Moves the shards that most reduce the burdens, from the most burdened nodes to the least.
+    fn move_shards(&mut self, shards: &mut [Shard]) {
+        let mut movable_shards = vec![Vec::new(); self.nodes.len()];
+        for (index, shard) in shards
+            .iter()
+            .enumerate()
+            .filter(|(_, shard)| shard.warming.is_empty() && shard.promoted.is_empty())
+        {
+            shard.planned.iter().for_each(|node| movable_shards[*node].push(index));
+        }
+        let mut sources = self.members.clone();
+        for _ in 0..MAX_MOVES_PER_STEP {
+            let compare = |left: &usize, right: &usize| {
+                self.get_burden(*left).total_cmp(&self.get_burden(*right))
+            };
+            let (Some(source), Some(target)) = (
+                sources.iter().copied().max_by(compare),
+                self.members.iter().copied().min_by(compare),
+            ) else {
+                return;
+            };
+            if self.members.iter().all(|node| self.is_balanced(*node))
+                || self.accounts[target].warming_count >= MAX_WARMING_SHARDS_PER_NODE
+            {
+                return;
+            }
+            let candidates = movable_shards[source].iter().copied().filter(|index| {
+                let shard = &shards[*index];
+                shard.warming.is_empty()
+                    && !shard.is_on_node(target)
+                    && self.accounts[target].has_room_for(shard)
+            });
+            let gains =
+                candidates.map(|index| (index, self.compute_gain(&shards[index], source, target)));
+            match gains
+                .filter(|(_, gain)| *gain > 1e-5)
+                .max_by(|left, right| left.1.total_cmp(&right.1))
+            {
+                Some((index, _)) => {
+                    self.unplan_copy(&mut shards[index], source);
+                    self.start_warming(&mut shards[index], target);
+                }
+                None => sources.retain(|node| *node != source),
+            }
+        }
+    }
+
+    fn build_placement(
+        &self,
+        table_id: TableId,
+        shards: impl Iterator<Item = Shard>,
+    ) -> TablePlacement {
+        let mut placement = TablePlacement::default();
+        for (shard_index, mut shard) in (0..).zip(shards) {
+            shard.replicas.sort_by_key(|node| {
+                (self.nodes[*node].state, get_primary_rank(table_id, self.nodes[*node].id))
+            });
+            placement.shards.push(shard.replicas.iter().map(|node| self.nodes[*node].id).collect());
+            placement
+                .warming_nodes
+                .extend(shard.warming.iter().map(|node| (shard_index, self.nodes[*node].id)));
+        }
+        placement
+    }
+
+    /// The least burdened serving node that lacks the shard.
+    fn choose_node(&self, shard: &Shard, is_eligible: impl Fn(&Account) -> bool) -> Option<usize> {
+        let nodes = self.members.iter().copied().filter(|&node| {
+            self.is_serving(node) && !shard.is_on_node(node) && is_eligible(&self.accounts[node])
+        });
+        nodes.min_by(|left, right| self.get_burden(*left).total_cmp(&self.get_burden(*right)))
+    }
+
+    fn start_warming(&mut self, shard: &mut Shard, node: usize) {
+        shard.warming.push(node);
+        self.accounts[node].warming_count += 1;
+        self.plan_copy(shard, node);
+    }
+
+    fn plan_copy(&mut self, shard: &mut Shard, node: usize) {
+        shard.planned.push(node);
+        self.charge_copy(node, shard, 1.0);
+    }
+
+    fn unplan_copy(&mut self, shard: &mut Shard, node: usize) {
+        shard.planned.retain(|other| *other != node);
+        self.charge_copy(node, shard, -1.0);
+    }
+
+    fn charge_copy(&mut self, node: usize, shard: &Shard, sign: f64) {
+        self.accounts[node] = self.accounts[node].add_copy(shard, sign);
+    }
+
+    /// A node's load and utilization, each relative to the mean.
+    fn get_shares(&self, account: &Account) -> (f64, f64) {
+        (account.load / self.mean_load, account.bytes / account.capacity / self.mean_utilization)
+    }
+
+    /// The sum over the nodes is lowest when all have equal shares.
+    fn compute_burden(&self, account: &Account) -> f64 {
+        let (load_share, bytes_share) = self.get_shares(account);
+        // Bytes matter more as the nodes fill.
+        load_share.powi(2) + bytes_share.powi(2) * self.mean_utilization.clamp(0.25, 1.0)
+    }
+
+    fn get_burden(&self, node: usize) -> f64 {
+        self.compute_burden(&self.accounts[node])
+    }
+
+    fn compute_gain(&self, shard: &Shard, source: usize, target: usize) -> f64 {
+        let compute_change = |node: usize, sign| {
+            self.compute_burden(&self.accounts[node].add_copy(shard, sign)) - self.get_burden(node)
+        };
+        -compute_change(source, -1.0) - compute_change(target, 1.0)
+    }
+
+    fn is_balanced(&self, node: usize) -> bool {
+        let account = &self.accounts[node];
+        let (load_share, bytes_share) = self.get_shares(account);
+        load_share <= 1.0 + LOAD_TOLERANCE
+            && (bytes_share - 1.0).abs() <= BYTES_TOLERANCE
+            && account.bytes <= account.capacity
+    }
+}
+
+impl Account {
+    fn add_copy(self, shard: &Shard, sign: f64) -> Self {
+        Self {
+            bytes: self.bytes + sign * shard.bytes,
+            load: self.load + sign * shard.get_replica_load(),
+            ..self
+        }
+    }
+
+    fn has_room_for(&self, shard: &Shard) -> bool {
+        self.bytes + shard.bytes <= self.capacity * KEEP_UTILIZATION
+    }
+}

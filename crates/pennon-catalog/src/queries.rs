@@ -1,0 +1,143 @@
+//! Reads of one table's retained versions.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use pennon_core::{Result, TableId, TableInfo, Version, ensure, error};
+use pennon_proto::catalog::{Query, QueryResult, VersionInfo, VersionRange};
+
+use crate::{
+    archive::ArchiveReader,
+    node::Context,
+    state::{Pin, TableRecord},
+};
+
+/// One table in one applied state.
+pub(crate) struct TableView<'a> {
+    reader: &'a ArchiveReader,
+    table: Arc<TableRecord>,
+    info: Arc<TableInfo>,
+    clock_ms: u64,
+}
+
+pub(crate) async fn answer_query(context: &Context, query: Query) -> Result<QueryResult> {
+    Ok(match query {
+        Query::RecentHistory { table_id } => QueryResult::RecentHistory(Box::new(
+            TableView::new(context, table_id)?.table.history.clone(),
+        )),
+        Query::TableStatus { table_id } => {
+            QueryResult::TableStatus(TableView::new(context, table_id)?.table.get_status())
+        }
+        Query::Versions { table_id, range } => {
+            QueryResult::Versions(TableView::new(context, table_id)?.list_versions(range).await?)
+        }
+        Query::TableState { table_id, version } => {
+            let view = TableView::new(context, table_id)?;
+            view.check_retained(version).await?;
+            QueryResult::TableState(match view.table.history.get_state(version) {
+                Some(state) => state,
+                None => view.reader.load_checkpoint(&view.table, version).await?.state,
+            })
+        }
+        Query::Delta { table_id, version } => {
+            let view = TableView::new(context, table_id)?;
+            view.check_retained(version).await?;
+            let delta = view.reader.load_delta(&view.table, version).await?;
+            QueryResult::Delta(delta.ok_or_else(|| {
+                error!(NotFound, "version {version} was registered with no delta")
+            })?)
+        }
+    })
+}
+
+impl<'a> TableView<'a> {
+    pub fn new(context: &'a Context, table_id: TableId) -> Result<Self> {
+        let state = context.replica.state.lock();
+        Ok(Self {
+            reader: &context.archive,
+            table: state.get_table(table_id)?.clone(),
+            info: state.get_table_info(table_id)?.clone(),
+            clock_ms: state.floors.clock_ms,
+        })
+    }
+
+    /// The pin of a retained version, and the committed time at which it was retained.
+    pub async fn prepare_pin(&self, version: Version) -> Result<(Pin, u64)> {
+        self.check_retained(version).await?;
+        Ok((self.reader.load_pin(&self.table, version).await?, self.clock_ms))
+    }
+
+    fn get_horizon_ms(&self) -> u64 {
+        self.table.retention.get_horizon_ms(self.clock_ms)
+    }
+
+    /// Whether the deltas in memory show that `version` and all later ones are retained.
+    fn is_recent(&self, version: Version) -> bool {
+        let successor = self.table.history.get_delta(version.get_next());
+        version == self.table.get_version()
+            || successor.is_some_and(|delta| delta.timestamp_ms >= self.get_horizon_ms())
+    }
+
+    async fn check_retained(&self, version: Version) -> Result<()> {
+        let (name, head_version) = (&self.info.name, self.table.get_version());
+        ensure!(
+            (Version::FIRST..=head_version).contains(&version),
+            VersionNotFound,
+            "version {version} of table {name} does not exist: the latest is {head_version}"
+        );
+        if self.is_recent(version) || self.table.is_named(&self.info, version) {
+            return Ok(());
+        }
+        let oldest_version =
+            self.reader.find_oldest_retained_version(&self.table, self.get_horizon_ms()).await?;
+        ensure!(
+            version >= oldest_version,
+            VersionNotFound,
+            "version {version} of table {name} is past its retention: the oldest retained is {oldest_version}"
+        );
+        Ok(())
+    }
+
+    async fn list_versions(&self, range: VersionRange) -> Result<Vec<VersionInfo>> {
+        let limit = range.limit.min(VersionRange::MAX_LIMIT);
+        let head_version = self.table.get_version().0;
+        let (first, last) = match range.after {
+            None => (1, head_version),
+            Some(after) if range.is_descending => (1, after.0.saturating_sub(1).min(head_version)),
+            Some(after) => (after.0.saturating_add(1), head_version),
+        };
+        if first > last || limit == 0 {
+            return Ok(Vec::new());
+        }
+        let page_first = if range.is_descending {
+            first.max((last + 1).saturating_sub(limit as u64))
+        } else {
+            first
+        };
+        let retained_first = if self.is_recent(Version(page_first)) {
+            page_first
+        } else {
+            page_first.max(
+                self.reader
+                    .find_oldest_retained_version(&self.table, self.get_horizon_ms())
+                    .await?
+                    .0,
+            )
+        };
+        let is_listed =
+            |version: &Version| (first..=last).contains(&version.0) && version.0 < retained_first;
+        let named_versions: BTreeSet<_> =
+            self.table.iter_named_versions(&self.info).filter(is_listed).collect();
+        let mut infos: Vec<_> = named_versions
+            .iter()
+            .filter_map(|version| Some(self.table.pins.get(version)?.info))
+            .collect();
+        let retained_versions =
+            Version(retained_first)..=Version(last.min(retained_first + limit as u64 - 1));
+        infos.extend(self.reader.load_version_infos(&self.table, retained_versions).await?);
+        if range.is_descending {
+            infos.reverse();
+        }
+        infos.truncate(limit);
+        Ok(infos)
+    }
+}

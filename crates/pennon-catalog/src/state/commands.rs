@@ -1,0 +1,342 @@
+//! Applying commands. Each checks everything before it changes anything.
+
+use std::collections::BTreeMap;
+
+use pennon_core::{
+    ApiKeyHash, CacheNodeInfo, Conflict, Error, LeaseId, NamespacePath, NodeId, Result, TableId,
+    TableName, Version, ensure, error, limits::MAX_NAME_BYTES,
+};
+use pennon_proto::catalog::{Command, CommandResult, LeaseKind, MetadataChange};
+use serde::{Deserialize, Serialize};
+
+use super::{
+    CatalogState, Pin, StoredObject,
+    table::{Export, Lease},
+};
+
+const MAX_NAMESPACE_DEPTH: usize = 16;
+const MAX_PROPERTY_BYTES: usize = 16 << 10;
+const MAX_TAG_COUNT: usize = 1000;
+const MAX_LEASE_COUNT: usize = 1000;
+const MAX_LEASE_DURATION_S: u64 = 7 * 24 * 3600;
+
+/// What the leader adds to a command from its configuration and from the archive.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct CommandContext {
+    pub default_retention_s: u64,
+    /// Random, since knowing the id of a lease is what permits its renewal and release.
+    pub lease_id: LeaseId,
+    /// For a command that names a version: its pin and the committed time at which the version was
+    /// retained, or why it was not.
+    pub pin: Option<Result<(Pin, u64)>>,
+}
+
+impl CatalogState {
+    pub(super) fn apply_command(
+        &mut self,
+        command: &Command,
+        context: &CommandContext,
+    ) -> Result<CommandResult> {
+        let clock_ms = self.floors.clock_ms;
+        match command {
+            Command::CreateNamespace { path, properties } => {
+                self.create_namespace(path, properties)?
+            }
+            Command::DropNamespace { path } => self.drop_namespace(path)?,
+            Command::DeclareTable { name, retention_s, properties } => {
+                let retention_s = retention_s.unwrap_or(context.default_retention_s);
+                return self.declare_table(name, retention_s, properties).map(CommandResult::Table);
+            }
+            Command::RegisterTable(registration) => {
+                return self
+                    .register_table(registration, context.default_retention_s)
+                    .map(CommandResult::Table);
+            }
+            Command::DropTable { table_id } => self.remove_table(*table_id, true)?,
+            Command::DeregisterTable { table_id } => self.deregister_table(*table_id)?,
+            Command::RenameTable { table_id, new_name } => {
+                self.get_table(*table_id)?;
+                self.check_new_table_name(new_name)?;
+                self.update_table_info(*table_id, |info| info.name = new_name.clone());
+            }
+            Command::CreateTag { table_id, tag, version } => {
+                check_name("tag", tag)?;
+                let tags = &self.get_table_info(*table_id)?.tags;
+                ensure!(!tags.contains_key(tag), AlreadyExists, "tag {tag:?} already exists");
+                ensure!(
+                    tags.len() < MAX_TAG_COUNT,
+                    LimitExceeded,
+                    "the table has {MAX_TAG_COUNT} tags"
+                );
+                self.set_tag(*table_id, tag, *version, context)?;
+            }
+            Command::UpdateTag { table_id, tag, version } => {
+                self.check_tag_exists(*table_id, tag)?;
+                self.set_tag(*table_id, tag, *version, context)?;
+            }
+            Command::DeleteTag { table_id, tag } => {
+                self.check_tag_exists(*table_id, tag)?;
+                self.update_table_info(*table_id, |info| info.tags = info.tags.without(tag));
+            }
+            Command::SetRetention { table_id, retention_s } => {
+                self.get_table_mut(*table_id)?.retention.set_duration(*retention_s, clock_ms);
+                self.update_table_info(*table_id, |info| info.retention_s = *retention_s);
+            }
+            Command::AcquireLease { table_id, kind, duration_s } => {
+                return self
+                    .acquire_lease(*table_id, *kind, *duration_s, context)
+                    .map(CommandResult::Lease);
+            }
+            Command::RenewLease { table_id, lease_id, duration_s } => {
+                let expires_at_ms = self.compute_expiry_ms(*duration_s)?;
+                let lease = self.get_table_mut(*table_id)?.leases.get_mut(lease_id);
+                lease.ok_or_else(|| build_lease_not_found(*lease_id))?.expires_at_ms =
+                    expires_at_ms;
+            }
+            Command::ReleaseLease { table_id, lease_id } => {
+                let table = self.get_table_mut(*table_id)?;
+                table.leases.remove(lease_id).ok_or_else(|| build_lease_not_found(*lease_id))?;
+                let is_paused = table.has_compaction_lease();
+                self.update_table_info(*table_id, |info| info.is_compaction_paused = is_paused);
+            }
+            Command::RecordExport { table_id, version, object_keys } => {
+                self.record_export(*table_id, *version, object_keys, context)?;
+            }
+            Command::CreateApiKey { hash, info } => {
+                check_name("API key", &info.name)?;
+                let is_new = self.find_api_key(&info.name).is_none()
+                    && !self.metadata.api_keys.contains_key(hash);
+                ensure!(is_new, AlreadyExists, "API key {:?} already exists", info.name);
+                self.change_metadata(MetadataChange::ApiKey(*hash, Some(info.clone())));
+            }
+            Command::RevokeApiKey { name } => {
+                let hash = self.find_api_key(name);
+                let hash =
+                    hash.ok_or_else(|| error!(NotFound, "API key {name:?} does not exist"))?;
+                self.change_metadata(MetadataChange::ApiKey(hash, None));
+            }
+            &Command::SetDraining { node_id, is_draining } => {
+                let info = CacheNodeInfo { is_draining, ..self.get_cache_node(node_id)?.clone() };
+                self.change_metadata(MetadataChange::CacheNode(node_id, Some(info)));
+            }
+            &Command::RemoveCacheNode { node_id } => {
+                self.get_cache_node(node_id)?;
+                self.incarnations.remove(&node_id);
+                self.change_metadata(MetadataChange::CacheNode(node_id, None));
+                self.change_metadata(MetadataChange::Reachability { node_id, is_reachable: true });
+            }
+            Command::AddVoter { .. }
+            | Command::RemoveVoter { .. }
+            | Command::Archive
+            | Command::Restore => {
+                return Err(error!(Internal, "the leader runs this command outside the log"));
+            }
+        }
+        Ok(CommandResult::Done)
+    }
+
+    pub(super) fn check_namespace_exists(&self, path: &[String]) -> Result<()> {
+        let exists = path.is_empty() || self.metadata.namespaces.contains_key(path);
+        ensure!(
+            exists,
+            NamespaceNotFound,
+            "namespace {} does not exist",
+            path.join(TableName::DELIMITER)
+        );
+        Ok(())
+    }
+
+    fn create_namespace(
+        &mut self,
+        path: &NamespacePath,
+        properties: &BTreeMap<String, String>,
+    ) -> Result<()> {
+        let (name, parent) = path
+            .split_last()
+            .ok_or_else(|| error!(AlreadyExists, "the root namespace already exists"))?;
+        check_name("namespace", name)?;
+        check_properties(properties)?;
+        ensure!(
+            path.len() <= MAX_NAMESPACE_DEPTH,
+            LimitExceeded,
+            "a namespace has at most {MAX_NAMESPACE_DEPTH} components"
+        );
+        self.check_namespace_exists(parent)?;
+        let is_new = !self.metadata.namespaces.contains_key(path);
+        ensure!(
+            is_new,
+            AlreadyExists,
+            "namespace {} already exists",
+            path.join(TableName::DELIMITER)
+        );
+        self.change_metadata(MetadataChange::Namespace(path.clone(), Some(properties.into())));
+        Ok(())
+    }
+
+    fn drop_namespace(&mut self, path: &NamespacePath) -> Result<()> {
+        ensure!(!path.is_empty(), InvalidInput, "the root namespace cannot be dropped");
+        self.check_namespace_exists(path)?;
+        let next_namespace = self.metadata.namespaces.range(path.clone()..).nth(1);
+        let first_name = TableName { namespace: path.clone(), name: String::new() };
+        let next_table = self.metadata.table_ids.range(first_name..).next();
+        ensure!(
+            next_namespace.is_none_or(|(other, _)| !other.starts_with(path))
+                && next_table.is_none_or(|(name, _)| name.namespace != *path),
+            NamespaceNotEmpty,
+            "namespace {} holds tables or namespaces",
+            path.join(TableName::DELIMITER)
+        );
+        self.change_metadata(MetadataChange::Namespace(path.clone(), None));
+        Ok(())
+    }
+
+    fn deregister_table(&mut self, table_id: TableId) -> Result<()> {
+        let status = self.get_table(table_id)?.get_status();
+        if status.exported_version.unwrap_or_default() != status.version {
+            let conflict = Conflict { winning_version: status.version, key: None, row_id: None };
+            return Err(Error::from_conflict(
+                conflict,
+                format!("version {} is not exported", status.version),
+            ));
+        }
+        self.remove_table(table_id, false)
+    }
+
+    fn add_pin(&mut self, table_id: TableId, context: &CommandContext) -> Result<()> {
+        let (pin, retained_at_ms) =
+            context.pin.clone().ok_or_else(|| error!(Internal, "the command has no pin"))??;
+        // Cleanup lags by more than the transaction floor does, so it has not reached the version.
+        ensure!(
+            retained_at_ms >= self.floors.transaction_ms,
+            Expired,
+            "the retention of version {} was checked before the transaction floor",
+            pin.info.version
+        );
+        self.get_table_mut(table_id)?.pins.insert(pin.info.version, pin);
+        Ok(())
+    }
+
+    fn check_tag_exists(&self, table_id: TableId, tag: &str) -> Result<()> {
+        let exists = self.get_table_info(table_id)?.tags.contains_key(tag);
+        ensure!(exists, NotFound, "tag {tag:?} does not exist");
+        Ok(())
+    }
+
+    fn set_tag(
+        &mut self,
+        table_id: TableId,
+        tag: &str,
+        version: Version,
+        context: &CommandContext,
+    ) -> Result<()> {
+        self.add_pin(table_id, context)?;
+        self.update_table_info(table_id, |info| {
+            info.tags = info.tags.update(tag.to_owned(), version)
+        });
+        Ok(())
+    }
+
+    fn compute_expiry_ms(&self, duration_s: u64) -> Result<u64> {
+        ensure!(
+            (1..=MAX_LEASE_DURATION_S).contains(&duration_s),
+            InvalidInput,
+            "duration_s is {duration_s}, outside the range from 1 to {MAX_LEASE_DURATION_S}"
+        );
+        Ok(self.floors.clock_ms + duration_s * 1000)
+    }
+
+    fn acquire_lease(
+        &mut self,
+        table_id: TableId,
+        kind: LeaseKind,
+        duration_s: u64,
+        context: &CommandContext,
+    ) -> Result<LeaseId> {
+        let expires_at_ms = self.compute_expiry_ms(duration_s)?;
+        let lease_count = self.get_table(table_id)?.leases.len();
+        ensure!(
+            lease_count < MAX_LEASE_COUNT,
+            LimitExceeded,
+            "the table has {MAX_LEASE_COUNT} leases"
+        );
+        match kind {
+            LeaseKind::Reader(_) => self.add_pin(table_id, context)?,
+            LeaseKind::Compaction => {
+                self.update_table_info(table_id, |info| info.is_compaction_paused = true)
+            }
+        }
+        let lease_id = context.lease_id;
+        self.get_table_mut(table_id)?.leases.insert(lease_id, Lease { kind, expires_at_ms });
+        Ok(lease_id)
+    }
+
+    fn record_export(
+        &mut self,
+        table_id: TableId,
+        version: Version,
+        object_keys: &[String],
+        context: &CommandContext,
+    ) -> Result<()> {
+        let status = self.get_table(table_id)?.get_status();
+        let (exported_version, archived_version) =
+            (status.exported_version.unwrap_or_default(), status.archived_version);
+        ensure!(
+            (exported_version..=archived_version.max(exported_version)).contains(&version),
+            InvalidInput,
+            "version {version} is not between exported version {exported_version} and archived version {archived_version}"
+        );
+        let prefix = format!("{}/", self.get_table_info(table_id)?.location);
+        let parse_key = |key: &String| {
+            let object = key.strip_prefix(&prefix).map(StoredObject::from_relative_key);
+            object.ok_or_else(|| error!(InvalidInput, "key {key:?} is not under {prefix:?}"))
+        };
+        let mut objects = object_keys.iter().map(parse_key).collect::<Result<Vec<_>>>()?;
+        objects.sort_unstable();
+        self.add_pin(table_id, context)?;
+        let clock_ms = self.floors.clock_ms;
+        self.get_table_mut(table_id)?
+            .set_export(Export { version, objects: objects.into() }, clock_ms);
+        Ok(())
+    }
+
+    fn find_api_key(&self, name: &str) -> Option<ApiKeyHash> {
+        self.metadata.api_keys.iter().find(|(_, info)| info.name == name).map(|(hash, _)| *hash)
+    }
+
+    fn get_cache_node(&self, node_id: NodeId) -> Result<&CacheNodeInfo> {
+        let info = self.metadata.cache_nodes.get(&node_id);
+        info.ok_or_else(|| error!(NotFound, "cache node {node_id} does not exist"))
+    }
+}
+
+pub(super) fn check_name(kind: &str, name: &str) -> Result<()> {
+    ensure!(
+        name.len() <= MAX_NAME_BYTES,
+        LimitExceeded,
+        "the {kind} name has {} bytes, over the limit of {MAX_NAME_BYTES}",
+        name.len()
+    );
+    ensure!(
+        !name.is_empty()
+            && !name.contains(TableName::DELIMITER)
+            && !name.contains(char::is_control),
+        InvalidInput,
+        "the {kind} name {name:?} is empty, or contains {:?} or a control character",
+        TableName::DELIMITER
+    );
+    Ok(())
+}
+
+pub(super) fn check_properties(properties: &BTreeMap<String, String>) -> Result<()> {
+    let size_bytes: usize = properties.iter().map(|(key, value)| key.len() + value.len()).sum();
+    ensure!(
+        size_bytes <= MAX_PROPERTY_BYTES,
+        LimitExceeded,
+        "the properties have {size_bytes} bytes, over the limit of {MAX_PROPERTY_BYTES}"
+    );
+    Ok(())
+}
+
+fn build_lease_not_found(lease_id: LeaseId) -> Error {
+    error!(NotFound, "lease {lease_id} does not exist or has expired")
+}

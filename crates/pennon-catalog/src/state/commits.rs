@@ -1,0 +1,130 @@
+//! Resolving commit requests on the leader, and applying their deltas on every node.
+
+use std::sync::Arc;
+
+use pennon_core::{
+    CommitRequest, CommitResult, Conflict, Delta, Error, FileLocation, Operation, Result, TableId,
+    TransactionId, Version, ensure, error, resolve_commit,
+};
+use pennon_proto::catalog::FeedEvent;
+
+use super::{CatalogState, Outcome, Output};
+
+/// Tables in one atomic commit.
+const MAX_TABLE_COUNT: usize = 1000;
+
+pub(crate) enum Resolution {
+    Deltas(Vec<Arc<Delta>>),
+    /// The transaction has committed before.
+    Repeat(Vec<CommitResult>),
+}
+
+impl CatalogState {
+    /// Looks for a repeat before it checks anything else. A rejection changes nothing.
+    pub fn resolve_commits(&self, requests: &[CommitRequest], now_ms: u64) -> Result<Resolution> {
+        let count = requests.len();
+        ensure!(count > 0, InvalidInput, "the commit names no table");
+        ensure!(
+            count <= MAX_TABLE_COUNT,
+            LimitExceeded,
+            "the commit names {count} tables, over the limit of {MAX_TABLE_COUNT}"
+        );
+        let transactions =
+            requests.iter().map(|request| (request.transaction_id, request.table_id));
+        if let Some(results) = self.find_commit_results(transactions)? {
+            return Ok(Resolution::Repeat(results));
+        }
+        let resolve_request = |request: &CommitRequest| {
+            resolve_commit(&self.get_table(request.table_id)?.history, request, now_ms)
+                .map(Arc::new)
+        };
+        requests.iter().map(resolve_request).collect::<Result<_>>().map(Resolution::Deltas)
+    }
+
+    pub(super) fn apply_commit(&mut self, deltas: &[Arc<Delta>]) -> Result<Vec<CommitResult>> {
+        let transactions = deltas.iter().map(|delta| (delta.transaction_id, delta.table_id));
+        if let Some(results) = self.find_commit_results(transactions)? {
+            return Ok(results);
+        }
+        for (index, delta) in deltas.iter().enumerate() {
+            let table_id = delta.table_id;
+            let is_repeated = deltas[..index].iter().any(|other| other.table_id == table_id);
+            ensure!(!is_repeated, InvalidInput, "the commit names table {table_id} twice");
+            self.check_delta(delta)?;
+            if deltas.len() > 1 {
+                self.get_table(table_id)?.history.get_head().clone().apply_delta(delta)?;
+            }
+        }
+        let mut results = Vec::with_capacity(deltas.len());
+        for delta in deltas {
+            self.get_table_mut(delta.table_id)?.apply_delta(delta.clone())?;
+            if delta.version == Version::FIRST {
+                self.update_table_info(delta.table_id, |info| info.is_created = true);
+            }
+            let result = delta.get_commit_result();
+            let key = (delta.transaction_id, delta.table_id);
+            self.outcomes.insert(key, Outcome::Committed(result.clone()));
+            self.events.push(FeedEvent::Delta(delta.clone()));
+            results.push(result);
+        }
+        Ok(results)
+    }
+
+    /// The results of transactions that have all committed, or `None` if none has an outcome.
+    fn find_commit_results(
+        &self,
+        transactions: impl ExactSizeIterator<Item = (TransactionId, TableId)>,
+    ) -> Result<Option<Vec<CommitResult>>> {
+        let transaction_count = transactions.len();
+        let mut results = Vec::new();
+        for (transaction_id, table_id) in transactions {
+            match self.find_outcome(transaction_id, table_id).transpose()? {
+                Some(Output::Commits(result)) => results.extend(result),
+                Some(_) => return Err(error!(TableNotFound, "table {table_id} does not exist")),
+                None => {}
+            }
+        }
+        ensure!(
+            results.is_empty() || results.len() == transaction_count,
+            InvalidInput,
+            "some of the transaction ids belong to an earlier commit"
+        );
+        Ok((!results.is_empty()).then_some(results))
+    }
+
+    fn check_delta(&self, delta: &Delta) -> Result<()> {
+        let table = self.get_table(delta.table_id)?;
+        let head = table.history.get_head();
+        ensure!(
+            head.is_parent_of(delta),
+            Unavailable,
+            "version {} of table {} was resolved against a stale head",
+            delta.version,
+            delta.table_id
+        );
+        match delta.operation {
+            Operation::Lance { .. } => return table.garbage.check_unmarked(delta),
+            Operation::Compaction if table.has_compaction_lease() => {
+                let conflict = Conflict { winning_version: head.version, key: None, row_id: None };
+                return Err(Error::from_conflict(conflict, "a lease suspends compaction"));
+            }
+            _ => {}
+        }
+        for file in delta.change.added_fragments.iter().flat_map(|state| &state.fragment.files) {
+            let (epoch_ms, floor_ms) = match file.location {
+                FileLocation::Standalone => (file.id.get_timestamp_ms(), self.floors.upload_ms),
+                FileLocation::Shared { object_id, .. } => {
+                    (object_id.get_timestamp_ms(), self.floors.shared_upload_ms)
+                }
+                FileLocation::External { .. } => return table.garbage.check_unmarked(delta),
+            };
+            ensure!(
+                epoch_ms >= floor_ms,
+                Expired,
+                "file {} has upload epoch {epoch_ms}, below the upload floor {floor_ms}",
+                file.id
+            );
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,371 @@
+//! The replicated state and the records that change it.
+//!
+//! Applying a record is deterministic: it reads no clock and does no I/O. Time enters only through
+//! [`Record::Tick`], which moves the committed clock and the floors that derive from it.
+
+mod commands;
+mod commits;
+mod garbage;
+mod registration;
+mod table;
+
+use std::sync::Arc;
+
+use imbl::OrdMap;
+use pennon_core::{
+    ClusterMetadata, CommitResult, Delta, Error, NodeId, Result, TableId, TableInfo, TransactionId,
+    ensure, error,
+};
+use pennon_proto::catalog::{Backlog, Command, CommandResult, FeedEvent, MetadataChange};
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::{
+    commands::CommandContext,
+    commits::Resolution,
+    garbage::{GarbageBatch, GarbageEntry, StoredObject, list_objects},
+    registration::TableImport,
+    table::{Pin, Retention, TableRecord},
+};
+use crate::archive::{ArchiveHead, ArchiveUpdate};
+
+/// Leaves room for a million table ids for each second between the creation of two clusters.
+const ID_BITS_PER_SECOND: u32 = 20;
+/// The table id under which the outcomes of commands are kept.
+const COMMAND_SCOPE: TableId = TableId(0);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Record {
+    Tick(Tick),
+    /// Deltas of distinct tables. All apply, or none does.
+    Commit(Vec<Arc<Delta>>),
+    Reject {
+        transaction_id: TransactionId,
+        table_id: TableId,
+        error: Error,
+    },
+    Command {
+        transaction_id: TransactionId,
+        command: Box<Command>,
+        context: CommandContext,
+    },
+    ImportTable(Box<TableImport>),
+    Placement {
+        changes: Vec<MetadataChange>,
+        incarnations: Vec<(NodeId, u64)>,
+    },
+    /// Allocates the id of an archive object, so that no two leaders write the same key.
+    ReserveArchiveObject,
+    Archive(Box<ArchiveUpdate>),
+    /// Marks the due garbage of a table for deletion. `spilled_entries` start at `first_index`.
+    ReleaseGarbage {
+        table_id: TableId,
+        first_index: u64,
+        spilled_entries: Vec<GarbageEntry>,
+    },
+    /// Marks objects that no commit has referenced for deletion.
+    MarkOrphans {
+        table_id: TableId,
+        objects: Vec<StoredObject>,
+    },
+    ForgetRemovedTable(TableId),
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Tick {
+    pub now_ms: u64,
+    pub transaction_lifetime_ms: u64,
+    pub orphan_age_ms: u64,
+    /// How many tables, in rotation, have their old deltas, leases and pins expired.
+    pub table_count: usize,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Output {
+    Done,
+    Commits(Vec<CommitResult>),
+    Command(CommandResult),
+    ArchiveObjectId(u64),
+    /// Objects of one table that may now be deleted.
+    Marked(Vec<StoredObject>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+enum Outcome {
+    Committed(CommitResult),
+    Other(Box<Result<Output>>),
+}
+
+/// The committed clock and what derives from it. No field decreases but `cleanup_delay_ms`.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Floors {
+    pub clock_ms: u64,
+    /// Older transaction ids are refused, and their outcomes forgotten.
+    pub transaction_ms: u64,
+    /// Commits that add an older shared object are refused.
+    pub shared_upload_ms: u64,
+    /// Commits that add an older standalone file are refused.
+    pub upload_ms: u64,
+    /// How long files outlive the last version that could be read. By then the transaction floor
+    /// has passed every request that could have read that version, such as a Lance restore.
+    pub cleanup_delay_ms: u64,
+}
+
+/// A dropped or deregistered table that still holds its shared objects.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct RemovedTable {
+    pub table: Arc<TableRecord>,
+    pub location: String,
+    pub removed_at_ms: u64,
+    pub is_dropped: bool,
+}
+
+/// A clone takes constant time.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct CatalogState {
+    /// Cleanup never deletes an unreferenced object that is older, as it may be another cluster's.
+    pub created_at_ms: u64,
+    pub floors: Floors,
+    pub metadata: ClusterMetadata,
+    pub metadata_version: u64,
+    pub incarnations: OrdMap<NodeId, u64>,
+    pub tables: OrdMap<TableId, Arc<TableRecord>>,
+    pub removed_tables: OrdMap<TableId, RemovedTable>,
+    pub archive: ArchiveHead,
+    /// Ordered by the timestamp of the transaction id.
+    outcomes: OrdMap<(TransactionId, TableId), Outcome>,
+    next_table_id: u64,
+    /// The first table of the next tick.
+    tick_cursor: TableId,
+    #[serde(skip)]
+    events: Vec<FeedEvent>,
+    #[serde(skip)]
+    metadata_changes: Vec<MetadataChange>,
+}
+
+impl CatalogState {
+    pub fn apply_record(&mut self, record: &Record) -> Result<Output> {
+        match record {
+            Record::Tick(tick) => self.apply_tick(tick),
+            Record::Commit(deltas) => return self.apply_commit(deltas).map(Output::Commits),
+            Record::Reject { transaction_id, table_id, error } => {
+                return self.apply_once(*transaction_id, *table_id, |_| Err(error.clone()));
+            }
+            Record::Command { transaction_id, command, context } => {
+                return self.apply_once(*transaction_id, COMMAND_SCOPE, |state| {
+                    state.apply_command(command, context).map(Output::Command)
+                });
+            }
+            Record::ImportTable(import) => drop(self.import_table(TableImport::clone(import))?),
+            Record::Placement { changes, incarnations } => {
+                self.incarnations.extend(incarnations.iter().copied());
+                changes.iter().for_each(|change| self.apply_placement_change(change.clone()));
+            }
+            Record::ReserveArchiveObject => {
+                let object_id = self.floors.clock_ms.max(self.archive.reserved_object_id + 1);
+                self.archive.reserved_object_id = object_id;
+                return Ok(Output::ArchiveObjectId(object_id));
+            }
+            Record::Archive(update) => self.apply_archive_update(update)?,
+            Record::ReleaseGarbage { table_id, first_index, spilled_entries } => {
+                let horizon_ms = self.get_cleanup_horizon_ms(self.get_table(*table_id)?);
+                let table = self.get_table_mut(*table_id)?;
+                return Ok(Output::Marked(table.release_garbage(
+                    horizon_ms,
+                    *first_index,
+                    spilled_entries,
+                )));
+            }
+            Record::MarkOrphans { table_id, objects } => {
+                let clock_ms = self.floors.clock_ms;
+                let garbage = &mut self.get_table_mut(*table_id)?.garbage;
+                return Ok(Output::Marked(garbage.mark_orphans(objects, clock_ms)));
+            }
+            Record::ForgetRemovedTable(table_id) => drop(self.removed_tables.remove(table_id)),
+        }
+        Ok(Output::Done)
+    }
+
+    /// The feed events of the records applied since the last call.
+    pub fn take_events(&mut self) -> Vec<FeedEvent> {
+        if !self.metadata_changes.is_empty() {
+            let changes = std::mem::take(&mut self.metadata_changes).into();
+            self.events
+                .push(FeedEvent::MetadataChanges { version: self.metadata_version, changes });
+        }
+        std::mem::take(&mut self.events)
+    }
+
+    pub fn get_table(&self, table_id: TableId) -> Result<&Arc<TableRecord>> {
+        self.tables.get(&table_id).ok_or_else(|| build_table_not_found(table_id))
+    }
+
+    pub fn get_table_info(&self, table_id: TableId) -> Result<&Arc<TableInfo>> {
+        self.metadata.tables.get(&table_id).ok_or_else(|| build_table_not_found(table_id))
+    }
+
+    /// What was unreachable at this time may be deleted. It is never ahead of the archive.
+    pub fn get_cleanup_time_ms(&self) -> u64 {
+        self.archive.clock_ms.saturating_sub(self.floors.cleanup_delay_ms)
+    }
+
+    /// The files and archived deltas of versions replaced before this time may be deleted.
+    pub fn get_cleanup_horizon_ms(&self, table: &TableRecord) -> u64 {
+        table.retention.get_horizon_ms(self.get_cleanup_time_ms())
+    }
+
+    /// Takes time proportional to the number of tables.
+    pub fn get_backlog(&self) -> Backlog {
+        let mut backlog = Backlog {
+            table_count: self.tables.len() as u64,
+            transaction_count: self.outcomes.len() as u64,
+            ..Backlog::default()
+        };
+        for table in self.tables.values() {
+            let status = table.get_status();
+            backlog.fragment_count += status.fragment_count;
+            backlog.recent_version_count += status.version.0 - table.history.get_oldest_version().0;
+            backlog.unarchived_version_count += status.version.0 - status.archived_version.0;
+            backlog.garbage_file_count += status.garbage_file_count;
+        }
+        backlog
+    }
+
+    fn get_table_mut(&mut self, table_id: TableId) -> Result<&mut TableRecord> {
+        let table = self.tables.get_mut(&table_id);
+        table.map(Arc::make_mut).ok_or_else(|| build_table_not_found(table_id))
+    }
+
+    fn change_metadata(&mut self, change: MetadataChange) {
+        self.metadata_version += 1;
+        change.clone().apply_to(&mut self.metadata);
+        self.metadata_changes.push(change);
+    }
+
+    fn update_table_info(&mut self, table_id: TableId, update: impl FnOnce(&mut TableInfo)) {
+        let Some(previous_info) = self.metadata.tables.get(&table_id) else { return };
+        let mut info = TableInfo::clone(previous_info);
+        update(&mut info);
+        if info != **previous_info {
+            self.change_metadata(MetadataChange::Table(table_id, Some(Arc::new(info))));
+        }
+    }
+
+    /// The recorded outcome of a transaction, or `None` if it may still be decided.
+    fn find_outcome(
+        &self,
+        transaction_id: TransactionId,
+        table_id: TableId,
+    ) -> Option<Result<Output>> {
+        match self.outcomes.get(&(transaction_id, table_id)) {
+            Some(Outcome::Committed(result)) => Some(Ok(Output::Commits(vec![result.clone()]))),
+            Some(Outcome::Other(result)) => Some(Result::clone(result)),
+            // It may have committed before it was forgotten, so this is not a rejection.
+            None => (transaction_id.get_timestamp_ms() < self.floors.transaction_ms).then(|| {
+                Err(error!(
+                    OutcomeUnknown,
+                    "transaction {transaction_id} is older than the transaction floor, Unix time {} ms",
+                    self.floors.transaction_ms
+                ))
+            }),
+        }
+    }
+
+    fn apply_once(
+        &mut self,
+        transaction_id: TransactionId,
+        table_id: TableId,
+        apply: impl FnOnce(&mut Self) -> Result<Output>,
+    ) -> Result<Output> {
+        if let Some(outcome) = self.find_outcome(transaction_id, table_id) {
+            return outcome;
+        }
+        let result = apply(self);
+        self.outcomes.insert((transaction_id, table_id), Outcome::Other(Box::new(result.clone())));
+        result
+    }
+
+    fn apply_tick(&mut self, tick: &Tick) {
+        if self.created_at_ms == 0 {
+            // Numbers that derive from the creation time do not repeat those of an earlier cluster
+            // on the same bucket, whose ids are in object keys and on the disks of cache nodes.
+            self.created_at_ms = tick.now_ms.max(1);
+            self.next_table_id = (tick.now_ms / 1000 + 1) << ID_BITS_PER_SECOND;
+            self.metadata_version = self.next_table_id;
+            self.archive.metadata_version = self.metadata_version;
+        }
+        let floors = &mut self.floors;
+        floors.clock_ms = floors.clock_ms.max(tick.now_ms);
+        floors.cleanup_delay_ms = 2 * tick.transaction_lifetime_ms;
+        for (floor_ms, age_ms) in [
+            (&mut floors.transaction_ms, tick.transaction_lifetime_ms),
+            (&mut floors.shared_upload_ms, 2 * tick.transaction_lifetime_ms),
+            (&mut floors.upload_ms, tick.orphan_age_ms),
+        ] {
+            *floor_ms = tick.now_ms.saturating_sub(age_ms).max(*floor_ms);
+        }
+        while let Some(&(key, _)) = self.outcomes.get_min()
+            && key.0.get_timestamp_ms() < self.floors.transaction_ms
+        {
+            self.outcomes.remove(&key);
+        }
+
+        let table_ids = self.tables.range(self.tick_cursor..).map(|(table_id, _)| *table_id);
+        let mut table_ids: Vec<TableId> = table_ids.take(tick.table_count + 1).collect();
+        let has_more_tables = table_ids.len() > tick.table_count;
+        self.tick_cursor = table_ids.pop_if(|_| has_more_tables).unwrap_or_default();
+        table_ids.into_iter().for_each(|table_id| self.expire_table_entries(table_id));
+    }
+
+    /// Drops a table's old deltas, expired leases and unused pins.
+    fn expire_table_entries(&mut self, table_id: TableId) {
+        let (floors, cleanup_time_ms) = (self.floors, self.get_cleanup_time_ms());
+        let Some(info) = self.metadata.tables.get(&table_id) else { return };
+        // An unchanged table must not be copied: snapshots and the sequencer share it.
+        if !self.tables[&table_id].has_expiring_entries(info, &floors) {
+            return;
+        }
+        let table = Arc::make_mut(&mut self.tables[&table_id]);
+        table.expire_entries(info, &floors, cleanup_time_ms);
+        let is_paused = table.has_compaction_lease();
+        if is_paused != info.is_compaction_paused {
+            self.update_table_info(table_id, |info| info.is_compaction_paused = is_paused);
+        }
+    }
+
+    /// The planner works from an older state, so a change may name a table that is gone.
+    fn apply_placement_change(&mut self, mut change: MetadataChange) {
+        match &mut change {
+            MetadataChange::Placement(table_id, _) if !self.tables.contains_key(table_id) => return,
+            MetadataChange::CacheNode(node_id, Some(info)) => {
+                let known_info = self.metadata.cache_nodes.get(node_id);
+                info.is_draining = known_info.is_some_and(|known_info| known_info.is_draining);
+            }
+            _ => {}
+        }
+        self.change_metadata(change);
+    }
+
+    fn apply_archive_update(&mut self, update: &ArchiveUpdate) -> Result<()> {
+        ensure!(
+            update.previous_object_id == self.archive.last_object_id,
+            Unavailable,
+            "the archive update does not follow archive object {:?}",
+            self.archive.last_object_id
+        );
+        self.archive.apply_update(update);
+        for table_update in &update.tables {
+            if let Ok(table) = self.get_table_mut(table_update.table_id) {
+                table.archive.apply_update(table_update);
+                table_update
+                    .garbage_batches
+                    .iter()
+                    .for_each(|batch| table.garbage.add_batch(batch));
+            }
+        }
+        Ok(())
+    }
+}
+
+fn build_table_not_found(table_id: TableId) -> Error {
+    error!(TableNotFound, "table {table_id} does not exist")
+}

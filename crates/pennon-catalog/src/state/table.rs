@@ -1,0 +1,252 @@
+//! Everything that the catalog keeps for one table besides its [`TableInfo`].
+
+use std::sync::Arc;
+
+use imbl::OrdMap;
+use pennon_core::{
+    Delta, FragmentId, LeaseId, Result, TableHistory, TableInfo, TableState, Version,
+};
+use pennon_proto::catalog::{LeaseKind, OperationKind, TableStatus, VersionInfo};
+use serde::{Deserialize, Serialize};
+
+use super::{
+    Floors,
+    garbage::{Garbage, GarbageEntry, StoredObject, TouchedObjects},
+};
+use crate::archive::TableArchive;
+
+/// An idle table keeps the delta of its head, which its manifest needs, if it lists no more rows.
+const MAX_KEPT_DELTA_ROW_COUNT: usize = 1024;
+
+/// A version is retained while it is the head or was replaced at or after the horizon.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Retention {
+    duration_ms: u64,
+    /// Keeps a longer retention from bringing expired versions back.
+    min_horizon_ms: u64,
+    changed_at_ms: u64,
+    /// Imported versions count as replaced no earlier than this.
+    started_at_ms: u64,
+}
+
+impl Retention {
+    pub fn new(retention_s: u64, started_at_ms: u64) -> Self {
+        let duration_ms = retention_s.saturating_mul(1000);
+        Self { duration_ms, min_horizon_ms: 0, changed_at_ms: 0, started_at_ms }
+    }
+
+    pub fn get_duration_ms(&self) -> u64 {
+        self.duration_ms
+    }
+
+    /// The horizon at `time_ms`, or a lower bound of it if the retention has changed since.
+    pub fn get_horizon_ms(&self, time_ms: u64) -> u64 {
+        let horizon_ms = self.min_horizon_ms.max(time_ms.saturating_sub(self.duration_ms));
+        if time_ms < self.changed_at_ms || horizon_ms <= self.started_at_ms {
+            0
+        } else {
+            horizon_ms
+        }
+    }
+
+    pub fn set_duration(&mut self, retention_s: u64, clock_ms: u64) {
+        self.min_horizon_ms = self.get_horizon_ms(clock_ms);
+        self.duration_ms = retention_s.saturating_mul(1000);
+        self.changed_at_ms = clock_ms;
+    }
+}
+
+/// Keeps the files and the archived state of a version that a tag, a lease or the export names,
+/// and for the cleanup delay afterwards.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Pin {
+    pub info: VersionInfo,
+    /// The version holds no fragment with this id or a higher one.
+    pub next_fragment_id: FragmentId,
+    unnamed_since_ms: Option<u64>,
+}
+
+impl Pin {
+    pub fn from_delta(delta: &Delta) -> Self {
+        let next_fragment_id = delta.change.next_fragment_id;
+        Self { info: delta.into(), next_fragment_id, unnamed_since_ms: None }
+    }
+
+    /// For the oldest version of a registered table, which has no delta.
+    pub fn from_state(state: &TableState) -> Self {
+        let TableState { version, transaction_id, timestamp_ms, next_fragment_id, .. } = *state;
+        let info =
+            VersionInfo { version, transaction_id, timestamp_ms, operation: OperationKind::Lance };
+        Self { info, next_fragment_id, unnamed_since_ms: None }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Lease {
+    pub kind: LeaseKind,
+    pub expires_at_ms: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Export {
+    pub version: Version,
+    pub objects: Arc<[StoredObject]>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct TableRecord {
+    /// The conflict window, and every version that is not archived.
+    pub history: TableHistory,
+    /// The size of the data files of the head.
+    pub size_bytes: u64,
+    pub retention: Retention,
+    /// Cleanup never deletes an unreferenced object that is older.
+    pub added_at_ms: u64,
+    pub archive: TableArchive,
+    pub garbage: Garbage,
+    pub pins: OrdMap<Version, Pin>,
+    pub export: Option<Export>,
+    pub(super) leases: OrdMap<LeaseId, Lease>,
+}
+
+impl TableRecord {
+    pub fn new(state: TableState, retention: Retention, added_at_ms: u64) -> Self {
+        Self {
+            size_bytes: state.fragments.values().map(|state| state.fragment.get_size_bytes()).sum(),
+            history: TableHistory::new(state),
+            retention,
+            added_at_ms,
+            archive: TableArchive::default(),
+            garbage: Garbage::default(),
+            pins: OrdMap::new(),
+            export: None,
+            leases: OrdMap::new(),
+        }
+    }
+
+    pub fn get_version(&self) -> Version {
+        self.history.get_head().version
+    }
+
+    pub fn get_status(&self) -> TableStatus {
+        TableStatus {
+            version: self.get_version(),
+            archived_version: self.archive.get_last_version(),
+            exported_version: self.export.as_ref().map(|export| export.version),
+            fragment_count: self.history.get_head().fragments.len() as u64,
+            size_bytes: self.size_bytes,
+            garbage_file_count: self.garbage.count_entries(),
+        }
+    }
+
+    /// Whether a tag, a reader lease or the export names `version`.
+    pub fn is_named(&self, info: &TableInfo, version: Version) -> bool {
+        self.export.as_ref().is_some_and(|export| export.version == version)
+            || info.tags.values().any(|tagged_version| *tagged_version == version)
+            || self.leases.values().any(|lease| lease.kind == LeaseKind::Reader(version))
+    }
+
+    /// The versions that a tag, a reader lease or the export names, with repeats.
+    pub fn iter_named_versions(&self, info: &TableInfo) -> impl Iterator<Item = Version> {
+        let leased_versions = self.leases.values().filter_map(|lease| match lease.kind {
+            LeaseKind::Reader(version) => Some(version),
+            LeaseKind::Compaction => None,
+        });
+        let exported_version = self.export.as_ref().map(|export| export.version);
+        info.tags.values().copied().chain(leased_versions).chain(exported_version)
+    }
+
+    pub(super) fn has_compaction_lease(&self) -> bool {
+        self.leases.values().any(|lease| lease.kind == LeaseKind::Compaction)
+    }
+
+    /// Fails, and changes nothing, unless the head is the parent of `delta`.
+    pub(super) fn apply_delta(&mut self, delta: Arc<Delta>) -> Result<()> {
+        let touched_objects = TouchedObjects::capture(self.history.get_head(), &delta);
+        self.history.apply_delta(delta.clone())?;
+        let size_change =
+            self.garbage.record_delta(touched_objects, self.history.get_head(), &delta);
+        self.size_bytes = self.size_bytes.saturating_add_signed(size_change);
+        Ok(())
+    }
+
+    pub(super) fn set_export(&mut self, export: Export, clock_ms: u64) {
+        let next_version = self.get_version().get_next();
+        if let Some(previous) = &self.export {
+            let objects = previous.objects.iter();
+            for object in objects.filter(|object| export.objects.binary_search(object).is_err()) {
+                self.garbage.add_exported_object(object.clone(), next_version, clock_ms);
+            }
+        }
+        self.export = Some(export);
+    }
+
+    pub fn has_due_garbage(&self, horizon_ms: u64) -> bool {
+        self.garbage.has_due_entries(horizon_ms, &self.pins)
+    }
+
+    pub(super) fn release_garbage(
+        &mut self,
+        horizon_ms: u64,
+        first_index: u64,
+        spilled_entries: &[GarbageEntry],
+    ) -> Vec<StoredObject> {
+        let mut objects =
+            self.garbage.release(horizon_ms, &self.pins, first_index, spilled_entries);
+        if let Some(export) = &self.export {
+            objects.retain(|object| export.objects.binary_search(object).is_err());
+        }
+        objects
+    }
+
+    pub(super) fn has_expiring_entries(&self, info: &TableInfo, floors: &Floors) -> bool {
+        self.find_truncation_version(floors).is_some()
+            || self.leases.values().any(|lease| lease.expires_at_ms <= floors.clock_ms)
+            || self.pins.iter().any(|(version, _)| !self.is_named(info, *version))
+            || self.garbage.has_marks()
+    }
+
+    pub(super) fn expire_entries(
+        &mut self,
+        info: &TableInfo,
+        floors: &Floors,
+        cleanup_time_ms: u64,
+    ) {
+        if let Some(version) = self.find_truncation_version(floors) {
+            self.history.truncate_before(version);
+        }
+        for (lease_id, lease) in self.leases.clone() {
+            if lease.expires_at_ms <= floors.clock_ms {
+                self.leases.remove(&lease_id);
+            }
+        }
+        for (version, mut pin) in self.pins.clone() {
+            if self.is_named(info, version) {
+                continue;
+            }
+            if *pin.unnamed_since_ms.get_or_insert(floors.clock_ms) < cleanup_time_ms {
+                self.pins.remove(&version);
+            } else {
+                self.pins.insert(version, pin);
+            }
+        }
+        self.garbage.expire_marks(floors.upload_ms);
+    }
+
+    /// The newest archived version that is older than the conflict window, unless it is already the
+    /// oldest version.
+    fn find_truncation_version(&self, floors: &Floors) -> Option<Version> {
+        let (archived_version, head_version) =
+            (self.archive.get_last_version(), self.get_version());
+        let is_kept = |delta: &Delta| {
+            let row_count = delta.change.written_keys.len() + delta.change.deleted_rows.len();
+            delta.version == head_version && row_count <= MAX_KEPT_DELTA_ROW_COUNT
+        };
+        let deltas = self.history.iter_deltas_after(Version(0)).take_while(|delta| {
+            delta.timestamp_ms < floors.transaction_ms
+                && delta.version <= archived_version
+                && !is_kept(delta)
+        });
+        deltas.last().map(|delta| delta.version)
+    }
+}
