@@ -1,54 +1,122 @@
 //! The cache's public operations.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, hash_map};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::{BoxFuture, Shared};
-use parking_lot::{Mutex, RwLock};
-use pennon_core::{Result, error};
+use futures::future::{OptionFuture, Shared};
+use parking_lot::Mutex;
+use pennon_core::{Result, ensure, error};
+use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
+use crate::disk::{DiskTier, RecordRun};
+use crate::policy::Queue;
+use crate::ram::{EntryId, RamTier};
 use crate::{Admission, CacheConfig, CacheStatistics, Extent, ExtentKey, Lookup};
 
-type Load = Shared<BoxFuture<'static, Result<Extent>>>;
+const MAX_MEMORY_BYTES: u64 = 1 << 44;
+/// How often the disk index's growth is taken from the RAM tier, and metrics are published.
+const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
+/// Bounds the buffers of one `read_records` call, and its share of the disk's queue.
+const MAX_PARALLEL_READ_COUNT: usize = 256;
+/// A read of this many consecutive records is taken for a scan.
+const MIN_SCAN_RECORD_COUNT: u32 = 16;
+
+type Load = Shared<oneshot::Receiver<Result<Extent>>>;
 
 pub struct PageCache {
-    config: CacheConfig,
-    extents: RwLock<HashMap<ExtentKey, Extent>>,
+    ram: Arc<RamTier>,
+    disk: Option<Arc<DiskTier>>,
     loads: Mutex<HashMap<ExtentKey, Load>>,
+    reserved_bytes: AtomicU64,
+    load_count: AtomicU64,
+}
+
+/// Ends a load when dropped, so that a panic does not leave it registered.
+struct LoadRegistration {
+    cache: Arc<PageCache>,
+    key: ExtentKey,
+}
+
+impl Drop for LoadRegistration {
+    fn drop(&mut self) {
+        self.cache.loads.lock().remove(&self.key);
+    }
 }
 
 impl PageCache {
     /// Opens the cache, with what its disk tier held before.
     pub async fn open(config: CacheConfig) -> Result<Arc<Self>> {
-        Ok(Arc::new(Self { config, extents: Default::default(), loads: Default::default() }))
+        let memory_bytes = config.memory_bytes;
+        ensure!(
+            memory_bytes <= MAX_MEMORY_BYTES,
+            InvalidInput,
+            "memory_bytes {memory_bytes} exceeds {MAX_MEMORY_BYTES}"
+        );
+        let disk = tokio::task::spawn_blocking(move || DiskTier::open(&config)).await;
+        let disk =
+            disk.map_err(|cause| error!(Internal, "cannot open the disk tier: {cause}"))??;
+        let ram = RamTier::new(memory_bytes as usize, disk.clone())?;
+        let cache = Arc::new(Self {
+            ram,
+            disk,
+            loads: Mutex::default(),
+            reserved_bytes: 0.into(),
+            load_count: 0.into(),
+        });
+        cache.update_memory_limit();
+        let weak_cache = Arc::downgrade(&cache);
+        tokio::spawn(async move {
+            while weak_cache
+                .upgrade()
+                .map(|cache| {
+                    cache.update_memory_limit();
+                    cache.get_statistics().publish_metrics();
+                })
+                .is_some()
+            {
+                tokio::time::sleep(REFRESH_INTERVAL).await;
+            }
+        });
+        Ok(cache)
     }
 
     /// Never waits. Prefer [`Self::get_records`] for several records.
     pub fn get_record(&self, key: ExtentKey, index: u32) -> Lookup {
-        let record = self.extents.read().get(&key).and_then(|extent| extent.get_record(index));
-        record.map_or(Lookup::Miss, Lookup::Hit)
+        self.complete_lookup(key, self.ram.get_record(key, index))
     }
 
     /// Calls `visit` with the position and the result of each request, in order. The CPU cache
     /// misses of the lookups overlap.
     pub fn get_records(&self, requests: &[(ExtentKey, u32)], mut visit: impl FnMut(usize, Lookup)) {
-        for (position, &(key, index)) in requests.iter().enumerate() {
-            visit(position, self.get_record(key, index));
-        }
+        self.ram.get_records(requests, |position, record| {
+            visit(position, self.complete_lookup(requests[position].0, record))
+        });
     }
 
     /// Reads records from either tier, in parallel. `None` is a miss, or a damaged page.
     pub async fn read_records(&self, requests: &[(ExtentKey, u32)]) -> Vec<Option<Bytes>> {
-        let extents = self.extents.read();
-        requests.iter().map(|(key, index)| extents.get(key)?.get_record(*index)).collect()
+        let mut records = vec![None; requests.len()];
+        self.ram.get_records(requests, |position, record| records[position] = record);
+        if let Some(disk) = &self.disk {
+            for (requests, records) in requests
+                .chunks(MAX_PARALLEL_READ_COUNT)
+                .zip(records.chunks_mut(MAX_PARALLEL_READ_COUNT))
+            {
+                self.read_missing_records(disk, requests, records).await;
+            }
+        }
+        records
     }
 
     /// Copies `extent` into the cache, replacing any with the same key. Never waits: if the disk's
     /// write queue is full, the extent is kept in RAM only.
-    pub fn insert(&self, key: ExtentKey, extent: Extent, _admission: Admission) {
-        self.extents.write().insert(key, extent);
+    pub fn insert(&self, key: ExtentKey, extent: Extent, admission: Admission) {
+        let permit = self.disk.as_ref().and_then(|disk| disk.try_reserve_write(&extent));
+        self.insert_reserved(key, extent, admission, permit);
     }
 
     /// As [`Self::insert`], but waits for room in the disk's write queue. Use it for bulk loads,
@@ -59,12 +127,14 @@ impl PageCache {
         extent: Extent,
         admission: Admission,
     ) {
-        self.insert(key, extent, admission);
+        let permit =
+            OptionFuture::from(self.disk.as_ref().map(|disk| disk.reserve_write(&extent))).await;
+        self.insert_reserved(key, extent, admission, permit.flatten());
     }
 
     /// Reads a whole extent from either tier. This does not count as a use for eviction.
     pub async fn get_extent(&self, key: ExtentKey) -> Option<Extent> {
-        self.extents.read().get(&key).cloned()
+        self.read_extent(key, false).await
     }
 
     /// Returns the cached extent, or loads and inserts it. Concurrent calls share one load, which
@@ -78,53 +148,168 @@ impl PageCache {
     where
         F: Future<Output = Result<Extent>> + Send + 'static,
     {
-        if let Some(extent) = self.get_extent(key).await {
+        if let Some(extent) = self.ram.get_extent(key, true) {
             return Ok(extent);
         }
-        let load = self
-            .loads
-            .lock()
-            .entry(key)
-            .or_insert_with(|| {
-                let (cache, future) = (self.clone(), loader());
-                let task = tokio::spawn(async move {
-                    let result = future.await;
-                    if let Ok(extent) = &result {
-                        cache.insert(key, extent.clone(), admission);
-                    }
-                    cache.loads.lock().remove(&key);
-                    result
-                });
-                task.map(|result| {
-                    result.map_err(|cause| error!(Internal, "load failed: {cause}"))?
-                })
-                .boxed()
-                .shared()
-            })
-            .clone();
+        let (sender, receiver) = oneshot::channel();
+        let (load, is_first) = match self.loads.lock().entry(key) {
+            hash_map::Entry::Occupied(entry) => (entry.get().clone(), false),
+            hash_map::Entry::Vacant(entry) => (entry.insert(receiver.shared()).clone(), true),
+        };
+        if is_first {
+            let (registration, future) = (LoadRegistration { cache: self.clone(), key }, loader());
+            tokio::spawn(async move {
+                let result = registration.cache.load_extent(key, admission, future).await;
+                drop(registration);
+                let _ = sender.send(result);
+            });
+        }
         load.await
+            .map_err(|_| error!(Internal, "the loader of an extent panicked or was stopped"))?
     }
 
     /// Whether either tier holds the whole extent.
     pub fn contains(&self, key: ExtentKey) -> bool {
-        self.extents.read().contains_key(&key)
+        self.ram.contains_extent(key) || self.is_on_disk(key)
     }
 
     /// Marks the extent to be evicted before any other.
-    pub fn demote(&self, _key: ExtentKey) {}
+    pub fn demote(&self, key: ExtentKey) {
+        self.ram.demote_extent(key);
+        self.disk.iter().for_each(|disk| disk.demote_extent(key));
+    }
 
     /// Frees the extent's space. Its records may still be returned for a while.
     pub fn remove(&self, key: ExtentKey) {
-        self.extents.write().remove(&key);
+        self.ram.remove_extent(key);
+        self.disk.iter().for_each(|disk| disk.remove_extent(key));
     }
 
     /// Sets how much of `memory_bytes` the caller uses for other purposes. The cache shrinks to fit.
-    pub fn set_reserved_bytes(&self, _reserved_bytes: u64) {}
+    pub fn set_reserved_bytes(&self, reserved_bytes: u64) {
+        self.reserved_bytes.store(reserved_bytes, Relaxed);
+        self.update_memory_limit();
+    }
 
     /// Writes the queued extents and their index to the disk, so that a restart finds them.
-    pub async fn flush(&self) {}
+    pub async fn flush(&self) {
+        OptionFuture::from(self.disk.as_ref().map(|disk| disk.flush_writes())).await;
+    }
 
     pub fn get_statistics(&self) -> CacheStatistics {
-        CacheStatistics { memory_capacity_bytes: self.config.memory_bytes, ..Default::default() }
+        let mut statistics =
+            self.disk.as_ref().map(|disk| disk.get_statistics()).unwrap_or_default();
+        self.ram.fill_statistics(&mut statistics);
+        CacheStatistics { load_count: self.load_count.load(Relaxed), ..statistics }
+    }
+
+    fn is_on_disk(&self, key: ExtentKey) -> bool {
+        self.disk.as_ref().is_some_and(|disk| disk.contains_extent(key))
+    }
+
+    #[inline]
+    fn complete_lookup(&self, key: ExtentKey, record: Option<Bytes>) -> Lookup {
+        match record {
+            Some(record) => Lookup::Hit(record),
+            None if self.is_on_disk(key) => Lookup::OnDisk,
+            None => Lookup::Miss,
+        }
+    }
+
+    /// Reads consecutive records with one request, and copies each record into the RAM tier.
+    async fn read_missing_records(
+        &self,
+        disk: &DiskTier,
+        requests: &[(ExtentKey, u32)],
+        records: &mut [Option<Bytes>],
+    ) {
+        let mut positions: Vec<usize> =
+            (0..requests.len()).filter(|position| records[*position].is_none()).collect();
+        positions.sort_unstable_by_key(|position| requests[*position]);
+        let is_adjacent = |left: &usize, right: &usize| {
+            requests[*left].0 == requests[*right].0 && requests[*right].1 - requests[*left].1 <= 1
+        };
+        let describe_run = |positions: &[usize]| {
+            let ((key, first_index), (_, last_index)) =
+                (requests[positions[0]], requests[positions[positions.len() - 1]]);
+            RecordRun { key, records: Some(first_index..last_index.saturating_add(1)) }
+        };
+        let runs: Vec<RecordRun> = positions.chunk_by(is_adjacent).map(describe_run).collect();
+        for (positions, extent) in
+            positions.chunk_by(is_adjacent).zip(disk.read_runs(&runs, true).await)
+        {
+            let (Some(extent), (key, first_index)) = (extent, requests[positions[0]]) else {
+                continue;
+            };
+            let queue = if extent.get_record_count() < MIN_SCAN_RECORD_COUNT {
+                Queue::Probation
+            } else {
+                Queue::Scan
+            };
+            for (index, record) in (first_index..).zip(extent.iter_records()) {
+                self.ram.insert_entry(
+                    EntryId::for_record(key, index),
+                    &[0, record.len() as u32],
+                    record,
+                    queue,
+                );
+            }
+            for &position in positions {
+                records[position] = extent.get_record(requests[position].1 - first_index);
+            }
+        }
+    }
+
+    async fn read_extent(&self, key: ExtentKey, is_hit: bool) -> Option<Extent> {
+        match self.ram.get_extent(key, is_hit) {
+            Some(extent) => Some(extent),
+            None => self
+                .disk
+                .as_ref()?
+                .read_runs(&[RecordRun { key, records: None }], is_hit)
+                .await
+                .pop()?,
+        }
+    }
+
+    async fn load_extent(
+        &self,
+        key: ExtentKey,
+        admission: Admission,
+        future: impl Future<Output = Result<Extent>>,
+    ) -> Result<Extent> {
+        // This also finds the result of a load that ended just before this one was registered.
+        if let Some(extent) = self.read_extent(key, true).await {
+            return Ok(extent);
+        }
+        self.load_count.fetch_add(1, Relaxed);
+        let extent = future.await?;
+        self.insert_with_backpressure(key, extent.clone(), admission).await;
+        Ok(extent)
+    }
+
+    fn insert_reserved(
+        &self,
+        key: ExtentKey,
+        extent: Extent,
+        admission: Admission,
+        permit: Option<OwnedSemaphorePermit>,
+    ) {
+        self.ram.insert_entry(
+            EntryId::for_extent(key),
+            extent.get_offsets(),
+            extent.get_data(),
+            admission.into(),
+        );
+        if let (Some(disk), Some(permit)) = (&self.disk, permit) {
+            disk.insert_extent(key, extent, admission.into(), permit);
+        }
+    }
+
+    fn update_memory_limit(&self) {
+        let disk_tier_bytes = self.disk.as_ref().map_or(0, |disk| disk.get_memory_bytes());
+        self.ram.set_reserved_bytes(
+            self.reserved_bytes.load(Relaxed).saturating_add(disk_tier_bytes) as usize,
+        );
     }
 }

@@ -1,7 +1,13 @@
 //! The page cache: RAM and disk tiers under one budget, and miss coalescing. It knows no tables.
+//!
+//! Both tiers are logs of large segments, which `policy` compacts or evicts. The RAM tier holds
+//! whole extents, and single records that were read from the disk. The disk tier holds extents.
 
 mod cache;
+mod disk;
 mod extent;
+mod policy;
+mod ram;
 mod types;
 
 pub use cache::PageCache;

@@ -1,0 +1,102 @@
+//! The cache file, opened for direct I/O.
+
+use std::fs::{File, OpenOptions};
+use std::io;
+use std::ops::{Deref, DerefMut};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::Path;
+
+use super::format::PAGE_BYTES;
+
+/// Whole pages at an aligned address, as direct I/O requires.
+pub(super) struct PageBuffer {
+    allocation: Vec<u8>,
+    start: usize,
+}
+
+impl PageBuffer {
+    pub fn new(page_count: usize) -> Self {
+        let mut allocation = vec![0; (page_count + 1) * PAGE_BYTES - 1];
+        let start = allocation.as_ptr().addr().wrapping_neg() % PAGE_BYTES;
+        allocation.truncate(start + page_count * PAGE_BYTES);
+        Self { allocation, start }
+    }
+}
+
+impl Deref for PageBuffer {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        &self.allocation[self.start..]
+    }
+}
+
+impl DerefMut for PageBuffer {
+    fn deref_mut(&mut self) -> &mut [u8] {
+        &mut self.allocation[self.start..]
+    }
+}
+
+pub(super) struct Device {
+    pub file: File,
+    /// Pages from this one on cannot be allocated or written, as on a full disk.
+    #[cfg(test)]
+    pub page_limit: std::sync::atomic::AtomicU64,
+}
+
+impl Device {
+    /// Opens the file exclusively and sets its size. It stays sparse until regions are used.
+    pub fn open(path: &Path, size_bytes: u64) -> io::Result<Self> {
+        let open_file = |flags| {
+            OpenOptions::new()
+                .read(true)
+                .write(true)
+                .create(true)
+                .truncate(false)
+                .mode(0o600)
+                .custom_flags(flags)
+                .open(path)
+        };
+        let file = open_file(libc::O_DIRECT).or_else(|cause| {
+            open_file(0).inspect(|_| tracing::warn!(%cause, path = %path.display(), "the cache file has no direct I/O"))
+        })?;
+        file.try_lock().map_err(|_| io::Error::other("another cache is using it"))?;
+        file.set_len(size_bytes)?;
+        Ok(Self {
+            file,
+            #[cfg(test)]
+            page_limit: u64::MAX.into(),
+        })
+    }
+
+    pub fn read_pages(&self, first_page: u64, pages: &mut [u8]) -> io::Result<()> {
+        self.file.read_exact_at(pages, first_page * PAGE_BYTES as u64)
+    }
+
+    pub fn write_pages(&self, first_page: u64, pages: &[u8]) -> io::Result<()> {
+        #[cfg(test)]
+        self.check_page_limit(first_page)?;
+        self.file.write_all_at(pages, first_page * PAGE_BYTES as u64)
+    }
+
+    /// Finds a full disk before any write. On ext4 it also keeps writes from locking out reads.
+    pub fn allocate_pages(&self, first_page: u64, page_count: u32) -> io::Result<()> {
+        #[cfg(test)]
+        self.check_page_limit(first_page)?;
+        let (offset, length) =
+            (first_page as i64 * PAGE_BYTES as i64, i64::from(page_count) * PAGE_BYTES as i64);
+        // SAFETY: the call takes no pointer, and the descriptor is open.
+        if unsafe { libc::fallocate(self.file.as_raw_fd(), 0, offset, length) } == 0 {
+            return Ok(());
+        }
+        let cause = io::Error::last_os_error();
+        if cause.raw_os_error() == Some(libc::EOPNOTSUPP) { Ok(()) } else { Err(cause) }
+    }
+
+    #[cfg(test)]
+    fn check_page_limit(&self, page: u64) -> io::Result<()> {
+        let is_allowed = page < self.page_limit.load(std::sync::atomic::Ordering::Relaxed);
+        is_allowed.then_some(()).ok_or_else(|| io::ErrorKind::StorageFull.into())
+    }
+}

@@ -1,0 +1,196 @@
+//! The disk tier's index in memory: about 200 bytes for an extent of 1 MiB.
+
+use std::collections::HashMap;
+use std::hash::BuildHasher;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64, Ordering::Relaxed};
+
+use foldhash::fast::RandomState;
+use parking_lot::RwLock;
+
+use super::format::Layout;
+use crate::{Extent, ExtentKey};
+
+/// Small shards keep the pause of a growing hash table short.
+const SHARD_COUNT: usize = 256;
+/// The allocator's rounding of a layout, and the key in its region's list with spare capacity.
+const STORED_OVERHEAD_BYTES: usize = 16 + 2 * size_of::<ExtentKey>();
+
+pub(super) enum Location {
+    /// In the write queue.
+    Queued(Arc<Extent>),
+    Stored {
+        first_page: u64,
+        layout: Layout,
+    },
+}
+
+pub(super) struct Entry {
+    pub location: Location,
+    /// Seeds the checksums. It identifies one insert, wherever its pages are moved.
+    pub nonce: u64,
+    pub hit_count: AtomicU8,
+    pub is_demoted: bool,
+}
+
+impl Entry {
+    pub fn new(location: Location, nonce: u64) -> Self {
+        Self { location, nonce, hit_count: 0.into(), is_demoted: false }
+    }
+
+    pub fn get_first_page(&self) -> Option<u64> {
+        match self.location {
+            Location::Queued(_) => None,
+            Location::Stored { first_page, .. } => Some(first_page),
+        }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct RegionUsage {
+    pub retained_page_count: AtomicU64,
+    /// Whether the region's table on the disk is out of date.
+    pub is_dirty: AtomicBool,
+}
+
+type Shard = RwLock<HashMap<ExtentKey, Entry, RandomState>>;
+
+pub(super) struct Index {
+    shards: Box<[Shard]>,
+    hasher: RandomState,
+    pub region_page_count: u32,
+    pub regions: Box<[RegionUsage]>,
+    pub live_page_count: AtomicU64,
+    layout_bytes: AtomicU64,
+}
+
+impl Index {
+    pub fn new(region_count: usize, region_page_count: u32) -> Self {
+        Self {
+            shards: (0..SHARD_COUNT).map(|_| Shard::default()).collect(),
+            hasher: RandomState::default(),
+            region_page_count,
+            regions: (0..region_count).map(|_| RegionUsage::default()).collect(),
+            live_page_count: 0.into(),
+            layout_bytes: 0.into(),
+        }
+    }
+
+    pub fn get_region_id(&self, page: u64) -> usize {
+        (page / u64::from(self.region_page_count)) as usize
+    }
+
+    pub fn read_entry<T>(&self, key: ExtentKey, read: impl FnOnce(&Entry) -> T) -> Option<T> {
+        self.get_shard(key).read().get(&key).map(read)
+    }
+
+    /// Atomically replaces the key's entry, or its absence, by what `update` returns.
+    pub fn update_entry(
+        &self,
+        key: ExtentKey,
+        update: impl FnOnce(Option<Entry>) -> Option<Entry>,
+    ) {
+        let mut shard = self.get_shard(key).write();
+        let old_entry =
+            shard.remove(&key).inspect(|entry| self.account_entry(entry, AtomicU64::fetch_sub));
+        if let Some(entry) = update(old_entry) {
+            self.account_entry(&entry, AtomicU64::fetch_add);
+            shard.insert(key, entry);
+        }
+    }
+
+    /// Removes the entry if it is still that of the insert `nonce`, at `first_page` or queued.
+    pub fn remove_copy(&self, key: ExtentKey, nonce: u64, first_page: Option<u64>) -> bool {
+        let mut removed = None;
+        self.update_entry(key, |mut entry| {
+            removed =
+                entry.take_if(|entry| entry.nonce == nonce && entry.get_first_page() == first_page);
+            entry
+        });
+        removed.is_some()
+    }
+
+    pub fn get_size_bytes(&self) -> u64 {
+        // A hash table keeps an eighth of its slots empty, and has a control byte for each.
+        let slot_count: usize =
+            self.shards.iter().map(|shard| shard.read().capacity() * 8 / 7).sum();
+        let table_bytes = slot_count * (size_of::<(ExtentKey, Entry)>() + 1);
+        (table_bytes + 128 * self.regions.len()) as u64 + self.layout_bytes.load(Relaxed)
+    }
+
+    fn account_entry(
+        &self,
+        entry: &Entry,
+        apply: fn(&AtomicU64, u64, std::sync::atomic::Ordering) -> u64,
+    ) {
+        let Location::Stored { first_page, layout } = &entry.location else { return };
+        let (region, page_count) =
+            (&self.regions[self.get_region_id(*first_page)], layout.get_page_count().into());
+        apply(&self.live_page_count, page_count, Relaxed);
+        apply(
+            &self.layout_bytes,
+            (layout.get_size_bytes() + STORED_OVERHEAD_BYTES) as u64,
+            Relaxed,
+        );
+        apply(&region.retained_page_count, if entry.is_demoted { 0 } else { page_count }, Relaxed);
+        region.is_dirty.store(true, Relaxed);
+    }
+
+    fn get_shard(&self, key: ExtentKey) -> &Shard {
+        &self.shards[self.hasher.hash_one(key) as usize % SHARD_COUNT]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::disk::format::PAGE_BYTES;
+
+    fn get_resident_bytes() -> u64 {
+        let status = std::fs::read_to_string("/proc/self/status").unwrap();
+        let line = status.lines().find_map(|line| line.strip_prefix("RssAnon:")).unwrap();
+        line.trim_end_matches("kB").trim().parse::<u64>().unwrap() * 1024
+    }
+
+    /// Returns the index's own estimate and the growth of the process, as shares of the data.
+    fn measure_index(cached_bytes: u64, row_bytes: u32) -> (f64, f64) {
+        let offsets: Vec<u32> =
+            (0..=Extent::TARGET_BYTES as u32).step_by(row_bytes as usize).collect();
+        let (layout, resident_before) = (Layout::new(&offsets), get_resident_bytes());
+        let extent_count = cached_bytes / u64::from(offsets[offsets.len() - 1]);
+        let (page_count, region_page_count) =
+            (u64::from(layout.get_page_count()), (64 << 20) / PAGE_BYTES as u32);
+        let index = Index::new(
+            (extent_count * page_count).div_ceil(region_page_count.into()) as usize,
+            region_page_count,
+        );
+        let mut region_keys = vec![Vec::new(); index.regions.len()];
+        for number in 0..extent_count {
+            let (key, first_page) = (ExtentKey(number.into()), number * page_count);
+            index.update_entry(key, |_| {
+                Some(Entry::new(Location::Stored { first_page, layout: layout.clone() }, number))
+            });
+            region_keys[index.get_region_id(first_page)].push(key);
+        }
+        let growth_bytes = get_resident_bytes().saturating_sub(resident_before);
+        (
+            index.get_size_bytes() as f64 / cached_bytes as f64,
+            growth_bytes as f64 / cached_bytes as f64,
+        )
+    }
+
+    #[test]
+    fn index_takes_under_a_quarter_percent_of_7_tb() {
+        // The smaller index is first, as the next one reuses its memory.
+        for (cached_bytes, row_bytes) in [(50_000_000_000, 100), (7_000_000_000_000, 4291)] {
+            let (estimate, growth) = measure_index(cached_bytes, row_bytes);
+            println!(
+                "{cached_bytes} bytes in rows of {row_bytes}: estimate {:.4}%, resident {:.4}%",
+                estimate * 100.0,
+                growth * 100.0
+            );
+            // The memory of concurrent tests would dominate the growth for the smaller index.
+            assert!(estimate <= 0.0025 && (growth <= 0.0025 || row_bytes == 100));
+        }
+    }
+}

@@ -1,0 +1,361 @@
+//! The disk tier: extents in one file, written behind and read by record.
+//!
+//! Readers take no lock on a region. If it is reused during a read, the checksums fail, and the
+//! reader looks the extent up again. A failing disk causes misses, never errors.
+
+mod device;
+mod format;
+mod index;
+mod reader;
+mod recovery;
+mod writer;
+
+use std::fmt::Display;
+use std::ops::Range;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, mpsc};
+use std::thread::JoinHandle;
+
+use pennon_core::{Result, error};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+
+use self::device::{Device, PageBuffer};
+use self::format::{PAGE_BYTES, RecordSpan, decode_records};
+use self::index::{Entry, Index, Location};
+use self::reader::{PageRead, Reader};
+use self::writer::{BATCH_PAGE_COUNT, Command, SPARE_REGION_COUNT, Writer};
+use crate::policy::{Queue, USABLE_SHARE};
+use crate::{CacheConfig, CacheStatistics, Extent, ExtentKey};
+
+const FILE_NAME: &str = "pages";
+const MIN_REGION_BYTES: u64 = 4 << 20;
+const MAX_REGION_BYTES: u64 = 64 << 20;
+const MIN_REGION_COUNT: u64 = 8;
+/// A read is repeated this often if its extent has moved meanwhile.
+const MAX_READ_ATTEMPT_COUNT: usize = 3;
+
+#[derive(Default)]
+struct Counters {
+    eviction_count: AtomicU64,
+    record_count: AtomicU64,
+    read_count: AtomicU64,
+    written_bytes: AtomicU64,
+    error_count: AtomicU64,
+    skipped_write_count: AtomicU64,
+}
+
+/// What readers and the writer's thread both use.
+struct Shared {
+    device: Arc<Device>,
+    index: Index,
+    counters: Counters,
+}
+
+impl Shared {
+    fn write_pages(&self, first_page: u64, pages: &[u8]) -> std::io::Result<()> {
+        if pages.is_empty() {
+            return Ok(());
+        }
+        self.counters.written_bytes.fetch_add(pages.len() as u64, Relaxed);
+        self.device
+            .write_pages(first_page, pages)
+            .inspect_err(|cause| self.report_error("write", cause))
+    }
+
+    /// Logs ever more rarely, since a failed disk fails every operation.
+    fn report_error(&self, operation: &str, cause: &dyn Display) {
+        let error_count = self.counters.error_count.fetch_add(1, Relaxed) + 1;
+        if error_count.is_power_of_two() {
+            tracing::warn!(%cause, error_count, "cannot {operation} the cache file");
+        }
+    }
+}
+
+/// Consecutive records of an extent.
+pub(crate) struct RecordRun {
+    pub key: ExtentKey,
+    /// `None` is the whole extent.
+    pub records: Option<Range<u32>>,
+}
+
+enum ReadPlan {
+    Queued(Extent),
+    Stored { first_page: u64, nonce: u64, span: RecordSpan },
+}
+
+pub(crate) struct DiskTier {
+    shared: Arc<Shared>,
+    reader: Reader,
+    /// The permits bound this queue.
+    commands: mpsc::Sender<Command>,
+    /// One permit for each page in the write queue. Inserts that cannot wait have their own, so
+    /// that a bulk load does not keep them from the disk.
+    waiting_permits: Arc<Semaphore>,
+    immediate_permits: Arc<Semaphore>,
+    permit_count: u32,
+    writer_thread: Option<JoinHandle<()>>,
+}
+
+impl DiskTier {
+    /// Blocks while it reads the tables. `None` if `disk_bytes` is too small for a tier.
+    pub fn open(config: &CacheConfig) -> Result<Option<Arc<Self>>> {
+        let disk_bytes = config.disk_bytes;
+        if disk_bytes < MIN_REGION_COUNT * MIN_REGION_BYTES {
+            if disk_bytes > 0 {
+                tracing::warn!(
+                    disk_bytes,
+                    "the disk tier is off: it needs {} bytes",
+                    MIN_REGION_COUNT * MIN_REGION_BYTES
+                );
+            }
+            return Ok(None);
+        }
+        let region_bytes =
+            (disk_bytes / 256).next_power_of_two().clamp(MIN_REGION_BYTES, MAX_REGION_BYTES);
+        let (region_count, path) = (disk_bytes / region_bytes, config.directory.join(FILE_NAME));
+        let device = std::fs::create_dir_all(&config.directory)
+            .and_then(|()| Device::open(&path, region_count * region_bytes))
+            .map_err(|cause| {
+                error!(InvalidInput, "cannot open the cache file {}: {cause}", path.display())
+            })?;
+        let index = Index::new(region_count as usize, (region_bytes / PAGE_BYTES as u64) as u32);
+        let shared =
+            Arc::new(Shared { device: Arc::new(device), index, counters: Counters::default() });
+        let writer = Writer::new(shared.clone(), recovery::recover_regions(&shared));
+        let (commands, receiver) = mpsc::channel();
+        let writer_thread = std::thread::Builder::new()
+            .name("cache-write".into())
+            .spawn(|| writer.run_commands(receiver));
+        let permit_count =
+            ((config.memory_bytes / 48).clamp(1 << 20, 128 << 20) / PAGE_BYTES as u64) as u32;
+        Ok(Some(Arc::new(Self {
+            reader: Reader::new(shared.device.clone(), config.use_io_uring),
+            shared,
+            commands,
+            waiting_permits: Arc::new(Semaphore::new(permit_count as usize)),
+            immediate_permits: Arc::new(Semaphore::new(permit_count as usize)),
+            permit_count,
+            writer_thread: Some(
+                writer_thread.map_err(|cause| {
+                    error!(Internal, "cannot start the cache's thread: {cause}")
+                })?,
+            ),
+        })))
+    }
+
+    pub fn contains_extent(&self, key: ExtentKey) -> bool {
+        self.shared.index.read_entry(key, |_| ()).is_some()
+    }
+
+    fn count_permits(&self, extent: &Extent) -> u32 {
+        let size_bytes = extent.get_data().len() + size_of_val(extent.get_offsets());
+        (size_bytes.div_ceil(PAGE_BYTES) as u32).min(self.permit_count)
+    }
+
+    /// `None`, counted as a skipped write, if the write queue is full.
+    pub fn try_reserve_write(&self, extent: &Extent) -> Option<OwnedSemaphorePermit> {
+        let try_acquire = |permits: &Arc<Semaphore>| {
+            permits.clone().try_acquire_many_owned(self.count_permits(extent)).ok()
+        };
+        let permit =
+            try_acquire(&self.immediate_permits).or_else(|| try_acquire(&self.waiting_permits));
+        self.shared.counters.skipped_write_count.fetch_add(permit.is_none().into(), Relaxed);
+        permit
+    }
+
+    pub async fn reserve_write(&self, extent: &Extent) -> Option<OwnedSemaphorePermit> {
+        self.waiting_permits.clone().acquire_many_owned(self.count_permits(extent)).await.ok()
+    }
+
+    /// The extent is readable at once.
+    pub fn insert_extent(
+        &self,
+        key: ExtentKey,
+        extent: Extent,
+        queue: Queue,
+        permit: OwnedSemaphorePermit,
+    ) {
+        let nonce = rand::random();
+        self.shared
+            .index
+            .update_entry(key, |_| Some(Entry::new(Location::Queued(Arc::new(extent)), nonce)));
+        if self.commands.send(Command::Write { key, nonce, queue, permit }).is_err() {
+            self.shared.index.remove_copy(key, nonce, None);
+        }
+    }
+
+    pub fn remove_extent(&self, key: ExtentKey) {
+        self.shared.index.update_entry(key, |_| None);
+    }
+
+    pub fn demote_extent(&self, key: ExtentKey) {
+        self.shared
+            .index
+            .update_entry(key, |entry| entry.map(|entry| Entry { is_demoted: true, ..entry }));
+    }
+
+    pub async fn flush_writes(&self) {
+        let (reply, flushed) = oneshot::channel();
+        let _ = self.commands.send(Command::Flush(reply));
+        let _ = flushed.await;
+    }
+
+    /// Reads each run with one request, all in parallel.
+    pub async fn read_runs(&self, runs: &[RecordRun], is_hit: bool) -> Vec<Option<Extent>> {
+        let Shared { index, counters, .. } = &*self.shared;
+        let mut results = vec![None; runs.len()];
+        let mut positions: Vec<usize> = (0..runs.len()).collect();
+        for attempt in 0..MAX_READ_ATTEMPT_COUNT {
+            let (mut plans, mut reads) = (Vec::new(), Vec::new());
+            for position in positions.drain(..) {
+                match self.plan_read(&runs[position], is_hit) {
+                    Some(ReadPlan::Queued(extent)) => results[position] = Some(extent),
+                    Some(ReadPlan::Stored { first_page, nonce, span }) => {
+                        let buffer = PageBuffer::new(span.pages.len());
+                        reads.push(PageRead {
+                            first_page: first_page + u64::from(span.pages.start),
+                            buffer,
+                            is_complete: false,
+                        });
+                        plans.push((position, first_page, nonce, span));
+                    }
+                    None => {}
+                }
+            }
+            if reads.is_empty() {
+                break;
+            }
+            let record_counts =
+                plans.iter().filter_map(|plan| Some(runs[plan.0].records.as_ref()?.len() as u64));
+            counters.read_count.fetch_add(record_counts.clone().count() as u64, Relaxed);
+            counters
+                .record_count
+                .fetch_add(if attempt == 0 { record_counts.sum() } else { 0 }, Relaxed);
+            for ((position, first_page, nonce, span), read) in
+                plans.into_iter().zip(self.reader.read_pages(reads).await)
+            {
+                let key = runs[position].key;
+                results[position] = read
+                    .is_complete
+                    .then(|| decode_records(&read.buffer, key, nonce, &span))
+                    .flatten();
+                if results[position].is_some() {
+                    continue;
+                }
+                if index.remove_copy(key, nonce, Some(first_page)) {
+                    self.shared.report_error(
+                        "read",
+                        &if read.is_complete { "checksum mismatch" } else { "I/O error" },
+                    );
+                } else {
+                    positions.push(position);
+                }
+            }
+        }
+        results
+    }
+
+    fn plan_read(&self, run: &RecordRun, is_hit: bool) -> Option<ReadPlan> {
+        self.shared.index.read_entry(run.key, |entry| match &entry.location {
+            Location::Queued(extent) => Some(ReadPlan::Queued(match &run.records {
+                Some(records) => {
+                    let offsets =
+                        extent.get_offsets().get(records.start as usize..=records.end as usize)?;
+                    Extent::new(extent.get_data().clone(), offsets.to_vec())
+                }
+                None => Extent::clone(extent),
+            })),
+            Location::Stored { first_page, layout } => {
+                entry
+                    .hit_count
+                    .store(entry.hit_count.load(Relaxed).saturating_add(is_hit.into()), Relaxed);
+                let span = layout.locate_records(
+                    run.records.clone().unwrap_or_else(|| 0..layout.get_record_count()),
+                )?;
+                Some(ReadPlan::Stored { first_page: *first_page, nonce: entry.nonce, span })
+            }
+        })?
+    }
+
+    /// The memory of the index, and of the write queue when it is full.
+    pub fn get_memory_bytes(&self) -> u64 {
+        self.shared.index.get_size_bytes()
+            + ((2 * self.permit_count as usize + BATCH_PAGE_COUNT) * PAGE_BYTES) as u64
+    }
+
+    pub fn get_statistics(&self) -> CacheStatistics {
+        let Shared { index, counters, .. } = &*self.shared;
+        let usable_page_count =
+            (index.regions.len() - SPARE_REGION_COUNT - 2) * index.region_page_count as usize;
+        CacheStatistics {
+            memory_used_bytes: self.get_memory_bytes(),
+            disk_live_bytes: index.live_page_count.load(Relaxed) * PAGE_BYTES as u64,
+            disk_capacity_bytes: ((usable_page_count * PAGE_BYTES) as f64 * USABLE_SHARE) as u64,
+            disk_index_bytes: index.get_size_bytes(),
+            disk_eviction_count: counters.eviction_count.load(Relaxed),
+            disk_record_count: counters.record_count.load(Relaxed),
+            disk_read_count: counters.read_count.load(Relaxed),
+            disk_written_bytes: counters.written_bytes.load(Relaxed),
+            disk_error_count: counters.error_count.load(Relaxed),
+            disk_skipped_write_count: counters.skipped_write_count.load(Relaxed),
+            ..Default::default()
+        }
+    }
+}
+
+impl Drop for DiskTier {
+    /// Waits for the queued writes, then unlocks the file for the next cache.
+    fn drop(&mut self) {
+        self.commands = mpsc::channel().0;
+        let _ = self.writer_thread.take().map(JoinHandle::join);
+        let _ = self.shared.device.file.unlock();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    async fn insert_extents(disk: &DiskTier, numbers: Range<u8>) {
+        for number in numbers {
+            let extent = Extent::from_chunks(vec![number; 900_000].into(), 5000);
+            let permit = disk.reserve_write(&extent).await.unwrap();
+            disk.insert_extent(ExtentKey(number.into()), extent, Queue::Probation, permit);
+        }
+        disk.flush_writes().await;
+    }
+
+    async fn is_readable(disk: &DiskTier, number: u8) -> bool {
+        let extent = disk
+            .read_runs(&[RecordRun { key: ExtentKey(number.into()), records: None }], false)
+            .await
+            .remove(0);
+        extent.inspect(|extent| assert!(extent.get_data() == &vec![number; 900_000])).is_some()
+    }
+
+    #[tokio::test]
+    async fn full_disk_shrinks_the_tier_and_failed_writes_are_skipped() {
+        let directory = tempfile::tempdir().unwrap();
+        let config = CacheConfig {
+            disk_bytes: 256 << 20,
+            directory: directory.path().into(),
+            ..Default::default()
+        };
+        let disk = DiskTier::open(&config).unwrap().unwrap();
+        disk.shared.device.page_limit.store((32 << 20) / PAGE_BYTES as u64, Relaxed);
+        insert_extents(&disk, 0..100).await;
+        let statistics = disk.get_statistics();
+        assert!(statistics.disk_error_count > 0 && statistics.disk_live_bytes < 32 << 20);
+        assert_eq!(statistics.disk_skipped_write_count, 0);
+        assert!(
+            !is_readable(&disk, 0).await
+                && is_readable(&disk, 90).await
+                && is_readable(&disk, 99).await
+        );
+
+        disk.shared.device.page_limit.store(0, Relaxed);
+        insert_extents(&disk, 100..102).await;
+        assert_eq!(disk.get_statistics().disk_skipped_write_count, 2);
+        assert!(!disk.contains_extent(ExtentKey(100)) && is_readable(&disk, 99).await);
+    }
+}

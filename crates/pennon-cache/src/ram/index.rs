@@ -1,0 +1,165 @@
+//! The RAM tier's hash index. Readers take no lock and write nothing but a segment's count.
+//!
+//! A slot holds a hash tag, a segment id and an offset. A reader takes a reference to the segment
+//! with that id, then checks that the slot is unchanged and the segment is not retired. The slot
+//! then refers to that very segment, as [`IndexWriter`] retires a segment only once no slot does.
+
+use std::hash::BuildHasher;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
+
+use arc_swap::ArcSwapOption;
+use foldhash::quality::RandomState;
+
+use super::segment::{AtomicWords, ENTRY_ALIGNMENT, Entry, EntryId, Segment, prefetch_line};
+
+/// Two cache lines. A full bucket displaces one of its entries.
+const BUCKET_SLOT_COUNT: usize = 16;
+const FIELD_BITS: u32 = 24;
+const FIELD_MASK: u64 = (1 << FIELD_BITS) - 1;
+const TAG_SHIFT: u32 = 2 * FIELD_BITS;
+
+pub(super) struct Index {
+    slots: AtomicWords,
+    segments: Box<[ArcSwapOption<Segment>]>,
+    hasher: RandomState,
+}
+
+/// Never 0, which marks an empty slot.
+fn get_tag(hash: u64) -> u64 {
+    (hash & 0xffff).max(1)
+}
+
+fn encode_slot(hash: u64, entry: &Entry) -> u64 {
+    let position = (entry.get_offset() / ENTRY_ALIGNMENT) as u64;
+    assert!(position <= FIELD_MASK);
+    get_tag(hash) << TAG_SHIFT | (entry.get_segment_id() as u64) << FIELD_BITS | position
+}
+
+impl Index {
+    pub fn get_size_bytes(&self) -> usize {
+        size_of_val(self.slots.as_slice())
+    }
+
+    pub fn compute_hash(&self, id: EntryId) -> u64 {
+        self.hasher.hash_one(id)
+    }
+
+    fn get_bucket(&self, hash: u64) -> &[AtomicU64; BUCKET_SLOT_COUNT] {
+        let (buckets, _) = self.slots.as_slice().as_chunks();
+        &buckets[((u128::from(hash) * buckets.len() as u128) >> 64) as usize]
+    }
+
+    pub fn prefetch_bucket(&self, hash: u64) {
+        prefetch_line(self.get_bucket(hash));
+    }
+
+    /// The entries whose tag matches. This does not touch their memory.
+    pub fn iter_candidates(&self, hash: u64) -> impl Iterator<Item = Entry> {
+        self.get_bucket(hash)
+            .iter()
+            .filter_map(move |slot| self.load_slot(slot, Some(get_tag(hash))))
+    }
+
+    pub fn find_entry(&self, id: EntryId) -> Option<Entry> {
+        self.iter_candidates(self.compute_hash(id)).find(|entry| entry.get_id() == id)
+    }
+
+    /// Repeats only when a writer has changed the slot meanwhile.
+    #[inline]
+    fn load_slot(&self, slot: &AtomicU64, tag: Option<u64>) -> Option<Entry> {
+        loop {
+            let value = slot.load(SeqCst);
+            if tag.map_or(value == 0, |tag| value >> TAG_SHIFT != tag) {
+                return None;
+            }
+            if let Some(segment) =
+                self.segments[(value >> FIELD_BITS & FIELD_MASK) as usize].load_full()
+                && slot.load(SeqCst) == value
+                && !segment.is_retired.load(SeqCst)
+            {
+                // SAFETY: the slot was stored from an `Entry` of this segment: see the module.
+                return Some(unsafe {
+                    Entry::from_offset(segment, (value & FIELD_MASK) as usize * ENTRY_ALIGNMENT)
+                });
+            }
+        }
+    }
+}
+
+/// The only means of changing an index.
+pub(super) struct IndexWriter {
+    pub index: Arc<Index>,
+    /// For each segment id, the slots that refer to it.
+    slot_counts: Vec<u32>,
+}
+
+impl IndexWriter {
+    pub fn new(slot_count: usize, segment_count: usize) -> Option<Self> {
+        assert!(segment_count as u64 <= FIELD_MASK);
+        let index = Index {
+            slots: AtomicWords::new(slot_count.max(1).next_multiple_of(BUCKET_SLOT_COUNT))?,
+            segments: (0..segment_count).map(|_| ArcSwapOption::empty()).collect(),
+            hasher: RandomState::default(),
+        };
+        Some(Self { index: Arc::new(index), slot_counts: vec![0; segment_count] })
+    }
+
+    pub fn add_segment(&mut self, segment: Arc<Segment>) {
+        assert!(self.index.segments[segment.id].swap(Some(segment)).is_none());
+    }
+
+    /// Does nothing, and returns false, if a slot refers to the segment.
+    pub fn try_retire_segment(&mut self, id: usize) -> bool {
+        let is_empty = self.slot_counts[id] == 0;
+        if is_empty && let Some(segment) = self.index.segments[id].swap(None) {
+            segment.is_retired.store(true, SeqCst);
+        }
+        is_empty
+    }
+
+    /// Returns the entry that had the same id, or the one displaced from a full bucket.
+    pub fn insert_entry(&mut self, entry: &Entry) -> Option<Entry> {
+        let (index, id) = (&*self.index, entry.get_id());
+        assert!(
+            index.segments[entry.get_segment_id()]
+                .load()
+                .as_ref()
+                .is_some_and(|segment| entry.is_in(segment))
+        );
+        let hash = index.compute_hash(id);
+        let bucket = index.get_bucket(hash);
+        let has_same_id = |slot: &&AtomicU64| {
+            index.load_slot(slot, Some(get_tag(hash))).is_some_and(|other| other.get_id() == id)
+        };
+        let slot = (bucket.iter().find(has_same_id))
+            .or_else(|| bucket.iter().find(|slot| slot.load(SeqCst) == 0))
+            .unwrap_or_else(|| &bucket[rand::random_range(..BUCKET_SLOT_COUNT)]);
+        let replaced = index.load_slot(slot, None);
+        slot.store(encode_slot(hash, entry), SeqCst);
+        self.slot_counts[entry.get_segment_id()] += 1;
+        replaced.inspect(|replaced| self.slot_counts[replaced.get_segment_id()] -= 1)
+    }
+
+    /// Whether this copy of the entry is the one in the index.
+    pub fn contains_entry(&self, entry: &Entry) -> bool {
+        self.find_slot(entry).is_some()
+    }
+
+    pub fn remove_entry(&mut self, entry: &Entry) -> bool {
+        let is_removed = self.find_slot(entry).map(|slot| slot.store(0, SeqCst)).is_some();
+        self.slot_counts[entry.get_segment_id()] -= u32::from(is_removed);
+        is_removed
+    }
+
+    fn find_slot(&self, entry: &Entry) -> Option<&AtomicU64> {
+        let hash = self.index.compute_hash(entry.get_id());
+        let value = encode_slot(hash, entry);
+        self.index
+            .get_bucket(hash)
+            .iter()
+            .find(|slot| slot.load(SeqCst) == value)
+            .filter(|_| !entry.is_retired())
+    }
+}

@@ -1,0 +1,247 @@
+//! Both tiers, with RAM much smaller than the data.
+
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
+
+use pennon_cache::Admission::{Normal, Scan};
+use pennon_cache::{Admission, CacheConfig, Extent, Lookup, PageCache};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng, random_range};
+
+use crate::{MIB, count_readable_records, generate_extent, get_key, is_in_ram, wait_until};
+
+/// About 225 KB.
+const RECORD_COUNT: u32 = 50;
+
+fn build_config(directory: &Path, disk_bytes: u64) -> CacheConfig {
+    CacheConfig {
+        memory_bytes: 8 * MIB,
+        disk_bytes,
+        directory: directory.into(),
+        use_io_uring: true,
+    }
+}
+
+/// Waits for the threads of a dropped cache to release its file.
+async fn open_cache(config: &CacheConfig) -> Arc<PageCache> {
+    let is_unlocked = || {
+        std::fs::File::open(config.directory.join("pages"))
+            .ok()
+            .is_none_or(|file| file.try_lock().is_ok())
+    };
+    wait_until(is_unlocked).await;
+    PageCache::open(config.clone()).await.unwrap()
+}
+
+async fn insert_extents(cache: &PageCache, numbers: Range<u64>, admission: Admission) {
+    for number in numbers {
+        cache
+            .insert_with_backpressure(
+                get_key(number),
+                generate_extent(number, RECORD_COUNT),
+                admission,
+            )
+            .await;
+    }
+    cache.flush().await;
+}
+
+/// Also checks their contents.
+async fn count_readable_extents(
+    cache: &PageCache,
+    numbers: impl IntoIterator<Item = u64>,
+) -> usize {
+    let mut extent_count = 0;
+    for number in numbers {
+        let extent = cache.get_extent(get_key(number)).await;
+        extent_count += extent
+            .inspect(|extent| assert!(*extent == generate_extent(number, RECORD_COUNT)))
+            .iter()
+            .len();
+    }
+    extent_count
+}
+
+#[tokio::test]
+async fn record_takes_one_read_with_io_uring_and_with_pread() {
+    for use_io_uring in [true, false] {
+        let directory = tempfile::tempdir().unwrap();
+        let cache =
+            open_cache(&CacheConfig { use_io_uring, ..build_config(directory.path(), 128 * MIB) })
+                .await;
+        insert_extents(&cache, 0..300, Normal).await;
+        assert_eq!(cache.get_record(get_key(0), 7), Lookup::OnDisk);
+        let records: Vec<_> =
+            (0..200).flat_map(|number| [(number, 7), (number, RECORD_COUNT - 1)]).collect();
+        assert_eq!(count_readable_records(&cache, &records).await, 400);
+        assert_eq!(
+            (cache.get_statistics().disk_record_count, cache.get_statistics().disk_read_count),
+            (400, 400)
+        );
+        assert!(is_in_ram(&cache, 199, 7) && !is_in_ram(&cache, 199, 8));
+
+        // Adjacent and repeated records share a read, and absent ones take none.
+        let records =
+            [(5, 21), (5, 20), (5, 22), (5, 21), (6, RECORD_COUNT), (6, u32::MAX), (999, 0)];
+        assert_eq!(count_readable_records(&cache, &records).await, 4);
+        let statistics = cache.get_statistics();
+        assert_eq!(
+            (
+                statistics.disk_read_count,
+                statistics.disk_skipped_write_count,
+                statistics.disk_error_count
+            ),
+            (401, 0, 0)
+        );
+    }
+}
+
+#[tokio::test]
+async fn hot_records_stay_in_ram_beside_records_read_once() {
+    let directory = tempfile::tempdir().unwrap();
+    let cache = open_cache(&build_config(directory.path(), 128 * MIB)).await;
+    insert_extents(&cache, 0..300, Normal).await;
+    for index in (1..10).flat_map(|index| [0, index]).chain(10..RECORD_COUNT) {
+        for number in 0..300 {
+            assert_eq!(count_readable_records(&cache, &[(number, index)]).await, 1);
+        }
+    }
+    let hot_count = (0..300).filter(|number| is_in_ram(&cache, *number, 0)).count();
+    assert!(hot_count >= 270, "{hot_count}");
+}
+
+#[tokio::test]
+async fn empty_and_oversized_extents_are_handled() {
+    let directory = tempfile::tempdir().unwrap();
+    let config = build_config(directory.path(), 64 * MIB);
+    let extents = [0, 3_000_000, 5_000_000]
+        .map(|size_bytes| Extent::from_chunks(vec![1; size_bytes].into(), 1 << 20));
+    let cache = open_cache(&config).await;
+    for (number, extent) in (0..).zip(&extents) {
+        cache.insert_with_backpressure(get_key(number), extent.clone(), Normal).await;
+    }
+    cache.flush().await;
+    drop(cache);
+    let cache = open_cache(&config).await;
+    assert!(cache.get_extent(get_key(0)).await.as_ref() == Some(&extents[0]));
+    assert!(cache.get_extent(get_key(1)).await.as_ref() == Some(&extents[1]));
+    assert!(!cache.contains(get_key(2)), "an extent larger than a region is not written");
+}
+
+#[tokio::test]
+async fn restart_finds_live_extents_and_not_removed_ones() {
+    let directory = tempfile::tempdir().unwrap();
+    let config = build_config(directory.path(), 128 * MIB);
+    for round in 0..3 {
+        let cache = open_cache(&config).await;
+        assert!(
+            PageCache::open(config.clone())
+                .await
+                .is_err_and(|error| error.message.contains("another cache"))
+        );
+        assert_eq!(
+            count_readable_extents(&cache, (0..round * 100).step_by(2)).await as u64,
+            round * 50
+        );
+        assert_eq!(count_readable_extents(&cache, (1..round * 100).step_by(2)).await, 0);
+        insert_extents(&cache, round * 100..round * 100 + 100, Normal).await;
+        (1..300).step_by(2).for_each(|number| cache.remove(get_key(number)));
+        cache.flush().await;
+    }
+}
+
+#[tokio::test]
+async fn scan_does_not_evict_the_disk_and_removed_space_is_reused() {
+    let directory = tempfile::tempdir().unwrap();
+    let cache = open_cache(&build_config(directory.path(), 64 * MIB)).await;
+    let mut numbers = Vec::from_iter(0..150);
+    insert_extents(&cache, 0..150, Normal).await;
+    for number in 150..700 {
+        cache.remove(get_key(std::mem::replace(&mut numbers[random_range(..150usize)], number)));
+        cache
+            .insert_with_backpressure(
+                get_key(number),
+                generate_extent(number, RECORD_COUNT),
+                Normal,
+            )
+            .await;
+    }
+    insert_extents(&cache, 1000..1600, Scan).await;
+    assert_eq!(count_readable_extents(&cache, numbers).await, 150);
+    assert!(std::fs::metadata(directory.path().join("pages")).unwrap().len() <= 64 * MIB);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn reads_during_compaction_always_find_their_records() {
+    let directory = tempfile::tempdir().unwrap();
+    let cache = open_cache(&build_config(directory.path(), 48 * MIB)).await;
+    for number in 0..100 {
+        insert_extents(&cache, number..number + 1, Normal).await;
+        insert_extents(&cache, 1000 + number % 20..1001 + number % 20, Normal).await;
+    }
+    let writer_cache = cache.clone();
+    let writer = tokio::spawn(async move {
+        for number in (0..1500).map(|_| random_range(0..100)) {
+            writer_cache
+                .insert_with_backpressure(
+                    get_key(number),
+                    generate_extent(number, RECORD_COUNT),
+                    Normal,
+                )
+                .await;
+        }
+    });
+    while !writer.is_finished() {
+        let records: Vec<_> =
+            (0..50).map(|_| (random_range(0..100), random_range(0..RECORD_COUNT))).collect();
+        assert_eq!(count_readable_records(&cache, &records).await, 50);
+    }
+    writer.await.unwrap();
+    assert_eq!(cache.get_statistics().disk_error_count, 0);
+}
+
+#[tokio::test]
+async fn old_torn_or_damaged_file_never_gives_a_wrong_record() {
+    let directory = tempfile::tempdir().unwrap();
+    let (config, path) = (build_config(directory.path(), 32 * MIB), directory.path().join("pages"));
+    let mut files = Vec::new();
+    for numbers in [0..100, 100..200] {
+        insert_extents(&*open_cache(&config).await, numbers, Normal).await;
+        files.push(std::fs::read(&path).unwrap());
+    }
+    let (mut random, mut readable_count, mut error_count) = (StdRng::seed_from_u64(1), 0, 0);
+    for round in 0..24 {
+        let mut file = files[1].clone();
+        for _ in 0..40 {
+            let (sector_count, size_bytes) = (file.len() / 512, 512 << random.random_range(0..11));
+            let [source, target] =
+                [(); 2].map(|()| random.random_range(..sector_count - size_bytes / 512) * 512);
+            let region_end = (target + 1).next_multiple_of(4 << 20);
+            match round % 6 {
+                0 => {
+                    file[target..][..size_bytes].copy_from_slice(&files[0][target..][..size_bytes])
+                }
+                1 => file[region_end - 4096..region_end]
+                    .copy_from_slice(&files[0][region_end - 4096..region_end]),
+                2 => file.copy_within(
+                    source / 4096 * 4096..source + size_bytes,
+                    (target / 4096 * 4096).saturating_sub(4096),
+                ),
+                3 => file[target + random.random_range(..size_bytes)] ^= 1,
+                4 => file[region_end - 1 - random.random_range(..2000usize)] ^= 1,
+                _ => file.truncate(file.len() - 512 * random.random_range(..1000usize)),
+            }
+        }
+        wait_until(|| std::fs::File::open(&path).unwrap().try_lock().is_ok()).await;
+        std::fs::write(&path, file).unwrap();
+        let cache = open_cache(&config).await;
+        count_readable_records(&cache, &Vec::from_iter((0..200).map(|number| (number, round))))
+            .await;
+        readable_count += count_readable_extents(&cache, 0..200).await;
+        error_count += cache.get_statistics().disk_error_count;
+        insert_extents(&cache, 300..310, Normal).await;
+        assert_eq!(count_readable_extents(&cache, 300..310).await, 10);
+    }
+    assert!(readable_count > 200 && error_count > 50, "{readable_count} {error_count}");
+}

@@ -1,0 +1,171 @@
+//! The RAM tier alone, and miss coalescing.
+
+use std::sync::Arc;
+
+use futures::FutureExt;
+use futures::future::join_all;
+use pennon_cache::Admission::{Normal, Scan};
+use pennon_cache::{CacheConfig, Extent, Lookup, PageCache};
+use pennon_core::{ErrorKind, error};
+use rand::random_range;
+use tokio::sync::oneshot;
+
+use crate::{MIB, generate_extent, generate_record, get_key, is_in_ram, wait_until};
+
+async fn open_cache(memory_bytes: u64) -> Arc<PageCache> {
+    PageCache::open(CacheConfig { memory_bytes, ..Default::default() }).await.unwrap()
+}
+
+#[tokio::test]
+async fn extents_of_any_size_are_returned_whole_and_by_record() {
+    let cache = open_cache(64 * MIB).await;
+    let extents = [
+        Extent::from_records::<&[u8]>(&[]),
+        Extent::from_records(&["", "a", ""]),
+        Extent::new("0123456789".into(), vec![2, 4, 9]),
+        Extent::from_chunks(vec![7; 5_000_000].into(), 3_000_000),
+        generate_extent(1, 200),
+    ];
+    for (key, extent) in (0..).map(get_key).zip(extents) {
+        cache.insert(key, extent.clone(), Normal);
+        assert!(cache.get_extent(key).await == Some(extent.clone()));
+        let requests: Vec<_> =
+            (0..=extent.get_record_count()).chain([u32::MAX]).map(|index| (key, index)).collect();
+        let mut lookups = Vec::new();
+        cache.get_records(&requests, |position, lookup| {
+            lookups.push((requests[position].1, lookup))
+        });
+        assert_eq!(lookups.len(), requests.len());
+        for (index, lookup) in lookups {
+            assert!(lookup == extent.get_record(index).map_or(Lookup::Miss, Lookup::Hit));
+            assert!(lookup == cache.get_record(key, index));
+        }
+        cache.remove(key);
+        assert!(!cache.contains(key));
+    }
+    assert_eq!(cache.get_statistics().memory_live_bytes, 0);
+}
+
+#[tokio::test]
+async fn nothing_is_evicted_while_live_extents_fit() {
+    let cache = open_cache(64 * MIB).await;
+    let mut numbers = Vec::new();
+    for number in 0..10_000 {
+        cache.insert(get_key(number), generate_extent(number, random_range(1..20)), Normal);
+        numbers.push(number);
+        while cache.get_statistics().memory_live_bytes
+            > cache.get_statistics().memory_capacity_bytes
+        {
+            let key = get_key(numbers.swap_remove(random_range(..numbers.len())));
+            cache.demote(key);
+            cache.remove(key);
+        }
+    }
+    assert!(numbers.iter().all(|number| is_in_ram(&cache, *number, 0)));
+    assert!(cache.get_statistics().memory_live_bytes > 45 * MIB);
+}
+
+#[tokio::test]
+async fn scans_do_not_evict_the_working_set() {
+    for admission in [Scan, Normal] {
+        let cache = open_cache(64 * MIB).await;
+        (0..600)
+            .for_each(|number| cache.insert(get_key(number), generate_extent(number, 10), Normal));
+        // Only a scan that is not declared needs the working set to have been read.
+        assert!(admission == Scan || (0..600).all(|number| is_in_ram(&cache, number, 0)));
+        for number in 1000..8000 {
+            cache.insert(get_key(number), generate_extent(number, 10), admission);
+            assert!(admission == Normal || is_in_ram(&cache, number, 3));
+        }
+        let kept_count = (0..600).filter(|number| is_in_ram(&cache, *number, 0)).count();
+        assert!(
+            kept_count >= if admission == Scan { 600 } else { 440 },
+            "{admission:?}: {kept_count}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn demoted_extents_are_evicted_first() {
+    let cache = open_cache(64 * MIB).await;
+    (0..1000).for_each(|number| cache.insert(get_key(number), generate_extent(number, 10), Normal));
+    (500..1000).for_each(|number| cache.demote(get_key(number)));
+    assert!(is_in_ram(&cache, 500, 0));
+    (1000..1500)
+        .for_each(|number| cache.insert(get_key(number), generate_extent(number, 10), Normal));
+    assert!((0..500).chain(1000..1500).all(|number| is_in_ram(&cache, number, 0)));
+}
+
+#[tokio::test]
+async fn reservation_shrinks_the_cache_and_held_records_stay_valid() {
+    let cache = open_cache(64 * MIB).await;
+    (0..1000).for_each(|number| cache.insert(get_key(number), generate_extent(number, 10), Normal));
+    let held_record = cache.get_record(get_key(0), 1);
+    cache.remove(get_key(0));
+    cache.set_reserved_bytes(48 * MIB);
+    wait_until(|| cache.get_statistics().memory_used_bytes <= 16 * MIB).await;
+    (1000..3000)
+        .for_each(|number| cache.insert(get_key(number), generate_extent(number, 10), Normal));
+    assert!(cache.get_statistics().memory_used_bytes <= 16 * MIB);
+    assert!(is_in_ram(&cache, 2999, 0) && held_record == Lookup::Hit(generate_record(0, 1).into()));
+}
+
+#[tokio::test]
+async fn concurrent_churn_returns_only_correct_records_within_the_budget() {
+    let cache = open_cache(8 * MIB).await;
+    let run_operations = || {
+        let mut hit_count = 0;
+        for _ in 0..60_000 {
+            let number = random_range(0..600);
+            match random_range(0..20) {
+                0..3 => cache.insert(
+                    get_key(number),
+                    generate_extent(number, 1 + number as u32 % 12),
+                    Normal,
+                ),
+                3 => cache.remove(get_key(number)),
+                4 => cache.demote(get_key(number)),
+                5 => assert!(cache.get_statistics().memory_used_bytes <= 8 * MIB),
+                _ => cache.get_records(
+                    &[(get_key(number), 0), (get_key(number), 1)],
+                    |index, lookup| {
+                        if let Lookup::Hit(record) = lookup {
+                            assert!(record == generate_record(number, index as u32));
+                            hit_count += 1;
+                        }
+                    },
+                ),
+            }
+        }
+        assert!(hit_count > 5000);
+    };
+    std::thread::scope(|scope| (0..8).for_each(|_| drop(scope.spawn(run_operations))));
+    (0..600).for_each(|number| cache.remove(get_key(number)));
+    assert_eq!(cache.get_statistics().memory_live_bytes, 0);
+}
+
+#[tokio::test]
+async fn concurrent_misses_share_a_load_that_survives_its_first_caller() {
+    let (cache, key) = (open_cache(64 * MIB).await, get_key(1));
+    let (sender, receiver) = oneshot::channel();
+    assert!(
+        cache.get_or_load(key, Normal, || receiver.map(Result::unwrap)).now_or_never().is_none()
+    );
+    let waiters = join_all((0..100).map(|_| {
+        cache.get_or_load(key, Normal, || async { Err(error!(Internal, "second load")) })
+    }));
+    let (results, _) = tokio::join!(waiters, async { sender.send(Ok(generate_extent(1, 3))) });
+    assert!(results.into_iter().all(|result| result == Ok(generate_extent(1, 3))));
+    assert!(is_in_ram(&cache, 1, 2) && cache.get_statistics().load_count == 1);
+}
+
+#[tokio::test]
+async fn failed_or_panicked_load_is_not_cached() {
+    let (cache, key) = (open_cache(64 * MIB).await, get_key(1));
+    let failed =
+        cache.get_or_load(key, Normal, || async { Err(error!(Unavailable, "outage")) }).await;
+    assert_eq!(failed.unwrap_err().kind, ErrorKind::Unavailable);
+    let panicked = cache.get_or_load(key, Normal, || async { panic!("planted panic") }).await;
+    assert_eq!(panicked.unwrap_err().kind, ErrorKind::Internal);
+    assert!(cache.get_or_load(key, Normal, || async { Ok(generate_extent(1, 1)) }).await.is_ok());
+}
