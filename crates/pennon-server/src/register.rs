@@ -77,7 +77,15 @@ async fn read_registration(
     // Lance declares primary keys but does not enforce them.
     check_unique_keys(translator.get_state(), source.clone()).await?;
     let oldest_state = oldest_state.expect("at least one version was selected");
-    Ok(Registration { name, location: location.clone(), oldest_state, deltas, tags, properties })
+    Ok(Registration {
+        name,
+        location: location.clone(),
+        tagged_states: Vec::new(),
+        oldest_state,
+        deltas,
+        tags,
+        properties,
+    })
 }
 
 /// The newest consecutive versions. They go back to the oldest tag, whose files cleanup would

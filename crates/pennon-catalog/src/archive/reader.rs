@@ -73,7 +73,11 @@ impl ArchiveReader {
         table: &TableRecord,
         version: Version,
     ) -> Result<Checkpoint> {
-        let (state, delta) = (table.history.get_state(version), table.history.get_delta(version));
+        let state = table
+            .history
+            .get_state(version)
+            .or_else(|| table.unarchived_excerpts.get(&version).cloned());
+        let delta = table.history.get_delta(version);
         if let Some(state) = state.filter(|_| delta.is_some() || table.archive.open_span.is_none())
         {
             return Ok(Checkpoint { state, delta: delta.cloned() });

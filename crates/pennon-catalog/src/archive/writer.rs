@@ -166,7 +166,10 @@ impl<'a> TablePlan<'a> {
             ..TableUpdate::default()
         };
         self.write_deltas(&mut update, reader, writer).await?;
-        if self.expired_span_count > 0 || self.has_unpinned_excerpt() {
+        if self.expired_span_count > 0
+            || self.has_unpinned_excerpt()
+            || !self.table.unarchived_excerpts.is_empty()
+        {
             update.excerpts = Some(self.write_excerpts(reader, writer).await?);
         }
         let garbage = &self.table.garbage;
@@ -248,7 +251,9 @@ impl<'a> TablePlan<'a> {
         for &version in self.table.pins.keys() {
             let address = match archive.excerpts.get(&version) {
                 Some(address) => *address,
-                None if version < end_version => {
+                None if version < end_version
+                    || self.table.unarchived_excerpts.contains_key(&version) =>
+                {
                     writer.write_block(&reader.load_checkpoint(self.table, version).await?).await?
                 }
                 None => continue,

@@ -14,7 +14,7 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-use super::planner::{NodeInput, NodeState, TableInput, plan_placements};
+use super::planner::{Departures, NodeInput, NodeState, TableInput, plan_placements};
 use crate::{
     leader::Leader,
     state::{CatalogState, Record, TableRecord},
@@ -80,6 +80,7 @@ impl NodeMonitor {
             listening_since: started_at + ELECTION_GRACE,
             planned_at: started_at,
             table_loads: BTreeMap::new(),
+            departures: Departures::new(),
         };
         loop {
             let slept_at = Instant::now();
@@ -105,6 +106,7 @@ struct Controller<'a> {
     planned_at: Instant,
     /// Smoothed fetches a second.
     table_loads: BTreeMap<TableId, f64>,
+    departures: Departures,
 }
 
 impl Controller<'_> {
@@ -200,7 +202,8 @@ impl Controller<'_> {
             let nodes: Vec<_> = metadata.cache_nodes.values().map(build_node).collect();
             let tables =
                 self.describe_tables(&context.replica.clone_state(), fresh_reports(), is_periodic);
-            let placements = plan_placements(&nodes, &tables, is_periodic).into_iter();
+            let placements =
+                plan_placements(&nodes, &tables, &mut self.departures, is_periodic).into_iter();
             changes.extend(
                 placements.map(|(id, placement)| {
                     MetadataChange::Placement(id, Some(Arc::new(placement)))

@@ -29,6 +29,9 @@ const SHARD_OVERHEAD_BYTES: f64 = 16_384.0;
 const SPLIT_CAPACITY_SHARE: f64 = 0.5;
 const MAX_WARMING_SHARDS_PER_NODE: usize = 256;
 const MAX_MOVES_PER_STEP: usize = 64;
+/// A move costs its bytes plus this share of the node's, which favors few moves over tiny ones.
+const MOVE_OVERHEAD_SHARE: f64 = 0.01;
+const MIN_MOVE_GAIN: f64 = 1e-5;
 
 /// In the order in which replicas are listed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -58,6 +61,10 @@ pub(super) struct TableInput {
     pub row_id_count: u64,
     pub fetches_per_s: f64,
 }
+
+/// The replicas that leave a shard once its warming copies serve, with the shard's index. Without
+/// it, the planner would take a move in progress for a further copy.
+pub(super) type Departures = BTreeSet<(TableId, u32, NodeId)>;
 
 /// Nodes are indexes into the planner's lists.
 #[derive(Clone, Default)]
@@ -106,6 +113,7 @@ struct Planner<'a> {
 pub(super) fn plan_placements(
     nodes: &[NodeInput],
     tables: &[TableInput],
+    departures: &mut Departures,
     is_rebalancing: bool,
 ) -> Vec<(TableId, TablePlacement)> {
     if !nodes.iter().any(|node| node.state == NodeState::Serving) {
@@ -115,7 +123,7 @@ pub(super) fn plan_placements(
     let node_indexes: BTreeMap<NodeId, usize> = nodes.iter().map(|node| node.id).zip(0..).collect();
     let (mut shards, mut shard_counts) = (Vec::new(), Vec::new());
     for table in tables {
-        let table_shards = planner.read_shards(table, &node_indexes);
+        let table_shards = planner.read_shards(table, &node_indexes, departures);
         shard_counts.push(table_shards.len());
         shards.extend(table_shards);
     }
@@ -129,9 +137,10 @@ pub(super) fn plan_placements(
         planner.move_shards(&mut shards);
     }
 
+    departures.clear();
     let mut shards = shards.into_iter();
     let placements = tables.iter().zip(shard_counts).map(|(table, shard_count)| {
-        (table, planner.build_placement(table.id, shards.by_ref().take(shard_count)))
+        (table, planner.build_placement(table.id, shards.by_ref().take(shard_count), departures))
     });
     placements
         .filter(|(table, placement)| *placement != *table.placement)
@@ -173,6 +182,7 @@ impl<'a> Planner<'a> {
         &self,
         table: &TableInput,
         node_indexes: &BTreeMap<NodeId, usize>,
+        departures: &Departures,
     ) -> Vec<Shard> {
         let placement = &table.placement;
         let find_node = |id: &NodeId| {
@@ -205,6 +215,14 @@ impl<'a> Planner<'a> {
                     .warming
                     .extend(shard.replicas.extract_if(.., |node| self.nodes[*node].has_restarted));
             }
+            let is_moving = !shard.warming.is_empty() || !shard.promoted.is_empty();
+            let is_staying = |node: &usize| {
+                let NodeInput { id, state, .. } = self.nodes[*node];
+                state != NodeState::Draining
+                    && !(is_moving && departures.contains(&(table.id, shard_index, id)))
+            };
+            shard.planned =
+                shard.replicas.iter().chain(&shard.warming).copied().filter(is_staying).collect();
             shard
         };
         let mut shards: Vec<Shard> =
@@ -241,8 +259,10 @@ impl<'a> Planner<'a> {
         let mut candidates = Vec::new();
         for (index, shard) in shards.iter_mut().enumerate() {
             shard.desired_count = 1;
+            let existing_count =
+                shard.planned.len().max(shard.replicas.len().saturating_sub(shard.promoted.len()));
             for copy_count in 2..=member_count {
-                let exists = copy_count <= shard.replicas.len() + shard.warming.len();
+                let exists = copy_count <= existing_count;
                 let load = shard.load / (copy_count - 1) as f64 * if exists { 2.0 } else { 1.0 };
                 if copy_count > 2 && load <= max_replica_load {
                     break;
@@ -270,17 +290,16 @@ impl<'a> Planner<'a> {
     /// Chooses which of the existing copies stay, and drops the others unless warming needs them.
     fn plan_existing_copies(&mut self, shards: &mut [Shard]) {
         for shard in shards.iter_mut() {
-            let copies = shard.replicas.iter().chain(&shard.warming).copied();
-            shard.planned =
-                copies.filter(|node| self.nodes[*node].state != NodeState::Draining).collect();
             shard.planned.iter().for_each(|node| self.charge_copy(*node, shard, 1.0));
             shard.warming.iter().for_each(|node| self.accounts[*node].warming_count += 1);
         }
         for shard in shards {
-            while shard.planned.len() > shard.desired_count {
+            // An unreachable node may return with its disk, and the node that stands in for it then leaves.
+            let is_reachable = shard.planned.iter().all(|node| self.is_reachable(*node));
+            while is_reachable && shard.planned.len() > shard.desired_count {
                 let rank = |node: usize| {
                     let is_old = !shard.warming.contains(&node) && !shard.promoted.contains(&node);
-                    (!self.is_reachable(node), is_old, self.get_burden(node))
+                    (is_old, self.get_burden(node))
                 };
                 let compare = |left: &usize, right: &usize| {
                     rank(*left).partial_cmp(&rank(*right)).unwrap_or(std::cmp::Ordering::Equal)
@@ -326,7 +345,7 @@ impl<'a> Planner<'a> {
         }
     }
 
-    /// Moves the shards that most reduce the burdens, from the most burdened nodes to the least.
+    /// Moves shards from the most burdened nodes to the least, by their gain for each byte moved.
     fn move_shards(&mut self, shards: &mut [Shard]) {
         let mut movable_shards = vec![Vec::new(); self.nodes.len()];
         for (index, shard) in shards
@@ -360,10 +379,11 @@ impl<'a> Planner<'a> {
             });
             let gains =
                 candidates.map(|index| (index, self.compute_gain(&shards[index], source, target)));
-            match gains
-                .filter(|(_, gain)| *gain > 1e-5)
-                .max_by(|left, right| left.1.total_cmp(&right.1))
-            {
+            let move_overhead_bytes = self.accounts[source].bytes * MOVE_OVERHEAD_SHARE;
+            let gains = gains.filter(|(_, gain)| *gain > MIN_MOVE_GAIN);
+            let yields = gains
+                .map(|(index, gain)| (index, gain / (shards[index].bytes + move_overhead_bytes)));
+            match yields.max_by(|left, right| left.1.total_cmp(&right.1)) {
                 Some((index, _)) => {
                     self.unplan_copy(&mut shards[index], source);
                     self.start_warming(&mut shards[index], target);
@@ -377,12 +397,17 @@ impl<'a> Planner<'a> {
         &self,
         table_id: TableId,
         shards: impl Iterator<Item = Shard>,
+        departures: &mut Departures,
     ) -> TablePlacement {
         let mut placement = TablePlacement::default();
         for (shard_index, mut shard) in (0..).zip(shards) {
             shard.replicas.sort_by_key(|node| {
                 (self.nodes[*node].state, get_primary_rank(table_id, self.nodes[*node].id))
             });
+            let departing_nodes =
+                shard.replicas.iter().filter(|node| !shard.planned.contains(node));
+            departures
+                .extend(departing_nodes.map(|node| (table_id, shard_index, self.nodes[*node].id)));
             placement.shards.push(shard.replicas.iter().map(|node| self.nodes[*node].id).collect());
             placement
                 .warming_nodes
@@ -428,7 +453,7 @@ impl<'a> Planner<'a> {
     fn compute_burden(&self, account: &Account) -> f64 {
         let (load_share, bytes_share) = self.get_shares(account);
         // Bytes matter more as the nodes fill.
-        load_share.powi(2) + bytes_share.powi(2) * self.mean_utilization.clamp(0.25, 1.0)
+        load_share.powi(2) + bytes_share.powi(2) * self.mean_utilization.powi(3).clamp(0.05, 1.0)
     }
 
     fn get_burden(&self, node: usize) -> f64 {

@@ -1,1 +1,162 @@
+//! The planner, stepped until it changes nothing, with nodes that warm at once.
 
+use std::sync::Arc;
+
+use pennon_core::{NodeId, TableId};
+
+use super::planner::{Departures, NodeInput, NodeState, TableInput, plan_placements};
+
+const GIB: u64 = 1 << 30;
+
+struct Model {
+    nodes: Vec<NodeInput>,
+    tables: Vec<TableInput>,
+}
+
+impl Model {
+    /// Sizes and loads follow power laws, as in the sample workloads.
+    fn new(node_count: u64, capacity_ratio: f64, table_count: u64, fetches_per_s: f64) -> Self {
+        let weigh = |exponent: f64, total: f64| {
+            let weights: Vec<f64> =
+                (1..=table_count).map(|rank| (rank as f64).powf(-exponent)).collect();
+            let sum: f64 = weights.iter().sum();
+            weights.into_iter().map(move |weight| weight / sum * total)
+        };
+        let total_bytes = (1000 * GIB) as f64;
+        let tables = (1..).zip(weigh(0.8, total_bytes).zip(weigh(1.0, fetches_per_s)));
+        let tables = tables.map(|(id, (bytes, fetches_per_s))| TableInput {
+            id: TableId(id),
+            placement: Arc::default(),
+            size_bytes: bytes as u64,
+            row_id_count: bytes as u64 / 4300,
+            fetches_per_s,
+        });
+        let capacity_bytes = (total_bytes * capacity_ratio) as u64 / node_count;
+        let build_node = |id| NodeInput {
+            id: NodeId(id),
+            state: NodeState::Serving,
+            capacity_bytes,
+            has_restarted: false,
+            warmed_shards: Default::default(),
+        };
+        let mut model =
+            Self { nodes: (0..node_count).map(build_node).collect(), tables: tables.collect() };
+        model.converge();
+        model
+    }
+
+    /// Returns the bytes that were copied.
+    fn converge(&mut self) -> u64 {
+        let (mut copied_bytes, mut departures) = (0, Departures::new());
+        for _ in 0..200 {
+            let changes = plan_placements(&self.nodes, &self.tables, &mut departures, true);
+            if changes.is_empty() {
+                return copied_bytes;
+            }
+            self.nodes.iter_mut().for_each(|node| node.warmed_shards.clear());
+            for (table_id, placement) in changes {
+                let table = &mut self.tables[table_id.0 as usize - 1];
+                assert!(placement.shards.iter().all(|replicas| {
+                    self.nodes[replicas[0].0 as usize].state <= NodeState::Draining
+                }));
+                for &(shard_index, node_id) in &placement.warming_nodes {
+                    self.nodes[node_id.0 as usize].warmed_shards.insert((table_id, shard_index));
+                    copied_bytes += table.size_bytes / placement.shards.len() as u64;
+                }
+                table.placement = Arc::new(placement);
+            }
+        }
+        panic!("the placement does not converge");
+    }
+
+    /// The utilization and the load of each node.
+    fn measure_nodes(&self) -> Vec<(f64, f64)> {
+        let mut usage = vec![(0.0, 0.0); self.nodes.len()];
+        for table in &self.tables {
+            let shard_count = table.placement.shards.len() as f64;
+            for replicas in &table.placement.shards {
+                for index in replicas.iter().map(|id| id.0 as usize) {
+                    usage[index].0 += table.size_bytes as f64
+                        / shard_count
+                        / self.nodes[index].capacity_bytes as f64;
+                    usage[index].1 += table.fetches_per_s / shard_count / replicas.len() as f64;
+                }
+            }
+        }
+        usage
+    }
+
+    fn count_copies(&self) -> Vec<usize> {
+        self.tables
+            .iter()
+            .map(|table| table.placement.shards.iter().map(Vec::len).min().unwrap())
+            .collect()
+    }
+
+    fn assert_within_capacity(&self) {
+        let usage = self.measure_nodes();
+        assert!(usage.iter().all(|(utilization, _)| *utilization <= 1.0), "{usage:?}");
+    }
+}
+
+#[test]
+fn uneven_load_is_balanced_within_a_tenth_at_every_cluster_size() {
+    for node_count in [3, 4, 16, 64, 100] {
+        let fetches_per_s = 20_000.0 * node_count as f64;
+        let model = Model::new(node_count, 4.0, 2400, fetches_per_s);
+        let max_load = model.measure_nodes().iter().map(|(_, load)| *load).fold(0.0, f64::max);
+        assert!(max_load <= 1.1 * 20_000.0, "{node_count} nodes: {max_load}");
+        assert!(model.count_copies().iter().all(|count| *count >= 2));
+        model.assert_within_capacity();
+    }
+}
+
+#[test]
+fn only_hot_table_is_on_every_node_if_the_budget_allows() {
+    assert_eq!(Model::new(3, 8.0, 1, 50_000.0).count_copies(), [3]);
+    assert_eq!(Model::new(3, 8.0, 1, 100.0).count_copies(), [2]);
+}
+
+#[test]
+fn small_budget_gives_second_copies_to_the_hottest_bytes() {
+    let model = Model::new(3, 1.3, 2400, 6000.0);
+    let copy_counts = model.count_copies();
+    assert_eq!((copy_counts[0], copy_counts[2399]), (2, 1));
+    model.assert_within_capacity();
+}
+
+#[test]
+fn table_that_is_too_large_for_a_node_is_split() {
+    let model = Model::new(16, 3.0, 2, 1000.0);
+    assert!(model.tables[0].placement.shards.len() >= 8);
+    assert_eq!(model.count_copies(), [2, 2]);
+    model.assert_within_capacity();
+}
+
+#[test]
+fn unreachable_node_is_replaced_only_once_it_is_lost_and_only_within_the_budget() {
+    let mut model = Model::new(3, 2.4, 2400, 200_000.0);
+    model.nodes[0].state = NodeState::Unreachable;
+    assert_eq!(model.converge(), 0);
+
+    model.nodes[0].state = NodeState::Lost;
+    assert!(model.converge() > 0);
+    assert_eq!(model.measure_nodes()[0], (0.0, 0.0));
+    model.assert_within_capacity();
+}
+
+#[test]
+fn joining_or_draining_node_moves_about_its_own_share() {
+    let mut model = Model::new(16, 4.0, 2400, 320_000.0);
+    let share_bytes = 2 * 1000 * GIB / 16;
+    model.nodes.push(NodeInput { id: NodeId(16), ..model.nodes[0].clone() });
+    let copied_bytes = model.converge();
+    assert!(copied_bytes < 2 * share_bytes, "{copied_bytes} of {share_bytes}");
+    assert!(model.measure_nodes()[16].1 > 10_000.0);
+
+    model.nodes[3].state = NodeState::Draining;
+    let copied_bytes = model.converge();
+    assert!(copied_bytes < 2 * share_bytes, "{copied_bytes} of {share_bytes}");
+    assert_eq!(model.measure_nodes()[3], (0.0, 0.0));
+    assert!(model.count_copies().iter().all(|count| *count >= 2));
+}

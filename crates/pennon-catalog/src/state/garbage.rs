@@ -260,6 +260,16 @@ impl Garbage {
         after.size_bytes as i64 - before.size_bytes as i64
     }
 
+    /// Adds the objects that were removed at unknown versions between `state` and `successor`.
+    pub(super) fn record_gap(&mut self, state: &TableState, successor: &TableState) {
+        let kept_objects: BTreeSet<_> = list_objects(successor).collect();
+        for object in list_objects(state).filter(|object| !kept_objects.contains(object)) {
+            let (removed_version, removed_at_ms) = (successor.version, successor.timestamp_ms);
+            let origin = Origin::Version(Version(0));
+            self.pending.push_back(GarbageEntry { object, origin, removed_version, removed_at_ms });
+        }
+    }
+
     pub(super) fn add_exported_object(
         &mut self,
         object: StoredObject,

@@ -356,6 +356,7 @@ impl CatalogState {
         for table_update in &update.tables {
             if let Ok(table) = self.get_table_mut(table_update.table_id) {
                 table.archive.apply_update(table_update);
+                table.unarchived_excerpts.clear();
                 table_update
                     .garbage_batches
                     .iter()

@@ -48,12 +48,26 @@ impl CatalogState {
         registration: &Registration,
         retention_s: u64,
     ) -> Result<Arc<TableInfo>> {
-        let Registration { name, location, oldest_state, deltas, tags, properties } = registration;
+        let Registration { name, location, tagged_states, oldest_state, deltas, tags, properties } =
+            registration;
         self.check_location(location)?;
         ensure!(oldest_state.version >= Version::FIRST, InvalidInput, "the table has no version");
         let (table_id, clock_ms) = (TableId(self.next_table_id), self.floors.clock_ms);
         let state = TableState { table_id, ..oldest_state.clone() };
         let mut table = TableRecord::new(state, Retention::new(retention_s, clock_ms), clock_ms);
+        let successors = tagged_states.iter().skip(1).chain([oldest_state]);
+        for (state, successor) in tagged_states.iter().zip(successors) {
+            ensure!(
+                state.version < successor.version,
+                InvalidInput,
+                "the tagged versions are not ascending"
+            );
+            table.garbage.record_gap(state, successor);
+            table.pins.insert(state.version, Pin::from_state(state));
+            table
+                .unarchived_excerpts
+                .insert(state.version, TableState { table_id, ..state.clone() });
+        }
         for delta in deltas {
             let result = table.apply_delta(Arc::new(Delta { table_id, ..delta.clone() }));
             result.map_err(|cause| error!(InvalidInput, "the history is inconsistent: {cause}"))?;
@@ -64,6 +78,7 @@ impl CatalogState {
         for version in table.iter_named_versions(&info).collect::<Vec<_>>() {
             let pin = match table.history.get_delta(version) {
                 Some(delta) => Pin::from_delta(delta),
+                None if table.pins.contains_key(&version) => continue,
                 None if version == oldest_state.version => Pin::from_state(oldest_state),
                 None => {
                     return Err(error!(VersionNotFound, "a tag names missing version {version}"));

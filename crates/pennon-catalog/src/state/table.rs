@@ -105,6 +105,8 @@ pub(crate) struct TableRecord {
     pub archive: TableArchive,
     pub garbage: Garbage,
     pub pins: OrdMap<Version, Pin>,
+    /// The tagged versions from before a registered table's history, until they are archived.
+    pub unarchived_excerpts: OrdMap<Version, TableState>,
     pub export: Option<Export>,
     pub(super) leases: OrdMap<LeaseId, Lease>,
 }
@@ -119,6 +121,7 @@ impl TableRecord {
             archive: TableArchive::default(),
             garbage: Garbage::default(),
             pins: OrdMap::new(),
+            unarchived_excerpts: OrdMap::new(),
             export: None,
             leases: OrdMap::new(),
         }

@@ -16,11 +16,13 @@ pub enum LeaseKind {
     Compaction,
 }
 
-/// An existing Lance table. The catalog replaces the table ids in `oldest_state` and `deltas`.
+/// An existing Lance table. The catalog replaces the table ids in the states and deltas.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Registration {
     pub name: TableName,
     pub location: String,
+    /// The tagged versions that are older than `oldest_state`, in ascending order.
+    pub tagged_states: Vec<TableState>,
     pub oldest_state: TableState,
     /// The consecutive versions after `oldest_state`. Their retention starts at registration.
     pub deltas: Vec<Delta>,

@@ -1,0 +1,161 @@
+//! Sequencing, exactly-once, the feed and the read barrier.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use futures::future::join_all;
+use pennon_core::{ErrorKind, FileId, FileLocation, Version, error};
+use pennon_proto::catalog::Command;
+
+use crate::{
+    cluster::{Cluster, RecordingSink, wait_until},
+    writer::Writer,
+};
+
+#[tokio::test]
+async fn concurrent_commits_land_unless_they_write_the_same_key() {
+    let cluster = Cluster::start(3).await;
+    let writer = Writer::connect(&cluster).await;
+    let table = writer.create_table("t", None).await;
+
+    let requests = (0..400).map(|index| writer.build_key_append(&table, 1, index / 2));
+    let results = join_all(requests.map(|request| writer.client.commit(request))).await;
+
+    let mut versions = BTreeSet::new();
+    for pair in results.chunks(2) {
+        let ([Ok(winner), Err(error)] | [Err(error), Ok(winner)]) = pair else {
+            panic!("{pair:?}")
+        };
+        assert_eq!(error.conflict.as_ref().unwrap().winning_version, winner.version);
+        versions.insert(winner.version.0);
+    }
+    assert_eq!(versions, (2..202).collect());
+}
+
+#[tokio::test]
+async fn transaction_has_one_outcome() {
+    let cluster = Cluster::start(1).await;
+    let writer = Writer::connect(&cluster).await;
+    let (client, table) = (&writer.client, writer.create_table("t", None).await);
+    let rejection = error!(DuplicateKey, "key 2 exists");
+
+    let committed = writer.build_key_append(&table, 1, 1);
+    let results =
+        join_all([client.commit(committed.clone()), client.commit(committed.clone())]).await;
+    assert_eq!(results[0].as_ref().unwrap().version, Version(2));
+    assert_eq!(results[0], results[1]);
+
+    let rejected = writer.build_key_append(&table, 2, 2);
+    assert_eq!(
+        client.reject(rejected.transaction_id, table.id, rejection.clone()).await,
+        Err(rejection.clone())
+    );
+    assert_eq!(client.commit(rejected).await, Err(rejection.clone()));
+    assert_eq!(writer.get_head(&table).await.version, Version(2));
+
+    writer.execute(Command::DropTable { table_id: table.id }).await.unwrap();
+    assert_eq!(client.reject(committed.transaction_id, table.id, rejection).await, results[0]);
+}
+
+#[tokio::test]
+async fn forgotten_transaction_and_old_upload_never_land() {
+    let cluster = Cluster::start(1).await;
+    let writer = Writer::connect(&cluster).await;
+    let (client, table) = (&writer.client, writer.create_table("t", None).await);
+    let request = writer.build_key_append(&table, 1, 1);
+    client.commit(request.clone()).await.unwrap();
+    let old_shared_file = writer.new_file(writer.new_shared_location());
+    let mut old_standalone_file = writer.new_file(FileLocation::Standalone);
+    old_standalone_file.id = FileId::new(1, 1);
+
+    cluster.advance_clock(300);
+    wait_until("the floor", async || {
+        client.get_status().await.unwrap().backlog.transaction_count == 0
+    })
+    .await;
+
+    for file in [old_shared_file, old_standalone_file] {
+        let error =
+            client.commit(writer.build_append(&table, Version(2), 2, file)).await.unwrap_err();
+        assert_eq!(error.kind, ErrorKind::Expired, "{error}");
+    }
+    assert_eq!(client.commit(request).await.unwrap_err().kind, ErrorKind::OutcomeUnknown);
+    assert_eq!(writer.get_head(&table).await.version, Version(2));
+}
+
+#[tokio::test]
+async fn multi_table_commit_lands_entirely_or_not_at_all() {
+    let cluster = Cluster::start(1).await;
+    let writer = Writer::connect(&cluster).await;
+    let (first, second) =
+        (writer.create_table("a", None).await, writer.create_table("b", None).await);
+    let client = &writer.client;
+    client.commit(writer.build_key_append(&second, 1, 7)).await.unwrap();
+
+    for (other, expected_kind) in
+        [(&second, ErrorKind::Conflict), (&first, ErrorKind::InvalidInput)]
+    {
+        let requests =
+            vec![writer.build_key_append(&first, 1, 1), writer.build_key_append(other, 1, 7)];
+        assert_eq!(client.commit_atomically(requests).await.unwrap_err().kind, expected_kind);
+    }
+
+    let requests =
+        vec![writer.build_key_append(&first, 1, 1), writer.build_key_append(&second, 1, 8)];
+    let results = client.commit_atomically(requests.clone()).await.unwrap();
+    assert_eq!([results[0].version, results[1].version], [Version(2), Version(3)]);
+    assert_eq!(client.commit_atomically(requests).await.unwrap(), results);
+}
+
+#[tokio::test]
+async fn barrier_delivers_every_acknowledged_commit_across_leaders_and_restarts() {
+    let mut cluster = Cluster::start(3).await;
+    let writer = Writer::connect(&cluster).await;
+    let table = writer.create_table("t", None).await;
+    let sink = Arc::new(RecordingSink::default());
+    let reader = cluster.connect_client(None, sink.clone()).await;
+    reader.subscribe(table.id).await.unwrap();
+    let first_request = writer.build_key_append(&table, 1, 0);
+    let first_result = writer.client.commit(first_request.clone()).await;
+
+    for key in 1..90 {
+        if key == 30 {
+            cluster.kill_node(reader.get_status().await.unwrap().leader_id.unwrap());
+        } else if key == 60 {
+            cluster.restart_all_nodes().await;
+        }
+        let result = writer.client.commit(writer.build_key_append(&table, 1, key)).await.unwrap();
+        assert_eq!(result.version, Version(key + 2));
+        reader.pass_read_barrier().await.unwrap();
+        assert_eq!(sink.get_head(table.id).unwrap().version, result.version);
+    }
+    assert_eq!(writer.client.commit(first_request).await, first_result);
+
+    writer.execute(Command::DropTable { table_id: table.id }).await.unwrap();
+    reader.pass_read_barrier().await.unwrap();
+    assert_eq!(sink.get_head(table.id), None);
+    assert!(reader.get_metadata().tables.is_empty());
+    assert_eq!(reader.subscribe(table.id).await.unwrap_err().kind, ErrorKind::TableNotFound);
+}
+
+#[tokio::test]
+async fn subscription_during_commits_misses_no_version() {
+    let cluster = Cluster::start(1).await;
+    let writer = Writer::connect(&cluster).await;
+    let table = writer.create_table("t", None).await;
+    let sink = Arc::new(RecordingSink::default());
+    let reader = cluster.connect_client(None, sink.clone()).await;
+
+    for round in 0..50 {
+        let commits = (0..10).map(|index| {
+            writer.client.commit(writer.build_key_append(&table, 1, round * 10 + index))
+        });
+        reader.unsubscribe(table.id);
+        let (_, subscriptions) = tokio::join!(
+            join_all(commits),
+            join_all([reader.subscribe(table.id), reader.subscribe(table.id)])
+        );
+        assert_eq!(subscriptions, [Ok(()), Ok(())]);
+        reader.pass_read_barrier().await.unwrap();
+        assert_eq!(sink.get_head(table.id), Some(writer.get_head(&table).await));
+    }
+}

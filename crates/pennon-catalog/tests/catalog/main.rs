@@ -1,0 +1,9 @@
+//! The catalog and its client over TCP, with real disks and a store in memory.
+
+mod cleanup;
+mod cluster;
+mod commands;
+mod commits;
+mod history;
+mod nodes;
+mod writer;
