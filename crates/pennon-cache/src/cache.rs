@@ -18,7 +18,7 @@ use crate::ram::{EntryId, RamTier};
 use crate::{Admission, CacheConfig, CacheStatistics, Extent, ExtentKey, Lookup};
 
 const MAX_MEMORY_BYTES: u64 = 1 << 44;
-/// How often the disk index's growth is taken from the RAM tier, and metrics are published.
+/// How often the disk index's growth is taken from the RAM tier.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 /// Bounds the buffers of one `read_records` call, and its share of the disk's queue.
 const MAX_PARALLEL_READ_COUNT: usize = 256;
@@ -70,14 +70,7 @@ impl PageCache {
         cache.update_memory_limit();
         let weak_cache = Arc::downgrade(&cache);
         tokio::spawn(async move {
-            while weak_cache
-                .upgrade()
-                .map(|cache| {
-                    cache.update_memory_limit();
-                    cache.get_statistics().publish_metrics();
-                })
-                .is_some()
-            {
+            while weak_cache.upgrade().map(|cache| cache.update_memory_limit()).is_some() {
                 tokio::time::sleep(REFRESH_INTERVAL).await;
             }
         });
@@ -99,6 +92,16 @@ impl PageCache {
 
     /// Reads records from either tier, in parallel. `None` is a miss, or a damaged page.
     pub async fn read_records(&self, requests: &[(ExtentKey, u32)]) -> Vec<Option<Bytes>> {
+        self.read_admitted_records(requests, Admission::Normal).await
+    }
+
+    /// As [`Self::read_records`]. With `Admission::Scan`, records that are read from the disk are
+    /// not copied into RAM and do not count as hits there: use it for maintenance.
+    pub async fn read_admitted_records(
+        &self,
+        requests: &[(ExtentKey, u32)],
+        admission: Admission,
+    ) -> Vec<Option<Bytes>> {
         let mut records = vec![None; requests.len()];
         self.ram.get_records(requests, |position, record| records[position] = record);
         if let Some(disk) = &self.disk {
@@ -106,7 +109,8 @@ impl PageCache {
                 .chunks(MAX_PARALLEL_READ_COUNT)
                 .zip(records.chunks_mut(MAX_PARALLEL_READ_COUNT))
             {
-                self.read_missing_records(disk, requests, records).await;
+                self.read_missing_records(disk, requests, records, admission == Admission::Normal)
+                    .await;
             }
         }
         records
@@ -216,12 +220,13 @@ impl PageCache {
         }
     }
 
-    /// Reads consecutive records with one request, and copies each record into the RAM tier.
+    /// Reads consecutive records with one request, and copies each hit into the RAM tier.
     async fn read_missing_records(
         &self,
         disk: &DiskTier,
         requests: &[(ExtentKey, u32)],
         records: &mut [Option<Bytes>],
+        is_hit: bool,
     ) {
         let mut positions: Vec<usize> =
             (0..requests.len()).filter(|position| records[*position].is_none()).collect();
@@ -236,7 +241,7 @@ impl PageCache {
         };
         let runs: Vec<RecordRun> = positions.chunk_by(is_adjacent).map(describe_run).collect();
         for (positions, extent) in
-            positions.chunk_by(is_adjacent).zip(disk.read_runs(&runs, true).await)
+            positions.chunk_by(is_adjacent).zip(disk.read_runs(&runs, is_hit).await)
         {
             let (Some(extent), (key, first_index)) = (extent, requests[positions[0]]) else {
                 continue;
@@ -246,7 +251,7 @@ impl PageCache {
             } else {
                 Queue::Scan
             };
-            for (index, record) in (first_index..).zip(extent.iter_records()) {
+            for (index, record) in (first_index..).zip(extent.iter_records()).filter(|_| is_hit) {
                 self.ram.insert_entry(
                     EntryId::for_record(key, index),
                     &[0, record.len() as u32],

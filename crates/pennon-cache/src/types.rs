@@ -72,30 +72,3 @@ pub struct CacheStatistics {
     /// Loaders that `get_or_load` ran.
     pub load_count: u64,
 }
-
-impl CacheStatistics {
-    pub(crate) fn publish_metrics(&self) {
-        for (name, value) in [
-            ("pennon_cache_memory_live_bytes", self.memory_live_bytes),
-            ("pennon_cache_memory_used_bytes", self.memory_used_bytes),
-            ("pennon_cache_memory_capacity_bytes", self.memory_capacity_bytes),
-            ("pennon_cache_disk_live_bytes", self.disk_live_bytes),
-            ("pennon_cache_disk_capacity_bytes", self.disk_capacity_bytes),
-            ("pennon_cache_disk_index_bytes", self.disk_index_bytes),
-        ] {
-            metrics::gauge!(name).set(value as f64);
-        }
-        for (name, value) in [
-            ("pennon_cache_memory_evictions_total", self.memory_eviction_count),
-            ("pennon_cache_disk_evictions_total", self.disk_eviction_count),
-            ("pennon_cache_disk_records_total", self.disk_record_count),
-            ("pennon_cache_disk_reads_total", self.disk_read_count),
-            ("pennon_cache_disk_written_bytes_total", self.disk_written_bytes),
-            ("pennon_cache_disk_errors_total", self.disk_error_count),
-            ("pennon_cache_disk_skipped_writes_total", self.disk_skipped_write_count),
-            ("pennon_cache_loads_total", self.load_count),
-        ] {
-            metrics::counter!(name).absolute(value);
-        }
-    }
-}

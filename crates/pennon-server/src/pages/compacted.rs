@@ -101,7 +101,7 @@ impl PageMover<'_> {
             index.is_covering(version, false).then(|| live_offsets.map(locate_row).collect())?
         };
         let Some(addresses): Option<Vec<_>> = self.index.read(locate_rows).await else { return };
-        let rows = cache.read_records(&addresses).await;
+        let rows = cache.read_admitted_records(&addresses, Admission::Scan).await;
         if rows.iter().all(Option::is_some) {
             // No version reads a row that was deleted before its fragment was committed.
             let mut rows = rows.into_iter();
@@ -137,7 +137,9 @@ impl PageMover<'_> {
                 .await;
             let addresses: Vec<_> =
                 offsets.iter().map(|&offset| pages.layout.get_record_address(offset)).collect();
-            for (&offset, row) in offsets.iter().zip(cache.read_records(&addresses).await) {
+            for (&offset, row) in
+                offsets.iter().zip(cache.read_admitted_records(&addresses, Admission::Scan).await)
+            {
                 if let Some(row) = row {
                     let extent = Extent::new(row.clone(), vec![0, row.len() as u32]);
                     cache.insert(retained_layout.get_extent_key(offset), extent, Admission::Normal);

@@ -133,7 +133,7 @@ impl Node {
         options: LoadOptions,
     ) -> Result<Vec<Bytes>> {
         let addresses: Vec<_> = references.iter().map(|reference| reference.address).collect();
-        let mut rows = self.cache.read_records(&addresses).await;
+        let mut rows = self.cache.read_admitted_records(&addresses, options.admission).await;
         self.load_missing_rows(source, references, &mut rows, options).await?;
         Ok(rows.into_iter().flatten().collect())
     }
