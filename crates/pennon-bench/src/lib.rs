@@ -10,6 +10,7 @@ mod clock;
 mod comparison;
 mod deployment;
 mod generator;
+pub mod history;
 mod latency;
 mod overload;
 mod peers;
@@ -41,6 +42,8 @@ pub enum BenchCommand {
     Run(RunArguments),
     /// Finds the highest rate at which a workload passes
     Capacity(capacity::CapacityArguments),
+    /// Records what clients send and get while nodes fail, and checks each promise
+    History(history::HistoryArguments),
     /// Compares fetches with Valkey's MGET and with a bare gather-and-send server
     Peers(comparison::ComparisonArguments),
     /// Offers twice the capacity, and measures the answered rate and the recovery
@@ -130,6 +133,7 @@ async fn execute_command(command: BenchCommand) -> Result<Verdict> {
             Verdict::save_json(arguments.workload.json.as_deref(), &report, has_passed)
         }
         BenchCommand::Capacity(arguments) => capacity::find_capacity(&arguments).await,
+        BenchCommand::History(arguments) => history::check_history(&arguments).await,
         BenchCommand::Peers(arguments) => comparison::compare_servers(&arguments).await,
         BenchCommand::Overload(arguments) => overload::measure_overload(&arguments).await,
         BenchCommand::Worker(arguments) => {

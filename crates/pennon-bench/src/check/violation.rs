@@ -30,6 +30,8 @@ pub enum Rule {
     LostCommit,
     /// A latest answer without a commit acknowledged before the fetch was sent.
     NonLinearizableLatest,
+    /// Two live rows with one key, a wrong row id, or a wrong rejection for a duplicate key.
+    KeyNotUnique,
     /// A version that retention, a tag or a lease keeps cannot be read.
     RetainedVersionUnreadable,
     /// A valid request got an error that says not to retry it.

@@ -44,6 +44,8 @@ pub struct ClusterArguments {
 
 /// What the bench derives for a cluster. [`ClusterArguments`] override it.
 pub struct LocalSettings {
+    /// The `pennon` binary, if it is not this process's executable.
+    pub binary: Option<PathBuf>,
     pub cache_node_count: usize,
     /// Totals over the cache nodes.
     pub memory_bytes: u64,
@@ -76,6 +78,7 @@ impl LocalDeployment {
             uses_tls: arguments.tls,
             ..ClusterOptions::new(directory.path())?
         };
+        options.binary = settings.binary.unwrap_or(options.binary);
         // The nodes share the machine, so none gets a thread for every core.
         let core_count = get_core_count();
         options.cache_overrides.set("worker_threads", (core_count / cache_node_count).max(2))?;
@@ -121,6 +124,12 @@ impl LocalDeployment {
         self.network.lock().set_partition(node_ids);
     }
 
+    pub fn get_data_dir(&self, node_id: NodeId) -> Result<PathBuf> {
+        let node = self.cluster.get_nodes().into_iter().find(|node| node.id == node_id);
+        Ok(node.with_context(|| format!("node {node_id} does not exist"))?.data_dir)
+    }
+
+    /// Kills a node and deletes its disk.
     pub async fn destroy_node(&self, node_id: NodeId) -> Result<()> {
         self.cluster.kill_node(node_id).await?;
         self.cluster.wipe_node(node_id).await

@@ -41,6 +41,7 @@ pub fn derive_local_settings(workload: &Workload, catalog_node_count: usize) -> 
     let reserved_bytes = (catalog_node_count as f64 * catalog_bytes + EXECUTABLE_BYTES) as u64;
     let (budget_bytes, store) = (workload.get_ram_budget_bytes(), &workload.store);
     LocalSettings {
+        binary: None,
         cache_node_count: count_servers(workload),
         memory_bytes: budget_bytes - reserved_bytes.min(budget_bytes / 2),
         // The file system needs some blocks of its own.

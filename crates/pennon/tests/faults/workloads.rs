@@ -1,0 +1,100 @@
+//! `pennon bench run` end to end.
+
+use std::{fs, path::Path, process::Output};
+
+use anyhow::Result;
+use serde_json::Value;
+use tokio::process::Command;
+
+use crate::scenario::{BINARY, reserve_cores};
+
+const SMOKE_WORKLOAD: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads/smoke.toml");
+
+async fn run_bench(directory: &Path, arguments: &[&str]) -> Result<Output> {
+    let _permit = reserve_cores().await;
+    let mut command = Command::new(BINARY);
+    command.args(["bench", "run", SMOKE_WORKLOAD, "--json", "report.json", "--data-dir", "data"]);
+    Ok(command.args(arguments).current_dir(directory).output().await?)
+}
+
+fn read_report(directory: &Path, output: &Output) -> Result<Value> {
+    let [stdout, stderr] =
+        [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
+    assert!(output.status.success(), "{stdout}\n{stderr}");
+    Ok(serde_json::from_slice(&fs::read(directory.join("report.json"))?)?)
+}
+
+#[tokio::test]
+async fn workload_with_every_action_has_no_violation() -> Result<()> {
+    let events = [
+        "at_s=0, duration_s=3, action='scan', value=2000",
+        "at_s=0, duration_s=2, action='store_latency', value=2",
+        "at_s=1, duration_s=2, action='store_errors', value=0.2",
+        "at_s=1, duration_s=3, action='kill_cache'",
+        "at_s=2, duration_s=3, action='isolate_leader'",
+        "at_s=3, duration_s=1, action='read_rate', value=2",
+        "at_s=4, action='write_rate', value=2",
+        "at_s=5, action='shift_tables', value=3",
+        "at_s=7, duration_s=2, action='pause_leader'",
+        "at_s=11, action='wipe_cache'",
+        "at_s=13, action='kill_leader'",
+    ];
+    let events = format!("event=[{{{}}}]", events.join("}, {"));
+    let directory = tempfile::tempdir()?;
+    let arguments = [
+        "--set",
+        &events,
+        "--set=duration_s=16",
+        "--workers=2",
+        "--html=report.html",
+        "--correctness-only",
+    ];
+    let report = read_report(directory.path(), &run_bench(directory.path(), &arguments).await?)?;
+
+    assert_eq!(report["violation_count"], 0);
+    assert_eq!(report["commits"]["given_up_count"], 0);
+    assert!(report["commits"]["election_count"].as_u64() > Some(0));
+    assert!(report["commits"]["audited_row_count"].as_u64() > Some(0));
+    assert!(report["fetches_per_s"].as_f64() > Some(0.0));
+    assert!(fs::read_to_string(directory.path().join("report.html"))?.contains("IsolateLeader"));
+    assert_eq!(fs::read_dir(directory.path().join("data"))?.count(), 0);
+    Ok(())
+}
+
+#[tokio::test]
+async fn bare_server_and_take_return_the_generated_rows() -> Result<()> {
+    for mode in ["--peer=bare", "--take"] {
+        let directory = tempfile::tempdir()?;
+        let overrides = [
+            "--set=write.rate=0",
+            "--set=read.columns=all",
+            "--set=warmup_s=0",
+            "--set=duration_s=1",
+        ];
+        let arguments = [&overrides[..], &[mode, "--saturate=1", "--correctness-only"]].concat();
+        let report =
+            read_report(directory.path(), &run_bench(directory.path(), &arguments).await?)?;
+        assert!(report["fetches"]["rows_per_s"].as_f64() > Some(0.0), "{mode}");
+        assert_eq!(report["fetches"]["absent_row_share"], 0.0, "{mode}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn missed_limit_and_unknown_key_fail_the_command() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let output =
+        run_bench(directory.path(), &["--set=duration_s=1", "--set=pass.commit_p99_ms=1"]).await?;
+    let summary = String::from_utf8(output.stdout)?.lines().last().unwrap_or_default().to_owned();
+    assert!(
+        !output.status.success() && summary.starts_with("FAIL") && summary.contains("commit p99"),
+        "{summary}"
+    );
+
+    let output = run_bench(directory.path(), &["--set=read.speed=1"]).await?;
+    assert!(
+        !output.status.success()
+            && String::from_utf8(output.stderr)?.contains("unknown field `speed`")
+    );
+    Ok(())
+}
