@@ -1,0 +1,264 @@
+//! Commit latency and cost. Each commit upserts the four rows of its table's oldest fragment, so the
+//! number of fragments stays constant while history and garbage accumulate.
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use hdrhistogram::Histogram;
+use parking_lot::Mutex;
+use pennon_catalog::CatalogConfig;
+use pennon_catalog_client::CatalogClient;
+use pennon_core::{
+    CommitRequest, DataFile, DeletedRow, FileId, FileLocation, FragmentId, Intent, KeyList,
+    NewFragment, NodeId, RowAddress, RowId, SharedObjectId, TableDefinition, TableId, TableName,
+    Version, WriteIntent,
+};
+use pennon_proto::catalog::Command;
+use tokio::{
+    task::JoinSet,
+    time::{Instant, sleep_until},
+};
+
+use crate::voters::Voters;
+
+const ROWS_PER_COMMIT: u32 = 4;
+const WARMUP: Duration = Duration::from_secs(3);
+const FIRST_CACHE_NODE_ID: u64 = 100;
+
+#[derive(clap::Args, Clone, Copy)]
+pub struct Options {
+    #[arg(long, default_value_t = 5)]
+    voter_count: u64,
+    #[arg(long, default_value_t = 20)]
+    cache_node_count: u64,
+    #[arg(long, default_value_t = 24_000)]
+    table_count: usize,
+    /// In each table.
+    #[arg(long, default_value_t = 20)]
+    fragment_count: u32,
+    #[arg(long, default_value_t = 40_000.0)]
+    commits_per_s: f64,
+    /// The `latest` fetches of all cache nodes, each of which waits for a read barrier.
+    #[arg(long, default_value_t = 0.0)]
+    barriers_per_s: f64,
+    #[arg(long, default_value_t = 30)]
+    duration_s: u64,
+}
+
+struct Table {
+    id: TableId,
+    /// The newest acknowledged version, and each idle fragment with its first row id.
+    state: Mutex<(Version, VecDeque<(FragmentId, u64)>)>,
+    initial_fragment_count: u32,
+}
+
+pub fn build_definition() -> Arc<TableDefinition> {
+    let (lance_manifest, primary_key) = (Bytes::from_static(&[0; 200]), Some("id".into()));
+    Arc::new(TableDefinition {
+        lance_manifest,
+        schema_hash: 0,
+        primary_key,
+        has_stable_row_ids: true,
+    })
+}
+
+pub fn build_files(timestamp_ms: u64) -> Vec<DataFile> {
+    let location = FileLocation::Shared {
+        object_id: SharedObjectId::new(timestamp_ms, rand::random()),
+        offset: 50_000,
+    };
+    let id = FileId::new(timestamp_ms, rand::random());
+    vec![DataFile {
+        id,
+        location,
+        size_bytes: 17_000,
+        lance_metadata: Bytes::from_static(&[1; 16]),
+    }]
+}
+
+/// A row's key is its row id.
+fn build_write(timestamp_ms: u64, first_row_id: u64, fragment_count: u32) -> WriteIntent {
+    let mut written_keys = KeyList::default();
+    (first_row_id..)
+        .take((fragment_count * ROWS_PER_COMMIT) as usize)
+        .for_each(|key| written_keys.push_integer(key));
+    let build_fragment =
+        |_| NewFragment { files: build_files(timestamp_ms), row_count: ROWS_PER_COMMIT };
+    WriteIntent {
+        fragments: (0..fragment_count).map(build_fragment).collect(),
+        written_keys,
+        ..WriteIntent::default()
+    }
+}
+
+async fn create_table(client: &CatalogClient, index: usize, fragment_count: u32) -> Result<Table> {
+    let name = TableName { namespace: Vec::new(), name: format!("table-{index}") };
+    let command = Command::DeclareTable { name, retention_s: None, properties: Default::default() };
+    let id = client.execute(command).await?.into_table()?.id;
+    let transaction_id = client.new_transaction_id();
+    let write = build_write(transaction_id.get_timestamp_ms(), 0, fragment_count);
+    let intent = Intent::Create { definition: build_definition(), write };
+    client.commit(CommitRequest { transaction_id, table_id: id, intent }).await?;
+    let fragments = (0..fragment_count).map(|id| (FragmentId(id), u64::from(id * ROWS_PER_COMMIT)));
+    Ok(Table {
+        id,
+        state: Mutex::new((Version::FIRST, fragments.collect())),
+        initial_fragment_count: fragment_count,
+    })
+}
+
+async fn replace_oldest_fragment(client: &CatalogClient, table: &Table) -> Result<()> {
+    let (version, (fragment_id, first_row_id)) = {
+        let mut state = table.state.lock();
+        (state.0, state.1.pop_front().context("every fragment of a table has a commit in flight")?)
+    };
+    let build_row = |offset| {
+        (
+            offset,
+            DeletedRow {
+                row_id: RowId(first_row_id + u64::from(offset)),
+                address: RowAddress { fragment_id, offset },
+            },
+        )
+    };
+    let transaction_id = client.new_transaction_id();
+    let write = WriteIntent {
+        base_version: version,
+        resolved_version: version,
+        replaced_rows: (0..ROWS_PER_COMMIT).map(build_row).collect(),
+        ..build_write(transaction_id.get_timestamp_ms(), first_row_id, 1)
+    };
+    let result = client
+        .commit(CommitRequest { transaction_id, table_id: table.id, intent: Intent::Write(write) })
+        .await?;
+    ensure!(
+        result.row_ids.get_row_id(0) == Some(RowId(first_row_id)),
+        "a replaced row changed its id"
+    );
+    let mut state = table.state.lock();
+    state.0 = state.0.max(result.version);
+    state.1.push_back((
+        FragmentId(table.initial_fragment_count + result.version.0 as u32 - 2),
+        first_row_id,
+    ));
+    Ok(())
+}
+
+/// Starts operations at Poisson times. Returns their latencies in microseconds from the scheduled
+/// time, and their number with the warm-up's.
+async fn generate_load<F: Future<Output = Result<()>> + Send + 'static>(
+    rate_per_s: f64,
+    period: std::ops::Range<Instant>,
+    start_operation: impl Fn() -> F,
+) -> Result<(Histogram<u64>, u64)> {
+    let (mut latencies, mut operation_count) = (Histogram::new(3)?, 0);
+    let mut tasks = JoinSet::new();
+    let mut scheduled_at = Instant::now();
+    let mut is_running = rate_per_s > 0.0;
+    while is_running || !tasks.is_empty() {
+        if is_running {
+            if scheduled_at > Instant::now() {
+                sleep_until(scheduled_at).await;
+            }
+            let operation = start_operation();
+            tasks.spawn(
+                async move { operation.await.map(|()| (scheduled_at, scheduled_at.elapsed())) },
+            );
+            scheduled_at +=
+                Duration::from_secs_f64(-(1.0 - rand::random::<f64>()).ln() / rate_per_s);
+            is_running = scheduled_at < period.end;
+        }
+        while let Some(result) =
+            if is_running { tasks.try_join_next() } else { tasks.join_next().await }
+        {
+            let (scheduled_at, latency) = result??;
+            operation_count += 1;
+            if period.contains(&scheduled_at) {
+                latencies.record(latency.as_micros() as u64)?;
+            }
+        }
+    }
+    Ok((latencies, operation_count))
+}
+
+/// Prints the latencies, and returns the number of operations.
+async fn report_load(
+    name: &str,
+    tasks: JoinSet<Result<(Histogram<u64>, u64)>>,
+    duration_s: u64,
+) -> Result<u64> {
+    let (mut total, mut total_count) = (Histogram::<u64>::new(3)?, 0);
+    for result in tasks.join_all().await {
+        let (latencies, operation_count) = result?;
+        total.add(latencies)?;
+        total_count += operation_count;
+    }
+    let [p50, p99, p999, max] =
+        [0.5, 0.99, 0.999, 1.0].map(|quantile| total.value_at_quantile(quantile) as f64 / 1e3);
+    println!(
+        "{} {name}/s: p50 {p50:.1} ms, p99 {p99:.1} ms, p99.9 {p999:.1} ms, max {max:.1} ms",
+        total.len() / duration_s
+    );
+    Ok(total_count)
+}
+
+pub async fn run(options: Options) -> Result<()> {
+    let voters = Voters::start(options.voter_count, CatalogConfig::default()).await?;
+    let administrator = voters.connect_client(None).await?;
+    let creations = stream::iter(0..options.table_count)
+        .map(|index| create_table(&administrator, index, options.fragment_count));
+    let tables: Arc<Vec<Table>> = Arc::new(creations.buffered(256).try_collect().await?);
+    let node_ids = (FIRST_CACHE_NODE_ID..).take(options.cache_node_count as usize);
+    let clients = try_join_all(node_ids.map(|id| voters.connect_client(Some(NodeId(id))))).await?;
+    let subscriptions = tables.iter().enumerate().flat_map(|(index, table)| {
+        [index, index + 1].map(|index| clients[index % clients.len()].subscribe(table.id))
+    });
+    stream::iter(subscriptions).buffered(256).try_collect::<()>().await?;
+
+    let start = Instant::now() + WARMUP;
+    let period = start..start + Duration::from_secs(options.duration_s);
+    let (mut commit_tasks, mut barrier_tasks) = (JoinSet::new(), JoinSet::new());
+    let client_count = clients.len() as f64;
+    for client in clients.iter().cloned() {
+        let (tables, reader) = (tables.clone(), client.clone());
+        commit_tasks.spawn(generate_load(
+            options.commits_per_s / client_count,
+            period.clone(),
+            move || {
+                let (client, tables) = (client.clone(), tables.clone());
+                async move {
+                    replace_oldest_fragment(&client, &tables[rand::random_range(0..tables.len())])
+                        .await
+                }
+            },
+        ));
+        barrier_tasks.spawn(generate_load(
+            options.barriers_per_s / client_count,
+            period.clone(),
+            move || {
+                let reader = reader.clone();
+                async move { Ok(reader.pass_read_barrier().await?) }
+            },
+        ));
+    }
+    let status = administrator.get_status().await?;
+    let leader_id = status.leader_id.context("no leader")?;
+    sleep_until(period.start).await;
+    let initial_cpu_s = voters.read_cpu_seconds(leader_id)?;
+    let commit_count = report_load("commits", commit_tasks, options.duration_s).await?;
+    let leader_cores = (voters.read_cpu_seconds(leader_id)? - initial_cpu_s)
+        / period.start.elapsed().as_secs_f64();
+    report_load("barriers", barrier_tasks, options.duration_s).await?;
+
+    let version_count: u64 = tables.iter().map(|table| table.state.lock().0.0 - 1).sum();
+    ensure!(version_count == commit_count, "{commit_count} commits made {version_count} versions");
+    println!(
+        "leader: {leader_cores:.2} cores, {:.1} us of CPU a commit, peak memory {:.2} GB, {} elections",
+        leader_cores * 1e6 / options.commits_per_s,
+        voters.read_peak_memory_gb(leader_id)?,
+        administrator.get_status().await?.term - status.term,
+    );
+    Ok(())
+}
