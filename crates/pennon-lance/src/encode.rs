@@ -20,11 +20,13 @@ use lance_file::{
 use lance_io::{object_writer::WriteResult, traits::Writer};
 use lance_table::format::{Manifest, pb};
 use parking_lot::Mutex;
-use pennon_core::{Result, ensure};
+use pennon_core::{Fragment, Result, TableDefinition, ensure};
 use prost::Message;
 use tokio::io::AsyncWrite;
 
-use crate::{TableSchema, definition::convert_to_stored_types, error::Context};
+use crate::{
+    TableSchema, definition::convert_to_stored_types, error::Context, lineage::SpilledLineage,
+};
 
 /// What all the files that Pennon writes for one schema have in common.
 #[derive(Debug)]
@@ -81,11 +83,34 @@ pub struct FileEncoder {
     writer: FileWriter,
     layout: Arc<FileLayout>,
     output: SharedBuffer,
+    spilled_lineage: Option<SpilledLineage>,
 }
 
 impl FileEncoder {
     pub fn new(schema: &TableSchema) -> Result<Self> {
-        let layout = schema.file_layout.clone();
+        Self::from_layout(schema.file_layout.clone(), None)
+    }
+
+    /// An encoder for the one file of `fragment`, whose lineage is already known. A long lineage
+    /// goes into the file instead of into manifests, and `fragment.lance_metadata` then says so.
+    pub fn for_fragment(
+        schema: &TableSchema,
+        definition: &TableDefinition,
+        fragment: &mut Fragment,
+    ) -> Result<Self> {
+        let Some(lineage) = SpilledLineage::spill_if_long(definition, fragment)? else {
+            return Self::new(schema);
+        };
+        let mut file_schema = schema.file_layout.schema.clone();
+        file_schema.fields.extend(SpilledLineage::build_fields()?);
+        let layout = FileLayout::from_schema(schema.file_layout.version, file_schema);
+        Self::from_layout(Arc::new(layout), Some(lineage))
+    }
+
+    fn from_layout(
+        layout: Arc<FileLayout>,
+        spilled_lineage: Option<SpilledLineage>,
+    ) -> Result<Self> {
         ensure!(
             layout.version != ConcreteFileVersion::V1,
             Unsupported,
@@ -97,7 +122,7 @@ impl FileEncoder {
         let options = FileWriterOptions { keep_original_array: Some(true), ..Default::default() };
         let writer = create_writer(layout.version, sink, layout.schema.clone(), options)
             .or_invalid("Lance cannot store the schema")?;
-        Ok(Self { writer, layout, output })
+        Ok(Self { writer, layout, output, spilled_lineage })
     }
 
     /// Returns the chunks that are complete, possibly none.
@@ -114,7 +139,10 @@ impl FileEncoder {
     }
 
     async fn encode_batch(&mut self, batch: &RecordBatch) -> Result<()> {
-        let batch = convert_to_stored_types(batch)?;
+        let mut batch = convert_to_stored_types(batch)?;
+        if let Some(lineage) = &mut self.spilled_lineage {
+            batch = lineage.append_columns(&batch)?;
+        }
         self.writer.write_batch(&batch).await.or_invalid("cannot encode the rows")
     }
 

@@ -7,6 +7,7 @@ mod error;
 mod flags;
 mod fragment;
 mod index;
+mod lineage;
 mod manifest;
 mod names;
 mod read;

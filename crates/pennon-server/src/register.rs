@@ -1,6 +1,10 @@
 //! Adopting an existing Lance table in place, and leaving one.
 
-use std::{collections::BTreeMap, ops::Range, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    sync::Arc,
+};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -19,8 +23,10 @@ use crate::{
     export::{Directory, export_final_version},
 };
 
-/// Older versions stay in the bucket, but Pennon neither serves nor protects them.
+/// Older untagged versions stay in the bucket, but Pennon neither serves nor protects them.
 const MAX_VERSION_COUNT: usize = 1000;
+/// A second limit on those versions, because a registration is one entry of the catalog's log.
+const MAX_HISTORY_BYTES: usize = 32 << 20;
 const READ_CONCURRENCY: usize = 16;
 /// Each commit that lands during a deregistration makes it start again.
 const MAX_DEREGISTRATION_ATTEMPT_COUNT: usize = 3;
@@ -52,16 +58,15 @@ async fn read_registration(
     let (store, location) = (&source.node.store, &source.location);
     let directory = Directory::list(store, location, Priority::Demand).await?;
     let tags = directory.read_tags(store).await?;
-    let versions = select_versions(&directory.manifest_keys, &tags).map_err(|cause| {
-        Error::new(cause.kind, format!("cannot register {location:?}: {cause}"))
-    })?;
-    let reads = versions.map(Version).map(|version| {
+    let versions = select_versions(&directory.manifest_keys, &tags);
+    ensure!(!versions.is_empty(), TableNotFound, "{location:?} has no manifest in _versions/");
+    let reads = versions.into_iter().map(|version| {
         let (store, key) = (store.clone(), directory.manifest_keys[&version].clone());
         async move { store.get(&key, Priority::Demand).await.map(|file| (version, file)) }
     });
     let mut files = stream::iter(reads.collect::<Vec<_>>()).buffered(READ_CONCURRENCY);
     let mut translator = HistoryTranslator::new(source.clone());
-    let (mut oldest_state, mut deltas) = (None, Vec::new());
+    let mut states = Vec::new();
     while let Some((version, file)) = files.try_next().await? {
         let delta = translator.translate_next(version, &file).await.map_err(|cause| {
             Error::new(
@@ -69,47 +74,35 @@ async fn read_registration(
                 format!("cannot register version {version} of {location:?}: {cause}"),
             )
         })?;
-        match oldest_state {
-            None => oldest_state = Some(translator.get_state().clone()),
-            Some(_) => deltas.push(delta),
-        }
+        states.push((translator.get_state().clone(), delta));
     }
     // Lance declares primary keys but does not enforce them.
     check_unique_keys(translator.get_state(), source.clone()).await?;
-    let oldest_state = oldest_state.expect("at least one version was selected");
-    Ok(Registration {
-        name,
-        location: location.clone(),
-        tagged_states: Vec::new(),
-        oldest_state,
-        deltas,
-        tags,
-        properties,
-    })
+
+    let mut history_bytes = 0;
+    let oldest_index = (1..states.len()).rfind(|&index| {
+        let ((parent, _), (_, delta)) = (&states[index - 1], &states[index]);
+        history_bytes += postcard::experimental::serialized_size(delta).unwrap_or_default();
+        !parent.is_parent_of(delta) || history_bytes > MAX_HISTORY_BYTES
+    });
+    let deltas = states.drain(oldest_index.unwrap_or(0) + 1..).map(|(_, delta)| delta).collect();
+    let (oldest_state, _) = states.pop().expect("at least one version was selected");
+    let is_tagged = |state: &TableState| tags.values().any(|version| *version == state.version);
+    let tagged_states = states.into_iter().map(|(state, _)| state).filter(is_tagged).collect();
+    let location = location.clone();
+    Ok(Registration { name, location, tagged_states, oldest_state, deltas, tags, properties })
 }
 
-/// The newest consecutive versions. They go back to the oldest tag, whose files cleanup would
-/// otherwise delete.
+/// The newest consecutive versions, and the tagged ones.
 fn select_versions(
     manifest_keys: &BTreeMap<Version, String>,
     tags: &BTreeMap<String, Version>,
-) -> Result<Range<u64>> {
-    let (&Version(head), _) = manifest_keys
-        .last_key_value()
-        .ok_or_else(|| error!(TableNotFound, "it has no manifest in _versions/"))?;
-    let is_present = |version: &u64| manifest_keys.contains_key(&Version(*version));
-    let consecutive_versions = (1..=head).rev().take_while(is_present);
-    let mut first = consecutive_versions.clone().take(MAX_VERSION_COUNT).last().unwrap_or(head);
-    let oldest = consecutive_versions.last().unwrap_or(head);
-    for (tag, &Version(version)) in tags {
-        ensure!(
-            (oldest..=head).contains(&version),
-            Unsupported,
-            "tag {tag:?} names version {version}, but only versions {oldest} to {head} are consecutive; delete the tag first"
-        );
-        first = first.min(version);
-    }
-    Ok(first..head.saturating_add(1))
+) -> BTreeSet<Version> {
+    let is_present = |version: &Version| manifest_keys.contains_key(version);
+    let head = manifest_keys.last_key_value().map_or(0, |(version, _)| version.0);
+    let newest_versions =
+        (1..=head).rev().map(Version).take_while(is_present).take(MAX_VERSION_COUNT);
+    newest_versions.chain(tags.values().copied().filter(is_present)).collect()
 }
 
 /// Removes the table from the catalog, and leaves its last version and its tags in the bucket as a

@@ -35,12 +35,10 @@ pub async fn merge_fragments(
     plan: &CompactionPlan,
 ) -> Result<()> {
     let rows = list_source_rows(plan);
-    let file = write_file(node, table, state, plan, &rows).await?;
-    let size_bytes = file.size_bytes;
-    let fragment = Fragment {
+    let mut fragment = Fragment {
         id: FragmentId::default(),
         physical_row_count: rows.len() as u32,
-        files: vec![file],
+        files: Vec::new(),
         row_ids: rows.iter().map(|row| row.row_id).collect(),
         lineage: Lineage {
             created_at: rows.iter().map(|row| row.created_at).collect(),
@@ -48,6 +46,10 @@ pub async fn merge_fragments(
         },
         lance_metadata: Bytes::new(),
     };
+    let schema = &table.get_schema(&state.definition)?.lance;
+    let encoder = FileEncoder::for_fragment(schema, &state.definition, &mut fragment)?;
+    fragment.files.push(write_file(node, table, state, plan, &rows, encoder).await?);
+    let size_bytes = fragment.get_size_bytes();
     let intent = Intent::Compaction(CompactionIntent {
         read_version: state.version,
         source_fragment_ids: plan.sources.iter().map(|source| source.fragment.id).collect(),
@@ -90,13 +92,13 @@ async fn write_file(
     state: &TableState,
     plan: &CompactionPlan,
     rows: &[SourceRow],
+    mut encoder: FileEncoder,
 ) -> Result<DataFile> {
     let schemas = table.get_schema(&state.definition)?;
     let info = node.get_table_info(state.table_id).await?;
     let id = node.create_file_id();
     let key = layout::get_standalone_object_key(&info.location, id);
     let mut upload = node.store.start_upload(&key, Priority::Maintenance);
-    let mut encoder = FileEncoder::new(&schemas.lance)?;
     let chunk_row_count = CHUNK_BYTES * rows.len() as u64 / plan.estimated_bytes.max(1);
     for chunk in rows.chunks(chunk_row_count.clamp(1, MAX_CHUNK_ROW_COUNT) as usize) {
         let batch =

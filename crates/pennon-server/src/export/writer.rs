@@ -91,11 +91,7 @@ impl<'a> ExportWriter<'a> {
     ) -> Result<usize> {
         let (store, catalog) = (&self.node.store, &self.node.catalog);
         let state = catalog.get_table_state(self.info.id, version).await?;
-        let delta = match catalog.get_delta(self.info.id, version).await {
-            // The oldest version of a registered table has no delta.
-            Err(error) if error.kind == ErrorKind::VersionNotFound => None,
-            result => Some(result?),
-        };
+        let delta = self.node.get_delta(self.info.id, version).await?;
         let (state, mut objects) = make_standalone(&self.info.location, state);
         objects.retain(|(key, _)| {
             self.object_keys.insert(key.clone()) && !existing_keys.contains(key)

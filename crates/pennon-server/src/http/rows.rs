@@ -269,17 +269,22 @@ pub(super) async fn delete_rows(
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(super) struct CommitTransactionRequest {
+    transaction_id: Option<pennon_core::TransactionId>,
     transaction: pennon_lance::RowTransaction,
 }
 
 pub(super) async fn commit_transaction(
-    JsonCall(call, CommitTransactionRequest { transaction }): JsonCall<CommitTransactionRequest>,
+    JsonCall(call, request): JsonCall<CommitTransactionRequest>,
 ) -> ApiResult<Json<Value>> {
-    let (info, transaction_id) =
-        (call.resolve_table(Permission::Write).await?, call.get_transaction_id()?);
-    let result =
-        crate::translate::commit_transaction(&call.node, info.id, transaction_id, transaction)
-            .await?;
+    let info = call.resolve_table(Permission::Write).await?;
+    let transaction_id = request.transaction_id.map_or_else(|| call.get_transaction_id(), Ok)?;
+    let result = crate::translate::commit_transaction(
+        &call.node,
+        info.id,
+        transaction_id,
+        request.transaction,
+    )
+    .await?;
     Ok(Json(json!({"version": result.version, "transaction_id": transaction_id})))
 }
 

@@ -68,7 +68,14 @@ impl Node {
             return Ok(Some(delta));
         }
         match self.catalog.get_delta(table_id, version).await {
-            Err(error) if error.kind == pennon_core::ErrorKind::VersionNotFound => Ok(None),
+            Err(error)
+                if matches!(
+                    error.kind,
+                    pennon_core::ErrorKind::VersionNotFound | pennon_core::ErrorKind::NotFound
+                ) =>
+            {
+                Ok(None)
+            }
             delta => delta.map(Some),
         }
     }

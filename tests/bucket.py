@@ -1,0 +1,47 @@
+"""Lance tables as plain pylance sees them, straight on the store."""
+
+from typing import Any
+
+import lance
+import pyarrow as pa
+from cluster import GATEWAY_BUCKET, Cluster, RemoteTable, wait_until
+
+LINEAGE_COLUMNS = ["_rowid", "_row_created_at_version", "_row_last_updated_at_version"]
+
+
+class PlainTable:
+    """The directory `location` of the cluster's bucket."""
+
+    def __init__(self, cluster: Cluster, location: str) -> None:
+        self.location = location
+        self.uri = f"s3://{cluster.ready['store']['bucket']}/{location}"
+        self.storage_options = cluster.get_store_options()
+
+    def open(self, version: int | str | None = None) -> lance.LanceDataset:
+        return lance.dataset(self.uri, version=version, storage_options=self.storage_options)
+
+    def write(self, data: pa.Table, mode: str, **options: Any) -> lance.LanceDataset:
+        return lance.write_dataset(
+            data, self.uri, mode=mode, storage_options=self.storage_options, **options
+        )
+
+    def wait_for_version(self, version: int) -> lance.LanceDataset:
+        def open_if_exported() -> list[lance.LanceDataset]:
+            try:
+                dataset = self.open()
+            except ValueError:  # There is no manifest yet.
+                return []
+            return [dataset] if dataset.version >= version else []
+
+        return wait_until(open_if_exported, f"version {version} is exported")[0]
+
+
+def find_plain_table(cluster: Cluster, table: RemoteTable) -> PlainTable:
+    uri = table.post("describe")["location"]
+    return PlainTable(cluster, uri.removeprefix(f"s3://{GATEWAY_BUCKET}/"))
+
+
+def scan_with_lineage(dataset: lance.LanceDataset) -> list[dict[str, Any]]:
+    """Returns every column, with row ids and row versions, in row id order."""
+    rows = dataset.to_table(columns=dataset.schema.names + LINEAGE_COLUMNS)
+    return list(rows.sort_by("_rowid").to_pylist())

@@ -1,0 +1,84 @@
+"""The background export, which keeps the bucket readable by plain Lance."""
+
+import os
+import signal
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from bucket import PlainTable, find_plain_table, scan_with_lineage
+from cluster import ApiError, Cluster, RemoteTable, start_cluster, wait_until
+from rows import KEYED_SCHEMA, make_rows, scan_keys, sort_rows
+
+EXPORT_OFTEN = ["--cache-set", "export_interval_s=1", "--cache-set", "export_requests_per_s=1000"]
+
+
+@pytest.fixture
+def exporting_cluster(tmp_path: Path) -> Iterator[Cluster]:
+    with start_cluster(tmp_path, *EXPORT_OFTEN) as cluster:
+        yield cluster
+
+
+def test_plain_lance_reads_the_export_exactly_with_pennon_stopped(
+    exporting_cluster: Cluster,
+) -> None:
+    table = RemoteTable(exporting_cluster.api, "t").create(
+        make_rows(range(50), schema=KEYED_SCHEMA)
+    )
+    # The lease keeps the small files in their shared objects.
+    table.post("lease/acquire", {"kind": "compaction", "duration_s": 300})
+    table.open_lance().create_scalar_index("id", "BTREE")
+    table.open_lance().delete("id = 1")
+    for key in range(50, 55):
+        table.insert(make_rows([key]))
+    table.upsert(make_rows([2, 52, 60], revision=1))
+    version = table.delete(keys=[3, 53])
+    expected = scan_with_lineage(table.open_lance(version))
+    plain_table = find_plain_table(exporting_cluster, table)
+    plain_table.wait_for_version(version)
+
+    for node in exporting_cluster.get_nodes("cache") + exporting_cluster.get_nodes("catalog"):
+        os.kill(node["pid"], signal.SIGKILL)
+    dataset = plain_table.open()
+    dataset.validate()
+    assert dataset.version == version
+    assert scan_with_lineage(dataset) == expected
+    assert "ScalarIndexQuery" in dataset.scanner(filter="id = 2").explain_plan()
+    assert dataset.to_table(filter="id = 2").to_pylist() == make_rows([2], revision=1).to_pylist()
+
+
+def test_writer_on_the_bucket_cannot_commit_on_an_export(exporting_cluster: Cluster) -> None:
+    table = RemoteTable(exporting_cluster.api, "t").create(make_rows([1]))
+    plain_table = find_plain_table(exporting_cluster, table)
+    dataset = plain_table.wait_for_version(1)
+    for write in [
+        lambda: plain_table.write(make_rows([2]), "append"),
+        lambda: plain_table.write(make_rows([2]), "overwrite"),
+        lambda: dataset.delete("id = 1"),
+    ]:
+        with pytest.raises((OSError, ValueError, NotImplementedError), match="cannot be written"):
+            write()
+    assert plain_table.open().version == 1
+    version = table.insert(make_rows([3]))
+    assert sort_rows(plain_table.wait_for_version(version).to_table()) == sort_rows(
+        make_rows([1, 3])
+    )
+
+
+def test_fork_is_reported_and_not_hidden(exporting_cluster: Cluster, tmp_path: Path) -> None:
+    plain_table = PlainTable(exporting_cluster, "existing/t.lance")
+    plain_table.write(make_rows([1]), "create")
+    table = RemoteTable(exporting_cluster.api, "t")
+    table.post("register", {"location": plain_table.uri})
+    plain_table.write(make_rows([2]), "append")
+    table.insert(make_rows([3]))
+    table.insert(make_rows([4]))
+
+    def is_fork_logged() -> bool:
+        return any("is forked" in log.read_text() for log in tmp_path.rglob("*.log"))
+
+    wait_until(is_fork_logged, "a node logs the fork")
+    with pytest.raises(ApiError, match="committed version 2 straight to the bucket"):
+        table.post("deregister")
+    assert sort_rows(plain_table.open().to_table()) == sort_rows(make_rows([1, 2]))
+    assert scan_keys(table) == [1, 3, 4]
