@@ -206,8 +206,7 @@ impl CatalogClient {
     /// Stamped with the leader's time where it is known.
     pub fn new_transaction_id(&self) -> TransactionId {
         let sessions = &self.shared.sessions;
-        let leader_time_ms =
-            sessions.get_session().map(|open| open.connection.get_server_time_ms());
+        let leader_time_ms = sessions.get_session().map(|open| open.get_leader_time_ms());
         TransactionId::new(leader_time_ms.unwrap_or_else(|| (sessions.clock)()), rand::random())
     }
 

@@ -37,9 +37,17 @@ pub(crate) struct Session {
     pub connection: Connection,
     applied_event_count: watch::Sender<u64>,
     pub closed: CancellationToken,
+    /// The leader's Unix time and when it arrived. Each heartbeat renews it, so that a clock which
+    /// was wrong at the handshake does not spoil transaction ids after it has been corrected.
+    leader_time: Mutex<(u64, Instant)>,
 }
 
 impl Session {
+    pub fn get_leader_time_ms(&self) -> u64 {
+        let (time_ms, received_at) = *self.leader_time.lock();
+        time_ms + received_at.elapsed().as_millis() as u64
+    }
+
     /// Queues the request before it returns. The feed carries the answer.
     pub fn change_subscriptions(
         &self,
@@ -154,7 +162,9 @@ impl SessionManager {
         let open = connection.call_message(method::OPEN_SESSION, &metadata_version);
         let id = self.wait_unless_deposed(open, &connection, term, OPEN_TIMEOUT).await?;
         let (applied_event_count, closed) = Default::default();
-        let session = Arc::new(Session { id, connection, applied_event_count, closed });
+        let leader_time = Mutex::new((connection.get_server_time_ms(), Instant::now()));
+        let session =
+            Arc::new(Session { id, connection, applied_event_count, closed, leader_time });
         self.replica.attach_session(&session);
         self.state.send_replace(SessionState::Open(session.clone()));
         tracing::debug!(address = channel.get_address(), term, "opened a catalog session");
@@ -188,8 +198,11 @@ impl SessionManager {
                 report: report.as_deref().filter(|_| is_new).cloned(),
             });
             sent_report = report;
-            let call = session.connection.call_message::<()>(method::HEARTBEAT, &heartbeat);
-            self.wait_unless_deposed(call, &session.connection, term, HEARTBEAT_TIMEOUT).await?;
+            let call = session.connection.call_message(method::HEARTBEAT, &heartbeat);
+            let time_ms = self
+                .wait_unless_deposed(call, &session.connection, term, HEARTBEAT_TIMEOUT)
+                .await?;
+            *session.leader_time.lock() = (time_ms, Instant::now());
             sleep(HEARTBEAT_INTERVAL).await;
         }
     }

@@ -3,7 +3,10 @@
 //! The committed clock never goes back, and it expires transaction ids, leases and versions. One
 //! clock that jumps ahead must not do that, so the leader's time is capped by the cache nodes'.
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::{
+    sync::atomic::{AtomicU64, Ordering},
+    time::Duration,
+};
 
 use pennon_proto::catalog::Clock;
 
@@ -16,7 +19,7 @@ const MAX_LEADER_LEAD_MS: u64 = 2000;
 
 pub(crate) struct LeaderClock {
     wall_clock: Clock,
-    /// The median time in the last heartbeats, or 0 before the first.
+    /// The lower median time in the last heartbeats, or 0 before the first.
     median_node_time_ms: AtomicU64,
 }
 
@@ -27,8 +30,22 @@ impl LeaderClock {
 
     pub fn set_node_times(&self, mut times_ms: Vec<u64>) {
         times_ms.sort_unstable();
-        if let Some(median_ms) = times_ms.get(times_ms.len() / 2) {
+        if let Some(median_ms) = times_ms.get(times_ms.len().saturating_sub(1) / 2) {
             self.median_node_time_ms.store(*median_ms, Ordering::Relaxed);
+        }
+    }
+
+    /// After a long outage, waits briefly for a heartbeat to confirm the time. A commit with the
+    /// time from before the outage would shorten the retention of the version that it replaces.
+    pub async fn wait_for_confirmation(&self, state: &CatalogState) {
+        const POLL_INTERVAL: Duration = Duration::from_millis(10);
+        for _ in 0..100 {
+            let is_recent =
+                (self.wall_clock)() <= self.get_confirmed_time_ms(state) + MAX_TIMESTAMP_LEAD_MS;
+            if is_recent || self.median_node_time_ms.load(Ordering::Relaxed) > 0 {
+                return;
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
         }
     }
 

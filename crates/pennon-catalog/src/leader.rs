@@ -94,7 +94,7 @@ impl Leader {
                 if let Some(heartbeat) = decode_message::<Option<Heartbeat>>(&body)? {
                     self.nodes.record_heartbeat(heartbeat);
                 }
-                encode_message(&())
+                encode_message(&self.context.get_unix_time_ms())
             }
             method::OPEN_SESSION => {
                 self.confirm_leadership().await?;
@@ -133,7 +133,9 @@ impl Leader {
             }
             _ => None,
         };
+        let now_ms = self.clock.get_commit_time_ms(&self.context.replica.state.lock());
         let mut context = CommandContext {
+            now_ms,
             default_retention_s: self.context.config.default_retention_s,
             // A JSON number holds 53 bits.
             lease_id: LeaseId(rand::random_range(1..1 << 53)),

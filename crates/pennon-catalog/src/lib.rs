@@ -5,6 +5,7 @@ mod cleanup;
 mod clock;
 mod config;
 mod feed;
+mod inspection;
 mod leader;
 mod machine;
 mod node;

@@ -172,7 +172,7 @@ impl Drop for LeadershipPeriod<'_> {
 
 /// It binds no socket: pass it to `pennon_proto::transport::serve` or `serve_connection`.
 pub struct CatalogNode {
-    context: Arc<Context>,
+    pub(crate) context: Arc<Context>,
     leadership_task: tokio::sync::Mutex<AbortOnDropHandle<()>>,
     _housekeeping_task: AbortOnDropHandle<()>,
 }

@@ -146,6 +146,7 @@ impl RequestQueue {
         term: Term,
     ) -> Result<()> {
         let mut state = context.replica.clone_state();
+        clock.wait_for_confirmation(&state).await;
         let mut in_flight = FuturesOrdered::new();
         let (mut ticked_at, mut synchronized_at) = (None::<Instant>, Instant::now());
         loop {

@@ -33,7 +33,7 @@ pub mod method {
     pub const CHANGE_SUBSCRIPTIONS: u8 = 134;
     /// `SessionId` to `BarrierReply`.
     pub const READ_BARRIER: u8 = 135;
-    /// `Option<Heartbeat>` to `()`. A client that is no cache node sends `None`.
+    /// `Option<Heartbeat>` to the leader's Unix time. A client that is no cache node sends `None`.
     pub const HEARTBEAT: u8 = 136;
     /// Any node. `()` to `CatalogStatus`.
     pub const GET_STATUS: u8 = 137;

@@ -24,6 +24,8 @@ const MAX_LEASE_DURATION_S: u64 = 7 * 24 * 3600;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct CommandContext {
     pub default_retention_s: u64,
+    /// When a lease starts, unless the committed clock is later. That clock lags after an election.
+    pub now_ms: u64,
     /// Random, since knowing the id of a lease is what permits its renewal and release.
     pub lease_id: LeaseId,
     /// For a command that names a version: its pin and the committed time at which the version was
@@ -88,7 +90,7 @@ impl CatalogState {
                     .map(CommandResult::Lease);
             }
             Command::RenewLease { table_id, lease_id, duration_s } => {
-                let expires_at_ms = self.compute_expiry_ms(*duration_s)?;
+                let expires_at_ms = self.compute_expiry_ms(*duration_s, context)?;
                 let lease = self.get_table_mut(*table_id)?.leases.get_mut(lease_id);
                 lease.ok_or_else(|| build_lease_not_found(*lease_id))?.expires_at_ms =
                     expires_at_ms;
@@ -236,13 +238,13 @@ impl CatalogState {
         Ok(())
     }
 
-    fn compute_expiry_ms(&self, duration_s: u64) -> Result<u64> {
+    fn compute_expiry_ms(&self, duration_s: u64, context: &CommandContext) -> Result<u64> {
         ensure!(
             (1..=MAX_LEASE_DURATION_S).contains(&duration_s),
             InvalidInput,
             "duration_s is {duration_s}, outside the range from 1 to {MAX_LEASE_DURATION_S}"
         );
-        Ok(self.floors.clock_ms + duration_s * 1000)
+        Ok(self.floors.clock_ms.max(context.now_ms) + duration_s * 1000)
     }
 
     fn acquire_lease(
@@ -252,7 +254,7 @@ impl CatalogState {
         duration_s: u64,
         context: &CommandContext,
     ) -> Result<LeaseId> {
-        let expires_at_ms = self.compute_expiry_ms(duration_s)?;
+        let expires_at_ms = self.compute_expiry_ms(duration_s, context)?;
         let lease_count = self.get_table(table_id)?.leases.len();
         ensure!(
             lease_count < MAX_LEASE_COUNT,

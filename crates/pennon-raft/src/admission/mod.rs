@@ -93,6 +93,7 @@ pub async fn run_admission(node: Arc<NodeState>, applier: Applier) -> Result<()>
         let mut reports =
             probe_peers(&node, addresses.into_iter().chain(configured).collect(), probe).await;
         reports.insert(node.get_id(), node.build_report());
+        tracing::debug!(?reports, "probed the peers");
         let evidence = Evidence {
             node_id: node.get_id(),
             reports: &reports,

@@ -59,7 +59,13 @@ impl Evidence<'_> {
         let votes = self.reports.values().filter_map(|report| report.vote);
         let highest_vote = votes.reduce(|left, right| if right > left { right } else { left });
         let follow = |requirement| Decision::Follow { highest_vote, requirement };
-        let best_log = Requirement::LogId(best_report.last_log_id);
+        // A learner can hold entries that no voter has. They are uncommitted, and it cannot campaign.
+        let is_voter = |id, report: &Report| report.membership.voter_ids().any(|it| it == id);
+        let voter_reports = self.reports.iter();
+        let voter_reports = voter_reports
+            .filter(|&(&id, report)| is_voter(id, report) && is_voter(id, best_report));
+        let best_log_id = voter_reports.map(|(_, report)| report.last_log_id).max();
+        let best_log = Requirement::LogId(best_log_id.unwrap_or(best_report.last_log_id));
         if self.is_forced {
             return follow(best_log);
         }

@@ -82,6 +82,14 @@ fn reports_of_all_restarted_voters_require_the_best_log() {
 }
 
 #[test]
+fn log_of_a_learner_is_not_required() {
+    let peers =
+        [(2, 5), (3, 9), (4, 12)].map(|(id, index)| (id, create_restarted_report(3, index)));
+    let expected = create_follow_decision(Requirement::LogId(get_log_id(9)));
+    assert_eq!(decide(&peers, false, false), expected);
+}
+
+#[test]
 fn three_running_peers_of_five_restore_the_vote_but_only_the_leader_sets_the_log() {
     let decide_with = |node_ids: [u64; 3]| {
         decide(&node_ids.map(|id| (id, create_running_report(5, 20 - id))), false, false)

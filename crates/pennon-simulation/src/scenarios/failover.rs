@@ -1,0 +1,95 @@
+//! The loss of a leader, or of its quorum.
+
+use anyhow::{Result, ensure};
+use rand::random_range;
+
+use crate::cluster::{CACHE_IDS, Cluster};
+use crate::environment::network::NETWORK;
+use crate::environment::system::get_elapsed_ms;
+use crate::history::{HISTORY, Isolation, get_timestamp};
+
+const MAX_FAILOVER_MS: u64 = 2000;
+
+pub fn run_without_faults(cluster: &mut Cluster) -> Result<()> {
+    let leader = cluster.find_leader();
+    for _ in 0..5 {
+        for host_id in cluster.catalog_ids.clone() {
+            let stalled_until_ms = get_elapsed_ms() + random_range(0..2500);
+            cluster.get_host(host_id).disk.0.lock().stalled_until_ms = stalled_until_ms;
+        }
+        cluster.run_for(3000)?;
+        ensure!(
+            cluster.find_leader() == leader,
+            "liveness: a slow disk ended the leadership {leader:?}"
+        );
+    }
+    Ok(())
+}
+
+/// Runs until every cache node has had a commit decided by a new leader.
+fn measure_failover(cluster: &mut Cluster, fault_name: &str) -> Result<()> {
+    let start_ms = get_elapsed_ms();
+    // Answers that the old leader had already sent arrive within this time.
+    let first_new_answer_ms = start_ms + 100;
+    cluster.wait_until("commits have resumed on every cache node", MAX_FAILOVER_MS, |_| {
+        let outcomes = &HISTORY.lock().outcomes;
+        let recent =
+            outcomes.iter().rev().take_while(|it| it.span.end.time_ms > first_new_answer_ms);
+        let decided =
+            recent.filter(|it| !it.result.as_ref().is_err_and(|error| error.kind.is_transient()));
+        CACHE_IDS.iter().all(|&host_id| decided.clone().any(|it| it.span.host_id == host_id))
+    })?;
+    let counter_name = format!("max_failover_ms_after_{fault_name}");
+    HISTORY.lock().counters.insert(counter_name, get_elapsed_ms() - start_ms);
+    Ok(())
+}
+
+pub fn fail_leader(cluster: &mut Cluster) -> Result<()> {
+    let voter_ids = cluster.list_voters_from_leader()?;
+    let fault_name = ["crash", "pause", "isolation", "graceful_stop"][random_range(0..4)];
+    match fault_name {
+        "crash" => cluster.kill_host(voter_ids[0]),
+        "pause" => cluster.set_paused(voter_ids[0], true),
+        "isolation" => NETWORK.lock().partition(&voter_ids[..1], &voter_ids[1..]),
+        _ => cluster.get_host(voter_ids[0]).server.shutdown.cancel(),
+    }
+    measure_failover(cluster, fault_name)?;
+    cluster.run_for(500)
+}
+
+pub fn pause_leader(cluster: &mut Cluster) -> Result<()> {
+    // Cleanup has work to do by then.
+    cluster.run_for(12_000)?;
+    let leader_id = cluster.list_voters_from_leader()?[0];
+    let paused_at_ms = get_elapsed_ms();
+    cluster.set_paused(leader_id, true);
+    measure_failover(cluster, "pause")?;
+    cluster.run_for(paused_at_ms + 10_000 - get_elapsed_ms())?;
+    // A suspended virtual machine does not see the time that has passed.
+    cluster.resume_host(leader_id, if rand::random() { 10_000 } else { 0 });
+    let (new_leader, resumed_at_ms) = (cluster.find_leader(), get_elapsed_ms());
+    cluster.run_for(3000)?;
+    ensure!(cluster.find_leader() == new_leader, "liveness: the resumed leader caused an election");
+    // A request that it had started for a committed record may finish, and `cleanup` checks it.
+    let history = HISTORY.lock();
+    let mut writes = history.store_writes.iter();
+    let late_write = writes.find(|it| it.host_id == leader_id && it.time_ms > resumed_at_ms + 200);
+    ensure!(
+        late_write.is_none(),
+        "minority: the deposed leader wrote to the store: {late_write:?}"
+    );
+    Ok(())
+}
+
+pub fn isolate_minority(cluster: &mut Cluster) -> Result<()> {
+    let voter_ids = cluster.list_voters_from_leader()?;
+    let (minority_ids, majority_ids) = voter_ids.split_at(voter_ids.len() / 2);
+    let host_ids = CACHE_IDS[..1].to_vec();
+    NETWORK.lock().partition(&[minority_ids, &host_ids].concat(), majority_ids);
+    let start = get_timestamp();
+    cluster.run_for(8000)?;
+    cluster.wait_for_commit()?;
+    let end = get_timestamp();
+    HISTORY.lock().isolations.push(Isolation { host_ids, start, end });
+    Ok(())
+}

@@ -1,0 +1,99 @@
+//! The fault schedules. Each runs under the same workload, ends with the same audit, and is judged
+//! by the same checkers.
+
+mod failover;
+mod random;
+mod restarts;
+
+use anyhow::Result;
+
+use crate::cluster::{Cluster, OPERATOR_ID};
+use crate::environment::HostId;
+use crate::environment::network::{MessageFaults, NETWORK};
+use crate::environment::store::ERROR_RATE;
+use crate::history::HISTORY;
+use crate::workload::run_audit;
+
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+pub enum Scenario {
+    /// A random subset of all kinds of fault, at random times.
+    Random,
+    /// Slow disks and no fault. No election may happen.
+    FaultFree,
+    /// The leader crashes, pauses or is cut off. Commits must resume within 2 s.
+    Failover,
+    /// The leader pauses for 10 s with commits in flight, and resumes.
+    LeaderPause,
+    /// A cache node reaches only a minority that includes the leader.
+    MinorityPartition,
+    /// One voter is wiped, one lags, and the leader is down.
+    WipedAndLaggingVoters,
+    /// A deposed leader resumes and reaches a wiped voter first.
+    WipedVoterAndOldLeader,
+    /// A voter is wiped while the vote that it granted is in flight.
+    ForgottenVote,
+    /// All hosts lose power at once, several times.
+    PowerLoss,
+}
+
+pub fn run_scenario(scenario: Scenario) -> Result<()> {
+    let voter_count = match scenario {
+        Scenario::ForgottenVote => 5,
+        _ => 3 + 2 * rand::random_range(0..2),
+    };
+    let cluster = &mut Cluster::create(voter_count)?;
+    cluster.run_for(rand::random_range(500..1500))?;
+    match scenario {
+        Scenario::Random => random::inject_faults(cluster),
+        Scenario::FaultFree => failover::run_without_faults(cluster),
+        Scenario::Failover => failover::fail_leader(cluster),
+        Scenario::LeaderPause => failover::pause_leader(cluster),
+        Scenario::MinorityPartition => failover::isolate_minority(cluster),
+        Scenario::WipedAndLaggingVoters => restarts::wipe_voter_and_kill_leader(cluster),
+        Scenario::WipedVoterAndOldLeader => restarts::resume_leader_beside_wiped_voter(cluster),
+        Scenario::ForgottenVote => restarts::wipe_voter_during_campaign(cluster),
+        Scenario::PowerLoss => restarts::cut_all_power(cluster),
+    }?;
+    end_faults(cluster);
+    audit_cluster(cluster)
+}
+
+fn end_faults(cluster: &mut Cluster) {
+    *ERROR_RATE.lock() = 0.0;
+    let mut network = NETWORK.lock();
+    network.faults = MessageFaults::default();
+    network.blocked_links.clear();
+    network.held_methods.clear();
+    drop(network);
+    for host_id in Vec::from_iter(cluster.hosts.keys().copied()) {
+        cluster.set_paused(host_id, false);
+        cluster.get_host(host_id).clock_offset_ms = 0;
+    }
+    cluster.start_all_hosts();
+}
+
+fn wipe_host(cluster: &mut Cluster, host_id: HostId) {
+    cluster.kill_host(host_id);
+    let host = cluster.get_host(host_id);
+    host.disk.restore_image([].into());
+    host.is_damaged = true;
+}
+
+/// The cluster must recover by itself. It then loses its leader with its disk, and is read.
+fn audit_cluster(cluster: &mut Cluster) -> Result<()> {
+    tracing::warn!("the faults have ended");
+    cluster.wait_for_admission()?;
+    cluster.wait_for_commit()?;
+    cluster.run_for(500)?;
+    for host_id in crate::cluster::CACHE_IDS {
+        cluster.kill_host(host_id);
+    }
+    if let Some((leader_id, _)) = cluster.find_leader() {
+        wipe_host(cluster, leader_id);
+    }
+    cluster.kill_host(OPERATOR_ID);
+    cluster.start_operator_task(run_audit(OPERATOR_ID, cluster.catalog_ids.clone()));
+    cluster.wait_until("the audit has read all tables", 30_000, |_| {
+        HISTORY.lock().final_snapshots.is_some()
+    })
+}

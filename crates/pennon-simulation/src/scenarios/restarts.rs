@@ -1,0 +1,123 @@
+//! Schedules that are built to break the restart rule.
+
+use anyhow::Result;
+use rand::random_range;
+
+use super::wipe_host;
+use crate::cluster::{CACHE_IDS, Cluster};
+use crate::environment::HostId;
+use crate::environment::network::NETWORK;
+
+/// The transport method of a vote request, as opposed to a pre-vote.
+const VOTE_METHOD: u8 = 99;
+
+fn restart_with_empty_disk(cluster: &mut Cluster, host_id: HostId) {
+    wipe_host(cluster, host_id);
+    cluster.start_host(host_id);
+}
+
+/// The commits of a bare majority, of which the leader stops and the others lose their disks as
+/// far as a minority may. The rest must not elect a leader without those commits.
+pub fn wipe_voter_and_kill_leader(cluster: &mut Cluster) -> Result<()> {
+    let voter_ids = cluster.list_voters_from_leader()?;
+    let (majority_ids, lagging_ids) = voter_ids.split_at(voter_ids.len() / 2 + 1);
+    NETWORK.lock().partition(majority_ids, lagging_ids);
+    cluster.run_for(500)?;
+    cluster.wait_for_commit()?;
+    cluster.kill_host(majority_ids[0]);
+    for &host_id in &majority_ids[1..] {
+        restart_with_empty_disk(cluster, host_id);
+    }
+    NETWORK.lock().blocked_links.clear();
+    cluster.run_for(6000)
+}
+
+/// The voter that helped to depose a paused leader must not give it a quorum again.
+pub fn resume_leader_beside_wiped_voter(cluster: &mut Cluster) -> Result<()> {
+    let old_leader_id = cluster.list_voters_from_leader()?[0];
+    let mut old_side = cluster.list_voters_from_leader()?;
+    let new_side = old_side.split_off(old_side.len() / 2);
+    old_side.push(CACHE_IDS[0]);
+    // This cache node keeps its session with the old leader.
+    cluster.set_paused(CACHE_IDS[0], true);
+    cluster.set_paused(old_leader_id, true);
+    NETWORK.lock().partition(&old_side, &[&new_side[..], &CACHE_IDS[1..]].concat());
+    cluster.run_for(2000)?;
+    cluster.wait_for_commit()?;
+
+    let new_leader_id = cluster.list_voters_from_leader()?[0];
+    let (wiped_ids, mut new_side): (Vec<_>, Vec<_>) =
+        new_side.iter().partition(|&&id| id != new_leader_id);
+    new_side.extend(&wiped_ids[1..]);
+    old_side.push(wiped_ids[0]);
+    restart_with_empty_disk(cluster, wiped_ids[0]);
+    NETWORK.lock().blocked_links.clear();
+    NETWORK.lock().partition(&old_side, &new_side);
+    cluster.resume_host(old_leader_id, 0);
+    cluster.resume_host(CACHE_IDS[0], 0);
+    cluster.run_for(5000)
+}
+
+/// A candidate has the vote of a voter that then loses its disk. That voter recovers from the three
+/// nodes that have not heard of the campaign, and helps the old leader to commit. The candidate
+/// must not win afterwards with the forgotten vote and that of a lagging node.
+pub fn wipe_voter_during_campaign(cluster: &mut Cluster) -> Result<()> {
+    let voter_ids = cluster.list_voters_from_leader()?;
+    let (leader_side, cut_off_ids) = voter_ids.split_at(2);
+    let mut network = NETWORK.lock();
+    network.partition(leader_side, cut_off_ids);
+    let links = cut_off_ids.iter().flat_map(|&from| cut_off_ids.iter().map(move |&to| (from, to)));
+    network.held_methods.extend(links.map(|link| (link, VOTE_METHOD)));
+    drop(network);
+    let mut candidate_id = None;
+    cluster.wait_until("a node campaigns", 20_000, |_| {
+        candidate_id = NETWORK.lock().find_held_sender();
+        candidate_id.is_some()
+    })?;
+    let candidate_id = candidate_id.unwrap_or_default();
+    let other_ids: Vec<_> = cut_off_ids.iter().copied().filter(|&id| id != candidate_id).collect();
+    let (wiped_id, lagging_id) = (other_ids[0], other_ids[1]);
+
+    cluster.set_paused(lagging_id, true);
+    for link in [(candidate_id, wiped_id), (wiped_id, candidate_id)] {
+        NETWORK.lock().held_methods.remove(&(link, VOTE_METHOD));
+    }
+    cluster.run_for(40)?;
+    cluster.set_paused(candidate_id, true);
+
+    let mut network = NETWORK.lock();
+    network.blocked_links.clear();
+    network.partition(&[candidate_id], &[leader_side, &[wiped_id]].concat());
+    network.partition(leader_side, &[lagging_id]);
+    drop(network);
+    restart_with_empty_disk(cluster, wiped_id);
+    cluster.resume_host(lagging_id, 0);
+    cluster.run_for(100)?;
+    NETWORK.lock().partition(&[wiped_id], &[lagging_id]);
+    cluster.set_paused(lagging_id, true);
+    cluster.run_for(5000)?;
+
+    let mut network = NETWORK.lock();
+    network.blocked_links.clear();
+    network.held_methods.clear();
+    network.partition(leader_side, cut_off_ids);
+    drop(network);
+    cluster.resume_host(candidate_id, 0);
+    cluster.resume_host(lagging_id, 0);
+    cluster.run_for(4000)
+}
+
+pub fn cut_all_power(cluster: &mut Cluster) -> Result<()> {
+    for _ in 0..3 {
+        for host_id in cluster.catalog_ids.clone() {
+            cluster.cut_power(host_id);
+        }
+        for host_id in cluster.catalog_ids.clone() {
+            cluster.run_for(random_range(0..200))?;
+            cluster.start_host(host_id);
+        }
+        cluster.wait_for_commit()?;
+        cluster.run_for(random_range(0..1000))?;
+    }
+    Ok(())
+}

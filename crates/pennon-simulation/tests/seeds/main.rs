@@ -1,0 +1,122 @@
+//! The seeds that run in CI, and the proof that the checkers catch planted bugs.
+
+use std::collections::BTreeMap;
+use std::process::{Command, Output};
+
+fn run_simulation(arguments: &str) -> Output {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_pennon-simulation"));
+    command.args(arguments.split(' ')).output().unwrap()
+}
+
+/// Returns the counters of all seeds.
+#[track_caller]
+fn assert_seeds_pass(scenario: &str, seed_count: u64) -> BTreeMap<String, u64> {
+    let output = run_simulation(&format!("{scenario} --seeds={seed_count}"));
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    let counters: BTreeMap<String, u64> = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!(counters["passed_seeds"], seed_count);
+    counters
+}
+
+#[track_caller]
+fn assert_bug_is_caught(bug: &str, scenario: &str, expected_violation: &str) {
+    let output =
+        run_simulation(&format!("{scenario} --planted-bug={bug} --seeds=100 --max-failures=4"));
+    let failures = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success());
+    assert!(failures.contains(&format!("pennon-simulation {scenario} --seed=")), "{failures}");
+    assert!(failures.contains(expected_violation), "{failures}");
+}
+
+#[test]
+fn promises_hold_under_random_faults() {
+    let counters = assert_seeds_pass("random", 300);
+    for name in [
+        "acknowledged.Compaction",
+        "commit_errors.Conflict",
+        "commit_errors.OutcomeUnknown",
+        "commit_errors.TableNotFound",
+        "deleted_objects",
+        "exits_after_disk_errors",
+        "faults.Rollback",
+        "pinned_reads.Answered",
+        "replaced_voters",
+        "tags_and_leases",
+    ] {
+        assert!(counters[name] > 100, "the seeds rarely reach {name}: {counters:?}");
+    }
+}
+
+#[test]
+fn seed_repeats_its_history() {
+    let run_seed = |seed| run_simulation(&format!("random --seed={seed}")).stdout;
+    let outputs: Vec<_> = (0..10).map(run_seed).collect();
+    assert_eq!(outputs, (0..10).map(run_seed).collect::<Vec<_>>());
+    assert_ne!(outputs[0], outputs[1]);
+}
+
+#[test]
+fn slow_disks_cause_no_election() {
+    assert_seeds_pass("fault-free", 10);
+}
+
+#[test]
+fn commits_resume_within_two_seconds() {
+    assert_seeds_pass("failover", 40);
+}
+
+#[test]
+fn resumed_leader_acknowledges_and_publishes_nothing() {
+    assert_seeds_pass("leader-pause", 10);
+}
+
+#[test]
+fn minority_refuses_commits_and_latest() {
+    assert_seeds_pass("minority-partition", 10);
+}
+
+#[test]
+fn wiped_and_lagging_voters_elect_no_leader() {
+    assert_seeds_pass("wiped-and-lagging-voters", 10);
+}
+
+#[test]
+fn wiped_voter_gives_a_deposed_leader_no_quorum() {
+    assert_seeds_pass("wiped-voter-and-old-leader", 10);
+}
+
+#[test]
+fn forgotten_vote_elects_no_leader() {
+    assert_seeds_pass("forgotten-vote", 10);
+}
+
+#[test]
+fn cluster_returns_by_itself_after_a_power_loss() {
+    assert_seeds_pass("power-loss", 10);
+}
+
+#[test]
+fn acknowledging_before_the_fsync_is_caught() {
+    assert_bug_is_caught("acknowledge-before-fsync", "power-loss", "durability: ");
+}
+
+#[test]
+fn skipping_the_barrier_is_caught() {
+    assert_bug_is_caught("skip-barrier", "random", "versions: a stale");
+}
+
+#[test]
+fn skipping_the_parent_check_is_caught() {
+    assert_bug_is_caught("skip-parent-check", "random", "versions: version ");
+}
+
+#[test]
+fn skipping_deduplication_is_caught() {
+    assert_bug_is_caught("skip-deduplication", "fault-free", "conflicts: ");
+}
+
+#[test]
+fn voting_straight_after_a_restart_is_caught() {
+    assert_bug_is_caught("vote-after-restart", "wiped-and-lagging-voters", "durability: ");
+    assert_bug_is_caught("vote-after-restart", "wiped-voter-and-old-leader", "versions: ");
+}
