@@ -75,8 +75,13 @@ impl AdmissionControl {
         self.connection_count.load(Ordering::Relaxed)
     }
 
-    /// The memory that is not available for pages, indexes and histories.
-    pub fn get_reserved_bytes(&self) -> u64 {
-        BASE_MEMORY_BYTES + self.buffer_bytes + self.get_connection_count() * CONNECTION_BYTES
+    /// An estimate of the memory of the idle process and its connections.
+    pub fn get_base_bytes(&self) -> u64 {
+        BASE_MEMORY_BYTES + self.get_connection_count() * CONNECTION_BYTES
+    }
+
+    /// The memory that is set aside for requests and loads in flight.
+    pub fn get_buffer_bytes(&self) -> u64 {
+        self.buffer_bytes
     }
 }

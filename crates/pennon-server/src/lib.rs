@@ -12,6 +12,7 @@ mod gateway;
 pub mod http;
 mod lifecycle;
 mod maintenance;
+mod memory_budget;
 mod node;
 pub mod pages;
 pub mod peers;
@@ -29,6 +30,7 @@ pub use background::BackgroundRuntime;
 pub use config::CacheConfig;
 pub use fetch::FetchedRows;
 pub use lifecycle::{run, run_with_store};
+pub use memory_budget::read_resident_bytes;
 pub use node::Node;
 pub use tables::{Schemas, Table};
 

@@ -12,14 +12,14 @@ use tokio::{
 };
 use tokio_util::sync::CancellationToken;
 
-use crate::{CacheConfig, Node, compaction, http, maintenance, placement, rpc};
+use crate::{CacheConfig, Node, compaction, http, maintenance, memory_budget, placement, rpc};
 
 const CATALOG_RETRY_DELAY: Duration = Duration::from_millis(100);
 
-/// Runs a cache node until `shutdown`.
+/// Runs a cache node until `shutdown`. It counts all memory of the process in `memory_bytes`.
 pub async fn run(config: CacheConfig, shutdown: CancellationToken) -> Result<()> {
     let store = Arc::new(Store::new(config.store.clone())?);
-    run_with_store(config, store, shutdown, |_| {}).await
+    run_node(config, store, shutdown, true, |_| {}).await
 }
 
 /// As [`run`], for a node inside another program. `on_ready` is called once the node serves.
@@ -27,6 +27,16 @@ pub async fn run_with_store(
     config: CacheConfig,
     store: Arc<Store>,
     shutdown: CancellationToken,
+    on_ready: impl FnOnce(&Arc<Node>),
+) -> Result<()> {
+    run_node(config, store, shutdown, false, on_ready).await
+}
+
+async fn run_node(
+    config: CacheConfig,
+    store: Arc<Store>,
+    shutdown: CancellationToken,
+    is_only_node_in_process: bool,
     on_ready: impl FnOnce(&Arc<Node>),
 ) -> Result<()> {
     config.validate()?;
@@ -40,6 +50,7 @@ pub async fn run_with_store(
     let http_server = http::serve(node.clone(), http_listener, listener_shutdown.clone());
     let control = async {
         let mut tasks = JoinSet::new();
+        tasks.spawn(memory_budget::run(node.clone(), is_only_node_in_process));
         if shutdown.run_until_cancelled(join_cluster(&node)).await.is_some() {
             let background = node.background.get_handle();
             tasks.spawn_on(maintenance::run(node.clone()), background);

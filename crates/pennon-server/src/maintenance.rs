@@ -1,11 +1,11 @@
-//! Truncates histories, keeps the process within its memory budget and publishes gauges.
+//! Truncates histories, and measures and bounds the memory of histories and indexes.
 
 use std::{
     sync::{Arc, atomic::Ordering},
     time::Duration,
 };
 
-use metrics::{counter, gauge};
+use metrics::gauge;
 
 use crate::{
     Node, Table,
@@ -34,8 +34,10 @@ pub async fn run(node: Arc<Node>) {
         if index_bytes > node.config.memory_bytes / 2 {
             drop_key_indexes(&mut tables, index_bytes - node.config.memory_bytes / 2).await;
         }
-        node.cache.set_reserved_bytes(node.admission.get_reserved_bytes() + index_bytes);
-        publish_metrics(&node, tables.len(), index_bytes);
+        node.tables.memory_bytes.store(index_bytes, Ordering::Relaxed);
+        gauge!("pennon_open_tables").set(tables.len() as f64);
+        gauge!("pennon_index_bytes").set(index_bytes as f64);
+        gauge!("pennon_connections").set(node.admission.get_connection_count() as f64);
         drop(tables);
         tokio::time::sleep(INTERVAL).await;
     }
@@ -64,33 +66,5 @@ async fn drop_key_indexes(tables: &mut [Arc<Table>], mut excess_bytes: u64) {
         if excess_bytes == 0 {
             return;
         }
-    }
-}
-
-fn publish_metrics(node: &Node, table_count: usize, index_bytes: u64) {
-    let statistics = node.cache.get_statistics();
-    for (name, value) in [
-        ("pennon_open_tables", table_count as u64),
-        ("pennon_connections", node.admission.get_connection_count()),
-        ("pennon_index_bytes", index_bytes),
-        ("pennon_cache_memory_live_bytes", statistics.memory_live_bytes),
-        ("pennon_cache_memory_used_bytes", statistics.memory_used_bytes),
-        ("pennon_cache_memory_capacity_bytes", statistics.memory_capacity_bytes),
-        ("pennon_cache_disk_live_bytes", statistics.disk_live_bytes),
-        ("pennon_cache_disk_capacity_bytes", statistics.disk_capacity_bytes),
-        ("pennon_cache_disk_index_bytes", statistics.disk_index_bytes),
-    ] {
-        gauge!(name).set(value as f64);
-    }
-    for (name, value) in [
-        ("pennon_cache_memory_evictions_total", statistics.memory_eviction_count),
-        ("pennon_cache_disk_evictions_total", statistics.disk_eviction_count),
-        ("pennon_cache_disk_records_total", statistics.disk_record_count),
-        ("pennon_cache_disk_reads_total", statistics.disk_read_count),
-        ("pennon_cache_disk_written_bytes_total", statistics.disk_written_bytes),
-        ("pennon_cache_disk_errors_total", statistics.disk_error_count),
-        ("pennon_cache_disk_skipped_writes_total", statistics.disk_skipped_write_count),
-    ] {
-        counter!(name).absolute(value);
     }
 }

@@ -78,7 +78,7 @@ impl Node {
             cache,
         });
         feed_receiver.attach_node(&node);
-        node.cache.set_reserved_bytes(node.admission.get_reserved_bytes());
+
         Ok(node)
     }
 

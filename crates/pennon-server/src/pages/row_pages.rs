@@ -224,7 +224,8 @@ impl Node {
                 extent_index,
                 options,
             };
-            self.background.run(load.run())
+            // The cache drops the future, unstarted, if it finds the extent on its disk.
+            async move { load.node.clone().background.run(load.run()).await }
         };
         self.cache.get_or_load(key, options.admission, start_load).await
     }

@@ -1,6 +1,9 @@
 //! The set of subscribed tables, and the receiver of their change feed.
 
-use std::sync::{Arc, OnceLock, Weak, atomic::Ordering};
+use std::sync::{
+    Arc, OnceLock, Weak,
+    atomic::{AtomicU64, Ordering},
+};
 
 use arc_swap::ArcSwap;
 use foldhash::HashMap;
@@ -18,11 +21,16 @@ const MAX_SUBSCRIBE_ATTEMPT_COUNT: usize = 3;
 /// A copy-on-write map, so that a lookup writes no shared memory.
 pub struct TableRegistry {
     shards: [ArcSwap<HashMap<TableId, Arc<Table>>>; SHARD_COUNT],
+    /// A recent estimate of the memory of all histories and indexes.
+    pub memory_bytes: AtomicU64,
 }
 
 impl Default for TableRegistry {
     fn default() -> Self {
-        Self { shards: std::array::from_fn(|_| ArcSwap::default()) }
+        Self {
+            shards: std::array::from_fn(|_| ArcSwap::default()),
+            memory_bytes: AtomicU64::new(0),
+        }
     }
 }
 

@@ -100,7 +100,7 @@ async fn render_metrics(
         let cpu_time_us = (usage.user_time() + usage.system_time()).num_microseconds();
         metrics::gauge!("process_cpu_seconds_total").set(cpu_time_us as f64 / 1e6);
     }
-    if let Some(size) = read_resident_bytes() {
+    if let Some(size) = pennon_server::read_resident_bytes() {
         metrics::gauge!("process_resident_memory_bytes").set(size as f64);
     }
     Ok(monitor.recorder.render())
@@ -112,10 +112,4 @@ async fn report_readiness(State(monitor): State<Monitor>) -> (StatusCode, &'stat
     } else {
         (StatusCode::SERVICE_UNAVAILABLE, "not ready\n")
     }
-}
-
-fn read_resident_bytes() -> Option<u64> {
-    let status = std::fs::read_to_string("/proc/self/status").ok()?;
-    let size = status.lines().find_map(|line| line.strip_prefix("VmRSS:")?.strip_suffix("kB"))?;
-    Some(size.trim().parse::<u64>().ok()? << 10)
 }
