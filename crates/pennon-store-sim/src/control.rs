@@ -26,6 +26,8 @@ pub struct Counters {
     pub throttled_write_count: u64,
     /// Requests that got an injected 500.
     pub injected_error_count: u64,
+    /// Objects that existed when a request deleted them.
+    pub deleted_object_count: u64,
     /// The objects that exist now.
     pub object_count: u64,
     /// The size of those objects.

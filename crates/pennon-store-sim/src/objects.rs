@@ -97,6 +97,7 @@ pub(crate) struct Objects {
     key_hasher: RandomState,
     next_file_id: AtomicU64,
     stored_bytes: AtomicU64,
+    pub deleted_object_count: AtomicU64,
     _directory_lock: File,
 }
 
@@ -113,6 +114,7 @@ impl Objects {
             // Starting from the time keeps ETags and upload ids unique across restarts.
             next_file_id: get_unix_time_ns().into(),
             stored_bytes: 0.into(),
+            deleted_object_count: 0.into(),
             _directory_lock: directory_lock,
         };
         for stripe in 0..STRIPE_COUNT {
@@ -263,6 +265,7 @@ impl Objects {
             None => self.index.write().remove(key),
         };
         let Some(replaced) = replaced else { return Ok(()) };
+        self.deleted_object_count.fetch_add(metadata.is_none().into(), Ordering::Relaxed);
         self.stored_bytes.fetch_sub(replaced.size_bytes, Ordering::Relaxed);
         fs::remove_file(self.get_path(replaced.file_id))
     }

@@ -191,6 +191,13 @@ impl Server {
 
     fn get_counters(&self) -> Counters {
         let (object_count, stored_bytes) = self.objects.get_usage();
-        Counters { object_count, stored_bytes, ..self.simulation.get_counters() }
+        let deleted_object_count =
+            self.objects.deleted_object_count.load(std::sync::atomic::Ordering::Relaxed);
+        Counters {
+            deleted_object_count,
+            object_count,
+            stored_bytes,
+            ..self.simulation.get_counters()
+        }
     }
 }

@@ -35,7 +35,11 @@ pub enum FaultKind {
     PauseMajority,
     KillCatalog,
     KillCache,
+    /// SIGTERM
+    StopCache,
     WipeCache,
+    /// A cache node returns with an earlier copy of its disk
+    RollBackCache,
     PauseCache,
     WipeAllCaches,
     /// Every request fails, and half of the failed writes take effect
@@ -54,9 +58,12 @@ enum Component {
 impl FaultKind {
     fn get_component(self) -> Component {
         match self {
-            Self::KillCache | Self::WipeCache | Self::PauseCache | Self::WipeAllCaches => {
-                Component::Cache
-            }
+            Self::KillCache
+            | Self::StopCache
+            | Self::RollBackCache
+            | Self::WipeCache
+            | Self::PauseCache
+            | Self::WipeAllCaches => Component::Cache,
             Self::StoreOutage | Self::StoreErrors | Self::SlowStore => Component::Store,
             _ => Component::Catalog,
         }
@@ -177,14 +184,16 @@ impl Injector<'_> {
                     .update_store_behavior(|behavior| behavior.latency_ms = [100.0, 2000.0])
                     .await?
             }
-            StopLeader => cluster.stop_node(node_ids[0]).await?,
+            StopLeader | StopCache => cluster.stop_node(node_ids[0]).await?,
             KillLeader | KillCatalog | KillCache => {
                 drop(try_join_all(node_ids.iter().map(|&id| cluster.kill_node(id))).await?)
             }
             WipeLeader | WipeFollower | WipeCache | WipeAllCaches => {
                 try_join_all(node_ids.iter().map(|&id| local.destroy_node(id))).await?;
             }
-            RollBackVoter => roll_back_disk(local, node_ids[0], sleep_for(duration_s)).await?,
+            RollBackVoter | RollBackCache => {
+                roll_back_disk(local, node_ids[0], sleep_for(duration_s)).await?
+            }
         }
         hold_fault.await;
         if kind.get_component() == Component::Store {
@@ -204,7 +213,8 @@ async fn roll_back_disk(
     let backup_dir = data_dir.with_extension("backup");
     local.cluster.pause_node(node_id)?;
     sleep_for(super::SIGNAL_DELAY_S).await;
-    copy_directory(&data_dir, &backup_dir)?;
+    let directories = (data_dir.clone(), backup_dir.clone());
+    tokio::task::spawn_blocking(move || copy_directory(&directories.0, &directories.1)).await??;
     local.cluster.resume_node(node_id)?;
     progress.await;
     local.destroy_node(node_id).await?;

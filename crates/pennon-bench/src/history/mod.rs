@@ -14,6 +14,7 @@ mod run;
 mod sessions;
 #[cfg(test)]
 mod tests;
+mod writes;
 
 use std::path::PathBuf;
 
@@ -39,9 +40,6 @@ pub use crate::{
 
 /// A signal stops every thread of a process well within this time.
 const SIGNAL_DELAY_S: f64 = 0.05;
-/// Maintenance runs often, so that a short run sees archiving and cleanup.
-const MAINTENANCE_CONFIG: [&str; 2] =
-    ["catalog.archive_interval_ms=1000", "catalog.cleanup_interval_ms=1000"];
 
 #[derive(Debug, clap::Args)]
 pub struct HistoryArguments {
@@ -72,10 +70,19 @@ pub struct HistoryArguments {
 /// Starts a local cluster that supports every [`FaultKind`]. `binary` defaults to this executable.
 pub async fn start_cluster(
     arguments: &ClusterArguments,
+    transaction_lifetime_s: u32,
     binary: Option<PathBuf>,
 ) -> Result<LocalDeployment> {
     let mut arguments = arguments.clone();
-    arguments.config.splice(0..0, MAINTENANCE_CONFIG.map(String::from));
+    // Maintenance runs often and soon, so that a short run sees archiving, export and cleanup.
+    let maintenance_config = [
+        "catalog.archive_interval_ms=1000".to_owned(),
+        "catalog.cleanup_interval_ms=1000".to_owned(),
+        format!("catalog.transaction_lifetime_s={transaction_lifetime_s}"),
+        format!("cache.history_s={transaction_lifetime_s}"),
+        "cache.export_interval_s=5".to_owned(),
+    ];
+    arguments.config.splice(0..0, maintenance_config);
     let settings = LocalSettings {
         binary,
         cache_node_count: 3,
@@ -93,7 +100,7 @@ pub async fn start_cluster(
 
 pub(crate) async fn check_history(arguments: &HistoryArguments) -> Result<Verdict> {
     let local = if arguments.url.is_empty() {
-        Some(start_cluster(&arguments.cluster, None).await?)
+        Some(start_cluster(&arguments.cluster, arguments.load.transaction_lifetime_s, None).await?)
     } else {
         None
     };

@@ -39,6 +39,8 @@ pub struct HistoryReport {
     /// Reads of versions that retention had removed.
     pub expired_read_count: u64,
     pub compaction_count: u64,
+    /// By cleanup, on a local cluster.
+    pub deleted_object_count: Option<u64>,
     pub transient_error_counts: BTreeMap<String, u64>,
     /// The longest time between two acknowledgements.
     pub max_stall_s: f64,
@@ -130,6 +132,9 @@ impl fmt::Display for HistoryReport {
             "reads: {} answered, {} of them for expired versions",
             self.read_count, self.expired_read_count
         )?;
+        if let Some(count) = self.deleted_object_count {
+            writeln!(formatter, "cleanup deleted {count} objects")?;
+        }
         writeln!(formatter, "retryable errors: {:?}", self.transient_error_counts)?;
         writeln!(
             formatter,

@@ -6,6 +6,7 @@ use std::sync::{
 };
 
 use anyhow::{Context, Result, ensure};
+use clap::builder::ArgPredicate;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use pennon_client::{Client, CreateTableOptions};
@@ -40,6 +41,7 @@ const SETUP_TIMEOUT_S: f64 = 90.0;
 const COMMIT_WAIT_TIMEOUT_S: f64 = 120.0;
 /// Tables alternate between these, so that the busiest table has the short one.
 const RETENTIONS_S: [u64; 2] = [3, 86_400];
+const FAULT_WRITE_COUNT: u64 = 12;
 const AUDIT_FETCH_KEY_COUNT: usize = 1024;
 
 #[derive(Clone, Copy, Debug, clap::Args)]
@@ -52,6 +54,10 @@ pub struct LoadOptions {
     /// Clients that each send about 100 reads a second
     #[arg(long, default_value_t = 24)]
     pub readers: u32,
+    /// The catalog's transaction_lifetime_s, for which a write is retried. Cleanup deletes files
+    /// after twice this time. A local cluster gets this setting
+    #[arg(long, default_value_t = 20, default_value_if("url", ArgPredicate::IsPresent, "120"))]
+    pub transaction_lifetime_s: u32,
 }
 
 /// Clients that run and record from [`Self::start`] until [`Self::finish`].
@@ -85,6 +91,7 @@ impl HistoryRun {
             .await?,
             client,
             clock,
+            transaction_lifetime_s: options.transaction_lifetime_s.into(),
             stop: CancellationToken::new(),
             tasks: TaskTracker::new(),
             next_value: AtomicU64::new(1),
@@ -142,6 +149,10 @@ impl HistoryRun {
     ) -> T {
         sleep_for(SIGNAL_DELAY_S).await;
         let start_s = self.get_time_s();
+        // The writers may all be waiting for commits that started before the fault.
+        for writer_id in 0..FAULT_WRITE_COUNT {
+            self.sessions.tasks.spawn(self.sessions.clone().execute_write(writer_id, true));
+        }
         let output = action.await;
         let fault =
             Fault { kind, node_ids: node_ids.to_vec(), interval_s: start_s..self.get_time_s() };
@@ -168,6 +179,10 @@ impl HistoryRun {
             sessions.tables.iter().map(|table| std::mem::take(&mut *table.record.lock())).collect();
         let mut report = HistoryReport::new(&records, self.faults.lock().clone(), errors);
         report.transient_error_counts = sessions.transient_counts.lock().clone();
+        if let Some(local) = local {
+            report.deleted_object_count =
+                local.store.get_counters().await.ok().map(|counters| counters.deleted_object_count);
+        }
         report
     }
 

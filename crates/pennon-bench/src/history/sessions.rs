@@ -1,4 +1,4 @@
-//! The clients of the history check: writers, readers, and holders of tags and leases.
+//! The state that the history check's clients share, its readers, and its holders of versions.
 
 use std::{
     collections::BTreeMap,
@@ -13,29 +13,25 @@ use pennon_client::{Client, Table};
 use pennon_core::{Error, NodeId, RowId, Version};
 use pennon_proto::{
     catalog::{Command, LeaseKind, VersionRange},
-    service::{RowSelector, VersionSelector, WriteOperation, WriteRequest},
+    service::{RowSelector, VersionSelector},
 };
 use rand::{random_bool, random_range};
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 use super::{
     direct::DirectClient,
-    record::{Purpose, Read, Row, TableRecord, Write},
-    rows::{build_batch, parse_row},
+    record::{Purpose, Read, Row, TableRecord},
+    rows::parse_row,
 };
 use crate::{
     clock::{RunClock, sleep_for},
-    service::{encode_batch, select_keys},
-    workload::Operation,
+    service::select_keys,
 };
 
 /// Keys below the first count are contended. Those below the second are edited now and then, and
 /// half of them exist at the start. Appends of new keys count up from there.
 const HOT_KEY_COUNT: u64 = 24;
 pub const EDITED_KEY_COUNT: u64 = 2048;
-/// A write is retried for less than the 120 s for which the catalog remembers its id.
-const WRITE_TIMEOUT_S: f64 = 100.0;
-const RETRY_DELAY_S: f64 = 0.05;
 const LEASE_DURATION_S: u64 = 60;
 /// Reads stop this long before a lease ends. It covers their timeout and the nodes' clock skew.
 const LEASE_MARGIN_S: f64 = 10.0;
@@ -53,7 +49,7 @@ pub struct TableState {
 }
 
 impl TableState {
-    fn choose_keys(&self, max_count: usize) -> Vec<u64> {
+    pub fn choose_keys(&self, max_count: usize) -> Vec<u64> {
         let limits =
             [HOT_KEY_COUNT, EDITED_KEY_COUNT, EDITED_KEY_COUNT, self.next_key.load(Relaxed)];
         let choose_key = |_| random_range(0..limits[random_range(0..limits.len())]);
@@ -64,7 +60,7 @@ impl TableState {
     }
 
     /// A version that was seen, up to `max_age` versions before the newest.
-    fn choose_version(&self, max_age: u64) -> Version {
+    pub fn choose_version(&self, max_age: u64) -> Version {
         Version(self.seen_version.load(Relaxed).saturating_sub(random_range(0..=max_age)).max(1))
     }
 }
@@ -74,6 +70,7 @@ pub struct Sessions {
     pub direct: DirectClient,
     pub tables: Vec<TableState>,
     pub clock: RunClock,
+    pub transaction_lifetime_s: f64,
     pub stop: CancellationToken,
     pub tasks: TaskTracker,
     pub next_value: AtomicU64,
@@ -84,96 +81,22 @@ pub struct Sessions {
 
 impl Sessions {
     /// The first table gets about half of the requests.
-    fn choose_table_index(&self) -> usize {
+    pub fn choose_table_index(&self) -> usize {
         if random_bool(0.4) { 0 } else { random_range(0..self.tables.len()) }
     }
 
     /// `None` leaves the choice to the client library.
-    fn choose_route(&self) -> Option<NodeId> {
+    pub fn choose_route(&self) -> Option<NodeId> {
         random_bool(0.5).then(|| self.direct.choose_node())
     }
 
-    fn count_transient_error(&self, error: &Error) {
+    pub fn count_transient_error(&self, error: &Error) {
         *self.transient_counts.lock().entry(format!("{:?}", error.kind)).or_default() += 1;
     }
 
     /// Returns false if the run has stopped.
-    async fn pause_for(&self, duration_s: f64) -> bool {
+    pub async fn pause_for(&self, duration_s: f64) -> bool {
         self.stop.run_until_cancelled(sleep_for(duration_s)).await.is_some()
-    }
-
-    pub async fn run_writer(self: Arc<Self>, uses_direct_routes: bool) {
-        let writer_id = rand::random();
-        while self.pause_for(random_range(0.0..0.01)).await {
-            let table_index = self.choose_table_index();
-            let (table, value) = (&self.tables[table_index], self.next_value.fetch_add(1, Relaxed));
-            let (operation, keys) = match random_range(0..100) {
-                0..15 => (
-                    Operation::Append,
-                    Vec::from_iter((0..3).map(|_| table.next_key.fetch_add(1, Relaxed))),
-                ),
-                15..30 => (Operation::Append, table.choose_keys(2)),
-                30..75 => (Operation::Upsert, table.choose_keys(4)),
-                _ => (Operation::Delete, table.choose_keys(4)),
-            };
-            let request = WriteRequest {
-                table_id: table.handle.get_id(),
-                transaction_id: self.client.create_transaction_id(),
-                writer_id,
-                base_version: random_bool(0.6).then(|| table.choose_version(3)),
-                operation: match operation {
-                    Operation::Append => {
-                        WriteOperation::Append(encode_batch(build_batch(&keys, value)))
-                    }
-                    Operation::Upsert => {
-                        WriteOperation::Upsert(encode_batch(build_batch(&keys, value)))
-                    }
-                    Operation::Delete => WriteOperation::Delete(select_keys(&keys)),
-                },
-            };
-            let (transaction_id, base_version, started_s) =
-                (request.transaction_id, request.base_version, self.clock.get_time_s());
-            let write = Write {
-                value,
-                transaction_id,
-                operation,
-                keys: keys.clone(),
-                base_version,
-                started_s,
-                replies: Vec::new(),
-            };
-            let write_index = {
-                let writes = &mut table.record.lock().writes;
-                writes.push(write);
-                writes.len() - 1
-            };
-            let copy =
-                WriteCopy { sessions: self.clone(), table_index, write_index, request, started_s };
-            if random_bool(0.1) {
-                // A duplicate through another node: concurrent, or delayed past the first answer.
-                let delay_s =
-                    if random_bool(0.5) { random_range(0.0..0.1) } else { random_range(0.1..20.0) };
-                self.tasks.spawn(copy.clone().send_duplicate(delay_s));
-            }
-            copy.send_until_answered(uses_direct_routes).await;
-            // A read of one's own write through any node is the sharpest test of `latest`.
-            let sessions = self.clone();
-            self.tasks.spawn(async move {
-                let (table, node_id) =
-                    (&sessions.tables[table_index], Some(sessions.direct.choose_node()));
-                sessions
-                    .read_rows(
-                        table,
-                        Purpose::Traffic,
-                        VersionSelector::Latest,
-                        keys,
-                        None,
-                        node_id,
-                    )
-                    .await
-                    .ok();
-            });
-        }
     }
 
     pub async fn run_reader(self: Arc<Self>) {
@@ -303,61 +226,5 @@ impl Sessions {
             };
             self.client.execute(release).await.ok();
         }
-    }
-}
-
-/// One copy of a write request.
-#[derive(Clone)]
-struct WriteCopy {
-    sessions: Arc<Sessions>,
-    table_index: usize,
-    write_index: usize,
-    request: WriteRequest,
-    started_s: f64,
-}
-
-impl WriteCopy {
-    async fn send_duplicate(self, delay_s: f64) {
-        self.sessions.pause_for(delay_s).await;
-        self.send_attempt(Some(self.sessions.direct.choose_node())).await;
-    }
-
-    async fn send_until_answered(self, uses_direct_routes: bool) {
-        while self.sessions.clock.get_time_s() < self.started_s + WRITE_TIMEOUT_S {
-            if self.send_attempt(self.sessions.choose_route().filter(|_| uses_direct_routes)).await
-            {
-                return;
-            }
-            sleep_for(RETRY_DELAY_S).await;
-        }
-    }
-
-    /// Returns whether the answer is final.
-    async fn send_attempt(&self, node_id: Option<NodeId>) -> bool {
-        let (sessions, request) = (&self.sessions, &self.request);
-        let table = &sessions.tables[self.table_index];
-        let reply = match node_id {
-            Some(node_id) => sessions.direct.write_rows(node_id, request).await,
-            None => {
-                table
-                    .handle
-                    .write(request.transaction_id, request.base_version, request.operation.clone())
-                    .await
-            }
-        };
-        let finished_s = sessions.clock.get_time_s();
-        match &reply {
-            Err(error) if error.kind.is_transient() => {
-                sessions.count_transient_error(error);
-                return false;
-            }
-            Ok(result) => {
-                table.seen_version.fetch_max(result.version.0, Relaxed);
-                sessions.acknowledged_count.fetch_add(1, Relaxed);
-            }
-            Err(_) => {}
-        }
-        table.record.lock().writes[self.write_index].replies.push((finished_s, reply));
-        true
     }
 }

@@ -126,16 +126,18 @@ async fn killing_every_process_loses_no_commit() -> Result<()> {
 
 #[tokio::test]
 async fn compaction_and_cleanup_keep_retained_versions_across_leader_faults() -> Result<()> {
-    let scenario = Scenario::start().await?;
+    // Cleanup deletes a file twice this many seconds after its last version has expired.
+    let scenario = Scenario::start_with_transaction_lifetime(8).await?;
     let kinds = [
         FaultKind::KillLeader,
         FaultKind::PauseLeader,
         FaultKind::IsolateLeader,
-        FaultKind::WipeAllCaches,
+        FaultKind::WipeCache,
     ];
-    inject_faults(&scenario.run, &scenario.local, &kinds, 1, scenario.run.get_time_s() + 25.0)
+    inject_faults(&scenario.run, &scenario.local, &kinds, 1, scenario.run.get_time_s() + 45.0)
         .await?;
     let report = scenario.finish().await?;
     assert!(report.compaction_count > 0 && report.expired_read_count > 0, "{report}");
+    assert!(report.deleted_object_count > Some(0), "{report}");
     Ok(())
 }

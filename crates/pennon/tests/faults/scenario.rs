@@ -43,11 +43,22 @@ pub struct Scenario {
 
 impl Scenario {
     pub async fn start() -> Result<Self> {
+        Self::start_with_transaction_lifetime(120).await
+    }
+
+    pub async fn start_with_transaction_lifetime(transaction_lifetime_s: u32) -> Result<Self> {
         let permit = reserve_cores().await;
-        let local = start_cluster(&ClusterArguments::default(), Some(BINARY.into())).await?;
-        let run =
-            HistoryRun::start(&local.endpoint, LoadOptions { tables: 2, writers: 12, readers: 4 })
-                .await?;
+        let local = start_cluster(
+            &ClusterArguments::default(),
+            transaction_lifetime_s,
+            Some(BINARY.into()),
+        )
+        .await?;
+        let run = HistoryRun::start(
+            &local.endpoint,
+            LoadOptions { tables: 2, writers: 12, readers: 4, transaction_lifetime_s },
+        )
+        .await?;
         run.wait_for_commits(COMMIT_COUNT).await?;
         let options = local.endpoint.build_options(1, DIRECT_TIMEOUT_S)?;
         Ok(Self {
