@@ -257,6 +257,7 @@ impl PageCache {
                     &[0, record.len() as u32],
                     record,
                     queue,
+                    true,
                 );
             }
             for &position in positions {
@@ -305,6 +306,7 @@ impl PageCache {
             extent.get_offsets(),
             extent.get_data(),
             admission.into(),
+            permit.is_some(),
         );
         if let (Some(disk), Some(permit)) = (&self.disk, permit) {
             disk.insert_extent(key, extent, admission.into(), permit);

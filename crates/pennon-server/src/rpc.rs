@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Instant};
 
 use bytes::Bytes;
+use pennon_cache::Admission;
 use pennon_cache::ExtentKey;
 use pennon_core::{Permission, Result, TableId, ensure, error};
 use pennon_proto::{
@@ -223,8 +224,10 @@ async fn handle_peer_method(node: &Arc<Node>, method: u8, body: Bytes) -> Result
             }
             encode_extents(&extents)
         }
-        INSERT_EXTENTS => {
-            node.insert_extents(&decode_extents(body)?).await;
+        INSERT_EXTENTS | INSERT_SPARE_EXTENTS => {
+            let admission =
+                if method == INSERT_EXTENTS { Admission::Normal } else { Admission::Scan };
+            node.insert_extents(&decode_extents(body)?, admission).await;
             Ok(Body::default())
         }
         LOAD_ROW_EXTENT => pages::serve_row_extent(node, &body).await,

@@ -175,8 +175,16 @@ impl RamTier {
         self.index.find_entry(EntryId::for_extent(key)).is_some()
     }
 
-    /// `offsets` start at 0 and end at the length of `data`.
-    pub fn insert_entry(&self, id: EntryId, offsets: &[u32], data: &[u8], mut queue: Queue) {
+    /// `offsets` start at 0 and end at the length of `data`. An entry that is also on the disk is
+    /// skipped if there is no room, so that the caller does not wait for a reclaim.
+    pub fn insert_entry(
+        &self,
+        id: EntryId,
+        offsets: &[u32],
+        data: &[u8],
+        mut queue: Queue,
+        is_on_disk: bool,
+    ) {
         let size_bytes = compute_entry_bytes(offsets.len(), data.len());
         if size_bytes > self.pool.segment_bytes && size_bytes > self.pool.get_limit_bytes() / 4 {
             return;
@@ -193,6 +201,10 @@ impl RamTier {
                 if is_new_segment {
                     let _ = self.reclaim_signal.try_send(());
                 }
+                return;
+            }
+            if is_on_disk {
+                let _ = self.reclaim_signal.try_send(());
                 return;
             }
             self.reclaim_segment();

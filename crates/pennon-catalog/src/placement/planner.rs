@@ -299,7 +299,8 @@ impl<'a> Planner<'a> {
             while is_reachable && shard.planned.len() > shard.desired_count {
                 let rank = |node: usize| {
                     let is_old = !shard.warming.contains(&node) && !shard.promoted.contains(&node);
-                    (is_old, self.get_burden(node))
+                    // After a bulk load that overfilled the caches, only the primary's copy is whole.
+                    (is_old, shard.replicas.first() != Some(&node), self.get_burden(node))
                 };
                 let compare = |left: &usize, right: &usize| {
                     rank(*left).partial_cmp(&rank(*right)).unwrap_or(std::cmp::Ordering::Equal)

@@ -21,6 +21,7 @@ use crate::{
 
 /// A replica that misses a fill copies the pages from a peer when it sees the commit.
 const FILL_TIMEOUT: Duration = Duration::from_millis(500);
+const MIN_BULK_BYTES: usize = 256 << 10;
 const MAX_FILL_EXTENT_COUNT: usize = 4;
 /// How long after a read by a Lance client a table's new files are cached as byte pages.
 const GATEWAY_READER_LIFETIME: Duration = Duration::from_secs(600);
@@ -58,7 +59,15 @@ impl Node {
         if !node_ids.contains(&self.info.id) {
             node_ids.push(self.info.id);
         }
-        join_all(node_ids.into_iter().map(|node_id| self.send_extents(node_id, &extents))).await;
+        // A bulk load fills the caches faster than placement drops second copies. Those must be
+        // evicted before any primary's copy.
+        let (is_bulk, extents) = (rows.data.len() >= MIN_BULK_BYTES, &extents);
+        let send_extents = |(position, node_id)| {
+            let admission =
+                if is_bulk && position > 0 { Admission::Scan } else { Admission::Normal };
+            self.send_extents(node_id, extents, admission)
+        };
+        join_all(node_ids.into_iter().enumerate().map(send_extents)).await;
     }
 
     /// Caches the contents of a new file for the gateway, if a Lance client has read the table
@@ -86,7 +95,9 @@ impl Node {
             extents_by_owner.entry(self.find_extent_owner(key)).or_default().push((key, extent));
         }
         join_all(
-            extents_by_owner.iter().map(|(owner, extents)| self.send_extents(*owner, extents)),
+            extents_by_owner
+                .iter()
+                .map(|(owner, extents)| self.send_extents(*owner, extents, Admission::Normal)),
         )
         .await;
     }
@@ -119,28 +130,37 @@ impl Node {
     }
 
     /// Answers [`method::INSERT_EXTENTS`].
-    pub(crate) async fn insert_extents(&self, extents: &[(ExtentKey, Extent)]) {
-        match extents {
-            [(key, extent)] => self.cache.insert(*key, extent.clone(), Admission::Normal),
-            _ => {
-                for (key, extent) in extents {
-                    self.cache
-                        .insert_with_backpressure(*key, extent.clone(), Admission::Normal)
-                        .await;
+    pub(crate) async fn insert_extents(
+        &self,
+        extents: &[(ExtentKey, Extent)],
+        admission: Admission,
+    ) {
+        for (key, extent) in extents {
+            match extent.get_data().len() {
+                ..MIN_BULK_BYTES if extents.len() == 1 => {
+                    self.cache.insert(*key, extent.clone(), admission)
                 }
+                _ => self.cache.insert_with_backpressure(*key, extent.clone(), admission).await,
             }
         }
     }
 
-    async fn send_extents(&self, node_id: NodeId, extents: &[(ExtentKey, Extent)]) {
+    async fn send_extents(
+        &self,
+        node_id: NodeId,
+        extents: &[(ExtentKey, Extent)],
+        admission: Admission,
+    ) {
         if node_id == self.info.id {
-            return self.insert_extents(extents).await;
+            return self.insert_extents(extents, admission).await;
         }
+        let method = match admission {
+            Admission::Normal => method::INSERT_EXTENTS,
+            Admission::Scan => method::INSERT_SPARE_EXTENTS,
+        };
         for chunk in extents.chunks(MAX_FILL_EXTENT_COUNT) {
             let send = async {
-                self.peers
-                    .call(node_id, method::INSERT_EXTENTS, encode_extents(chunk)?, FILL_TIMEOUT)
-                    .await
+                self.peers.call(node_id, method, encode_extents(chunk)?, FILL_TIMEOUT).await
             };
             if let Err(error) = send.await {
                 metrics::counter!("pennon_failed_fills_total").increment(1);
