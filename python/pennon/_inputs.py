@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import sys
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from typing import Any, Protocol, TypeAlias
 
 import pyarrow as pa
@@ -77,7 +77,7 @@ def convert_keys(keys: Values, key_type: pa.DataType | None) -> pa.Table:
     _check_collection(keys, "keys")
     with _report_conversion_errors(f"keys to the primary key's type, {key_type}"):
         if not isinstance(keys, (pa.Array, pa.ChunkedArray)):
-            keys = pa.array(list(keys), key_type)
+            keys = _build_array(list(keys), key_type)
         array: Any = keys
         return pa.table([array if key_type is None else array.cast(key_type)], ["key"])
 
@@ -104,9 +104,26 @@ def _convert_columns(columns: Mapping[str, Any], schema: pa.Schema | None) -> pa
     arrays = {}
     for name, values in columns.items():
         with _report_conversion_errors(f"column {name!r}"):
-            array = pa.array(values, types.get(name))
+            array = _build_array(values, types.get(name))
             arrays[name] = _convert_vectors(array) if (name, schema) == ("vector", None) else array
     return pa.table(arrays)
+
+
+def _build_array(values: Any, data_type: pa.DataType | None) -> pa.Array:
+    array = pa.array(values, data_type)
+    if data_type is not None and _contains_integers(data_type):
+        # `pa.array` truncates a float to an integer silently, and a cast refuses to.
+        with suppress(OverflowError, pa.ArrowTypeError, pa.ArrowNotImplementedError):
+            pa.array(values).cast(data_type)
+    return array
+
+
+def _contains_integers(data_type: pa.DataType) -> bool:
+    """Skips maps, whose type pyarrow cannot infer."""
+    if pa.types.is_map(data_type):
+        return False
+    children = (data_type.field(index).type for index in range(data_type.num_fields))
+    return pa.types.is_integer(data_type) or any(map(_contains_integers, children))
 
 
 def _convert_vectors(array: pa.Array) -> pa.Array:

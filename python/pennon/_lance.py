@@ -7,7 +7,7 @@ import ssl
 import urllib.error
 import urllib.parse
 import urllib.request
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING
 
 from ._errors import build_error
 from ._requests import DELIMITER, Credentials
@@ -66,17 +66,19 @@ def commit_transaction(
         "updated_fragments": [fragment.to_json() for fragment in updated_fragments],
         "removed_fragment_ids": removed_ids,
     }
-    body = {"transaction_id": transaction_id, "transaction": row_transaction}
-    return int(_post_json(description, credentials, "commit_transaction", body)["version"])
+    return _post_transaction(description, credentials, row_transaction, transaction_id)
 
 
-def _post_json(
-    description: TableDescription, credentials: Credentials, route: str, body: dict[str, Any]
-) -> Any:
+def _post_transaction(
+    description: TableDescription,
+    credentials: Credentials,
+    transaction: object,
+    transaction_id: str,
+) -> int:
     name = urllib.parse.quote(description.name, safe="")
-    request = urllib.request.Request(
-        f"{description.url}/v1/table/{name}/{route}", json.dumps(body).encode()
-    )
+    query = urllib.parse.urlencode({"transaction_id": transaction_id})
+    url = f"{description.url}/v1/table/{name}/commit_transaction?{query}"
+    request = urllib.request.Request(url, json.dumps({"transaction": transaction}).encode())
     request.add_header("content-type", "application/json")
     request.add_unredirected_header("x-api-key", credentials.api_key)
     tls_handler = urllib.request.HTTPSHandler(
@@ -85,13 +87,13 @@ def _post_json(
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}), tls_handler)
     try:
         with opener.open(request, timeout=_REQUEST_TIMEOUT_S) as response:
-            return json.load(response)
+            return int(json.load(response)["version"])
     except urllib.error.HTTPError as error:
         reply = json.load(error)
         conflict = reply.get("conflict")
         winner = conflict and (conflict["winning_version"], conflict["key"], conflict["row_id"])
         raise build_error(reply["kind"], reply["message"], reply["retryable"], winner) from None
     except OSError as error:
-        hint = f'repeat the call with transaction_id="{body["transaction_id"]}"'
+        hint = f'repeat the call with transaction_id="{transaction_id}"'
         message = f"no answer from {description.url}: {error}; {hint}"
         raise build_error("OutcomeUnknown", message, retryable=True) from error

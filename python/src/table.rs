@@ -1,10 +1,10 @@
 //! Tables, snapshots and leases.
 
 use parking_lot::Mutex;
-use pennon_client::{FetchedRows, RowSelector, WriteOperation};
+use pennon_client::{FetchedRows, RowSelector, WriteOperation, encode_rows};
 use pennon_core::{Error, ErrorKind, KeyList, Result, RowId, TransactionId, Version, error};
 use pennon_proto::catalog::VersionRange;
-use pennon_rows::{encode_keys, write_ipc_stream};
+use pennon_rows::encode_keys;
 use pyo3::{prelude::*, types::PyList};
 use serde_json::json;
 
@@ -95,7 +95,7 @@ impl Table {
         let (schema, batches) = import_table(data)?;
         let wrap = if is_upsert { WriteOperation::Upsert } else { WriteOperation::Append };
         self.prepare_write(base_version, transaction_id, move || {
-            write_ipc_stream(&schema, &batches).map(wrap)
+            encode_rows(&schema, &batches).map(wrap)
         })
     }
 

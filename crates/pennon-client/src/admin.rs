@@ -77,7 +77,7 @@ impl Table {
         let nodes = &router.nodes.load_full();
         let query_node = |node_id| async move {
             let node = nodes.get(node_id).filter(|node| node.is_healthy())?;
-            let reply = node.call(Traffic::Read, request.method, request.body.clone());
+            let reply = node.call(Traffic::Read, request.payload.clone());
             decode_message(&tokio::time::timeout(request.timeout, reply).await.ok()?.ok()?).ok()
         };
         Ok(join_all(node_ids.iter().map(query_node)).await)

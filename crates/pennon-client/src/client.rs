@@ -3,7 +3,6 @@
 use std::{
     collections::BTreeMap,
     sync::{Arc, atomic::Ordering::Relaxed},
-    time::SystemTime,
 };
 
 use arrow::{array::RecordBatch, datatypes::Schema};
@@ -11,11 +10,12 @@ use futures::future::try_join_all;
 use pennon_core::{NodeId, Result, TableId, TableName, TransactionId};
 use pennon_proto::{
     admin::TableSummary,
-    service::{CreateTableRequest, TableDescription, method},
+    service::{CreateTableRequest, TableDescription, UploadTarget},
 };
-use pennon_rows::write_ipc_stream;
 
-use crate::{ClientOptions, Table, bootstrap::SeedUrls, request::Request, router::Router};
+use crate::{
+    ClientOptions, Table, bootstrap::SeedUrls, encode_rows, request::Request, router::Router,
+};
 
 #[derive(Clone, Debug, Default)]
 pub struct CreateTableOptions {
@@ -66,11 +66,7 @@ impl Client {
 
     /// Stamped with the cluster's time, so the local clock may be wrong.
     pub fn create_transaction_id(&self) -> TransactionId {
-        let server_time_ms =
-            self.router.nodes.load().values().find_map(|node| node.get_server_time_ms());
-        let get_local_time_ms =
-            || SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-        TransactionId::new(server_time_ms.unwrap_or_else(get_local_time_ms), rand::random())
+        TransactionId::new(self.router.estimate_cluster_time_ms(), rand::random())
     }
 
     /// Commits `batches`, which may be empty, as version 1.
@@ -86,9 +82,9 @@ impl Client {
             transaction_id: self.create_transaction_id(),
             primary_key: options.primary_key,
             retention_s: options.retention_s,
-            data: write_ipc_stream(schema, batches)?,
+            data: encode_rows(schema, batches)?,
         };
-        let request = Request::new_write(&self.router, method::CREATE_TABLE, &request)?;
+        let request = Request::new_row_write(&self.router, UploadTarget::CreateTable(request))?;
         let description: TableDescription = request.send_and_decode().await?;
         let table = self.get_table(description.info.id);
         table.record_description(&description)?;

@@ -24,6 +24,7 @@ mod request;
 mod router;
 mod snapshot;
 mod table;
+mod upload;
 
 pub use bootstrap::fetch_cluster_status;
 pub use client::{Client, CreateTableOptions};
@@ -39,3 +40,4 @@ pub use pennon_proto::{
 };
 pub use snapshot::Snapshot;
 pub use table::Table;
+pub use upload::encode_rows;

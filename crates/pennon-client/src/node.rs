@@ -16,6 +16,8 @@ use pennon_proto::{
     transport::{Channel, Connection, Connector, Credential},
 };
 
+use crate::upload::Upload;
+
 /// A node that takes longer to answer a ping is avoided until it answers one.
 const PING_TIMEOUT: Duration = Duration::from_millis(300);
 const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(50);
@@ -27,6 +29,12 @@ const CONNECT_CONCURRENCY: usize = 8;
 pub(crate) enum Traffic {
     Read,
     Write,
+}
+
+#[derive(Clone)]
+pub(crate) enum Payload {
+    Message { method: u8, body: Bytes },
+    Upload(Arc<Upload>),
 }
 
 pub(crate) struct Node {
@@ -84,11 +92,6 @@ impl Node {
         self.is_reachable.load(Relaxed) && !self.is_down.load(Relaxed)
     }
 
-    pub fn get_server_time_ms(&self) -> Option<u64> {
-        let mut channels = [&self.write_channel, &self.read_channels[0]].into_iter();
-        Some(channels.find_map(Channel::get_open_connection)?.get_server_time_ms())
-    }
-
     /// Opens every read connection, now and whenever the node returns after a failure.
     pub async fn open_connections(&self) -> Result<()> {
         self.keeps_connections_open.store(true, Relaxed);
@@ -100,12 +103,7 @@ impl Node {
     }
 
     /// Makes one attempt, with no timeout.
-    pub async fn call(
-        self: &Arc<Self>,
-        traffic: Traffic,
-        method: u8,
-        body: Bytes,
-    ) -> Result<Bytes> {
+    pub async fn call(self: &Arc<Self>, traffic: Traffic, payload: Payload) -> Result<Bytes> {
         let channel = match traffic {
             Traffic::Write => &self.write_channel,
             Traffic::Read => {
@@ -116,7 +114,10 @@ impl Node {
         let _in_flight = InFlightGuard::new(&self.in_flight_count);
         let connection = channel.get_connection().await;
         let reply = match &connection {
-            Ok(connection) => connection.call(method, body).await,
+            Ok(connection) => match payload {
+                Payload::Message { method, body } => connection.call(method, body).await,
+                Payload::Upload(upload) => Box::pin(upload.send(connection)).await,
+            },
             Err(error) => Err(error.clone()),
         };
         if reply.as_ref().is_err_and(|error| error.kind.is_transient())

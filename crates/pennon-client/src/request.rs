@@ -27,7 +27,7 @@ use smallvec::SmallVec;
 use tokio::time::{Instant, Sleep, sleep_until};
 
 use crate::{
-    node::{Node, Traffic},
+    node::{Node, Payload, Traffic},
     router::Router,
 };
 
@@ -79,8 +79,7 @@ impl RetryState {
 pub(crate) struct Request<'a> {
     pub router: &'a Arc<Router>,
     pub traffic: Traffic,
-    pub method: u8,
-    pub body: Bytes,
+    pub payload: Payload,
     /// The nodes that hold the data, the primary first. Empty if every node is as good.
     pub replicas: &'a [NodeId],
     /// Selects among the other nodes. It is the table id, so that when a table's replicas are
@@ -107,7 +106,14 @@ impl<'a> Request<'a> {
     pub fn new_read(router: &'a Arc<Router>, method: u8, message: &impl Serialize) -> Result<Self> {
         let (body, timeout) = (encode_message(message)?.into_bytes(), router.options.read_timeout);
         let affinity = rand::random();
-        Ok(Self { router, traffic: Traffic::Read, method, body, replicas: &[], affinity, timeout })
+        Ok(Self {
+            router,
+            traffic: Traffic::Read,
+            payload: Payload::Message { method, body },
+            replicas: &[],
+            affinity,
+            timeout,
+        })
     }
 
     pub fn new_write(
@@ -143,7 +149,7 @@ impl<'a> Request<'a> {
             };
             let error = match reply {
                 Ok(reply) => {
-                    if self.method == method::FETCH {
+                    if self.has_method(method::FETCH) {
                         node.fetch_count.fetch_add(1, Relaxed);
                         self.router.retry_state.record_fetch(started_at.elapsed());
                     }
@@ -168,8 +174,12 @@ impl<'a> Request<'a> {
         }
     }
 
+    fn has_method(&self, expected_method: u8) -> bool {
+        matches!(self.payload, Payload::Message { method, .. } if method == expected_method)
+    }
+
     fn is_hedged(&self) -> bool {
-        self.method == method::FETCH && self.router.options.hedges_fetches
+        self.has_method(method::FETCH) && self.router.options.hedges_fetches
     }
 
     fn is_healthy_replica(&self, node: &Node) -> bool {
@@ -198,9 +208,8 @@ impl<'a> Request<'a> {
 
     fn start_attempt(&self, attempts: &mut Attempts, node: Option<Arc<Node>>) -> bool {
         let Some(node) = node else { return false };
-        let (traffic, method, body, callee) =
-            (self.traffic, self.method, self.body.clone(), node.clone());
-        let reply = async move { callee.call(traffic, method, body).await }.boxed();
+        let (traffic, payload, callee) = (self.traffic, self.payload.clone(), node.clone());
+        let reply = async move { callee.call(traffic, payload).await }.boxed();
         attempts.tried_node_ids.push(node.id);
         attempts.pending.push(Attempt { node, reply });
         true
@@ -219,7 +228,7 @@ impl<'a> Request<'a> {
         let is_hedge = || {
             let has_budget = || self.is_hedged() && self.router.retry_state.try_spend_retry();
             self.traffic == Traffic::Read
-                && self.method != method::PREFETCH
+                && !self.has_method(method::PREFETCH)
                 && self.is_healthy_replica(&node)
                 && (elapsed >= UNBUDGETED_HEDGE_DELAY || has_budget())
         };
@@ -243,7 +252,7 @@ impl<'a> Request<'a> {
         if attempts.pending.iter().any(|attempt| attempt.node.is_healthy()) {
             return Ok(true);
         }
-        let is_fetch = self.method == method::FETCH;
+        let is_fetch = self.has_method(method::FETCH);
         if is_overloaded && is_fetch && !self.router.retry_state.try_spend_retry() {
             return Err(error.clone());
         }

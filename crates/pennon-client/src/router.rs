@@ -13,6 +13,7 @@ use arc_swap::{ArcSwap, ArcSwapOption};
 use parking_lot::Mutex;
 use pennon_core::{NodeId, Result, TableId, TablePlacement, ensure};
 use pennon_proto::{
+    read_unix_time_ms,
     service::{CacheNodeStatus, RoutingMap, RoutingMapRequest, method},
     transport::{Connector, Credential, TcpConnector},
 };
@@ -54,6 +55,8 @@ pub(crate) struct Router {
     connector: Arc<dyn Connector>,
     tables: Mutex<HashMap<TableId, Weak<TableEntry>>>,
     placement_epoch: AtomicU64,
+    /// The cluster's wall clock minus the local one, which also advances during a suspension.
+    clock_offset_ms: AtomicU64,
     is_refreshing: AtomicBool,
     refreshed_at: Mutex<Instant>,
 }
@@ -74,11 +77,11 @@ impl Router {
             retry_state: RetryState::default(),
             tables: Mutex::default(),
             placement_epoch: 0.into(),
+            clock_offset_ms: 0.into(),
             is_refreshing: false.into(),
             refreshed_at: Mutex::new(Instant::now()),
         });
         router.discover_nodes().await?;
-        // Opens the first connection, which supplies the server's time.
         let map = router.fetch_map(Vec::new(), router.options.read_timeout).await?;
         router.placement_epoch.store(map.placement_epoch, Relaxed);
         router.install_nodes(&map.cache_nodes);
@@ -110,6 +113,10 @@ impl Router {
         let placement = map.placements.pop().map(|(_, placement)| Arc::new(placement));
         table.placement.store(placement.clone());
         Ok(placement.unwrap_or_default())
+    }
+
+    pub fn estimate_cluster_time_ms(&self) -> u64 {
+        read_unix_time_ms().wrapping_add(self.clock_offset_ms.load(Relaxed))
     }
 
     pub fn observe_epoch(self: &Arc<Self>, placement_epoch: u64) {
@@ -183,7 +190,9 @@ impl Router {
     ) -> Result<RoutingMap> {
         let request =
             Request::new_read(self, method::GET_ROUTING_MAP, &RoutingMapRequest { table_ids })?;
-        Request { timeout, ..request }.send_and_decode().await
+        let map: RoutingMap = Request { timeout, ..request }.send_and_decode().await?;
+        self.clock_offset_ms.store(map.unix_time_ms.wrapping_sub(read_unix_time_ms()), Relaxed);
+        Ok(map)
     }
 
     /// Keeps the connections of each node whose address is unchanged.

@@ -16,13 +16,13 @@ use pennon_core::{
 };
 use pennon_proto::service::{
     DescribeTableRequest, FetchReply, FetchReplyEncoder, FetchRequest, RowSelector,
-    TableDescription, TableSelector, VersionSelector, WriteOperation, WriteRequest, method,
+    TableDescription, TableSelector, UploadTarget, VersionSelector, WriteOperation, WriteRequest,
+    method,
 };
-use pennon_rows::write_ipc_stream;
 
 use crate::{
-    Client, Consistency, FetchedRows, Snapshot, fetched_rows::TableSchema, request::Request,
-    router::TableEntry,
+    Client, Consistency, FetchedRows, Snapshot, encode_rows, fetched_rows::TableSchema,
+    request::Request, router::TableEntry,
 };
 
 /// Cheap to clone.
@@ -90,7 +90,7 @@ impl Table {
     }
 
     pub async fn append(&self, schema: &Schema, batches: &[RecordBatch]) -> Result<CommitResult> {
-        let operation = WriteOperation::Append(write_ipc_stream(schema, batches)?);
+        let operation = WriteOperation::Append(encode_rows(schema, batches)?);
         self.write(self.client.create_transaction_id(), None, operation).await
     }
 
@@ -101,7 +101,7 @@ impl Table {
         batches: &[RecordBatch],
         base_version: Option<Version>,
     ) -> Result<CommitResult> {
-        let operation = WriteOperation::Upsert(write_ipc_stream(schema, batches)?);
+        let operation = WriteOperation::Upsert(encode_rows(schema, batches)?);
         self.write(self.client.create_transaction_id(), base_version, operation).await
     }
 
@@ -124,8 +124,7 @@ impl Table {
     ) -> Result<CommitResult> {
         let (table_id, writer_id) = (self.get_id(), self.client.writer_id);
         let message = WriteRequest { table_id, transaction_id, writer_id, base_version, operation };
-        let request = Request::new_write(&self.client.router, method::WRITE, &message)?;
-        drop(message);
+        let request = Request::new_row_write(&self.client.router, UploadTarget::Write(message))?;
         self.client.router.refresh_if_old();
         let result: Result<CommitResult> = self.send_to_first_shard(request).await;
         match &result {

@@ -27,6 +27,11 @@ pub mod method {
     pub const PING: u8 = 6;
     /// [`crate::admin::AdminRequest`] to the reply that its variant names.
     pub const ADMINISTER: u8 = 7;
+    /// [`super::UploadRequest`] to the reply of its target, once the chunks have arrived.
+    pub const START_UPLOAD: u8 = 8;
+    /// The upload id, little-endian, and the next bytes of its rows, to an empty body. Send it on
+    /// the same connection, after the reply to the previous chunk.
+    pub const UPLOAD_CHUNK: u8 = 9;
 }
 
 /// The version that a read pins.
@@ -91,6 +96,21 @@ pub struct CreateTableRequest {
     pub retention_s: Option<u64>,
     /// An Arrow IPC stream with the schema and any number of rows.
     pub data: Bytes,
+}
+
+/// A request whose Arrow IPC stream is left empty, and sent in chunks instead.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum UploadTarget {
+    Write(WriteRequest),
+    CreateTable(CreateTableRequest),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UploadRequest {
+    /// Unique on the connection.
+    pub upload_id: u64,
+    pub size_bytes: u64,
+    pub target: UploadTarget,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -167,6 +187,8 @@ pub struct RoutingMapRequest {
 /// A node answers it from its own metadata, with no read barrier.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RoutingMap {
+    /// The node's clock, with which a client stamps its transaction ids.
+    pub unix_time_ms: u64,
     pub placement_epoch: u64,
     pub cache_nodes: Vec<CacheNodeStatus>,
     /// For those of the requested tables that exist and that the caller may read.
@@ -184,6 +206,7 @@ impl RoutingMap {
             Some((*table_id, TablePlacement::clone(metadata.placements.get(table_id)?)))
         };
         Self {
+            unix_time_ms: crate::read_unix_time_ms(),
             placement_epoch: metadata.placement_epoch,
             cache_nodes: CacheNodeStatus::list_nodes(metadata),
             placements: table_ids.iter().filter_map(get_placement).collect(),
@@ -202,12 +225,16 @@ pub struct CacheNodeStatus {
 }
 
 impl CacheNodeStatus {
+    pub fn new(info: CacheNodeInfo, is_reachable: bool) -> Self {
+        let CacheNodeInfo { id, rpc_address, url, is_draining } = info;
+        Self { id, rpc_address, url, is_draining, is_reachable }
+    }
+
     pub fn list_nodes(metadata: &ClusterMetadata) -> Vec<Self> {
-        let convert = |CacheNodeInfo { id, rpc_address, url, is_draining }| {
-            let is_reachable = !metadata.unreachable_nodes.contains(&id);
-            Self { id, rpc_address, url, is_draining, is_reachable }
+        let convert = |info: &CacheNodeInfo| {
+            Self::new(info.clone(), !metadata.unreachable_nodes.contains(&info.id))
         };
-        metadata.cache_nodes.values().cloned().map(convert).collect()
+        metadata.cache_nodes.values().map(convert).collect()
     }
 }
 

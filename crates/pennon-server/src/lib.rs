@@ -24,6 +24,7 @@ mod rpc_threads;
 pub mod stock;
 pub mod tables;
 mod translate;
+mod upload;
 pub mod write;
 
 pub use background::BackgroundRuntime;

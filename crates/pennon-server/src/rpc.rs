@@ -9,11 +9,12 @@ use pennon_core::{Permission, Result, TableId, ensure, error};
 use pennon_proto::{
     service::{
         CreateTableRequest, DescribeTableRequest, FetchRequest, PrefetchRequest, RoutingMap,
-        RoutingMapRequest, TableSelector, VersionSelector, WriteRequest, method,
+        RoutingMapRequest, TableSelector, UploadRequest, UploadTarget, VersionSelector,
+        WriteRequest, method,
     },
     transport::{self, Body, Handler, Peer, ServerOptions, decode_message, encode_message},
 };
-use tokio::{net::TcpListener, runtime::Handle};
+use tokio::{net::TcpListener, runtime::Handle, sync::Semaphore};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
@@ -26,8 +27,13 @@ use crate::{
     rpc_threads::{RpcThreads, is_thread_overloaded},
     stock,
     tables::RowIndex,
+    upload::{Uploads, write_upload},
     write,
 };
+
+/// Large requests being received or handled may take this share of the node's memory.
+const REQUEST_MEMORY_DIVISOR: u64 = 4;
+const MAX_REQUEST_BYTES: usize = 256 << 20;
 
 pub async fn serve(
     node: Arc<Node>,
@@ -37,7 +43,10 @@ pub async fn serve(
     let worker_runtime = Handle::current();
     let thread_count = node.config.rpc_threads.unwrap_or(worker_runtime.metrics().num_workers());
     let threads = RpcThreads::start(thread_count)?;
+    let request_memory_bytes = (node.config.memory_bytes / REQUEST_MEMORY_DIVISOR) as usize;
     let options = ServerOptions {
+        max_request_bytes: request_memory_bytes.min(MAX_REQUEST_BYTES),
+        request_budget: Arc::new(Semaphore::new(request_memory_bytes)),
         connection_runtimes: threads.runtimes.clone(),
         max_connection_count: node.config.max_connection_count,
         ..ServerOptions::new(&node.config.cluster_secret, node.config.tls.as_ref())?
@@ -56,6 +65,7 @@ struct RpcHandler {
 struct Session {
     /// `None` for a node of the cluster, which may call every method.
     principal: Option<Principal>,
+    uploads: Uploads,
     _connection: ConnectionGuard,
 }
 
@@ -67,7 +77,11 @@ impl Handler for RpcHandler {
             Peer::ApiKey(api_key) => Some(auth::authenticate(&self.node, &api_key).await?),
             Peer::Node(_) => None,
         };
-        Ok(Session { principal, _connection: self.node.admission.track_connection() })
+        Ok(Session {
+            principal,
+            uploads: Uploads::default(),
+            _connection: self.node.admission.track_connection(),
+        })
     }
 
     async fn handle(&self, session: &Session, method: u8, body: Bytes) -> Result<Body> {
@@ -151,6 +165,21 @@ impl RpcHandler {
         Ok(())
     }
 
+    async fn run_upload(&self, session: &Session, request: UploadRequest) -> Result<Body> {
+        // Before the first await, because the connection's next request is the first chunk.
+        let (_registration, rows) =
+            session.uploads.register(request.upload_id, request.size_bytes)?;
+        match &request.target {
+            UploadTarget::Write(write) => {
+                self.check_table_permission(session, write.table_id, Permission::Write).await?
+            }
+            UploadTarget::CreateTable(create) => {
+                self.check_permission(session, &create.name.namespace, Permission::Write)?
+            }
+        }
+        self.node.background.run(write_upload(self.node.clone(), request.target, rows)).await
+    }
+
     async fn handle_other_method(
         &self,
         session: &Session,
@@ -173,6 +202,8 @@ impl RpcHandler {
                     .await?;
                 encode_message(&self.node.describe_table(table_id, VersionSelector::Latest).await?)
             }
+            method::START_UPLOAD => self.run_upload(session, decode_message(&body)?).await,
+            method::UPLOAD_CHUNK => session.uploads.receive_chunk(body).await,
             method::DESCRIBE_TABLE => {
                 let request: DescribeTableRequest = decode_message(&body)?;
                 let table_id = match request.table {
@@ -249,7 +280,7 @@ async fn handle_peer_method(node: &Arc<Node>, method: u8, body: Bytes) -> Result
             let write = async move { write::write_rows(&node, request).await };
             encode_message(&transport::run_detached(write).await?)
         }
-        STOCK => stock::handle_peer_request(node, body).await.map(Body::from),
+        STOCK => stock::handle_peer_request(node, body).await,
         _ => Err(error!(Unsupported, "method {method} is not served by a cache node")),
     }
 }

@@ -30,7 +30,7 @@ use super::{
 };
 
 /// A connection is closed when calls have timed out for this long with no progress in between.
-const STALL_TIMEOUT: Duration = Duration::from_secs(2);
+pub(super) const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Clones share the connection, which closes when they and all pending replies are dropped.
 #[derive(Clone)]

@@ -1,9 +1,6 @@
 //! The accepting side: listeners, limits and the handler's contract.
 
-use std::{
-    sync::Arc,
-    time::{Duration, SystemTime},
-};
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use pennon_core::{Error, Result, ensure, error};
@@ -52,7 +49,7 @@ pub trait Handler: Send + Sync + 'static {
 
     /// The time that the handshake reports.
     fn get_unix_time_ms(&self) -> u64 {
-        SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+        crate::read_unix_time_ms()
     }
 }
 

@@ -209,7 +209,7 @@ async fn shutdown_finishes_requests_in_flight_and_channel_reconnects() {
     assert_eq!(channel.call(ECHO, build_bytes(6), TIMEOUT).await.unwrap(), build_bytes(6));
 }
 
-#[tokio::test(start_paused = true)]
+#[tokio::test]
 async fn repeated_timeouts_close_a_silent_connection() {
     let (client_stream, server_stream) = duplex(1024);
     tokio::spawn(async {
@@ -220,11 +220,11 @@ async fn repeated_timeouts_close_a_silent_connection() {
     let connection = Connection::open(client_stream, &build_api_key()).await.unwrap();
     let waiting_reply = connection.send(ECHO_AFTER_GATE, Bytes::new()).unwrap();
     connection.report_timeout();
-    tokio::time::advance(TIMEOUT).await;
+    tokio::time::sleep(connection::STALL_TIMEOUT).await;
     connection.call(ECHO, Bytes::new()).await.unwrap();
     connection.report_timeout();
     assert!(!connection.is_closed(), "a reply arrived between the timeouts");
-    tokio::time::advance(TIMEOUT).await;
+    tokio::time::sleep(connection::STALL_TIMEOUT).await;
     connection.report_timeout();
     assert_eq!(get_error_kind(waiting_reply.await), ErrorKind::OutcomeUnknown);
 }

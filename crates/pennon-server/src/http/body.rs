@@ -80,17 +80,19 @@ impl BodyBudget {
     }
 }
 
+/// Its errors are transient, so that the write is not rejected for good and may be repeated under
+/// its transaction id.
 async fn read_chunk<E: Display>(
     chunks: &mut (impl Stream<Item = Result<Bytes, E>> + Unpin),
 ) -> Result<Option<Bytes>> {
     let chunk = timeout(CHUNK_TIMEOUT, chunks.next())
         .await
-        .map_err(|_| error!(InvalidInput, "the request body stalled for {CHUNK_TIMEOUT:?}"))?;
-    chunk.transpose().map_err(|cause| error!(InvalidInput, "cannot read the request body: {cause}"))
+        .map_err(|_| error!(Unavailable, "the request body stalled for {CHUNK_TIMEOUT:?}"))?;
+    chunk.transpose().map_err(|cause| error!(Unavailable, "cannot read the request body: {cause}"))
 }
 
 /// Decodes an Arrow IPC body one message at a time.
-pub(super) struct IpcBodyReader {
+pub struct IpcBodyReader {
     chunks: axum::body::BodyDataStream,
     budget: BodyBudget,
     buffer: BytesMut,

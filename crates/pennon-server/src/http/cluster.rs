@@ -33,6 +33,10 @@ pub(super) async fn get_cluster_status(Call { node, .. }: Call) -> Json<ClusterS
         }));
     }
     status.cache_nodes = node.catalog.read_metadata(CacheNodeStatus::list_nodes);
+    // A node that has not reached the catalog lists itself, so that an operator can connect to it.
+    if status.cache_nodes.is_empty() {
+        status.cache_nodes.push(CacheNodeStatus::new(node.info.clone(), false));
+    }
     Json(status)
 }
 

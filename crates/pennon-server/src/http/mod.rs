@@ -20,7 +20,7 @@ use axum::{
     response::{IntoResponse, Response},
     routing::{any, delete, get, post},
 };
-pub use body::{BodyBudget, BufferedBody};
+pub use body::{BodyBudget, BufferedBody, IpcBodyReader};
 use pennon_core::{Result, error};
 use s3s::service::S3Service;
 use tokio::net::TcpListener;
@@ -66,7 +66,7 @@ pub async fn serve(
     shutdown: CancellationToken,
 ) -> Result<()> {
     let tls = node.config.tls.as_ref().map(|tls| tls.build_server_config()).transpose()?;
-    let body_budget = BodyBudget::new(node.config.memory_bytes);
+    let body_budget = node.body_budget.clone();
     let gateway = gateway::build_service(node.clone(), body_budget.clone());
     let router = build_router().with_state(Service { node, body_budget, gateway });
     listener::accept_connections(listener, tls.map(Into::into), router, shutdown).await;

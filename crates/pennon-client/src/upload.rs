@@ -1,0 +1,111 @@
+//! Sends the rows of a large write in chunks, which the node encodes and uploads as they arrive.
+
+use std::{sync::Arc, time::Duration};
+
+use arrow::{
+    array::{Array, RecordBatch},
+    datatypes::{DataType, Schema},
+};
+use bytes::Bytes;
+use pennon_core::{ErrorKind, Result};
+use pennon_proto::{
+    service::{UploadRequest, UploadTarget, WriteOperation, method},
+    transport::{Connection, encode_message},
+};
+use pennon_rows::write_ipc_stream;
+
+use crate::{node::Payload, request::Request, router::Router};
+
+/// More rows than this are not sent as one request.
+const MAX_SINGLE_REQUEST_BYTES: usize = 8 << 20;
+const CHUNK_BYTES: usize = 2 << 20;
+/// The node holds one record batch in memory at a time.
+const TARGET_BATCH_BYTES: usize = 8 << 20;
+/// An upload adds its duration at this rate to the write timeout.
+const MIN_UPLOAD_BYTES_PER_S: u64 = 10 << 20;
+
+pub(crate) struct Upload {
+    target: UploadTarget,
+    rows: Bytes,
+}
+
+/// An Arrow IPC stream for [`WriteOperation`], with large batches split.
+pub fn encode_rows(schema: &Schema, batches: &[RecordBatch]) -> Result<Bytes> {
+    // Each slice of a view array would carry all of the array's buffers.
+    let has_views = schema
+        .flattened_fields()
+        .iter()
+        .any(|field| matches!(field.data_type(), DataType::Utf8View | DataType::BinaryView));
+    let mut slices = Vec::new();
+    for batch in batches {
+        let get_size =
+            |column: &Arc<dyn Array>| column.to_data().get_slice_memory_size().unwrap_or(0);
+        let size: usize = if has_views { 0 } else { batch.columns().iter().map(get_size).sum() };
+        let row_count = batch.num_rows();
+        let slice_row_count = row_count.div_ceil(size / TARGET_BATCH_BYTES + 1).max(1);
+        let slice = |offset| batch.slice(offset, slice_row_count.min(row_count - offset));
+        slices.extend((0..row_count).step_by(slice_row_count).map(slice));
+    }
+    write_ipc_stream(schema, &slices)
+}
+
+impl<'a> Request<'a> {
+    /// One request, or an upload if `target` has many rows.
+    pub fn new_row_write(router: &'a Arc<Router>, mut target: UploadTarget) -> Result<Self> {
+        let rows = match &mut target {
+            UploadTarget::CreateTable(request) => Some(&mut request.data),
+            UploadTarget::Write(request) => match &mut request.operation {
+                WriteOperation::Append(rows) | WriteOperation::Upsert(rows) => Some(rows),
+                WriteOperation::Delete(_) => None,
+            },
+        };
+        match (
+            rows.filter(|rows| rows.len() > MAX_SINGLE_REQUEST_BYTES).map(std::mem::take),
+            target,
+        ) {
+            (None, UploadTarget::Write(request)) => {
+                Self::new_write(router, method::WRITE, &request)
+            }
+            (None, UploadTarget::CreateTable(request)) => {
+                Self::new_write(router, method::CREATE_TABLE, &request)
+            }
+            (Some(rows), target) => {
+                let request = Self::new_write(router, method::START_UPLOAD, &())?;
+                let timeout = request.timeout
+                    + Duration::from_secs(rows.len() as u64 / MIN_UPLOAD_BYTES_PER_S);
+                Ok(Self {
+                    payload: Payload::Upload(Arc::new(Upload { target, rows })),
+                    timeout,
+                    ..request
+                })
+            }
+        }
+    }
+}
+
+impl Upload {
+    /// Makes one attempt, and returns the reply to the write.
+    pub async fn send(&self, connection: &Connection) -> Result<Bytes> {
+        let upload_id: u64 = rand::random();
+        let request = UploadRequest {
+            upload_id,
+            size_bytes: self.rows.len() as u64,
+            target: self.target.clone(),
+        };
+        let mut reply = connection.send(method::START_UPLOAD, encode_message(&request)?)?;
+        let prefix = Bytes::copy_from_slice(&upload_id.to_le_bytes());
+        for chunk in self.rows.chunks(CHUNK_BYTES) {
+            let body = vec![prefix.clone(), self.rows.slice_ref(chunk)];
+            tokio::select! {
+                biased;
+                // The node answers early if it refuses the write, or has already committed it.
+                reply = &mut reply => return reply,
+                result = connection.call(method::UPLOAD_CHUNK, body) => match result {
+                    Err(error) if error.kind == ErrorKind::NotFound => break,
+                    result => drop(result?),
+                },
+            }
+        }
+        reply.await
+    }
+}

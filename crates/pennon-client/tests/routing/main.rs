@@ -1,0 +1,161 @@
+//! Routing, failover, hedging and retries, against scripted nodes.
+
+mod fake_cluster;
+
+use std::{collections::BTreeSet, time::Duration};
+
+use fake_cluster::{FakeCluster, Fault, get_values};
+use pennon_client::*;
+
+async fn fetch_rows(table: &Table, row_ids: &[u64]) -> Result<FetchedRows> {
+    let rows = RowSelector::RowIds(row_ids.iter().copied().map(RowId).collect());
+    table.fetch(table.select_latest_version(), rows, None).await
+}
+
+async fn delete_row(table: &Table) -> Result<CommitResult> {
+    table.delete(RowSelector::RowIds(vec![RowId(1)]), None).await
+}
+
+async fn wait_until_node_answers(table: &Table, node_id: u64) {
+    let wait = async { while fetch_rows(table, &[1]).await.unwrap().node_id != NodeId(node_id) {} };
+    tokio::time::timeout(Duration::from_secs(60), wait).await.expect("the node got no fetch");
+}
+
+#[tokio::test]
+async fn fetches_use_every_replica_and_follow_a_new_placement() {
+    let cluster = FakeCluster::start(&[&[1, 2]]);
+    let table = cluster.open_table(|_| {}).await;
+    wait_until_node_answers(&table, 1).await;
+    wait_until_node_answers(&table, 2).await;
+    assert_eq!(table.get_client().get_fetch_counts()[&NodeId(3)], 0);
+    cluster.place_table(&[&[3]]);
+    wait_until_node_answers(&table, 3).await;
+}
+
+#[tokio::test]
+async fn rows_of_several_shards_come_from_one_version_in_request_order() {
+    let cluster = FakeCluster::start(&[&[1], &[2], &[3]]);
+    let table = cluster.open_table(|_| {}).await;
+    let row_ids = [1 << 20, 5, 2 << 20, 9, (1 << 20) + 1, 5];
+    let rows = fetch_rows(&table, &row_ids).await.unwrap();
+    assert_eq!(get_values(&rows), [1 << 20, 5, 2 << 20, (1 << 20) + 1, 5]);
+    assert_eq!(rows.get_version(), Version(2));
+    let mut requests: Vec<_> =
+        cluster.state.lock().fetches.iter().map(|(id, fetch)| (*id, fetch.version)).collect();
+    requests.sort_by_key(|request| request.0);
+    let pinned = VersionSelector::Pinned(Version(2));
+    assert_eq!(requests, [(1, pinned), (2, VersionSelector::Latest), (3, pinned)]);
+}
+
+#[tokio::test]
+async fn fetch_avoids_a_faulty_replica_and_returns_to_it() {
+    let faults = [
+        Fault::Paused,
+        Fault::Slow,
+        Fault::Refusing(ErrorKind::Unavailable),
+        Fault::Refusing(ErrorKind::Overloaded),
+    ];
+    for fault in faults {
+        let cluster = FakeCluster::start(&[&[1, 2]]);
+        let table = cluster.open_table(|_| {}).await;
+        cluster.set_fault(1, fault);
+        for _ in 0..30 {
+            let rows = fetch_rows(&table, &[4]).await.unwrap();
+            assert_eq!((rows.node_id, get_values(&rows)), (NodeId(2), vec![4]));
+        }
+        cluster.state.lock().faults.clear();
+        wait_until_node_answers(&table, 1).await;
+    }
+}
+
+#[tokio::test]
+async fn other_node_answers_when_every_replica_is_down() {
+    let mut cluster = FakeCluster::start(&[&[1, 2]]);
+    let table = cluster.open_table(|_| {}).await;
+    cluster.node_guards.remove(&1);
+    cluster.set_fault(2, Fault::Paused);
+    wait_until_node_answers(&table, 3).await;
+}
+
+#[tokio::test]
+async fn overload_is_reported_after_few_retries_and_spares_other_nodes() {
+    let cluster = FakeCluster::start(&[&[1, 2]]);
+    let table = cluster.open_table(|_| {}).await;
+    (1..=2).for_each(|id| cluster.set_fault(id, Fault::Refusing(ErrorKind::Overloaded)));
+    let results = futures::future::join_all((0..1000).map(|_| fetch_rows(&table, &[1]))).await;
+    assert!(
+        results
+            .iter()
+            .all(|result| result.as_ref().is_err_and(|error| error.kind == ErrorKind::Overloaded))
+    );
+    let fetches = &cluster.state.lock().fetches;
+    assert!(fetches.len() <= 1200, "{} attempts", fetches.len());
+    assert!(fetches.iter().all(|(node_id, _)| *node_id != 3));
+}
+
+#[tokio::test]
+async fn write_moves_from_a_paused_primary_under_one_transaction_id() {
+    let cluster = FakeCluster::start(&[&[1, 2]]);
+    let table = cluster.open_table(|_| {}).await;
+    delete_row(&table).await.unwrap();
+    cluster.set_fault(1, Fault::Paused);
+    delete_row(&table).await.unwrap();
+    let (node_ids, transaction_ids): (Vec<_>, BTreeSet<_>) =
+        cluster.state.lock().writes.iter().copied().unzip();
+    assert_eq!((node_ids, transaction_ids.len()), (vec![1, 1, 2], 2));
+}
+
+#[tokio::test]
+async fn write_is_reported_as_rejected_only_if_no_attempt_can_have_landed() {
+    use ErrorKind::*;
+    let cases = [
+        ([Fault::Refusing(Unavailable); 3], Unavailable),
+        ([Fault::Refusing(Conflict); 3], Conflict),
+        ([Fault::Slow; 3], OutcomeUnknown),
+        ([OutcomeUnknown, Unavailable, Unavailable].map(Fault::Refusing), OutcomeUnknown),
+        ([OutcomeUnknown, Unauthenticated, Unauthenticated].map(Fault::Refusing), OutcomeUnknown),
+    ];
+    let run_case = async |(faults, expected_kind): ([Fault; 3], ErrorKind)| {
+        let cluster = FakeCluster::start(&[&[1, 2]]);
+        let table =
+            cluster.open_table(|options| options.write_timeout = Duration::from_secs(2)).await;
+        (1..).zip(faults).for_each(|(node_id, fault)| cluster.set_fault(node_id, fault));
+        assert_eq!(delete_row(&table).await.unwrap_err().kind, expected_kind);
+    };
+    futures::future::join_all(cases.map(run_case)).await;
+}
+
+#[tokio::test]
+async fn session_read_names_the_highest_version_seen() {
+    let cluster = FakeCluster::start(&[&[2]]);
+    let table = cluster.open_table(|options| options.consistency = Consistency::Session).await;
+    assert_eq!(table.select_latest_version(), VersionSelector::Latest);
+    fetch_rows(&table, &[1]).await.unwrap();
+    assert_eq!(table.select_latest_version(), VersionSelector::Session { min_version: Version(2) });
+    delete_row(&table).await.unwrap();
+    table.open_snapshot(Some(Version(1))).await.unwrap();
+    assert_eq!(
+        table.select_latest_version(),
+        VersionSelector::Session { min_version: Version(100) }
+    );
+}
+
+#[tokio::test]
+async fn every_read_connection_can_be_opened_up_front() {
+    let cluster = FakeCluster::start(&[&[1]]);
+    let table = cluster.open_table(|options| options.connections_per_node = 20).await;
+    table.get_client().open_connections().await.unwrap();
+    assert_eq!(cluster.state.lock().connection_count, 60);
+}
+
+#[tokio::test]
+async fn transaction_ids_follow_the_cluster_clock() {
+    let cluster = FakeCluster::start(&[&[1]]);
+    cluster.state.lock().map.unix_time_ms = 1_000_000;
+    let table = cluster.open_table(|_| {}).await;
+    let get_timestamp_ms = || table.get_client().create_transaction_id().get_timestamp_ms();
+    assert!((1_000_000..2_000_000).contains(&get_timestamp_ms()));
+    cluster.state.lock().map.unix_time_ms = 5_000_000;
+    delete_row(&table).await.unwrap();
+    assert!((5_000_000..6_000_000).contains(&get_timestamp_ms()));
+}

@@ -1,0 +1,90 @@
+//! Configuration files, environment variables and flags.
+
+use std::{fs, process::Command};
+
+use toml::Table;
+
+use crate::fixture::BINARY;
+
+fn print_config(
+    role: &str,
+    file: &str,
+    arguments: &[&str],
+    variables: &[(&str, &str)],
+) -> Result<Table, String> {
+    let config_file = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&config_file, file).unwrap();
+    let mut command = Command::new(BINARY);
+    command.args([role, "--print-config", "--config"]).arg(config_file.path()).args(arguments);
+    let output = command.env_clear().envs(variables.iter().copied()).output().unwrap();
+    if !output.status.success() {
+        return Err(String::from_utf8(output.stderr).unwrap());
+    }
+    Ok(toml::from_slice(&output.stdout).unwrap())
+}
+
+#[test]
+fn flag_overrides_environment_which_overrides_file() {
+    let file = "\u{feff}node_id = 1\r\nhistory_s = 1\r\nmemory_bytes = '2 GiB'\r\n[store]\r\nbucket = 'file'";
+    let variables = [
+        ("PENNON_NODE_ID", "2"),
+        ("PENNON_STORE_BUCKET", "123"),
+        ("PENNON_CLUSTER_SECRET", "hidden"),
+    ];
+    let arguments =
+        ["--node-id", "3", "--catalog-addresses", "a:1, b:2", "--tls-ca-file", "ca.pem"];
+    let config = print_config("cache", file, &arguments, &variables).unwrap();
+    assert_eq!(config["node_id"], 3.into());
+    assert_eq!(config["store"]["bucket"], "123".into());
+    assert_eq!(config["history_s"], 1.into());
+    assert_eq!(config["memory_bytes"], (2i64 << 30).into());
+    assert_eq!(config["catalog_addresses"], vec!["a:1", "b:2"].into());
+    assert_eq!(config["tls"]["ca_file"], "ca.pem".into());
+    assert!(!config.to_string().contains("hidden"));
+
+    let config =
+        print_config("catalog", "", &["--peers", "1=a:1,2=b:2", "--create-cluster"], &[]).unwrap();
+    assert_eq!(
+        (&config["peers"][1]["address"], &config["create_cluster"]),
+        (&"b:2".into(), &true.into())
+    );
+}
+
+#[test]
+fn invalid_configuration_is_refused_with_its_key() {
+    for (file, expected_message) in [
+        ("memory = 1", "unknown field `memory`"),
+        ("[store]\nbuckets = 'a'", "store.buckets"),
+        ("memory_bytes = -1", "memory_bytes"),
+        ("memory_bytes = 'plenty'", "memory_bytes"),
+        ("http_address = 'localhost'", "http_address"),
+        ("log_format = 'xml'", "log_format"),
+        ("node_id = 1\nnode_id = 2", "line 2"),
+    ] {
+        let message = print_config("cache", file, &[], &[]).unwrap_err();
+        assert!(message.contains(expected_message), "{file:?} gave {message:?}");
+    }
+}
+
+#[test]
+fn deployment_files_are_valid_and_every_key_is_documented() {
+    let read_file = |path: &str| {
+        fs::read_to_string(format!("{}/../../{path}", env!("CARGO_MANIFEST_DIR"))).unwrap()
+    };
+    let documentation = read_file("docs/configuration.md");
+    for role in ["catalog", "cache"] {
+        for (key, value) in
+            print_config(role, &read_file(&format!("deploy/{role}.toml")), &[], &[]).unwrap()
+        {
+            let names = value
+                .as_table()
+                .map(|section| section.keys().map(|name| format!("{key}.{name}")).collect());
+            for name in names.unwrap_or(vec![key]) {
+                assert!(
+                    documentation.contains(&format!("`{name}`")),
+                    "docs/configuration.md lacks {name}"
+                );
+            }
+        }
+    }
+}

@@ -1,0 +1,7 @@
+//! The `pennon` binary, run as real processes.
+
+mod commands;
+mod configuration;
+mod failover;
+mod fixture;
+mod uploads;

@@ -1,0 +1,177 @@
+"""Searches real sentences at a pinned version while another process edits the table.
+
+It embeds sentences with all-MiniLM-L6-v2 (Sentence Transformers, Apache-2.0), loads them, builds a
+vector index with unmodified pylance, finds a query's top 10, and takes those rows through Pennon.
+The default sentences are those of the Python Language Reference (Python Software Foundation, PSF
+License), which every Python installation has.
+
+Start `pennon dev --data-dir data`, run the `export` line that it prints, and then:
+
+    pip install ./python -r examples/requirements.txt
+    python examples/sentences.py "How do I handle an error?"
+"""
+
+from __future__ import annotations
+
+import argparse
+import itertools
+import multiprocessing
+import re
+import time
+import uuid
+from multiprocessing.synchronize import Event
+from pathlib import Path
+from pydoc_data.topics import topics
+
+import numpy as np
+import onnxruntime
+import pyarrow as pa
+from huggingface_hub import hf_hub_download
+from tokenizers import Padding, Tokenizer, Truncation
+
+import pennon
+
+MODEL = "Xenova/all-MiniLM-L6-v2"
+BATCH_SIZE = 64
+MAX_TOKEN_COUNT = 256
+PARTITION_COUNT = 8
+HIT_COUNT = 10
+TAKE_COUNT = 1000
+
+
+class Embedder:
+    def __init__(self) -> None:
+        tokenizer = Tokenizer.from_file(hf_hub_download(MODEL, "tokenizer.json"))
+        tokenizer.truncation, tokenizer.padding = Truncation(MAX_TOKEN_COUNT), Padding()
+        self.tokenizer = tokenizer.compile()
+        self.session = onnxruntime.InferenceSession(hf_hub_download(MODEL, "onnx/model.onnx"))
+
+    def embed_sentences(self, sentences: list[str]) -> pa.FixedSizeListArray:
+        """Averages the token embeddings of each sentence, and scales the result to unit length."""
+        encodings = self.tokenizer.encode_batch(sentences)
+        ids = np.array([encoding.ids for encoding in encodings], np.int64)
+        mask = np.array([encoding.attention_mask for encoding in encodings], np.int64)
+        inputs = {"input_ids": ids, "attention_mask": mask, "token_type_ids": np.zeros_like(ids)}
+        sums = (self.session.run(None, inputs)[0] * mask[:, :, None]).sum(axis=1)
+        vectors = (sums / np.linalg.norm(sums, axis=1, keepdims=True)).astype(np.float32)
+        return pa.FixedSizeListArray.from_arrays(vectors.ravel(), vectors.shape[1])
+
+
+def split_sentences(text: str) -> list[str]:
+    """The distinct sentences of 40 to 300 characters, without indented code."""
+    paragraphs = [part for part in re.split(r"\n\s*\n", text) if not part.startswith("   ")]
+    parts = (re.split(r"(?<=[.?!])\s+", " ".join(paragraph.split())) for paragraph in paragraphs)
+    sentences = dict.fromkeys(itertools.chain.from_iterable(parts))
+    return [item for item in sentences if re.fullmatch(r"[^a-z*=+-].{38,298}[.?!]", item)]
+
+
+def embed_rows(embedder: Embedder, sentences: list[str]) -> pa.Table:
+    vectors = []
+    for start in range(0, len(sentences), BATCH_SIZE):
+        vectors.append(embedder.embed_sentences(sentences[start : start + BATCH_SIZE]))
+        print(
+            f"\rEmbedded {start + len(vectors[-1])} of {len(sentences)} sentences",
+            end="",
+            flush=True,
+        )
+    print()
+    return pa.table(
+        {"id": range(len(sentences)), "text": sentences, "vector": pa.chunked_array(vectors)}
+    )
+
+
+def edit_rows(table_name: str, keys: list[int], has_edited: Event, stop: Event) -> None:
+    """Deletes the first of `keys`, and rewrites the others until `stop` is set."""
+    table = pennon.connect().open_table(table_name)
+    table.delete(keys=keys[:1])
+    rows = table.get(keys[1:]).to_pylist()
+    for revision in itertools.count(1):
+        table.upsert([row | {"text": f"[revision {revision}] {row['text']}"} for row in rows])
+        has_edited.set()
+        if stop.is_set():
+            return
+
+
+def take_during_edits(
+    table: pennon.Table, snapshot: pennon.Snapshot, hits: pa.Table
+) -> list[float]:
+    """Checks that the snapshot's rows do not change, and returns the latency of each take."""
+    context = multiprocessing.get_context("spawn")
+    has_edited, stop = context.Event(), context.Event()
+    editor = context.Process(
+        target=edit_rows, args=(table.name, hits["id"].to_pylist(), has_edited, stop)
+    )
+    editor.start()
+    latencies_s = []
+    try:
+        while not has_edited.wait(0.1):
+            if not editor.is_alive():
+                raise RuntimeError("the editing process failed")
+        for _ in range(TAKE_COUNT):
+            started_at = time.perf_counter()
+            rows = snapshot.take(hits["_rowid"], columns=["id", "text"])
+            latencies_s.append(time.perf_counter() - started_at)
+            if rows.to_pylist() != hits.select(["id", "text"]).to_pylist():
+                raise RuntimeError(f"version {snapshot.version} changed: {rows}")
+    finally:
+        stop.set()
+        editor.join()
+    return latencies_s
+
+
+def print_rows(title: str, rows: pa.Table) -> None:
+    print(f"\n{title}")
+    for row in rows.to_pylist():
+        print(f"{row['id']:6}  {row['text'][:110]}")
+
+
+def search_table(table: pennon.Table, query_vector: object) -> None:
+    with table.pause_compaction():
+        table.snapshot().to_lance().create_index(
+            "vector", "IVF_FLAT", num_partitions=PARTITION_COUNT
+        )
+    snapshot = table.snapshot()
+    nearest = {"column": "vector", "q": query_vector, "k": HIT_COUNT, "nprobes": PARTITION_COUNT}
+    hits = snapshot.to_lance().to_table(
+        columns=["id", "text", "_distance"], with_row_id=True, nearest=nearest
+    )
+
+    latencies_s = take_during_edits(table, snapshot, hits)
+    print_rows(
+        f"The top {HIT_COUNT} at the pinned version {snapshot.version}:",
+        snapshot.take(hits["_rowid"]),
+    )
+    latest = table.snapshot()
+    print_rows(
+        f"The same row ids at version {latest.version}, after the edits:",
+        latest.take(hits["_rowid"]),
+    )
+    median_ms = np.median(latencies_s) * 1000
+    print(f"\n{TAKE_COUNT} takes during the edits saw no change; median {median_ms:.2f} ms.")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    parser.add_argument("query", nargs="?", default="How do I handle an error?")
+    parser.add_argument("--text-file", type=Path, help="a UTF-8 text to use instead")
+    arguments = parser.parse_args()
+    text_file = arguments.text_file
+    sentences = split_sentences(
+        text_file.read_text("utf-8-sig") if text_file else "\n\n".join(topics.values())
+    )
+    if len(sentences) < HIT_COUNT:
+        parser.error(f"the text has {len(sentences)} sentences, fewer than {HIT_COUNT}")
+
+    database, embedder = pennon.connect(), Embedder()
+    name = f"sentences_{uuid.uuid4().hex[:8]}"
+    table = database.create_table(name, embed_rows(embedder, sentences), primary_key="id")
+    try:
+        search_table(table, embedder.embed_sentences([arguments.query]).values)
+    finally:
+        database.drop_table(name)
+
+
+if __name__ == "__main__":
+    main()
