@@ -29,8 +29,12 @@ impl Discovery {
         credential: Credential,
     ) -> Self {
         let discovery = Self { connector, credential, channels: Mutex::default() };
-        addresses.iter().for_each(|address| drop(discovery.get_channel(address)));
+        discovery.add_addresses(addresses);
         discovery
+    }
+
+    pub fn add_addresses(&self, addresses: &[String]) {
+        addresses.iter().for_each(|address| drop(self.get_channel(address)));
     }
 
     pub fn get_channel(&self, address: &str) -> Channel {

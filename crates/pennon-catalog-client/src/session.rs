@@ -9,8 +9,8 @@ use parking_lot::Mutex;
 use pennon_core::{CacheNodeInfo, Error, Result, TableId, Version, error};
 use pennon_proto::{
     catalog::{
-        BarrierReply, ChangeSubscriptions, Clock, FeedBatch, Heartbeat, LoadReport, SessionId,
-        SessionPosition, method,
+        BarrierReply, ChangeSubscriptions, Clock, FeedBatch, Heartbeat, HeartbeatReply, LoadReport,
+        SessionId, SessionPosition, method,
     },
     transport::{Channel, Connection, encode_message},
 };
@@ -199,10 +199,11 @@ impl SessionManager {
             });
             sent_report = report;
             let call = session.connection.call_message(method::HEARTBEAT, &heartbeat);
-            let time_ms = self
+            let HeartbeatReply { timestamp_ms, member_addresses } = self
                 .wait_unless_deposed(call, &session.connection, term, HEARTBEAT_TIMEOUT)
                 .await?;
-            *session.leader_time.lock() = (time_ms, Instant::now());
+            *session.leader_time.lock() = (timestamp_ms, Instant::now());
+            self.discovery.add_addresses(&member_addresses);
             sleep(HEARTBEAT_INTERVAL).await;
         }
     }

@@ -7,8 +7,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use pennon_core::{CommitResult, LeaseId, Result, TransactionId, ensure, error};
 use pennon_proto::{
     catalog::{
-        BarrierReply, Command, CommandResult, CommitOperation, Heartbeat, LeaseKind, SessionId,
-        SharedRounds, method,
+        BarrierReply, Command, CommandResult, CommitOperation, Heartbeat, HeartbeatReply,
+        LeaseKind, SessionId, SharedRounds, method,
     },
     transport::{Body, decode_message, encode_message, run_detached},
 };
@@ -94,7 +94,10 @@ impl Leader {
                 if let Some(heartbeat) = decode_message::<Option<Heartbeat>>(&body)? {
                     self.nodes.record_heartbeat(heartbeat);
                 }
-                encode_message(&self.context.get_unix_time_ms())
+                encode_message(&HeartbeatReply {
+                    timestamp_ms: self.context.get_unix_time_ms(),
+                    member_addresses: self.context.list_member_addresses(),
+                })
             }
             method::OPEN_SESSION => {
                 self.confirm_leadership().await?;

@@ -62,6 +62,10 @@ impl Context {
         (self.clock)().max(self.committed_time_ms.load(Ordering::Relaxed))
     }
 
+    pub fn list_member_addresses(&self) -> Vec<String> {
+        self.raft.get_members().into_iter().map(|(_, address)| address).collect()
+    }
+
     pub fn new_transaction_id(&self) -> TransactionId {
         TransactionId::new(self.get_unix_time_ms(), rand::random())
     }
@@ -252,12 +256,7 @@ impl Handler for CatalogNode {
             }
             method::FIND_LEADER => encode_message(&LeaderReply {
                 leader_term: context.leader.load().as_ref().map(|leader| leader.term.0),
-                member_addresses: context
-                    .raft
-                    .get_members()
-                    .into_iter()
-                    .map(|(_, address)| address)
-                    .collect(),
+                member_addresses: context.list_member_addresses(),
             }),
             method::GET_STATUS => encode_message(&Box::pin(context.get_status()).await),
             method::FORCE_ADMISSION => {

@@ -33,7 +33,7 @@ pub mod method {
     pub const CHANGE_SUBSCRIPTIONS: u8 = 134;
     /// `SessionId` to `BarrierReply`.
     pub const READ_BARRIER: u8 = 135;
-    /// `Option<Heartbeat>` to the leader's Unix time. A client that is no cache node sends `None`.
+    /// `Option<Heartbeat>` to `HeartbeatReply`. A client that is no cache node sends `None`.
     pub const HEARTBEAT: u8 = 136;
     /// Any node. `()` to `CatalogStatus`.
     pub const GET_STATUS: u8 = 137;
@@ -52,6 +52,14 @@ pub fn build_system_clock() -> Clock {
 pub struct LeaderReply {
     /// Set if the answering node takes itself for the leader.
     pub leader_term: Option<u64>,
+    pub member_addresses: Vec<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HeartbeatReply {
+    /// The leader's Unix time.
+    pub timestamp_ms: u64,
+    /// Every member that the client knows may be replaced during one session.
     pub member_addresses: Vec<String>,
 }
 

@@ -13,7 +13,7 @@ pub struct RaftConfig {
     /// an address given here overrides the one in the log.
     pub peers: BTreeMap<NodeId, String>,
     /// Allows this node to create a cluster of `peers`, which it does only if its disk and those
-    /// of all `peers` are empty.
+    /// of all `peers` are empty. If several nodes set it, the one with the lowest id acts.
     pub create_cluster: bool,
     pub heartbeat_interval_ms: u64,
     /// A follower campaigns between 5/3 and 2 times this long after it last heard its leader, and

@@ -18,11 +18,16 @@ fn convert_error(cause: impl Display) -> Error {
 }
 
 pub async fn handle_request(node: &Arc<NodeState>, method: u8, body: &[u8]) -> Result<Body> {
-    let (target, message) = postcard::take_from_bytes::<u64>(body)
+    let ((target, cluster_id), message) = postcard::take_from_bytes::<(u64, Option<u64>)>(body)
         .map_err(|cause| error!(InvalidInput, "malformed Raft request: {cause}"))?;
     let node_id = node.get_id();
     ensure!(target == node_id, Unavailable, "this is node {node_id}, not node {target}");
     node.check_running()?;
+    ensure!(
+        method == method::PROBE || cluster_id == node.log.get_cluster_id(),
+        Unavailable,
+        "node {node_id} has not joined this cluster"
+    );
     match method {
         method::PROBE => {
             let probe: Probe = decode_message(message)?;

@@ -25,6 +25,7 @@ mod types;
 
 pub use config::RaftConfig;
 pub use file_system::{BlockingTask, DiskFileSystem, FileSystem, WritableFile};
+pub use messages::method;
 pub use network::{ChannelNetwork, Network, RAFT_METHODS};
 pub use node::{Proposal, RaftNode};
 pub use state_machine::{SnapshotWriter, StateMachine};

@@ -10,8 +10,8 @@ use crate::leadership::get_quorum_silence;
 use crate::node::NodeState;
 use crate::types::{Raft, Types};
 
-/// Returns the error that stopped openraft.
-pub async fn run_maintenance(node: &NodeState, raft: &Raft) -> Fatal<Types> {
+/// Returns only after openraft has stopped.
+pub async fn run_maintenance(node: &NodeState, raft: &Raft) -> Result<(), Fatal<Types>> {
     // Ticks are counted, not timed, so that a pause of this process is not taken for a partition.
     let mut ticks_without_quorum = 0;
     loop {
@@ -25,9 +25,7 @@ pub async fn run_maintenance(node: &NodeState, raft: &Raft) -> Fatal<Types> {
         let timeout_count = ticks_without_quorum * node.config.heartbeat_interval_ms
             / node.config.election_timeout_ms;
         node.is_leader_silent.store(!timeout_count.is_multiple_of(4), Ordering::Relaxed);
-        if let Err(error) = compact_log(node, raft).await {
-            return error;
-        }
+        compact_log(node, raft).await?;
     }
 }
 
@@ -35,7 +33,7 @@ async fn compact_log(node: &NodeState, raft: &Raft) -> Result<(), Fatal<Types>> 
     let (snapshot_log_id, last_applied) = {
         let metrics = raft.metrics();
         let metrics = metrics.borrow_watched();
-        metrics.running_state.clone()?;
+
         (metrics.snapshot, metrics.last_applied)
     };
     let (new_bytes, purge_index) = {

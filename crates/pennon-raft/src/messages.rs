@@ -1,7 +1,8 @@
 //! The requests and replies between Raft nodes.
 //!
-//! A request body is the id of the intended node, then the message. The id keeps a node that has
-//! taken over another's address from answering in its name.
+//! A request body is the id of the intended node, the sender's cluster id, then the message. They
+//! keep a node that has taken over another's address, or that has the disk of an earlier cluster,
+//! from answering in its name.
 
 use std::collections::BTreeSet;
 
@@ -13,6 +14,7 @@ use crate::Admission;
 use crate::admission::VoteToken;
 use crate::types::{LogId, SnapshotMeta, StoredMembership, Types, Vote};
 
+/// The transport methods between Raft nodes.
 pub mod method {
     /// `Probe`, answered by `Report`.
     pub const PROBE: u8 = 96;
@@ -36,6 +38,7 @@ pub struct Probe {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Report {
+    pub cluster_id: Option<u64>,
     pub admission: Admission,
     /// Whether `vote` is at least as high as every vote that this node has helped to elect.
     pub is_vote_restored: bool,
@@ -43,6 +46,7 @@ pub struct Report {
     pub last_log_id: Option<LogId>,
     pub membership: StoredMembership,
     pub configured_node_ids: BTreeSet<u64>,
+    pub create_cluster: bool,
     pub applied_index: Option<u64>,
     pub vote_token: VoteToken,
 }

@@ -81,7 +81,8 @@ impl PeerClient {
         message: &(impl Serialize + Sync),
         timeout: Duration,
     ) -> Result<T> {
-        let body = encode_message(&(self.target, message))?.into_bytes();
+        let body =
+            encode_message(&(self.target, self.node.log.get_cluster_id(), message))?.into_bytes();
         decode_message(&self.node.network.call(&self.address, method, body, timeout).await?)
     }
 

@@ -11,7 +11,7 @@ use pennon_proto::catalog::{BarrierReply, CommitOperation, build_system_clock, m
 use pennon_proto::transport::{
     Body, Handler, Peer, ServerOptions, decode_message, encode_message, serve_connection,
 };
-use pennon_raft::RaftConfig;
+use pennon_raft::{RaftConfig, method as raft_method};
 use rand::random_bool;
 use rand::seq::IteratorRandom;
 use tokio::sync::mpsc;
@@ -21,7 +21,7 @@ use crate::environment::HostId;
 use crate::environment::disk::Disk;
 use crate::environment::network::{Incoming, Interface, NETWORK};
 use crate::environment::store::connect_to_store;
-use crate::history::HISTORY;
+use crate::history::{HISTORY, count_event};
 use crate::settings::{
     CLUSTER_SECRET, PlantedBug, RETENTION_S, TRANSACTION_LIFETIME_S, is_planted,
 };
@@ -102,6 +102,10 @@ async fn accept_incoming(front_end: Arc<FrontEnd>) {
                         serve_connection(stream, &*front_end, &options, &Default::default()).await;
                 }
                 Incoming::Request { method, body, reply } => {
+                    if method == raft_method::SNAPSHOT_CHUNK {
+                        count_event("snapshot_chunks");
+                    }
+
                     reply(front_end.node.handle(&(), method, body).await.map(Body::into_bytes));
                 }
             }

@@ -92,25 +92,30 @@ pub async fn run_admission(node: Arc<NodeState>, applier: Applier) -> Result<()>
         let configured = node.config.peers.iter().map(|(id, address)| (id.0, address.clone()));
         let mut reports =
             probe_peers(&node, addresses.into_iter().chain(configured).collect(), probe).await;
+        let foreign_ids =
+            Vec::from_iter(reports.extract_if(.., |_, it| node.is_foreign(it)).map(|it| it.0));
         reports.insert(node.get_id(), node.build_report());
         tracing::debug!(?reports, "probed the peers");
         let evidence = Evidence {
             node_id: node.get_id(),
             reports: &reports,
-            create_cluster: node.config.create_cluster,
+
             is_forced: node.admission.is_forced.load(Ordering::Relaxed),
         };
         addresses = node.resolve_addresses(&evidence.get_best_report().membership);
         let reason = match evidence.decide() {
+            Decision::Wait(_) if !foreign_ids.is_empty() => {
+                format!("nodes {foreign_ids:?} belong to another cluster than its disk does")
+            }
             Decision::Wait(reason) => reason,
-            Decision::CreateCluster if unstarted_applier.is_none() => "no node has a log".into(),
+
             Decision::CreateCluster => {
                 write_first_entry(&node).await?;
                 continue;
             }
-            Decision::Follow { highest_vote, requirement } => {
+            Decision::Follow { cluster_id, highest_vote, requirement } => {
                 if let Some(applier) = unstarted_applier.take() {
-                    start_raft(&node, applier, highest_vote).await?;
+                    start_raft(&node, applier, cluster_id, highest_vote).await?;
                 }
                 node.admission.lower_requirement(requirement);
                 match requirement {
@@ -138,12 +143,21 @@ async fn write_first_entry(node: &NodeState) -> Result<()> {
             members.collect::<std::collections::BTreeMap<_, _>>(),
         )),
     };
+    node.log
+        .set_cluster_id(Some(rand::random()))
+        .map_err(|cause| node.fail("write the log", cause))?;
     let result = node.log.clone().blocking_append([entry]).await;
     result.map_err(|cause| node.fail("write the log", cause))
 }
 
-async fn start_raft(node: &Arc<NodeState>, applier: Applier, vote: Option<Vote>) -> Result<()> {
+async fn start_raft(
+    node: &Arc<NodeState>,
+    applier: Applier,
+    cluster_id: Option<u64>,
+    vote: Option<Vote>,
+) -> Result<()> {
     let mut log = node.log.clone();
+    log.set_cluster_id(cluster_id).map_err(|cause| node.fail("write the log", cause))?;
     // An uncommitted vote rejects earlier leaders without claiming that its owner still leads.
     let vote = vote.map(|vote| Vote { committed: false, ..vote });
     let saved_vote = log.lock_state().checkpoint.vote;

@@ -21,8 +21,9 @@ pub enum Decision {
     /// Answer no Raft request, for this reason.
     Wait(String),
     CreateCluster,
-    /// Save `highest_vote` and follow a leader.
+    /// Save `cluster_id` and `highest_vote`, and follow a leader.
     Follow {
+        cluster_id: Option<u64>,
         highest_vote: Option<Vote>,
         requirement: Requirement,
     },
@@ -39,8 +40,8 @@ pub enum Requirement {
 pub struct Evidence<'a> {
     pub node_id: u64,
     /// The reports of this node and of the peers that answered, all made since this node started.
+    /// None is from another cluster than this node's, if it has one.
     pub reports: &'a BTreeMap<u64, Report>,
-    pub create_cluster: bool,
     pub is_forced: bool,
 }
 
@@ -52,13 +53,19 @@ impl Evidence<'_> {
     }
 
     pub fn decide(&self) -> Decision {
+        let cluster_ids: BTreeSet<_> =
+            self.reports.values().filter_map(|it| it.cluster_id).collect();
+        if cluster_ids.len() > 1 {
+            return Decision::Wait("the peers belong to different clusters".into());
+        }
         let best_report = self.get_best_report();
         if best_report.last_log_id.is_none() {
             return self.decide_creation();
         }
         let votes = self.reports.values().filter_map(|report| report.vote);
         let highest_vote = votes.reduce(|left, right| if right > left { right } else { left });
-        let follow = |requirement| Decision::Follow { highest_vote, requirement };
+        let cluster_id = cluster_ids.first().copied();
+        let follow = |requirement| Decision::Follow { cluster_id, highest_vote, requirement };
         // A learner can hold entries that no voter has. They are uncommitted, and it cannot campaign.
         let is_voter = |id, report: &Report| report.membership.voter_ids().any(|it| it == id);
         let voter_reports = self.reports.iter();
@@ -109,16 +116,25 @@ impl Evidence<'_> {
         let node_ids = &self.reports[&self.node_id].configured_node_ids;
         let missing_ids = self.find_missing(node_ids.iter().copied());
         let reports = || self.reports.values();
-        Decision::Wait(if !self.create_cluster {
-            "no node that answers has a log, and create_cluster is not set".into()
+        // This node has an id and no log if it crashed while it was creating the cluster.
+        let has_joined = |(&id, report): (&u64, &Report)| {
+            report.is_vote_restored
+                || !is_empty(report)
+                || (id != self.node_id && report.cluster_id.is_some())
+        };
+        let creator_id = self.reports.iter().find(|(_, it)| it.create_cluster).map(|(id, _)| *id);
+        Decision::Wait(if creator_id.is_none() {
+            "no node that answers has a log, or has create_cluster set".into()
         } else if !node_ids.contains(&self.node_id) {
             format!("node {} is not among its peers {node_ids:?}", self.node_id)
         } else if !missing_ids.is_empty() {
             format!("creating a cluster needs all peers, and {missing_ids:?} do not answer")
         } else if reports().any(|report| report.configured_node_ids != *node_ids) {
             "the nodes are configured with different peers".into()
-        } else if !reports().all(is_empty) {
-            "no node has a log, but some have voted in an earlier cluster".into()
+        } else if self.reports.iter().any(has_joined) {
+            "no node has a log, but some have joined an earlier cluster".into()
+        } else if creator_id != Some(self.node_id) {
+            "another node is creating the cluster".into()
         } else {
             return Decision::CreateCluster;
         })

@@ -17,6 +17,8 @@ fn get_log_id(index: u64) -> Option<LogId> {
 
 fn create_empty_report(voter_count: u64) -> Report {
     Report {
+        cluster_id: None,
+        create_cluster: false,
         admission: Admission::Waiting(String::new()),
         is_vote_restored: false,
         vote: None,
@@ -34,6 +36,7 @@ fn create_membership(voter_sets: Vec<BTreeSet<u64>>) -> StoredMembership {
 
 fn create_restarted_report(voter_count: u64, last_index: u64) -> Report {
     Report {
+        cluster_id: Some(1),
         vote: Some(get_vote()),
         last_log_id: get_log_id(last_index),
         membership: create_membership(vec![(1..=voter_count).collect()]),
@@ -50,12 +53,12 @@ fn create_running_report(voter_count: u64, last_index: u64) -> Report {
 fn decide(peers: &[(u64, Report)], create_cluster: bool, is_forced: bool) -> Decision {
     let voter_count = peers[0].1.configured_node_ids.len() as u64;
     let mut reports = BTreeMap::from_iter(peers.to_vec());
-    reports.insert(1, create_empty_report(voter_count));
-    Evidence { node_id: 1, reports: &reports, create_cluster, is_forced }.decide()
+    reports.insert(1, Report { create_cluster, ..create_empty_report(voter_count) });
+    Evidence { node_id: 1, reports: &reports, is_forced }.decide()
 }
 
 fn create_follow_decision(requirement: Requirement) -> Decision {
-    Decision::Follow { highest_vote: Some(get_vote()), requirement }
+    Decision::Follow { cluster_id: Some(1), highest_vote: Some(get_vote()), requirement }
 }
 
 #[track_caller]
@@ -114,6 +117,13 @@ fn joint_membership_needs_reports_from_both_voter_sets() {
 }
 
 #[test]
+fn empty_node_does_not_choose_between_two_clusters() {
+    let foreign = Report { cluster_id: Some(2), ..create_restarted_report(3, 99) };
+    let peers = [(2, create_running_report(3, 9)), (3, foreign)];
+    assert_waits(decide(&peers, true, true), "different clusters");
+}
+
+#[test]
 fn majority_of_empty_disks_needs_the_operator() {
     let peers = [(2, create_empty_report(3)), (3, create_running_report(3, 9))];
     assert_waits(decide(&peers, true, false), "empty disks");
@@ -123,7 +133,7 @@ fn majority_of_empty_disks_needs_the_operator() {
 fn cluster_is_created_only_on_request_and_when_all_peers_are_empty() {
     let peers = [(2, create_empty_report(3)), (3, create_empty_report(3))];
     assert_eq!(decide(&peers, true, false), Decision::CreateCluster);
-    assert_waits(decide(&peers, false, true), "create_cluster is not set");
+    assert_waits(decide(&peers, false, true), "has create_cluster set");
     assert_waits(decide(&peers[..1], true, true), "{3} do not answer");
     let mismatched = [peers[0].clone(), (3, create_empty_report(5))];
     assert_waits(decide(&mismatched, true, false), "different peers");

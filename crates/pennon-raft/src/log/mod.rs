@@ -81,6 +81,16 @@ impl Log {
         }
     }
 
+    pub fn get_cluster_id(&self) -> Option<u64> {
+        self.lock_state().checkpoint.cluster_id
+    }
+
+    pub fn set_cluster_id(&self, cluster_id: Option<u64>) -> io::Result<()> {
+        self.submit(IOFlushed::noop(), |checkpoint| {
+            vec![Record::Checkpoint(Checkpoint { cluster_id, ..checkpoint })]
+        })
+    }
+
     /// Returns once every earlier change is durable.
     pub async fn flush(&self) -> io::Result<()> {
         let (sender, receiver) = Types::oneshot();

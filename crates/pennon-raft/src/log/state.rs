@@ -12,6 +12,8 @@ use crate::types::{Entry, LogId, Vote, get_entry_bytes};
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Checkpoint {
     pub node_id: u64,
+    /// Random, from the creation of the cluster. Log ids and votes of two clusters can be equal.
+    pub cluster_id: Option<u64>,
     pub vote: Option<Vote>,
     pub last_purged: Option<LogId>,
 }
@@ -32,7 +34,7 @@ pub struct LogState {
 
 impl LogState {
     pub fn new(node_id: u64) -> Self {
-        let checkpoint = Checkpoint { node_id, vote: None, last_purged: None };
+        let checkpoint = Checkpoint { node_id, cluster_id: None, vote: None, last_purged: None };
         Self { checkpoint, entries: VecDeque::new() }
     }
 

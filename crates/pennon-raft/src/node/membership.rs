@@ -75,8 +75,14 @@ pub async fn add_voter(node: &Arc<NodeState>, node_id: u64, address: String) -> 
     let mut is_member = node.get_membership().get_node(&node_id).is_some();
     loop {
         let reports = collect_reports(node, addresses.clone()).await;
-        let is_running = reports.contains_key(&node_id);
-        ensure!(is_running, NotFound, "no node with id {node_id} answers at {address}");
+        let report = reports.get(&node_id);
+        let report = report
+            .ok_or_else(|| error!(NotFound, "no node with id {node_id} answers at {address}"))?;
+        ensure!(
+            !node.is_foreign(report),
+            InvalidInput,
+            "node {node_id} belongs to another cluster"
+        );
         if !is_member {
             raft.add_learner(node_id, BasicNode::new(&address), false)
                 .await

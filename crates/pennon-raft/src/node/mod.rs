@@ -214,13 +214,12 @@ async fn start_node(
         tokio::select! {
             biased;
             _ = node.failure.wait() => {}
-            _ = async {
-                tokio::join!(
-                    leadership::publish_leader(&node, raft),
-                    leadership::run_periods(&node, raft),
-                    async { node.fail("continue", maintenance::run_maintenance(&node, raft).await) },
-                )
-            } => {}
+            () = leadership::publish_leader(&node, raft) => {}
+            () = leadership::run_periods(&node, raft) => {}
+            _ = maintenance::run_maintenance(&node, raft) => {}
+        }
+        if let Err(cause) = raft.with_raft_state(|_| ()).await {
+            node.fail("continue", cause);
         }
         let _ = raft.shutdown().await;
     });

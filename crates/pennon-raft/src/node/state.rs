@@ -100,6 +100,11 @@ impl NodeState {
         self.resolve_addresses(&self.get_membership())
     }
 
+    /// Whether `report` is from a node of another cluster.
+    pub fn is_foreign(&self, report: &Report) -> bool {
+        self.log.get_cluster_id().zip(report.cluster_id).is_some_and(|(own, other)| own != other)
+    }
+
     pub fn build_report(&self) -> Report {
         // These two only advance, and are read first so that they hold for the vote and the log.
         let (admission, is_vote_restored) = (self.admission.get_status(), self.raft.initialized());
@@ -108,6 +113,8 @@ impl NodeState {
             (log.checkpoint.vote, log.get_last_log_id())
         };
         Report {
+            cluster_id: self.log.get_cluster_id(),
+            create_cluster: self.config.create_cluster,
             admission,
             is_vote_restored,
             vote,

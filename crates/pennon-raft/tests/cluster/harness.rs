@@ -12,7 +12,8 @@ use pennon_proto::transport::{
     Body, Credential, Handler, Peer, ServerOptions, TcpConnector, serve,
 };
 use pennon_raft::{
-    ChannelNetwork, DiskFileSystem, RaftConfig, RaftNode, SnapshotWriter, StateMachine, Term,
+    Admission, ChannelNetwork, DiskFileSystem, RaftConfig, RaftNode, SnapshotWriter, StateMachine,
+    Term,
 };
 use tempfile::TempDir;
 use tokio::net::TcpListener;
@@ -85,7 +86,7 @@ pub struct Cluster {
     /// The sockets stay bound across restarts, so that no other test takes their ports.
     listeners: BTreeMap<u64, std::net::TcpListener>,
     voter_count: u64,
-    command_count: usize,
+    pub command_count: usize,
 }
 
 impl Cluster {
@@ -134,6 +135,22 @@ impl Cluster {
         let options = ServerOptions::new(SECRET, None).unwrap();
         tokio::spawn(serve(listener, handler, options, shutdown.clone()));
         self.nodes.insert(node_id, Node { raft, commands, _server: shutdown.drop_guard() });
+    }
+
+    pub async fn wait_for_reason(&self, node_id: u64, expected_reason: &str) {
+        wait_until(async || {
+            let mut members = self.nodes[&node_id].raft.get_status().await.members.into_iter();
+            match members.find(|member| member.node_id.0 == node_id)?.admission? {
+                Admission::Waiting(reason) => reason.contains(expected_reason).then_some(()),
+                Admission::Admitted => panic!("node {node_id} is admitted"),
+            }
+        })
+        .await;
+    }
+
+    pub fn rename_directory(&self, old_name: &str, new_name: &str) {
+        let path = self.directory.path();
+        std::fs::rename(path.join(old_name), path.join(new_name)).unwrap();
     }
 
     pub async fn stop_node(&mut self, node_id: u64) {

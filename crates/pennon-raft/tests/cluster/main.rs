@@ -3,9 +3,8 @@
 mod harness;
 
 use pennon_core::{ErrorKind, NodeId};
-use pennon_raft::Admission;
 
-use crate::harness::{Cluster, wait_until};
+use crate::harness::Cluster;
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn whole_cluster_restarts_by_itself() {
@@ -36,8 +35,7 @@ async fn wiped_voter_gets_a_snapshot_in_chunks() {
         }
     }
     cluster.stop_node(3).await;
-    std::fs::rename(cluster.directory.path().join("3"), cluster.directory.path().join("old"))
-        .unwrap();
+    cluster.rename_directory("3", "lost");
     cluster.start_node(3, true).await;
     cluster.wait_for_admission().await;
     cluster.check_commands().await;
@@ -52,13 +50,8 @@ async fn restarted_voter_waits_for_a_missing_peer_until_the_operator_overrides()
     cluster.stop_node(3).await;
     cluster.stop_node(2).await;
     cluster.start_node(2, false).await;
-    let raft = cluster.nodes[&2].raft.clone();
-    wait_until(async || match raft.get_status().await.members[1].admission.take()? {
-        Admission::Waiting(reason) => reason.contains("voters {3} do not answer").then_some(()),
-        Admission::Admitted => panic!("node 2 is admitted without node 3"),
-    })
-    .await;
-    raft.force_admission();
+    cluster.wait_for_reason(2, "voters {3} do not answer").await;
+    cluster.nodes[&2].raft.force_admission();
     cluster.commit_commands(10).await;
     cluster.check_commands().await;
 }
@@ -92,5 +85,30 @@ async fn follower_refuses_proposals_and_reads() {
     let follower = &cluster.nodes[&(leader_id % 3 + 1)].raft;
     assert_eq!(follower.propose(term, "x".into()).await.unwrap_err().kind, ErrorKind::Unavailable);
     assert_eq!(follower.read_index().await.unwrap_err().kind, ErrorKind::Unavailable);
+    cluster.check_commands().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn disk_of_an_earlier_cluster_does_not_join() {
+    let mut cluster = Cluster::create(3).await;
+    cluster.commit_commands(1_000).await;
+    cluster.check_commands().await;
+    for node_id in 1..=3 {
+        cluster.stop_node(node_id).await;
+        cluster.rename_directory(&node_id.to_string(), &format!("earlier-{node_id}"));
+    }
+    for node_id in 1..=3 {
+        cluster.start_node(node_id, true).await;
+    }
+    cluster.command_count = 0;
+    cluster.commit_commands(10).await;
+    cluster.wait_for_admission().await;
+    cluster.stop_node(3).await;
+    cluster.rename_directory("3", "later-3");
+    cluster.rename_directory("earlier-3", "3");
+    cluster.start_node(3, true).await;
+    cluster.wait_for_reason(3, "another cluster").await;
+    cluster.commit_commands(10).await;
+    cluster.stop_node(3).await;
     cluster.check_commands().await;
 }

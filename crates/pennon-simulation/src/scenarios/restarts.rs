@@ -1,15 +1,13 @@
 //! Schedules that are built to break the restart rule.
 
 use anyhow::Result;
+use pennon_raft::method;
 use rand::random_range;
 
 use super::wipe_host;
 use crate::cluster::{CACHE_IDS, Cluster};
 use crate::environment::HostId;
 use crate::environment::network::NETWORK;
-
-/// The transport method of a vote request, as opposed to a pre-vote.
-const VOTE_METHOD: u8 = 99;
 
 fn restart_with_empty_disk(cluster: &mut Cluster, host_id: HostId) {
     wipe_host(cluster, host_id);
@@ -67,7 +65,7 @@ pub fn wipe_voter_during_campaign(cluster: &mut Cluster) -> Result<()> {
     let mut network = NETWORK.lock();
     network.partition(leader_side, cut_off_ids);
     let links = cut_off_ids.iter().flat_map(|&from| cut_off_ids.iter().map(move |&to| (from, to)));
-    network.held_methods.extend(links.map(|link| (link, VOTE_METHOD)));
+    network.held_methods.extend(links.map(|link| (link, method::VOTE)));
     drop(network);
     let mut candidate_id = None;
     cluster.wait_until("a node campaigns", 20_000, |_| {
@@ -80,7 +78,7 @@ pub fn wipe_voter_during_campaign(cluster: &mut Cluster) -> Result<()> {
 
     cluster.set_paused(lagging_id, true);
     for link in [(candidate_id, wiped_id), (wiped_id, candidate_id)] {
-        NETWORK.lock().held_methods.remove(&(link, VOTE_METHOD));
+        NETWORK.lock().held_methods.remove(&(link, method::VOTE));
     }
     cluster.run_for(40)?;
     cluster.set_paused(candidate_id, true);

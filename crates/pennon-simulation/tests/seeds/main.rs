@@ -41,6 +41,7 @@ fn promises_hold_under_random_faults() {
         "faults.Rollback",
         "pinned_reads.Answered",
         "replaced_voters",
+        "snapshot_chunks",
         "tags_and_leases",
     ] {
         assert!(counters[name] > 100, "the seeds rarely reach {name}: {counters:?}");
