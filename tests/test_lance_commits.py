@@ -56,6 +56,9 @@ BAD_COMMITS: dict[str, Callable[[lance.LanceDataset], Any]] = {
     "fragment 1: .*physical_rows": lambda dataset: append_altered_fragment(
         dataset, physical_rows=3
     ),
+    "is in the table twice": lambda dataset: commit_operation(
+        dataset, LanceOperation.Append(write_fragments(dataset, make_rows([20])) * 2)
+    ),
     "two rows have the primary key 20": lambda dataset: dataset.insert(make_rows([20, 20])),
     "primary key 2 exists": lambda dataset: dataset.update({"id": "2"}, where="id = 3"),
 }

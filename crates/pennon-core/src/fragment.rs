@@ -46,7 +46,8 @@ pub struct Fragment {
     pub row_ids: RowIdSequence,
     /// Empty in a table without stable row ids.
     pub lineage: Lineage,
-    /// The remaining fields of Lance's `DataFragment` message. Empty when Pennon wrote it.
+    /// A Lance `DataFragment` message that names the per-row sequences which `files` hold in hidden
+    /// columns, and which manifests therefore leave out. Usually empty.
     pub lance_metadata: Bytes,
 }
 

@@ -1,4 +1,4 @@
-//! Measures file encoding, and row pages against the Lance reader, on rows of 4.3 KB in memory.
+//! Measures file encoding, manifests, and row pages against the Lance reader, on rows of 4.3 KB.
 //!
 //! `cargo run --release -p pennon-lance --example measure`
 
@@ -16,7 +16,8 @@ use nix::{
     sys::resource::{UsageWho, getrusage},
     sys::time::TimeValLike,
 };
-use pennon_lance::{TableSchema, build_definition, encode_file, read_fragment, take_fragment_rows};
+use pennon_core::{layout::FileNamer, *};
+use pennon_lance::*;
 use pennon_rows::RowCodec;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -60,14 +61,26 @@ async fn main() {
         fields[2..].iter_mut().for_each(|field| field.set_metadata(metadata.clone().into()));
         TableSchema::new(&build_definition(&Schema::new(fields), Some("id")).unwrap()).unwrap()
     };
-    for compression in ["none", "fsst"] {
-        let schema = build_schema(compression);
-        for row_count in [1, 10, 41, 1000, 16_000] {
-            let batches = [rows.slice(0, row_count)];
-            let size_bytes = encode_file(&schema, &batches).await.unwrap().0.len();
-            let name =
-                format!("encode {row_count} rows, compression {compression}, {size_bytes} B");
-            measure(&name, async |_| encode_file(&schema, &batches).await.unwrap()).await;
+    for row_count in [1, 10, 41, 200, 1000, 16_000] {
+        let (schema, batches) = (build_schema("none"), [rows.slice(0, row_count)]);
+        let name = format!("encode_file: {row_count} rows");
+        measure(&name, async |_| encode_file(&schema, &batches).await.unwrap()).await;
+        for compression in ["none", "fsst"] {
+            let schema = build_schema(compression);
+            let encode = async |_| {
+                let mut encoder = FileEncoder::new(&schema).unwrap();
+                let chunks = encoder.write_batch(&batches[0]).await.unwrap();
+                [chunks, encoder.finish().await.unwrap().0]
+                    .iter()
+                    .flatten()
+                    .map(|chunk| chunk.len())
+                    .sum::<usize>()
+            };
+            measure(
+                &format!("  Lance writer, compression {compression}: {} B", encode(0).await),
+                encode,
+            )
+            .await;
         }
     }
 
@@ -83,6 +96,27 @@ async fn main() {
         read_fragment(&schema, &fragment, start..start + 240, None, source.clone()).await.unwrap()
     })
     .await;
+
+    for fragment_count in [100, 1000, 10_000] {
+        let mut state = TableState::new_uncommitted(TableId(1));
+        state.definition = build_definition(&rows.schema(), Some("id")).unwrap().into();
+        let mut fragment = fragment.clone();
+        fragment.files[0].location =
+            FileLocation::Shared { object_id: Default::default(), offset: 0 };
+        fragment.lineage.created_at.push_run(Version(1), ROW_COUNT);
+        fragment.lineage.last_updated_at.push_run(Version(1), ROW_COUNT);
+        for id in (0..fragment_count).map(FragmentId) {
+            let fragment = Fragment { id, ..fragment.clone() }.into();
+            state.fragments.insert(id, FragmentState { fragment, deletions: None });
+        }
+        let namer = FileNamer::new("secret", TableId(1));
+        let generate = async |_| generate_manifest(&state, None, &namer).unwrap().len();
+        measure(
+            &format!("manifest of {fragment_count} fragments: {} B", generate(0).await),
+            generate,
+        )
+        .await;
+    }
 
     let codec = RowCodec::new(rows.schema()).unwrap();
     let pages = codec.encode_batch(&rows).unwrap();

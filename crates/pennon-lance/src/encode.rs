@@ -25,7 +25,11 @@ use prost::Message;
 use tokio::io::AsyncWrite;
 
 use crate::{
-    TableSchema, definition::convert_to_stored_types, error::Context, lineage::SpilledLineage,
+    TableSchema,
+    definition::convert_to_stored_types,
+    error::Context,
+    lineage::SpilledLineage,
+    small_file::{encode_small_file, measure_batch},
 };
 
 /// What all the files that Pennon writes for one schema have in common.
@@ -33,7 +37,7 @@ use crate::{
 pub(crate) struct FileLayout {
     version: ConcreteFileVersion,
     /// The table's schema with Pennon's encoding options.
-    schema: Schema,
+    schema: Arc<Schema>,
     lance_metadata: Bytes,
 }
 
@@ -54,7 +58,7 @@ impl FileLayout {
             file_minor_version,
             ..Default::default()
         };
-        Self { version, schema, lance_metadata: file.encode_to_vec().into() }
+        Self { version, schema: Arc::new(schema), lance_metadata: file.encode_to_vec().into() }
     }
 }
 
@@ -70,7 +74,16 @@ fn disable_text_compression(field: &mut Field) {
 
 /// Encodes one data file in memory. Returns its bytes and its `DataFile::lance_metadata`.
 pub async fn encode_file(schema: &TableSchema, batches: &[RecordBatch]) -> Result<(Bytes, Bytes)> {
+    let layout = &schema.file_layout;
+    if let [batch] = batches
+        && let Some(file) =
+            encode_small_file(layout.version, &layout.schema, &convert_to_stored_types(batch)?)?
+    {
+        return Ok((file, layout.lance_metadata.clone()));
+    }
     let mut encoder = FileEncoder::new(schema)?;
+    let size_bytes = batches.iter().filter_map(measure_batch).sum::<usize>();
+    encoder.output.0.lock().reserve(size_bytes + size_bytes / 16);
     for batch in batches {
         encoder.encode_batch(batch).await?;
     }
@@ -101,7 +114,7 @@ impl FileEncoder {
         let Some(lineage) = SpilledLineage::spill_if_long(definition, fragment)? else {
             return Self::new(schema);
         };
-        let mut file_schema = schema.file_layout.schema.clone();
+        let mut file_schema = Schema::clone(&schema.file_layout.schema);
         file_schema.fields.extend(SpilledLineage::build_fields()?);
         let layout = FileLayout::from_schema(schema.file_layout.version, file_schema);
         Self::from_layout(Arc::new(layout), Some(lineage))
@@ -120,7 +133,7 @@ impl FileEncoder {
         let sink = Box::new(FileSink { output: output.clone(), size_bytes: 0 });
         // The input arrays are immutable, so Lance need not copy the ones that it buffers.
         let options = FileWriterOptions { keep_original_array: Some(true), ..Default::default() };
-        let writer = create_writer(layout.version, sink, layout.schema.clone(), options)
+        let writer = create_writer(layout.version, sink, Schema::clone(&layout.schema), options)
             .or_invalid("Lance cannot store the schema")?;
         Ok(Self { writer, layout, output, spilled_lineage })
     }

@@ -11,6 +11,7 @@ mod lineage;
 mod manifest;
 mod names;
 mod read;
+mod small_file;
 mod source;
 mod transaction;
 mod translate;
@@ -29,6 +30,7 @@ pub use names::*;
 pub use read::{get_column_ranges, read_fragment, take_fragment_rows};
 pub use source::FileSource;
 pub use translate::{
-    HistoryTranslator, RowTransaction, TableSource, TranslatedCommit, check_unique_keys,
-    translate_manifest, translate_row_transaction,
+    HistoryTranslator, RowTransaction, TableSource, TranslatedCommit,
+    build_registered_transaction_id, check_unique_keys, translate_manifest,
+    translate_row_transaction,
 };

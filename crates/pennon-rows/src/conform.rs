@@ -9,6 +9,8 @@ use arrow::{
 };
 use pennon_core::{Result, ensure, error};
 
+use crate::MAX_DECOMPRESSED_BYTES;
+
 /// Orders the columns of `batch` as in `schema`, and casts between equivalent types.
 ///
 /// Every column must be present. Strings, binary values and lists convert between their Arrow
@@ -50,6 +52,13 @@ fn conform_column(column: &ArrayRef, field: &Field) -> Result<ArrayRef> {
     let describe_mismatch =
         || format!("column {name:?} has type {source_type}, but the table has {target_type}");
     ensure!(is_convertible(source_type, target_type), InvalidInput, "{}", describe_mismatch());
+    // A null takes no bytes in the input, but its full width in a fixed-size list.
+    let min_bytes = compute_fixed_width(target_type).saturating_mul(column.len() as u64);
+    ensure!(
+        min_bytes <= MAX_DECOMPRESSED_BYTES,
+        LimitExceeded,
+        "column {name:?} takes more than {MAX_DECOMPRESSED_BYTES} bytes as {target_type}; send smaller batches"
+    );
     let cast_array = |array: &ArrayRef, data_type| {
         cast_with_options(array, data_type, &CastOptions { safe: false, ..Default::default() })
             .map_err(|error| error!(InvalidInput, "{}: {error}", describe_mismatch()))
@@ -63,6 +72,21 @@ fn conform_column(column: &ArrayRef, field: &Field) -> Result<ArrayRef> {
         describe_mismatch()
     );
     Ok(converted)
+}
+
+/// The bytes that every value of the type takes in Arrow, even a null.
+fn compute_fixed_width(data_type: &DataType) -> u64 {
+    match data_type {
+        DataType::FixedSizeBinary(width) => *width as u64,
+        DataType::FixedSizeList(field, size) => {
+            compute_fixed_width(field.data_type()).saturating_mul(*size as u64)
+        }
+        DataType::Struct(fields) => fields
+            .iter()
+            .map(|field| compute_fixed_width(field.data_type()))
+            .fold(0, u64::saturating_add),
+        _ => data_type.primitive_width().unwrap_or(1) as u64,
+    }
 }
 
 fn get_element_type(data_type: &DataType) -> Option<&DataType> {

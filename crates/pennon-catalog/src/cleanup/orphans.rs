@@ -67,16 +67,11 @@ async fn list_old_objects(
 ) -> Result<BTreeSet<StoredObject>> {
     let prefix = format!("{location}/");
     let objects = leader.context.store.list(&prefix, Priority::Maintenance).await?;
-    // Such fragments may reference files in ways that the catalog does not interpret.
-    let mut fragments = table.history.get_head().fragments.values();
-    let has_opaque_fragment = fragments.any(|state| !state.fragment.lance_metadata.is_empty());
     let (mut old_objects, mut kept_objects) = (BTreeSet::new(), BTreeSet::new());
     for info in &objects {
         let Some(key) = info.key.strip_prefix(&prefix) else { continue };
         let is_swept = match key.split_once('/') {
-            Some(("data", name)) => {
-                !has_opaque_fragment && name.ends_with(".lance") && !name.contains('/')
-            }
+            Some(("data", name)) => name.ends_with(".lance") && !name.contains('/'),
             Some(("_deletions" | "_indices", _)) => true,
             _ => false,
         };

@@ -250,11 +250,16 @@ impl Garbage {
                 });
             }
         }
-        if matches!(delta.operation, Operation::Lance { .. }) {
-            for (object, origin) in &after.objects {
-                if object.get_shared_id().is_none() && !before.contains(object, *origin) {
-                    self.added_versions.insert(object.clone(), delta.version);
-                }
+        let is_lance_commit = matches!(delta.operation, Operation::Lance { .. });
+        for (object, origin) in &after.objects {
+            let may_have_entry = match object {
+                StoredObject::Shared(_) => false,
+                StoredObject::Standalone(_) => is_lance_commit,
+                // A rebased transaction of a Lance client is a native commit of its files.
+                StoredObject::Path(_) => true,
+            };
+            if may_have_entry && !before.contains(object, *origin) {
+                self.added_versions.insert(object.clone(), delta.version);
             }
         }
         after.size_bytes as i64 - before.size_bytes as i64

@@ -1,9 +1,10 @@
 //! The difference between two states.
 
-use std::sync::Arc;
+use std::{collections::HashSet, sync::Arc};
 
 use pennon_core::{
-    Change, DeletedRow, Deletions, FragmentState, Result, RowAddress, TableState, ensure,
+    Change, DeletedRow, Deletions, FileLocation, FragmentState, Result, RowAddress, TableState,
+    ensure,
 };
 use roaring::{RoaringBitmap, RoaringTreemap};
 
@@ -148,5 +149,22 @@ pub(super) fn check_row_ids(
         "a new row has the id {}, which is neither newly assigned nor that of a row that the commit replaces",
         row_ids.min().unwrap_or_default()
     );
+    Ok(())
+}
+
+/// Cleanup deletes a file after its fragment is removed, so no two fragments may share one.
+pub(super) fn check_distinct_files<'a>(
+    fragments: impl Iterator<Item = &'a FragmentState>,
+) -> Result<()> {
+    let mut file_ids = HashSet::new();
+    for file in fragments.flat_map(|state| &state.fragment.files) {
+        if let FileLocation::External { path } = &file.location {
+            ensure!(
+                file_ids.insert(file.id),
+                InvalidInput,
+                "data file {path:?} is in the table twice"
+            );
+        }
+    }
     Ok(())
 }

@@ -8,11 +8,17 @@ use pennon_core::{Delta, Operation, Result, TableState, TransactionId, Version, 
 
 use super::{
     TableSource,
-    change::compute_change,
+    change::{check_distinct_files, compute_change},
     fragments::{FragmentTranslator, Trust},
     parse::ParsedManifest,
 };
 use crate::TableSchema;
+
+/// The transaction id of a version that a table was registered with. No commit can have it, because
+/// its timestamp is below the catalog's floor.
+pub fn build_registered_transaction_id(version: Version) -> TransactionId {
+    TransactionId::new(0, version.0.into())
+}
 
 /// Translates the manifests of a table in ascending order of version.
 pub struct HistoryTranslator {
@@ -43,8 +49,7 @@ impl HistoryTranslator {
         let parent = &self.state;
         let mut state = manifest.build_empty_state(parent)?;
         ensure!(state.version == version, InvalidInput, "the file holds version {}", state.version);
-        // Unique in the table, and older than any id that the catalog accepts.
-        state.transaction_id = TransactionId::new(0, version.0.into());
+        state.transaction_id = build_registered_transaction_id(version);
         if state.definition.has_stable_row_ids != parent.definition.has_stable_row_ids {
             self.messages.clear();
         }
@@ -53,6 +58,7 @@ impl HistoryTranslator {
             FragmentTranslator::new(&state, &schema, self.source.clone(), Trust::Registered);
         state.fragments =
             translator.translate_all(parent, &self.messages, &manifest.message.fragments).await?;
+        check_distinct_files(state.fragments.values())?;
         let transaction = match manifest.message.transaction_file.as_str() {
             name if manifest.transaction.is_empty() && !name.is_empty() && !name.contains('/') => {
                 match self.source.read_object(&format!("_transactions/{name}")).await {

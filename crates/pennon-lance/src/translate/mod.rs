@@ -16,7 +16,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-pub use history::HistoryTranslator;
+pub use history::{HistoryTranslator, build_registered_transaction_id};
 pub use keys::check_unique_keys;
 pub(crate) use parse::ParsedManifest;
 use pennon_core::{
@@ -26,7 +26,7 @@ use pennon_core::{
 pub use rebase::{RowTransaction, translate_row_transaction};
 
 use self::{
-    change::{check_row_ids, compute_change, list_deleted_rows},
+    change::{check_distinct_files, check_row_ids, compute_change, list_deleted_rows},
     fragments::{FragmentTranslator, Trust},
     permissions::{Base, Permissions},
 };
@@ -108,6 +108,7 @@ pub async fn translate_manifest(
     state.fragments =
         translator.translate_all(&base, &base_messages, &manifest.message.fragments).await?;
     permissions.check_state(&base, &state, parent.next_fragment_id)?;
+    check_distinct_files(state.fragments.values())?;
 
     let mut change = compute_change(parent, &mut state);
     let is_restore = matches!(permissions.base, Base::Restored(_));

@@ -12,7 +12,7 @@ use serde::Deserialize;
 
 use super::{
     ReleasedRows, TableSource, TranslatedCommit,
-    change::{find_deleted_offsets, iter_rows},
+    change::{check_distinct_files, find_deleted_offsets, iter_rows},
     fragments::{
         FRAGMENT_CONCURRENCY, FragmentTranslator, Trust, name_fragment, read_deleted_offsets,
     },
@@ -55,6 +55,7 @@ pub async fn translate_row_transaction(
         stream::iter(translations).buffered(FRAGMENT_CONCURRENCY).try_collect::<Vec<_>>();
     let (new_fragments, mut deleted_rows) =
         futures::try_join!(new_fragments, list_deleted_rows(base, transaction, source.as_ref()))?;
+    check_distinct_files(base.fragments.values().chain(&new_fragments))?;
     let row_count: usize =
         new_fragments.iter().map(|new| new.fragment.physical_row_count as usize).sum();
     ensure!(

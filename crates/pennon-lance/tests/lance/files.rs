@@ -7,9 +7,11 @@ use arrow::{
     compute::take_record_batch,
     datatypes::{DataType, Field, Schema},
 };
+use lance_table::format::pb;
 use pennon_core::{ErrorKind, error};
 use pennon_lance::*;
 use proptest::prelude::*;
+use prost::Message;
 
 use crate::{
     arbitrary::generate_batch,
@@ -20,17 +22,40 @@ fn build_schema(schema: &Schema) -> TableSchema {
     TableSchema::new(&build_definition(schema, None).unwrap()).unwrap()
 }
 
+fn build_schema_with_format(schema: &Schema, version: &str) -> TableSchema {
+    let mut definition = build_definition(schema, None).unwrap();
+    let format =
+        pb::manifest::DataStorageFormat { file_format: "lance".into(), version: version.into() };
+    let patch = pb::Manifest { data_format: Some(format), ..Default::default() }.encode_to_vec();
+    definition.lance_manifest = [&definition.lance_manifest[..], &patch].concat().into();
+    TableSchema::new(&definition).unwrap()
+}
+
 proptest! {
-    #![proptest_config(ProptestConfig::with_cases(500))]
+    #![proptest_config(ProptestConfig::with_cases(2000))]
 
     #[test]
-    fn file_returns_the_rows_that_were_written(batch in generate_batch()) {
+    fn file_returns_the_rows_that_were_written(
+        batch in generate_batch(),
+        format_version in prop::sample::select(vec!["2.0", "2.1", "2.2", "2.2"]),
+    ) {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
         runtime.block_on(async {
-            let schema = build_schema(&batch.schema());
-            let batch = schema.conform_batch(&batch).unwrap();
+            let schema = build_schema_with_format(&batch.schema(), format_version);
+            // A registered table may have an older format, which must refuse what it cannot store.
+            let is_older_format = format_version != "2.2";
+            let batch = match schema.conform_batch(&batch) {
+                Err(_) if is_older_format => return,
+                batch => batch.unwrap(),
+            };
+            if is_older_format && encode_file(&schema, std::slice::from_ref(&batch)).await.is_err() {
+                return;
+            }
             let (fragment, source) = write_fragment(&schema, &batch).await;
             let offsets = fragment.physical_row_count / 3..fragment.physical_row_count;
+            let last_offset = fragment.physical_row_count - 1;
+            let last_row = take_fragment_rows(&schema, &fragment, &[last_offset], None, source.clone()).await;
+            assert_eq!(last_row.unwrap(), batch.slice(last_offset as usize, 1));
             let expected = batch.slice(offsets.start as usize, offsets.len());
             assert_eq!(read_fragment(&schema, &fragment, offsets, None, source).await.unwrap(), expected);
         });

@@ -2,3 +2,4 @@
 mod arbitrary;
 mod files;
 mod fixture;
+mod manifests;

@@ -50,6 +50,18 @@ fn equivalent_types_are_converted_and_others_refused() {
 }
 
 #[test]
+fn nulls_that_would_expand_without_bound_are_refused() {
+    let batch =
+        RecordBatch::try_from_iter([("c", Arc::new(NullArray::new(60_000)) as ArrayRef)]).unwrap();
+    let field =
+        Field::new("c", DataType::new_fixed_size_list(DataType::Float64, 1 << 20, true), true);
+    assert_eq!(
+        conform_batch(&batch, &Schema::new(vec![field])).unwrap_err().kind,
+        ErrorKind::LimitExceeded
+    );
+}
+
+#[test]
 fn columns_and_struct_fields_are_matched_by_name() {
     let build_batch = |columns: &[(&str, i32)]| {
         let build_column =

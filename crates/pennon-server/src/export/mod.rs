@@ -35,6 +35,7 @@ struct TableSchedule {
     exported_version: Option<Version>,
     /// The objects of `exported_version`, if this process wrote it.
     object_keys: HashSet<String>,
+    checked_manifests: HashMap<Version, bool>,
     is_forked: bool,
 }
 
@@ -83,12 +84,13 @@ pub async fn run(node: Arc<Node>) {
 impl TableSchedule {
     fn new(version: Version) -> Self {
         let now = Instant::now();
-        let (exported_version, object_keys, is_forked) = Default::default();
+        let (exported_version, object_keys, checked_manifests, is_forked) = Default::default();
         Self {
             seen_version: (version, now),
             checked_at: now,
             exported_version,
             object_keys,
+            checked_manifests,
             is_forked,
         }
     }
@@ -111,13 +113,14 @@ impl TableSchedule {
             self.object_keys.clear();
         }
         let mut writer = ExportWriter::open(node, table_id).await?;
-        let fork = writer.find_fork(exported_version).await?;
+        let fork = writer.find_fork(&status, &mut self.checked_manifests).await?;
         self.is_forked = fork.is_some();
         if let Some(version) = fork {
             tracing::error!(%table_id, "{}", build_fork_error(version));
         } else if status.archived_version > exported_version {
             writer.export_version(status.archived_version, true, &self.object_keys).await?;
             self.exported_version = Some(status.archived_version);
+            self.checked_manifests.insert(status.archived_version, true);
             self.object_keys = writer.object_keys;
             metrics::counter!("pennon_exports_total").increment(1);
         }
@@ -141,7 +144,7 @@ pub async fn export_final_version(node: &Node, table_id: TableId) -> Result<()> 
     let version = status.archived_version.max(exported_version);
     node.catalog.pass_read_barrier().await?;
     let mut writer = ExportWriter::open(node, table_id).await?;
-    if let Some(version) = writer.find_fork(exported_version).await? {
+    if let Some(version) = writer.find_fork(&status, &mut HashMap::default()).await? {
         return Err(build_fork_error(version));
     }
     writer.write_tags().await?;

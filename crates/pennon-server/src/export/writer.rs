@@ -1,9 +1,9 @@
 //! Writes one version of a table as plain Lance files.
 
-use std::sync::Arc;
+use std::{collections::hash_map::Entry, sync::Arc};
 
 use bytes::Bytes;
-use foldhash::HashSet;
+use foldhash::{HashMap, HashSet};
 use futures::{StreamExt, TryStreamExt, stream};
 use pennon_core::{
     DataFile, Delta, ErrorKind, FileLocation, Fragment, FragmentState, Result, TableId, TableInfo,
@@ -11,10 +11,10 @@ use pennon_core::{
     layout::{FileNamer, get_object_key, get_standalone_object_key},
 };
 use pennon_lance::{
-    format_deletion_file_name, generate_deletion_file, generate_manifest,
-    generate_read_only_manifest,
+    build_registered_transaction_id, format_deletion_file_name, generate_deletion_file,
+    generate_manifest, generate_read_only_manifest, is_generated_manifest,
 };
-use pennon_proto::catalog::{Command, LeaseKind};
+use pennon_proto::catalog::{Command, LeaseKind, TableStatus, VersionRange};
 use pennon_store::Priority;
 
 use super::Directory;
@@ -45,16 +45,48 @@ impl<'a> ExportWriter<'a> {
         Ok(Self { node, info, directory, object_keys: HashSet::default(), request_count: 1 })
     }
 
-    /// Finds a version that a Lance client committed straight to the bucket, after the exported one.
-    /// Any other manifest up there is that of an export which was not recorded.
-    pub async fn find_fork(&self, exported_version: Version) -> Result<Option<Version>> {
-        for (&version, key) in self.directory.manifest_keys.range(exported_version.get_next()..) {
-            let file = self.node.store.get(key, Priority::Maintenance).await?;
-            if !pennon_lance::is_generated_manifest(&file) {
-                return Ok(Some(version));
+    /// Finds a version that a Lance client committed straight to the bucket: the newest manifest
+    /// that Pennon did not write must be one that the table was registered with. `is_generated`
+    /// remembers, for each manifest that has passed, whether Pennon wrote it.
+    pub async fn find_fork(
+        &mut self,
+        status: &TableStatus,
+        is_generated: &mut HashMap<Version, bool>,
+    ) -> Result<Option<Version>> {
+        is_generated.retain(|version, _| self.directory.manifest_keys.contains_key(version));
+        for (&version, key) in self.directory.manifest_keys.iter().rev() {
+            if let Entry::Vacant(entry) = is_generated.entry(version) {
+                self.request_count += 1;
+                let is_generated = match self.node.store.get(key, Priority::Maintenance).await {
+                    // Cleanup has just deleted an old export.
+                    Err(error) if error.kind == ErrorKind::NotFound => true,
+                    file => is_generated_manifest(&file?),
+                };
+                if !is_generated && !self.is_registered_version(status, version).await? {
+                    return Ok(Some(version));
+                }
+                entry.insert(is_generated);
+            }
+            if !is_generated[&version] {
+                break;
             }
         }
         Ok(None)
+    }
+
+    async fn is_registered_version(&self, status: &TableStatus, version: Version) -> Result<bool> {
+        let range = VersionRange {
+            after: Some(Version(version.0.saturating_sub(1))),
+            limit: 1,
+            is_descending: false,
+        };
+        Ok(match self.node.catalog.list_versions(self.info.id, range).await?.first() {
+            Some(info) if info.version == version => {
+                info.transaction_id == build_registered_transaction_id(version)
+            }
+            // It has expired. A table from the archive of another cluster has no exported version.
+            _ => version <= status.exported_version.unwrap_or(status.version),
+        })
     }
 
     /// Writes `version` and pins it. `existing_keys` are those of the current export.

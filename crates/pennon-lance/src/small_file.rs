@@ -1,0 +1,208 @@
+//! Encodes a small file of flat columns on the calling thread.
+//!
+//! Lance's writer hands each column to its thread pool up to three times, which is nearly all the
+//! cost of a small commit's file (journal/file-encoding.md). Here every column is one uncompressed
+//! page in Lance's full-zip layout, and Lance writes the metadata and the footer.
+
+use std::sync::Arc;
+
+use arrow::{
+    array::{Array, ArrayRef, AsArray, GenericByteArray, RecordBatch},
+    buffer::Buffer,
+    datatypes::{ByteArrayType, DataType},
+};
+use bytes::Bytes;
+use lance_core::datatypes::Schema;
+use lance_encoding::{
+    decoder::{ColumnInfo, PageEncoding, PageInfo},
+    encoder::{EncodedBatch, EncodedColumn},
+    format::{
+        EncodingUtils,
+        metadata::{CompressiveEncoding, PageLayout},
+    },
+    repdef::DefinitionInterpretation::{self, AllValidItem, NullableItem},
+};
+use lance_file::{version::ConcreteFileVersion, versions::encode_self_described_batch};
+use pennon_core::Result;
+
+use crate::error::Context;
+
+/// Beyond either limit, Lance's compression of narrow columns is worth its fixed cost.
+const MAX_ROW_COUNT: usize = 1024;
+const MAX_DATA_BYTES: usize = 1 << 20;
+/// Lance's reader requires this alignment of every buffer.
+const BUFFER_ALIGNMENT: usize = 64;
+
+/// Returns `None` if the batch is not small and flat, or the format has no full-zip layout.
+pub(crate) fn encode_small_file(
+    version: ConcreteFileVersion,
+    schema: &Arc<Schema>,
+    batch: &RecordBatch,
+) -> Result<Option<Bytes>> {
+    let data_bytes = measure_batch(batch).unwrap_or(usize::MAX);
+    let has_expected_columns = schema.fields.len() == batch.num_columns()
+        && schema.fields.iter().zip(batch.columns()).all(|(field, column)| {
+            field.data_type().equals_datatype(column.data_type())
+                && (field.nullable || column.null_count() == 0)
+        });
+    if !matches!(version, ConcreteFileVersion::V2_1 | ConcreteFileVersion::V2_2)
+        || !(1..=MAX_ROW_COUNT).contains(&batch.num_rows())
+        || data_bytes > MAX_DATA_BYTES
+        || !has_expected_columns
+    {
+        return Ok(None);
+    }
+    let overhead_bytes = batch.num_columns() * (2 * BUFFER_ALIGNMENT + 9 * batch.num_rows() + 4);
+    let mut data = Vec::with_capacity(data_bytes + overhead_bytes);
+    let mut page_table = Vec::with_capacity(batch.num_columns());
+    for (index, column) in (0..).zip(batch.columns()) {
+        let mut page = PageWriter { data: &mut data, column, buffers: Vec::new() };
+        let Some(layout) = page.write_column() else { return Ok(None) };
+        let page = PageInfo {
+            num_rows: batch.num_rows() as u64,
+            priority: 0,
+            encoding: PageEncoding::Structural(layout),
+            buffer_offsets_and_sizes: page.buffers.into(),
+        };
+        let encoding = EncodedColumn::default().encoding;
+        page_table.push(Arc::new(ColumnInfo::new(index, [page].into(), Vec::new(), encoding)));
+    }
+    let batch = EncodedBatch {
+        data: data.into(),
+        top_level_columns: (0..page_table.len() as u32).collect(),
+        page_table,
+        schema: schema.clone(),
+        num_rows: batch.num_rows() as u64,
+    };
+    let file =
+        encode_self_described_batch(version, &batch).or_internal("cannot encode the rows")?;
+    // Lance's buffer has a megabyte to spare, which a cache would keep allocated.
+    Ok(Some(Bytes::copy_from_slice(&file)))
+}
+
+/// The size of the values of `batch` in bytes, without the parts of its buffers that it skips.
+pub(crate) fn measure_batch(batch: &RecordBatch) -> Option<usize> {
+    batch.columns().iter().map(|column| column.to_data().get_slice_memory_size().ok()).sum()
+}
+
+/// Appends the buffers of one page. If the column has nulls, each value follows a byte that is 1
+/// for null.
+struct PageWriter<'a> {
+    data: &'a mut Vec<u8>,
+    column: &'a ArrayRef,
+    /// The offset and size of each buffer.
+    buffers: Vec<(u64, u64)>,
+}
+
+impl PageWriter<'_> {
+    /// Returns `None` for a type that needs more than one flat page.
+    fn write_column(&mut self) -> Option<PageLayout> {
+        let column = self.column;
+        match column.data_type() {
+            DataType::Utf8 => self.write_variable_values(column.as_string::<i32>()),
+            DataType::Binary => self.write_variable_values(column.as_binary::<i32>()),
+            DataType::LargeUtf8 => self.write_variable_values(column.as_string::<i64>()),
+            DataType::LargeBinary => self.write_variable_values(column.as_binary::<i64>()),
+            &DataType::FixedSizeList(_, size @ 1..) => {
+                let elements = column.as_fixed_size_list().values();
+                let (values, width) =
+                    get_fixed_values(elements).filter(|_| elements.null_count() == 0)?;
+                let encoding = EncodingUtils::fsl(size as u64, false, build_flat_encoding(width));
+                Some(self.write_fixed_values(&values, width * size as usize, encoding))
+            }
+            _ => {
+                let (values, width) = get_fixed_values(column)?;
+                Some(self.write_fixed_values(&values, width, build_flat_encoding(width)))
+            }
+        }
+    }
+
+    fn write_fixed_values(
+        &mut self,
+        values: &[u8],
+        width: usize,
+        encoding: CompressiveEncoding,
+    ) -> PageLayout {
+        let (start, row_count) = (self.data.len(), self.column.len());
+        for (index, value) in values.chunks_exact(width).take(row_count).enumerate() {
+            self.write_null_marker(index);
+            self.data.extend_from_slice(value);
+        }
+        self.finish_buffer(start);
+        let (definition_bits, layer) = self.get_null_layer();
+        let (bits, count) = (8 * width as u32, row_count as u32);
+        EncodingUtils::fixed_full_zip_layout(
+            0,
+            definition_bits,
+            bits,
+            encoding,
+            &[layer],
+            count,
+            count,
+        )
+    }
+
+    /// Each value follows its length. A second buffer holds the offset of each row, and the end.
+    fn write_variable_values<T: ByteArrayType>(
+        &mut self,
+        array: &GenericByteArray<T>,
+    ) -> Option<PageLayout> {
+        let (start, length_bytes) = (self.data.len(), size_of::<T::Offset>());
+        let mut row_offsets = Vec::with_capacity(array.len() + 1);
+        row_offsets.push(0_u32);
+        for (index, value) in array.iter().enumerate() {
+            self.write_null_marker(index);
+            if let Some(value) = value {
+                let value: &[u8] = value.as_ref();
+                self.data.extend_from_slice(&(value.len() as u64).to_le_bytes()[..length_bytes]);
+                self.data.extend_from_slice(value);
+            }
+            row_offsets.push(u32::try_from(self.data.len() - start).ok()?);
+        }
+        self.finish_buffer(start);
+        let start = self.data.len();
+        self.data.extend(row_offsets.into_iter().flat_map(u32::to_le_bytes));
+        self.finish_buffer(start);
+        let (definition_bits, layer) = self.get_null_layer();
+        let encoding = EncodingUtils::variable(build_flat_encoding(length_bytes), None);
+        let (bits, count) = (8 * length_bytes as u32, array.len() as u32);
+        Some(EncodingUtils::variable_full_zip_layout(
+            0,
+            definition_bits,
+            bits,
+            encoding,
+            &[layer],
+            count,
+            count,
+        ))
+    }
+
+    fn write_null_marker(&mut self, index: usize) {
+        if self.column.null_count() > 0 {
+            self.data.push(self.column.is_null(index).into());
+        }
+    }
+
+    fn get_null_layer(&self) -> (u8, DefinitionInterpretation) {
+        if self.column.null_count() > 0 { (1, NullableItem) } else { (0, AllValidItem) }
+    }
+
+    fn finish_buffer(&mut self, start: usize) {
+        self.buffers.push((start as u64, (self.data.len() - start) as u64));
+        self.data.resize(self.data.len().next_multiple_of(BUFFER_ALIGNMENT), 0);
+    }
+}
+
+/// The values of a primitive or fixed-size binary array, and their width in bytes.
+fn get_fixed_values(array: &ArrayRef) -> Option<(Buffer, usize)> {
+    let width = match array.data_type() {
+        &DataType::FixedSizeBinary(width @ 1..) => width as usize,
+        data_type => data_type.primitive_width()?,
+    };
+    let data = array.to_data();
+    Some((data.buffers().first()?.slice(data.offset() * width), width))
+}
+
+fn build_flat_encoding(width: usize) -> CompressiveEncoding {
+    EncodingUtils::flat(8 * width as u64, None)
+}
