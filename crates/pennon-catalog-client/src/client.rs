@@ -35,6 +35,7 @@ use crate::{
     session::{RETRY_DELAY, Session, SessionManager},
 };
 
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 /// For requests that copy a log or read or write the archive.
 const SLOW_REQUEST_TIMEOUT: Duration = Duration::from_secs(600);
@@ -301,6 +302,7 @@ impl Shared {
     ) -> Result<T> {
         let deadline = Instant::now() + call_timeout;
         let mut is_outcome_unknown = false;
+        let mut retry_delay = RETRY_DELAY;
         let mut error = loop {
             let session = match self.sessions.wait_for_session(self.barrier_timeout).await {
                 Ok(session) => session,
@@ -316,10 +318,16 @@ impl Shared {
                 }
             };
             is_outcome_unknown |= error.kind == ErrorKind::OutcomeUnknown;
-            if Instant::now() + RETRY_DELAY >= deadline {
+            // Retries at a fixed rate would take an overloaded leader's remaining capacity.
+            retry_delay = if error.kind == ErrorKind::Overloaded {
+                (retry_delay * 2).min(MAX_RETRY_DELAY)
+            } else {
+                RETRY_DELAY
+            };
+            if Instant::now() + retry_delay >= deadline {
                 break error;
             }
-            sleep(RETRY_DELAY).await;
+            sleep(retry_delay).await;
         };
         if is_outcome_unknown {
             error.kind = ErrorKind::OutcomeUnknown;

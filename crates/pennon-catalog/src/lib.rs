@@ -12,6 +12,7 @@ mod node;
 mod placement;
 mod queries;
 mod sequencer;
+mod speculation;
 mod state;
 
 use std::sync::Arc;

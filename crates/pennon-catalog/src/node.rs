@@ -46,7 +46,6 @@ pub struct Environment {
 pub(crate) struct Context {
     pub config: CatalogConfig,
     pub clock: Clock,
-    pub file_system: Arc<dyn FileSystem>,
     pub store: Arc<Store>,
     pub archive: ArchiveReader,
     pub replica: Arc<Replica>,
@@ -188,14 +187,12 @@ impl CatalogNode {
         let Environment { clock, file_system, network, store, raft_config } = environment;
         let replica = Arc::new(Replica::default());
         let raft =
-            RaftNode::start(raft_config, Machine(replica.clone()), file_system.clone(), network)
-                .await?;
+            RaftNode::start(raft_config, Machine(replica.clone()), file_system, network).await?;
         let archive = ArchiveReader::new(store.clone());
         let (leader, committed_time_ms) = Default::default();
         let context = Arc::new(Context {
             config,
             clock,
-            file_system,
             store,
             archive,
             replica,

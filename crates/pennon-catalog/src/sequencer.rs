@@ -1,14 +1,14 @@
 //! The leader's sequencer: decides requests in arrival order, many to a log entry.
 //!
-//! It applies each record to a speculative copy of the state, so a commit is checked against those
-//! in flight. No answer leaves before its batch's entry has committed, even if the request added
-//! no record: a rejection therefore follows its winner, and a repeat its original.
+//! A commit is checked against the applied state and the commits in flight. No answer leaves before
+//! its batch's entry has committed, even if the request added no record, so a rejection follows its
+//! winner. An acknowledgement is always the output of the state machine.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-use futures::{FutureExt, StreamExt, stream::FuturesOrdered};
-use pennon_core::{CommitRequest, Result, error};
-use pennon_raft::Term;
+use futures::{StreamExt, stream::FuturesOrdered};
+use pennon_core::{CommitRequest, Result, TableId, ensure, error};
+use pennon_raft::{Proposal, Term};
 use tokio::{
     sync::{mpsc, oneshot},
     time::{Instant, sleep_until},
@@ -18,12 +18,16 @@ use crate::{
     clock::LeaderClock,
     machine::EntryEncoder,
     node::Context,
-    state::{CatalogState, Output, Record, Resolution, Tick},
+    speculation::Speculation,
+    state::{CatalogState, CommitLookup, Output, Record, Tick},
 };
 
 const MAX_QUEUED_REQUEST_COUNT: usize = 65_536;
 /// Requests that arrive while this many entries are in flight share the next entry and its fsync.
-const MAX_IN_FLIGHT_ENTRY_COUNT: usize = 2;
+const MAX_IN_FLIGHT_ENTRY_COUNT: usize = 4;
+/// An entry costs each voter far more than a record does. Tokio rounds the wait up to its next
+/// millisecond, so a busy leader proposes about 1,000 entries a second.
+const MIN_ENTRY_INTERVAL: Duration = Duration::from_micros(400);
 const MAX_ENTRY_REQUEST_COUNT: usize = 1024;
 /// An entry takes no further record beyond this size.
 const TARGET_ENTRY_BYTES: usize = 1 << 20;
@@ -32,9 +36,6 @@ const BUSY_TICK_INTERVAL: Duration = Duration::from_millis(25);
 const IDLE_TICK_INTERVAL: Duration = Duration::from_millis(250);
 /// Ticks visit each table once in this period.
 const TABLE_VISIT_PERIOD: Duration = Duration::from_secs(2);
-/// The speculative state shares less and less memory with the applied one. It is replaced by a
-/// clone of that after this long.
-const RESYNCHRONIZATION_INTERVAL: Duration = Duration::from_secs(2);
 
 pub(crate) enum Request {
     Commit(Vec<CommitRequest>),
@@ -70,126 +71,180 @@ impl Sequencer {
 }
 
 /// The requests of one log entry.
+#[derive(Default)]
 struct Batch {
-    encoder: EntryEncoder,
-    /// One for each record.
-    replies: Vec<Option<Reply>>,
+    /// For each record: who waits for it, and the tables of its deltas.
+    records: Vec<(Option<Reply>, Vec<TableId>)>,
     /// The requests that added no record.
     decided_replies: Vec<(Reply, Result<Output>)>,
 }
 
-impl Batch {
-    fn new() -> Self {
-        Self { encoder: EntryEncoder::new(), replies: Vec::new(), decided_replies: Vec::new() }
+struct Pipeline {
+    context: Arc<Context>,
+    term: Term,
+    speculation: Speculation,
+    encoder: EntryEncoder,
+    open_batch: Batch,
+    proposals: FuturesOrdered<Proposal<Vec<Result<Output>>>>,
+    /// One for each proposal.
+    proposed_batches: VecDeque<Batch>,
+    /// Set from the failure of a delta, such as on a table that was dropped meanwhile, until no
+    /// entry is in flight. What was resolved against that delta is void.
+    is_speculation_void: bool,
+    ticked_at: Option<Instant>,
+}
+
+impl Pipeline {
+    fn has_room(&self) -> bool {
+        self.proposals.len() < MAX_IN_FLIGHT_ENTRY_COUNT && !self.is_speculation_void
     }
 
-    fn add_record(&mut self, state: &mut CatalogState, record: &Record, reply: Option<Reply>) {
-        match (state.apply_record(record), record, reply) {
-            (Err(error), Record::Commit(_), Some(reply)) => {
-                self.decided_replies.push((reply, Err(error)))
-            }
-            (_, _, reply) => {
-                self.encoder.push_record(record);
-                self.replies.push(reply);
+    fn decide_requests(&mut self, requests: Vec<(Request, Reply)>, clock: &LeaderClock) {
+        // The lock is held for lookups only, so that applying and resolving run in parallel.
+        let state = self.context.replica.state.lock();
+        let (mut records, mut commits) = (Vec::new(), Vec::new());
+        for (request, reply) in requests {
+            match request {
+                Request::Record(record) => records.push((record, reply)),
+                Request::Commit(requests) => {
+                    commits.push((state.look_up_commit(&requests), requests, reply))
+                }
             }
         }
-    }
+        let tick = self.build_tick(&state, clock);
+        let (floors, now_ms) = (state.floors, clock.get_commit_time_ms(&state));
+        drop(state);
 
-    fn add_request(
-        &mut self,
-        state: &mut CatalogState,
-        (request, reply): (Request, Reply),
-        now_ms: u64,
-    ) {
-        let record = match request {
-            Request::Record(record) => record,
-            Request::Commit(requests) => match state.resolve_commits(&requests, now_ms) {
-                Ok(Resolution::Deltas(deltas)) => Record::Commit(deltas),
-                Ok(Resolution::Repeat(results)) => {
-                    return self.decided_replies.push((reply, Ok(Output::Commits(results))));
+        if let Some(tick) = tick {
+            self.ticked_at = Some(Instant::now());
+            self.add_record(&Record::Tick(tick), None);
+        }
+        for (lookup, requests, reply) in commits {
+            let output = match lookup {
+                Ok(CommitLookup::Tables(tables)) => {
+                    match self.speculation.resolve_commits(&requests, &tables, &floors, now_ms) {
+                        Ok(deltas) => {
+                            self.add_record(&Record::Commit(deltas), Some(reply));
+                            continue;
+                        }
+                        Err(error) => Err(error),
+                    }
                 }
-                Err(error) => return self.decided_replies.push((reply, Err(error))),
-            },
+                Ok(CommitLookup::Repeat(results)) => Ok(Output::Commits(results)),
+                Err(error) => Err(error),
+            };
+            self.open_batch.decided_replies.push((reply, output));
+        }
+        // After the commits, so that a rejection or a drop in the same batch fails no delta.
+        for (record, reply) in records {
+            self.add_record(&record, Some(reply));
+        }
+        self.propose_open_batch();
+    }
+
+    fn build_tick(&self, state: &CatalogState, clock: &LeaderClock) -> Option<Tick> {
+        let tick_age =
+            self.ticked_at.map_or(IDLE_TICK_INTERVAL, |at| at.elapsed().min(IDLE_TICK_INTERVAL));
+        let table_share = tick_age.div_duration_f64(TABLE_VISIT_PERIOD);
+        (tick_age >= BUSY_TICK_INTERVAL).then(|| Tick {
+            now_ms: clock.get_confirmed_time_ms(state),
+            transaction_lifetime_ms: self.context.config.transaction_lifetime_s * 1000,
+            orphan_age_ms: self.context.config.orphan_age_s * 1000,
+            table_count: (state.tables.len() as f64 * table_share) as usize + 16,
+        })
+    }
+
+    fn add_record(&mut self, record: &Record, reply: Option<Reply>) {
+        if self.encoder.get_size() >= TARGET_ENTRY_BYTES {
+            self.propose_open_batch();
+        }
+        self.encoder.push_record(record);
+        let table_ids = match record {
+            Record::Commit(deltas) => deltas.iter().map(|delta| delta.table_id).collect(),
+            _ => Vec::new(),
         };
-        self.add_record(state, &record, Some(reply));
+        self.open_batch.records.push((reply, table_ids));
     }
 
-    fn is_full(&self) -> bool {
-        self.encoder.get_size() >= TARGET_ENTRY_BYTES
-            || self.replies.len() + self.decided_replies.len() >= MAX_ENTRY_REQUEST_COUNT
-    }
-
-    /// Proposes at once. The future answers the requests when the entry has been applied.
-    fn propose(self, context: &Context, term: Term) -> impl Future<Output = Result<()>> + use<> {
-        let Self { encoder, replies, decided_replies } = self;
+    fn propose_open_batch(&mut self) {
         metrics::counter!("pennon_catalog_entries_total").increment(1);
-        metrics::counter!("pennon_catalog_records_total").increment(replies.len() as u64);
-        context.raft.propose(term, encoder.finish()).map(|outputs| {
-            let logged_replies = replies.into_iter().zip(outputs?);
-            let logged_replies =
-                logged_replies.filter_map(|(reply, output)| Some((reply?, output)));
-            for (reply, output) in logged_replies.chain(decided_replies) {
-                // A requester that has gone repeats its request.
+        metrics::counter!("pennon_catalog_records_total")
+            .increment(self.open_batch.records.len() as u64);
+        let entry = std::mem::replace(&mut self.encoder, EntryEncoder::new()).finish();
+        self.proposals.push_back(self.context.raft.propose(self.term, entry));
+        self.proposed_batches.push_back(std::mem::take(&mut self.open_batch));
+    }
+
+    /// Answers the requests of the oldest entry. A requester that has gone repeats its request.
+    fn answer_batch(&mut self, outputs: Vec<Result<Output>>) {
+        let Batch { records, decided_replies } =
+            self.proposed_batches.pop_front().unwrap_or_default();
+        for ((reply, table_ids), output) in records.into_iter().zip(outputs) {
+            self.is_speculation_void |= output.is_err() && !table_ids.is_empty();
+            table_ids.into_iter().for_each(|table_id| self.speculation.remove_delta(table_id));
+            if let Some(reply) = reply {
                 let _ = reply.send(output);
             }
-            Ok(())
-        })
+        }
+        for (reply, mut output) in decided_replies {
+            if self.is_speculation_void
+                && output.as_ref().is_err_and(|error| !error.kind.is_transient())
+            {
+                output = Err(error!(Unavailable, "a commit in flight has failed"));
+            }
+            let _ = reply.send(output);
+        }
+        self.is_speculation_void &= !self.proposals.is_empty();
     }
 }
 
 impl RequestQueue {
-    /// Returns the error of the first proposal that fails, after which the speculation is void.
+    /// Returns the error of the first proposal that fails, which ends the term.
     pub async fn run(
         mut self,
         context: Arc<Context>,
         clock: Arc<LeaderClock>,
         term: Term,
     ) -> Result<()> {
-        let mut state = context.replica.clone_state();
-        clock.wait_for_confirmation(&state).await;
-        let mut in_flight = FuturesOrdered::new();
-        let (mut ticked_at, mut synchronized_at) = (None::<Instant>, Instant::now());
+        clock.wait_for_confirmation(&context.replica.clone_state()).await;
+        let mut pipeline = Pipeline {
+            context,
+            term,
+            speculation: Speculation::default(),
+            encoder: EntryEncoder::new(),
+            open_batch: Batch::default(),
+            proposals: FuturesOrdered::new(),
+            proposed_batches: VecDeque::new(),
+            is_speculation_void: false,
+            ticked_at: None,
+        };
+        // Requests are resolved against the applied clock, so the first tick must be applied first.
+        pipeline.decide_requests(Vec::new(), &clock);
+        pipeline.is_speculation_void = true;
+        let mut earliest_entry_time = Instant::now();
         loop {
-            if synchronized_at.elapsed() >= RESYNCHRONIZATION_INTERVAL && in_flight.is_empty() {
-                let stale_state = std::mem::replace(&mut state, context.replica.clone_state());
-                drop(context.file_system.run_blocking(Box::new(move || drop(stale_state))));
-                synchronized_at = Instant::now();
-            }
-            let has_room = in_flight.len() < MAX_IN_FLIGHT_ENTRY_COUNT
-                && synchronized_at.elapsed() < RESYNCHRONIZATION_INTERVAL
-                || in_flight.is_empty();
-            let idle_deadline = ticked_at.map_or_else(Instant::now, |at| at + IDLE_TICK_INTERVAL);
-            let mut next_request = tokio::select! {
+            let has_room = pipeline.has_room();
+            let is_due = Instant::now() >= earliest_entry_time;
+            let wake_time = match pipeline.ticked_at {
+                Some(ticked_at) if is_due => ticked_at + IDLE_TICK_INTERVAL,
+                _ => earliest_entry_time,
+            };
+            let mut requests = Vec::new();
+            tokio::select! {
                 biased;
-                Some(result) = in_flight.next() => {
-                    let () = result?;
+                Some(outputs) = pipeline.proposals.next() => {
+                    pipeline.answer_batch(outputs?);
                     continue;
                 }
-                request = self.0.recv(), if has_room => Some(request.ok_or_else(|| error!(Unavailable, "the node has stopped"))?),
-                () = sleep_until(idle_deadline), if has_room => None,
-            };
-
-            let mut batch = Batch::new();
-            let tick_age = ticked_at.map_or(TABLE_VISIT_PERIOD, |at| at.elapsed());
-            if tick_age >= BUSY_TICK_INTERVAL {
-                let table_share =
-                    tick_age.min(IDLE_TICK_INTERVAL).div_duration_f64(TABLE_VISIT_PERIOD);
-                let tick = Tick {
-                    now_ms: clock.get_confirmed_time_ms(&state),
-                    transaction_lifetime_ms: context.config.transaction_lifetime_s * 1000,
-                    orphan_age_ms: context.config.orphan_age_s * 1000,
-                    table_count: (state.tables.len() as f64 * table_share) as usize + 16,
-                };
-                batch.add_record(&mut state, &Record::Tick(tick), None);
-                ticked_at = Some(Instant::now());
+                count = self.0.recv_many(&mut requests, MAX_ENTRY_REQUEST_COUNT), if has_room && is_due => {
+                    ensure!(count > 0, Unavailable, "the node has stopped");
+                }
+                () = sleep_until(wake_time), if has_room => if !is_due {
+                    continue;
+                },
             }
-            let now_ms = clock.get_commit_time_ms(&state);
-            while let Some(request) = next_request {
-                batch.add_request(&mut state, request, now_ms);
-                next_request = if batch.is_full() { None } else { self.0.try_recv().ok() };
-            }
-            state.take_events();
-            in_flight.push_back(batch.propose(&context, term));
+            earliest_entry_time = Instant::now() + MIN_ENTRY_INTERVAL;
+            pipeline.decide_requests(requests, &clock);
         }
     }
 }

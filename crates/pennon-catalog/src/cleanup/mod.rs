@@ -23,16 +23,25 @@ use crate::{
 
 /// Bounds the size of one release record.
 const MAX_RELEASED_BATCH_COUNT: usize = 16;
+/// The archive is listed in one of this many rounds.
+const ARCHIVE_SWEEP_ROUND_COUNT: u64 = 8;
 
 pub(crate) struct Cleaner<'a> {
     leader: &'a Leader,
     shared_objects: SharedObjectSweep,
-    swept_directory_object_id: u64,
+    round_count: u64,
+    /// The newest archive object at the last sweep of the archive.
+    swept_object_id: Option<u64>,
 }
 
 impl<'a> Cleaner<'a> {
     pub fn new(leader: &'a Leader) -> Self {
-        Self { leader, shared_objects: SharedObjectSweep::default(), swept_directory_object_id: 0 }
+        Self {
+            leader,
+            shared_objects: SharedObjectSweep::default(),
+            round_count: 0,
+            swept_object_id: None,
+        }
     }
 
     /// Runs every step, and returns the first error.
@@ -64,12 +73,9 @@ impl<'a> Cleaner<'a> {
     async fn purge_removed_tables(&self) -> Result<()> {
         let leader = self.leader;
         let state = leader.context.replica.clone_state();
-        let due_tables = state
-            .removed_tables
-            .iter()
-            .filter(|(_, removed)| removed.removed_at_ms < state.get_cleanup_time_ms());
+
         let mut purges = Vec::new();
-        for (table_id, removed) in due_tables {
+        for (table_id, removed) in state.iter_purgeable_tables() {
             purges.push(async move {
                 if removed.is_dropped {
                     let keys = list_keys(leader, &format!("{}/", removed.location)).await?;
@@ -86,7 +92,10 @@ impl<'a> Cleaner<'a> {
     async fn sweep_archive(&mut self) -> Result<()> {
         let state = self.leader.context.replica.clone_state();
         let directory_object_id = state.archive.directory_object_id;
-        if directory_object_id == self.swept_directory_object_id {
+        self.round_count += 1;
+        if !self.round_count.is_multiple_of(ARCHIVE_SWEEP_ROUND_COUNT)
+            || state.archive.last_object_id == self.swept_object_id
+        {
             return Ok(());
         }
         let keys = list_keys(self.leader, ARCHIVE_PREFIX).await?;
@@ -104,7 +113,7 @@ impl<'a> Cleaner<'a> {
             }
         }
         delete_objects(self.leader, &candidates.into_values().collect::<Vec<_>>()).await?;
-        self.swept_directory_object_id = directory_object_id;
+        self.swept_object_id = state.archive.last_object_id;
         Ok(())
     }
 }

@@ -20,6 +20,7 @@ const PASSES_PER_RETENTION: u64 = 200;
 pub(super) struct SharedObjectSweep {
     /// The last object of an unfinished pass.
     cursor: Option<SharedObjectId>,
+    /// The cleanup time of the last pass.
     finished_at_ms: u64,
 }
 
@@ -29,7 +30,8 @@ impl SharedObjectSweep {
         let retentions = state.tables.values().map(|table| table.retention.get_duration_ms());
         let min_retention_ms = retentions.min().unwrap_or(0);
         if self.cursor.is_none()
-            && state.floors.clock_ms < self.finished_at_ms + min_retention_ms / PASSES_PER_RETENTION
+            && state.get_cleanup_time_ms()
+                < self.finished_at_ms + min_retention_ms / PASSES_PER_RETENTION
         {
             return Ok(());
         }
@@ -45,7 +47,11 @@ impl SharedObjectSweep {
         remove_referenced_objects(leader, &state, &mut candidates).await?;
         let keys: Vec<_> = candidates.into_iter().map(layout::get_shared_object_key).collect();
         delete_objects(leader, &keys).await?;
-        *self = Self { cursor, finished_at_ms: state.floors.clock_ms };
+        self.cursor = cursor;
+        // A removed table that is about to be purged frees objects, which need not wait for the spacing.
+        if state.iter_purgeable_tables().next().is_none() {
+            self.finished_at_ms = state.get_cleanup_time_ms();
+        }
         Ok(())
     }
 }

@@ -1,27 +1,28 @@
-//! Resolving commit requests on the leader, and applying their deltas on every node.
+//! Finding the outcomes of transactions, and applying deltas.
 
 use std::sync::Arc;
 
 use pennon_core::{
     CommitRequest, CommitResult, Conflict, Delta, Error, FileLocation, Operation, Result, TableId,
-    TransactionId, Version, ensure, error, resolve_commit,
+    TransactionId, Version, ensure, error,
 };
 use pennon_proto::catalog::FeedEvent;
 
-use super::{CatalogState, Outcome, Output};
+use super::{CatalogState, Floors, Outcome, Output, TableRecord};
 
 /// Tables in one atomic commit.
 const MAX_TABLE_COUNT: usize = 1000;
 
-pub(crate) enum Resolution {
-    Deltas(Vec<Arc<Delta>>),
+pub(crate) enum CommitLookup {
+    /// The table of each request.
+    Tables(Vec<Arc<TableRecord>>),
     /// The transaction has committed before.
     Repeat(Vec<CommitResult>),
 }
 
 impl CatalogState {
-    /// Looks for a repeat before it checks anything else. A rejection changes nothing.
-    pub fn resolve_commits(&self, requests: &[CommitRequest], now_ms: u64) -> Result<Resolution> {
+    /// Looks for a repeat before anything that could reject a valid commit.
+    pub fn look_up_commit(&self, requests: &[CommitRequest]) -> Result<CommitLookup> {
         let count = requests.len();
         ensure!(count > 0, InvalidInput, "the commit names no table");
         ensure!(
@@ -32,13 +33,15 @@ impl CatalogState {
         let transactions =
             requests.iter().map(|request| (request.transaction_id, request.table_id));
         if let Some(results) = self.find_commit_results(transactions)? {
-            return Ok(Resolution::Repeat(results));
+            return Ok(CommitLookup::Repeat(results));
         }
-        let resolve_request = |request: &CommitRequest| {
-            resolve_commit(&self.get_table(request.table_id)?.history, request, now_ms)
-                .map(Arc::new)
-        };
-        requests.iter().map(resolve_request).collect::<Result<_>>().map(Resolution::Deltas)
+        let mut tables = Vec::with_capacity(count);
+        for (index, &CommitRequest { table_id, .. }) in requests.iter().enumerate() {
+            let is_repeated = requests[..index].iter().any(|other| other.table_id == table_id);
+            ensure!(!is_repeated, InvalidInput, "the commit names table {table_id} twice");
+            tables.push(self.get_table(table_id)?.clone());
+        }
+        Ok(CommitLookup::Tables(tables))
     }
 
     pub(super) fn apply_commit(&mut self, deltas: &[Arc<Delta>]) -> Result<Vec<CommitResult>> {
@@ -46,13 +49,10 @@ impl CatalogState {
         if let Some(results) = self.find_commit_results(transactions)? {
             return Ok(results);
         }
-        for (index, delta) in deltas.iter().enumerate() {
-            let table_id = delta.table_id;
-            let is_repeated = deltas[..index].iter().any(|other| other.table_id == table_id);
-            ensure!(!is_repeated, InvalidInput, "the commit names table {table_id} twice");
+        for delta in deltas {
             self.check_delta(delta)?;
             if deltas.len() > 1 {
-                self.get_table(table_id)?.history.get_head().clone().apply_delta(delta)?;
+                self.get_table(delta.table_id)?.history.get_head().clone().apply_delta(delta)?;
             }
         }
         let mut results = Vec::with_capacity(deltas.len());
@@ -102,21 +102,29 @@ impl CatalogState {
             delta.version,
             delta.table_id
         );
+        table.check_admission(delta, &self.floors)
+    }
+}
+
+impl TableRecord {
+    /// Checks a delta against the compaction leases, the upload floors and the marks of cleanup.
+    pub fn check_admission(&self, delta: &Delta, floors: &Floors) -> Result<()> {
         match delta.operation {
-            Operation::Lance { .. } => return table.garbage.check_unmarked(delta),
-            Operation::Compaction if table.has_compaction_lease() => {
-                let conflict = Conflict { winning_version: head.version, key: None, row_id: None };
+            Operation::Lance { .. } => return self.garbage.check_unmarked(delta),
+            Operation::Compaction if self.has_compaction_lease() => {
+                let conflict =
+                    Conflict { winning_version: self.get_version(), key: None, row_id: None };
                 return Err(Error::from_conflict(conflict, "a lease suspends compaction"));
             }
             _ => {}
         }
         for file in delta.change.added_fragments.iter().flat_map(|state| &state.fragment.files) {
             let (epoch_ms, floor_ms) = match file.location {
-                FileLocation::Standalone => (file.id.get_timestamp_ms(), self.floors.upload_ms),
+                FileLocation::Standalone => (file.id.get_timestamp_ms(), floors.upload_ms),
                 FileLocation::Shared { object_id, .. } => {
-                    (object_id.get_timestamp_ms(), self.floors.shared_upload_ms)
+                    (object_id.get_timestamp_ms(), floors.shared_upload_ms)
                 }
-                FileLocation::External { .. } => return table.garbage.check_unmarked(delta),
+                FileLocation::External { .. } => return self.garbage.check_unmarked(delta),
             };
             ensure!(
                 epoch_ms >= floor_ms,

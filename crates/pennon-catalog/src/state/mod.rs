@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::{
     commands::CommandContext,
-    commits::Resolution,
+    commits::CommitLookup,
     garbage::{GarbageBatch, GarbageEntry, StoredObject, list_objects},
     registration::TableImport,
     table::{Pin, Retention, TableRecord},
@@ -213,6 +213,12 @@ impl CatalogState {
         table.retention.get_horizon_ms(self.get_cleanup_time_ms())
     }
 
+    pub fn iter_purgeable_tables(&self) -> impl Iterator<Item = (&TableId, &RemovedTable)> {
+        self.removed_tables
+            .iter()
+            .filter(|(_, removed)| removed.removed_at_ms < self.get_cleanup_time_ms())
+    }
+
     /// Takes time proportional to the number of tables.
     pub fn get_backlog(&self) -> Backlog {
         let mut backlog = Backlog {
@@ -320,7 +326,7 @@ impl CatalogState {
     fn expire_table_entries(&mut self, table_id: TableId) {
         let (floors, cleanup_time_ms) = (self.floors, self.get_cleanup_time_ms());
         let Some(info) = self.metadata.tables.get(&table_id) else { return };
-        // An unchanged table must not be copied: snapshots and the sequencer share it.
+        // An unchanged table must not be copied: a snapshot may share it.
         if !self.tables[&table_id].has_expiring_entries(info, &floors) {
             return;
         }

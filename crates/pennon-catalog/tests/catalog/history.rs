@@ -74,6 +74,8 @@ async fn expired_versions_are_gone_unless_tagged_and_their_archive_objects_are_d
 
     cluster.advance_clock(5000);
     wait_for_truncation(&writer).await;
+    // Closes the open span, which would otherwise be retained for the new versions.
+    writer.execute(Command::Archive).await.unwrap();
     let new_states = write_history(&cluster, &writer, &table, 200).await;
     writer
         .execute(Command::SetRetention { table_id: table.id, retention_s: 1 << 40 })

@@ -108,7 +108,7 @@ fn skipping_the_barrier_is_caught() {
 
 #[test]
 fn skipping_the_parent_check_is_caught() {
-    assert_bug_is_caught("skip-parent-check", "random", "versions: version ");
+    assert_bug_is_caught("skip-parent-check", "random", "snapshots: ");
 }
 
 #[test]
