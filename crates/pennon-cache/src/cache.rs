@@ -90,6 +90,18 @@ impl PageCache {
         });
     }
 
+    /// Calls `read` with all the records if they are in RAM. It allocates nothing for up to 16 and
+    /// writes no reference count. It rarely returns `None` although they are in RAM, so fall back
+    /// to [`Self::read_records`]. No freed segment is reused until `read` returns.
+    #[inline]
+    pub fn borrow_records<T>(
+        &self,
+        requests: &[(ExtentKey, u32)],
+        read: impl FnOnce(&[&[u8]]) -> T,
+    ) -> Option<T> {
+        self.ram.borrow_records(requests, read)
+    }
+
     /// Reads records from either tier, in parallel. `None` is a miss, or a damaged page.
     pub async fn read_records(&self, requests: &[(ExtentKey, u32)]) -> Vec<Option<Bytes>> {
         self.read_admitted_records(requests, Admission::Normal).await

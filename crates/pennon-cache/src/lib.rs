@@ -12,4 +12,5 @@ mod types;
 
 pub use cache::PageCache;
 pub use extent::{Extent, ExtentKey};
+pub use ram::prefetch_line;
 pub use types::{Admission, CacheConfig, CacheStatistics, Lookup};

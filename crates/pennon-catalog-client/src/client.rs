@@ -124,6 +124,11 @@ impl CatalogClient {
         self.shared.barrier_rounds.join_next_round().await
     }
 
+    /// See [`SharedRounds::get_round_count`].
+    pub fn get_barrier_count(&self) -> u64 {
+        self.shared.barrier_rounds.get_round_count()
+    }
+
     /// When the newest barrier that has passed was sent.
     pub fn get_last_barrier_sent_at(&self) -> Option<Instant> {
         let offset_ns =

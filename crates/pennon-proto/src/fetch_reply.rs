@@ -1,8 +1,10 @@
-//! The reply to a fetch. Neither the encoder nor the decoder copies a large row.
+//! The reply to a fetch. The decoder copies no row, and the encoder copies only when asked.
 //!
 //! The layout, little-endian: the version, schema hash and placement epoch (8 bytes each); the
 //! size of the schema and the number of entries (4 bytes each); the schema; one entry for each
 //! requested row, with its row id (8 bytes) and size (4 bytes); and the rows.
+
+use std::cell::Cell;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use pennon_core::{Result, RowId, Version, ensure, error};
@@ -15,6 +17,13 @@ const ENTRY_BYTES: usize = 12;
 const ABSENT: u32 = u32::MAX;
 /// Copying a smaller part costs less than its slot in a vectored write.
 const MIN_UNCOPIED_PART_BYTES: usize = 256;
+/// Holds the replies that one connection queues before it writes them.
+const BUFFER_BYTES: usize = 768 << 10;
+
+thread_local! {
+    /// Reused, so that it stays in the CPU's cache.
+    static BUFFER: Cell<BytesMut> = Cell::new(BytesMut::new());
+}
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct FetchHeader {
@@ -29,27 +38,35 @@ pub struct FetchHeader {
 /// Takes the requested rows in request order.
 pub struct FetchReplyEncoder {
     /// Everything before the rows.
-    prefix: Vec<u8>,
+    prefix: BytesMut,
     entry_count: u32,
     /// The first part is a placeholder for `prefix`.
     parts: Vec<Bytes>,
-    copied_parts: BytesMut,
+    /// The unused end of this thread's buffer, after the parts that were copied to it.
+    buffer: BytesMut,
 }
 
 impl FetchReplyEncoder {
     pub fn new(header: &FetchHeader, expected_row_count: usize) -> Self {
         let schema = header.schema.as_deref().unwrap_or_default();
-        let mut prefix =
-            Vec::with_capacity(HEADER_BYTES + schema.len() + expected_row_count * ENTRY_BYTES);
+        let prefix_bytes = HEADER_BYTES + schema.len() + expected_row_count * ENTRY_BYTES;
+        let mut buffer = BUFFER.take();
+        // Returns to the start of the buffer once the replies in it have been sent.
+        if !buffer.try_reclaim(BUFFER_BYTES) && buffer.capacity() < BUFFER_BYTES / 4 {
+            buffer = BytesMut::with_capacity(BUFFER_BYTES);
+        }
+        buffer.reserve(prefix_bytes);
+        let row_buffer = buffer.split_off(prefix_bytes);
+        let mut prefix = buffer;
         prefix.put_u64_le(header.version.0);
         prefix.put_u64_le(header.schema_hash);
         prefix.put_u64_le(header.placement_epoch);
         prefix.put_u32_le(schema.len() as u32);
         prefix.put_u32_le(0);
         prefix.put_slice(schema);
-        let mut parts = Vec::with_capacity(expected_row_count + 1);
+        let mut parts = Vec::with_capacity(2);
         parts.push(Bytes::new());
-        Self { prefix, entry_count: 0, parts, copied_parts: BytesMut::new() }
+        Self { prefix, entry_count: 0, parts, buffer: row_buffer }
     }
 
     pub fn push_absent(&mut self) {
@@ -66,7 +83,7 @@ impl FetchReplyEncoder {
         for part in parts {
             size += part.len();
             if part.len() < MIN_UNCOPIED_PART_BYTES {
-                self.copied_parts.extend_from_slice(&part);
+                self.buffer.extend_from_slice(&part);
             } else {
                 self.flush_copied_parts();
                 self.parts.push(part);
@@ -75,14 +92,24 @@ impl FetchReplyEncoder {
         self.push_entry(row_id, size as u32);
     }
 
+    /// As [`Self::push_row_parts`], with a copy of every part.
+    #[inline]
+    pub fn copy_row_parts<'a>(&mut self, row_id: RowId, parts: impl IntoIterator<Item = &'a [u8]>) {
+        let start = self.buffer.len();
+        parts.into_iter().for_each(|part| self.buffer.extend_from_slice(part));
+        self.push_entry(row_id, (self.buffer.len() - start) as u32);
+    }
+
     pub fn finish(mut self) -> Body {
         self.flush_copied_parts();
+        BUFFER.set(self.buffer);
         self.prefix[HEADER_BYTES - 4..HEADER_BYTES]
             .copy_from_slice(&self.entry_count.to_le_bytes());
-        self.parts[0] = self.prefix.into();
+        self.parts[0] = self.prefix.freeze();
         self.parts.into()
     }
 
+    #[inline]
     fn push_entry(&mut self, row_id: RowId, size: u32) {
         self.prefix.put_u64_le(row_id.0);
         self.prefix.put_u32_le(size);
@@ -90,8 +117,8 @@ impl FetchReplyEncoder {
     }
 
     fn flush_copied_parts(&mut self) {
-        if !self.copied_parts.is_empty() {
-            self.parts.push(self.copied_parts.split().freeze());
+        if !self.buffer.is_empty() {
+            self.parts.push(self.buffer.split().freeze());
         }
     }
 }

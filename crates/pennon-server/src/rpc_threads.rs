@@ -4,12 +4,17 @@
 //! thread. See journal/fetch-threads.md.
 
 use std::{
-    cell::Cell,
+    cell::{Cell, RefCell},
+    sync::Arc,
     time::{Duration, Instant},
 };
 
+use pennon_catalog_client::CatalogClient;
 use pennon_core::{Result, error};
-use tokio::runtime::{Builder, Handle};
+use tokio::{
+    runtime::{Builder, Handle},
+    sync::SetOnce,
+};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 /// A thread that has spent this long on one pass over its ready connections refuses the remaining
@@ -24,9 +29,13 @@ struct Probe {
     has_run: bool,
 }
 
+type BarrierResult = Arc<SetOnce<Result<()>>>;
+
 thread_local! {
     /// `None` on other threads.
     static PROBE: Cell<Option<Probe>> = const { Cell::new(None) };
+    /// The barrier count that this thread last saw, and the result of the barrier after it.
+    static NEXT_BARRIER: RefCell<Option<(u64, BarrierResult)>> = const { RefCell::new(None) };
 }
 
 /// The threads stop when it is dropped.
@@ -68,6 +77,27 @@ pub fn is_thread_overloaded() -> bool {
         tokio::spawn(async move { PROBE.set(Some(Probe { queued_at: now, has_run: true })) });
     }
     false
+}
+
+/// As [`CatalogClient::pass_read_barrier`]. The requests of one RPC thread wait as one caller, so a
+/// barrier costs one wake-up from another thread for each thread, and not for each request.
+pub async fn pass_read_barrier(catalog: &CatalogClient) -> Result<()> {
+    if PROBE.get().is_none() {
+        return catalog.pass_read_barrier().await;
+    }
+    let barrier_count = catalog.get_barrier_count();
+    let result = NEXT_BARRIER.with_borrow_mut(|next_barrier| {
+        // A barrier that failed without starting has a result and leaves the count unchanged.
+        next_barrier.take_if(|(count, result)| *count != barrier_count || result.initialized());
+        let join_barrier = || {
+            let (catalog, result) = (catalog.clone(), BarrierResult::default());
+            let shared_result = result.clone();
+            tokio::spawn(async move { shared_result.set(catalog.pass_read_barrier().await).ok() });
+            (barrier_count, result)
+        };
+        next_barrier.get_or_insert_with(join_barrier).1.clone()
+    });
+    result.wait().await.clone()
 }
 
 #[cfg(test)]

@@ -3,16 +3,23 @@
 //! A slot holds a hash tag, a segment id and an offset. A reader takes a reference to the segment
 //! with that id, then checks that the slot is unchanged and the segment is not retired. The slot
 //! then refers to that very segment, as [`IndexWriter`] retires a segment only once no slot does.
+//!
+//! A reader that only borrows records holds the whole segment table instead, and writes nothing. If
+//! the table is still current after it has read its slots, each slot refers to a segment in it.
 
 use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 
-use arc_swap::ArcSwapOption;
+use arc_swap::ArcSwap;
 use foldhash::quality::RandomState;
+use smallvec::SmallVec;
 
-use super::segment::{AtomicWords, ENTRY_ALIGNMENT, Entry, EntryId, Segment, prefetch_line};
+use super::segment::{
+    AtomicWords, ENTRY_ALIGNMENT, Entry, EntryId, EntryRef, Segment, prefetch_line,
+};
+use crate::ExtentKey;
 
 /// Two cache lines. A full bucket displaces one of its entries.
 const BUCKET_SLOT_COUNT: usize = 16;
@@ -20,9 +27,18 @@ const FIELD_BITS: u32 = 24;
 const FIELD_MASK: u64 = (1 << FIELD_BITS) - 1;
 const TAG_SHIFT: u32 = 2 * FIELD_BITS;
 
+/// A segment in the table. All copies of the table together hold one reference to it.
+#[derive(Clone)]
+struct SegmentSlot {
+    address: usize,
+    #[expect(clippy::redundant_allocation, reason = "the count of the inner `Arc` shows readers")]
+    segment: Arc<Arc<Segment>>,
+}
+
 pub(super) struct Index {
     slots: AtomicWords,
-    segments: Box<[ArcSwapOption<Segment>]>,
+    /// By segment id. A change replaces the table.
+    segments: ArcSwap<Vec<Option<SegmentSlot>>>,
     hasher: RandomState,
 }
 
@@ -66,6 +82,64 @@ impl Index {
         self.iter_candidates(self.compute_hash(id)).find(|entry| entry.get_id() == id)
     }
 
+    /// Calls `read` with the record of each request, from a whole extent or, with
+    /// `has_single_records`, from an entry of its own. It gives up on a missing record, and rarely
+    /// on a tag collision or a concurrent change. Each step runs over all requests and prefetches
+    /// for the next, so that their CPU cache misses overlap.
+    #[inline]
+    pub fn borrow_records<T>(
+        &self,
+        requests: &[(ExtentKey, u32)],
+        has_single_records: bool,
+        read: impl FnOnce(&[&[u8]]) -> T,
+    ) -> Option<T> {
+        let prefetch_bucket = |id| {
+            let hash = self.compute_hash(id);
+            self.prefetch_bucket(hash);
+            hash
+        };
+        let mut hashes = SmallVec::<[_; 16]>::with_capacity(requests.len());
+        for &(key, index) in requests {
+            let record_hash =
+                has_single_records.then(|| prefetch_bucket(EntryId::for_record(key, index)));
+            hashes.push((prefetch_bucket(EntryId::for_extent(key)), record_hash));
+        }
+        let segments = self.segments.load();
+        let find_address = |hash| {
+            let mut values = self.get_bucket(hash).iter().map(|slot| slot.load(SeqCst));
+            let value = values.find(|value| value >> TAG_SHIFT == get_tag(hash))?;
+            let segment = segments.get((value >> FIELD_BITS & FIELD_MASK) as usize)?.as_ref()?;
+            Some(segment.address + (value & FIELD_MASK) as usize * ENTRY_ALIGNMENT)
+        };
+        let mut candidates = SmallVec::<[_; 16]>::with_capacity(requests.len());
+        for (&(key, index), &(extent_hash, record_hash)) in requests.iter().zip(&hashes) {
+            let (address, position, id) = match find_address(extent_hash) {
+                Some(address) => (address, index, EntryId::for_extent(key)),
+                None => (find_address(record_hash?)?, 0, EntryId::for_record(key, index)),
+            };
+            EntryRef::prefetch_record(address, position);
+            candidates.push((address, position, id));
+        }
+        if !Arc::ptr_eq(&segments, &self.segments.load()) {
+            return None;
+        }
+        let mut records = SmallVec::<[_; 16]>::with_capacity(requests.len());
+        for &(address, position, id) in &candidates {
+            // SAFETY: the slot was stored from an `Entry` of a segment that `segments` holds until
+            // the end of this function: see the module.
+            let entry = unsafe { EntryRef::from_address(address) };
+            let record = entry.get_record(position).filter(|_| entry.get_id() == id)?;
+            entry.record_hit();
+            prefetch_line(record.as_ptr());
+            records.push(record);
+        }
+        Some(read(&records))
+    }
+
+    fn get_segment(&self, id: usize) -> Option<Arc<Segment>> {
+        Some(Arc::clone(&self.segments.load().get(id)?.as_ref()?.segment))
+    }
+
     /// Repeats only when a writer has changed the slot meanwhile.
     #[inline]
     fn load_slot(&self, slot: &AtomicU64, tag: Option<u64>) -> Option<Entry> {
@@ -74,8 +148,7 @@ impl Index {
             if tag.map_or(value == 0, |tag| value >> TAG_SHIFT != tag) {
                 return None;
             }
-            if let Some(segment) =
-                self.segments[(value >> FIELD_BITS & FIELD_MASK) as usize].load_full()
+            if let Some(segment) = self.get_segment((value >> FIELD_BITS & FIELD_MASK) as usize)
                 && slot.load(SeqCst) == value
                 && !segment.is_retired.load(SeqCst)
             {
@@ -100,21 +173,33 @@ impl IndexWriter {
         assert!(segment_count as u64 <= FIELD_MASK);
         let index = Index {
             slots: AtomicWords::new(slot_count.max(1).next_multiple_of(BUCKET_SLOT_COUNT))?,
-            segments: (0..segment_count).map(|_| ArcSwapOption::empty()).collect(),
+            segments: ArcSwap::default(),
             hasher: RandomState::default(),
         };
         Some(Self { index: Arc::new(index), slot_counts: vec![0; segment_count] })
     }
 
     pub fn add_segment(&mut self, segment: Arc<Segment>) {
-        assert!(self.index.segments[segment.id].swap(Some(segment)).is_none());
+        let (id, address) = (segment.id, segment.address);
+        assert!(
+            self.replace_segment(id, Some(SegmentSlot { address, segment: Arc::new(segment) }))
+                .is_none()
+        );
+    }
+
+    fn replace_segment(&mut self, id: usize, slot: Option<SegmentSlot>) -> Option<SegmentSlot> {
+        let mut segments = Vec::clone(&self.index.segments.load());
+        segments.resize(segments.len().max(id + 1), None);
+        let previous_slot = std::mem::replace(&mut segments[id], slot);
+        self.index.segments.store(Arc::new(segments));
+        previous_slot
     }
 
     /// Does nothing, and returns false, if a slot refers to the segment.
     pub fn try_retire_segment(&mut self, id: usize) -> bool {
         let is_empty = self.slot_counts[id] == 0;
-        if is_empty && let Some(segment) = self.index.segments[id].swap(None) {
-            segment.is_retired.store(true, SeqCst);
+        if is_empty && let Some(slot) = self.replace_segment(id, None) {
+            slot.segment.is_retired.store(true, SeqCst);
         }
         is_empty
     }
@@ -123,10 +208,7 @@ impl IndexWriter {
     pub fn insert_entry(&mut self, entry: &Entry) -> Option<Entry> {
         let (index, id) = (&*self.index, entry.get_id());
         assert!(
-            index.segments[entry.get_segment_id()]
-                .load()
-                .as_ref()
-                .is_some_and(|segment| entry.is_in(segment))
+            index.get_segment(entry.get_segment_id()).is_some_and(|segment| entry.is_in(&segment))
         );
         let hash = index.compute_hash(id);
         let bucket = index.get_bucket(hash);

@@ -15,6 +15,7 @@ use pennon_core::{Result, error};
 use self::index::{Index, IndexWriter};
 use self::log::Log;
 pub(crate) use self::segment::EntryId;
+pub use self::segment::prefetch_line;
 use self::segment::{Entry, SegmentPool, compute_entry_bytes};
 use crate::disk::DiskTier;
 use crate::policy::{EntryUsage, Queue, USABLE_SHARE};
@@ -113,60 +114,42 @@ impl RamTier {
         let whole = self.index.find_entry(EntryId::for_extent(key)).map(|entry| (entry, index));
         let single = || Some((self.index.find_entry(EntryId::for_record(key, index))?, 0));
         let (entry, position) = whole.or_else(single)?;
-        entry.record_hit();
+        entry.borrow_entry().record_hit();
         entry.into_record(position)
     }
 
-    /// Runs each step of the lookup for a whole batch, prefetching for the next step.
     pub fn get_records(
         &self,
         requests: &[(ExtentKey, u32)],
         mut visit: impl FnMut(usize, Option<Bytes>),
     ) {
-        let has_single_records = self.disk.is_some();
         for (batch_index, batch) in requests.chunks(LOOKUP_BATCH_SIZE).enumerate() {
-            let mut hashes = [(0, 0); LOOKUP_BATCH_SIZE];
-            for (&(key, index), (extent_hash, record_hash)) in batch.iter().zip(&mut hashes) {
-                *extent_hash = self.index.compute_hash(EntryId::for_extent(key));
-                self.index.prefetch_bucket(*extent_hash);
-                if has_single_records {
-                    *record_hash = self.index.compute_hash(EntryId::for_record(key, index));
-                    self.index.prefetch_bucket(*record_hash);
+            for &(key, index) in batch {
+                self.index.prefetch_bucket(self.index.compute_hash(EntryId::for_extent(key)));
+                if self.disk.is_some() {
+                    self.index
+                        .prefetch_bucket(self.index.compute_hash(EntryId::for_record(key, index)));
                 }
             }
-            let mut candidates = [const { None }; LOOKUP_BATCH_SIZE];
-            for ((&(key, index), (extent_hash, record_hash)), candidate) in
-                batch.iter().zip(hashes).zip(&mut candidates)
-            {
-                let find_candidate = |hash, id, position| {
-                    let entry = self.index.iter_candidates(hash).next()?;
-                    entry.prefetch_record(position);
-                    Some((entry, id, position))
-                };
-                *candidate =
-                    find_candidate(extent_hash, EntryId::for_extent(key), index).or_else(|| {
-                        has_single_records.then(|| {
-                            find_candidate(record_hash, EntryId::for_record(key, index), 0)
-                        })?
-                    });
-            }
-            for (offset, (&(key, index), candidate)) in batch.iter().zip(candidates).enumerate() {
-                let record = candidate.and_then(|(entry, id, position): (Entry, _, _)| {
-                    if entry.get_id() != id {
-                        return self.get_record(key, index);
-                    }
-                    entry.record_hit();
-                    entry.into_record(position)
-                });
-                visit(batch_index * LOOKUP_BATCH_SIZE + offset, record);
+            for (offset, &(key, index)) in batch.iter().enumerate() {
+                visit(batch_index * LOOKUP_BATCH_SIZE + offset, self.get_record(key, index));
             }
         }
+    }
+
+    #[inline]
+    pub fn borrow_records<T>(
+        &self,
+        requests: &[(ExtentKey, u32)],
+        read: impl FnOnce(&[&[u8]]) -> T,
+    ) -> Option<T> {
+        self.index.borrow_records(requests, self.disk.is_some(), read)
     }
 
     pub fn get_extent(&self, key: ExtentKey, is_hit: bool) -> Option<Extent> {
         let entry = self.index.find_entry(EntryId::for_extent(key))?;
         if is_hit {
-            entry.record_hit();
+            entry.borrow_entry().record_hit();
         }
         Some(entry.into_extent())
     }

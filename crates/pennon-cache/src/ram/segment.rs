@@ -4,6 +4,7 @@
 //! [`Reservation`], and is immutable (atomics aside) from then until the segment is dropped. Every
 //! reader holds the segment's `Arc`.
 
+use std::marker::PhantomData;
 use std::ptr::NonNull;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64, AtomicUsize, Ordering::Relaxed};
@@ -69,7 +70,8 @@ impl AtomicWords {
 }
 
 /// Starts loading the cache line at `address`, which need not be valid.
-pub(super) fn prefetch_line<T>(address: *const T) {
+#[inline]
+pub fn prefetch_line<T>(address: *const T) {
     #[cfg(target_arch = "x86_64")]
     // SAFETY: a prefetch has no effect but on the CPU's caches.
     unsafe {
@@ -173,7 +175,7 @@ impl SegmentPool {
 pub(super) struct Segment {
     pub id: usize,
     /// The mapping's address, with exposed provenance.
-    address: usize,
+    pub address: usize,
     /// Set when the index no longer refers to the segment, before its id is reused.
     pub is_retired: AtomicBool,
     filled_bytes: AtomicUsize,
@@ -314,27 +316,21 @@ impl Entry {
         (self.segment.address + self.offset) as *mut Header
     }
 
+    pub fn borrow_entry(&self) -> EntryRef<'_> {
+        // SAFETY: the entry is written, and `self` keeps the segment mapped.
+        unsafe { EntryRef::from_address(self.segment.address + self.offset) }
+    }
+
     pub fn get_header(&self) -> &Header {
-        // SAFETY: `write_entry` wrote the header, and `self` keeps the segment mapped.
-        unsafe { &*self.get_header_address() }
+        self.borrow_entry().get_header()
     }
 
     pub fn get_contents(&self) -> (&[u32], &[u8]) {
-        let (offset_count, data_bytes) =
-            (self.get_header().offset_count as usize, self.get_header().data_bytes as usize);
-        // SAFETY: `write_entry` wrote both arrays at these addresses and with these lengths.
-        unsafe {
-            let offsets = self.get_header_address().add(1).cast::<u32>();
-            let data = offsets.add(offset_count).cast::<u8>();
-            (
-                std::slice::from_raw_parts(offsets, offset_count),
-                std::slice::from_raw_parts(data, data_bytes),
-            )
-        }
+        self.borrow_entry().get_contents()
     }
 
     pub fn get_id(&self) -> EntryId {
-        EntryId { key: self.get_header().key, record_index: self.get_header().record_index }
+        self.borrow_entry().get_id()
     }
 
     pub fn get_size_bytes(&self) -> usize {
@@ -342,21 +338,6 @@ impl Entry {
             self.get_header().offset_count as usize,
             self.get_header().data_bytes as usize,
         )
-    }
-
-    /// Starts loading what `into_record` reads.
-    pub fn prefetch_record(&self, position: u32) {
-        let header = self.get_header_address();
-        prefetch_line(header);
-        prefetch_line(header.wrapping_add(1).cast::<u32>().wrapping_add(position as usize));
-    }
-
-    /// Concurrent hits may count as one.
-    pub fn record_hit(&self) {
-        let hit_count = self.get_header().hit_count.load(Relaxed);
-        if hit_count < MAX_HIT_COUNT {
-            self.get_header().hit_count.store(hit_count + 1, Relaxed);
-        }
     }
 
     pub fn into_record(self, position: u32) -> Option<Bytes> {
@@ -368,6 +349,72 @@ impl Entry {
     pub fn into_extent(self) -> Extent {
         let (offsets, end) = (self.get_contents().0.to_vec(), self.get_header().data_bytes);
         Extent::new(Bytes::from_owner(EntrySlice { entry: self, start: 0, end }), offsets)
+    }
+}
+
+/// A completely written entry whose segment something else keeps mapped for `'a`.
+#[derive(Clone, Copy)]
+pub(super) struct EntryRef<'a> {
+    header: *const Header,
+    lifetime: PhantomData<&'a Segment>,
+}
+
+impl<'a> EntryRef<'a> {
+    /// # Safety
+    /// `address` must be that of an entry whose writing happened before the call, in a segment that
+    /// lives for `'a`.
+    pub unsafe fn from_address(address: usize) -> Self {
+        Self { header: address as *const Header, lifetime: PhantomData }
+    }
+
+    /// Starts loading what `get_id` and `get_record` read, for an entry at `address`.
+    #[inline]
+    pub fn prefetch_record(address: usize, position: u32) {
+        let header = address as *const Header;
+        prefetch_line(header);
+        prefetch_line(header.wrapping_add(1).cast::<u32>().wrapping_add(position as usize));
+    }
+
+    #[inline]
+    pub fn get_header(self) -> &'a Header {
+        // SAFETY: `write_entry` wrote the header, and the segment is mapped for `'a`.
+        unsafe { &*self.header }
+    }
+
+    #[inline]
+    pub fn get_contents(self) -> (&'a [u32], &'a [u8]) {
+        let (offset_count, data_bytes) =
+            (self.get_header().offset_count as usize, self.get_header().data_bytes as usize);
+        // SAFETY: `write_entry` wrote both arrays at these addresses and with these lengths.
+        unsafe {
+            let offsets = self.header.add(1).cast::<u32>();
+            let data = offsets.add(offset_count).cast::<u8>();
+            (
+                std::slice::from_raw_parts(offsets, offset_count),
+                std::slice::from_raw_parts(data, data_bytes),
+            )
+        }
+    }
+
+    #[inline]
+    pub fn get_id(self) -> EntryId {
+        EntryId { key: self.get_header().key, record_index: self.get_header().record_index }
+    }
+
+    #[inline]
+    pub fn get_record(self, position: u32) -> Option<&'a [u8]> {
+        let (offsets, data) = self.get_contents();
+        let bounds = offsets.get(position as usize..position as usize + 2)?;
+        data.get(bounds[0] as usize..bounds[1] as usize)
+    }
+
+    /// Concurrent hits may count as one.
+    #[inline]
+    pub fn record_hit(self) {
+        let hit_count = self.get_header().hit_count.load(Relaxed);
+        if hit_count < MAX_HIT_COUNT {
+            self.get_header().hit_count.store(hit_count + 1, Relaxed);
+        }
     }
 }
 

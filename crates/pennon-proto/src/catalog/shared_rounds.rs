@@ -5,7 +5,7 @@
 //! a shared barrier linearizable. Rounds overlap, so a caller does not wait for the previous one.
 
 use std::{
-    sync::atomic::{AtomicU32, Ordering},
+    sync::atomic::{AtomicU32, AtomicU64, Ordering},
     time::Duration,
 };
 
@@ -26,12 +26,13 @@ pub struct SharedRounds<T> {
     waiters: Mutex<Option<Waiters<T>>>,
     has_waiters: Notify,
     min_interval_us: AtomicU32,
+    round_count: AtomicU64,
 }
 
 impl<T> Default for SharedRounds<T> {
     fn default() -> Self {
-        let (has_waiters, min_interval_us) = Default::default();
-        Self { waiters: Mutex::new(Some(Vec::new())), has_waiters, min_interval_us }
+        let (has_waiters, min_interval_us, round_count) = Default::default();
+        Self { waiters: Mutex::new(Some(Vec::new())), has_waiters, min_interval_us, round_count }
     }
 }
 
@@ -39,6 +40,12 @@ impl<T: Clone> SharedRounds<T> {
     /// Sets the least time between the starts of two rounds.
     pub fn set_min_interval_us(&self, min_interval_us: u32) {
         self.min_interval_us.store(min_interval_us, Ordering::Relaxed);
+    }
+
+    /// It grows before each round starts. While it has the value that a caller saw before it
+    /// joined, that caller's round has not started, and others may share its result.
+    pub fn get_round_count(&self) -> u64 {
+        self.round_count.load(Ordering::SeqCst)
     }
 
     pub async fn join_next_round(&self) -> Result<T> {
@@ -61,7 +68,12 @@ impl<T: Clone> SharedRounds<T> {
             if Instant::now() < earliest_start {
                 sleep_until(earliest_start).await;
             }
-            let waiters = std::mem::take(self.waiters.lock().as_mut()?);
+            let waiters = {
+                // Under the lock, so that no caller sees the new count and still joins this round.
+                let mut waiters = self.waiters.lock();
+                self.round_count.fetch_add(1, Ordering::SeqCst);
+                std::mem::take(waiters.as_mut()?)
+            };
             let interval =
                 Duration::from_micros(self.min_interval_us.load(Ordering::Relaxed).into());
             Some((waiters, Instant::now() + interval))

@@ -1,7 +1,7 @@
 //! Answers take and get.
 //!
 //! A fetch whose rows are all in RAM is answered by [`Node::try_fetch`], which does not wait,
-//! copies no row and holds only the read lock of one table's index. Everything else is in
+//! allocates nothing for a row and holds only the read lock of one table's index. Everything else is in
 //! `waiting`.
 
 mod reply;
@@ -13,8 +13,6 @@ use arrow::{
     array::{RecordBatch, UInt64Array},
     datatypes::{DataType, Field, Schema},
 };
-use bytes::Bytes;
-use pennon_cache::Lookup;
 use pennon_core::{Result, Version, ensure, error, limits::MAX_FETCH_ROW_COUNT};
 use pennon_proto::{
     service::{FetchReply, FetchRequest, RowSelector, VersionSelector},
@@ -23,10 +21,12 @@ use pennon_proto::{
 use pennon_rows::{RowCodec, read_ipc_stream};
 use smallvec::SmallVec;
 
-use crate::{Node, Schemas, Table, tables::RowIndex};
+use crate::{Node, Schemas, Table, rpc_threads, tables::RowIndex};
 
 /// A larger fetch runs on a background thread.
 const MAX_INLINE_ROW_COUNT: usize = 1024;
+/// Larger rows would not stay in the CPU's cache, and are sent from the page cache with no copy.
+const MAX_COPIED_BYTES: usize = 192 << 10;
 
 /// Who sent a fetch, which decides whether it may be forwarded.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -106,7 +106,7 @@ impl Node {
                 InlineFetch::NeedsBarrier => {}
                 InlineFetch::NeedsWait => break,
             }
-            self.catalog.pass_read_barrier().await?;
+            rpc_threads::pass_read_barrier(&self.catalog).await?;
             has_passed_barrier = true;
         }
         Box::pin(waiting::answer_fetch(self, request, origin, has_passed_barrier)).await
@@ -116,6 +116,7 @@ impl Node {
     /// then holds everything committed before the request, however recently it was subscribed.
     fn try_fetch(&self, request: &FetchRequest, has_passed_barrier: bool) -> InlineFetch {
         let fetch = |table: &Arc<Table>| {
+            table.prefetch_index();
             if !table.is_warm.load(Ordering::Relaxed) {
                 return InlineFetch::NeedsWait;
             }
@@ -134,26 +135,19 @@ impl Node {
         let shared_index = table.head_index.load();
         let index = shared_index.as_ref()?.try_read()?;
         let located_rows = index.locate_rows(&request.rows, version).ok()?;
-        let addresses: SmallVec<[_; 16]> = located_rows
-            .iter()
-            .flatten()
-            .map(|row| index.locator.get_record_address(row.1))
-            .collect();
-        let mut rows = SmallVec::<[Bytes; 16]>::with_capacity(addresses.len());
-        self.cache.get_records(&addresses, |_, lookup| {
-            if let Lookup::Hit(row) = lookup {
-                rows.push(row);
-            }
-        });
-        if rows.len() < addresses.len() {
-            return None;
+        let mut addresses = SmallVec::<[_; 16]>::with_capacity(located_rows.len());
+        for (_, location) in located_rows.iter().flatten() {
+            addresses.push(index.locator.get_record_address(*location));
         }
+        let schemas = (&**check_request(&index, request).ok()?, index.locator.get_schema_hash());
+        let encode_reply = |rows: &[&[u8]]| {
+            let row_ids = located_rows.iter().map(|row| row.map(|row| row.0));
+            (rows.iter().map(|row| row.len()).sum::<usize>() <= MAX_COPIED_BYTES)
+                .then(|| self.encode_reply(request, schemas, version, row_ids, rows.iter()))
+        };
+        let reply = self.cache.borrow_records(&addresses, encode_reply)??;
         table.fetch_count.fetch_add(1, Ordering::Relaxed);
-        let row_ids = located_rows.iter().map(|row| row.map(|row| row.0));
-        Some(
-            check_request(&index, request)
-                .and_then(|schemas| self.encode_reply(request, schemas, version, row_ids, rows)),
-        )
+        Some(reply)
     }
 }
 

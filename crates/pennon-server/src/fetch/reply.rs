@@ -1,6 +1,7 @@
 //! Projects rows into a fetch reply.
 
 use bytes::Bytes;
+use pennon_cache::prefetch_line;
 use pennon_core::{Result, RowId, Version, ensure, limits::MAX_FETCH_REPLY_BYTES};
 use pennon_proto::{
     service::{FetchHeader, FetchReplyEncoder, FetchRequest},
@@ -10,18 +11,79 @@ use pennon_rows::Projection;
 
 use crate::{Node, Schemas};
 
+const CACHE_LINE_BYTES: usize = 64;
+/// The CPU's own prefetcher follows a copy from here on.
+const MAX_PREFETCH_BYTES: usize = 8 << 10;
+
+/// The rows of a reply, each whole.
+pub trait ReplyRows {
+    /// Adds the next row.
+    fn push_row(
+        &mut self,
+        encoder: &mut FetchReplyEncoder,
+        row_id: RowId,
+        projection: Option<&Projection>,
+    ) -> Result<()>;
+}
+
+/// Rows in the cache's memory are copied. Prefetching the next row meanwhile makes the copy and the
+/// send together cheaper than a send from cold memory: see journal/fetch-hit-path.md.
+impl ReplyRows for std::slice::Iter<'_, &[u8]> {
+    #[inline]
+    fn push_row(
+        &mut self,
+        encoder: &mut FetchReplyEncoder,
+        row_id: RowId,
+        projection: Option<&Projection>,
+    ) -> Result<()> {
+        let row = *self.next().expect("each present row id has a row");
+        let Some(projection) = projection else {
+            let next_row = self.as_slice().first().copied().unwrap_or_default();
+            let lines =
+                next_row.chunks(CACHE_LINE_BYTES).take(MAX_PREFETCH_BYTES / CACHE_LINE_BYTES);
+            lines.for_each(|line| prefetch_line(line.as_ptr()));
+            encoder.copy_row_parts(row_id, [row]);
+            return Ok(());
+        };
+        encoder.copy_row_parts(
+            row_id,
+            projection.find_ranges(row)?.into_iter().map(|range| &row[range]),
+        );
+        Ok(())
+    }
+}
+
+impl ReplyRows for std::vec::IntoIter<Option<Bytes>> {
+    fn push_row(
+        &mut self,
+        encoder: &mut FetchReplyEncoder,
+        row_id: RowId,
+        projection: Option<&Projection>,
+    ) -> Result<()> {
+        let row = self.next().flatten().expect("each present row id has a row");
+        match projection {
+            None => encoder.push_row(row_id, row),
+            Some(projection) => {
+                let ranges = projection.find_ranges(&row)?;
+                encoder.push_row_parts(row_id, ranges.into_iter().map(|range| row.slice(range)));
+            }
+        }
+        Ok(())
+    }
+}
+
 impl Node {
-    /// `rows` has one whole row for each `Some` of `row_ids`.
+    /// `rows` has one row for each `Some` of `row_ids`. It reads `schemas` only for a projection or
+    /// for a client that lacks the schema.
     #[inline]
     pub(super) fn encode_reply(
         &self,
         request: &FetchRequest,
-        schemas: &Schemas,
+        (schemas, schema_hash): (&Schemas, u64),
         version: Version,
         row_ids: impl ExactSizeIterator<Item = Option<RowId>>,
-        rows: impl IntoIterator<Item = Bytes>,
+        mut rows: impl ReplyRows,
     ) -> Result<Body> {
-        let schema_hash = schemas.definition.schema_hash;
         let header = FetchHeader {
             version,
             schema_hash,
@@ -30,18 +92,10 @@ impl Node {
         };
         let encode = |projection: Option<&Projection>| {
             let mut encoder = FetchReplyEncoder::new(&header, row_ids.len());
-            let mut rows = rows.into_iter();
             for row_id in row_ids {
-                match (row_id.and_then(|row_id| Some((row_id, rows.next()?))), projection) {
-                    (None, _) => encoder.push_absent(),
-                    (Some((row_id, row)), None) => encoder.push_row(row_id, row),
-                    (Some((row_id, row)), Some(projection)) => {
-                        let ranges = projection.find_ranges(&row)?;
-                        encoder.push_row_parts(
-                            row_id,
-                            ranges.into_iter().map(|range| row.slice(range)),
-                        );
-                    }
+                match row_id {
+                    Some(row_id) => rows.push_row(&mut encoder, row_id, projection)?,
+                    None => encoder.push_absent(),
                 }
             }
             Ok(encoder.finish())

@@ -95,13 +95,8 @@ pub async fn answer_fetch(
         Box::pin(node.load_missing_rows(&source, &references, &mut rows, options)).await?;
     }
     table.fetch_count.fetch_add(1, Ordering::Relaxed);
-    node.encode_reply(
-        request,
-        &source.schemas,
-        version,
-        row_ids.into_iter(),
-        rows.into_iter().flatten(),
-    )
+    let schemas = (&*source.schemas, source.schemas.definition.schema_hash);
+    node.encode_reply(request, schemas, version, row_ids.into_iter(), rows.into_iter())
 }
 
 /// The answer of the first other node in `replicas` that gives one.

@@ -85,6 +85,8 @@ struct PlacementFollower {
     usages: BTreeMap<TableId, TableUsage>,
     table_loads: Vec<TableLoad>,
     measured_at: Instant,
+    /// `None` while some placed table may be neither warm nor warming.
+    followed_epoch: Option<u64>,
 }
 
 pub async fn run(node: Arc<Node>) {
@@ -97,6 +99,7 @@ pub async fn run(node: Arc<Node>) {
         usages: BTreeMap::new(),
         table_loads: Vec::new(),
         measured_at: Instant::now(),
+        followed_epoch: None,
     };
     let mut report_timer = interval(REPORT_INTERVAL);
     report_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -111,7 +114,11 @@ pub async fn run(node: Arc<Node>) {
             result.into_iter().for_each(|result| follower.finish_warming(result));
         }
         let current_metadata = metadata.borrow_and_update().clone();
-        follower.follow_placement(&current_metadata);
+        if follower.followed_epoch.replace(current_metadata.placement_epoch)
+            != Some(current_metadata.placement_epoch)
+        {
+            follower.follow_placement(&current_metadata);
+        }
         if is_report_due {
             follower.report_load(&current_metadata);
         }
@@ -152,6 +159,7 @@ impl PlacementFollower {
     }
 
     fn finish_warming(&mut self, (table_id, result): (TableId, Result<ShardIndexes>)) {
+        self.followed_epoch = None;
         match (self.placed_tables.get_mut(&table_id), result) {
             (Some(placed_table), Ok(shards)) => {
                 *placed_table = PlacedTable { warmed_shards: shards, warming_task: None };
@@ -168,6 +176,7 @@ impl PlacementFollower {
             (now - std::mem::replace(&mut self.measured_at, now)).as_secs_f32().max(0.001);
         let mut previous_usages = std::mem::take(&mut self.usages);
         self.table_loads.clear();
+        let fetch_counter = metrics::counter!("pennon_fetches_total");
         for table in self.node.list_open_tables() {
             let table_id = table.get_id();
             let mut usage = previous_usages
@@ -176,11 +185,15 @@ impl PlacementFollower {
             let total_count = table.fetch_count.load(Ordering::Relaxed);
             let fetch_count =
                 total_count.saturating_sub(std::mem::replace(&mut usage.fetch_count, total_count));
-            metrics::counter!("pennon_fetches_total").increment(fetch_count);
+            fetch_counter.increment(fetch_count);
             // The registry and this loop hold two references.
             let is_used =
                 table.was_opened.swap(false, Ordering::Relaxed) || Arc::strong_count(&table) > 2;
-            if is_used || self.placed_tables.contains_key(&table_id) {
+            let is_placed = self.placed_tables.contains_key(&table_id);
+            if is_placed && !table.is_warm.load(Ordering::Relaxed) {
+                self.followed_epoch = None;
+            }
+            if is_used || is_placed {
                 usage.used_at = now;
             }
             if now - usage.used_at > IDLE_TIMEOUT {
@@ -193,6 +206,10 @@ impl PlacementFollower {
                 fetches_per_s: fetch_count as f32 / elapsed_s,
                 cached_bytes: table.cached_bytes.load(Ordering::Relaxed),
             });
+        }
+        // A subscription that failed has closed its table.
+        if self.placed_tables.keys().any(|table_id| !self.usages.contains_key(table_id)) {
+            self.followed_epoch = None;
         }
     }
 

@@ -2,9 +2,7 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use pennon_cache::{Admission, Lookup};
 use pennon_core::{FragmentState, KeyList, Result, RowId, Version, error};
 use pennon_rows::encode_keys;
 use pennon_store::Priority;
@@ -160,8 +158,8 @@ impl KeyReader {
         let row_ids: Vec<_> = state.iter_live_rows().map(|row| row.1).collect();
         let mut entries = Vec::with_capacity(row_ids.len());
         for chunk in row_ids.chunks(CHUNK_ROW_COUNT) {
-            let rows = match self.get_rows_in_memory(chunk, version).await {
-                Some(rows) => rows,
+            let keys = match self.read_keys_in_memory(chunk, version).await {
+                Some(keys) => keys?,
                 None if state.fragment.get_size_bytes() >= MIN_COLUMN_READ_BYTES => {
                     return self.read_key_column(state).await;
                 }
@@ -169,30 +167,30 @@ impl KeyReader {
                     let offsets = state.iter_live_rows().skip(entries.len()).take(chunk.len());
                     let references =
                         self.source.reference_rows(&state.fragment, offsets.map(|row| row.0));
-                    let options =
-                        LoadOptions { priority: Priority::Demand, admission: Admission::Normal };
-                    self.node.load_rows(&self.source, &references, options).await?
+                    let rows =
+                        self.node.load_rows(&self.source, &references, LoadOptions::DEMAND).await?;
+                    extract_keys(&self.source.schemas, &self.key_column, &rows)?
                 }
             };
-            let keys = extract_keys(&self.source.schemas, &self.key_column, &rows)?;
             entries.extend(keys.iter().map(KeyDigest::new).zip(chunk.iter().copied()));
         }
         Ok(entries)
     }
 
-    async fn get_rows_in_memory(&self, row_ids: &[RowId], version: Version) -> Option<Vec<Bytes>> {
+    async fn read_keys_in_memory(
+        &self,
+        row_ids: &[RowId],
+        version: Version,
+    ) -> Option<Result<KeyList>> {
         let locate_rows = |index: &RowIndex| {
             let locations = row_ids.iter().map(|&row_id| index.locator.locate_row(row_id, version));
             locations.map(|location| Some(index.locator.get_record_address(location?))).collect()
         };
         let addresses: Option<Vec<_>> = self.index.read(locate_rows).await;
-        let mut rows = Vec::with_capacity(row_ids.len());
-        self.node.cache.get_records(&addresses?, |_, lookup| {
-            if let Lookup::Hit(row) = lookup {
-                rows.push(row);
-            }
-        });
-        (rows.len() == row_ids.len()).then_some(rows)
+        let read_keys = |rows: &[&[u8]]| extract_keys(&self.source.schemas, &self.key_column, rows);
+        let addresses = addresses?;
+        // A concurrent change to the cache can fail one attempt.
+        (0..2).find_map(|_| self.node.cache.borrow_records(&addresses, read_keys))
     }
 
     async fn read_key_column(&self, state: &FragmentState) -> Result<Vec<(KeyDigest, RowId)>> {
@@ -215,9 +213,16 @@ impl KeyReader {
     }
 }
 
-fn extract_keys(schemas: &Schemas, key_column: &[String], rows: &[Bytes]) -> Result<KeyList> {
+fn extract_keys(
+    schemas: &Schemas,
+    key_column: &[String],
+    rows: &[impl AsRef<[u8]>],
+) -> Result<KeyList> {
     schemas.with_projection(key_column, |projection| {
-        let key_rows = rows.iter().map(|row| Ok(&row[projection.find_ranges(row)?[0].clone()]));
+        let key_rows = rows
+            .iter()
+            .map(AsRef::as_ref)
+            .map(|row| Ok(&row[projection.find_ranges(row)?[0].clone()]));
         let batch = projection.get_codec().decode_rows(&key_rows.collect::<Result<Vec<_>>>()?)?;
         encode_keys(batch.column(0))
     })

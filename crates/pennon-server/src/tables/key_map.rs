@@ -7,6 +7,7 @@
 use std::hash::{BuildHasher, Hash};
 
 use foldhash::quality::RandomState;
+use pennon_cache::prefetch_line;
 use pennon_core::RowId;
 
 /// A shard is split when the mean entry count exceeds this.
@@ -110,7 +111,10 @@ impl<K: Copy + Default + Eq + Hash> KeyMap<K> {
     pub fn prefetch_key(&self, key: K) {
         let hash = self.hasher.hash_one(key);
         let shard = &self.shards[self.get_shard_index(hash)];
-        std::hint::black_box(shard.buckets[shard.get_home_bucket(hash)].1);
+        let bucket = shard.buckets.as_ptr().wrapping_add(shard.get_home_bucket(hash));
+        // A probe sequence often continues into the next cache line.
+        prefetch_line(bucket);
+        prefetch_line(bucket.wrapping_add(3));
     }
 
     #[inline]

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use foldhash::HashMap;
+use pennon_cache::prefetch_line;
 use pennon_core::RowId;
 
 const BLOCK_BITS: u32 = 8;
@@ -49,6 +50,14 @@ pub struct LocationMap {
 }
 
 impl LocationMap {
+    /// Starts loading what [`Self::get_location`] reads into the CPU cache.
+    #[inline]
+    pub fn prefetch_location(&self, RowId(row_id): RowId) {
+        if let Some(Block::Array { locations, .. }) = self.blocks.get(&(row_id >> BLOCK_BITS)) {
+            prefetch_line(&locations[row_id as usize % BLOCK_ROW_COUNT]);
+        }
+    }
+
     #[inline]
     pub fn get_location(&self, RowId(row_id): RowId) -> Option<Location> {
         let index = row_id as usize % BLOCK_ROW_COUNT;

@@ -8,18 +8,21 @@
 use std::{collections::VecDeque, ops::Range, sync::Arc};
 
 use foldhash::HashMap;
+use pennon_cache::prefetch_line;
 use pennon_core::{
     Delta, Fragment, FragmentId, FragmentState, Operation, RowAddress, RowId, TableId, TableState,
     Version,
 };
 
 use super::{
+    LocatedRows,
     location_map::{Location, LocationMap},
     undo_log::UndoLog,
 };
 use crate::pages::{FragmentPages, PageLayout, RecordAddress};
 
 /// A fragment that the head or the undo log refers to.
+#[repr(align(64))]
 struct Slot {
     /// Where a fetch looks first: the fragment's pages, or its retained rows once it is retired.
     layout: PageLayout,
@@ -30,9 +33,11 @@ struct Slot {
     created_version: Version,
     /// The slot of the fragment that this one was compacted into.
     successor: Option<u32>,
-    /// The rows that stayed cached when the fragment was retired.
-    retained_offsets: Option<Box<[u32]>>,
+    /// The rows that stayed cached when the fragment was retired, behind a thin pointer.
+    retained_offsets: Option<Box<Box<[u32]>>>,
 }
+
+const _: () = assert!(size_of::<Option<Slot>>() == 64, "a slot must fill one cache line");
 
 /// The cached pages of a fragment that no retained version reads.
 pub struct ReleasedFragment {
@@ -92,6 +97,29 @@ impl RowLocator {
     #[inline]
     pub fn get_row_id_limit(&self, version: Version) -> u64 {
         self.row_id_limits[(version.0 - self.get_oldest_version().0) as usize]
+    }
+
+    pub fn get_schema_hash(&self) -> u64 {
+        self.schema_hash
+    }
+
+    /// Locates several rows, with their CPU cache misses overlapped. `None` stays `None`.
+    #[inline]
+    pub fn locate_rows(
+        &self,
+        row_ids: impl ExactSizeIterator<Item = Option<RowId>> + Clone,
+        version: Version,
+    ) -> LocatedRows {
+        row_ids.clone().flatten().for_each(|row_id| self.head_locations.prefetch_location(row_id));
+        let mut located_rows = LocatedRows::with_capacity(row_ids.len());
+        for row_id in row_ids {
+            let row = row_id.and_then(|row_id| Some((row_id, self.locate_row(row_id, version)?)));
+            if let Some((_, location)) = row {
+                prefetch_line(self.slots.as_ptr().wrapping_add(location.slot as usize));
+            }
+            located_rows.push(row);
+        }
+        located_rows
     }
 
     /// The location of a row at `version`, which must be retained.
@@ -229,7 +257,7 @@ impl RowLocator {
     pub fn retire_fragment(&mut self, fragment_id: FragmentId, retained_offsets: Vec<u32>) {
         let Some(&slot) = self.slots_by_fragment.get(&fragment_id) else { return };
         let slot = self.get_slot_mut(slot);
-        if slot.retained_offsets.replace(retained_offsets.into()).is_none() {
+        if slot.retained_offsets.replace(Box::new(retained_offsets.into())).is_none() {
             slot.layout = slot.layout.get_retained_layout();
         }
     }
@@ -248,7 +276,7 @@ impl RowLocator {
             self.free_slots.push(index);
             released_fragments.push(ReleasedFragment {
                 pages: FragmentPages::new(self.table_id, self.schema_hash, slot.fragment),
-                retained_offsets: slot.retained_offsets,
+                retained_offsets: slot.retained_offsets.map(|offsets| *offsets),
             });
         }
         released_fragments

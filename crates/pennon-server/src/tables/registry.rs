@@ -14,7 +14,7 @@ use super::Table;
 use crate::{Node, pages, prefetch};
 
 /// A change copies one shard.
-const SHARD_COUNT: usize = 256;
+const SHARD_COUNT: usize = 16;
 /// A subscription is repeated if the table was closed at the same time.
 const MAX_SUBSCRIBE_ATTEMPT_COUNT: usize = 3;
 

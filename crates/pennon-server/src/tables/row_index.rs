@@ -137,10 +137,9 @@ impl RowIndex {
         if !self.is_covering(version, matches!(rows, RowSelector::Keys(_))) {
             return Err(IndexGap::VersionNotCovered);
         }
-        let locate_row = |row_id| Some((row_id, self.locator.locate_row(row_id, version)?));
         let encoded_keys = match rows {
             RowSelector::RowIds(row_ids) => {
-                return Ok(row_ids.iter().copied().map(locate_row).collect());
+                return Ok(self.locator.locate_rows(row_ids.iter().copied().map(Some), version));
             }
             RowSelector::Keys(encoded_keys) => encoded_keys,
         };
@@ -152,7 +151,7 @@ impl RowIndex {
         } else {
             keys.iter().map(|&key| index.get_row_id(key, version)).collect()
         };
-        let located_rows: LocatedRows = row_ids.iter().map(|&row_id| locate_row(row_id?)).collect();
+        let located_rows = self.locator.locate_rows(row_ids.iter().copied(), version);
         if !index.is_complete_at(version) && located_rows.contains(&None) {
             return Err(IndexGap::KeysNotIndexed);
         }

@@ -12,6 +12,7 @@ use std::{
 
 use arc_swap::ArcSwapOption;
 use parking_lot::Mutex;
+use pennon_cache::prefetch_line;
 use pennon_core::{
     Delta, Error, Fragment, Result, TableDefinition, TableHistory, TableId, TableState, Version,
 };
@@ -35,6 +36,8 @@ pub(super) struct HistoryState {
     pub is_index_updating: bool,
 }
 
+/// The fields that a fetch reads come first, in two cache lines.
+#[repr(C)]
 pub struct Table {
     id: TableId,
     /// The head's version. It is stored after a small delta has been applied to the index.
@@ -94,6 +97,17 @@ impl Table {
     /// The newest version that this node holds. It is 0 for a table that is only declared.
     pub fn get_version(&self) -> Version {
         Version(self.version.load(Ordering::Acquire))
+    }
+
+    /// Starts loading the head index's fields into the CPU cache.
+    #[inline]
+    pub(crate) fn prefetch_index(&self) {
+        if let Some(index) = &*self.head_index.load() {
+            let start = Arc::as_ptr(index).cast::<u8>();
+            (0..size_of::<SharedRowIndex>())
+                .step_by(64)
+                .for_each(|offset| prefetch_line(start.wrapping_add(offset)));
+        }
     }
 
     pub fn get_history(&self) -> TableHistory {
