@@ -1,6 +1,7 @@
 //! The `pennon` command.
 
 mod admin;
+mod allocator;
 mod demo;
 mod dev;
 mod node;
@@ -15,9 +16,6 @@ use pennon_server::CacheConfig;
 use pennon_store_sim::StoreSimConfig;
 
 use crate::node::NodeArguments;
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 #[derive(Parser)]
 #[command(name = "pennon", version, about)]

@@ -29,6 +29,11 @@ pub trait Role: Default + Serialize + DeserializeOwned {
     /// Limits the default number of worker threads, which is the number of cores.
     const MAX_DEFAULT_WORKER_COUNT: usize = usize::MAX;
 
+    /// The memory that the process must stay within.
+    fn get_memory_budget_bytes(&self) -> u64 {
+        u64::MAX
+    }
+
     fn get_tls(&self) -> Option<&TlsConfig>;
     async fn run(self, shutdown: CancellationToken) -> pennon_core::Result<()>;
 }
@@ -48,6 +53,10 @@ impl Role for CatalogConfig {
 }
 
 impl Role for CacheConfig {
+    fn get_memory_budget_bytes(&self) -> u64 {
+        self.memory_bytes
+    }
+
     fn get_tls(&self) -> Option<&TlsConfig> {
         self.tls.as_ref()
     }
@@ -105,6 +114,7 @@ pub fn run_node<R: Role>(arguments: NodeArguments<R>) -> Result<()> {
     if arguments.prints_config {
         return settings::print_config(&process, &config);
     }
+    crate::allocator::apply_memory_budget(config.get_memory_budget_bytes());
     initialize_logging(&process, R::ABORTS_ON_PANIC)?;
     let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
     let worker_count = match process.worker_threads {
