@@ -202,6 +202,15 @@ class Cluster:
             store["endpoint"], store["region"], store["access_key_id"], store["secret_access_key"]
         )
 
+    def get_store_uri(self, key: str) -> str:
+        return f"s3://{self.ready['store']['bucket']}/{key}"
+
+    def get_store_counters(self) -> dict[str, int]:
+        store = self.ready["store"]
+        headers = {"authorization": f"Bearer {store['secret_access_key']}"}
+        body, _ = Api(store["endpoint"], "").send("GET", "/_control/counters", headers=headers)
+        return dict(json.loads(body))
+
     def kill_processes(self) -> None:
         """Sends SIGKILL to `pennon dev` and to every node in its ready file."""
         for process_id in [self.process.pid] + [node["pid"] for node in self.ready["nodes"]]:
