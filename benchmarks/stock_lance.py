@@ -71,7 +71,10 @@ def create_tables(cluster: Cluster, rows: pa.Table) -> tuple[RemoteTable, dict[s
     table = RemoteTable(cluster.api, "table").create(rows, primary_key="id")
     uri, options = cluster.get_store_uri("direct.lance"), cluster.get_store_options()
     lance.write_dataset(rows, uri, storage_options=options, enable_stable_row_ids=True)
-    return table, {"gateway": table.open_lance, "store": partial(lance.dataset, uri, storage_options=options)}
+    return table, {
+        "gateway": table.open_lance,
+        "store": partial(lance.dataset, uri, storage_options=options),
+    }
 
 
 def measure_takes(cluster: Cluster, row_count: int = 20_000) -> None:
@@ -121,10 +124,17 @@ def measure_burst(cluster: Cluster, routes: list[str], writer_count: int = 200) 
         keys = openers[route]().to_table(columns=["id"])["id"].to_pylist()
         assert sorted(keys) == list(range(writer_count))
         last_s, error_count = max(r[0] for r in results), sum(r[1] for r in results)
-        report(route=route, all_landed_s=last_s, commits_per_s=writer_count / last_s, error_count=error_count)
+        report(
+            route=route,
+            all_landed_s=last_s,
+            commits_per_s=writer_count / last_s,
+            error_count=error_count,
+        )
 
 
-def append_repeatedly(open_dataset: Opener, start_at: float, end_at: float, index: int) -> tuple[int, int]:
+def append_repeatedly(
+    open_dataset: Opener, start_at: float, end_at: float, index: int
+) -> tuple[int, int]:
     """Returns the commits that landed before `end_at`, and the errors."""
     dataset, landed_count, error_count = open_dataset(), 0, 0
     sleep_until(start_at)
@@ -169,13 +179,17 @@ def write_natively(
     return samples
 
 
-def measure_mixed(cluster: Cluster, rate: int = 1000, phase_s: int = 12, writer_count: int = 500) -> None:
+def measure_mixed(
+    cluster: Cluster, rate: int = 1000, phase_s: int = 12, writer_count: int = 500
+) -> None:
     table = RemoteTable(cluster.api, "table").create(make_rows(range(1000)), primary_key="id")
     operations: dict[str, Callable[[int], Any]] = {
         "none": lambda _: None,
         "append": lambda key: table.write_lance(make_rows([1000 + key]), "append"),
         "delete": lambda key: table.open_lance().delete(f"id = {key}"),
-        "upsert": lambda key: upsert_rows(table.open_lance(), make_rows([500 + key, 2000 + key], 1)),
+        "upsert": lambda key: upsert_rows(
+            table.open_lance(), make_rows([500 + key, 2000 + key], 1)
+        ),
     }
     start_at, commit_count = time.time() + START_DELAY_S, rate * phase_s * len(operations)
     work = partial(write_natively, table, start_at, rate, commit_count, writer_count)
@@ -204,7 +218,9 @@ def measure_mixed(cluster: Cluster, rate: int = 1000, phase_s: int = 12, writer_
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("command", choices=["take", "burst", "sustained", "mixed"])
-    parser.add_argument("--routes", nargs="+", choices=["gateway", "store"], default=["gateway", "store"])
+    parser.add_argument(
+        "--routes", nargs="+", choices=["gateway", "store"], default=["gateway", "store"]
+    )
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory, start_cluster(Path(directory)) as cluster:
         match arguments.command:

@@ -13,8 +13,9 @@ from typing import Any
 import lance
 import numpy as np
 import pytest
-from cluster import Cluster, RemoteTable, wait_until
 from lance.namespace import RestNamespace
+
+from cluster import Cluster, RemoteTable, wait_until
 from rows import make_rows, make_vector, scan_keys, upsert_rows
 
 FIRST_NATIVE_KEY = 1_000_000
@@ -31,7 +32,9 @@ class NativeLoad:
 
 
 @contextmanager
-def run_native_writers(table: RemoteTable, writer_count: int, edited_key_count: int = 0) -> Iterator[NativeLoad]:
+def run_native_writers(
+    table: RemoteTable, writer_count: int, edited_key_count: int = 0
+) -> Iterator[NativeLoad]:
     """Appends new keys, and edits those below `edited_key_count`. Any failure fails the test."""
     load, keys = NativeLoad(), itertools.count(FIRST_NATIVE_KEY)
 
@@ -70,7 +73,9 @@ def test_200_appenders_on_all_nodes_all_land(cluster: Cluster, table: RemoteTabl
     assert scan_keys(table) == list(range(200))
 
 
-def test_stock_append_delete_and_upsert_land_beside_native_writers(cluster: Cluster, table: RemoteTable) -> None:
+def test_stock_append_delete_and_upsert_land_beside_native_writers(
+    cluster: Cluster, table: RemoteTable
+) -> None:
     table.create(make_rows(range(10)), primary_key="id")
     with run_native_writers(table, writer_count=64) as load:
         for index, api in enumerate(cluster.get_node_apis()):
@@ -107,10 +112,14 @@ def check_search_against_brute_force(dataset: lance.LanceDataset, partition_coun
         assert sorted(hits["id"].to_pylist()) == sorted(expected_keys.tolist())
     for key_range in [range(0, 300), range(FIRST_NATIVE_KEY, FIRST_NATIVE_KEY + 300)]:
         matches = dataset.to_table(filter=f"id >= {key_range.start} AND id < {key_range.stop}")
-        assert sorted(matches["id"].to_pylist()) == sorted(key for key in keys.tolist() if key in key_range)
+        assert sorted(matches["id"].to_pylist()) == sorted(
+            key for key in keys.tolist() if key in key_range
+        )
 
 
-def test_indexes_build_beside_commits_and_stay_correct_through_compaction(table: RemoteTable) -> None:
+def test_indexes_build_beside_commits_and_stay_correct_through_compaction(
+    table: RemoteTable,
+) -> None:
     table.create(make_rows(range(3000)), primary_key="id")
     with run_native_writers(table, writer_count=20, edited_key_count=3000) as load:
         load.wait_for_commits(100)
@@ -122,7 +131,9 @@ def test_indexes_build_beside_commits_and_stay_correct_through_compaction(table:
         load.wait_for_commits(200)
         busy_dataset = table.open_lance()
 
-    wait_until(lambda: len(table.open_lance().get_fragments()) < 50, "small fragments are compacted")
+    wait_until(
+        lambda: len(table.open_lance().get_fragments()) < 50, "small fragments are compacted"
+    )
     for dataset in [indexed_dataset, busy_dataset, table.open_lance()]:
         dataset.validate()
         assert {index.name for index in dataset.describe_indices()} == {"id_idx", "vector_idx"}
@@ -134,7 +145,9 @@ def test_stock_commits_in_flight_during_a_failover_land_exactly_once(
     private_cluster: Cluster, fault_signal: signal.Signals
 ) -> None:
     # Without a primary key, nothing but the transaction id prevents a second copy.
-    tables = [RemoteTable(private_cluster.api, f"t{index}").create(make_rows([0])) for index in range(8)]
+    tables = [
+        RemoteTable(private_cluster.api, f"t{index}").create(make_rows([0])) for index in range(8)
+    ]
     leader = private_cluster.get_leader()
     fault_lock = threading.Lock()
 
@@ -147,7 +160,9 @@ def test_stock_commits_in_flight_during_a_failover_land_exactly_once(
             return super().create_table_version(request)
 
     def append_rows(table: RemoteTable) -> None:
-        namespace = FaultingNamespace(**{"uri": table.api.url, "header.x-api-key": table.api.api_key})
+        namespace = FaultingNamespace(
+            **{"uri": table.api.url, "header.x-api-key": table.api.api_key}
+        )
         dataset = lance.dataset(namespace_client=namespace, table_id=[table.name])
         for key in range(1, 7):
             dataset.insert(make_rows([key]))

@@ -22,13 +22,21 @@ def test_first_search_and_take_after_a_prefetch_make_no_store_read(tmp_path: Pat
         table.post("lease/acquire", {"kind": "compaction", "duration_s": 300})
         version = table.get_version()
         for plan in [{"version": version, "index": "vector_idx"}, {"version": version}]:
-            wait_until(lambda plan=plan: table.post("prefetch", plan)["is_complete"], "the plan is cached")  # type: ignore[misc]
+            wait_until(
+                lambda plan=plan: table.post("prefetch", plan)["is_complete"], "the plan is cached"
+            )  # type: ignore[misc]
             report = table.post("prefetch", plan)
             assert report["files"]
             assert report["cached_bytes"] == report["total_bytes"] > 0
 
         read_count = cluster.get_store_counters()["read_count"]
-        nearest = {"column": "vector", "q": make_vector(77), "k": 10, "nprobes": 4, "refine_factor": 5}
+        nearest = {
+            "column": "vector",
+            "q": make_vector(77),
+            "k": 10,
+            "nprobes": 4,
+            "refine_factor": 5,
+        }
         hits = table.open_lance(version).to_table(with_row_id=True, nearest=nearest)
         rows = table.take(row_ids=hits["_rowid"].to_pylist(), version=version)
 

@@ -10,6 +10,7 @@ from typing import Any
 import lance_namespace as models
 import pyarrow as pa
 import pytest
+
 from cluster import ApiError, Cluster, RemoteTable, encode_ipc
 from rows import SCHEMA, make_rows, scan_keys
 
@@ -64,16 +65,28 @@ BAD_REQUESTS: dict[str, tuple[Callable[[RemoteTable], Any], str, str]] = {
     "version zero": (lambda table: table.take(row_ids=[0], version=0), "VersionNotFound", "0"),
     "negative row id": (lambda table: table.take(row_ids=[-1]), "InvalidInput", "-1"),
     "no selector": (lambda table: table.take(), "InvalidInput", "row_ids"),
-    "misspelled field": (lambda table: table.take(row_ids=[0], verison=1), "InvalidInput", "verison"),
+    "misspelled field": (
+        lambda table: table.take(row_ids=[0], verison=1),
+        "InvalidInput",
+        "verison",
+    ),
     "too many row ids": (
         lambda table: table.take(row_ids=list(range(70_000))),
         "LimitExceeded",
         "65536",
     ),
     "malformed JSON": (lambda table: table.post("take", b"{"), "InvalidInput", "JSON"),
-    "malformed Arrow": (lambda table: table.post("insert", b"\x08\0\0\0" * 9), "InvalidInput", "Arrow"),
+    "malformed Arrow": (
+        lambda table: table.post("insert", b"\x08\0\0\0" * 9),
+        "InvalidInput",
+        "Arrow",
+    ),
     "empty Arrow": (lambda table: table.post("insert", b""), "InvalidInput", "Arrow"),
-    "truncated Arrow": (lambda table: table.post("insert", VALID_BODY[:-30]), "InvalidInput", "Arrow"),
+    "truncated Arrow": (
+        lambda table: table.post("insert", VALID_BODY[:-30]),
+        "InvalidInput",
+        "Arrow",
+    ),
     "merge on another column": (
         lambda table: table.upsert(make_rows([10]), on="text"),
         "Unsupported",
@@ -87,7 +100,11 @@ BAD_REQUESTS: dict[str, tuple[Callable[[RemoteTable], Any], str, str]] = {
     ),
     "query": (lambda table: table.post("query"), "Unsupported", "query"),
     "branch route": (lambda table: table.post("branches/list"), "Unsupported", "branches"),
-    "branch field": (lambda table: table.post("describe", {"branch": "b"}), "Unsupported", "branch"),
+    "branch field": (
+        lambda table: table.post("describe", {"branch": "b"}),
+        "Unsupported",
+        "branch",
+    ),
     "unknown route": (lambda table: table.post("absent"), "NotFound", "absent"),
 }
 
@@ -185,7 +202,9 @@ def test_namespaces_and_tables_are_listed_in_pages(cluster: Cluster, unique_name
     assert described.properties == {"a": "b"}
     page = client.list_tables(models.ListTablesRequest(id=[unique_name], limit=2))
     assert page.tables == ["a", "b"]
-    page = client.list_tables(models.ListTablesRequest(id=[unique_name], page_token=page.page_token))
+    page = client.list_tables(
+        models.ListTablesRequest(id=[unique_name], page_token=page.page_token)
+    )
     assert (page.tables, page.page_token) == (["c"], None)
     page = client.list_namespaces(models.ListNamespacesRequest(id=[unique_name], limit=2))
     assert page.namespaces == ["child_a", "child_b"]

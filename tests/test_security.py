@@ -10,6 +10,7 @@ from typing import Any
 import lance
 import pytest
 from botocore.exceptions import ClientError
+
 from cluster import Api, ApiError, Cluster, RemoteTable, wait_until
 from rows import make_rows, scan_keys
 
@@ -101,11 +102,17 @@ def test_key_cannot_reach_another_namespace_through_the_rest_api(tenants: Tenant
     other_version = STAGED_VERSION | {"id": [other, "table"]}
     own_path = f"/v1/table/{tenants.own_table.name}"
     for path, body in [
-        *[(f"/v1/namespace/{other}/{route}", {}) for route in ["create", "describe", "exists", "drop"]],
+        *[
+            (f"/v1/namespace/{other}/{route}", {})
+            for route in ["create", "describe", "exists", "drop"]
+        ],
         ("/v1/table/batch-commit", {"operations": [{"create_table_version": other_version}]}),
         ("/v1/table/version/batch-create", {"entries": [other_version]}),
         (f"{own_path}/rename", {"new_table_name": "moved", "new_namespace_id": [other]}),
-        (f"{own_path}_new/register", {"location": tenants.other_table.post("describe")["location"]}),
+        (
+            f"{own_path}_new/register",
+            {"location": tenants.other_table.post("describe")["location"]},
+        ),
         ("/v1/api-keys", {"name": "wider", "namespace": [other], "permission": "read"}),
         ("/v1/api-keys", {"name": "wider", "namespace": [], "permission": "read"}),
     ]:
@@ -166,7 +173,9 @@ def test_key_cannot_reach_another_namespace_through_the_gateway(
     for path in [other_name, f"../../../{other_prefix}/data/{other_name}"]:
         fragment = other_fragment.metadata.to_json()
         fragment["files"][0]["path"] = path
-        operation = lance.LanceOperation.Append([lance.FragmentMetadata.from_json(json.dumps(fragment))])
+        operation = lance.LanceOperation.Append(
+            [lance.FragmentMetadata.from_json(json.dumps(fragment))]
+        )
         dataset = own_table.open_lance()
         with pytest.raises(OSError):
             lance.LanceDataset.commit(dataset, operation, read_version=dataset.version)
@@ -190,9 +199,14 @@ def test_each_permission_allows_only_its_routes(tenants: Tenants) -> None:
     assert scan_keys(reader) == [1, 3]
 
 
-def test_revoked_key_and_its_gateway_credentials_stop_working(cluster: Cluster, tenants: Tenants) -> None:
+def test_revoked_key_and_its_gateway_credentials_stop_working(
+    cluster: Cluster, tenants: Tenants
+) -> None:
     api_key = tenants.create_key("read").api_key
-    tables = [RemoteTable(Api(api.url, api_key), tenants.own_table.name) for api in cluster.get_node_apis()]
+    tables = [
+        RemoteTable(Api(api.url, api_key), tenants.own_table.name)
+        for api in cluster.get_node_apis()
+    ]
     gateways = [table.connect_gateway() for table in tables]
 
     def is_manifest_readable(client: Any, prefix: str) -> bool:
@@ -204,14 +218,21 @@ def test_revoked_key_and_its_gateway_credentials_stop_working(cluster: Cluster, 
     assert all(is_manifest_readable(*gateway) for gateway in gateways)
     cluster.api.send("DELETE", f"/v1/api-keys/{tenants.own_namespace}-read")
 
-    wait_until(lambda: not any(is_manifest_readable(*gateway) for gateway in gateways), "every gateway refuses the key")
+    wait_until(
+        lambda: not any(is_manifest_readable(*gateway) for gateway in gateways),
+        "every gateway refuses the key",
+    )
     for table in tables:
         with pytest.raises(ApiError, match="401 Unauthenticated"):
             table.take(row_ids=[0])
 
 
-def test_gateway_credentials_stop_working_when_their_table_leaves_the_namespace(tenants: Tenants) -> None:
-    client, prefix = RemoteTable(tenants.create_key("write"), tenants.own_table.name).connect_gateway()
+def test_gateway_credentials_stop_working_when_their_table_leaves_the_namespace(
+    tenants: Tenants,
+) -> None:
+    client, prefix = RemoteTable(
+        tenants.create_key("write"), tenants.own_table.name
+    ).connect_gateway()
     move = {"new_table_name": "moved", "new_namespace_id": [tenants.other_namespace]}
     tenants.own_table.post("rename", move)
     with pytest.raises(ClientError, match="AccessDenied"):

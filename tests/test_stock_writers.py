@@ -13,12 +13,14 @@ import duckdb
 import lance
 import lance_namespace as models
 import lancedb
+import lancedb.index
 import polars
 import pyarrow as pa
 import pytest
 from botocore.exceptions import ClientError
-from cluster import ApiError, Cluster, RemoteTable
 from lance.namespace import RestNamespace
+
+from cluster import ApiError, Cluster, RemoteTable
 from rows import KEYED_SCHEMA, make_rows, scan_and_check_take, scan_keys, sort_rows, upsert_rows
 
 Step = Callable[[lance.LanceDataset], Any]
@@ -54,7 +56,9 @@ def draw_step(generator: random.Random, dataset: lance.LanceDataset, revision: i
     if extra_columns:
         name = generator.choice(extra_columns)
         steps.append(lambda target: target.drop_columns([name]))
-        steps.append(lambda target: target.alter_columns({"path": name, "name": f"{name}_{revision}"}))
+        steps.append(
+            lambda target: target.alter_columns({"path": name, "name": f"{name}_{revision}"})
+        )
     return generator.choice(steps)
 
 
@@ -86,7 +90,9 @@ def test_random_operations_match_a_local_lance_directory(
         local_dataset, dataset = lance.dataset(tmp_path), table.open_lance()
         version_pairs.append((local_dataset.version, dataset.version))
         expected_rows = sort_rows(local_dataset.to_table())
-        assert sort_rows(scan_and_check_take(table, dataset).drop_columns("_rowid")) == expected_rows
+        assert (
+            sort_rows(scan_and_check_take(table, dataset).drop_columns("_rowid")) == expected_rows
+        )
         assert sort_rows(dataset.to_table(filter="id >= 20")) == [
             row for row in expected_rows if row["id"] >= 20
         ]
@@ -109,8 +115,8 @@ def test_lancedb_creates_edits_and_searches_a_table(table: RemoteTable) -> None:
     created.update(where="id = 2", values={"text": "updated"})
     merge = created.merge_insert("id").when_matched_update_all().when_not_matched_insert_all()
     merge.execute(make_rows([3, 301], revision=1))
-    created.create_scalar_index("id")
-    created.create_index(num_partitions=2, index_type="IVF_FLAT")
+    created.create_index("id", config=lancedb.index.BTree())
+    created.create_index("vector", config=lancedb.index.IvfFlat(num_partitions=2))
     created.tags.create("indexed", created.version)
     created.optimize()
 
@@ -180,8 +186,8 @@ def test_cleanup_branches_and_detached_commits_are_refused(table: RemoteTable) -
     dataset = table.write_lance(make_rows([2]), "overwrite")
     operation = lance.LanceOperation.Append([])
 
-    with pytest.raises(OSError, match="cannot be deleted"):
-        dataset.cleanup_old_versions(datetime.timedelta(0), delete_unverified=True)
+    statistics = dataset.cleanup_old_versions(datetime.timedelta(0), delete_unverified=True)
+    assert (statistics.bytes_removed, statistics.failed_deletes > 0) == (0, True)
     with pytest.raises(OSError):
         dataset.create_branch("side")
     with pytest.raises(OSError):
@@ -207,7 +213,10 @@ def test_no_file_of_a_retained_version_can_be_deleted_or_overwritten(table: Remo
 
     def overwrite_in_parts(**target: str) -> None:
         target["UploadId"] = client.create_multipart_upload(**target)["UploadId"]
-        part = {"PartNumber": 1, "ETag": client.upload_part(PartNumber=1, Body=b"x", **target)["ETag"]}
+        part = {
+            "PartNumber": 1,
+            "ETag": client.upload_part(PartNumber=1, Body=b"x", **target)["ETag"],
+        }
         client.complete_multipart_upload(MultipartUpload={"Parts": [part]}, **target)
 
     for key in keys:
@@ -228,7 +237,9 @@ def test_no_file_of_a_retained_version_can_be_deleted_or_overwritten(table: Remo
 class BatchingNamespace(RestNamespace):  # type: ignore[misc]
     """Holds each `version/create` until `table_count` have arrived, and commits them as a batch."""
 
-    def __init__(self, table: RemoteTable, table_count: int, before_commit: Callable[[], Any]) -> None:
+    def __init__(
+        self, table: RemoteTable, table_count: int, before_commit: Callable[[], Any]
+    ) -> None:
         super().__init__(**{"uri": table.api.url, "header.x-api-key": table.api.api_key})
         self.api = table.api
         self.requests: list[dict[str, Any]] = []
@@ -254,9 +265,15 @@ class BatchingNamespace(RestNamespace):  # type: ignore[misc]
 
 
 @pytest.mark.parametrize("has_conflict", [False, True])
-def test_multi_table_commit_lands_on_all_tables_or_none(table: RemoteTable, has_conflict: bool) -> None:
-    tables = [RemoteTable(table.api, f"{table.name}_{index}").create(make_rows([0])) for index in range(2)]
-    namespace = BatchingNamespace(table, 2, lambda: has_conflict and tables[1].insert(make_rows([5])))
+def test_multi_table_commit_lands_on_all_tables_or_none(
+    table: RemoteTable, has_conflict: bool
+) -> None:
+    tables = [
+        RemoteTable(table.api, f"{table.name}_{index}").create(make_rows([0])) for index in range(2)
+    ]
+    namespace = BatchingNamespace(
+        table, 2, lambda: has_conflict and tables[1].insert(make_rows([5]))
+    )
 
     with ThreadPoolExecutor(2) as executor:
         for target in tables:

@@ -52,7 +52,7 @@ pub(super) async fn put_object(
                     }
                 },
             )?;
-            node.record_object_size(key, data.len() as u64);
+            node.fill_object(key, data).await;
             handle.record_upload(node, key);
         }
         _ => return Err(build_unwritable_error(key)),

@@ -11,13 +11,14 @@ mod tables;
 mod tags;
 mod versions;
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Instant};
 
 use axum::{
     Router,
     extract::{OriginalUri, Request, State},
     http::{Method, StatusCode},
-    response::{IntoResponse, Response},
+    middleware,
+ response::{IntoResponse, Response},
     routing::{any, delete, get, post},
 };
 pub use body::{BodyBudget, BufferedBody, IpcBodyReader};
@@ -130,6 +131,16 @@ fn build_router() -> Router<Service> {
         .route(&format!("/{}/{{*key}}", gateway::BUCKET), any(call_gateway))
         .method_not_allowed_fallback(refuse_unknown_route)
         .fallback(refuse_unknown_route)
+        .layer(middleware::from_fn(log_request))
+}
+
+/// The query string is left out, since it can hold a signature.
+async fn log_request(request: Request, next: middleware::Next) -> Response {
+    let (method, uri, started_at) = (request.method().clone(), request.uri().clone(), Instant::now());
+    let response = next.run(request).await;
+    let (status, duration) = (response.status().as_u16(), started_at.elapsed());
+    tracing::debug!(%method, path = uri.path(), status, ?duration, "answered a request");
+    response
 }
 
 async fn check_ready(State(service): State<Service>) -> (StatusCode, &'static str) {
