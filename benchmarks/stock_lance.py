@@ -56,7 +56,7 @@ def run_threads(work: Callable[[int], Any], indexes: range) -> list[Any]:
 
 @contextlib.contextmanager
 def start_workers(work: Callable[[int], Any], worker_count: int) -> Iterator[list[Any]]:
-    """Runs `work(index)` on threads of several processes. The list has the results after the block."""
+    """Runs `work(index)` on threads of several processes, and fills the list on exit."""
     results: list[Any] = []
     context = multiprocessing.get_context("spawn")
     with ProcessPoolExecutor(PROCESS_COUNT, context) as executor:

@@ -89,6 +89,35 @@ def test_stock_append_delete_and_upsert_land_beside_native_writers(
     assert table.take(keys=[6])["text"].to_pylist() == ["row 6 revision 1"]
 
 
+def test_handles_far_behind_commit_without_losing_native_writes(table: RemoteTable) -> None:
+    table.create(make_rows(range(10)), primary_key="id")
+    table.post("lease/acquire", {"kind": "compaction", "duration_s": 300})
+    appender, deleter, upserter, indexer, merger, reader = (table.open_lance() for _ in range(6))
+    with run_native_writers(table, writer_count=64) as load:
+        table.upsert(make_rows([1, 20], revision=1))
+        table.delete(keys=[2])
+        load.wait_for_commits(400)
+
+    # Adding a column would drop the newer fragments, so it must see that it conflicts.
+    with pytest.raises(OSError, match="onflict"):
+        merger.add_columns({"doubled": "id * 2"})
+    indexer.create_scalar_index("id", "BTREE")
+    appender.insert(make_rows([10]))
+    deleter.delete("id IN (1, 3)")
+    upsert_rows(upserter, make_rows([4, 20], revision=2))
+
+    assert scan_keys(table) == [0, *range(4, 11), 20, *sorted(load.appended_keys)]
+    assert sorted(table.open_lance().to_table(filter="id < 30")["id"].to_pylist()) == [
+        0,
+        *range(4, 11),
+        20,
+    ]
+    assert table.take(keys=[20])["text"].to_pylist() == ["row 20 revision 2"]
+    assert [entry["version"] for entry in reader.versions()] == list(
+        range(1, table.get_version() + 1)
+    )
+
+
 def test_dead_writer_does_not_block_the_table(table: RemoteTable) -> None:
     table.create(make_rows([0]), primary_key="id")
     client, prefix = table.connect_gateway()

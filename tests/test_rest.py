@@ -141,6 +141,36 @@ def test_oversized_body_is_refused_before_it_is_sent(
     assert json.loads(response.read())["kind"] == "LimitExceeded"
 
 
+def test_error_reaches_a_client_that_is_still_sending(table: RemoteTable) -> None:
+    table.create(make_rows([1]))
+    with pytest.raises(ApiError, match="LimitExceeded"):
+        table.post("take", bytes(64 << 20))
+
+
+def test_streamed_body_is_one_version_or_nothing(table: RemoteTable) -> None:
+    values = [bytes([index]) * (1 << 20) for index in range(40)]
+    rows = pa.concat_tables(pa.table({"id": [key], "value": [values[key]]}) for key in range(40))
+    table.create(rows[:20], primary_key="id")
+
+    with pytest.raises(ApiError, match="ends inside a message"):
+        table.post("insert", encode_ipc(rows[20:])[:-1000])
+    with pytest.raises(ApiError, match="DuplicateKey"):
+        table.insert(rows[19:])
+    assert scan_keys(table) == list(range(20))
+
+    version = table.insert(rows[20:])
+    assert table.take(keys=list(range(40)), version=version)["value"].to_pylist() == values
+    assert table.post("count_rows", {"version": version - 1}) == 20
+
+
+def test_create_modes_keep_or_replace_an_existing_table(table: RemoteTable) -> None:
+    table.create(make_rows([1])).create(make_rows([2]), mode="exist_ok")
+    with pytest.raises(ApiError, match="InvalidInput"):
+        table.post("create", VALID_BODY[:-30], mode="Overwrite")
+    assert scan_keys(table) == [1]
+    assert scan_keys(table.create(make_rows([3]), mode="Overwrite")) == [3]
+
+
 def test_take_keeps_request_order_and_omits_absent_rows(table: RemoteTable) -> None:
     table.create(make_rows(range(5)), primary_key="id")
     version = table.delete(keys=[1])
@@ -154,7 +184,7 @@ def test_take_keeps_request_order_and_omits_absent_rows(table: RemoteTable) -> N
 
 def test_take_requires_a_version_without_stable_row_ids(table: RemoteTable) -> None:
     table.write_lance(make_rows(range(3)), "create")
-    with pytest.raises(ApiError, match="InvalidInput.*version"):
+    with pytest.raises(ApiError, match=r"InvalidInput.*version"):
         table.take(row_ids=[0])
     assert table.take(row_ids=[2], version=1)["id"].to_pylist() == [2]
 
@@ -232,7 +262,7 @@ def test_renamed_table_keeps_its_rows_and_a_recreated_one_does_not(table: Remote
     old_dataset = renamed.open_lance()
     client.drop_table(models.DropTableRequest(id=[renamed.name]))
     renamed.create(make_rows([2]))
-    with pytest.raises(OSError):
+    with pytest.raises(OSError, match="dropped"):
         old_dataset.insert(make_rows([3]))
     assert scan_keys(renamed) == [2]
 

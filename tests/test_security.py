@@ -1,17 +1,22 @@
 """API keys and gateway credentials reach only what they were granted."""
 
 import json
+import os
 import re
+import ssl
+import subprocess
+import sys
 import urllib.error
 import urllib.request
 from dataclasses import dataclass
+from pathlib import Path
 from typing import Any
 
 import lance
 import pytest
 from botocore.exceptions import ClientError
 
-from cluster import Api, ApiError, Cluster, RemoteTable, wait_until
+from cluster import Api, ApiError, Cluster, RemoteTable, start_cluster, wait_until
 from rows import make_rows, scan_keys
 
 STAGED_VERSION = {"version": 2, "manifest_path": "tables/1.lance/_versions/2.manifest-a"}
@@ -77,6 +82,13 @@ def assert_routes_denied(table: RemoteTable, *route_groups: dict[str, Any]) -> N
     for route, body in [item for routes in route_groups for item in routes.items()]:
         with pytest.raises(ApiError, match="403 PermissionDenied"):
             table.post(route, body)
+
+
+def is_manifest_readable(client: Any, prefix: str) -> bool:
+    try:
+        return bool(client.head_object(Bucket="pennon", Key=f"{prefix}/_versions/1.manifest"))
+    except ClientError:
+        return False
 
 
 def test_requests_without_a_valid_key_are_refused(cluster: Cluster, table: RemoteTable) -> None:
@@ -156,10 +168,10 @@ def test_key_cannot_reach_another_namespace_through_the_gateway(
         f"{own_prefix}/data/" + re.sub(r"-(\d+)(-\w+\.lance)$", r"-\g<1>0\2", own_name),
         listing["Contents"][0]["Key"],
     ]:
-        with pytest.raises(ClientError, match="AccessDenied|NoSuchKey"):
+        with pytest.raises(ClientError, match=r"AccessDenied|NoSuchKey"):
             client.get_object(Bucket="pennon", Key=key)
-        with pytest.raises(ClientError, match="AccessDenied|NoSuchKey"):
-            source = {"Bucket": "pennon", "Key": key}
+        source = {"Bucket": "pennon", "Key": key}
+        with pytest.raises(ClientError, match=r"AccessDenied|NoSuchKey"):
             client.copy_object(Bucket="pennon", Key=f"{own_prefix}/data/copy", CopySource=source)
         with pytest.raises(ClientError, match="AccessDenied"):
             client.put_object(Bucket="pennon", Key=key, Body=b"x")
@@ -177,7 +189,7 @@ def test_key_cannot_reach_another_namespace_through_the_gateway(
             [lance.FragmentMetadata.from_json(json.dumps(fragment))]
         )
         dataset = own_table.open_lance()
-        with pytest.raises(OSError):
+        with pytest.raises(OSError, match=r"not a (data file of|relative path inside)"):
             lance.LanceDataset.commit(dataset, operation, read_version=dataset.version)
     assert scan_keys(own_table) == [1, 3]
 
@@ -209,12 +221,6 @@ def test_revoked_key_and_its_gateway_credentials_stop_working(
     ]
     gateways = [table.connect_gateway() for table in tables]
 
-    def is_manifest_readable(client: Any, prefix: str) -> bool:
-        try:
-            return bool(client.head_object(Bucket="pennon", Key=f"{prefix}/_versions/1.manifest"))
-        except ClientError:
-            return False
-
     assert all(is_manifest_readable(*gateway) for gateway in gateways)
     cluster.api.send("DELETE", f"/v1/api-keys/{tenants.own_namespace}-read")
 
@@ -237,3 +243,33 @@ def test_gateway_credentials_stop_working_when_their_table_leaves_the_namespace(
     tenants.own_table.post("rename", move)
     with pytest.raises(ClientError, match="AccessDenied"):
         client.get_object(Bucket="pennon", Key=f"{prefix}/_versions/1.manifest")
+
+
+def test_gateway_credentials_expire_and_pylance_renews_them(tmp_path: Path) -> None:
+    with start_cluster(tmp_path, "--cache-set", "gateway_credential_lifetime_s=4") as cluster:
+        table = RemoteTable(cluster.api, "table").create(make_rows([1]))
+        dataset, gateway = table.open_lance(), table.connect_gateway()
+        wait_until(lambda: not is_manifest_readable(*gateway), "the credentials expire")
+        dataset.insert(make_rows([2]))
+        assert dataset.to_table()["id"].to_pylist() == [1, 2]
+
+
+def test_pylance_commits_over_tls_and_an_untrusted_certificate_is_refused(tmp_path: Path) -> None:
+    script = """
+import sys
+from cluster import Api, RemoteTable
+from rows import make_rows, scan_keys
+table = RemoteTable(Api(*sys.argv[1:]), "table").create(make_rows([1]), primary_key="id")
+table.write_lance(make_rows([2]), "append")
+print(scan_keys(table))
+"""
+    with start_cluster(tmp_path, "--tls") as cluster:
+        with pytest.raises(urllib.error.URLError) as raised:
+            cluster.api.get("/v1/cluster")
+        assert isinstance(raised.value.reason, ssl.SSLCertVerificationError)
+        output = subprocess.check_output(
+            [sys.executable, "-c", script, cluster.url, cluster.api_key],
+            cwd=Path(__file__).parent,
+            env=os.environ | {"SSL_CERT_FILE": cluster.ready["ca_file"]},
+        )
+    assert output == b"[1, 2]\n"

@@ -188,9 +188,9 @@ def test_cleanup_branches_and_detached_commits_are_refused(table: RemoteTable) -
 
     statistics = dataset.cleanup_old_versions(datetime.timedelta(0), delete_unverified=True)
     assert (statistics.bytes_removed, statistics.failed_deletes > 0) == (0, True)
-    with pytest.raises(OSError):
+    with pytest.raises(OSError, match="cannot be written"):
         dataset.create_branch("side")
-    with pytest.raises(OSError):
+    with pytest.raises(OSError, match="cannot be written"):
         lance.LanceDataset.commit(dataset, operation, read_version=2, detached=True)
 
     assert table.get_version() == 2

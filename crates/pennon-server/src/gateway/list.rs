@@ -3,7 +3,7 @@
 use futures::{StreamExt, TryStreamExt, stream};
 use pennon_core::{Result, Version};
 use pennon_lance::format_manifest_name;
-use pennon_proto::catalog::VersionRange;
+use pennon_proto::catalog::{OperationKind, VersionInfo, VersionRange};
 use pennon_store::{ObjectInfo, Priority};
 
 use super::{
@@ -16,6 +16,9 @@ pub(super) const MAX_PAGE_KEY_COUNT: usize = 1000;
 /// The size of a manifest is known only once it is generated, and a committing client reads only
 /// the versions after its own, so pages of versions start short and grow.
 const MIN_VERSION_PAGE_KEY_COUNT: u64 = 8;
+/// A committing client reads every manifest after its own, about 500 a second. If it is further
+/// behind than this, it could not catch up within a turn, and its listing is abridged.
+const MAX_CATCH_UP_VERSION_COUNT: u64 = 256;
 const GENERATION_CONCURRENCY: usize = 16;
 
 #[derive(Default)]
@@ -145,14 +148,29 @@ async fn list_manifests(session: &Session, start_after: Option<&str>) -> Result<
     let head_version = node.open_table(info.id).await?.get_version();
     let directory = format!("{}/{VERSIONS_DIRECTORY}", info.location);
     let after = start_after.and_then(|key| find_last_listed_version(&directory, key));
-    let known_version = after.or_else(|| session.handle.as_ref()?.get_known_version());
-    let newer_version_count =
-        known_version.map_or(0, |version| head_version.0.saturating_sub(version.0));
-    let limit =
-        ((newer_version_count + MIN_VERSION_PAGE_KEY_COUNT) as usize).min(MAX_PAGE_KEY_COUNT);
+    let handle = session.handle.as_ref();
+    let known_version = handle.and_then(|handle| handle.get_known_version());
+    let count_newer_versions = |version: Option<Version>| {
+        version.map_or(0, |version| head_version.0.saturating_sub(version.0))
+    };
+    let is_abridged = handle.is_some_and(|handle| handle.is_listing_for_commit())
+        && count_newer_versions(known_version) > MAX_CATCH_UP_VERSION_COUNT;
+    let limit = match is_abridged {
+        true => count_newer_versions(known_version).saturating_sub(count_newer_versions(after)),
+        false => count_newer_versions(after.or(known_version)).min(MAX_PAGE_KEY_COUNT as u64),
+    };
+    let limit = ((limit + MIN_VERSION_PAGE_KEY_COUNT) as usize).min(VersionRange::MAX_LIMIT);
     let range = VersionRange { after, limit, is_descending: true };
-    let versions = node.catalog.list_versions(info.id, range).await?;
-    let last_key = versions.get(limit - 1).map(|last| get_manifest_key(info, last.version));
+    let mut versions = node.catalog.list_versions(info.id, range).await?;
+    let mut last_version = versions.get(limit - 1).map(|last| last.version);
+    if let Some(known_version) = known_version.filter(|_| is_abridged) {
+        omit_repeated_row_writes(&mut versions, known_version);
+    }
+    if versions.len() > MAX_PAGE_KEY_COUNT {
+        versions.truncate(MAX_PAGE_KEY_COUNT);
+        last_version = versions.last().map(|last| last.version);
+    }
+    let last_key = last_version.map(|version| get_manifest_key(info, version));
     let objects = stream::iter(versions).map(|version| async move {
         Result::Ok(ObjectInfo {
             key: get_manifest_key(info, version.version),
@@ -161,6 +179,26 @@ async fn list_manifests(session: &Session, start_after: Option<&str>) -> Result<
         })
     });
     Ok(Page { objects: objects.buffered(GENERATION_CONCURRENCY).try_collect().await?, last_key })
+}
+
+/// Keeps only the newest native append, upsert and delete after `known_version`.
+///
+/// The client sees a gap, as after Lance's own cleanup. It then redoes any operation that depends
+/// on particular fragments or keys. Its other conflict rules depend only on the kind of a row
+/// write, and it still sees each kind, every compaction and every Lance commit.
+fn omit_repeated_row_writes(newest_first: &mut Vec<VersionInfo>, known_version: Version) {
+    let mut seen_operations = Vec::new();
+    newest_first.retain(|&VersionInfo { version, operation, .. }| {
+        let is_row_write = matches!(
+            operation,
+            OperationKind::Append | OperationKind::Upsert | OperationKind::Delete
+        );
+        let is_repeated = seen_operations.contains(&operation);
+        if !is_repeated {
+            seen_operations.push(operation);
+        }
+        version <= known_version || !is_row_write || !is_repeated
+    });
 }
 
 /// The lowest version whose manifest's key is at most `start_after`. Keys sort newest first.

@@ -52,8 +52,8 @@ pub(super) async fn put_object(
                     }
                 },
             )?;
+            handle.record_upload(node, key, data.len() as u64);
             node.fill_object(key, data).await;
-            handle.record_upload(node, key);
         }
         _ => return Err(build_unwritable_error(key)),
     }
@@ -100,7 +100,7 @@ pub(super) async fn complete_upload(
     store.complete_multipart(key, upload_id, part_e_tags, Priority::Demand).await?;
     let size_bytes = node.get_object_size(key).await?;
     if !matches!(session.parse_path(key)?, ObjectPath::StagedManifest(_)) {
-        session.get_writer()?.record_upload(node, key);
+        session.get_writer()?.record_upload(node, key, size_bytes);
         return Ok(compute_e_tag(key, size_bytes));
     }
     let manifest = async {

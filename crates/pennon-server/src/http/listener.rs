@@ -10,6 +10,7 @@ use hyper_util::{
 };
 use pennon_proto::transport::BoxStream;
 use tokio::{
+    io,
     net::{TcpListener, TcpStream},
     sync::Semaphore,
     time::timeout,
@@ -23,6 +24,7 @@ const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Also the timeout of an idle connection. Clients close theirs sooner, so none finds it closed.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(120);
 const MAX_CONNECTION_BUFFER_BYTES: usize = 128 << 10;
+const LINGER_TIMEOUT: Duration = Duration::from_secs(10);
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(super) async fn accept_connections(
@@ -63,10 +65,23 @@ async fn serve_connection(
     shutdown: CancellationToken,
 ) -> Result<(), axum::BoxError> {
     stream.set_nodelay(true)?;
-    let stream: BoxStream = match tls {
+    let mut stream: BoxStream = match tls {
         Some(acceptor) => Box::new(timeout(TLS_HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await??),
         None => Box::new(stream),
     };
+    serve_requests(&mut stream, router, &shutdown).await?;
+    // A client may still be sending a body that was refused. Closing the socket with unread data
+    // would reset the connection before the client has read the error.
+    let mut sink = io::sink();
+    shutdown.run_until_cancelled(timeout(LINGER_TIMEOUT, io::copy(&mut stream, &mut sink))).await;
+    Ok(())
+}
+
+async fn serve_requests(
+    stream: &mut BoxStream,
+    router: Router,
+    shutdown: &CancellationToken,
+) -> hyper::Result<()> {
     let connection = http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(HEADER_TIMEOUT)
@@ -74,8 +89,8 @@ async fn serve_connection(
         .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router));
     tokio::pin!(connection);
     if let Some(result) = shutdown.run_until_cancelled(connection.as_mut()).await {
-        return Ok(result?);
+        return result;
     }
     connection.as_mut().graceful_shutdown();
-    Ok(connection.await?)
+    connection.await
 }

@@ -25,7 +25,8 @@ const MIN_BULK_BYTES: usize = 256 << 10;
 const MAX_FILL_EXTENT_COUNT: usize = 4;
 /// How long after a read by a Lance client a table's new files are cached as byte pages.
 const GATEWAY_READER_LIFETIME: Duration = Duration::from_secs(600);
-const GATEWAY_READER_REPORT_INTERVAL: Duration = Duration::from_secs(60);
+const GATEWAY_READER_REPORT_INTERVAL: Duration = Duration::from_secs(2);
+const METADATA_WARMING_INTERVAL: Duration = Duration::from_secs(60);
 
 impl Node {
     /// Caches `rows`, which start at `first_offset` of a new fragment with `files` and `row_count`
@@ -107,25 +108,28 @@ impl Node {
         read_at.flatten().is_some_and(|read_at| read_at.elapsed() < GATEWAY_READER_LIFETIME)
     }
 
-    /// Records that a Lance client has opened the table. At most once a minute, it tells the
-    /// primary and warms the table's footers and indexes.
+    /// Records that a Lance client has opened the table, and tells the table's replicas, since any
+    /// of them may become the primary. After a pause it also warms the footers and indexes.
     pub fn record_gateway_reader(self: &Arc<Self>, table: &Arc<crate::Table>) {
-        let mut read_at = table.gateway_read_at.lock();
-        if read_at.is_some_and(|read_at| read_at.elapsed() < GATEWAY_READER_REPORT_INTERVAL) {
+        let mut reported_at = table.gateway_reported_at.lock();
+        let report_age = reported_at.map_or(Duration::MAX, |reported_at| reported_at.elapsed());
+        if report_age < GATEWAY_READER_REPORT_INTERVAL {
             return;
         }
-        *read_at = Some(Instant::now());
+        *reported_at = Some(Instant::now());
+        *table.gateway_read_at.lock() = *reported_at;
         let (node, table) = (self.clone(), table.clone());
         self.background.spawn(async move {
-            if let Some(&primary) = node.list_replicas(table.get_id(), None).first()
-                && primary != node.info.id
-                && let Ok(request) = encode_message(&table.get_id())
-            {
-                let report =
-                    node.peers.call(primary, method::RECORD_GATEWAY_READER, request, FILL_TIMEOUT);
-                report.await.ok();
+            let (node, table_id) = (&node, table.get_id());
+            let report = |node_id| async move {
+                let request = encode_message(&table_id)?;
+                node.peers.call(node_id, method::RECORD_GATEWAY_READER, request, FILL_TIMEOUT).await
+            };
+            let replicas = node.list_replicas(table.get_id(), None).into_iter();
+            join_all(replicas.filter(|node_id| *node_id != node.info.id).map(report)).await;
+            if report_age >= METADATA_WARMING_INTERVAL {
+                crate::prefetch::warm_metadata(node, &table).await;
             }
-            crate::prefetch::warm_metadata(&node, &table).await;
         });
     }
 

@@ -101,6 +101,8 @@ struct HandleState {
     failed_attempt_count: u32,
     uncommitted_keys: HashSet<String>,
     known_version: Option<Version>,
+    /// Whether the handle's last listing of versions is that of a commit.
+    is_listing_for_commit: bool,
 }
 
 /// Keeps the turn of a handle alive during one request.
@@ -133,21 +135,25 @@ impl Handle {
         self.state.lock().known_version
     }
 
+    pub fn is_listing_for_commit(&self) -> bool {
+        self.state.lock().is_listing_for_commit
+    }
+
     pub fn set_known_version(&self, version: Version) {
         self.state.lock().known_version = Some(version);
     }
 
-    pub fn record_upload(&self, node: &Arc<Node>, key: &str) {
+    pub fn record_upload(&self, node: &Arc<Node>, key: &str, size_bytes: u64) {
         let mut state = self.state.lock();
         state.needs_turn = true;
         if state.uncommitted_keys.len() < MAX_UNCOMMITTED_KEY_COUNT {
             state.uncommitted_keys.insert(key.to_owned());
         }
         let (node, table_id) = (node.clone(), self.table_id);
-        tokio::spawn(async move {
-            let request = PeerRequest::DelayCompaction { table_id };
-            send_request(&node, find_primary(&node, table_id), request).await
-        });
+        let request = PeerRequest::RecordUpload { table_id, key: key.to_owned(), size_bytes };
+        tokio::spawn(
+            async move { send_request(&node, find_primary(&node, table_id), request).await },
+        );
     }
 
     pub fn has_uncommitted_upload(&self, key: &str) -> bool {
@@ -162,7 +168,8 @@ impl Handle {
             let failed_attempt_count = {
                 let mut state = handle.state.lock();
                 let has_turn = state.turn.as_ref().is_some_and(|turn| turn.is_active());
-                if !std::mem::take(&mut state.needs_turn) || has_turn {
+                state.is_listing_for_commit = std::mem::take(&mut state.needs_turn);
+                if !state.is_listing_for_commit || has_turn {
                     return Ok(());
                 }
                 state.failed_attempt_count

@@ -26,8 +26,11 @@ pub(super) enum PeerRequest {
     ReleaseTurn {
         turn_id: u64,
     },
-    DelayCompaction {
+    /// The size saves the primary a store request when it checks the commit.
+    RecordUpload {
         table_id: TableId,
+        key: String,
+        size_bytes: u64,
     },
     /// Answered with the checked intent. The primary has the key index.
     PrepareCommit {
@@ -58,7 +61,8 @@ async fn execute_request(node: &Arc<Node>, request: PeerRequest) -> Result<Optio
             stock.turn_queues.acquire_turn(request, pause_commits).await?;
         }
         PeerRequest::ReleaseTurn { turn_id } => stock.turn_queues.release_turn(turn_id),
-        PeerRequest::DelayCompaction { table_id } => {
+        PeerRequest::RecordUpload { table_id, key, size_bytes } => {
+            node.record_object_size(&key, size_bytes);
             node.writes.delay_compaction(table_id, COMPACTION_DELAY);
         }
         PeerRequest::PrepareCommit { table_id, version, manifest } => {

@@ -60,6 +60,8 @@ pub struct Table {
     pub(super) changed: Notify,
     /// When a Lance client last read the table's files, through any node.
     pub(crate) gateway_read_at: Mutex<Option<Instant>>,
+    /// When this node last told the replicas of such a read.
+    pub(crate) gateway_reported_at: Mutex<Option<Instant>>,
     /// Whether the table was opened since the flag was last cleared.
     pub(crate) was_opened: AtomicBool,
     /// The size of the head's files times the share of their row pages that this node holds.
@@ -85,6 +87,7 @@ impl Table {
             schemas: Mutex::default(),
             changed: Notify::new(),
             gateway_read_at: Mutex::default(),
+            gateway_reported_at: Mutex::default(),
             was_opened: AtomicBool::new(true),
             cached_bytes: AtomicU64::new(0),
         }
