@@ -4,7 +4,6 @@ from typing import Any
 
 import lance
 import pyarrow as pa
-
 from cluster import GATEWAY_BUCKET, Cluster, RemoteTable, wait_until
 
 LINEAGE_COLUMNS = ["_rowid", "_row_created_at_version", "_row_last_updated_at_version"]

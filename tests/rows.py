@@ -6,7 +6,6 @@ from typing import Any
 import lance
 import numpy as np
 import pyarrow as pa
-
 from cluster import RemoteTable
 
 DIMENSION = 16

@@ -13,9 +13,8 @@ from typing import Any
 import lance
 import numpy as np
 import pytest
-from lance.namespace import RestNamespace
-
 from cluster import Cluster, RemoteTable, wait_until
+from lance.namespace import RestNamespace
 from rows import make_rows, make_vector, scan_keys, upsert_rows
 
 FIRST_NATIVE_KEY = 1_000_000

@@ -6,7 +6,6 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-
 from bucket import PlainTable, find_plain_table, scan_with_lineage
 from cluster import ApiError, Cluster, RemoteTable, start_cluster, wait_until
 from rows import KEYED_SCHEMA, make_rows, scan_keys, sort_rows

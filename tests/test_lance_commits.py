@@ -8,10 +8,9 @@ from typing import Any
 import lance
 import pyarrow as pa
 import pytest
-from lance import LanceOperation
-
 from bucket import scan_with_lineage
 from cluster import ApiError, RemoteTable, wait_until
+from lance import LanceOperation
 from rows import KEYED_SCHEMA, make_rows, scan_and_check_take, scan_keys, sort_rows, upsert_rows
 
 

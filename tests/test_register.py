@@ -4,7 +4,6 @@ from typing import Any
 
 import pyarrow as pa
 import pytest
-
 from bucket import PlainTable, find_plain_table, scan_with_lineage
 from cluster import ApiError, Cluster, RemoteTable
 from rows import (

@@ -10,7 +10,6 @@ from typing import Any
 import lance_namespace as models
 import pyarrow as pa
 import pytest
-
 from cluster import ApiError, Cluster, RemoteTable, encode_ipc
 from rows import SCHEMA, make_rows, scan_keys
 

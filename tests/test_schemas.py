@@ -6,7 +6,6 @@ import random
 
 import pyarrow as pa
 import pytest
-
 from cluster import RemoteTable
 from rows import KEYED_SCHEMA, make_rows, scan_and_check_take, sort_rows
 

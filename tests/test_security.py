@@ -15,7 +15,6 @@ from typing import Any
 import lance
 import pytest
 from botocore.exceptions import ClientError
-
 from cluster import Api, ApiError, Cluster, RemoteTable, start_cluster, wait_until
 from rows import make_rows, scan_keys
 
@@ -184,7 +183,7 @@ def test_key_cannot_reach_another_namespace_through_the_gateway(
     # A commit cannot make the service read the other table's file on the caller's behalf.
     for path in [other_name, f"../../../{other_prefix}/data/{other_name}"]:
         fragment = other_fragment.metadata.to_json()
-        fragment["files"][0]["path"] = path
+        fragment["id"], fragment["row_id_meta"], fragment["files"][0]["path"] = 0, None, path
         operation = lance.LanceOperation.Append(
             [lance.FragmentMetadata.from_json(json.dumps(fragment))]
         )

@@ -18,9 +18,8 @@ import polars
 import pyarrow as pa
 import pytest
 from botocore.exceptions import ClientError
-from lance.namespace import RestNamespace
-
 from cluster import ApiError, Cluster, RemoteTable
+from lance.namespace import RestNamespace
 from rows import KEYED_SCHEMA, make_rows, scan_and_check_take, scan_keys, sort_rows, upsert_rows
 
 Step = Callable[[lance.LanceDataset], Any]

@@ -7,10 +7,9 @@ from pathlib import Path
 from typing import Any
 
 import pytest
+from cluster import ApiError, Cluster, RemoteTable, start_cluster, wait_until
 from hypothesis import HealthCheck, Phase, given, settings
 from hypothesis import strategies as st
-
-from cluster import ApiError, Cluster, RemoteTable, start_cluster, wait_until
 from rows import make_rows, make_vector, scan_and_check_take, scan_keys, sort_rows
 
 KEY_COUNT = 24

@@ -39,6 +39,10 @@ pub fn issue_storage_options(
         ("refresh_offset_millis", (lifetime_ms / 4).to_string()),
         // A writer may wait for its turn for longer than the default of 30 s.
         ("timeout", "180s".into()),
+        // Turns off Lance's rate limiter, which starts at 2,000 reads a second: cache hits need
+        // none, and misses pass the node's own. The S3 client then does all the retrying.
+        ("lance_aimd_max_retries", "0".into()),
+        ("client_max_retries", "10".into()),
     ];
     Ok(options.into_iter().map(|(name, value)| (name.to_owned(), value)).collect())
 }
