@@ -45,7 +45,7 @@ async def connect_async(
     write_timeout_s: float = 60,
 ) -> AsyncDatabase:
     call, credentials = prepare_connect(
-        url, api_key, ca_file, consistency, read_timeout_s, write_timeout_s
+        url, api_key, ca_file, consistency, (read_timeout_s, write_timeout_s), is_asyncio=True
     )
     return AsyncDatabase(await run_call(call), credentials)
 

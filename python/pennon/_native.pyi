@@ -29,8 +29,8 @@ def connect(
     api_key: str,
     ca_file: str | None,
     is_session_consistent: bool,
-    read_timeout_s: float,
-    write_timeout_s: float,
+    timeouts_s: tuple[float, float],
+    is_asyncio: bool,
 ) -> Call[Client]: ...
 
 class Client:

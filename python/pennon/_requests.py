@@ -38,8 +38,8 @@ def prepare_connect(
     api_key: str | None,
     ca_file: str | os.PathLike[str] | None,
     consistency: Consistency,
-    read_timeout_s: float,
-    write_timeout_s: float,
+    timeouts_s: tuple[float, float],
+    is_asyncio: bool,
 ) -> tuple[_native.Call[_native.Client], Credentials]:
     url = _get_setting(None, "url") if url is None else url
     urls = url.split(",") if isinstance(url, str) else list(url)
@@ -48,8 +48,9 @@ def prepare_connect(
     if consistency not in ("linearizable", "session"):
         raise InvalidInputError(f"consistency must be linearizable or session, not {consistency!r}")
     is_session = consistency == "session"
-    timeouts = read_timeout_s, write_timeout_s
-    call = _native.connect(urls, credentials.api_key, credentials.ca_file, is_session, *timeouts)
+    call = _native.connect(
+        urls, credentials.api_key, credentials.ca_file, is_session, timeouts_s, is_asyncio
+    )
     return call, credentials
 
 

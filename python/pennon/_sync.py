@@ -46,7 +46,7 @@ def connect(
     and may miss other clients' commits of about the last 50 ms.
     """
     call, credentials = prepare_connect(
-        url, api_key, ca_file, consistency, read_timeout_s, write_timeout_s
+        url, api_key, ca_file, consistency, (read_timeout_s, write_timeout_s), is_asyncio=False
     )
     return Database(call.wait(), credentials)
 

@@ -1,10 +1,11 @@
 //! Runs the client's futures for a Python thread or an asyncio event loop.
 
 use std::{
-    io::{Read, Write},
+    io::{self, Read, Write},
     os::{fd::AsRawFd, unix::net::UnixStream},
     panic::AssertUnwindSafe,
     sync::Arc,
+    thread,
     time::Duration,
 };
 
@@ -15,13 +16,15 @@ use pyo3::{IntoPyObjectExt, exceptions::PyRuntimeError, prelude::*};
 use tokio::runtime::{Builder, Runtime};
 
 const MAX_WORKER_COUNT: usize = 4;
+const BACKGROUND_INTERVAL: Duration = Duration::from_millis(50);
+const BACKGROUND_DURATION: Duration = Duration::from_millis(1);
 /// How often a waiting thread lets Python handle signals, such as Ctrl-C.
 const SIGNAL_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Builds the Python value of a result, once the GIL is held.
 type Outcome = Box<dyn FnOnce(Python<'_>) -> PyResult<Py<PyAny>> + Send>;
 
-/// The runtime of one process. A forked child has none of its threads, and starts another.
+/// A runtime of one process. A forked child has none of its threads, and starts another.
 #[derive(Clone, Copy)]
 pub struct Executor {
     runtime: &'static Runtime,
@@ -30,20 +33,14 @@ pub struct Executor {
 
 impl Executor {
     /// Takes `Python` so that no thread can fork while the lock is held.
-    pub fn get_current(_: Python<'_>) -> PyResult<Self> {
-        static CURRENT: std::sync::Mutex<Option<Executor>> = std::sync::Mutex::new(None);
-        let mut current = CURRENT.lock().unwrap_or_else(|poison| poison.into_inner());
+    pub fn get_current(_: Python<'_>, is_asyncio: bool) -> PyResult<Self> {
+        static EXECUTORS: Mutex<[Option<Executor>; 2]> = Mutex::new([None; 2]);
+        let current = &mut EXECUTORS.lock()[usize::from(is_asyncio)];
         if let Some(executor) = current.filter(Self::is_in_this_process) {
             return Ok(executor);
         }
-        let worker_count = std::thread::available_parallelism()?.get().min(MAX_WORKER_COUNT);
-        let runtime = Builder::new_multi_thread()
-            .worker_threads(worker_count)
-            .thread_name("pennon")
-            .enable_all()
-            .build()?;
-        Ok(*current
-            .insert(Self { runtime: Box::leak(Box::new(runtime)), process_id: std::process::id() }))
+        let runtime = if is_asyncio { start_worker_runtime() } else { start_caller_runtime() }?;
+        Ok(*current.insert(Self { runtime, process_id: std::process::id() }))
     }
 
     pub fn is_in_this_process(&self) -> bool {
@@ -60,8 +57,31 @@ impl Executor {
                 result.unwrap_or_else(|_| Err(error!(Internal, "the Pennon client panicked")));
             Box::new(|python| result.map_err(convert_error)?.into_py_any(python))
         });
-        Call { executor: self, future: Mutex::new(Some(future.boxed())) }
+        Call { executor: self, starts_inline: false, future: Mutex::new(Some(future.boxed())) }
     }
+}
+
+fn start_worker_runtime() -> io::Result<&'static Runtime> {
+    let worker_count = thread::available_parallelism()?.get().min(MAX_WORKER_COUNT);
+    let mut builder = Builder::new_multi_thread();
+    Ok(Box::leak(Box::new(
+        builder.worker_threads(worker_count).thread_name("pennon").enable_all().build()?,
+    )))
+}
+
+/// A thread that waits for a call runs this runtime, and so reads its own reply. That saves two
+/// thread wake-ups (journal/python-client.md). Between calls, another thread runs it briefly, for
+/// lease renewals and probes.
+fn start_caller_runtime() -> io::Result<&'static Runtime> {
+    let runtime: &Runtime =
+        Box::leak(Box::new(Builder::new_current_thread().enable_all().build()?));
+    thread::Builder::new().name("pennon".into()).spawn(|| {
+        loop {
+            thread::sleep(BACKGROUND_INTERVAL);
+            runtime.block_on(async { tokio::time::sleep(BACKGROUND_DURATION).await });
+        }
+    })?;
+    Ok(runtime)
 }
 
 /// A handle whose connections belong to an executor.
@@ -120,10 +140,17 @@ pub fn convert_error(error: Error) -> PyErr {
 #[pyclass(frozen, generic)]
 pub struct Call {
     executor: Executor,
+    starts_inline: bool,
     future: Mutex<Option<BoxFuture<'static, Outcome>>>,
 }
 
 impl Call {
+    /// Lets the event loop's thread send the request, so that it does not wait for a worker thread
+    /// to wake. Only for a call that computes little before it sends.
+    pub fn allow_inline_start(self) -> Self {
+        Self { starts_inline: true, ..self }
+    }
+
     fn take_future(&self) -> PyResult<BoxFuture<'static, Outcome>> {
         self.future
             .lock()
@@ -149,9 +176,11 @@ impl Call {
     /// Runs the request in the background. `queue` then returns its result under `call_id`.
     fn start(&self, queue: &CompletionQueue, call_id: u64) -> PyResult<()> {
         let (future, sender) = (self.take_future()?, queue.sender.clone());
-        self.executor
-            .runtime
-            .spawn(future.map(move |outcome| sender.send_outcome(call_id, outcome)));
+        let mut future = future.map(move |outcome| sender.send_outcome(call_id, outcome));
+        let _context = self.executor.runtime.enter();
+        if !self.starts_inline || (&mut future).now_or_never().is_none() {
+            tokio::spawn(future);
+        }
         Ok(())
     }
 }

@@ -22,9 +22,10 @@ pub fn connect(
     api_key: String,
     ca_file: Option<PathBuf>,
     is_session_consistent: bool,
-    read_timeout_s: f64,
-    write_timeout_s: f64,
+    timeouts_s: (f64, f64),
+    is_asyncio: bool,
 ) -> PyResult<Call> {
+    let (read_timeout_s, write_timeout_s) = timeouts_s;
     let options = ClientOptions {
         ca_file,
         consistency: if is_session_consistent {
@@ -36,7 +37,7 @@ pub fn connect(
         write_timeout: convert_timeout("write_timeout_s", write_timeout_s)?,
         ..ClientOptions::new(api_key)
     };
-    let executor = Executor::get_current(python)?;
+    let executor = Executor::get_current(python, is_asyncio)?;
     Ok(executor.prepare_call(async move {
         Ok(Client(Attached::new(executor, pennon_client::Client::connect(&urls, options).await?)))
     }))

@@ -1,7 +1,7 @@
 //! Tables, snapshots and leases.
 
 use parking_lot::Mutex;
-use pennon_client::{FetchedRows, RowSelector, WriteOperation, encode_rows};
+use pennon_client::{FetchedRows, RowSelector, WriteOperation, encode_rows, run_computation};
 use pennon_core::{Error, ErrorKind, KeyList, Result, RowId, TransactionId, Version, error};
 use pennon_proto::catalog::VersionRange;
 use pennon_rows::encode_keys;
@@ -35,9 +35,12 @@ fn import_row_selector(rows: &Bound<'_, PyAny>) -> PyResult<RowSelector> {
     Ok(RowSelector::Keys(keys))
 }
 
-fn export_rows(rows: FetchedRows, with_row_id: bool) -> Result<ArrowBatch> {
-    if with_row_id { rows.to_record_batch_with_row_ids() } else { rows.to_record_batch() }
-        .map(ArrowBatch)
+async fn export_rows(rows: FetchedRows, with_row_id: bool) -> Result<ArrowBatch> {
+    let size_bytes = rows.reply.get_size();
+    let decode = move || {
+        if with_row_id { rows.to_record_batch_with_row_ids() } else { rows.to_record_batch() }
+    };
+    run_computation(size_bytes, decode).await.map(ArrowBatch)
 }
 
 #[pyclass(frozen)]
@@ -49,7 +52,7 @@ impl Table {
         &self,
         base_version: Option<u64>,
         transaction_id: Option<&str>,
-        build_operation: impl FnOnce() -> Result<WriteOperation> + Send + 'static,
+        operation: impl Future<Output = Result<WriteOperation>> + Send + 'static,
     ) -> PyResult<Call> {
         let transaction_id = match transaction_id {
             None => self.0.get_value()?.get_client().create_transaction_id(),
@@ -68,7 +71,7 @@ impl Table {
         };
         self.0.prepare_call(|table| async move {
             let result =
-                table.write(transaction_id, base_version.map(Version), build_operation()?).await;
+                table.write(transaction_id, base_version.map(Version), operation.await?).await;
             let result = result.map_err(add_retry_hint)?;
             Ok((result.version.0, result.row_ids.iter().map(|row_id| row_id.0).collect::<Vec<_>>()))
         })
@@ -94,8 +97,8 @@ impl Table {
     ) -> PyResult<Call> {
         let (schema, batches) = import_table(data)?;
         let wrap = if is_upsert { WriteOperation::Upsert } else { WriteOperation::Append };
-        self.prepare_write(base_version, transaction_id, move || {
-            encode_rows(&schema, &batches).map(wrap)
+        self.prepare_write(base_version, transaction_id, async move {
+            encode_rows(&schema, &batches).await.map(wrap)
         })
     }
 
@@ -106,7 +109,7 @@ impl Table {
         transaction_id: Option<&str>,
     ) -> PyResult<Call> {
         let rows = import_row_selector(rows)?;
-        self.prepare_write(base_version, transaction_id, || Ok(WriteOperation::Delete(rows)))
+        self.prepare_write(base_version, transaction_id, async { Ok(WriteOperation::Delete(rows)) })
     }
 
     fn open_snapshot(&self, version: Option<u64>) -> PyResult<Call> {
@@ -123,12 +126,14 @@ impl Table {
         with_row_id: bool,
     ) -> PyResult<Call> {
         let rows = import_row_selector(rows)?;
-        self.0.prepare_call(|table| async move {
+        let call = self.0.prepare_call(|table| async move {
             export_rows(
                 table.fetch(table.select_latest_version(), rows, columns).await?,
                 with_row_id,
             )
-        })
+            .await
+        })?;
+        Ok(call.allow_inline_start())
     }
 
     fn describe(&self, version: Option<u64>) -> PyResult<Call> {
@@ -176,9 +181,10 @@ impl Snapshot {
         with_row_id: bool,
     ) -> PyResult<Call> {
         let rows = import_row_selector(rows)?;
-        self.0.prepare_call(|snapshot| async move {
-            export_rows(snapshot.fetch(rows, columns).await?, with_row_id)
-        })
+        let call = self.0.prepare_call(|snapshot| async move {
+            export_rows(snapshot.fetch(rows, columns).await?, with_row_id).await
+        })?;
+        Ok(call.allow_inline_start())
     }
 
     fn prefetch(&self, plan: &str, timeout_s: f64) -> PyResult<Call> {

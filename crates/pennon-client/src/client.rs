@@ -82,7 +82,7 @@ impl Client {
             transaction_id: self.create_transaction_id(),
             primary_key: options.primary_key,
             retention_s: options.retention_s,
-            data: encode_rows(schema, batches)?,
+            data: encode_rows(schema, batches).await?,
         };
         let request = Request::new_row_write(&self.router, UploadTarget::CreateTable(request))?;
         let description: TableDescription = request.send_and_decode().await?;

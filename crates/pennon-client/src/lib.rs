@@ -16,6 +16,7 @@
 mod admin;
 mod bootstrap;
 mod client;
+mod computation;
 mod fetched_rows;
 mod lease;
 mod node;
@@ -28,6 +29,7 @@ mod upload;
 
 pub use bootstrap::fetch_cluster_status;
 pub use client::{Client, CreateTableOptions};
+pub use computation::run_computation;
 pub use fetched_rows::FetchedRows;
 pub use lease::Lease;
 pub use options::{ClientOptions, Consistency};

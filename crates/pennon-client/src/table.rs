@@ -90,7 +90,7 @@ impl Table {
     }
 
     pub async fn append(&self, schema: &Schema, batches: &[RecordBatch]) -> Result<CommitResult> {
-        let operation = WriteOperation::Append(encode_rows(schema, batches)?);
+        let operation = WriteOperation::Append(encode_rows(schema, batches).await?);
         self.write(self.client.create_transaction_id(), None, operation).await
     }
 
@@ -101,7 +101,7 @@ impl Table {
         batches: &[RecordBatch],
         base_version: Option<Version>,
     ) -> Result<CommitResult> {
-        let operation = WriteOperation::Upsert(encode_rows(schema, batches)?);
+        let operation = WriteOperation::Upsert(encode_rows(schema, batches).await?);
         self.write(self.client.create_transaction_id(), base_version, operation).await
     }
 

@@ -14,7 +14,7 @@ use pennon_proto::{
 };
 use pennon_rows::write_ipc_stream;
 
-use crate::{node::Payload, request::Request, router::Router};
+use crate::{node::Payload, request::Request, router::Router, run_computation};
 
 /// More rows than this are not sent as one request.
 const MAX_SINGLE_REQUEST_BYTES: usize = 8 << 20;
@@ -30,23 +30,26 @@ pub(crate) struct Upload {
 }
 
 /// An Arrow IPC stream for [`WriteOperation`], with large batches split.
-pub fn encode_rows(schema: &Schema, batches: &[RecordBatch]) -> Result<Bytes> {
+pub async fn encode_rows(schema: &Schema, batches: &[RecordBatch]) -> Result<Bytes> {
     // Each slice of a view array would carry all of the array's buffers.
     let has_views = schema
         .flattened_fields()
         .iter()
         .any(|field| matches!(field.data_type(), DataType::Utf8View | DataType::BinaryView));
-    let mut slices = Vec::new();
+    let (mut slices, mut total_size) = (Vec::new(), 0);
     for batch in batches {
         let get_size =
             |column: &Arc<dyn Array>| column.to_data().get_slice_memory_size().unwrap_or(0);
-        let size: usize = if has_views { 0 } else { batch.columns().iter().map(get_size).sum() };
+        let size: usize = batch.columns().iter().map(get_size).sum();
+        total_size += size;
+        let slice_count = if has_views { 1 } else { size / TARGET_BATCH_BYTES + 1 };
         let row_count = batch.num_rows();
-        let slice_row_count = row_count.div_ceil(size / TARGET_BATCH_BYTES + 1).max(1);
+        let slice_row_count = row_count.div_ceil(slice_count).max(1);
         let slice = |offset| batch.slice(offset, slice_row_count.min(row_count - offset));
         slices.extend((0..row_count).step_by(slice_row_count).map(slice));
     }
-    write_ipc_stream(schema, &slices)
+    let schema = schema.clone();
+    run_computation(total_size, move || write_ipc_stream(&schema, &slices)).await
 }
 
 impl<'a> Request<'a> {

@@ -157,6 +157,10 @@ impl FetchReply {
         Ok(reply)
     }
 
+    pub fn get_size(&self) -> usize {
+        self.bytes.len()
+    }
+
     /// The number of requested rows, absent ones included.
     pub fn get_entry_count(&self) -> usize {
         self.entry_count

@@ -53,7 +53,7 @@ async fn broken_upload_commits_nothing_and_can_be_repeated_under_its_transaction
     let fixture = Fixture::start(|_| {}).await;
     let table = fixture.create_table("memories").await;
     let batches = [build_rows(1..100, "a"), build_rows(100..200, "a")];
-    let rows = encode_rows(&batches[0].schema(), &batches).unwrap();
+    let rows = encode_rows(&batches[0].schema(), &batches).await.unwrap();
     let transaction_id = table.get_client().create_transaction_id();
 
     let operation = WriteOperation::Append(Default::default());
