@@ -268,12 +268,14 @@ impl<'a> Request<'a> {
         Ok(self.start_attempt(attempts, node))
     }
 
-    /// A node that refuses the caller's key has not looked up the transaction id, so its refusal
-    /// says nothing about an earlier attempt.
+    /// A node can refuse a write for these causes before it looks up the transaction id, and its
+    /// refusal then says nothing about an earlier attempt.
     fn qualify_refusal(&self, error: Error, attempts: &Attempts) -> Error {
-        use ErrorKind::{Internal, PermissionDenied, Unauthenticated};
-        if matches!(error.kind, Unauthenticated | PermissionDenied | Internal)
-            && self.may_have_landed(attempts)
+        use ErrorKind::*;
+        if matches!(
+            error.kind,
+            Unauthenticated | PermissionDenied | TableNotFound | LimitExceeded | Internal
+        ) && self.may_have_landed(attempts)
         {
             return error!(
                 OutcomeUnknown,

@@ -100,6 +100,23 @@ impl CacheConfig {
             InvalidInput,
             "data_dir must be set when disk_bytes is above 0"
         );
+        if let Some(url) = &self.advertised_url {
+            let scheme = if self.tls.is_some() { "https://" } else { "http" };
+            ensure!(
+                url.starts_with(scheme),
+                InvalidInput,
+                "advertised_url {url:?} must start with {scheme}"
+            );
+        }
+        if let Some(address) = &self.advertised_rpc_address {
+            let has_port =
+                address.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
+            ensure!(
+                has_port && !address.contains('/'),
+                InvalidInput,
+                "advertised_rpc_address {address:?} is not host:port"
+            );
+        }
         for (address, is_advertised, name) in [
             (self.http_address, self.advertised_url.is_some(), "advertised_url"),
             (self.rpc_address, self.advertised_rpc_address.is_some(), "advertised_rpc_address"),

@@ -5,7 +5,8 @@ use std::{
     time::Duration,
 };
 
-use metrics::gauge;
+use metrics::{counter, gauge};
+use pennon_cache::CacheStatistics;
 
 use crate::{
     Node, Table,
@@ -38,8 +39,33 @@ pub async fn run(node: Arc<Node>) {
         gauge!("pennon_open_tables").set(tables.len() as f64);
         gauge!("pennon_index_bytes").set(index_bytes as f64);
         gauge!("pennon_connections").set(node.admission.get_connection_count() as f64);
+        record_cache_metrics(&node.cache.get_statistics());
         drop(tables);
         tokio::time::sleep(INTERVAL).await;
+    }
+}
+
+fn record_cache_metrics(statistics: &CacheStatistics) {
+    for (name, value) in [
+        ("pennon_cache_memory_used_bytes", statistics.memory_used_bytes),
+        ("pennon_cache_memory_live_bytes", statistics.memory_live_bytes),
+        ("pennon_cache_memory_capacity_bytes", statistics.memory_capacity_bytes),
+        ("pennon_cache_disk_live_bytes", statistics.disk_live_bytes),
+        ("pennon_cache_disk_capacity_bytes", statistics.disk_capacity_bytes),
+        ("pennon_cache_disk_index_bytes", statistics.disk_index_bytes),
+    ] {
+        gauge!(name).set(value as f64);
+    }
+    for (name, value) in [
+        ("pennon_cache_memory_evictions_total", statistics.memory_eviction_count),
+        ("pennon_cache_disk_evictions_total", statistics.disk_eviction_count),
+        ("pennon_cache_disk_records_total", statistics.disk_record_count),
+        ("pennon_cache_disk_reads_total", statistics.disk_read_count),
+        ("pennon_cache_disk_written_bytes_total", statistics.disk_written_bytes),
+        ("pennon_cache_disk_errors_total", statistics.disk_error_count),
+        ("pennon_cache_disk_skipped_writes_total", statistics.disk_skipped_write_count),
+    ] {
+        counter!(name).absolute(value);
     }
 }
 

@@ -9,8 +9,7 @@ use pennon_core::{Permission, Result, TableId, ensure, error};
 use pennon_proto::{
     service::{
         CreateTableRequest, DescribeTableRequest, FetchRequest, PrefetchRequest, RoutingMap,
-        RoutingMapRequest, TableSelector, UploadRequest, UploadTarget, VersionSelector,
-        WriteRequest, method,
+        RoutingMapRequest, TableSelector, UploadRequest, UploadTarget, WriteRequest, method,
     },
     transport::{self, Body, Handler, Peer, ServerOptions, decode_message, encode_message},
 };
@@ -27,7 +26,7 @@ use crate::{
     rpc_threads::{RpcThreads, is_thread_overloaded},
     stock,
     tables::RowIndex,
-    upload::{Uploads, write_upload},
+    upload::{Uploads, describe_created_table, write_upload},
     write,
 };
 
@@ -200,7 +199,7 @@ impl RpcHandler {
                 let table_id = self
                     .run_detached(async move { write::create_table(&node, request).await })
                     .await?;
-                encode_message(&self.node.describe_table(table_id, VersionSelector::Latest).await?)
+                describe_created_table(&self.node, table_id).await
             }
             method::START_UPLOAD => self.run_upload(session, decode_message(&body)?).await,
             method::UPLOAD_CHUNK => session.uploads.receive_chunk(body).await,

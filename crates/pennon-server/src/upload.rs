@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use bytes::Bytes;
 use futures::stream;
 use parking_lot::Mutex;
-use pennon_core::{Result, ensure, error};
+use pennon_core::{Result, TableId, ensure, error};
 use pennon_proto::{
     service::{UploadTarget, VersionSelector, WriteOperation, WriteRequest},
     transport::{Body, encode_message},
@@ -116,7 +116,15 @@ pub async fn write_upload(
             let table_id =
                 write::create_table_from_stream(&node, request, &schema, reader.into_stream())
                     .await?;
-            encode_message(&node.describe_table(table_id, VersionSelector::Latest).await?)
+            describe_created_table(&node, table_id).await
         }
     }
+}
+
+/// The commit has landed, so a failure here must not tell the client that nothing changed.
+pub async fn describe_created_table(node: &Arc<Node>, table_id: TableId) -> Result<Body> {
+    let description = node.describe_table(table_id, VersionSelector::Latest).await;
+    encode_message(&description.map_err(|cause| {
+        error!(OutcomeUnknown, "the table was created, but cannot be described: {cause}")
+    })?)
 }

@@ -24,7 +24,9 @@ pub async fn get_manifest(node: &Arc<Node>, table_id: TableId, version: Version)
         let state = node.get_table_state(&table, version).await?;
         let delta = node.get_delta(table_id, version).await?;
         let namer = FileNamer::new(&node.config.cluster_secret, table_id);
-        node.background.run(async move { generate_manifest(&state, delta.as_deref(), &namer) }).await
+        node.background
+            .run(async move { generate_manifest(&state, delta.as_deref(), &namer) })
+            .await
     };
     load_cached_file(node, format!("manifest {table_id} {version}"), generate).await
 }

@@ -18,7 +18,7 @@ use axum::{
     extract::{OriginalUri, Request, State},
     http::{Method, StatusCode},
     middleware,
- response::{IntoResponse, Response},
+    response::{IntoResponse, Response},
     routing::{any, delete, get, post},
 };
 pub use body::{BodyBudget, BufferedBody, IpcBodyReader};
@@ -136,7 +136,8 @@ fn build_router() -> Router<Service> {
 
 /// The query string is left out, since it can hold a signature.
 async fn log_request(request: Request, next: middleware::Next) -> Response {
-    let (method, uri, started_at) = (request.method().clone(), request.uri().clone(), Instant::now());
+    let (method, uri, started_at) =
+        (request.method().clone(), request.uri().clone(), Instant::now());
     let response = next.run(request).await;
     let (status, duration) = (response.status().as_u16(), started_at.elapsed());
     tracing::debug!(%method, path = uri.path(), status, ?duration, "answered a request");

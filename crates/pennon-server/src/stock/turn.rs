@@ -90,8 +90,8 @@ impl Turn {
             () = sleep_until(started_at + request.max_duration) => "time_limit",
         };
         self.end();
- tracing::debug!(table_id = %request.table_id, end_reason, duration = ?started_at.elapsed(), "a turn ended");
- metrics::histogram!("pennon_stock_turn_seconds", "end" => end_reason)
+        tracing::debug!(table_id = %request.table_id, end_reason, duration = ?started_at.elapsed(), "a turn ended");
+        metrics::histogram!("pennon_stock_turn_seconds", "end" => end_reason)
             .record(started_at.elapsed());
         // If this fails, the primary ends the turn at its time limit.
         let release = PeerRequest::ReleaseTurn { turn_id: request.turn_id };
