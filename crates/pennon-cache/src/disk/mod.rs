@@ -19,7 +19,7 @@ use std::thread::JoinHandle;
 use pennon_core::{Result, error};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
-use self::device::{Device, PageBuffer};
+use self::device::{BufferPool, Device};
 use self::format::{PAGE_BYTES, RecordSpan, decode_records};
 use self::index::{Entry, Index, Location};
 use self::reader::{PageRead, Reader};
@@ -86,6 +86,7 @@ enum ReadPlan {
 pub(crate) struct DiskTier {
     shared: Arc<Shared>,
     reader: Reader,
+    buffers: BufferPool,
     /// The permits bound this queue.
     commands: mpsc::Sender<Command>,
     /// One permit for each page in the write queue. Inserts that cannot wait have their own, so
@@ -130,6 +131,7 @@ impl DiskTier {
             ((config.memory_bytes / 48).clamp(1 << 20, 128 << 20) / PAGE_BYTES as u64) as u32;
         Ok(Some(Arc::new(Self {
             reader: Reader::new(shared.device.clone(), config.use_io_uring),
+            buffers: BufferPool::default(),
             shared,
             commands,
             waiting_permits: Arc::new(Semaphore::new(permit_count as usize)),
@@ -211,7 +213,7 @@ impl DiskTier {
                 match self.plan_read(&runs[position], is_hit) {
                     Some(ReadPlan::Queued(extent)) => results[position] = Some(extent),
                     Some(ReadPlan::Stored { first_page, nonce, span }) => {
-                        let buffer = PageBuffer::new(span.pages.len());
+                        let buffer = self.buffers.take_buffer(span.pages.len());
                         reads.push(PageRead {
                             first_page: first_page + u64::from(span.pages.start),
                             buffer,
@@ -239,6 +241,7 @@ impl DiskTier {
                     .is_complete
                     .then(|| decode_records(&read.buffer, key, nonce, &span))
                     .flatten();
+                self.buffers.return_buffer(read.buffer);
                 if results[position].is_some() {
                     continue;
                 }
@@ -277,10 +280,11 @@ impl DiskTier {
         })?
     }
 
-    /// The memory of the index, and of the write queue when it is full.
+    /// The memory of the index, and of the write queue and the buffer pool when they are full.
     pub fn get_memory_bytes(&self) -> u64 {
         self.shared.index.get_size_bytes()
-            + ((2 * self.permit_count as usize + BATCH_PAGE_COUNT) * PAGE_BYTES) as u64
+            + ((2 * self.permit_count as usize + BATCH_PAGE_COUNT) * PAGE_BYTES
+                + BufferPool::MAX_BYTES) as u64
     }
 
     pub fn get_statistics(&self) -> CacheStatistics {

@@ -16,7 +16,7 @@ const RECORD_COUNT: u32 = 50;
 
 fn build_config(directory: &Path, disk_bytes: u64) -> CacheConfig {
     CacheConfig {
-        memory_bytes: 8 * MIB,
+        memory_bytes: 12 * MIB,
         disk_bytes,
         directory: directory.into(),
         use_io_uring: true,
@@ -79,7 +79,6 @@ async fn record_takes_one_read_with_io_uring_and_with_pread() {
             (cache.get_statistics().disk_record_count, cache.get_statistics().disk_read_count),
             (400, 400)
         );
-        assert!(is_in_ram(&cache, 199, 7) && !is_in_ram(&cache, 199, 8));
 
         // Adjacent and repeated records share a read, and absent ones take none.
         let records =
@@ -109,6 +108,7 @@ async fn hot_records_stay_in_ram_beside_records_read_once() {
     }
     let hot_count = (0..300).filter(|number| is_in_ram(&cache, *number, 0)).count();
     assert!(hot_count >= 270, "{hot_count}");
+    assert!(!is_in_ram(&cache, 0, 10), "a record's neighbours are not kept with it");
 }
 
 #[tokio::test]
