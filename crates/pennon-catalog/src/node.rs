@@ -46,6 +46,7 @@ pub struct Environment {
 pub(crate) struct Context {
     pub config: CatalogConfig,
     pub clock: Clock,
+    file_system: Arc<dyn FileSystem>,
     pub store: Arc<Store>,
     pub archive: ArchiveReader,
     pub replica: Arc<Replica>,
@@ -67,6 +68,16 @@ impl Context {
 
     pub fn new_transaction_id(&self) -> TransactionId {
         TransactionId::new(self.get_unix_time_ms(), rand::random())
+    }
+
+    /// Runs work that is proportional to the number of tables where it delays no request.
+    pub async fn run_blocking<T: Send + 'static>(
+        &self,
+        task: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T> {
+        let (sender, receiver) = tokio::sync::oneshot::channel();
+        self.file_system.run_blocking(Box::new(move || drop(sender.send(task())))).await;
+        receiver.await.map_err(|_| error!(Unavailable, "a blocking task did not finish"))
     }
 
     async fn follow_leadership(self: Arc<Self>) {
@@ -103,7 +114,9 @@ impl Context {
             metrics::gauge!("pennon_ready").set(u8::from(has_leader && self.raft.is_admitted()));
             metrics::gauge!("pennon_catalog_is_leader").set(u8::from(self.leader.load().is_some()));
             if round_number == 0 {
-                self.record_backlog_metrics();
+                let context = self.clone();
+                // Only a shutdown cancels it.
+                let _ = self.run_blocking(move || context.record_backlog_metrics()).await;
             }
             sleep(HOUSEKEEPING_INTERVAL).await;
         }
@@ -187,12 +200,14 @@ impl CatalogNode {
         let Environment { clock, file_system, network, store, raft_config } = environment;
         let replica = Arc::new(Replica::default());
         let raft =
-            RaftNode::start(raft_config, Machine(replica.clone()), file_system, network).await?;
+            RaftNode::start(raft_config, Machine(replica.clone()), file_system.clone(), network)
+                .await?;
         let archive = ArchiveReader::new(store.clone());
         let (leader, committed_time_ms) = Default::default();
         let context = Arc::new(Context {
             config,
             clock,
+            file_system,
             store,
             archive,
             replica,

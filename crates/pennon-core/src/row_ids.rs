@@ -1,25 +1,83 @@
-//! The row ids of a fragment, run-length encoded.
+//! The row ids of a fragment, run-length encoded. Upserts of scattered rows leave most rows of a
+//! compacted fragment in a run of their own, so a run takes four bytes.
 
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 
 use crate::RowId;
 
+/// The start of a run of consecutive row ids, relative to its block. It ends where the next starts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct RunStart {
+    row_id: u16,
+    offset: u16,
+}
+
+/// The first of some runs whose starts are close enough to be relative to it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct RowIdRun {
-    first_row_id: u64,
-    first_offset: u32,
-    row_count: u32,
+struct Block {
+    row_id: u64,
+    offset: u32,
+    run_index: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Runs {
+    blocks: Vec<Block>,
+    starts: Vec<RunStart>,
 }
 
 /// The row ids of a fragment's rows in offset order, deleted rows included.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RowIdSequence {
-    runs: SmallVec<[RowIdRun; 1]>,
+    /// `None` for at most one run, so the fragment of an append allocates nothing.
+    runs: Option<Box<Runs>>,
+    /// The row id after the last row's.
+    end_row_id: u64,
+    row_count: u32,
     /// Whether some row id is smaller than the one before it.
     is_unsorted: bool,
+}
+
+impl Runs {
+    fn push_start(&mut self, row_id: u64, offset: u32) {
+        let relative_start = self.blocks.last().and_then(|block| {
+            let row_id = row_id.checked_sub(block.row_id)?.try_into().ok()?;
+            Some(RunStart { row_id, offset: (offset - block.offset).try_into().ok()? })
+        });
+        if relative_start.is_none() {
+            self.blocks.push(Block { row_id, offset, run_index: self.starts.len() as u32 });
+        }
+        self.starts.push(relative_start.unwrap_or_default());
+    }
+
+    /// The block and run indexes of the last run for whose first row id and offset `is_reached`
+    /// holds. It must hold for a prefix of the runs.
+    fn find_run(&self, is_reached: impl Fn(u64, u32) -> bool) -> Option<(usize, usize)> {
+        let block_count =
+            self.blocks.partition_point(|block| is_reached(block.row_id, block.offset));
+        let block = self.blocks[..block_count].last()?;
+        let end_index =
+            self.blocks.get(block_count).map_or(self.starts.len(), |next| next.run_index as usize);
+        let run_count =
+            self.starts.get(block.run_index as usize..end_index)?.partition_point(|start| {
+                is_reached(
+                    block.row_id + u64::from(start.row_id),
+                    block.offset + u32::from(start.offset),
+                )
+            });
+        Some((block_count - 1, block.run_index as usize + run_count.checked_sub(1)?))
+    }
+
+    fn starts_next_block(&self, block_index: usize, run_index: usize) -> bool {
+        self.blocks.get(block_index + 1).is_some_and(|next| next.run_index as usize == run_index)
+    }
+
+    fn get_start(&self, block_index: usize, run_index: usize) -> Option<(u64, u32)> {
+        let (block, start) = (self.blocks.get(block_index)?, self.starts.get(run_index)?);
+        Some((block.row_id + u64::from(start.row_id), block.offset + u32::from(start.offset)))
+    }
 }
 
 impl RowIdSequence {
@@ -33,17 +91,17 @@ impl RowIdSequence {
         if row_ids.is_empty() {
             return;
         }
-        let row_count = (row_ids.end - row_ids.start) as u32;
-        let first_offset = self.get_row_count();
-        if let Some(last_run) = self.runs.last_mut() {
-            let next_row_id = last_run.first_row_id + u64::from(last_run.row_count);
-            if next_row_id == row_ids.start {
-                last_run.row_count += row_count;
-                return;
-            }
-            self.is_unsorted |= row_ids.start < next_row_id;
+        if self.row_count > 0 && row_ids.start != self.end_row_id {
+            self.is_unsorted |= row_ids.start < self.end_row_id;
+            let runs = self.runs.get_or_insert_with(|| {
+                let row_id = self.end_row_id - u64::from(self.row_count);
+                let blocks = vec![Block { row_id, offset: 0, run_index: 0 }];
+                Box::new(Runs { blocks, starts: vec![RunStart::default()] })
+            });
+            runs.push_start(row_ids.start, self.row_count);
         }
-        self.runs.push(RowIdRun { first_row_id: row_ids.start, first_offset, row_count });
+        self.row_count += (row_ids.end - row_ids.start) as u32;
+        self.end_row_id = row_ids.end;
     }
 
     pub fn push(&mut self, row_id: RowId) {
@@ -51,34 +109,66 @@ impl RowIdSequence {
     }
 
     pub fn get_row_count(&self) -> u32 {
-        self.runs.last().map_or(0, |run| run.first_offset + run.row_count)
+        self.row_count
     }
 
     pub fn get_row_id(&self, offset: u32) -> Option<RowId> {
-        let index = self.runs.partition_point(|run| run.first_offset + run.row_count <= offset);
-        let run = self.runs.get(index)?;
-        Some(RowId(run.first_row_id + u64::from(offset - run.first_offset)))
+        let (first_row_id, offsets) = self.find_run(|_, first_offset| first_offset <= offset)?;
+        offsets.contains(&offset).then(|| RowId(first_row_id + u64::from(offset - offsets.start)))
     }
 
     /// Takes logarithmic time in a sorted sequence, which compaction produces, else linear time.
     pub fn find_offset(&self, RowId(row_id): RowId) -> Option<u32> {
-        let find_in_run = |run: &RowIdRun| {
-            let distance = row_id.checked_sub(run.first_row_id)?;
-            (distance < u64::from(run.row_count)).then(|| run.first_offset + distance as u32)
+        let find_in_run = |(first_row_id, offsets): (u64, Range<u32>)| {
+            let distance = row_id.checked_sub(first_row_id)?;
+            (distance < offsets.len() as u64).then(|| offsets.start + distance as u32)
         };
         if self.is_unsorted {
-            return self.runs.iter().find_map(find_in_run);
+            return self.iter_runs().find_map(find_in_run);
         }
-        let index = self.runs.partition_point(|run| run.first_row_id <= row_id);
-        find_in_run(&self.runs[index.checked_sub(1)?])
+        find_in_run(self.find_run(|first_row_id, _| first_row_id <= row_id)?)
     }
 
     pub fn iter_ranges(&self) -> impl ExactSizeIterator<Item = Range<u64>> + Clone {
-        self.runs.iter().map(|run| run.first_row_id..run.first_row_id + u64::from(run.row_count))
+        self.iter_runs()
+            .map(|(first_row_id, offsets)| first_row_id..first_row_id + offsets.len() as u64)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = RowId> + Clone {
         self.iter_ranges().flatten().map(RowId)
+    }
+
+    fn find_run(&self, is_reached: impl Fn(u64, u32) -> bool) -> Option<(u64, Range<u32>)> {
+        let (block_index, run_index) =
+            self.runs.as_ref().map_or(Some((0, 0)), |runs| runs.find_run(is_reached))?;
+        Some(self.get_run(block_index, run_index))
+    }
+
+    fn iter_runs(&self) -> impl ExactSizeIterator<Item = (u64, Range<u32>)> + Clone {
+        let run_count =
+            self.runs.as_ref().map_or(usize::from(self.row_count > 0), |runs| runs.starts.len());
+        let mut block_index = 0;
+        (0..run_count).map(move |run_index| {
+            let is_first = self
+                .runs
+                .as_ref()
+                .is_some_and(|runs| runs.starts_next_block(block_index, run_index));
+            block_index += usize::from(is_first);
+            self.get_run(block_index, run_index)
+        })
+    }
+
+    /// The first row id and the offsets of a run.
+    fn get_run(&self, block_index: usize, run_index: usize) -> (u64, Range<u32>) {
+        let Some(runs) = &self.runs else {
+            return (self.end_row_id.wrapping_sub(self.row_count.into()), 0..self.row_count);
+        };
+        let (first_row_id, first_offset) =
+            runs.get_start(block_index, run_index).unwrap_or_default();
+        let next_block_index =
+            block_index + usize::from(runs.starts_next_block(block_index, run_index + 1));
+        let next_start = runs.get_start(next_block_index, run_index + 1);
+        (first_row_id, first_offset..next_start.map_or(self.row_count, |(_, offset)| offset))
     }
 }
 
@@ -86,7 +176,48 @@ impl FromIterator<RowId> for RowIdSequence {
     fn from_iter<I: IntoIterator<Item = RowId>>(row_ids: I) -> Self {
         let mut sequence = Self::default();
         row_ids.into_iter().for_each(|row_id| sequence.push(row_id));
-        sequence.runs.shrink_to_fit();
+        if let Some(runs) = &mut sequence.runs {
+            runs.starts.shrink_to_fit();
+        }
         sequence
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        /// Gaps and lengths on both sides of 2^16 start new blocks.
+        #[test]
+        fn sequence_agrees_with_a_list_of_row_ids(
+            runs in prop::collection::vec(
+                (prop_oneof![0..4u64, 65_530..65_540u64], prop_oneof![30 => 0..4u64, 1 => 65_530..65_540u64]),
+                0..40
+            ),
+            rotation in prop_oneof![Just(0), 0..40usize],
+        ) {
+            let mut next_row_id = 0;
+            let build_range = |&(gap, length): &(u64, u64)| {
+                next_row_id += gap + length;
+                next_row_id - length..next_row_id
+            };
+            let mut ranges: Vec<_> = runs.iter().map(build_range).collect();
+            ranges.rotate_left(rotation.min(runs.len()));
+            let mut sequence = RowIdSequence::default();
+            ranges.iter().for_each(|range| sequence.push_range(range.clone()));
+            let expected: Vec<_> = ranges.iter().cloned().flatten().map(RowId).collect();
+
+            prop_assert!(sequence.iter().eq(expected.iter().copied()));
+            prop_assert_eq!(sequence.get_row_id(expected.len() as u32), None);
+            let edges = ranges.iter().flat_map(|range| [range.start.saturating_sub(1), range.start, range.end.saturating_sub(1), range.end]);
+            for row_id in edges.map(RowId) {
+                let offset = expected.iter().position(|id| *id == row_id).map(|offset| offset as u32);
+                prop_assert_eq!(sequence.find_offset(row_id), offset);
+                prop_assert!(offset.is_none_or(|offset| sequence.get_row_id(offset) == Some(row_id)));
+            }
+        }
     }
 }

@@ -12,7 +12,7 @@ use tempfile::TempDir;
 use tokio::process::{Child, Command};
 
 const CLUSTER_SECRET: &str = "benchmark cluster secret";
-const VOTER_THREAD_COUNT: &str = "4";
+const VOTER_THREAD_COUNT: &str = "8";
 const CLOCK_TICKS_PER_S: f64 = 100.0;
 
 pub struct Voters {

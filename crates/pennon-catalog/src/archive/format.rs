@@ -7,7 +7,7 @@ use pennon_core::{ClusterMetadata, Result, TableId, ensure, error};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{ArchiveUpdate, TableArchive};
+use super::{ArchiveUpdate, TableArchive, TableUpdate};
 use crate::state::Retention;
 
 pub(crate) const ARCHIVE_PREFIX: &str = "_pennon/archive/";
@@ -27,7 +27,8 @@ pub(crate) struct BlockAddress {
 #[derive(Serialize, Deserialize)]
 pub(super) struct Trailer {
     pub update: ArchiveUpdate,
-    /// Every table's archive before `update`.
+    pub tables: Vec<TableUpdate>,
+    /// Every table's archive before the updates in `tables`.
     pub directory: Option<OrdMap<TableId, TableArchive>>,
     /// Present with a directory, and when it has changed.
     pub metadata: Option<(ClusterMetadata, OrdMap<TableId, Retention>)>,

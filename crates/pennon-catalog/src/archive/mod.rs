@@ -88,7 +88,9 @@ impl TableArchive {
     }
 
     pub fn apply_update(&mut self, update: &TableUpdate) {
-        self.closed_spans = self.closed_spans.skip(update.expired_span_count);
+        for _ in 0..update.expired_span_count {
+            self.closed_spans.pop_front();
+        }
         self.closed_spans.extend(update.closed_span);
         if let Some(span) = &update.new_span {
             self.open_span = Some(Arc::new(span.clone()));
@@ -130,13 +132,12 @@ pub(crate) struct ArchiveHead {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct ArchiveUpdate {
-    pub previous_object_id: Option<u64>,
+    previous_object_id: Option<u64>,
     /// `None` if there was nothing to write.
     object_id: Option<u64>,
     has_directory: bool,
     metadata_version: u64,
     clock_ms: u64,
-    pub tables: Vec<TableUpdate>,
 }
 
 impl ArchiveHead {
@@ -145,11 +146,11 @@ impl ArchiveHead {
         self.clock_ms = self.clock_ms.max(update.clock_ms);
         let Some(object_id) = update.object_id else { return };
         self.last_object_id = Some(object_id);
+        self.needs_directory = false;
         self.object_count_since_directory += 1;
         if update.has_directory {
             self.directory_object_id = object_id;
             self.object_count_since_directory = 0;
-            self.needs_directory = false;
         }
     }
 }

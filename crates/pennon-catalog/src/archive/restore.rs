@@ -112,7 +112,7 @@ async fn load_catalog(store: &Store, created_at_ms: u64) -> Result<ArchivedCatal
         if let Some((metadata, retentions)) = trailer.metadata {
             (catalog.metadata, catalog.retentions) = (metadata, retentions);
         }
-        for update in &trailer.update.tables {
+        for update in &trailer.tables {
             catalog.tables.entry(update.table_id).or_default().apply_update(update);
         }
     }

@@ -3,8 +3,10 @@
 //! It holds only committed state, under a key that a committed entry reserved. An object from a
 //! leader that was deposed meanwhile is therefore correct, though no state refers to it.
 
+use std::sync::Arc;
+
 use imbl::OrdMap;
-use pennon_core::{Result, TableId, Version, error};
+use pennon_core::{Result, Version, error};
 use pennon_store::{Priority, Upload};
 use serde::Serialize;
 
@@ -26,6 +28,8 @@ const SEGMENT_COST_BYTES: u64 = 4 << 10;
 /// an idle table does not keep old objects.
 const MAX_SPAN_INTERVAL_COUNT: u64 = 360;
 const DIRECTORY_INTERVAL_OBJECT_COUNT: u32 = 64;
+const MAX_RECORD_TABLE_COUNT: usize = 128;
+const YIELD_INTERVAL_BYTES: u64 = 64 << 10;
 
 /// Archives everything that is committed. The caller holds the leader's archive lock.
 pub(crate) async fn archive_state(leader: &Leader) -> Result<()> {
@@ -52,7 +56,7 @@ pub(crate) async fn archive_state(leader: &Leader) -> Result<()> {
         state = context.replica.clone_state();
     }
     let head = state.archive;
-    let mut update = ArchiveUpdate {
+    let update = ArchiveUpdate {
         previous_object_id: head.last_object_id,
         object_id: writer.as_ref().map(|writer| writer.object_id),
         has_directory: head.last_object_id.is_none()
@@ -60,29 +64,44 @@ pub(crate) async fn archive_state(leader: &Leader) -> Result<()> {
             || head.object_count_since_directory >= DIRECTORY_INTERVAL_OBJECT_COUNT,
         metadata_version: state.metadata_version,
         clock_ms: state.floors.clock_ms,
-        tables: Vec::new(),
     };
     if let Some(mut writer) = writer {
-        for (table_id, table) in &state.tables {
-            let plan = TablePlan::new(&state, table, max_span_age_ms);
-            if plan.has_work() {
-                update
-                    .tables
-                    .push(plan.write_blocks(*table_id, &context.archive, &mut writer).await?);
+        // A commit copies a table that is shared with this task, so each is released once written.
+        let trailer_update = update.clone();
+        let plan_object = move || {
+            let plans =
+                state.tables.values().map(|table| TablePlan::new(&state, table, max_span_age_ms));
+            (
+                plans.filter(TablePlan::has_work).collect::<Vec<_>>(),
+                build_trailer(&state, trailer_update),
+            )
+        };
+        let (plans, mut trailer) = context.run_blocking(plan_object).await?;
+        let mut yielded_at_bytes = 0;
+        for plan in plans {
+            trailer.tables.push(plan.write_blocks(&context.archive, &mut writer).await?);
+            if writer.size_bytes - yielded_at_bytes >= YIELD_INTERVAL_BYTES {
+                yielded_at_bytes = writer.size_bytes;
                 tokio::task::yield_now().await;
             }
         }
-        let trailer_address = writer.write_block(&build_trailer(&state, &update)).await?;
-        writer.upload.write(trailer_address.offset.to_le_bytes().to_vec().into()).await?;
+        let (trailer_block, tables) =
+            context.run_blocking(move || (encode_block(&trailer), trailer.tables)).await?;
+        let trailer_offset = writer.size_bytes;
+        writer.upload.write(trailer_block).await?;
+        writer.upload.write(trailer_offset.to_le_bytes().to_vec().into()).await?;
         leader.confirm_leadership().await?;
         let size_bytes = writer.upload.finish().await?;
         metrics::counter!("pennon_archive_objects_total").increment(1);
         metrics::counter!("pennon_archive_bytes_total").increment(size_bytes);
+        for updates in tables.chunks(MAX_RECORD_TABLE_COUNT) {
+            leader.sequencer.submit_record(Record::ArchiveTables(updates.to_vec())).await?;
+        }
     }
-    leader.sequencer.submit_record(Record::Archive(Box::new(update))).await.map(drop)
+    leader.sequencer.submit_record(Record::Archive(update)).await.map(drop)
 }
 
-fn build_trailer(state: &CatalogState, update: &ArchiveUpdate) -> Trailer {
+fn build_trailer(state: &CatalogState, update: ArchiveUpdate) -> Trailer {
     let directory =
         || state.tables.iter().map(|(id, table)| (*id, table.archive.clone())).collect();
     let metadata = || {
@@ -95,9 +114,10 @@ fn build_trailer(state: &CatalogState, update: &ArchiveUpdate) -> Trailer {
     let has_metadata =
         update.has_directory || state.metadata_version != state.archive.metadata_version;
     Trailer {
-        update: update.clone(),
         directory: update.has_directory.then(directory),
         metadata: has_metadata.then(metadata),
+        update,
+        tables: Vec::new(),
     }
 }
 
@@ -119,14 +139,14 @@ impl ObjectWriter {
 }
 
 /// What the next object must hold for one table.
-struct TablePlan<'a> {
-    table: &'a TableRecord,
+struct TablePlan {
+    table: Arc<TableRecord>,
     expired_span_count: usize,
     is_span_too_old: bool,
 }
 
-impl<'a> TablePlan<'a> {
-    fn new(state: &CatalogState, table: &'a TableRecord, max_span_age_ms: u64) -> Self {
+impl TablePlan {
+    fn new(state: &CatalogState, table: &Arc<TableRecord>, max_span_age_ms: u64) -> Self {
         let horizon_ms = state.get_cleanup_horizon_ms(table);
         let closed_spans = table.archive.closed_spans.iter();
         let max_age_ms = max_span_age_ms.max(table.retention.get_duration_ms().saturating_mul(2));
@@ -135,7 +155,7 @@ impl<'a> TablePlan<'a> {
             span.checkpoint.object_id.saturating_add(max_age_ms) < state.floors.clock_ms
         };
         Self {
-            table,
+            table: table.clone(),
             expired_span_count: closed_spans
                 .take_while(|span| span.last_timestamp_ms < horizon_ms)
                 .count(),
@@ -156,12 +176,11 @@ impl<'a> TablePlan<'a> {
 
     async fn write_blocks(
         &self,
-        table_id: TableId,
         reader: &ArchiveReader,
         writer: &mut ObjectWriter,
     ) -> Result<TableUpdate> {
         let mut update = TableUpdate {
-            table_id,
+            table_id: self.table.history.get_head().table_id,
             expired_span_count: self.expired_span_count,
             ..TableUpdate::default()
         };
@@ -230,7 +249,7 @@ impl<'a> TablePlan<'a> {
                 last_timestamp_ms: head.timestamp_ms,
             });
         }
-        let delta = reader.load_delta(self.table, head.version).await?;
+        let delta = reader.load_delta(&self.table, head.version).await?;
         let checkpoint = writer.write_block(&Checkpoint { state: head.clone(), delta }).await?;
         update.new_span =
             Some(Span { checkpoint, first_version: head.version, segments: Vec::new() });
@@ -254,7 +273,7 @@ impl<'a> TablePlan<'a> {
                 None if version < end_version
                     || self.table.unarchived_excerpts.contains_key(&version) =>
                 {
-                    writer.write_block(&reader.load_checkpoint(self.table, version).await?).await?
+                    writer.write_block(&reader.load_checkpoint(&self.table, version).await?).await?
                 }
                 None => continue,
             };

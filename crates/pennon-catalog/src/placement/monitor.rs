@@ -75,7 +75,7 @@ impl NodeMonitor {
     pub async fn run(leader: Arc<Leader>) {
         let started_at = Instant::now();
         let mut controller = Controller {
-            leader: &leader,
+            leader: leader.clone(),
             started_at,
             listening_since: started_at + ELECTION_GRACE,
             planned_at: started_at,
@@ -89,7 +89,13 @@ impl NodeMonitor {
             if slept_at.elapsed() > MAX_CHECK_GAP {
                 controller.listening_since = Instant::now();
             }
-            if let Some(record) = controller.build_record()
+            let step = leader.context.run_blocking(move || (controller.build_record(), controller));
+            let record;
+            (record, controller) = match step.await {
+                Ok(result) => result,
+                Err(error) => panic!("cannot plan the placement: {error}"),
+            };
+            if let Some(record) = record
                 && let Err(error) = leader.sequencer.submit_record(record).await
             {
                 tracing::debug!(%error, "cannot commit a placement change");
@@ -98,8 +104,8 @@ impl NodeMonitor {
     }
 }
 
-struct Controller<'a> {
-    leader: &'a Leader,
+struct Controller {
+    leader: Arc<Leader>,
     started_at: Instant,
     /// Silence before this time does not count against a node.
     listening_since: Instant,
@@ -109,9 +115,9 @@ struct Controller<'a> {
     departures: Departures,
 }
 
-impl Controller<'_> {
+impl Controller {
     fn build_record(&mut self) -> Option<Record> {
-        let context = &self.leader.context;
+        let context = self.leader.context.clone();
         let node_timeout = Duration::from_millis(context.config.node_timeout_ms);
         let (mut metadata, known_incarnations) = {
             let state = context.replica.state.lock();

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use imbl::OrdMap;
 use pennon_core::{
     ClusterMetadata, CommitResult, Delta, Error, NodeId, Result, TableId, TableInfo, TransactionId,
-    ensure, error,
+    error,
 };
 use pennon_proto::catalog::{Backlog, Command, CommandResult, FeedEvent, MetadataChange};
 use serde::{Deserialize, Serialize};
@@ -26,7 +26,7 @@ pub(crate) use self::{
     registration::TableImport,
     table::{Pin, Retention, TableRecord},
 };
-use crate::archive::{ArchiveHead, ArchiveUpdate};
+use crate::archive::{ArchiveHead, ArchiveUpdate, TableUpdate};
 
 /// Leaves room for a million table ids for each second between the creation of two clusters.
 const ID_BITS_PER_SECOND: u32 = 20;
@@ -55,7 +55,10 @@ pub(crate) enum Record {
     },
     /// Allocates the id of an archive object, so that no two leaders write the same key.
     ReserveArchiveObject,
-    Archive(Box<ArchiveUpdate>),
+    /// A part of an archive object's updates. One record for all would delay commits.
+    ArchiveTables(Vec<TableUpdate>),
+    /// Follows the last part.
+    Archive(ArchiveUpdate),
     /// Marks the due garbage of a table for deletion. `spilled_entries` start at `first_index`.
     ReleaseGarbage {
         table_id: TableId,
@@ -165,7 +168,8 @@ impl CatalogState {
                 self.archive.reserved_object_id = object_id;
                 return Ok(Output::ArchiveObjectId(object_id));
             }
-            Record::Archive(update) => self.apply_archive_update(update)?,
+            Record::ArchiveTables(updates) => self.apply_table_updates(updates),
+            Record::Archive(update) => self.archive.apply_update(update),
             Record::ReleaseGarbage { table_id, first_index, spilled_entries } => {
                 let horizon_ms = self.get_cleanup_horizon_ms(self.get_table(*table_id)?);
                 let table = self.get_table_mut(*table_id)?;
@@ -351,25 +355,16 @@ impl CatalogState {
         self.change_metadata(change);
     }
 
-    fn apply_archive_update(&mut self, update: &ArchiveUpdate) -> Result<()> {
-        ensure!(
-            update.previous_object_id == self.archive.last_object_id,
-            Unavailable,
-            "the archive update does not follow archive object {:?}",
-            self.archive.last_object_id
-        );
-        self.archive.apply_update(update);
-        for table_update in &update.tables {
-            if let Ok(table) = self.get_table_mut(table_update.table_id) {
-                table.archive.apply_update(table_update);
+    fn apply_table_updates(&mut self, updates: &[TableUpdate]) {
+        // If the leader fails before the last part, the next object must list every table.
+        self.archive.needs_directory = true;
+        for update in updates {
+            if let Ok(table) = self.get_table_mut(update.table_id) {
+                table.archive.apply_update(update);
                 table.unarchived_excerpts.clear();
-                table_update
-                    .garbage_batches
-                    .iter()
-                    .for_each(|batch| table.garbage.add_batch(batch));
+                update.garbage_batches.iter().for_each(|batch| table.garbage.add_batch(batch));
             }
         }
-        Ok(())
     }
 }
 
