@@ -10,7 +10,11 @@ from bucket import PlainTable, find_plain_table, scan_with_lineage
 from cluster import ApiError, Cluster, RemoteTable, start_cluster, wait_until
 from rows import KEYED_SCHEMA, make_rows, scan_keys, sort_rows
 
-EXPORT_OFTEN = ["--cache-set", "export_interval_s=1", "--cache-set", "export_requests_per_s=1000"]
+EXPORT_OFTEN = [
+    "--cache-set=export_interval_s=1",
+    "--cache-set=export_requests_per_s=1000",
+    "--catalog-set=archive_interval_ms=500",
+]
 
 
 @pytest.fixture

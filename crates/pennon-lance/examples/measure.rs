@@ -7,11 +7,14 @@ mod fixture;
 
 use std::{
     hint::black_box,
+    ops::Range,
+    sync::{Arc, atomic::Ordering},
     time::{Duration, Instant},
 };
 
 use arrow::datatypes::Schema;
-use fixture::{build_rows, write_fragment};
+use bytes::Bytes;
+use fixture::{MemoryFile, build_rows, write_fragment};
 use nix::{
     sys::resource::{UsageWho, getrusage},
     sys::time::TimeValLike,
@@ -43,6 +46,23 @@ async fn measure<T>(name: &str, mut operation: impl AsyncFnMut(u64) -> T) {
     let wall_us = start.elapsed().as_secs_f64() * 1e6 / call_count as f64;
     let cpu_us = (get_cpu_time_us() - start_cpu_us) / call_count as f64;
     println!("{name:<52} {cpu_us:>10.1} µs CPU {wall_us:>10.1} µs wall");
+}
+
+/// Answers each read after a delay, so that the elapsed time counts sequential round trips.
+struct SlowFile(Arc<MemoryFile>);
+
+const ROUND_TRIP: Duration = Duration::from_millis(50);
+
+#[async_trait::async_trait]
+impl FileSource for SlowFile {
+    fn get_table_id(&self) -> TableId {
+        self.0.get_table_id()
+    }
+
+    async fn read_range(&self, file: &DataFile, range: Range<u64>) -> Result<Bytes> {
+        tokio::time::sleep(ROUND_TRIP).await;
+        self.0.read_range(file, range).await
+    }
 }
 
 fn draw_offsets(seed: u64) -> [u32; 10] {
@@ -86,6 +106,15 @@ async fn main() {
 
     let schema = build_schema("none");
     let (fragment, source) = write_fragment(&schema, &rows).await;
+    for (name, offsets) in [("first", 1000..1240), ("later", 60_000..60_240)] {
+        let (start, slow_source) = (Instant::now(), Arc::new(SlowFile(source.clone())));
+        read_fragment(&schema, &fragment, offsets, None, slow_source).await.unwrap();
+        let round_trip_count = start.elapsed().div_duration_f64(ROUND_TRIP).floor();
+        let read_count = source.read_count.swap(0, Ordering::Relaxed);
+        println!(
+            "{name} 1 MiB extent of a file: {read_count} reads in {round_trip_count} round trips"
+        );
+    }
     measure("Lance reader: 10 random rows to Arrow", async |seed| {
         let offsets = draw_offsets(seed);
         take_fragment_rows(&schema, &fragment, &offsets, None, source.clone()).await.unwrap()

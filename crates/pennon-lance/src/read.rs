@@ -95,10 +95,10 @@ async fn read_with<F: Future<Output = lance_core::Result<Vec<RecordBatch>>>>(
         .or_internal("a data file does not match the table's schema")
 }
 
-/// The lite scheduler polls reads on the caller's task, which saves a task for each read.
+/// Not Lance's lite scheduler, which sends the reads of the columns one after another.
 async fn build_scheduler(fragment: &FileFragment) -> lance_core::Result<Arc<ScanScheduler>> {
     let store = fragment.table().object_store(None).await?;
-    let config = SchedulerConfig::max_bandwidth(&store).with_lite_scheduler();
+    let config = SchedulerConfig::max_bandwidth(&store);
     Ok(ScanScheduler::new(store, config))
 }
 

@@ -1,17 +1,23 @@
 //! Definitions and data files.
 
-use std::sync::{Arc, atomic::Ordering};
+use std::{
+    ops::Range,
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
 
 use arrow::{
     array::{ArrayRef, AsArray, RecordBatch, StringArray, UInt32Array},
     compute::take_record_batch,
     datatypes::{DataType, Field, Schema},
 };
+use bytes::Bytes;
 use lance_table::format::pb;
-use pennon_core::{ErrorKind, error};
+use pennon_core::{DataFile, ErrorKind, TableId, error};
 use pennon_lance::*;
 use proptest::prelude::*;
 use prost::Message;
+use tokio::sync::Barrier;
 
 use crate::{
     arbitrary::generate_batch,
@@ -69,6 +75,35 @@ async fn small_file_takes_one_read() {
     let (fragment, source) = write_fragment(&schema, &rows).await;
     assert_eq!(read_fragment(&schema, &fragment, 0..40, None, source.clone()).await.unwrap(), rows);
     assert_eq!(source.read_count.load(Ordering::Relaxed), 1);
+}
+
+/// Answers no read until as many are in flight as the barrier counts.
+struct BarrierFile(Arc<MemoryFile>, Barrier);
+
+#[async_trait::async_trait]
+impl FileSource for BarrierFile {
+    fn get_table_id(&self) -> TableId {
+        self.0.get_table_id()
+    }
+
+    async fn read_range(&self, file: &DataFile, range: Range<u64>) -> pennon_core::Result<Bytes> {
+        self.1.wait().await;
+        self.0.read_range(file, range).await
+    }
+}
+
+#[tokio::test]
+async fn columns_are_read_concurrently_once_the_metadata_is_cached() {
+    let rows = build_rows(0..2000);
+    let schema = build_schema(&rows.schema());
+    let (fragment, source) = write_fragment(&schema, &rows).await;
+    read_fragment(&schema, &fragment, 0..10, None, source.clone()).await.unwrap();
+    let source = Arc::new(BarrierFile(source, Barrier::new(rows.num_columns())));
+    let read = read_fragment(&schema, &fragment, 1000..1200, None, source);
+    let batch = tokio::time::timeout(Duration::from_secs(60), read)
+        .await
+        .expect("the reads are sequential");
+    assert_eq!(batch.unwrap(), rows.slice(1000, 200));
 }
 
 #[tokio::test]
