@@ -118,6 +118,7 @@ pub struct FetchStatistics {
     pub scan_failure_count: u64,
     pub connection_count: u64,
     pub cpu_s: f64,
+    pub run_queue_s: f64,
     /// The width of the bounds on the coordinator's clock at the end.
     pub clock_uncertainty_s: f64,
     pub violations: Violations,
@@ -135,6 +136,7 @@ impl FetchStatistics {
         self.scan_failure_count += other.scan_failure_count;
         self.connection_count += other.connection_count;
         self.cpu_s += other.cpu_s;
+        self.run_queue_s += other.run_queue_s;
         self.clock_uncertainty_s = self.clock_uncertainty_s.max(other.clock_uncertainty_s);
         self.violations.merge_from(other.violations);
     }

@@ -57,6 +57,8 @@ pub struct TableModel {
     pub oldest_version: Version,
     /// The writes of each id after loading, by version.
     writes: Vec<SmallVec<[RowWrite; 2]>>,
+    /// One bit for each id with a write. Unlike `writes`, it fits the processor's cache.
+    written_bits: Vec<u64>,
     /// Ids that a commit with an unknown outcome may have written.
     uncertain_ids: HashSet<u64>,
     /// The times at which the highest acknowledged version rose above `oldest_version`.
@@ -79,6 +81,7 @@ impl TableModel {
                 initial_row_count,
                 oldest_version: loaded_version,
                 writes,
+                written_bits: Vec::new(),
                 uncertain_ids: HashSet::default(),
                 acknowledgements: VecDeque::new(),
                 recent_ids: VecDeque::new(),
@@ -108,6 +111,8 @@ impl TableModel {
             if id as usize >= self.writes.len() {
                 self.writes.resize(id as usize + 1, SmallVec::new());
             }
+            self.written_bits.resize(self.writes.len().div_ceil(64), 0);
+            self.written_bits[id as usize / 64] |= 1 << (id % 64);
             let writes = &mut self.writes[id as usize];
             let old_count = writes.partition_point(|old| old.get_version() <= self.oldest_version);
             writes.drain(..old_count.saturating_sub(1));
@@ -159,7 +164,10 @@ impl TableModel {
     }
 
     pub fn get_writes(&self, id: u64) -> &[RowWrite] {
-        self.writes.get(id as usize).map_or(&[], SmallVec::as_slice)
+        match self.written_bits.get(id as usize / 64) {
+            Some(bits) if bits >> (id % 64) & 1 == 1 => &self.writes[id as usize],
+            _ => &[],
+        }
     }
 
     /// The generation of the row at `version`, or `None` if it is absent.

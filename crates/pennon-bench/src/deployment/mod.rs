@@ -6,7 +6,10 @@ mod proxy;
 mod sampler;
 
 pub use local::{ClusterArguments, LocalDeployment, LocalSettings};
-pub use process_usage::{count_own_sockets, describe_hardware, get_core_count, read_own_cpu_s};
+pub use process_usage::{
+    count_own_sockets, describe_hardware, get_core_count, raise_own_priority, read_own_cpu_s,
+    read_own_run_queue_s,
+};
 pub use sampler::{NodeRole, Sample, Sampler};
 
 use crate::{peers::PeerServers, protocol::Target, service::Endpoint};

@@ -22,6 +22,36 @@ pub fn read_own_cpu_s() -> f64 {
     read_cpu_s(std::process::id()).unwrap_or(0.0)
 }
 
+/// The time for which this process's main thread was ready to run but had no core.
+pub fn read_own_run_queue_s() -> f64 {
+    let text = fs::read_to_string("/proc/self/schedstat").unwrap_or_default();
+    text.split_whitespace().nth(1).and_then(|field| field.parse::<f64>().ok()).unwrap_or(0.0) / 1e9
+}
+
+/// The sums over all cores of the machine.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct MachineTimes {
+    pub busy_s: f64,
+    /// The time for which a hypervisor ran something else.
+    pub stolen_s: f64,
+}
+
+pub fn read_machine_times() -> Option<MachineTimes> {
+    let text = fs::read_to_string("/proc/stat").ok()?;
+    let fields = text.lines().next()?.split_whitespace().skip(1);
+    let seconds: Vec<f64> =
+        fields.map_while(|ticks| Some(ticks.parse::<f64>().ok()? / TICKS_PER_S)).collect();
+    let [user, nice, system, _idle, _io_wait, interrupts, soft_interrupts, stolen_s] =
+        *seconds.first_chunk()?;
+    Some(MachineTimes { busy_s: user + nice + system + interrupts + soft_interrupts, stolen_s })
+}
+
+/// Lets this thread run before the servers that share its machine, if the system permits it.
+pub fn raise_own_priority() {
+    // SAFETY: the call takes no pointers.
+    unsafe { libc::setpriority(libc::PRIO_PROCESS, 0, -10) };
+}
+
 pub fn count_own_sockets() -> u64 {
     let descriptors = fs::read_dir("/proc/self/fd").into_iter().flatten().flatten();
     let targets = descriptors.filter_map(|entry| fs::read_link(entry.path()).ok());

@@ -15,7 +15,10 @@ use tokio::time::{MissedTickBehavior, timeout};
 
 use super::{
     Deployment,
-    process_usage::{DirectoryUsage, measure_directory, read_cpu_s, read_resident_memory},
+    process_usage::{
+        DirectoryUsage, MachineTimes, measure_directory, read_cpu_s, read_machine_times,
+        read_resident_memory,
+    },
 };
 use crate::clock::get_monotonic_s;
 
@@ -51,6 +54,8 @@ pub struct Sample {
     pub nodes: BTreeMap<String, NodeSample>,
     /// The resident part of the executable, which the nodes share.
     pub shared_ram_bytes: u64,
+    /// Of the coordinator's machine.
+    pub machine: MachineTimes,
     pub store: Option<Counters>,
     pub backlog: Option<Backlog>,
     pub leader: Option<(NodeId, u64)>,
@@ -189,7 +194,11 @@ impl Sampler {
 
     /// Call it also just before killing a node, so that none of its CPU time is lost.
     pub fn sample_processes(&self) -> Sample {
-        let mut sample = Sample { monotonic_s: get_monotonic_s(), ..Sample::default() };
+        let mut sample = Sample {
+            monotonic_s: get_monotonic_s(),
+            machine: read_machine_times().unwrap_or_default(),
+            ..Sample::default()
+        };
         for Process { label, role, pid, .. } in self.list_processes() {
             let memory = read_resident_memory(pid);
             let directory = self.directory_usages.lock().get(&label).copied().unwrap_or_default();

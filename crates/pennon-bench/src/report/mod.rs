@@ -136,6 +136,11 @@ pub struct ResourceReport {
     pub client_cpu_us_per_fetch: f64,
     pub worker_cores: f64,
     pub coordinator_cores: f64,
+    /// The mean number of workers that were ready to run but had no core.
+    pub waiting_worker_count: f64,
+    /// All processes of the coordinator's machine, and the time that its hypervisor took.
+    pub machine_cores: f64,
+    pub stolen_cores: f64,
     pub peak_ram_bytes: u64,
     /// Each node's share at the time of the peak.
     pub node_ram_bytes: BTreeMap<String, u64>,
@@ -256,6 +261,9 @@ impl ResourceReport {
             client_cpu_us_per_fetch: measurements.fetches.cpu_s * 1e6 / fetch_count as f64,
             worker_cores: measurements.fetches.cpu_s / duration_s,
             coordinator_cores: measurements.coordinator_cpu_s / duration_s,
+            waiting_worker_count: measurements.fetches.run_queue_s / duration_s,
+            machine_cores: (end.machine.busy_s - start.machine.busy_s) / duration_s,
+            stolen_cores: (end.machine.stolen_s - start.machine.stolen_s) / duration_s,
             peak_ram_bytes: ram_peak.sum_ram_bytes(),
             node_ram_bytes: ram_peak
                 .nodes

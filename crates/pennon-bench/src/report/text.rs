@@ -125,6 +125,11 @@ impl Report {
         )?;
         writeln!(
             formatter,
+            "  machine     {:.2} cores busy, {:.2} stolen by the hypervisor, {:.2} workers waiting for a core",
+            resources.machine_cores, resources.stolen_cores, resources.waiting_worker_count
+        )?;
+        writeln!(
+            formatter,
             "peak          RAM {} of {}, cache disk {} of {}, catalog disk {}",
             format_megabytes(resources.peak_ram_bytes),
             format_megabytes(resources.ram_budget_bytes),

@@ -10,7 +10,7 @@ use crate::{
 /// Leaves room for other files under a limit of 20,000 for each process.
 const MAX_CONNECTIONS_PER_PROCESS: u64 = 16_000;
 /// A worker's CPU time for a fetch, and for each byte of its answer.
-const WORKER_FETCH_COST_S: f64 = 15e-6;
+const WORKER_FETCH_COST_S: f64 = 22e-6;
 const WORKER_BYTE_COST_S: f64 = 0.3e-9;
 /// Low enough that queueing in a worker stays far below the limit on the start delay.
 const WORKER_UTILIZATION: f64 = 0.5;

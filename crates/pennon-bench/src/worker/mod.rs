@@ -2,6 +2,7 @@
 //! the fetches of its share of the agents.
 
 mod load;
+mod polling;
 mod reader;
 mod traffic;
 
@@ -10,6 +11,7 @@ use std::{cell::RefCell, rc::Rc, sync::Arc};
 use anyhow::{Context, Result, bail};
 use tokio::{net::TcpStream, sync::mpsc};
 
+pub use self::polling::wait_for_next_poll;
 use self::{reader::Reader, traffic::Traffic};
 use crate::{
     clock::{ClockOffset, RunClock, get_monotonic_s, sleep_for},

@@ -11,11 +11,14 @@ use tokio::{
     task::{spawn_blocking, spawn_local, yield_now},
 };
 
-use super::reader::{Answer, FETCH_TIMEOUT_S, Reader};
+use super::{
+    polling::configure_polling,
+    reader::{Answer, FETCH_TIMEOUT_S, Reader},
+};
 use crate::{
     check::{AnsweredFetch, FetchChecker, Freshness, Rule, TableModel},
     clock::{ClockOffset, PreciseTimer, RunClock, get_monotonic_s, sleep_for},
-    deployment::{count_own_sockets, read_own_cpu_s},
+    deployment::{count_own_sockets, raise_own_priority, read_own_cpu_s, read_own_run_queue_s},
     generator::{Arrival, Arrivals, Generator, SCAN_FETCH_ROW_COUNT, Stream},
     protocol::{LoadedTable, ToCoordinator, ToWorker, WorkerSetup},
     service::retry_transient,
@@ -167,11 +170,12 @@ impl Traffic {
 
     async fn measure_period(self: Rc<Self>) {
         self.clock.sleep_until(self.generator.workload.warmup_s).await;
-        let start_cpu_s = read_own_cpu_s();
+        let (start_cpu_s, start_run_queue_s) = (read_own_cpu_s(), read_own_run_queue_s());
         let socket_count = spawn_blocking(count_own_sockets).await.unwrap_or(0);
         self.clock.sleep_until(self.generator.workload.get_end_s()).await;
         let statistics = &mut self.state.borrow_mut().statistics;
         statistics.cpu_s = read_own_cpu_s() - start_cpu_s;
+        statistics.run_queue_s = read_own_run_queue_s() - start_run_queue_s;
         // One socket leads to the coordinator.
         statistics.connection_count = socket_count.saturating_sub(1);
     }
@@ -188,6 +192,8 @@ impl Traffic {
             futures::future::try_join_all(loops).await?;
             return Ok(());
         }
+        raise_own_priority();
+        configure_polling(self.generator.workload.read.rate / self.setup.worker_count as f64);
         let timer = PreciseTimer::new()?;
         let arrivals = Arrivals::new(self.generator.clone(), Stream::Fetches);
         let mut started_count = 0;
@@ -207,6 +213,13 @@ impl Traffic {
                 yield_now().await;
                 (started_count, now_s) = (0, self.clock.get_time_s());
             }
+            if now_s - arrival.scheduled_s > FETCH_TIMEOUT_S {
+                self.record_unsent_fetch(Timing {
+                    scheduled_s: arrival.scheduled_s,
+                    finished_s: now_s,
+                });
+                continue;
+            }
             started_count += 1;
             self.state.borrow_mut().in_flight_count += 1;
             let traffic = self.clone();
@@ -216,6 +229,18 @@ impl Traffic {
             });
         }
         Ok(())
+    }
+
+    /// A fetch that is past its timeout has failed already. Sending it would keep the worker late.
+    fn record_unsent_fetch(&self, timing: Timing) {
+        let statistics = &mut self.state.borrow_mut().statistics;
+        if statistics.timeline.record_request(
+            &self.generator.workload,
+            timing,
+            RequestResult::Failure,
+        ) {
+            statistics.start_delays.record_latency(timing.finished_s - timing.scheduled_s);
+        }
     }
 
     /// One closed loop of a saturated run.
