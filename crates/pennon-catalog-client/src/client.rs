@@ -23,7 +23,7 @@ use pennon_proto::{
 };
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::{
-    sync::watch,
+    sync::{Semaphore, watch},
     time::{Instant, sleep, timeout, timeout_at},
 };
 use tokio_util::task::AbortOnDropHandle;
@@ -36,6 +36,9 @@ use crate::{
 };
 
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// Further requests wait here, where they cost a slow leader nothing and cannot take the
+/// connection's capacity from heartbeats and polls of the feed.
+const MAX_CONCURRENT_REQUEST_COUNT: usize = 1024;
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 /// For requests that copy a log or read or write the archive.
 const SLOW_REQUEST_TIMEOUT: Duration = Duration::from_secs(600);
@@ -62,6 +65,7 @@ pub struct CatalogClient {
 struct Shared {
     sessions: SessionManager,
     barrier_rounds: SharedRounds<()>,
+    request_permits: Semaphore,
     barrier_timeout: Duration,
     request_timeout: Duration,
     started_at: Instant,
@@ -90,6 +94,7 @@ impl CatalogClient {
         let shared = Arc::new(Shared {
             sessions: SessionManager::new(discovery, Replica::new(sink), clock, config.node),
             barrier_rounds: SharedRounds::default(),
+            request_permits: Semaphore::new(MAX_CONCURRENT_REQUEST_COUNT),
             barrier_timeout: config.barrier_timeout,
             request_timeout: config.request_timeout,
             started_at: Instant::now(),
@@ -293,7 +298,10 @@ impl Shared {
         let body = encode_message(request)?;
         let send_request = |session: Arc<Session>| {
             let body = body.clone();
-            async move { session.connection.call(method, body).await }
+            async move {
+                let _permit = self.request_permits.acquire().await;
+                session.connection.call(method, body).await
+            }
         };
         decode_message(&self.retry_on_leader(call_timeout, send_request).await?)
     }

@@ -1,5 +1,5 @@
 //! The row ids of a fragment, run-length encoded. Upserts of scattered rows leave most rows of a
-//! compacted fragment in a run of their own, so a run takes four bytes.
+//! compacted fragment in a run of their own, so a run takes three bytes.
 
 use std::ops::Range;
 
@@ -9,9 +9,10 @@ use crate::RowId;
 
 /// The start of a run of consecutive row ids, relative to its block. It ends where the next starts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[repr(C, packed)]
 struct RunStart {
     row_id: u16,
-    offset: u16,
+    offset: u8,
 }
 
 /// The first of some runs whose starts are close enough to be relative to it.
@@ -190,11 +191,11 @@ mod tests {
     use super::*;
 
     proptest! {
-        /// Gaps and lengths on both sides of 2^16 start new blocks.
+        /// Gaps around 2^16 and lengths around 2^8 start new blocks.
         #[test]
         fn sequence_agrees_with_a_list_of_row_ids(
             runs in prop::collection::vec(
-                (prop_oneof![0..4u64, 65_530..65_540u64], prop_oneof![30 => 0..4u64, 1 => 65_530..65_540u64]),
+                (prop_oneof![0..4u64, 65_530..65_540u64], prop_oneof![4 => 0..4u64, 1 => 250..260u64]),
                 0..40
             ),
             rotation in prop_oneof![Just(0), 0..40usize],
