@@ -11,6 +11,7 @@ use pennon_proto::transport::{Body, decode_message, encode_message};
 use crate::messages::{Append, AppendKind, AppendRejection, Ballot, Probe, method};
 use crate::node::NodeState;
 use crate::peers::probe_peers;
+use crate::read_index::confirm_vote;
 use crate::types::Types;
 
 fn convert_error(cause: impl Display) -> Error {
@@ -41,6 +42,7 @@ pub async fn handle_request(node: &Arc<NodeState>, method: u8, body: &[u8]) -> R
             let result = handle_append(node, decode_message(message)?).await?;
             encode_message(&result.map_err(AppendRejection::from))
         }
+        method::CONFIRM_LEADER => encode_message(&confirm_vote(node, decode_message(message)?)?),
         method::PRE_VOTE => {
             let request: VoteRequest<Types> = decode_message(message)?;
             node.admission.check_candidate(request.last_log_id)?;
@@ -76,9 +78,8 @@ async fn handle_append(node: &NodeState, append: Append) -> Result<AppendResult<
         (log.checkpoint.vote == Some(request.vote), log.contains(previous_log_id))
     };
     if kind == AppendKind::Heartbeat && is_same_vote && has_previous_entry {
-        // openraft replies in order, so it would hold this reply, and with it every read barrier,
-        // behind the fsync of earlier entries. The reply claims only that this node has granted no
-        // higher vote, and the log shows a vote before it is granted. One poll queues the request.
+        // openraft replies in order, so it would hold this reply behind the fsync of earlier
+        // entries, and a slow disk would look like a lost quorum. One poll queues the request.
         let _ = tokio::task::unconstrained(raft.append_entries(request)).now_or_never();
         return Ok(Ok(previous_log_id));
     }

@@ -15,7 +15,7 @@ use openraft::errors::ClientWriteError;
 use openraft::raft::ClientWriteResult;
 use openraft::{Instant, ServerState};
 use parking_lot::Mutex;
-use pennon_core::{NodeId, Result, error};
+use pennon_core::{Error, NodeId, Result, error};
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::node::NodeState;
@@ -31,7 +31,13 @@ type QueuedProposal = (Bytes, ResultSender);
 #[derive(Default)]
 pub struct Proposer {
     pub leadership: watch::Sender<Leadership>,
-    queue: Mutex<Option<(Term, mpsc::UnboundedSender<QueuedProposal>)>>,
+    period: Mutex<Option<Period>>,
+}
+
+struct Period {
+    term: Term,
+    vote: Vote,
+    queue: mpsc::UnboundedSender<QueuedProposal>,
 }
 
 impl Proposer {
@@ -41,26 +47,33 @@ impl Proposer {
         command: Bytes,
     ) -> impl Future<Output = Result<Output>> + use<> {
         let (sender, receiver) = oneshot::channel();
-        match &*self.queue.lock() {
-            Some((open_term, queue)) if *open_term == term => drop(queue.send((command, sender))),
+        match &*self.period.lock() {
+            Some(period) if period.term == term => drop(period.queue.send((command, sender))),
             _ => refuse_proposal(sender),
         }
         async move {
             match receiver.await {
                 Ok(Ok(response)) => Ok(response.data),
-                Ok(Err(ClientWriteError::ForwardToLeader(_))) => {
-                    Err(error!(Unavailable, "this node is not a leader with a quorum"))
-                }
+                Ok(Err(ClientWriteError::ForwardToLeader(_))) => Err(create_not_leader_error()),
                 Ok(Err(cause)) => Err(error!(OutcomeUnknown, "the leader has changed: {cause}")),
                 Err(_) => Err(error!(OutcomeUnknown, "the node has stopped")),
             }
         }
     }
 
+    /// The vote under which this node leads, while a period is open.
+    pub fn get_ready_vote(&self) -> Result<Vote> {
+        self.period.lock().as_ref().map(|period| period.vote).ok_or_else(create_not_leader_error)
+    }
+
     pub fn end_period(&self) {
-        *self.queue.lock() = None;
+        *self.period.lock() = None;
         self.leadership.send_if_modified(|leadership| leadership.ready_term.take().is_some());
     }
+}
+
+fn create_not_leader_error() -> Error {
+    error!(Unavailable, "this node is not a leader with a quorum")
 }
 
 fn refuse_proposal(sender: ResultSender) {
@@ -129,9 +142,12 @@ async fn run_period(
     queue: mpsc::UnboundedSender<QueuedProposal>,
     proposals: &mut mpsc::UnboundedReceiver<QueuedProposal>,
 ) {
-    let Ok(first_entry) = raft.write_blank().await else { return };
+    let first_entry = raft.write_blank().await.ok();
+    let Some(first_entry) = first_entry.filter(|it| it.log_id.leader_id == vote.leader_id) else {
+        return;
+    };
     let term = Term(first_entry.log_id.index);
-    *node.proposer.queue.lock() = Some((term, queue));
+    *node.proposer.period.lock() = Some(Period { term, vote, queue });
     node.proposer.leadership.send_modify(|leadership| leadership.ready_term = Some(term));
     metrics::gauge!("pennon_raft_is_leader").set(1);
     tracing::info!(%vote, index = term.0, "accepting proposals");

@@ -16,6 +16,7 @@ mod messages;
 mod network;
 mod node;
 mod peers;
+mod read_index;
 mod snapshot;
 mod state_machine;
 mod status;

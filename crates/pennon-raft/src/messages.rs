@@ -28,6 +28,8 @@ pub mod method {
     pub const SNAPSHOT_CHUNK: u8 = 100;
     /// `TransferLeaderRequest`, answered by `TransferLeaderResponse`.
     pub const TRANSFER_LEADER: u8 = 101;
+    /// `Vote`, answered by `()` if the node has no higher one.
+    pub const CONFIRM_LEADER: u8 = 102;
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

@@ -44,7 +44,7 @@ pub async fn probe_peers(
     let timeout = node.config.get_election_timeout() / 2;
     let peers = addresses.into_iter().filter(|(node_id, _)| *node_id != node.get_id());
     let calls = peers.map(|(target, address)| async move {
-        let peer = PeerClient { node: node.clone(), target, address, is_for_heartbeats: false };
+        let peer = PeerClient::new(node, target, address);
         let report: Report = peer.call(method::PROBE, &probe, timeout).await.ok()?;
         node.received_tokens.insert(target, report.vote_token);
         Some((target, report))
@@ -58,8 +58,7 @@ impl RaftNetworkFactory<Types> for PeerClientFactory {
     type Network = PeerClient;
 
     async fn new_client(&mut self, target: u64, member: &BasicNode) -> PeerClient {
-        let address = self.0.resolve_address(target, member);
-        PeerClient { node: self.0.clone(), target, address, is_for_heartbeats: false }
+        PeerClient::new(&self.0, target, self.0.resolve_address(target, member))
     }
 
     async fn new_heartbeat_client(&mut self, target: u64, member: &BasicNode) -> PeerClient {
@@ -75,7 +74,11 @@ pub struct PeerClient {
 }
 
 impl PeerClient {
-    async fn call<T: DeserializeOwned>(
+    pub fn new(node: &Arc<NodeState>, target: u64, address: String) -> Self {
+        Self { node: node.clone(), target, address, is_for_heartbeats: false }
+    }
+
+    pub async fn call<T: DeserializeOwned>(
         &self,
         method: u8,
         message: &(impl Serialize + Sync),

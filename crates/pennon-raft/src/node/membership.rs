@@ -51,8 +51,7 @@ pub async fn collect_status(node: &Arc<NodeState>) -> RaftStatus {
 }
 
 fn get_leading_raft(node: &NodeState) -> Result<&Raft> {
-    let is_ready = node.proposer.leadership.borrow().ready_term.is_some();
-    ensure!(is_ready, Unavailable, "node {} is not a leader with a quorum", node.get_id());
+    node.proposer.get_ready_vote()?;
     node.get_raft()
 }
 

@@ -8,9 +8,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use openraft::ReadPolicy;
 use parking_lot::Mutex;
-use pennon_core::{Error, NodeId, Result, ensure, error};
+use pennon_core::{Error, NodeId, Result, error};
 use pennon_proto::transport::Body;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -24,7 +23,7 @@ use crate::snapshot::SnapshotStore;
 use crate::snapshot::transfer::SnapshotReceiver;
 use crate::{
     FileSystem, Leadership, Network, RaftConfig, RaftStatus, StateMachine, Term, handler,
-    leadership, maintenance,
+    leadership, maintenance, read_index,
 };
 
 /// Resolves once the command is applied on this node. `Unavailable` means that the command is in
@@ -67,18 +66,11 @@ impl<S: StateMachine> RaftNode<S> {
         })
     }
 
-    /// Confirms with a quorum that this node leads, and returns an index at or above that of every
-    /// entry committed before the call, once this node has applied it. Uses no clock. Fails with
+    /// Confirms with a quorum that this node leads, and returns an index that it has published and
+    /// that covers everything which any leader published before the call. Uses no clock. Fails with
     /// `Unavailable` on a follower or without a quorum.
     pub async fn read_index(&self) -> Result<u64> {
-        let is_ready = self.state.proposer.leadership.borrow().ready_term.is_some();
-        ensure!(is_ready, Unavailable, "this node is not a leader with a quorum");
-        let linearizer = self.state.get_raft()?.get_read_linearizer(ReadPolicy::ReadIndex).await;
-        let linearizer = linearizer
-            .map_err(|cause| error!(Unavailable, "cannot confirm leadership: {cause}"))?;
-        let index = linearizer.read_log_id().index();
-        self.wait_until_applied(index).await?;
-        Ok(index)
+        read_index::read_index(&self.state).await
     }
 
     /// Returns once `StateMachine::publish` has been called for `index` or a later one.

@@ -36,7 +36,7 @@ pub struct NodeState {
     pub raft: SetOnce<Raft>,
     pub failure: SetOnce<Error>,
     /// The membership on the disk, which is searched for once.
-    pub initial_membership: OnceLock<StoredMembership>,
+    pub initial_membership: OnceLock<Arc<StoredMembership>>,
 }
 
 impl NodeState {
@@ -66,21 +66,21 @@ impl NodeState {
         self.failure.get().map_or(Ok(()), |failure| Err(error!(Unavailable, "{failure}")))
     }
 
-    pub fn get_membership(&self) -> StoredMembership {
+    pub fn get_membership(&self) -> Arc<StoredMembership> {
         if let Some(raft) = self.raft.get() {
             let membership = raft.server_metrics().borrow_watched().membership_config.clone();
             // The metrics are empty until openraft has run for the first time.
             if membership.log_id().is_some() {
-                return (*membership).clone();
+                return membership;
             }
         }
         if self.log.lock_state().get_last_log_id().is_none() {
-            return StoredMembership::default();
+            return Arc::default();
         }
         let find_membership = || {
             let snapshot = self.snapshots.get_current().map(|it| it.meta).unwrap_or_default();
             let first_index = snapshot.last_log_id.next_index();
-            self.log.find_membership(first_index).unwrap_or(snapshot.last_membership)
+            Arc::new(self.log.find_membership(first_index).unwrap_or(snapshot.last_membership))
         };
         self.initial_membership.get_or_init(find_membership).clone()
     }
@@ -119,7 +119,7 @@ impl NodeState {
             is_vote_restored,
             vote,
             last_log_id,
-            membership: self.get_membership(),
+            membership: Arc::unwrap_or_clone(self.get_membership()),
             configured_node_ids: self.config.peers.keys().map(|node_id| node_id.0).collect(),
             applied_index: *self.published_index.borrow(),
             vote_token: self.issued_token.get(),

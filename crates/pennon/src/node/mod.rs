@@ -18,7 +18,9 @@ use tracing_subscriber::EnvFilter;
 use crate::signals::watch_shutdown_signals;
 
 /// s3s logs every 404 as an error, and openraft and Lance log routine events as information.
-const DEFAULT_LOG_FILTER: &str = "warn,pennon=info,s3s=off";
+/// openraft reports an unreachable voter once from its heartbeats, and at each retry from elsewhere.
+const DEFAULT_LOG_FILTER: &str =
+    "warn,pennon=info,s3s=off,openraft=error,openraft::core::heartbeat=warn";
 /// How long blocking tasks may delay the exit after the node has stopped.
 const RUNTIME_SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
 

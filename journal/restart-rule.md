@@ -1,0 +1,60 @@
+# The restart rule
+
+**Problem.** As shipped, openraft let one wiped and one lagging voter elect a leader and lose
+acknowledged writes. The design's answer was argued but untested: a restarted voter saves the highest
+vote that its peers know, and votes again after a fresh entry commits without it, or after it has the
+last log id of all other voters.
+
+The rule that was built is in `crates/pennon-raft/src/admission/`. It differs in five ways.
+
+## 1. "The highest vote that its peers know" has a hole
+
+With 5 voters a node cannot wait for all peers, or one dead voter blocks every restart. Three of the
+other four intersect every quorum that it was part of. That is not enough:
+
+1. C campaigns. X grants its vote, and C pauses. No other node has heard of the term.
+2. X is wiped. It asks L, D and E, learns the old vote, and helps the old leader L to commit.
+3. C resumes, gets the vote of the lagging D, wins with {C, X, D}, and overwrites those commits.
+
+This was found on paper, and `forgotten-vote` scripts it.
+
+| Option | Result |
+|---|---|
+| Nothing | 14 of 30 seeds of `forgotten-vote` fail, 13 of them with a lost acknowledged commit |
+| Always wait for all peers | Safe, but 5 voters then tolerate no more than 3. Not built |
+| A candidate announces its term to a quorum first | Fails on paper when two voters lose their disks one after the other. Not built |
+| **Vote tokens**: a peer refuses a campaign that began before a restarted node probed it | 0 failing seeds. The token rides on the pre-vote reply, so only a leader transfer pays a round trip |
+
+## 2. No fresh entry
+
+The peers that restore the vote already form a ReadIndex quorum that excludes the node. If the owner
+of the highest vote is among them, its last log id covers every entry that is committed, or that can
+still be committed with a forgotten acknowledgement. So both branches of the rule became one pure
+function of probe replies, and the leader has no part in it. The fresh entry was not built.
+
+## 3. The requirement must be reachable
+
+Two ways to wait for ever, neither of which the design mentions:
+
+- A leader reports an entry that it has not synced, and loses it. Each round of probes is sufficient
+  by itself, so the node keeps the lowest requirement of any round. Found on paper.
+- A learner holds the longest log, but cannot campaign, and every restarted voter waits for a candidate
+  as good. 2 of the first 400 random seeds found this. Only voters' logs count now.
+
+## 4. A majority of empty disks waits
+
+"All other voters answered" would let two empty disks and one lagging voter resume silently. That is
+outside the promise, but it is detectable, so it needs the operator's override.
+
+## 5. Clusters have ids
+
+After a restore into a new cluster, a machine that returns with the old cluster's disk has the highest
+vote and the best log. The rule would have made everyone follow it. Found by rereading, not by the
+simulation; `disk_of_an_earlier_cluster_does_not_join` covers it.
+
+## Cost
+
+With 3 voters, a voter that restarts while another is down stops commits until that one returns or is
+replaced. No rule can avoid this: the restarted voter and the missing one may be the only holders of
+a commit. With the rule overridden at every restart, 40 of 40 seeds of `wiped-and-lagging-voters` and
+34 of 40 of `wiped-voter-and-old-leader` lose an acknowledged commit.

@@ -1,0 +1,40 @@
+# The deterministic simulation
+
+**Problem.** A seed must repeat, through openraft's RNG, `tokio::select!`, hash seeds and every library
+that reads a clock, and it must be cheap enough for 10,000 runs.
+
+| Choice | Rejected | Why |
+|---|---|---|
+| One paused tokio runtime for each host, stepped 2 to 5 ms at a time | turmoil | The scenarios need SIGSTOP, separate clocks, and holding one Raft method on one link. The stepping loop is 30 lines |
+| `getrandom` and `clock_gettime` defined in the binary | Injecting a clock and an RNG everywhere | It also covers dependencies, and needs no discipline in new code. It is Linux only |
+| One process for each seed | One thread for each | tokio seeds its RNG from a global counter. A panic or a spin also ends only its own seed |
+| Raft requests as datagrams | The production transport | A stream cannot repeat or reorder them. Clients do use the production transport |
+| Bugs planted by the simulated disk and network | A cargo feature | A workspace build unifies features into the shipped binary. The price: the planted code is an equivalent of the bug, not an edit of the production line |
+
+The first run repeated bit for bit. A seed costs 0.3 CPU-seconds. Each seed enables a random subset of
+the 21 kinds of fault.
+
+## What it found
+
+No random seed has found a lost commit, a fork or a stale read. The one safety hole was found on paper
+([restart-rule.md](restart-rule.md)). Random seeds are weak at those: with the restart rule turned off,
+only 1 of 40 fails, against 40 of 40 in the scripted scenario.
+
+| Bug | Failing seeds | Fix |
+|---|---|---|
+| A learner with the longest log blocked every restarted voter | 2 of 400 | Only voters' logs are required |
+| A lease granted just after an election was dated before the outage, and ended early. By reading, commit timestamps had the same fault | 1 of 400 | A lease starts at the leader's time. After a long outage a leader waits for a cache node's clock |
+| A leader's clock that was wrong at the handshake spoiled the session's transaction ids for good | 2 of 1,500 | Each heartbeat renews the time |
+| A cache node that kept one session while all voters were replaced knew only dead addresses | 1 of 2,000 | Each heartbeat lists the members |
+
+## Mistakes in the checks
+
+- `cleanup` demanded that a version be readable *before* its tag was granted. A tag can revive a
+  version that has just expired but whose files remain. Reads now count only earlier pins; files still
+  count all.
+- It exempted leases from runs with clock jumps when they were recorded, which missed those taken
+  before the first fault.
+- The first planted "skip deduplication" was not caught in 40 seeds. A repeated keyed write conflicts
+  with itself, and the rejection then returned the first result. The bug had to cover rejections too.
+- No fault reaches the parent check, because periods fence a deposed sequencer first. The simulation
+  injects stale deltas to exercise it.
