@@ -122,7 +122,7 @@ pub async fn list_versions_after(table: &Table, after: Version) -> Result<Vec<Ve
 }
 
 pub fn select_keys(ids: &[u64]) -> RowSelector {
-    let mut keys = KeyList::default();
+    let mut keys = KeyList::with_capacity(ids.len());
     ids.iter().for_each(|&id| keys.push_integer(id));
     RowSelector::Keys(keys)
 }

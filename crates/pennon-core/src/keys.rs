@@ -37,6 +37,11 @@ impl TryFrom<UncheckedKeyList> for KeyList {
 }
 
 impl KeyList {
+    /// With room for `key_count` integer keys of up to 7 bytes.
+    pub fn with_capacity(key_count: usize) -> Self {
+        Self { bytes: Vec::with_capacity(8 * key_count), lengths: Vec::with_capacity(key_count) }
+    }
+
     pub fn len(&self) -> usize {
         self.lengths.len()
     }
