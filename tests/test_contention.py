@@ -13,7 +13,7 @@ from typing import Any
 import lance
 import numpy as np
 import pytest
-from cluster import Cluster, RemoteTable, wait_until
+from cluster import Api, Cluster, RemoteTable, wait_until
 from lance.namespace import RestNamespace
 from rows import make_rows, make_vector, scan_keys, upsert_rows
 
@@ -204,3 +204,19 @@ def test_stock_commits_in_flight_during_a_failover_land_exactly_once(
             os.kill(leader["pid"], signal.SIGCONT)
     for table in tables:
         assert scan_keys(table) == list(range(7))
+
+
+def test_stock_commits_land_after_their_primary_is_killed(private_cluster: Cluster) -> None:
+    survivor, *other_nodes = private_cluster.get_nodes("cache")
+    api = Api(survivor["url"], private_cluster.api_key)
+    # New tables are spread over the nodes, so most of these lose their primary.
+    tables = [
+        RemoteTable(api, f"t{index}").create(make_rows([0]), primary_key="id") for index in range(6)
+    ]
+    datasets = [table.open_lance() for table in tables]
+    for node in other_nodes:
+        os.kill(node["pid"], signal.SIGKILL)
+
+    for table, dataset in zip(tables, datasets, strict=True):
+        upsert_rows(dataset, make_rows([0, 1], revision=1))
+        assert scan_keys(table) == [0, 1]

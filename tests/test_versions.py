@@ -1,5 +1,7 @@
 """Native writes, read back at every version by pylance, `take` and `get`."""
 
+import os
+import signal
 import tempfile
 import uuid
 from concurrent.futures import ThreadPoolExecutor
@@ -156,3 +158,15 @@ def test_tagged_version_stays_readable_after_its_deletions_version_expires(
     wait_until(is_expired, "the version that names the deletion file expires", timeout_s=180)
     keys = table.open_lance("kept").to_table()["id"].to_pylist()
     assert sorted(keys) == [key for key in range(101) if key != 3]
+
+
+def test_node_without_a_catalog_serves_only_pinned_versions(private_cluster: Cluster) -> None:
+    table = RemoteTable(private_cluster.api, "table").create(make_rows([1]), primary_key="id")
+    rows = table.take(keys=[1], version=1)
+    for node in private_cluster.get_nodes("catalog"):
+        os.kill(node["pid"], signal.SIGKILL)
+
+    assert table.take(keys=[1], version=1) == rows
+    with pytest.raises(ApiError, match="503 Unavailable") as raised:
+        table.take(keys=[1])
+    assert raised.value.body["retryable"] is True

@@ -4,7 +4,7 @@ use std::{
     collections::BTreeMap,
     fs,
     io::{ErrorKind, Write},
-    net::{Ipv4Addr, SocketAddr, TcpListener},
+    net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket},
     ops::Range,
     path::{Path, PathBuf},
 };
@@ -72,6 +72,10 @@ pub(crate) struct ClusterState {
     pub cluster_secret: String,
     pub store_secret: String,
     ports: BTreeMap<String, u16>,
+    /// A UDP socket on each assigned port number. It keeps another cluster that starts at the same
+    /// time from choosing the port before the node listens on it.
+    #[serde(skip)]
+    port_locks: Vec<UdpSocket>,
 }
 
 impl ClusterState {
@@ -87,6 +91,7 @@ impl ClusterState {
                 cluster_secret: generate_secret(),
                 store_secret: generate_secret(),
                 ports: BTreeMap::new(),
+port_locks: Vec::new(),
             },
             bytes => serde_json::from_slice(&bytes?)
                 .with_context(|| format!("cannot parse {}", path.display()))?,
@@ -154,8 +159,9 @@ impl ClusterState {
         for port in last_port.into_iter().chain(random_ports).take(MAX_PORT_ATTEMPT_COUNT) {
             let address = SocketAddr::from((Ipv4Addr::LOCALHOST, port));
             if !self.ports.values().any(|&other| other == port)
-                && TcpListener::bind(address).is_ok()
-            {
+                && let Ok(port_lock) = UdpSocket::bind(address)
+&& TcpListener::bind(address).is_ok() {
+self.port_locks.push(port_lock);
                 self.ports.insert(listener_name, port);
                 return Ok(address);
             }
