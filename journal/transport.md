@@ -42,6 +42,11 @@ request in flight, and that the REST route also builds Arrow IPC.
 TLS adds about 10 µs to the server, half again, and doubles the client. In the profile, `memmove`
 took more than AES-GCM in both directions together. Kernel TLS was not tried.
 
+On a whole cluster, at 20,000 pinned fetches a second with no writes, three alternating pairs of
+5-second `bench run` without and with `--tls` gave 43.6 and 51.7, 47.9 and 51.1, and 48.9 and 60.6
+CPU microseconds a fetch. The machine was loaded, and five of the six runs missed their latency
+limits.
+
 ## Attempts to go below the bare server
 
 The profile is almost all kernel: the copy into socket buffers, and allocating and zeroing their
@@ -75,3 +80,8 @@ A timeout on the request itself cannot tell a paused node from a cache miss, and
 repeated too early uploads twice. So a slow request only triggers a ping, and a node is avoided when
 it misses the ping or a connection fails. Hedges and retries after `Overloaded` share a budget of 1
 in 20 fetches, so that an overloaded cluster gets little extra load.
+
+Two paths escaped that budget at first: any fetch older than 400 ms was hedged, and a ping queued
+behind a backlog marked its node down, which sent fetches to nodes that had to load the table. At
+Hubline's rate, a cluster that had fallen behind stayed behind. Now every hedge of a fetch is
+budgeted, and any reply counts as the answer to a ping.

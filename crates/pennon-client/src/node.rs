@@ -10,7 +10,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use pennon_core::{NodeId, Result};
+use pennon_core::{ErrorKind, NodeId, Result};
 use pennon_proto::{
     service::{CacheNodeStatus, method},
     transport::{Channel, Connection, Connector, Credential},
@@ -18,7 +18,7 @@ use pennon_proto::{
 
 use crate::upload::Upload;
 
-/// A node that takes longer to answer a ping is avoided until it answers one.
+/// A node that answers neither a ping nor anything else for this long is avoided.
 const PING_TIMEOUT: Duration = Duration::from_millis(300);
 const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(1);
@@ -49,6 +49,8 @@ pub(crate) struct Node {
     is_reachable: AtomicBool,
     is_down: AtomicBool,
     is_probing: AtomicBool,
+    /// Whether a request has been answered since the last ping was sent.
+    has_answered: AtomicBool,
     keeps_connections_open: AtomicBool,
 }
 
@@ -72,6 +74,7 @@ impl Node {
             is_reachable: status.is_reachable.into(),
             is_down: false.into(),
             is_probing: false.into(),
+            has_answered: false.into(),
             keeps_connections_open: false.into(),
         }
     }
@@ -125,6 +128,8 @@ impl Node {
         {
             self.is_down.store(true, Relaxed);
             self.start_probe();
+        } else if !self.has_answered.load(Relaxed) {
+            self.has_answered.store(true, Relaxed);
         }
         reply
     }
@@ -137,7 +142,16 @@ impl Node {
     }
 
     async fn ping(&self, timeout: Duration) -> Result<()> {
-        self.read_channels[0].call(method::PING, Bytes::new(), timeout).await?;
+        self.has_answered.store(false, Relaxed);
+        match self.read_channels[0].call(method::PING, Bytes::new(), timeout).await {
+            // The ping is queued behind other requests. Failing over would add to the overload.
+            Err(error)
+                if error.kind == ErrorKind::OutcomeUnknown && self.has_answered.load(Relaxed) =>
+            {
+                return Ok(());
+            }
+            result => drop(result?),
+        }
         if self.is_down.load(Relaxed) && self.keeps_connections_open.load(Relaxed) {
             // A connection that fails to open now is opened by the first request that uses it.
             let _ = self.open_connections().await;

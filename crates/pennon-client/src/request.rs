@@ -35,8 +35,8 @@ use crate::{
 const HEALTH_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// A write takes an upload, so it waits longer than a read before the first check.
 const FIRST_WRITE_CHECK_DELAY: Duration = Duration::from_millis(250);
-/// After this long a read goes to another replica, whatever the retry budget holds.
-const UNBUDGETED_HEDGE_DELAY: Duration = Duration::from_millis(400);
+/// After this long a read other than a fetch also goes to another node.
+const METADATA_HEDGE_DELAY: Duration = Duration::from_millis(400);
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(6);
 /// The hedge delay, as a multiple of the mean fetch latency.
 const HEDGE_LATENCY_FACTOR: u64 = 4;
@@ -226,11 +226,13 @@ impl<'a> Request<'a> {
             self.router.start_refresh();
         }
         let is_hedge = || {
-            let has_budget = || self.is_hedged() && self.router.retry_state.try_spend_retry();
-            self.traffic == Traffic::Read
-                && !self.has_method(method::PREFETCH)
-                && self.is_healthy_replica(&node)
-                && (elapsed >= UNBUDGETED_HEDGE_DELAY || has_budget())
+            if self.traffic == Traffic::Write || !self.is_healthy_replica(&node) {
+                false
+            } else if self.has_method(method::FETCH) {
+                self.is_hedged() && self.router.retry_state.try_spend_retry()
+            } else {
+                elapsed >= METADATA_HEDGE_DELAY && !self.has_method(method::PREFETCH)
+            }
         };
         if is_failover && !has_room && node.is_healthy() {
             attempts.pending.remove(0);

@@ -221,8 +221,8 @@ pub async fn run(options: Options) -> Result<()> {
     let period = start..start + Duration::from_secs(options.duration_s);
     let (mut commit_tasks, mut barrier_tasks) = (JoinSet::new(), JoinSet::new());
     let client_count = clients.len() as f64;
-    for client in clients.iter().cloned() {
-        let (tables, reader) = (tables.clone(), client.clone());
+    for client in &clients {
+        let (tables, client, reader) = (tables.clone(), client.clone(), client.clone());
         commit_tasks.spawn(generate_load(
             options.commits_per_s / client_count,
             period.clone(),

@@ -159,3 +159,13 @@ async fn transaction_ids_follow_the_cluster_clock() {
     delete_row(&table).await.unwrap();
     assert!((5_000_000..6_000_000).contains(&get_timestamp_ms()));
 }
+
+#[tokio::test]
+async fn slow_replicas_get_few_hedges() {
+    let cluster = FakeCluster::start(&[&[1, 2]]);
+    let table = cluster.open_table(|options| options.read_timeout = Duration::from_secs(1)).await;
+    (1..=2).for_each(|id| cluster.set_fault(id, Fault::Slow));
+    futures::future::join_all((0..1000).map(|_| fetch_rows(&table, &[1]))).await;
+    let attempt_count = cluster.state.lock().fetches.len();
+    assert!(attempt_count <= 1200, "{attempt_count} attempts");
+}
