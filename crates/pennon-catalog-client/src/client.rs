@@ -3,7 +3,7 @@
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering},
+        atomic::{AtomicU32, AtomicU64, Ordering},
     },
     time::Duration,
 };
@@ -71,6 +71,7 @@ struct Shared {
     started_at: Instant,
     /// Nanoseconds after `started_at`, plus 1. It is 0 until a barrier has passed.
     last_barrier_offset_ns: AtomicU64,
+    min_barrier_interval_us: AtomicU32,
 }
 
 impl CatalogClient {
@@ -99,6 +100,7 @@ impl CatalogClient {
             request_timeout: config.request_timeout,
             started_at: Instant::now(),
             last_barrier_offset_ns: AtomicU64::new(0),
+            min_barrier_interval_us: AtomicU32::new(0),
         });
         let (for_sessions, for_barriers) = (shared.clone(), shared.clone());
         let tasks = [
@@ -127,6 +129,11 @@ impl CatalogClient {
     /// Afterwards the sink and the metadata hold everything committed before the call.
     pub async fn pass_read_barrier(&self) -> Result<()> {
         self.shared.barrier_rounds.join_next_round().await
+    }
+
+    /// Spaces read barriers further than the leader asks for, so that more requests share each.
+    pub fn set_min_barrier_interval_us(&self, interval_us: u32) {
+        self.shared.min_barrier_interval_us.store(interval_us, Ordering::Relaxed);
     }
 
     /// See [`SharedRounds::get_round_count`].
@@ -284,7 +291,9 @@ impl Shared {
         let offset_ns = self.started_at.elapsed().as_nanos() as u64;
         let pass_barrier = |session: Arc<Session>| async move { session.pass_read_barrier().await };
         let result = self.retry_on_leader(self.barrier_timeout, pass_barrier).await;
-        self.barrier_rounds.set_min_interval_us(result.map_err(convert_read_error)?);
+        let own_interval_us = self.min_barrier_interval_us.load(Ordering::Relaxed);
+        self.barrier_rounds
+            .set_min_interval_us(result.map_err(convert_read_error)?.max(own_interval_us));
         self.last_barrier_offset_ns.fetch_max(offset_ns + 1, Ordering::Release);
         Ok(())
     }

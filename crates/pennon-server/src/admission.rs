@@ -17,8 +17,10 @@ const BUFFER_DIVISOR: u64 = 16;
 const MIN_BUFFER_BYTES: u64 = 16 << 20;
 const MAX_BUFFER_BYTES: u64 = 2 << 30;
 /// What a row that waits for the disk or the store, and an extent being decoded, are assumed to take.
-const WAITING_ROW_BYTES: u64 = 1 << 10;
-const EXTENT_LOAD_BYTES: u64 = 4 << 20;
+const WAITING_ROW_BYTES: u64 = 4 << 10;
+const EXTENT_LOAD_BYTES: u64 = 2 << 20;
+/// A load mostly waits for the store, and holds no buffer meanwhile.
+const MIN_EXTENT_LOAD_COUNT: u64 = 64;
 
 pub struct AdmissionControl {
     buffer_bytes: u64,
@@ -48,7 +50,9 @@ impl AdmissionControl {
             buffer_bytes,
             waiting_rows: Semaphore::new(max_waiting_row_count),
             max_waiting_row_count,
-            extent_loads: Semaphore::new((buffer_bytes / EXTENT_LOAD_BYTES).max(32) as usize),
+            extent_loads: Semaphore::new(
+                (buffer_bytes / EXTENT_LOAD_BYTES).max(MIN_EXTENT_LOAD_COUNT) as usize,
+            ),
             connection_count: Arc::default(),
             refused_fetches: metrics::counter!("pennon_refused_fetches_total"),
         }

@@ -92,6 +92,17 @@ async fn join_cluster(node: &Node) {
         tracing::warn!(%error, "waiting for the catalog");
         sleep(CATALOG_RETRY_DELAY).await;
     }
+    // A node that drains when it stops takes tables again when it starts.
+    let node_id = node.info.id;
+    let is_draining =
+        node.catalog.get_metadata().cache_nodes.get(&node_id).is_some_and(|info| info.is_draining);
+    if is_draining
+        && node.config.drain_timeout_s > 0
+        && let Err(error) =
+            node.catalog.execute(Command::SetDraining { node_id, is_draining: false }).await
+    {
+        tracing::warn!(%error, "the node is still marked as draining");
+    }
 }
 
 /// Serves until other nodes have warmed this node's tables, or until `drain_timeout_s`.

@@ -47,7 +47,8 @@ pub mod method {
 const CONNECTION_COUNT: usize = 4;
 /// A peer that has not sent a cached extent by then is slower than the store.
 const LOOKUP_TIMEOUT: Duration = Duration::from_millis(250);
-const LOAD_TIMEOUT: Duration = Duration::from_secs(5);
+/// A load may queue behind many others. The wait ends sooner if the peer becomes unreachable.
+const LOAD_TIMEOUT: Duration = Duration::from_secs(20);
 
 pub struct Peers {
     node_id: NodeId,
@@ -126,7 +127,12 @@ impl Peers {
         method: u8,
         request: Body,
     ) -> Option<Result<Extent>> {
-        match self.call(node_id, method, request, LOAD_TIMEOUT).await.and_then(decode_extents) {
+        let mut metadata = self.catalog.watch_metadata();
+        let reply = tokio::select! {
+            reply = self.call(node_id, method, request, LOAD_TIMEOUT) => reply,
+            _ = metadata.wait_for(|metadata| metadata.unreachable_nodes.contains(&node_id)) => return None,
+        };
+        match reply.and_then(decode_extents) {
             Ok(mut extents) => extents.pop().map(|(_, extent)| Ok(extent)),
             Err(error) if error.kind.is_transient() => None,
             Err(error) => Some(Err(error)),

@@ -1,9 +1,11 @@
 //! The global allocator, and how long it keeps freed memory.
 
+mod block_cache;
+
 use mimalloc::sys;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: block_cache::CachingAllocator = block_cache::CachingAllocator;
 
 /// With its defaults, mimalloc holds several hundred MB after a burst of large buffers. Below
 /// this budget that is too much to take from the page cache. See `journal/resident-memory.md`.

@@ -89,15 +89,6 @@ impl Scheduler {
 
     fn start_merge(&mut self, table: Arc<Table>) {
         let (node, table_id, now) = (&self.node, table.get_id(), Instant::now());
-        let is_responsible = node.catalog.read_metadata(|metadata| {
-            let primary =
-                metadata.placements.get(&table_id).and_then(|placement| placement.get_primary());
-            primary == Some(node.info.id)
-                && metadata.tables.get(&table_id).is_some_and(|info| !info.is_compaction_paused)
-        });
-        if !is_responsible {
-            return;
-        }
         let schedule = self.schedules.entry(table_id).or_insert_with(|| TableSchedule {
             busy_ids: HashSet::default(),
             planned_at: None,
@@ -107,6 +98,17 @@ impl Scheduler {
             version == table.get_version() && now < planned_at + IDLE_PLANNING_INTERVAL
         });
         if is_unchanged || now < schedule.retry_at {
+            return;
+        }
+        let is_responsible = node.catalog.read_metadata(|metadata| {
+            let primary =
+                metadata.placements.get(&table_id).and_then(|placement| placement.get_primary());
+            primary == Some(node.info.id)
+                && metadata.tables.get(&table_id).is_some_and(|info| !info.is_compaction_paused)
+        });
+        if !is_responsible {
+            // The placement is checked again after the next commit, or after the idle interval.
+            schedule.planned_at = Some((table.get_version(), now));
             return;
         }
         let state = table.get_head();

@@ -8,7 +8,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::future::join_all;
-use pennon_core::{NodeId, Result, RowId, Version, ensure};
+use pennon_core::{Error, ErrorKind, NodeId, Result, RowId, Version, ensure, error};
 use pennon_proto::{
     service::{FetchReply, FetchRequest, RowSelector, VersionSelector},
     transport::{Body, encode_message},
@@ -16,7 +16,7 @@ use pennon_proto::{
 
 use super::{FetchOrigin, check_request, count_rows};
 use crate::{
-    Node,
+    Node, Table,
     pages::{LoadOptions, RowReference, RowSource},
     peers::method,
 };
@@ -69,8 +69,37 @@ pub async fn answer_fetch(
         true => table.select_version(request.version)?,
         false => node.resolve_version(&table, request.version).await?,
     };
+    match read_rows(node, &table, request, origin, version).await {
+        Err(error) if error.kind == ErrorKind::NotFound => {
+            Err(Box::pin(explain_missing_file(node, &table, version)).await)
+        }
+        result => result,
+    }
+}
+
+/// The node may hold a version for longer than the table retains it, and than its files exist.
+async fn explain_missing_file(node: &Node, table: &Table, version: Version) -> Error {
+    if let Err(error) = node.catalog.get_table_state(table.get_id(), version).await {
+        return error;
+    }
+    // An old index that stays in use can refer to the files of later versions that have expired.
+    if table.drop_old_indexes() {
+        return error!(Unavailable, "the index of version {version} is being rebuilt");
+    }
+    tracing::error!(table_id = %table.get_id(), %version, "a retained version has lost a data file");
+    error!(Internal, "a data file of version {version} is missing from the object store")
+}
+
+async fn read_rows(
+    node: &Arc<Node>,
+    table: &Arc<Table>,
+    request: &FetchRequest,
+    origin: FetchOrigin,
+    version: Version,
+) -> Result<Body> {
+    let (table_id, row_count) = (request.table_id, count_rows(&request.rows));
     let (schemas, row_ids, references) = node
-        .read_located_rows(&table, &request.rows, Some(version), |index, _, located_rows| {
+        .read_located_rows(table, &request.rows, Some(version), |index, _, located_rows| {
             let row_ids: Vec<_> = located_rows.iter().map(|row| row.map(|row| row.0)).collect();
             let references: Vec<_> =
                 located_rows.iter().flatten().map(|row| RowReference::new(index, row.1)).collect();

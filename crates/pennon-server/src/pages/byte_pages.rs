@@ -8,7 +8,9 @@ use std::{ops::Range, sync::Arc};
 use bytes::{Buf, Bytes};
 use futures::{StreamExt, TryStreamExt, stream};
 use pennon_cache::{Admission, Extent, ExtentKey};
-use pennon_core::{DataFile, NodeId, Result, TableInfo, ensure, layout::get_object_key};
+use pennon_core::{
+    DataFile, Error, ErrorKind, NodeId, Result, TableInfo, ensure, error, layout::get_object_key,
+};
 use pennon_proto::transport::{Body, decode_message, encode_message};
 use pennon_store::Priority;
 use serde::{Deserialize, Serialize};
@@ -76,6 +78,15 @@ impl StoredFile {
     }
 }
 
+/// The store's errors name its URL and keys, which are not for clients.
+fn redact_store_error(cause: Error) -> Error {
+    if cause.kind == ErrorKind::NotFound {
+        return error!(NotFound, "the file does not exist in the object store");
+    }
+    tracing::warn!(%cause, "cannot read from the store");
+    Error::new(cause.kind, "the object store did not answer a read; the node's log has the cause")
+}
+
 fn get_object_size_key(key: &str) -> ExtentKey {
     ExtentKey(xxh3_128_with_seed(key.as_bytes(), OBJECT_SIZE_SEED))
 }
@@ -97,7 +108,15 @@ impl Node {
     pub async fn get_object_size(self: &Arc<Self>, key: &str) -> Result<u64> {
         let read_size = || {
             let (store, key) = (self.store.clone(), key.to_owned());
-            async move { Ok(encode_object_size(store.head(&key, Priority::Demand).await?.size_bytes)) }
+            async move {
+                Ok(encode_object_size(
+                    store
+                        .head(&key, Priority::Demand)
+                        .await
+                        .map_err(redact_store_error)?
+                        .size_bytes,
+                ))
+            }
         };
         let extent =
             self.cache.get_or_load(get_object_size_key(key), Admission::Normal, read_size).await?;
@@ -247,7 +266,11 @@ impl Node {
         priority: Priority,
     ) -> Result<Bytes> {
         let object_range = file.offset + range.start..file.offset + range.end;
-        let data = self.store.get_range(&file.key, object_range.clone(), priority).await?;
+        let data = self
+            .store
+            .get_range(&file.key, object_range.clone(), priority)
+            .await
+            .map_err(redact_store_error)?;
         ensure!(
             data.len() as u64 == range.end - range.start,
             Internal,

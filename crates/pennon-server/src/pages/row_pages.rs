@@ -271,7 +271,12 @@ impl ExtentLoad {
                 return result;
             }
         }
+        let has_to_wait = node.admission.extent_loads.available_permits() == 0;
         let _permit = node.admission.extent_loads.acquire().await;
+        // The primary may have changed during the wait, and the new one may have read the extent.
+        if has_to_wait && let Some(extent) = node.peers.find_extent(&replicas, key).await {
+            return Ok(extent);
+        }
         metrics::counter!("pennon_row_extent_store_loads_total").increment(1);
         let offsets = pages.get_extent_offsets(*extent_index);
         let batch =

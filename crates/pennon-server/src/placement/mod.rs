@@ -30,6 +30,11 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 /// Copies in flight while warming. More would take bandwidth from the peers' fetches.
 const WARMING_CONCURRENCY: usize = 3;
 
+/// A read barrier costs the cluster as much CPU time as a dozen fetches, so a busy node trades some
+/// latency for fewer of them. See journal/fetch-threads.md.
+const BUSY_FETCHES_PER_S: f32 = 10_000.0;
+const BUSY_BARRIER_INTERVAL_US: f32 = 3000.0;
+
 type ShardIndexes = BTreeSet<u32>;
 
 impl Node {
@@ -207,6 +212,11 @@ impl PlacementFollower {
                 cached_bytes: table.cached_bytes.load(Ordering::Relaxed),
             });
         }
+        let fetches_per_s: f32 = self.table_loads.iter().map(|load| load.fetches_per_s).sum();
+        let busy_share = (fetches_per_s / BUSY_FETCHES_PER_S).min(1.0);
+        self.node
+            .catalog
+            .set_min_barrier_interval_us((busy_share * BUSY_BARRIER_INTERVAL_US) as u32);
         // A subscription that failed has closed its table.
         if self.placed_tables.keys().any(|table_id| !self.usages.contains_key(table_id)) {
             self.followed_epoch = None;

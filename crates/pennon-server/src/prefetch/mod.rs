@@ -51,13 +51,16 @@ fn spawn_prefetch(node: &Node, prefetch: impl Future<Output = Result<()>> + Send
     });
 }
 
-/// After a miss, loads the extents around it, unless that would evict others.
+/// After a miss, loads the extents around it, unless that would evict others or delay other misses.
 pub fn warm_neighbours(
     node: &Arc<Node>,
     source: &RowSource,
     pages: &FragmentPages,
     extent_index: u32,
 ) {
+    if node.admission.extent_loads.available_permits() < 4 * NEIGHBOUR_GROUP_EXTENT_COUNT as usize {
+        return;
+    }
     let statistics = node.cache.get_statistics();
     let has_free_space = statistics.memory_live_bytes < statistics.memory_capacity_bytes / 4 * 3
         || statistics.disk_live_bytes < statistics.disk_capacity_bytes / 4 * 3;

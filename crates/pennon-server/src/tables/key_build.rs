@@ -1,6 +1,6 @@
 //! Builds a key index on demand, from cached rows or else from the key column in the store.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Instant};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use pennon_core::{FragmentState, KeyList, Result, RowId, Version, error};
@@ -73,7 +73,7 @@ struct KeyReader {
 
 impl KeyReader {
     async fn build_index(self: Arc<Self>) -> Result<()> {
-        let mut keys = KeyIndex::default();
+        let (started_at, mut keys) = (Instant::now(), KeyIndex::default());
         let mut version = (self.index.read(|index| {
             keys.oldest_version = index.stable_keys_version;
             keys.unindexed_rows = index.locator.list_deleted_rows();
@@ -97,6 +97,9 @@ impl KeyReader {
         }
         drop(fragment_keys);
         metrics::counter!("pennon_key_index_builds_total").increment(1);
+        let (key_count, size_bytes, duration) =
+            (keys.get_key_count(), keys.get_size_bytes(), started_at.elapsed());
+        tracing::debug!(table_id = %self.source.table_id, key_count, size_bytes, ?duration, "built a key index");
 
         // The index has advanced meanwhile. If the keys cannot follow it, the caller starts again.
         let mut keys = Some(keys);

@@ -174,6 +174,11 @@ impl Table {
         self.old_indexes.lock().iter().cloned().collect()
     }
 
+    /// Returns whether there were any.
+    pub(crate) fn drop_old_indexes(&self) -> bool {
+        !std::mem::take(&mut *self.old_indexes.lock()).is_empty()
+    }
+
     pub(super) fn add_old_index(&self, index: Arc<SharedRowIndex>) {
         *index.last_used_at.lock() = Instant::now();
         let mut old_indexes = self.old_indexes.lock();

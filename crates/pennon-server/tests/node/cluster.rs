@@ -9,7 +9,7 @@ use arrow::{
 use bytes::Bytes;
 use object_store::memory::InMemory;
 use pennon_catalog::{CatalogConfig, PeerConfig};
-use pennon_core::{KeyList, NodeId, Result, TableId, TableName, Version};
+use pennon_core::{KeyList, NodeId, Result, TableId, TableName, TablePlacement, Version};
 use pennon_proto::{service::*, transport::bind_listener};
 use pennon_server::{CacheConfig, Node, write};
 use pennon_store::Store;
@@ -39,6 +39,10 @@ pub struct Cluster {
 
 impl Cluster {
     pub async fn start() -> Self {
+        Self::start_with_config(CacheConfig::default()).await
+    }
+
+    pub async fn start_with_config(config: CacheConfig) -> Self {
         let (directory, backend) = (TempDir::new().unwrap(), Arc::new(InMemory::new()));
         let any_address = ([127, 0, 0, 1], 0).into();
         let listener = bind_listener(any_address).unwrap();
@@ -67,7 +71,7 @@ impl Cluster {
             cluster_secret: CLUSTER_SECRET.into(),
             root_api_key: "the root API key of the tests".into(),
             rpc_threads: Some(1),
-            ..Default::default()
+            ..config
         };
         let (nodes, _catalog_shutdown) = (BTreeMap::new(), shutdown.drop_guard());
         let mut cluster = Self { config, backend, nodes, _catalog_shutdown, _directory: directory };
@@ -122,7 +126,11 @@ impl Cluster {
 
     /// The primary first.
     pub fn list_replicas(&self, table_id: TableId) -> Vec<NodeId> {
-        self.get_node(NODE_IDS[0]).catalog.get_metadata().placements[&table_id].shards[0].clone()
+        self.get_placement(table_id).shards[0].clone()
+    }
+
+    pub fn get_placement(&self, table_id: TableId) -> Arc<TablePlacement> {
+        self.get_node(NODE_IDS[0]).catalog.get_metadata().placements[&table_id].clone()
     }
 
     pub fn count_store_reads(&self) -> u64 {
@@ -131,11 +139,15 @@ impl Cluster {
 
     /// Creates the table `memories` with no rows, and waits until its replicas follow it.
     pub async fn create_table(&self) -> TableId {
+        self.create_table_with_key(Some("id".into())).await
+    }
+
+    pub async fn create_table_with_key(&self, primary_key: Option<String>) -> TableId {
         let node = self.get_node(NODE_IDS[0]);
         let request = CreateTableRequest {
             name: TableName { namespace: Vec::new(), name: "memories".into() },
             transaction_id: node.catalog.new_transaction_id(),
-            primary_key: Some("id".into()),
+            primary_key,
             retention_s: None,
             data: encode_rows(&Rows::new()),
         };

@@ -6,7 +6,9 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use cluster::*;
 use futures::future::try_join_all;
-use pennon_core::{ErrorKind, RowId, TableId, Version, limits::MAX_FETCH_ROW_COUNT};
+use pennon_core::{
+    ErrorKind, RowId, TableId, Version, layout::SHARED_OBJECT_PREFIX, limits::MAX_FETCH_ROW_COUNT,
+};
 use pennon_proto::{
     catalog::Command,
     service::{
@@ -15,7 +17,7 @@ use pennon_proto::{
         WriteOperation,
     },
 };
-use pennon_server::Node;
+use pennon_server::{CacheConfig, Node};
 use pennon_store::Priority;
 
 const KEY_COUNT: i64 = 400;
@@ -216,4 +218,61 @@ async fn prefetched_ranges_are_read_on_any_node_with_no_store_request() {
         }
     }
     assert_eq!(cluster.count_store_reads(), read_count);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn stopping_node_hands_its_tables_over_and_rejoins() {
+    let mut cluster =
+        Cluster::start_with_config(CacheConfig { drain_timeout_s: 60, ..Default::default() }).await;
+    let (table_id, rows) = (cluster.create_table().await, generate_rows(0..100, TEXT_BYTES));
+    cluster.commit(table_id, WriteOperation::Append(encode_rows(&rows))).await;
+    // Both original replicas lose their caches, so only a handover keeps the rows cached.
+    for node_id in cluster.list_replicas(table_id) {
+        cluster.restart_nodes(&[node_id]).await;
+    }
+    for node in cluster.iter_nodes() {
+        assert!(fetch_rows(node, table_id, Latest, select_keys(0..100)).await.unwrap() == rows);
+    }
+    assert_eq!(cluster.count_store_reads(), 0);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn any_node_answers_a_take_across_the_shards_of_a_large_table() {
+    const BATCH_ROW_COUNT: i64 = 100_000;
+    let cluster =
+        Cluster::start_with_config(CacheConfig { memory_bytes: 224 << 20, ..Default::default() })
+            .await;
+    let table_id = cluster.create_table_with_key(None).await;
+    let mut sampled_rows = Rows::new();
+    for start in (0..22).map(|index| index * BATCH_ROW_COUNT) {
+        let mut rows = generate_rows(start..start + BATCH_ROW_COUNT, 24);
+        cluster.commit(table_id, WriteOperation::Append(encode_rows(&rows))).await;
+        sampled_rows.extend(rows.pop_last());
+    }
+    let is_split = || {
+        let placement = cluster.get_placement(table_id);
+        placement.warming_nodes.is_empty()
+            && placement.shards.iter().any(|shard| *shard != placement.shards[0])
+    };
+    wait_until(is_split).await;
+    for node in cluster.iter_nodes() {
+        let row_ids =
+            RowSelector::RowIds(sampled_rows.keys().map(|&key| RowId(key as u64)).collect());
+        assert_eq!(fetch_rows(node, table_id, Latest, row_ids).await.unwrap(), sampled_rows);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn lost_data_file_is_reported_without_its_store_key() {
+    let mut cluster = Cluster::start().await;
+    let table_id = cluster.create_table().await;
+    cluster.commit(table_id, WriteOperation::Append(encode_rows(&generate_rows(0..4, 10)))).await;
+    cluster.restart_nodes(&NODE_IDS).await;
+    let node = cluster.get_node(NODE_IDS[0]);
+    let objects = node.store.list(SHARED_OBJECT_PREFIX, Priority::Demand).await.unwrap();
+    let keys: Vec<_> = objects.into_iter().map(|object| object.key).collect();
+    node.store.delete_many(&keys, Priority::Demand).await.unwrap();
+    let error = fetch_rows(node, table_id, Latest, select_keys(0..4)).await.unwrap_err();
+    assert_eq!(error.kind, ErrorKind::Internal);
+    assert_eq!(error.message, "a data file of version 2 is missing from the object store");
 }
