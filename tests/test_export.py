@@ -86,3 +86,41 @@ def test_fork_is_reported_and_not_hidden(exporting_cluster: Cluster, tmp_path: P
         table.post("deregister")
     assert sort_rows(plain_table.open().to_table()) == sort_rows(make_rows([1, 2]))
     assert scan_keys(table) == [1, 3, 4]
+
+
+def test_cleanup_keeps_the_exported_version_until_the_next_export(tmp_path: Path) -> None:
+    clean_up_soon = [
+        *EXPORT_OFTEN,
+        "--catalog-set=default_retention_s=1",
+        "--catalog-set=transaction_lifetime_s=4",
+        "--catalog-set=cleanup_interval_ms=200",
+    ]
+
+    def list_keys(cluster: Cluster, prefix: str) -> set[str]:
+        bucket = cluster.ready["store"]["bucket"]
+        page = cluster.connect_store().list_objects_v2(Bucket=bucket, Prefix=f"{prefix}/")
+        return {entry["Key"] for entry in page.get("Contents", [])}
+
+    with start_cluster(tmp_path, *clean_up_soon) as cluster:
+        table = RemoteTable(cluster.api, "t").create(make_rows(range(100), schema=KEYED_SCHEMA))
+        table.write_lance(make_rows(range(100, 200)), "append")
+        plain_table = find_plain_table(cluster, table)
+        plain_table.wait_for_version(table.delete(keys=[1]))
+        location = plain_table.location
+
+    with start_cluster(tmp_path, *clean_up_soon, "--cache-set=export_requests_per_s=0") as cluster:
+        table, plain_table = RemoteTable(cluster.api, "t"), PlainTable(cluster, location)
+        exported_version = plain_table.open().version
+        [fragment] = table.write_lance(make_rows([300]), "overwrite").get_fragments()
+        unpinned_key = f"{location}/data/{fragment.data_files()[0].path}"
+        version = table.write_lance(make_rows([400]), "overwrite").version
+        wait_until(lambda: unpinned_key not in list_keys(cluster, location), "cleanup has run")
+        dataset = plain_table.open()
+        assert dataset.version == exported_version
+        assert sort_rows(dataset.to_table()) == sort_rows(make_rows([0, *range(2, 200)]))
+
+    with start_cluster(tmp_path, *clean_up_soon) as cluster:
+        plain_table = PlainTable(cluster, location)
+        plain_table.wait_for_version(version)
+        wait_until(lambda: len(list_keys(cluster, location)) == 2, "one manifest and file remain")
+        assert plain_table.open().to_table().to_pylist() == make_rows([400]).to_pylist()

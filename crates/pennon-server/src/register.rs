@@ -15,12 +15,12 @@ use pennon_core::{
     layout::{FileNamer, get_object_key},
 };
 use pennon_lance::{FileSource, HistoryTranslator, TableSource, check_unique_keys};
-use pennon_proto::catalog::{Command, Registration};
+use pennon_proto::catalog::{Command, LeaseKind, Registration};
 use pennon_store::Priority;
 
 use crate::{
     Node,
-    export::{Directory, export_final_version},
+    export::{Directory, LEASE_DURATION_S, export_final_version},
 };
 
 /// Older untagged versions stay in the bucket, but Pennon neither serves nor protects them.
@@ -110,22 +110,33 @@ fn select_versions(
 pub async fn deregister_table(node: &Arc<Node>, table_id: TableId) -> Result<()> {
     let (background, node) = (&node.background, node.clone());
     let deregister = async move {
-        for _ in 0..MAX_DEREGISTRATION_ATTEMPT_COUNT {
-            // Holds back this node's compactions, which are commits too.
-            let _pause = node.writes.pause_commits(table_id).await;
-            node.catalog.execute(Command::Archive).await?;
-            export_final_version(&node, table_id).await?;
-            match node.catalog.execute(Command::DeregisterTable { table_id }).await {
-                Err(error) if error.kind == ErrorKind::Conflict => {}
-                result => return result.map(drop),
-            }
+        // Compactions are commits too.
+        let acquire = Command::AcquireLease {
+            table_id,
+            kind: LeaseKind::Compaction,
+            duration_s: LEASE_DURATION_S,
+        };
+        let lease_id = node.catalog.execute(acquire).await?.into_lease()?;
+        let result = export_and_deregister(&node, table_id).await;
+        if result.is_err() {
+            // A lease that is not released expires.
+            let _ = node.catalog.execute(Command::ReleaseLease { table_id, lease_id }).await;
         }
-        Err(error!(
-            Conflict,
-            "the table is taking commits; stop its writers before deregistering it"
-        ))
+        result
     };
     background.run(deregister).await
+}
+
+async fn export_and_deregister(node: &Node, table_id: TableId) -> Result<()> {
+    for _ in 0..MAX_DEREGISTRATION_ATTEMPT_COUNT {
+        node.catalog.execute(Command::Archive).await?;
+        export_final_version(node, table_id).await?;
+        match node.catalog.execute(Command::DeregisterTable { table_id }).await {
+            Err(error) if error.kind == ErrorKind::Conflict => {}
+            result => return result.map(drop),
+        }
+    }
+    Err(error!(Conflict, "the table is taking commits; stop its writers before deregistering it"))
 }
 
 /// A table that is not in the catalog. Its objects bypass the cache, since they may yet change.

@@ -20,6 +20,7 @@ use pennon_core::{Error, Result, TableId, Version, error};
 use tokio::time::{Instant, sleep};
 
 use self::writer::ExportWriter;
+pub use self::writer::LEASE_DURATION_S;
 use crate::Node;
 
 const PASS_INTERVAL: Duration = Duration::from_secs(1);

@@ -20,7 +20,8 @@ use pennon_store::Priority;
 use super::Directory;
 use crate::{Node, gateway::TagFile};
 
-const LEASE_DURATION_S: u64 = 900;
+/// It bounds the duration of one export.
+pub const LEASE_DURATION_S: u64 = 900;
 const WRITE_CONCURRENCY: usize = 16;
 
 enum Contents {
