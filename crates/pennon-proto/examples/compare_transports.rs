@@ -110,12 +110,14 @@ async fn serve_bare(mut stream: TcpStream) -> Result<()> {
 }
 
 async fn serve_http(stream: TcpStream) -> Result<()> {
-    let answer = async |request: Request<Incoming>| -> Result<_> {
+    let answer = |request: Request<Incoming>| async {
         request.into_body().collect().await?;
         let frames = gather_rows().into_iter().map(|row| Ok::<_, Infallible>(Frame::data(row)));
-        Ok(Response::builder()
-            .header("content-length", REPLY_BYTES)
-            .body(StreamBody::new(stream::iter(frames)))?)
+        anyhow::Ok(
+            Response::builder()
+                .header("content-length", REPLY_BYTES)
+                .body(StreamBody::new(stream::iter(frames)))?,
+        )
     };
     Ok(hyper::server::conn::http1::Builder::new()
         .serve_connection(TokioIo::new(stream), service_fn(answer))
