@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use hdrhistogram::Histogram;
 use parking_lot::Mutex;
-use pennon_catalog::CatalogConfig;
+
 use pennon_catalog_client::CatalogClient;
 use pennon_core::{
     CommitRequest, DataFile, DeletedRow, FileId, FileLocation, FragmentId, Intent, KeyList,
@@ -31,12 +31,15 @@ const FIRST_CACHE_NODE_ID: u64 = 100;
 pub struct Options {
     #[arg(long, default_value_t = 5)]
     voter_count: u64,
+    /// The runtime threads of each voter.
+    #[arg(long, default_value_t = 8)]
+    thread_count: usize,
     #[arg(long, default_value_t = 20)]
     cache_node_count: u64,
     #[arg(long, default_value_t = 24_000)]
     table_count: usize,
     /// In each table.
-    #[arg(long, default_value_t = 20)]
+    #[arg(long, default_value_t = 40)]
     fragment_count: u32,
     #[arg(long, default_value_t = 40_000.0)]
     commits_per_s: f64,
@@ -205,7 +208,7 @@ async fn report_load(
 }
 
 pub async fn run(options: Options) -> Result<()> {
-    let voters = Voters::start(options.voter_count, CatalogConfig::default()).await?;
+    let voters = Voters::start(options.voter_count, options.thread_count).await?;
     let administrator = voters.connect_client(None).await?;
     let creations = stream::iter(0..options.table_count)
         .map(|index| create_table(&administrator, index, options.fragment_count));

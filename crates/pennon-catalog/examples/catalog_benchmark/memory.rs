@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
-use pennon_catalog::CatalogConfig;
+
 use pennon_core::{
     Deletions, Fragment, FragmentId, FragmentState, Lineage, NodeId, RowId, TableId, TableName,
     TableState, Version,
@@ -119,7 +119,7 @@ fn build_table_state(options: Options) -> TableState {
 
 pub async fn run(options: Options) -> Result<()> {
     let state = build_table_state(options);
-    let mut voters = Voters::start(1, CatalogConfig::default()).await?;
+    let mut voters = Voters::start(1, 4).await?;
     let client = voters.connect_client(None).await?;
     let mut last_table_id = TableId::default();
     for index in 0..options.table_count {

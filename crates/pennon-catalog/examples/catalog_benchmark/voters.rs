@@ -12,18 +12,19 @@ use tempfile::TempDir;
 use tokio::process::{Child, Command};
 
 const CLUSTER_SECRET: &str = "benchmark cluster secret";
-const VOTER_THREAD_COUNT: &str = "8";
+
 const CLOCK_TICKS_PER_S: f64 = 100.0;
 
 pub struct Voters {
     processes: Vec<Child>,
+    thread_count: usize,
     config: CatalogConfig,
     directory: TempDir,
     _store: StoreSim,
 }
 
 impl Voters {
-    pub async fn start(voter_count: u64, config: CatalogConfig) -> Result<Self> {
+    pub async fn start(voter_count: u64, thread_count: usize) -> Result<Self> {
         let directory = TempDir::new()?;
         let store =
             StoreSim::start_for_test(&directory.path().join("store"), Behavior::default()).await?;
@@ -45,9 +46,10 @@ impl Voters {
             store: store_config,
             create_cluster: true,
             cluster_secret: CLUSTER_SECRET.into(),
-            ..config
+            ..CatalogConfig::default()
         };
-        let mut voters = Self { processes: Vec::new(), config, directory, _store: store };
+        let mut voters =
+            Self { processes: Vec::new(), thread_count, config, directory, _store: store };
         voters.restart().await?;
         Ok(voters)
     }
@@ -69,7 +71,7 @@ impl Voters {
             command.arg("voter").arg(serde_json::to_string(&config)?);
             self.processes.push(
                 command
-                    .env("TOKIO_WORKER_THREADS", VOTER_THREAD_COUNT)
+                    .env("TOKIO_WORKER_THREADS", self.thread_count.to_string())
                     .kill_on_drop(true)
                     .spawn()?,
             );
