@@ -5,7 +5,7 @@ acknowledged writes. The design's answer was argued but untested: a restarted vo
 vote that its peers know, and votes again after a fresh entry commits without it, or after it has the
 last log id of all other voters.
 
-The rule that was built is in `crates/pennon-raft/src/admission/`. It differs in five ways.
+The rule that was built is in `crates/pennon-raft/src/admission/`. It differs in six ways.
 
 ## 1. "The highest vote that its peers know" has a hole
 
@@ -27,7 +27,7 @@ This was found on paper, and `forgotten-vote` scripts it.
 
 ## 2. No fresh entry
 
-The peers that restore the vote already form a ReadIndex quorum that excludes the node. If the owner
+The admitted peers that restore the vote already form a ReadIndex quorum that excludes the node. If the owner
 of the highest vote is among them, its last log id covers every entry that is committed, or that can
 still be committed with a forgotten acknowledgement. So both branches of the rule became one pure
 function of probe replies, and the leader has no part in it. The fresh entry was not built.
@@ -51,6 +51,20 @@ outside the promise, but it is detectable, so it needs the operator's override.
 After a restore into a new cluster, a machine that returns with the old cluster's disk has the highest
 vote and the best log. The rule would have made everyone follow it. Found by rereading, not by the
 simulation; `disk_of_an_earlier_cluster_does_not_join` covers it.
+
+## 6. Voters change only through a joint membership
+
+The rule takes the voters from the best log that it sees, committed or not. That is safe if a new
+voter set appears only after a joint one has committed, and I assumed that openraft works so. It
+does not: it changes one voter in a single entry. A wiped voter that sees such an entry uncommitted
+asks too few of the old voters, misses their new leader, and gives the deposed one a quorum.
+
+No random seed in 85,000 lost a commit this way. One of them stalled for a related reason, and its
+trace showed the missing joint entry. `uncommitted-membership` scripts the loss: 30 of 30 seeds fail
+with single entries, and none with the joint step that `change_member` now forces.
+
+For the same reason only admitted peers count toward a quorum of reports. One that has restored only
+its vote may have forgotten a committed membership. That case is argued, not reproduced.
 
 ## Cost
 

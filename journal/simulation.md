@@ -11,13 +11,14 @@ that reads a clock, and it must be cheap enough for 10,000 runs.
 | Raft requests as datagrams | The production transport | A stream cannot repeat or reorder them. Clients do use the production transport |
 | Bugs planted by the simulated disk and network | A cargo feature | A workspace build unifies features into the shipped binary. The price: the planted code is an equivalent of the bug, not an edit of the production line |
 
-The first run repeated bit for bit. A seed costs 0.3 CPU-seconds. Each seed enables a random subset of
+The first run repeated bit for bit. A seed costs 0.3 to 0.4 CPU-seconds. Each seed enables a random subset of
 the 21 kinds of fault.
 
 ## What it found
 
-No random seed has found a lost commit, a fork or a stale read. The one safety hole was found on paper
-([restart-rule.md](restart-rule.md)). Random seeds are weak at those: with the restart rule turned off,
+No random seed has found a lost commit, a fork or a stale read. Both safety holes in the restart
+rule were found by reading, then reproduced by scripts ([restart-rule.md](restart-rule.md)).
+Random seeds are weak at those: with the restart rule turned off,
 only 1 of 40 fails, against 40 of 40 in the scripted scenario.
 
 | Bug | Failing seeds | Fix |
@@ -26,6 +27,7 @@ only 1 of 40 fails, against 40 of 40 in the scripted scenario.
 | A lease granted just after an election was dated before the outage, and ended early. By reading, commit timestamps had the same fault | 1 of 400 | A lease starts at the leader's time. After a long outage a leader waits for a cache node's clock |
 | A leader's clock that was wrong at the handshake spoiled the session's transaction ids for good | 2 of 1,500 | Each heartbeat renews the time |
 | A cache node that kept one session while all voters were replaced knew only dead addresses | 1 of 2,000 | Each heartbeat lists the members |
+| A repeated `remove-voter` answered "not a member" from an uncommitted removal, so the operator stopped a node that still counted | 1 of 72,000 | It commits an entry first |
 
 ## Mistakes in the checks
 
@@ -36,5 +38,7 @@ only 1 of 40 fails, against 40 of 40 in the scripted scenario.
   before the first fault.
 - The first planted "skip deduplication" was not caught in 40 seeds. A repeated keyed write conflicts
   with itself, and the rejection then returned the first result. The bug had to cover rejections too.
+- A simulated compaction took its transaction id after its upload, so after a store outage a correct
+  `Expired` looked unjustified (2 of 72,000). It now takes the id first; the checker is unchanged.
 - No fault reaches the parent check, because periods fence a deposed sequencer first. The simulation
   injects stale deltas to exercise it.

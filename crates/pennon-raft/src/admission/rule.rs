@@ -5,10 +5,10 @@
 //!
 //! - **all other voters**, in any state. A minority at most has lost its disk, so each quorum has a
 //!   member that remembers. A majority of such reports is not enough; or
-//! - **peers with restored votes that intersect every quorum**, this node not counted. They know
-//!   the highest elected vote. They may lack an entry that a leader will still commit with this
-//!   node's forgotten acknowledgement, so entries are recovered only from the owner of that vote,
-//!   whose log holds every entry that is committed or can be.
+//! - **admitted peers that intersect every quorum**, this node not counted. They know the highest
+//!   elected vote and every committed membership. They may lack an entry that a leader will still
+//!   commit with this node's forgotten acknowledgement, so entries are recovered only from the
+//!   owner of that vote, whose log holds every entry that is committed or can be.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -46,7 +46,8 @@ pub struct Evidence<'a> {
 }
 
 impl Evidence<'_> {
-    /// The report with the best log, whose membership is the newest that can be committed.
+    /// The report with the best log. Voters change only through a joint membership, so this one's
+    /// voter sets cover every quorum that can still matter, even if it is uncommitted.
     pub fn get_best_report(&self) -> &Report {
         let own_report = &self.reports[&self.node_id];
         self.reports.values().max_by_key(|report| report.last_log_id).unwrap_or(own_report)
@@ -95,11 +96,11 @@ impl Evidence<'_> {
         if missing_ids.is_empty() {
             return follow(best_log);
         }
-        let is_unrestored = |node_id| {
+        let is_untrusted = |node_id| {
             node_id == self.node_id
-                || !self.reports.get(&node_id).is_some_and(|report| report.is_vote_restored)
+                || !self.reports.get(&node_id).is_some_and(|it| it.admission == Admission::Admitted)
         };
-        if has_majority(&is_unrestored) {
+        if has_majority(&is_untrusted) {
             return Decision::Wait(format!(
                 "voters {missing_ids:?} do not answer, and too few others have stayed up; \
                  start them or force admission"

@@ -5,14 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use openraft::errors::{ClientWriteError, RaftError};
-use openraft::{BasicNode, ChangeMembers};
+use openraft::{BasicNode, EntryPayload, Precondition};
 use pennon_core::{Error, NodeId, Result, ensure, error};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::NodeState;
 use crate::messages::{Probe, Report};
 use crate::peers::probe_peers;
-use crate::types::{Raft, Types};
+use crate::types::{Membership, Raft, Types};
 use crate::{Admission, MemberStatus, RaftStatus};
 
 /// The time for a new node to copy the log and the snapshot. Repeating the request waits again.
@@ -94,15 +94,52 @@ pub async fn add_voter(node: &Arc<NodeState>, node_id: u64, address: String) -> 
         sleep(node.config.get_heartbeat_interval()).await;
         get_leading_raft(node)?;
     }
-    let change = ChangeMembers::AddVoterIds([node_id].into());
-    raft.change_membership(change, false).await.map(drop).map_err(convert_error)
+    change_member(node, raft, node_id, true).await
+}
+
+/// Makes a member a voter, or removes it, always through a joint membership.
+///
+/// openraft would change one voter in a single entry. A restarted node that found such an entry
+/// uncommitted would ask too few of the previous voters, who may have elected another leader.
+async fn change_member(node: &NodeState, raft: &Raft, node_id: u64, is_voter: bool) -> Result<()> {
+    let current = node.get_membership();
+    let old_voters = current.get_joint_config().last().cloned().unwrap_or_default();
+    let mut new_voters = old_voters.clone();
+    let mut members: BTreeMap<_, _> = current.nodes().map(|(id, it)| (*id, it.clone())).collect();
+    let mut steps = Vec::new();
+    let is_changed =
+        if is_voter { new_voters.insert(node_id) } else { new_voters.remove(&node_id) };
+    if is_changed {
+        steps.push(Membership::new(vec![old_voters, new_voters.clone()], members.clone()));
+    }
+    // Other learners stay. The voters that an unfinished change was removing do not.
+    let is_other_learner = |id: u64| id != node_id && current.voter_ids().all(|it| it != id);
+    members.retain(|id, _| new_voters.contains(id) || is_other_learner(*id));
+    steps.push(Membership::new(vec![new_voters], members));
+
+    let mut last_membership_log_id = *current.log_id();
+    for step in steps {
+        let membership =
+            step.map_err(|cause| error!(Unavailable, "the members changed: {cause}"))?;
+        let precondition = Precondition::LastMembershipLogId { last_membership_log_id };
+        let response =
+            raft.append_membership(membership, EntryPayload::Blank, [precondition]).await;
+        last_membership_log_id = Some(response.map_err(convert_error)?.log_id);
+    }
+    Ok(())
 }
 
 pub async fn remove_voter(node: &Arc<NodeState>, node_id: u64) -> Result<()> {
     let raft = get_leading_raft(node)?;
     let membership = node.get_membership();
-    ensure!(membership.get_node(&node_id).is_some(), NotFound, "node {node_id} is not a member");
-    let change = if membership.voter_ids().any(|voter_id| voter_id == node_id) {
+    if membership.get_node(&node_id).is_none() {
+        // The operator may now stop the node, so its removal must have committed.
+        raft.write_blank().await.map_err(convert_error)?;
+        let is_unchanged = node.get_membership() == membership;
+        ensure!(is_unchanged, Unavailable, "the members changed");
+        return Err(error!(NotFound, "node {node_id} is not a member"));
+    }
+    if membership.voter_ids().any(|voter_id| voter_id == node_id) {
         let mut voters = get_target_voters(node);
         voters.remove(&node_id);
         let reports = collect_reports(node, node.get_addresses()).await;
@@ -113,11 +150,8 @@ pub async fn remove_voter(node: &Arc<NodeState>, node_id: u64) -> Result<()> {
             "removing node {node_id} would leave no quorum: {admitted_count} of voters {voters:?} \
              are running and admitted"
         );
-        ChangeMembers::RemoveVoters([node_id].into())
-    } else {
-        ChangeMembers::RemoveNodes([node_id].into())
-    };
-    raft.change_membership(change, false).await.map(drop).map_err(convert_error)
+    }
+    change_member(node, raft, node_id, false).await
 }
 
 /// Does nothing unless this node leads and another voter can. Gives up after a timeout.

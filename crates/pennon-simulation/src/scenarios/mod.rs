@@ -32,13 +32,15 @@ pub enum Scenario {
     WipedVoterAndOldLeader,
     /// A voter is wiped while the vote that it granted is in flight.
     ForgottenVote,
+    /// A voter is wiped and reaches a deposed leader that holds an uncommitted change of voters.
+    UncommittedMembership,
     /// All hosts lose power at once, several times.
     PowerLoss,
 }
 
 pub fn run_scenario(scenario: Scenario) -> Result<()> {
     let voter_count = match scenario {
-        Scenario::ForgottenVote => 5,
+        Scenario::ForgottenVote | Scenario::UncommittedMembership => 5,
         _ => 3 + 2 * rand::random_range(0..2),
     };
     let cluster = &mut Cluster::create(voter_count)?;
@@ -52,6 +54,7 @@ pub fn run_scenario(scenario: Scenario) -> Result<()> {
         Scenario::WipedAndLaggingVoters => restarts::wipe_voter_and_kill_leader(cluster),
         Scenario::WipedVoterAndOldLeader => restarts::resume_leader_beside_wiped_voter(cluster),
         Scenario::ForgottenVote => restarts::wipe_voter_during_campaign(cluster),
+        Scenario::UncommittedMembership => restarts::wipe_voter_during_membership_change(cluster),
         Scenario::PowerLoss => restarts::cut_all_power(cluster),
     }?;
     end_faults(cluster);

@@ -5,9 +5,10 @@ use pennon_raft::method;
 use rand::random_range;
 
 use super::wipe_host;
-use crate::cluster::{CACHE_IDS, Cluster};
+use crate::cluster::{CACHE_IDS, Cluster, OPERATOR_ID};
 use crate::environment::HostId;
 use crate::environment::network::NETWORK;
+use crate::workload::change_voter;
 
 fn restart_with_empty_disk(cluster: &mut Cluster, host_id: HostId) {
     wipe_host(cluster, host_id);
@@ -103,6 +104,36 @@ pub fn wipe_voter_during_campaign(cluster: &mut Cluster) -> Result<()> {
     cluster.resume_host(candidate_id, 0);
     cluster.resume_host(lagging_id, 0);
     cluster.run_for(4000)
+}
+
+/// Two of five voters hold the uncommitted removal of a third, and the other three elect a leader.
+/// One of those is wiped. By the uncommitted membership, the two would be enough to readmit it, and
+/// the three together a quorum.
+pub fn wipe_voter_during_membership_change(cluster: &mut Cluster) -> Result<()> {
+    let voter_ids = cluster.list_voters_from_leader()?;
+    let (mut old_side, mut new_side) = (voter_ids[..2].to_vec(), voter_ids[2..].to_vec());
+    let removed_id = new_side[0];
+    NETWORK
+        .lock()
+        .held_methods
+        .extend(new_side.iter().map(|&id| ((old_side[0], id), method::APPEND)));
+    cluster.start_operator_task(change_voter(OPERATOR_ID, voter_ids, removed_id, false));
+    cluster.run_for(300)?;
+    cluster.kill_host(OPERATOR_ID);
+    NETWORK.lock().partition(&old_side, &new_side);
+    cluster.run_for(2000)?;
+    cluster.wait_for_commit()?;
+
+    let new_leader_id = cluster.list_voters_from_leader()?[0];
+    let wiped_id = new_side.remove(if new_side[1] == new_leader_id { 2 } else { 1 });
+    old_side.extend([wiped_id, CACHE_IDS[0]]);
+    restart_with_empty_disk(cluster, wiped_id);
+    let mut network = NETWORK.lock();
+    network.held_methods.clear();
+    network.blocked_links.clear();
+    network.partition(&old_side, &new_side);
+    drop(network);
+    cluster.run_for(8000)
 }
 
 pub fn cut_all_power(cluster: &mut Cluster) -> Result<()> {

@@ -92,6 +92,11 @@ fn forgotten_vote_elects_no_leader() {
 }
 
 #[test]
+fn uncommitted_membership_readmits_no_voter() {
+    assert_seeds_pass("uncommitted-membership", 10);
+}
+
+#[test]
 fn cluster_returns_by_itself_after_a_power_loss() {
     assert_seeds_pass("power-loss", 10);
 }
