@@ -81,6 +81,7 @@ impl NodeMonitor {
             planned_at: started_at,
             table_loads: BTreeMap::new(),
             departures: Departures::new(),
+            known_node_ids: BTreeSet::new(),
         };
         loop {
             let slept_at = Instant::now();
@@ -113,6 +114,8 @@ struct Controller {
     /// Smoothed fetches a second.
     table_loads: BTreeMap<TableId, f64>,
     departures: Departures,
+    /// The cache nodes in the metadata at the last check.
+    known_node_ids: BTreeSet<NodeId>,
 }
 
 impl Controller {
@@ -125,9 +128,14 @@ impl Controller {
         };
         let reports = {
             let mut reports = self.leader.nodes.reports.lock();
+            // The last heartbeat of a node that has just been removed must not add it again.
+            let is_joining = |id: &NodeId, report: &NodeReport| {
+                !self.known_node_ids.contains(id) && report.received_at.elapsed() < node_timeout
+            };
             reports.retain(|id, report| {
-                metadata.cache_nodes.contains_key(id) || report.received_at.elapsed() < node_timeout
+                metadata.cache_nodes.contains_key(id) || is_joining(id, report)
             });
+            self.known_node_ids = metadata.cache_nodes.keys().copied().collect();
             reports.clone()
         };
         let fresh_reports =

@@ -6,6 +6,7 @@ use nix::{
     sys::signal::{Signal, kill},
     unistd::Pid,
 };
+use pennon_core::NodeId;
 use pennon_dev::{ClusterOptions, Role};
 use serde_json::{Value, json};
 use tokio::process::Command;
@@ -81,11 +82,18 @@ async fn drained_node_leaves_the_placement_and_the_cluster() {
     let node_ids = get_column(&run_as_root(&fixture, "placement memories").await, "node_id");
     assert!(!node_ids.as_array().unwrap().contains(&node_id));
 
-    fixture.cluster.stop_node(serde_json::from_value(node_id.clone()).unwrap()).await.unwrap();
+    let node_id: NodeId = serde_json::from_value(node_id).unwrap();
+    fixture.cluster.kill_node(node_id).await.unwrap();
     run_as_root(&fixture, &format!("membership remove-cache-node {node_id}")).await;
-    let count_nodes =
-        async || run_as_root(&fixture, "status").await["cache_nodes"].as_array().unwrap().len();
-    wait_until("the node is forgotten", async || count_nodes().await == 2).await;
+    // Once a later failure is noticed, the removed node's last heartbeat has been processed.
+    let other_id = fixture.cluster.get_node_ids(Role::Cache).into_iter().find(|&id| id != node_id);
+    fixture.cluster.kill_node(other_id.unwrap()).await.unwrap();
+    let get_reachability =
+        async || get_column(&run_as_root(&fixture, "status").await["cache_nodes"], "is_reachable");
+    wait_until("only the other node is unreachable", async || {
+        get_reachability().await == json!([false, true])
+    })
+    .await;
 }
 
 #[tokio::test]
