@@ -5,13 +5,14 @@
 The Python client should add under 100 µs to a take of 10 rows.
 `python/benchmarks/take_overhead.py` alternates the Rust client, the synchronous API and the asyncio
 API on one local cluster. Each figure is the median over 9 rounds of the added microseconds, for
-each of two runs, on a shared 32-core VM. The Rust take was 76 to 138 µs.
+each run, on a shared 32-core VM. The Rust take was 118 to 138 µs. The last row was measured under a
+higher load than the others, and its step does not change the asyncio path.
 
 | Step | Synchronous | asyncio |
 |---|---|---|
 | A multi-thread runtime for both | 84, 89 | 151, 201 |
 | asyncio: the event loop's thread sends a fetch itself | 72, 88 | 105, 121 |
-| Synchronous: the waiting thread runs the runtime | see below | unchanged |
+| Synchronous: the waiting thread runs the runtime | 38, 47, 66 | 124, 171, 267 |
 
 The first guess was that Arrow conversion was the cost. It is 14 µs: 2 for the row ids, 1 to build
 the call and 11 to hand the batch to pyarrow. The rest was two thread wake-ups, of a worker by
