@@ -34,3 +34,12 @@ register the directory of a table that another tenant had deregistered.
 The test that commits another table's file name first accepted any `OSError`. It passed because
 pylance refused a repeated fragment id, before any request was sent. Matching the message exposed
 that, and the test now reaches the service's check.
+
+## A prefetch that left the take cold
+
+The test that a search and its take make no store request after a prefetch failed in 4 of 18 runs
+on 4 cores. I first suspected the background export, which lists the store about 11 s after a start.
+Each node's counters showed a real miss: a plan loaded only byte pages, on the node that was asked,
+and the table's primary then decoded its row pages from the store. A plan for all columns now also
+fetches one row of each row extent, and 18 of 18 runs passed. The cost is a second read of those
+bytes when the primary is another node.

@@ -16,9 +16,10 @@ def test_first_search_and_take_after_a_prefetch_make_no_store_read(tmp_path: Pat
     for node in cluster.get_nodes("cache"):
         shutil.rmtree(node["data_dir"], ignore_errors=True)
 
-    with start_cluster(tmp_path) as cluster:
+    # The export, the orphan search and compaction read the store too, so they are turned off.
+    options = ["--cache-set=export_requests_per_s=0", "--catalog-set=cleanup_interval_ms=3600000"]
+    with start_cluster(tmp_path, *options) as cluster:
         table = RemoteTable(cluster.api, "table")
-        # The lease keeps background compaction, which reads the store, out of the count.
         table.post("lease/acquire", {"kind": "compaction", "duration_s": 300})
         version = table.get_version()
         for plan in [{"version": version, "index": "vector_idx"}, {"version": version}]:

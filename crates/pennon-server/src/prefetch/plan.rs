@@ -24,7 +24,7 @@ use tokio::{sync::watch, time::timeout};
 
 use crate::{
     Node, Schemas, Table,
-    pages::{LoadOptions, StoredFile},
+    pages::{FragmentPages, LoadOptions, StoredFile},
 };
 
 const MAX_JOB_COUNT: usize = 64;
@@ -146,7 +146,7 @@ impl Planner {
     }
 
     async fn run(self: Arc<Self>, progress: &watch::Sender<Result<PrefetchReport>>) -> Result<()> {
-        self.resolve_ranges().await?;
+        let whole_fragments = self.resolve_ranges().await?;
         let mut report = PrefetchReport { version: self.state.version, ..Default::default() };
         let mut extents = Vec::new();
         let files = std::mem::take(&mut *self.files.lock());
@@ -178,6 +178,9 @@ impl Planner {
             "the plan reads {} bytes, and this node caches {capacity_bytes}; name fewer columns or fragments",
             report.total_bytes
         );
+        // Row pages are a second copy, which must not evict the first.
+        let needs_row_pages =
+            self.plan.columns.is_none() && 2 * report.total_bytes <= capacity_bytes;
         progress.send_modify(|progress| *progress = Ok(report));
         let node = &self.node;
         let load_extent = async |(file, extent_index, size_bytes): (StoredFile, u64, u64)| {
@@ -189,10 +192,35 @@ impl Planner {
             });
             Ok(())
         };
-        stream::iter(extents).map(Ok).try_for_each_concurrent(LOAD_CONCURRENCY, load_extent).await
+        stream::iter(extents)
+            .map(Ok)
+            .try_for_each_concurrent(LOAD_CONCURRENCY, load_extent)
+            .await?;
+        if needs_row_pages {
+            let row_ids: Vec<_> =
+                whole_fragments.iter().flat_map(|fragment| self.sample_row_ids(fragment)).collect();
+            for chunk in row_ids.chunks(LOAD_CONCURRENCY) {
+                self.warm_row_pages(chunk.to_vec()).await?;
+            }
+        }
+        Ok(())
     }
 
-    async fn resolve_ranges(self: &Arc<Self>) -> Result<()> {
+    /// One live row of each extent of the fragment's row pages.
+    fn sample_row_ids(&self, fragment: &Arc<Fragment>) -> Vec<pennon_core::RowId> {
+        let TableState { table_id, definition, fragments, .. } = &self.state;
+        let pages = FragmentPages::new(*table_id, definition.schema_hash, fragment.clone());
+        let find_live_row = |extent_index| {
+            let mut offsets = pages.get_extent_offsets(extent_index);
+            fragment
+                .row_ids
+                .get_row_id(offsets.find(|&offset| !fragments[&fragment.id].is_deleted(offset))?)
+        };
+        (0..pages.count_extents()).filter_map(find_live_row).collect()
+    }
+
+    /// Returns the fragments of which the plan reads every row.
+    async fn resolve_ranges(self: &Arc<Self>) -> Result<Vec<Arc<Fragment>>> {
         let Self { node, plan, state, .. } = &**self;
         let has_row_filter = plan.fragment_ids.is_some() || plan.row_ids.is_some();
         for index in state.indices.iter() {
@@ -210,6 +238,7 @@ impl Planner {
         } else if !has_row_filter && (plan.index.is_none() || plan.columns.is_some()) {
             reads.extend(state.fragments.values().map(|state| (state.fragment.clone(), None)));
         }
+        let whole_fragments = reads.iter().map(|read| read.0.clone()).collect();
         if let Some(row_ids) = &plan.row_ids {
             for fragment_state in state.fragments.values() {
                 let offsets = row_ids
@@ -236,7 +265,8 @@ impl Planner {
             }
             Ok(())
         };
-        stream::iter(reads).map(Ok).try_for_each_concurrent(LOAD_CONCURRENCY, resolve_read).await
+        stream::iter(reads).map(Ok).try_for_each_concurrent(LOAD_CONCURRENCY, resolve_read).await?;
+        Ok(whole_fragments)
     }
 
     /// Loads the rows where a take finds them, which may be another node.
