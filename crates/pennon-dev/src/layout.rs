@@ -91,7 +91,7 @@ impl ClusterState {
                 cluster_secret: generate_secret(),
                 store_secret: generate_secret(),
                 ports: BTreeMap::new(),
-port_locks: Vec::new(),
+                port_locks: Vec::new(),
             },
             bytes => serde_json::from_slice(&bytes?)
                 .with_context(|| format!("cannot parse {}", path.display()))?,
@@ -160,8 +160,9 @@ port_locks: Vec::new(),
             let address = SocketAddr::from((Ipv4Addr::LOCALHOST, port));
             if !self.ports.values().any(|&other| other == port)
                 && let Ok(port_lock) = UdpSocket::bind(address)
-&& TcpListener::bind(address).is_ok() {
-self.port_locks.push(port_lock);
+                && TcpListener::bind(address).is_ok()
+            {
+                self.port_locks.push(port_lock);
                 self.ports.insert(listener_name, port);
                 return Ok(address);
             }
