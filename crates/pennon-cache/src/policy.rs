@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::Admission;
 
 /// Above this share of retained bytes, compaction would copy too much for the space it gains.
-const MAX_UTILIZATION: f64 = 0.9;
+const MAX_UTILIZATION: f64 = 0.93;
 /// The share of a tier that entries can fill without eviction, after segment tails.
 pub(crate) const USABLE_SHARE: f64 = 0.85;
 /// A segment this sparse is compacted whatever the utilization.

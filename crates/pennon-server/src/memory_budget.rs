@@ -13,7 +13,9 @@ use crate::Node;
 const INTERVAL: Duration = Duration::from_millis(100);
 /// A measured peak is forgotten at this rate for each interval, as a divisor, so that the cache
 /// does not grow into memory that a recurring burst needs.
-const PEAK_DECAY_DIVISOR: u64 = 256;
+const PEAK_DECAY_DIVISOR: u64 = 128;
+/// What the process can allocate before the next measurement has shrunk the cache.
+const MAX_HEADROOM_BYTES: u64 = 192 << 20;
 
 pub async fn run(node: Arc<Node>, is_only_node_in_process: bool) {
     let mut peak_bytes = 0;
@@ -27,8 +29,9 @@ pub async fn run(node: Arc<Node>, is_only_node_in_process: bool) {
         }
         // The measurement already includes the buffers that are in use.
         let buffer_bytes = node.admission.get_buffer_bytes();
+        let headroom_bytes = MAX_HEADROOM_BYTES.min(buffer_bytes / 2);
         node.cache.set_reserved_bytes(
-            (estimated_bytes + buffer_bytes).max(peak_bytes + buffer_bytes / 2),
+            (estimated_bytes + buffer_bytes / 2).max(peak_bytes) + headroom_bytes,
         );
         tokio::time::sleep(INTERVAL).await;
     }

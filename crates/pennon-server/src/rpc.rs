@@ -216,18 +216,21 @@ impl RpcHandler {
                 encode_message(&node.describe_table(table_id, request.version).await?)
             }
             method::GET_ROUTING_MAP => {
-                let request: RoutingMapRequest = decode_message(&body)?;
-                let metadata = node.catalog.get_metadata();
-                let grant = session
-                    .principal
-                    .as_ref()
-                    .map(|principal| principal.get_grant(&metadata))
-                    .transpose()?;
-                encode_message(&RoutingMap::new(&metadata, &request.table_ids, |info| {
-                    grant.is_none_or(|grant| {
-                        grant.is_allowed(&info.name.namespace, Permission::Read)
-                    })
-                }))
+                let (metadata, principal) = (node.catalog.get_metadata(), session.principal);
+                // A map of thousands of tables takes milliseconds.
+                let build_map = async move {
+                    let request: RoutingMapRequest = decode_message(&body)?;
+                    let grant = principal
+                        .as_ref()
+                        .map(|principal| principal.get_grant(&metadata))
+                        .transpose()?;
+                    encode_message(&RoutingMap::new(&metadata, &request.table_ids, |info| {
+                        grant.is_none_or(|grant| {
+                            grant.is_allowed(&info.name.namespace, Permission::Read)
+                        })
+                    }))
+                };
+                node.background.run(build_map).await
             }
             method::PREFETCH => {
                 let request: PrefetchRequest = decode_message(&body)?;

@@ -10,6 +10,8 @@ static ALLOCATOR: block_cache::CachingAllocator = block_cache::CachingAllocator;
 /// With its defaults, mimalloc holds several hundred MB after a burst of large buffers. Below
 /// this budget that is too much to take from the page cache. See `journal/resident-memory.md`.
 const MIN_DEFAULT_BUDGET_BYTES: u64 = 4 << 30;
+/// Under a larger budget. The default of a second keeps about 500 MB more on a busy node.
+const PURGE_DELAY_MS: std::ffi::c_long = 25;
 
 /// Under a small budget, returns freed memory to the kernel at once and in small pages. The page
 /// cache maps its own huge pages either way, and `MIMALLOC_*` variables take precedence.
@@ -21,5 +23,8 @@ pub fn apply_memory_budget(budget_bytes: u64) {
             // SAFETY: 0 is valid for both options, and no other thread reads them yet.
             unsafe { sys::mi_option_set_default(option, 0) }
         }
+    } else {
+        // SAFETY: as above.
+        unsafe { sys::mi_option_set_default(sys::mi_option_purge_delay, PURGE_DELAY_MS) }
     }
 }

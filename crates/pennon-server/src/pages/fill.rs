@@ -30,7 +30,7 @@ const METADATA_WARMING_INTERVAL: Duration = Duration::from_secs(60);
 
 impl Node {
     /// Caches `rows`, which start at `first_offset` of a new fragment with `files` and `row_count`
-    /// rows, on this node and on the table's other replicas. Only whole extents are cached, so
+    /// rows, on the table's replicas, or on this node if it has none. Only whole extents are cached, so
     /// split a fragment at multiples of [`super::get_rows_per_extent`]. It is best effort, and a
     /// paused replica delays it by `FILL_TIMEOUT`.
     pub async fn fill_row_pages(
@@ -57,7 +57,7 @@ impl Node {
             layout.get_extent_index(first_offset)..layout.count_extents(end_offset);
         let extents: Vec<_> = extent_indexes.filter_map(build_extent).collect();
         let mut node_ids = self.list_replicas(table_id, None);
-        if !node_ids.contains(&self.info.id) {
+        if node_ids.is_empty() {
             node_ids.push(self.info.id);
         }
         // A bulk load fills the caches faster than placement drops second copies. Those must be

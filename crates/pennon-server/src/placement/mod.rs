@@ -15,11 +15,11 @@ use std::{
 use pennon_core::{ClusterMetadata, NodeId, Result, RowId, TableId};
 use pennon_proto::catalog::{LoadReport, TableLoad};
 use tokio::{
-    sync::Semaphore,
     task::{AbortHandle, JoinSet},
     time::{MissedTickBehavior, interval, sleep},
 };
 
+use self::warming::WarmingPermits;
 use crate::{Node, pages};
 
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
@@ -27,8 +27,6 @@ const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 const MIN_UPDATE_INTERVAL: Duration = Duration::from_millis(50);
 /// A table that is not placed here is unsubscribed after this long without use.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
-/// Copies in flight while warming. More would take bandwidth from the peers' fetches.
-const WARMING_CONCURRENCY: usize = 3;
 
 /// A read barrier costs the cluster as much CPU time as a dozen fetches, so a busy node trades some
 /// latency for fewer of them. See journal/fetch-threads.md.
@@ -86,7 +84,7 @@ struct PlacementFollower {
     node: Arc<Node>,
     placed_tables: BTreeMap<TableId, PlacedTable>,
     warming_tasks: JoinSet<(TableId, Result<ShardIndexes>)>,
-    warming_permits: Arc<Semaphore>,
+    warming_permits: Arc<WarmingPermits>,
     usages: BTreeMap<TableId, TableUsage>,
     table_loads: Vec<TableLoad>,
     measured_at: Instant,
@@ -100,7 +98,7 @@ pub async fn run(node: Arc<Node>) {
         node,
         placed_tables: BTreeMap::new(),
         warming_tasks: JoinSet::new(),
-        warming_permits: Arc::new(Semaphore::new(WARMING_CONCURRENCY)),
+        warming_permits: Arc::default(),
         usages: BTreeMap::new(),
         table_loads: Vec::new(),
         measured_at: Instant::now(),
@@ -140,7 +138,7 @@ impl PlacementFollower {
             placed_table.warming_task.inspect(AbortHandle::abort);
             if let Some(table) = node.tables.get_table(table_id) {
                 table.is_warm.store(false, Ordering::Relaxed);
-                pages::iter_extent_keys(&table.get_head()).for_each(|key| node.cache.demote(key));
+                pages::iter_extent_keys(&table.get_head()).for_each(|key| node.cache.remove(key));
             }
         }
         for (table_id, shards) in expected_tables {

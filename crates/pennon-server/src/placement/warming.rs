@@ -13,8 +13,8 @@ use tokio::sync::Semaphore;
 
 use crate::{Node, Table, pages::FragmentPages, peers::method};
 
-/// The bytes of one request to a peer.
-const BATCH_BYTES: u64 = 2 * Extent::TARGET_BYTES as u64;
+/// A request to a peer asks for at least this much, and occupies one of its RPC threads meanwhile.
+const BATCH_BYTES: u64 = Extent::TARGET_BYTES as u64 / 2;
 const PEER_TIMEOUT: Duration = Duration::from_secs(2);
 /// A compaction during one pass makes new extents, which the next pass copies.
 const MAX_PASS_COUNT: usize = 3;
@@ -22,20 +22,36 @@ const MAX_PASS_COUNT: usize = 3;
 /// Extent keys with their estimated sizes, by the nodes that may hold them.
 type MissingExtents = BTreeMap<Vec<NodeId>, Vec<(ExtentKey, u64)>>;
 
+/// A node that restarts warms thousands of tables. These bounds keep that from delaying the
+/// catalog's read barriers and the peers' fetches.
+pub struct WarmingPermits {
+    subscriptions: Semaphore,
+    copies: Semaphore,
+}
+
+impl Default for WarmingPermits {
+    fn default() -> Self {
+        Self { subscriptions: Semaphore::new(4), copies: Semaphore::new(2) }
+    }
+}
+
 pub async fn warm_table(
     node: &Arc<Node>,
     table_id: TableId,
     shards: &BTreeSet<u32>,
-    permits: &Semaphore,
+    permits: &WarmingPermits,
 ) -> Result<()> {
-    let table = node.open_table(table_id).await?;
+    let table = {
+        let _permit = permits.subscriptions.acquire().await;
+        node.open_table(table_id).await?
+    };
     if table.get_version() >= Version::FIRST {
         table.wait_for_index(table.get_version()).await?;
         for _ in 0..MAX_PASS_COUNT {
             if list_missing_extents(node, &table.get_head(), shards).is_empty() {
                 break;
             }
-            let _permit = permits.acquire().await;
+            let _permit = permits.copies.acquire().await;
             if copy_extents(node, list_missing_extents(node, &table.get_head(), shards)).await == 0
             {
                 break;
