@@ -108,6 +108,8 @@ pub struct FetchStatistics {
     pub timeline: Timeline,
     /// From the scheduled time to the start of the fetch.
     pub start_delays: Latencies,
+    /// Of pinned fetches, recovery windows included.
+    pub pinned_latencies: Latencies,
     pub row_count: u64,
     pub absent_row_count: u64,
     pub byte_count: u64,
@@ -128,6 +130,7 @@ impl FetchStatistics {
     pub fn merge_from(&mut self, other: Self) {
         self.timeline.merge_from(other.timeline);
         self.start_delays.merge_from(&other.start_delays);
+        self.pinned_latencies.merge_from(&other.pinned_latencies);
         self.row_count += other.row_count;
         self.absent_row_count += other.absent_row_count;
         self.byte_count += other.byte_count;

@@ -68,6 +68,7 @@ pub struct LocalCluster {
     store: StoreAccess,
     ca_file: Option<PathBuf>,
     _directory_lock: File,
+    _port_locks: Vec<std::net::UdpSocket>,
 }
 
 impl LocalCluster {
@@ -110,6 +111,7 @@ impl LocalCluster {
             store,
             ca_file,
             _directory_lock: directory_lock,
+            _port_locks: std::mem::take(&mut state.port_locks),
         };
         cluster.start_role(Role::StoreSim, &[]).await?;
         cluster

@@ -72,10 +72,10 @@ pub(crate) struct ClusterState {
     pub cluster_secret: String,
     pub store_secret: String,
     ports: BTreeMap<String, u16>,
-    /// A UDP socket on each assigned port number. It keeps another cluster that starts at the same
-    /// time from choosing the port before the node listens on it.
+    /// A UDP socket on each assigned port number. It keeps another cluster from choosing the port
+    /// while the node does not listen on it.
     #[serde(skip)]
-    port_locks: Vec<UdpSocket>,
+    pub port_locks: Vec<UdpSocket>,
 }
 
 impl ClusterState {

@@ -6,16 +6,22 @@
 use std::{collections::BTreeSet, fs, ops::Range, path::Path};
 
 use anyhow::{Context, Result};
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use pennon_core::NodeId;
 use pennon_dev::Role;
+use pennon_proto::catalog::Command;
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use serde::Serialize;
 
 use super::HistoryRun;
-use crate::{clock::sleep_for, deployment::LocalDeployment, service::wait_for_voters};
+use crate::{
+    clock::sleep_for,
+    deployment::LocalDeployment,
+    service::{retry_transient, wait_for_voters},
+};
 
 const FAULT_DURATION_S: Range<f64> = 0.5..6.0;
+const CATCH_UP_DURATION_S: Range<f64> = 0.0..0.5;
 const FAULT_GAP_S: Range<f64> = 1.0..5.0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, clap::ValueEnum)]
@@ -32,6 +38,8 @@ pub enum FaultKind {
     WipeFollower,
     /// A voter returns with an earlier copy of its disk
     RollBackVoter,
+    /// The leader is killed while a wiped follower catches up
+    InterruptCatchUp,
     PauseMajority,
     KillCatalog,
     KillCache,
@@ -41,6 +49,8 @@ pub enum FaultKind {
     /// A cache node returns with an earlier copy of its disk
     RollBackCache,
     PauseCache,
+    /// A cache node's tables move away and back
+    DrainCache,
     WipeAllCaches,
     /// Every request fails, and half of the failed writes take effect
     StoreOutage,
@@ -63,6 +73,7 @@ impl FaultKind {
             | Self::RollBackCache
             | Self::WipeCache
             | Self::PauseCache
+            | Self::DrainCache
             | Self::WipeAllCaches => Component::Cache,
             Self::StoreOutage | Self::StoreErrors | Self::SlowStore => Component::Store,
             _ => Component::Catalog,
@@ -114,7 +125,8 @@ pub async fn inject_faults(
             injector.inject_fault(kind).await.with_context(|| format!("cannot inject {kind:?}"))?;
         }
     });
-    try_join_all(injections).await.map(drop)
+    // An error of one component must not leave another one's fault in force.
+    join_all(injections).await.into_iter().collect()
 }
 
 struct Injector<'a> {
@@ -149,9 +161,16 @@ impl Injector<'_> {
                 .sample(&mut self.random, catalog_ids.len().div_ceil(2))
                 .copied()
                 .collect(),
+            FaultKind::InterruptCatchUp => vec![leader_id, self.choose_node(&follower_ids)],
             FaultKind::KillCatalog => catalog_ids,
             _ => vec![leader_id],
         })
+    }
+
+    async fn set_draining(&self, node_id: NodeId, is_draining: bool) -> Result<()> {
+        let execute =
+            || self.run.get_client().execute(Command::SetDraining { node_id, is_draining });
+        Ok(retry_transient(execute).await.map(drop)?)
     }
 
     async fn inject_fault(&mut self, kind: FaultKind) -> Result<()> {
@@ -172,6 +191,19 @@ impl Injector<'_> {
                 hold_fault.await;
                 local.set_partition(BTreeSet::new());
                 return Ok(());
+            }
+            DrainCache => {
+                self.set_draining(node_ids[0], true).await?;
+                hold_fault.await;
+                return self.set_draining(node_ids[0], false).await;
+            }
+            InterruptCatchUp => {
+                local.destroy_node(node_ids[1]).await?;
+                cluster.start_node(node_ids[1])?;
+                sleep_for(self.random.random_range(CATCH_UP_DURATION_S)).await;
+                cluster.kill_node(node_ids[0]).await?;
+                hold_fault.await;
+                return cluster.start_node(node_ids[0]);
             }
             StoreOutage => {
                 local.update_store_behavior(|behavior| behavior.error_rate = 1.0).await?
@@ -211,6 +243,8 @@ async fn roll_back_disk(
 ) -> Result<()> {
     let data_dir = local.get_data_dir(node_id)?;
     let backup_dir = data_dir.with_extension("backup");
+    // A cache node without a disk tier has no directory.
+    fs::create_dir_all(&data_dir)?;
     local.cluster.pause_node(node_id)?;
     sleep_for(super::SIGNAL_DELAY_S).await;
     let directories = (data_dir.clone(), backup_dir.clone());

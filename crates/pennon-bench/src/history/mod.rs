@@ -79,7 +79,6 @@ pub async fn start_cluster(
         "catalog.archive_interval_ms=1000".to_owned(),
         "catalog.cleanup_interval_ms=1000".to_owned(),
         format!("catalog.transaction_lifetime_s={transaction_lifetime_s}"),
-        format!("cache.history_s={transaction_lifetime_s}"),
         "cache.export_interval_s=5".to_owned(),
     ];
     arguments.config.splice(0..0, maintenance_config);

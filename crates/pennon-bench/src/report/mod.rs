@@ -102,6 +102,8 @@ pub struct FetchReport {
     pub bytes_per_s: f64,
     pub absent_row_share: f64,
     pub connection_count: u64,
+    /// Recovery windows included.
+    pub pinned_latency: LatencySummary,
     pub start_delay: LatencySummary,
     pub scan_failure_count: u64,
     /// In all phases.
@@ -163,9 +165,6 @@ pub struct StoreReport {
     /// Bytes sent to the store over the bytes of appended and upserted rows.
     pub write_amplification: f64,
     pub stored_bytes: u64,
-    /// Pennon commits only after the store has confirmed the upload, so this is 0 by design. The
-    /// audit checks it by reading after the loss of a cache node.
-    pub acknowledged_unstored_bytes: u64,
 }
 
 #[derive(Serialize)]
@@ -207,6 +206,7 @@ impl FetchReport {
             absent_row_share: statistics.absent_row_count as f64
                 / statistics.row_count.max(1) as f64,
             connection_count: statistics.connection_count,
+            pinned_latency: statistics.pinned_latencies.summarize_latencies(),
             start_delay: statistics.start_delays.summarize_latencies(),
             scan_failure_count: statistics.scan_failure_count,
             latest_count: statistics.latest_count,
@@ -297,7 +297,6 @@ impl StoreReport {
             writes_per_commit: write_count as f64 / commit_count as f64,
             write_amplification: written_bytes as f64 / row_bytes,
             stored_bytes: end.stored_bytes,
-            acknowledged_unstored_bytes: 0,
         })
     }
 }

@@ -75,6 +75,7 @@ impl Report {
             .map(|p99_ms| format_optional(p99_ms.map(format_number)))
             .collect();
         writeln!(formatter, "  p99 by 10 s {}", windows.join(" "))?;
+        writeln!(formatter, "  all pinned  {}", fetches.pinned_latency)?;
         writeln!(formatter, "  start delay {}", fetches.start_delay)?;
         writeln!(
             formatter,
@@ -150,7 +151,8 @@ impl Report {
         writeln!(
             formatter,
             "store         {:.1} reads/s ({}), {:.1} writes/s ({}), {} throttled; {:.3} writes a commit, \
-             write amplification {:.2}; holds {}",
+             write amplification {:.2}; holds {}\n  unstored    \
+             no acknowledged bytes by design (not measured): a commit follows its upload",
             self.store_reads_per_s,
             format_megabytes(store.read_bytes),
             self.store_writes_per_s,

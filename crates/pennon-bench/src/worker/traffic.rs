@@ -310,9 +310,15 @@ impl Traffic {
         let (table, columns, is_fully_checked) = (plan.table, plan.columns, plan.is_fully_checked);
         let request =
             Request { table, pin, columns, is_fully_checked, scheduled_s: Some(scheduled_s) };
-        if let Err(error) = self.execute_fetch(request, &ids).await {
-            let timing = Timing { scheduled_s, finished_s: self.clock.get_time_s() };
-            let statistics = &mut self.state.borrow_mut().statistics;
+        let result = self.execute_fetch(request, &ids).await;
+        let timing = Timing { scheduled_s, finished_s: self.clock.get_time_s() };
+        let statistics = &mut self.state.borrow_mut().statistics;
+        if pin.is_some() && scheduled_s >= workload.warmup_s {
+            let latency_s =
+                if result.is_ok() { timing.finished_s - scheduled_s } else { f64::INFINITY };
+            statistics.pinned_latencies.record_latency(latency_s);
+        }
+        if let Err(error) = result {
             statistics.timeline.record_request(workload, timing, RequestResult::Failure);
             statistics.timeline.record_error(&error, timing.finished_s - workload.warmup_s);
             if let Some(rule) = Rule::classify_read_error(&error) {

@@ -1,0 +1,43 @@
+# The black-box history check
+
+## Problem
+
+The simulation covers the catalog, but not the cache nodes, the store, compaction or real sockets.
+The promises had to be checked from outside, under faults, for ten minutes at a time.
+
+## Choices
+
+- **No search for a linearization.** The plan was porcupine. But each answer names its version, so
+  the order is given, and linearizability reduces to comparing versions with start and end times. The
+  check is O(n log n).
+- **The version list settles unknown outcomes.** It names each version's transaction id. Without it,
+  one lost reply would exclude the contended keys from every later check.
+- **Many requests bypass the client library.** It avoids slow and isolated nodes, which are the ones
+  that could be wrong.
+- **Each acknowledgement is followed at once by a read through a random node.** A node without the
+  barrier is only milliseconds behind.
+
+## Does it find bugs?
+
+Unit tests plant a violation of each promise in a record. I also planted bugs in a private build:
+
+| Bug | Run | Found |
+|---|---|---|
+| `latest` skips the read barrier | 8 s, no faults | 88 stale reads and 13 regressions. `bench run` found 27 and 11 in 8 s |
+| The catalog forgets transaction ids | 8 s, no faults | 192 repeats or rejected commits that landed, and 26 other violations |
+| Cleanup ignores tags and leases | 70 s, caches wiped | 177 unreadable retained versions |
+
+## What the first versions missed
+
+- **Cleanup never ran.** The first run passed with a 3 s retention and no expired read: files outlive
+  their versions by twice the transaction lifetime, 240 s. Local runs now shorten that lifetime, and
+  the report counts deleted objects and expired reads.
+- **My tuning hid a real bug.** I shortened the cache nodes' `history_s` along with it. A run on
+  separate machines kept the default, and found that a read of an expired version that a node still
+  remembered failed with the store's `NotFound`, URL included. Local runs keep the default now.
+- **The minority promise was checked once in 92 faults.** Closed-loop writers were all waiting for
+  commits that had started before the fault. Each fault now starts 12 writes of its own.
+- **A false alarm from a reused port.** One run had 449 `Unauthenticated` errors within 0.6 s. While a
+  cache node was down, a catalog node answered on its port. None of that run did, so I infer one
+  of another cluster on the same machine.
+  A local cluster now reserves its ports for as long as it exists.
