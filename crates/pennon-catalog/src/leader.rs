@@ -31,8 +31,8 @@ use crate::{
 
 /// A cache node leaves at least this long between read barriers.
 const MIN_BARRIER_INTERVAL_US: u32 = 1000;
-/// The interval grows with the number of nodes, so the leader gets at most 33,000 barriers a second.
-const BARRIER_INTERVAL_PER_SESSION_US: u32 = 30;
+/// The interval grows with the number of nodes, so the leader gets at most 17,000 barriers a second.
+const BARRIER_INTERVAL_PER_SESSION_US: u32 = 60;
 /// Spaces the ReadIndex rounds of a large cluster, and delays none in a small one.
 const READ_INDEX_INTERVAL_PER_SESSION_US: u32 = 5;
 const MAX_CONCURRENT_TASK_COUNT: usize = 32;

@@ -22,6 +22,8 @@ pub async fn run(node: Arc<Node>) {
     let retention = Duration::from_secs(node.config.history_s);
     for round in 0u64.. {
         let now_ms = crate::get_unix_time_ms();
+        let node_count = node.catalog.read_metadata(|metadata| metadata.cache_nodes.len());
+        node.writes.shared_uploader.set_node_count(node_count);
         let mut tables = node.list_open_tables();
         let mut index_bytes = 0;
         for table in &tables {

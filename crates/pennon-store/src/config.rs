@@ -27,6 +27,8 @@ pub struct StoreConfig {
     /// The PUTs a second that this process may spend on commits, duplicates included. It sends
     /// more only to keep up one PUT for `shared_files_per_put` commits.
     pub shared_puts_per_s: f64,
+    /// The same for all cache nodes together. Each may spend an equal share.
+    pub cluster_shared_puts_per_s: f64,
     /// This many waiting files are uploaded at once, whatever `shared_puts_per_s` allows.
     pub shared_files_per_put: usize,
     /// Sends each commit's file in two PUTs and uses the first that the store confirms. This
@@ -46,6 +48,7 @@ impl Default for StoreConfig {
             max_concurrent_requests: 512,
             retry_timeout_ms: 10_000,
             shared_puts_per_s: 90.0,
+            cluster_shared_puts_per_s: 600.0,
             shared_files_per_put: 7,
             duplicate_shared_files: true,
         }
@@ -64,9 +67,10 @@ impl StoreConfig {
         ensure!(
             self.max_concurrent_requests > 0
                 && self.shared_files_per_put > 0
-                && self.shared_puts_per_s >= 1.0,
+                && self.shared_puts_per_s >= 1.0
+                && self.cluster_shared_puts_per_s >= 1.0,
             InvalidInput,
-            "store.max_concurrent_requests, store.shared_files_per_put and store.shared_puts_per_s must be at least 1"
+            "store.max_concurrent_requests, store.shared_files_per_put, store.shared_puts_per_s and store.cluster_shared_puts_per_s must be at least 1"
         );
         let builder = if self.use_environment_credentials {
             AmazonS3Builder::from_env()

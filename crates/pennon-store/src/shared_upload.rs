@@ -6,6 +6,7 @@
 //! an object that holds only such copies is an orphan for cleanup.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
@@ -39,6 +40,7 @@ struct PendingFile {
 pub struct SharedUploader {
     queue: mpsc::Sender<PendingFile>,
     upload_timeout: Duration,
+    node_count: Arc<AtomicUsize>,
 }
 
 impl SharedUploader {
@@ -49,10 +51,21 @@ impl SharedUploader {
     pub fn new(store: Arc<Store>) -> Self {
         let (queue, receiver) = mpsc::channel(MAX_QUEUED_FILE_COUNT);
         let upload_timeout = Duration::from_millis(store.config.retry_timeout_ms) * 2;
-        let dispatcher =
-            Dispatcher { store, queue: receiver, tokens: MAX_TOKENS, refilled_at: Instant::now() };
+        let node_count = Arc::new(AtomicUsize::new(1));
+        let dispatcher = Dispatcher {
+            store,
+            queue: receiver,
+            node_count: node_count.clone(),
+            tokens: MAX_TOKENS,
+            refilled_at: Instant::now(),
+        };
         tokio::spawn(dispatcher.dispatch_files());
-        Self { queue, upload_timeout }
+        Self { queue, upload_timeout, node_count }
+    }
+
+    /// Sets the number of nodes that share `cluster_shared_puts_per_s`.
+    pub fn set_node_count(&self, node_count: usize) {
+        self.node_count.store(node_count.max(1), Ordering::Relaxed);
     }
 
     /// Returns the object and the offset of `data` in it, once the store has confirmed the object.
@@ -80,6 +93,7 @@ impl SharedUploader {
 struct Dispatcher {
     store: Arc<Store>,
     queue: mpsc::Receiver<PendingFile>,
+    node_count: Arc<AtomicUsize>,
     tokens: f64,
     refilled_at: Instant,
 }
@@ -150,8 +164,8 @@ impl Dispatcher {
             return;
         }
         let config = &self.store.config;
-        let deadline = self.refilled_at
-            + Duration::from_secs_f64((1.0 - self.tokens) / config.shared_puts_per_s);
+        let deadline =
+            self.refilled_at + Duration::from_secs_f64((1.0 - self.tokens) / self.get_puts_per_s());
         while files.len() < config.shared_files_per_put
             && count_bytes(files) < PROMPT_PUT_BYTES
             && let Ok(Some(file)) = timeout_at(deadline, self.queue.recv()).await
@@ -160,11 +174,15 @@ impl Dispatcher {
         }
     }
 
+    fn get_puts_per_s(&self) -> f64 {
+        let (config, node_count) = (&self.store.config, self.node_count.load(Ordering::Relaxed));
+        config.shared_puts_per_s.min(config.cluster_shared_puts_per_s / node_count as f64)
+    }
+
     fn refill_tokens(&mut self) {
         let now = Instant::now();
         let elapsed = now - std::mem::replace(&mut self.refilled_at, now);
-        self.tokens = (self.tokens + elapsed.as_secs_f64() * self.store.config.shared_puts_per_s)
-            .min(MAX_TOKENS);
+        self.tokens = (self.tokens + elapsed.as_secs_f64() * self.get_puts_per_s()).min(MAX_TOKENS);
     }
 }
 

@@ -108,7 +108,11 @@ pub(super) fn build_http_client() -> Result<reqwest::Client> {
 }
 
 pub(super) async fn download_text(client: &reqwest::Client, url: &str) -> reqwest::Result<String> {
-    client.get(url).send().await?.error_for_status()?.text().await
+    let mut request = client.get(url);
+    if let Ok(token) = std::env::var("PENNON_METRICS_TOKEN") {
+        request = request.bearer_auth(token);
+    }
+    request.send().await?.error_for_status()?.text().await
 }
 
 impl Sampler {

@@ -29,7 +29,10 @@ use crate::{
 };
 
 /// How often acknowledgements are sent to the workers, and the watermark if there are none.
-const BROADCAST_INTERVAL: Duration = Duration::from_millis(2);
+/// The interval grows with the number of workers, within the 10 ms that the workload format allows.
+const BROADCAST_INTERVAL_PER_WORKER: Duration = Duration::from_micros(125);
+const MIN_BROADCAST_INTERVAL: Duration = Duration::from_millis(2);
+const MAX_BROADCAST_INTERVAL: Duration = Duration::from_millis(8);
 const IDLE_BROADCAST_INTERVAL_S: f64 = 0.02;
 /// The time for the start message to reach every worker.
 const START_DELAY_S: f64 = 0.05;
@@ -277,7 +280,9 @@ impl Coordinator<'_> {
 }
 
 async fn broadcast_outcomes(ledger: Arc<Mutex<Ledger>>, broadcaster: Broadcaster) {
-    let mut timer = tokio::time::interval(BROADCAST_INTERVAL);
+    let interval = BROADCAST_INTERVAL_PER_WORKER * broadcaster.count_workers() as u32;
+    let mut timer =
+        tokio::time::interval(interval.clamp(MIN_BROADCAST_INTERVAL, MAX_BROADCAST_INTERVAL));
     timer.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
     let mut sent_watermark_s = f64::NEG_INFINITY;
     loop {

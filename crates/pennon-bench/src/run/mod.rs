@@ -59,7 +59,8 @@ pub struct RemoteArguments {
     pub url: Vec<String>,
     #[command(flatten)]
     pub credentials: Credentials,
-    /// The metrics URL of each catalog and cache node, for their CPU time and memory
+    /// The metrics URL of each catalog and cache node, for their CPU time and memory. Its token
+    /// is read from PENNON_METRICS_TOKEN
     #[arg(long, value_delimiter = ',', requires = "url")]
     pub metrics_url: Vec<String>,
     /// Waits here for --workers processes of `bench worker`, instead of starting them

@@ -33,6 +33,10 @@ pub type FetchCounts = Arc<Mutex<BTreeMap<NodeId, u64>>>;
 pub struct Broadcaster(Vec<mpsc::Sender<Bytes>>);
 
 impl Broadcaster {
+    pub fn count_workers(&self) -> usize {
+        self.0.len()
+    }
+
     pub fn broadcast_message(&self, message: &ToWorker) {
         let message = encode_message(message);
         // A worker that has finished or failed needs no more messages.

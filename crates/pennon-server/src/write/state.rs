@@ -37,7 +37,7 @@ pub struct CommitPause {
 }
 
 pub struct WriteState {
-    pub(super) shared_uploader: SharedUploader,
+    pub(crate) shared_uploader: SharedUploader,
     /// Separate budgets, so that a bulk load does not delay small commits.
     small_file_memory: Semaphore,
     large_file_memory: Semaphore,
