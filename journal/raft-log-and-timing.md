@@ -32,7 +32,8 @@ Three things in openraft's source needed a change around it:
 
 - A follower replies in order, so a heartbeat's reply waits for the fsync of earlier entries, and a
   slow disk looks like a lost quorum. The handler answers heartbeats from the log in memory. With
-  disk stalls of 2.5 s on all voters, `fault-free` sees no election.
+  disk stalls of 2.5 s on all voters, `fault-free` sees no election. Nor did one real run of 25 s at
+  a load average of up to 95, beside `dd` writing 2 GB/s, in which fsyncs took up to 456 ms.
 - A leader refuses a write while its lease has lapsed, and accepts the next one in the same term. The
   sequencer builds each entry on the previous ones, so the first refusal ends a *period*, and the
   next period starts with a blank entry.
