@@ -184,6 +184,11 @@ impl PageCache {
             .map_err(|_| error!(Internal, "the loader of an extent panicked or was stopped"))?
     }
 
+    /// Whether so many reads wait for the disk that more would only add delay. Refuse new work.
+    pub fn is_disk_overloaded(&self) -> bool {
+        self.disk.as_ref().is_some_and(|disk| disk.is_overloaded())
+    }
+
     /// Whether either tier holds the whole extent.
     pub fn contains(&self, key: ExtentKey) -> bool {
         self.ram.contains_extent(key) || self.is_on_disk(key)

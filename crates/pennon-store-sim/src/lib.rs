@@ -7,6 +7,7 @@ mod objects;
 mod s3;
 mod server;
 mod simulation;
+mod writeback;
 
 pub use config::{Behavior, StoreSimConfig};
 pub use control::{ControlClient, Counters};

@@ -98,6 +98,7 @@ pub(crate) struct Objects {
     next_file_id: AtomicU64,
     stored_bytes: AtomicU64,
     pub deleted_object_count: AtomicU64,
+    writeback_queue: std::sync::mpsc::SyncSender<PathBuf>,
     _directory_lock: File,
 }
 
@@ -115,6 +116,7 @@ impl Objects {
             next_file_id: get_unix_time_ns().into(),
             stored_bytes: 0.into(),
             deleted_object_count: 0.into(),
+            writeback_queue: crate::writeback::start_writeback()?,
             _directory_lock: directory_lock,
         };
         for stripe in 0..STRIPE_COUNT {
@@ -188,6 +190,7 @@ impl Objects {
             0,
         )?;
         staged.is_committed = true;
+        let _ = self.writeback_queue.try_send(staged.path.clone());
         let metadata = ObjectMetadata {
             file_id: staged.file_id,
             size_bytes: staged.size_bytes,

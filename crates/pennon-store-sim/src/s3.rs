@@ -16,6 +16,8 @@ use crate::objects::{ObjectMetadata, ObjectWriter, Objects, StagedFile};
 
 /// Bodies move between the network and the disk in pieces of this size.
 const CHUNK_BYTES: usize = 1 << 20;
+/// A read of this size costs less than handing it to another thread.
+const MAX_INLINE_READ_BYTES: u64 = 64 << 10;
 const MIN_PART_BYTES: u64 = 5 << 20;
 const MAX_PART_NUMBER: i32 = 10_000;
 const MAX_KEY_COUNT: usize = 1000;
@@ -160,7 +162,14 @@ impl S3 for Bucket {
     ) -> S3Result<S3Response<GetObjectOutput>> {
         let GetObjectInput { bucket, key, range, if_match, if_none_match, .. } = request.input;
         self.check_name(&bucket)?;
-        let output = self.run_blocking(move |objects| {
+        let count_bytes =
+            |metadata: ObjectMetadata| match range.map(|range| range.check(metadata.size_bytes)) {
+                Some(Ok(range)) => range.end - range.start,
+                _ => metadata.size_bytes,
+            };
+        let is_small =
+            self.objects.get_metadata(&key).map_or(0, count_bytes) <= MAX_INLINE_READ_BYTES;
+        let read_object = move |objects: &Objects| {
             let (metadata, mut file) =
                 objects.open_object(&key)?.ok_or_else(|| s3_error!(NoSuchKey))?;
             check_read_conditions(metadata, &if_match, &if_none_match)?;
@@ -178,8 +187,12 @@ impl S3 for Bucket {
                 last_modified: Some(get_timestamp(metadata)),
                 ..Default::default()
             })
-        });
-        output.await.map(S3Response::new)
+        };
+        match is_small {
+            true => read_object(&self.objects).map_err(|Failure(error)| error),
+            false => self.run_blocking(read_object).await,
+        }
+        .map(S3Response::new)
     }
 
     async fn put_object(

@@ -6,6 +6,7 @@
 mod device;
 mod format;
 mod index;
+mod pread;
 mod reader;
 mod recovery;
 mod writer;
@@ -31,6 +32,8 @@ const FILE_NAME: &str = "pages";
 const MIN_REGION_BYTES: u64 = 4 << 20;
 const MAX_REGION_BYTES: u64 = 64 << 20;
 const MIN_REGION_COUNT: u64 = 8;
+/// Enough to saturate any disk. It is 20 ms of work at 50,000 reads a second.
+const MAX_PENDING_READ_COUNT: u64 = 1024;
 /// A read is repeated this often if its extent has moved meanwhile.
 const MAX_READ_ATTEMPT_COUNT: usize = 3;
 
@@ -83,10 +86,20 @@ enum ReadPlan {
     Stored { first_page: u64, nonce: u64, span: RecordSpan },
 }
 
+/// Subtracts its reads from the count when dropped, also if their caller is cancelled.
+struct PendingReads<'a>(&'a AtomicU64, u64);
+
+impl Drop for PendingReads<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(self.1, Relaxed);
+    }
+}
+
 pub(crate) struct DiskTier {
     shared: Arc<Shared>,
     reader: Reader,
     buffers: BufferPool,
+    pending_read_count: AtomicU64,
     /// The permits bound this queue.
     commands: mpsc::Sender<Command>,
     /// One permit for each page in the write queue. Inserts that cannot wait have their own, so
@@ -132,6 +145,7 @@ impl DiskTier {
         Ok(Some(Arc::new(Self {
             reader: Reader::new(shared.device.clone(), config.use_io_uring),
             buffers: BufferPool::default(),
+            pending_read_count: 0.into(),
             shared,
             commands,
             waiting_permits: Arc::new(Semaphore::new(permit_count as usize)),
@@ -143,6 +157,10 @@ impl DiskTier {
                 })?,
             ),
         })))
+    }
+
+    pub fn is_overloaded(&self) -> bool {
+        self.pending_read_count.load(Relaxed) >= MAX_PENDING_READ_COUNT
     }
 
     pub fn contains_extent(&self, key: ExtentKey) -> bool {
@@ -205,6 +223,10 @@ impl DiskTier {
     /// Reads each run with one request, all in parallel.
     pub async fn read_runs(&self, runs: &[RecordRun], is_hit: bool) -> Vec<Option<Extent>> {
         let Shared { index, counters, .. } = &*self.shared;
+        // Maintenance bounds its own reads, and must not cause the refusal of fetches.
+        let counted_read_count = if is_hit { runs.len() as u64 } else { 0 };
+        self.pending_read_count.fetch_add(counted_read_count, Relaxed);
+        let _pending_reads = PendingReads(&self.pending_read_count, counted_read_count);
         let mut results = vec![None; runs.len()];
         let mut positions: Vec<usize> = (0..runs.len()).collect();
         for attempt in 0..MAX_READ_ATTEMPT_COUNT {

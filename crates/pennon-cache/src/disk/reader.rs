@@ -1,4 +1,4 @@
-//! Parallel reads of the cache file: io_uring on one thread, or else `pread` on Tokio's pool.
+//! Parallel reads of the cache file: io_uring on one thread, or else `pread` on several.
 //!
 //! Soundness: the ring's thread owns each buffer from its submission until its completion.
 
@@ -6,17 +6,17 @@ use std::collections::{HashMap, VecDeque};
 use std::fs::File;
 use std::io::{self, Read, Write};
 use std::os::fd::{AsRawFd, FromRawFd};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use io_uring::{IoUring, opcode, squeue, types};
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::oneshot;
 
 use super::device::{Device, PageBuffer};
 use super::format::PAGE_BYTES;
+use super::pread::PreadPool;
 
 const RING_DEPTH: u32 = 128;
-const PREAD_CONCURRENCY: usize = 64;
 const WAKE_UP_TOKEN: u64 = u64::MAX;
 
 pub(super) struct PageRead {
@@ -41,7 +41,8 @@ pub(super) struct RingQueue {
 pub(super) struct Reader {
     device: Arc<Device>,
     ring_queue: Option<Arc<RingQueue>>,
-    pread_permits: Semaphore,
+    /// Started by the first read that the ring cannot take.
+    pread_pool: OnceLock<Option<PreadPool>>,
 }
 
 impl Reader {
@@ -53,10 +54,10 @@ impl Reader {
                 )
                 .ok()
         });
-        Self { device, ring_queue, pread_permits: Semaphore::new(PREAD_CONCURRENCY) }
+        Self { device, ring_queue, pread_pool: OnceLock::new() }
     }
 
-    /// Returns the reads in order, or none if the ring has failed or the runtime is stopping.
+    /// Returns the reads in order, or none if the ring fails while it has them.
     pub async fn read_pages(&self, reads: Vec<PageRead>) -> Vec<PageRead> {
         let reads = match &self.ring_queue {
             Some(queue) if !reads.is_empty() => match queue.push_batch(reads) {
@@ -65,17 +66,11 @@ impl Reader {
             },
             _ => reads,
         };
-        let read_blocking = |mut read: PageRead| async move {
-            let (_permit, device) = (self.pread_permits.acquire().await, self.device.clone());
-            tokio::task::spawn_blocking(move || {
-                read.is_complete = device.read_pages(read.first_page, &mut read.buffer).is_ok();
-                read
-            })
-            .await
+        let start_pool = || {
+            PreadPool::start(&self.device).inspect_err(|cause| tracing::error!(%cause, "cannot start the threads that read the cache file")).ok()
         };
-        futures::future::try_join_all(reads.into_iter().map(read_blocking))
-            .await
-            .unwrap_or_default()
+        let Some(pool) = self.pread_pool.get_or_init(start_pool) else { return Vec::new() };
+        pool.push_batch(reads).await.unwrap_or_default()
     }
 }
 

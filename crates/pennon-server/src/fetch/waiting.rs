@@ -108,6 +108,9 @@ async fn read_rows(
         .await?;
     let source = RowSource { table_id, schemas };
     let addresses: Vec<_> = references.iter().map(|reference| reference.address).collect();
+    if node.cache.is_disk_overloaded() {
+        return Err(node.admission.refuse_fetch("too many reads are waiting for the disk"));
+    }
     let mut rows = node.cache.read_records(&addresses).await;
     if rows.contains(&None) {
         metrics::counter!("pennon_fetch_misses_total").increment(1);
