@@ -1,0 +1,31 @@
+# The resident memory of a cache node
+
+## Problem
+
+In `disk-tier.toml` with a million rows, a node had a budget of about 400 MB and a resident size of
+950 MB, of which the page cache held 262. The rest came with the bulk load and stayed.
+
+## Options
+
+One run each on a loaded machine. All but the first have the cache shrink by the measured memory.
+
+| mimalloc | Peak of each of three nodes, MB |
+|---|---|
+| Defaults, cache sized from estimates | 951, 910, 925 |
+| `purge_delay` 25 ms, small purges allowed | 496, 751, 425 |
+| `purge_delay` 0, small purges allowed | 335, 337, 337 |
+| `purge_delay` 0, `MIMALLOC_ALLOW_THP=0` | 385, 430, 420 |
+
+I expected a short delay to be as good as none. It was not, presumably because a purge happens only
+during a later call of the allocator, and the threads that freed large buffers then fall idle.
+
+`MIMALLOC_ALLOW_THP=0` turns huge pages off for the whole process, the page cache included. Setting
+the option from `main` does not, and allows purges smaller than 2 MiB. I also tried to make the first
+arena small from `main`, so that later ones would have no huge pages. It had no effect: that arena
+is reserved before `main` runs.
+
+## Choice
+
+No delay when `memory_bytes` is under 4 GiB. Page faults and `madvise` then took about a tenth of a
+node's CPU time at 14,000 fetches/s, before the buffers of disk reads were pooled. Larger nodes keep
+the defaults, since a few hundred MB matter little there.
