@@ -41,3 +41,10 @@ Unit tests plant a violation of each promise in a record. I also planted bugs in
   cache node was down, a catalog node answered on its port. None of that run did, so I infer one
   of another cluster on the same machine.
   A local cluster now reserves its ports for as long as it exists.
+
+## A full disk
+
+The tests need no privileges, so they do not fill a disk. I did it once outside them, with each
+catalog node and one cache node on its own tmpfs. The leader and the cache node were filled for
+12 s, and then all three voters. Catalog nodes exited with the error and caught up after a restart;
+the cache node logged it and kept serving. 13,665 commits gave no violation.

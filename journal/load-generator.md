@@ -53,3 +53,6 @@ round-robin use of thousands of connections keeps cold. With the first estimate,
   a worker's time to 0.6%.
 - A worker that was over 1 s late still sent every fetch, each already failed, and never caught up.
   It now counts them as failed without sending them.
+- With 2 workers, `leader-pause.toml` was invalid on a loaded machine: the p99 start delay was 68 ms
+  with the pause and 12 ms without. The probable cause is the burst of answers after the election. A
+  workload with a leader fault now gets five times the workers.

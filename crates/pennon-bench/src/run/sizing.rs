@@ -14,6 +14,9 @@ const WORKER_FETCH_COST_S: f64 = 22e-6;
 const WORKER_BYTE_COST_S: f64 = 0.3e-9;
 /// Low enough that queueing in a worker stays far below the limit on the start delay.
 const WORKER_UTILIZATION: f64 = 0.5;
+/// Fetches that wait for a new leader are answered in one burst, during which the next ones must
+/// still start on time.
+const LEADER_FAULT_WORKER_UTILIZATION: f64 = 0.1;
 /// The share of the RAM budget that is set aside for each catalog node: a constant, and an amount
 /// for each commit that is still retained.
 const CATALOG_BASE_BYTES: f64 = 96e6;
@@ -75,10 +78,13 @@ pub fn count_workers(workload: &Workload, node_count: usize, core_count: usize) 
     let fetch_cost_s = WORKER_FETCH_COST_S + WORKER_BYTE_COST_S * answer_bytes;
     let busy_core_count =
         get_peak_rate(workload, workload.read.rate, Action::ReadRate) * fetch_cost_s;
+    let has_leader_fault = workload.events.iter().any(|event| event.action.is_leader_fault());
+    let utilization =
+        if has_leader_fault { LEADER_FAULT_WORKER_UTILIZATION } else { WORKER_UTILIZATION };
     // Loading is limited by the workers too.
     let loading_count = (workload.get_data_bytes() / 4e9).ceil().min(workload.data.tables.into());
-    let count = ((busy_core_count / WORKER_UTILIZATION).ceil().max(loading_count) as usize)
-        .min(core_count / 2);
+    let count =
+        ((busy_core_count / utilization).ceil().max(loading_count) as usize).min(core_count / 2);
     let connection_count = count_connections_per_node(workload, node_count) * node_count as u64;
     count.max(connection_count.div_ceil(MAX_CONNECTIONS_PER_PROCESS) as usize)
 }

@@ -31,7 +31,8 @@ const MIN_TIMER_INTERVAL_S: f64 = 150e-6;
 /// Fetches started, or answers checked, before other tasks get a turn.
 const BATCH_SIZE: usize = 32;
 const CHECK_INTERVAL_S: f64 = 0.002;
-const PRELOAD_FETCHES_IN_FLIGHT: usize = 8;
+/// The rows that a worker's preload has in flight.
+const PRELOAD_WINDOW_BYTES: f64 = 9e6;
 
 pub struct Traffic {
     generator: Arc<Generator>,
@@ -110,7 +111,12 @@ impl Traffic {
             while self.check_answers(f64::INFINITY) {}
             result.with_context(|| format!("cannot preload table {table}"))
         });
-        fetches.buffer_unordered(PRELOAD_FETCHES_IN_FLIGHT).try_collect().await
+        let fetch_bytes =
+            SCAN_FETCH_ROW_COUNT as f64 * self.generator.workload.get_mean_row_bytes();
+        fetches
+            .buffer_unordered(((PRELOAD_WINDOW_BYTES / fetch_bytes) as usize).clamp(2, 64))
+            .try_collect()
+            .await
     }
 
     pub async fn run_traffic(
