@@ -16,7 +16,7 @@ the 21 kinds of fault.
 
 ## What it found
 
-No random seed has found a lost commit, a fork or a stale read. Both safety holes in the restart
+Random seeds found one stale read, and no lost commit or fork. Both safety holes in the restart
 rule were found by reading, then reproduced by scripts ([restart-rule.md](restart-rule.md)).
 Random seeds are weak at those: with the restart rule turned off,
 only 1 of 40 fails, against 40 of 40 in the scripted scenario.
@@ -28,6 +28,7 @@ only 1 of 40 fails, against 40 of 40 in the scripted scenario.
 | A leader's clock that was wrong at the handshake spoiled the session's transaction ids for good | 2 of 1,500 | Each heartbeat renews the time |
 | A cache node that kept one session while all voters were replaced knew only dead addresses | 1 of 2,000 | Each heartbeat lists the members |
 | A repeated `remove-voter` answered "not a member" from an uncommitted removal, so the operator stopped a node that still counted | 1 of 72,000 | It commits an entry first |
+| **A stale `latest`.** A session outlived a period of leadership, its subscription request was refused in the 24 ms between two periods, and the client ignored the reply. Barriers then passed with no deltas | 1 of about 95,000; 4 of 700 once any request could be refused | Barriers carry the number of subscription changes, and a missing one ends the session |
 
 ## Mistakes in the checks
 

@@ -3,7 +3,14 @@
 //! A leader confirms its leadership with a quorum before it opens a session, so each session
 //! starts from a state at least as new as everything that earlier sessions delivered.
 
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{
+    convert::Infallible,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
 
 use parking_lot::Mutex;
 use pennon_core::{CacheNodeInfo, Error, Result, TableId, Version, error};
@@ -36,6 +43,8 @@ pub(crate) struct Session {
     id: SessionId,
     pub connection: Connection,
     applied_event_count: watch::Sender<u64>,
+    /// The subscription changes that have been queued.
+    change_count: AtomicU64,
     pub closed: CancellationToken,
     /// The leader's Unix time and when it arrived. Each heartbeat renews it, so that a clock which
     /// was wrong at the handshake does not spoil transaction ids after it has been corrected.
@@ -48,22 +57,27 @@ impl Session {
         time_ms + received_at.elapsed().as_millis() as u64
     }
 
-    /// Queues the request before it returns. The feed carries the answer.
+    /// Queues the request before it returns. The feed carries the answer. The caller holds the
+    /// lock of the subscriptions.
     pub fn change_subscriptions(
         &self,
         added_tables: Vec<(TableId, Version)>,
         removed_tables: Vec<TableId>,
     ) {
-        let request = ChangeSubscriptions { session_id: self.id, added_tables, removed_tables };
-        // It fails only together with the session, and the next session renews all subscriptions.
+        let change_count = self.change_count.load(Ordering::Acquire);
+        let request =
+            ChangeSubscriptions { session_id: self.id, change_count, added_tables, removed_tables };
+        // If it is lost, the next barrier ends the session, and the next session renews it.
         let _ = encode_message(&request)
             .and_then(|body| self.connection.send(method::CHANGE_SUBSCRIPTIONS, body));
+        self.change_count.store(change_count + 1, Ordering::Release);
     }
 
     /// Returns the least interval between barriers that the leader asks for, in microseconds.
     pub async fn pass_read_barrier(&self) -> Result<u32> {
+        let request = (self.id, self.change_count.load(Ordering::Acquire));
         let reply: BarrierReply =
-            self.connection.call_message(method::READ_BARRIER, &self.id).await?;
+            self.connection.call_message(method::READ_BARRIER, &request).await?;
         let mut applied_event_count = self.applied_event_count.subscribe();
         // `self` holds the sender, so the wait cannot fail.
         let _ = applied_event_count.wait_for(|count| *count >= reply.event_count).await;
@@ -161,10 +175,16 @@ impl SessionManager {
         let metadata_version = self.replica.get_metadata_version();
         let open = connection.call_message(method::OPEN_SESSION, &metadata_version);
         let id = self.wait_unless_deposed(open, &connection, term, OPEN_TIMEOUT).await?;
-        let (applied_event_count, closed) = Default::default();
+        let (applied_event_count, change_count, closed) = Default::default();
         let leader_time = Mutex::new((connection.get_server_time_ms(), Instant::now()));
-        let session =
-            Arc::new(Session { id, connection, applied_event_count, closed, leader_time });
+        let session = Arc::new(Session {
+            id,
+            connection,
+            applied_event_count,
+            change_count,
+            closed,
+            leader_time,
+        });
         self.replica.attach_session(&session);
         self.state.send_replace(SessionState::Open(session.clone()));
         tracing::debug!(address = channel.get_address(), term, "opened a catalog session");

@@ -28,6 +28,7 @@ struct Session {
     /// Each event with the index of its log entry, or 0 if it answers a subscription.
     events: VecDeque<(u64, FeedEvent)>,
     delivered_count: u64,
+    change_count: u64,
     polled_at: Instant,
     has_events: Arc<Notify>,
 }
@@ -57,6 +58,16 @@ impl Sessions {
     fn get_session(&mut self, id: SessionId) -> Result<&mut Session> {
         self.sessions.get_mut(&id).ok_or_else(|| error!(Unavailable, "the feed session has ended"))
     }
+
+    /// Ends the session unless it has had `change_count` subscription changes. After a lost one,
+    /// barriers would pass while the subscriber gets no deltas of a table that it holds.
+    fn check_change_count(&mut self, id: SessionId, change_count: u64) -> Result<&mut Session> {
+        if self.get_session(id)?.change_count < change_count {
+            self.sessions.remove(&id);
+            self.subscribers.values_mut().for_each(|ids| ids.retain(|other| *other != id));
+        }
+        self.get_session(id)
+    }
 }
 
 #[derive(Default)]
@@ -76,8 +87,13 @@ impl Feed {
             "the leader has {MAX_SESSION_COUNT} feed sessions"
         );
         let (events, has_events) = Default::default();
-        let mut session =
-            Session { events, delivered_count: 0, polled_at: Instant::now(), has_events };
+        let mut session = Session {
+            events,
+            delivered_count: 0,
+            change_count: 0,
+            polled_at: Instant::now(),
+            has_events,
+        };
         if known_metadata_version != Some(state.metadata_version) {
             let metadata = Box::new(state.metadata.clone());
             session
@@ -96,6 +112,7 @@ impl Feed {
     ) -> Result<()> {
         let id = request.session_id;
         let feed = &mut *self.0.lock();
+        feed.check_change_count(id, request.change_count)?.change_count += 1;
         for table_id in request.removed_tables {
             if let Some(subscribers) = feed.subscribers.get_mut(&table_id) {
                 subscribers.retain(|subscriber| *subscriber != id);
@@ -138,9 +155,14 @@ impl Feed {
     }
 
     /// The length of the session's prefix that holds every event up to `log_index`.
-    pub fn count_events_through(&self, id: SessionId, log_index: u64) -> Result<u64> {
+    pub fn count_events_through(
+        &self,
+        id: SessionId,
+        change_count: u64,
+        log_index: u64,
+    ) -> Result<u64> {
         let mut feed = self.0.lock();
-        let session = feed.get_session(id)?;
+        let session = feed.check_change_count(id, change_count)?;
         let last_position = session.events.iter().rposition(|(index, _)| *index <= log_index);
         Ok(session.delivered_count + last_position.map_or(0, |position| position as u64 + 1))
     }

@@ -227,12 +227,15 @@ impl Leader {
         Ok(())
     }
 
-    async fn pass_read_barrier(&self, session_id: SessionId) -> Result<BarrierReply> {
+    async fn pass_read_barrier(
+        &self,
+        (session_id, change_count): (SessionId, u64),
+    ) -> Result<BarrierReply> {
         let log_index = self.confirm_leadership().await?;
         let feed = &self.context.replica.feed;
         let interval_us = feed.count_sessions() as u32 * BARRIER_INTERVAL_PER_SESSION_US;
         Ok(BarrierReply {
-            event_count: feed.count_events_through(session_id, log_index)?,
+            event_count: feed.count_events_through(session_id, change_count, log_index)?,
             min_interval_us: interval_us.max(MIN_BARRIER_INTERVAL_US),
         })
     }

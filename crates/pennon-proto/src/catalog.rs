@@ -31,7 +31,7 @@ pub mod method {
     pub const POLL_FEED: u8 = 133;
     /// `ChangeSubscriptions` to `()`.
     pub const CHANGE_SUBSCRIPTIONS: u8 = 134;
-    /// `SessionId` to `BarrierReply`.
+    /// The `SessionId` and the number of its subscription changes, to `BarrierReply`.
     pub const READ_BARRIER: u8 = 135;
     /// `Option<Heartbeat>` to `HeartbeatReply`. A client that is no cache node sends `None`.
     pub const HEARTBEAT: u8 = 136;

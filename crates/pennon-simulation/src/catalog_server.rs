@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use pennon_catalog::{CatalogConfig, CatalogNode, Environment, PeerConfig};
-use pennon_core::{NodeId, Result, TransactionId, error};
+use pennon_core::{NodeId, Result, TransactionId, ensure, error};
 use pennon_proto::catalog::{BarrierReply, CommitOperation, build_system_clock, method};
 use pennon_proto::transport::{
     Body, Handler, Peer, ServerOptions, decode_message, encode_message, serve_connection,
@@ -113,7 +113,8 @@ async fn accept_incoming(front_end: Arc<FrontEnd>) {
     }
 }
 
-/// Loses the replies to commits and commands, and sends late copies of them to any catalog node.
+/// Refuses requests, loses the replies to commits and commands, and sends late copies of those to
+/// any catalog node.
 struct FrontEnd {
     host_id: HostId,
     node: Arc<CatalogNode>,
@@ -133,6 +134,8 @@ impl Handler for FrontEnd {
         if method == method::COMMIT && is_planted(PlantedBug::SkipDeduplication) {
             body = disguise_repeat(&body)?;
         }
+        let refusal_rate = NETWORK.lock().faults.loss / 4.0;
+        ensure!(!random_bool(refusal_rate), Overloaded, "the request was refused");
         let mut is_reply_lost = false;
         if matches!(method, method::COMMIT | method::EXECUTE)
             && !is_membership_change(method, &body)

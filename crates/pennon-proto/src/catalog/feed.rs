@@ -23,6 +23,8 @@ pub struct SessionPosition {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ChangeSubscriptions {
     pub session_id: SessionId,
+    /// The number of earlier changes in the session. The leader ends a session that has lost one.
+    pub change_count: u64,
     /// Each with the newest version that the subscriber holds.
     pub added_tables: Vec<(TableId, Version)>,
     pub removed_tables: Vec<TableId>,
