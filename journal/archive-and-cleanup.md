@@ -42,3 +42,12 @@ the creation time. A restore then needs no special rule to keep the files that i
   could run once too early and then wait for 50 minutes.
 - Leases and commits after a long outage were dated before the outage, which cut them short. A
   new leader now waits up to a second for the cache nodes' time.
+
+## Faults found in review
+
+| Fault | Options | Choice |
+|---|---|---|
+| Two clusters on one bucket deleted each other's shared and archive objects | A cluster id in every key lets both run, but they would still share registered directories, and a restore would have to choose an archive. A marker costs one GET for each deletion step | The marker. The second cluster fails at its first table, not days later |
+| The orphan sweep deleted the files of a fork | The cache node knows of the fork, but only while it exports. The sweep's own listing already shows a manifest that nothing references | Keep every orphan up to that manifest's time. An interrupted export looks the same, and keeps the orphans before it for good |
+| Two concurrent copies of one pylance transaction, under different ids, put one file into two fragments. Compacting either released it | The cache node's check sees only its own head | The state machine refuses a file that a Lance client has already added |
+| Compaction skipped every fragment with spilled lineage, that is, most of its own large outputs | The exclusion was older than spilling. The lineage of every fragment is in memory | Removed |

@@ -18,8 +18,10 @@ upload is acknowledged and left to the catalog's orphan cleanup. Any other delet
 expected `cleanup_old_versions` to raise then; it returns normally and counts `failed_deletes`.
 
 **Objects are written once.** A PUT is conditional in the store, which also keeps byte pages valid
-with no invalidation. The store client has no conditional completion of a multipart upload, so that
-path sends a HEAD first. This leaves a window of one round trip, for two uploads of one new key.
+with no invalidation. A multipart upload at first only sent a HEAD before its completion, because
+object_store has no conditional completion. That left a window of one round trip, in which an upload
+could replace a committed file. The completion now goes through a second S3 client whose default
+headers hold `If-None-Match: *`. The HEAD stays for stores that ignore the header.
 
 **Deletion files are found by version.** A generated file is named for the version that last changed
 it, which may expire while later versions name the file. The gateway tries the head, that version,

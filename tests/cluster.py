@@ -81,7 +81,7 @@ class Api:
         self,
         method: str,
         path: str,
-        body: bytes | None = None,
+        body: bytes | Iterator[bytes] | None = None,
         query: Mapping[str, Any] | None = None,
         headers: Mapping[str, str] | None = None,
     ) -> tuple[bytes, Any]:
@@ -102,10 +102,10 @@ class Api:
         return json.loads(self.send("GET", path, query=query)[0])
 
     def post(self, path: str, body: Any = None, **query: Any) -> Any:
-        """Sends an Arrow table as an IPC stream, bytes unchanged, and anything else as JSON."""
+        """Sends an Arrow table as an IPC stream, bytes or chunks unchanged, the rest as JSON."""
         if isinstance(body, pa.Table):
             body = encode_ipc(body)
-        elif not isinstance(body, bytes):
+        elif not isinstance(body, bytes | Iterator):
             body = json.dumps(body or {}).encode()
         return json.loads(self.send("POST", path, body, query)[0] or b"{}")
 
@@ -134,7 +134,7 @@ class RemoteTable:
     def insert(self, data: pa.Table) -> int:
         return int(self.post("insert", data)["version"])
 
-    def upsert(self, data: pa.Table, on: str = "id", **query: Any) -> int:
+    def upsert(self, data: pa.Table | Iterator[bytes], on: str = "id", **query: Any) -> int:
         options = {"when_matched_update_all": "true", "when_not_matched_insert_all": "true"}
         return int(self.post("merge_insert", data, on=on, **options, **query)["version"])
 

@@ -4,7 +4,8 @@ import itertools
 import os
 import signal
 import threading
-from collections.abc import Iterator
+import time
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import dataclass, field
@@ -146,14 +147,17 @@ def check_search_against_brute_force(dataset: lance.LanceDataset, partition_coun
 
 
 def test_indexes_build_beside_commits_and_stay_correct_through_compaction(
-    table: RemoteTable,
+    table: RemoteTable, record_property: Callable[[str, object], None]
 ) -> None:
     table.create(make_rows(range(3000)), primary_key="id")
-    with run_native_writers(table, writer_count=20, edited_key_count=3000) as load:
+    with run_native_writers(table, writer_count=40, edited_key_count=3000) as load:
         load.wait_for_commits(100)
         lease = table.post("lease/acquire", {"kind": "compaction", "duration_s": 300})
+        first_version, started_at = table.get_version(), time.monotonic()
         table.open_lance().create_index("vector", "IVF_FLAT", num_partitions=4)
         table.open_lance().create_scalar_index("id", "BTREE")
+        commits_per_s = (table.get_version() - first_version) / (time.monotonic() - started_at)
+        record_property("commits_per_s_during_index_builds", round(commits_per_s))
         table.post("lease/release", lease)
         indexed_dataset = table.open_lance()
         load.wait_for_commits(200)

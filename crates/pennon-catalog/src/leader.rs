@@ -23,6 +23,7 @@ use crate::{
     cleanup::Cleaner,
     clock::LeaderClock,
     node::Context,
+    ownership::claim_bucket,
     placement::NodeMonitor,
     queries::{TableView, answer_query},
     sequencer::{Request, Sequencer},
@@ -45,6 +46,8 @@ pub(crate) struct Leader {
     pub nodes: NodeMonitor,
     read_rounds: SharedRounds<u64>,
     archive_lock: tokio::sync::Mutex<()>,
+    /// Lets concurrent declarations of the first tables share one claim of the bucket.
+    first_claim: tokio::sync::OnceCell<()>,
 }
 
 impl Leader {
@@ -59,9 +62,17 @@ impl Leader {
                 tracing::info!(%error, "the sequencer has stopped");
             }
         });
-        let (nodes, read_rounds, archive_lock) = Default::default();
-        let leader =
-            Arc::new(Self { context, term, sequencer, clock, nodes, read_rounds, archive_lock });
+        let (nodes, read_rounds, archive_lock, first_claim) = Default::default();
+        let leader = Arc::new(Self {
+            context,
+            term,
+            sequencer,
+            clock,
+            nodes,
+            read_rounds,
+            archive_lock,
+            first_claim,
+        });
         tasks.spawn(leader.clone().run_read_rounds());
         tasks.spawn(NodeMonitor::run(leader.clone()));
         tasks.spawn(leader.clone().run_archiver());
@@ -183,6 +194,11 @@ impl Leader {
             }
             command => {
                 self.check_transaction_time(transaction_id)?;
+                if matches!(command, Command::DeclareTable { .. } | Command::RegisterTable(_))
+                    && !self.context.replica.state.lock().has_added_table()
+                {
+                    self.first_claim.get_or_try_init(|| claim_bucket(self)).await?;
+                }
                 return self.log_command(transaction_id, command).await;
             }
         }

@@ -9,6 +9,7 @@ mod inspection;
 mod leader;
 mod machine;
 mod node;
+mod ownership;
 mod placement;
 mod queries;
 mod sequencer;

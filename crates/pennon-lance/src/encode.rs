@@ -62,6 +62,13 @@ impl FileLayout {
     }
 }
 
+impl TableSchema {
+    /// Whether the table's files are in the legacy format, which Pennon reads but does not write.
+    pub fn has_legacy_format(&self) -> bool {
+        self.file_layout.version == ConcreteFileVersion::V1
+    }
+}
+
 /// By default Lance trains an FSST table for every page of text, which costs more CPU than all
 /// other encoding (journal/file-encoding.md). A compression that the user chose is kept.
 fn disable_text_compression(field: &mut Field) {

@@ -88,21 +88,22 @@ fn build_node_info(config: &CacheConfig, http: SocketAddr, rpc: SocketAddr) -> C
 
 /// Returns once the node has the cluster's metadata.
 async fn join_cluster(node: &Node) {
-    while let Err(error) = node.catalog.pass_read_barrier().await {
+    while let Err(error) = try_join_cluster(node).await {
         tracing::warn!(%error, "waiting for the catalog");
         sleep(CATALOG_RETRY_DELAY).await;
     }
+}
+
+async fn try_join_cluster(node: &Node) -> Result<()> {
+    node.catalog.pass_read_barrier().await?;
     // A node that drains when it stops takes tables again when it starts.
     let node_id = node.info.id;
     let is_draining =
         node.catalog.get_metadata().cache_nodes.get(&node_id).is_some_and(|info| info.is_draining);
-    if is_draining
-        && node.config.drain_timeout_s > 0
-        && let Err(error) =
-            node.catalog.execute(Command::SetDraining { node_id, is_draining: false }).await
-    {
-        tracing::warn!(%error, "the node is still marked as draining");
+    if is_draining && node.config.drain_timeout_s > 0 {
+        node.catalog.execute(Command::SetDraining { node_id, is_draining: false }).await?;
     }
+    Ok(())
 }
 
 /// Serves until other nodes have warmed this node's tables, or until `drain_timeout_s`.

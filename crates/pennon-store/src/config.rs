@@ -3,7 +3,7 @@
 use std::fmt;
 
 use object_store::aws::{AmazonS3, AmazonS3Builder};
-use object_store::{ClientOptions, RetryConfig};
+use object_store::{ClientOptions, HeaderMap, RetryConfig};
 use pennon_core::{Result, ensure, error};
 use serde::{Deserialize, Serialize};
 
@@ -57,7 +57,7 @@ impl Default for StoreConfig {
 
 impl StoreConfig {
     /// Builds a client that sends each request once and sets no timeout: [`crate::Store`] does both.
-    pub(crate) fn build_client(&self) -> Result<AmazonS3> {
+    pub(crate) fn build_client(&self, default_headers: HeaderMap) -> Result<AmazonS3> {
         let endpoint = &self.endpoint;
         ensure!(
             url::Url::parse(endpoint).is_ok_and(|url| ["http", "https"].contains(&url.scheme())),
@@ -88,6 +88,7 @@ impl StoreConfig {
         let is_plain_http = endpoint.starts_with("http:");
         let options = ClientOptions::new()
             .with_allow_http(is_plain_http)
+            .with_default_headers(default_headers)
             .with_timeout_disabled()
             .with_pool_idle_timeout(std::time::Duration::from_secs(15));
         builder

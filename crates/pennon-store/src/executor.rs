@@ -223,7 +223,7 @@ fn classify_error(error: &object_store::Error, status: Option<u16>) -> ErrorKind
         // A conditional PUT that raced with another write, and did nothing.
         (_, Some(409)) => ErrorKind::Unavailable,
         (NotFound { .. }, _) => ErrorKind::NotFound,
-        (AlreadyExists { .. }, _) => ErrorKind::AlreadyExists,
+        (AlreadyExists { .. }, _) | (_, Some(412)) => ErrorKind::AlreadyExists,
         (NotSupported { .. } | NotImplemented { .. }, _) => ErrorKind::Unsupported,
         // The service's credentials are wrong, not those of its caller.
         (PermissionDenied { .. } | Unauthenticated { .. }, _) => ErrorKind::Internal,

@@ -9,7 +9,9 @@ use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::memory::InMemory;
 use object_store::multipart::MultipartStore;
 use object_store::path::Path;
-use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutPayload};
+use object_store::{
+    HeaderMap, HeaderValue, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutPayload,
+};
 use pennon_core::{ErrorKind, Result, ensure, error};
 
 use crate::executor::{Executor, Request};
@@ -49,6 +51,8 @@ pub struct Store {
     pub(crate) config: StoreConfig,
     backend: Arc<dyn ObjectStore>,
     pub(crate) multipart_backend: Option<Arc<dyn MultipartStore>>,
+    /// Sends `If-None-Match: *` with every request: object_store has no conditional completion.
+    pub(crate) conditional_backend: Option<Arc<dyn MultipartStore>>,
     list_backend: Option<Arc<dyn PaginatedListStore>>,
     reads: Arc<Executor>,
     pub(crate) writes: Arc<Executor>,
@@ -56,8 +60,11 @@ pub struct Store {
 
 impl Store {
     pub fn new(config: StoreConfig) -> Result<Self> {
-        let client = Arc::new(config.build_client()?);
+        let client = Arc::new(config.build_client(HeaderMap::new())?);
+        let mut condition = HeaderMap::new();
+        condition.insert("if-none-match", HeaderValue::from_static("*"));
         Ok(Self {
+            conditional_backend: Some(Arc::new(config.build_client(condition)?)),
             multipart_backend: Some(client.clone()),
             list_backend: Some(client.clone()),
             ..Self::from_backend(client, config)
@@ -77,7 +84,15 @@ impl Store {
 
     fn from_backend(backend: Arc<dyn ObjectStore>, config: StoreConfig) -> Self {
         let (reads, writes) = (Executor::new(&config, "read"), Executor::new(&config, "write"));
-        Self { config, backend, multipart_backend: None, list_backend: None, reads, writes }
+        Self {
+            config,
+            backend,
+            multipart_backend: None,
+            conditional_backend: None,
+            list_backend: None,
+            reads,
+            writes,
+        }
     }
 
     pub async fn get(&self, key: &str, priority: Priority) -> Result<Bytes> {

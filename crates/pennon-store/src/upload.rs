@@ -67,7 +67,7 @@ impl Store {
         .await
     }
 
-    /// `etags` are those of parts 0, 1 and so on.
+    /// `etags` are those of parts 0, 1 and so on. Fails with `AlreadyExists` if `key` has an object.
     pub async fn complete_multipart(
         &self,
         key: &str,
@@ -76,6 +76,7 @@ impl Store {
         priority: Priority,
     ) -> Result<()> {
         let send = |backend: Arc<dyn MultipartStore>, path: Path| {
+            let backend = self.conditional_backend.clone().unwrap_or(backend);
             let upload_id = upload_id.to_owned();
             let parts = etags.iter().map(|etag| PartId { content_id: etag.clone() }).collect();
             async move { backend.complete_multipart(&path, &upload_id, parts).await.map(drop) }
@@ -177,8 +178,8 @@ impl Upload {
         if let Err(error) =
             self.store.complete_multipart(&self.key, &upload_id, etags, self.priority).await
         {
-            // Some stores forget an upload whose completion failed but took effect.
-            let is_complete = error.kind == ErrorKind::NotFound
+            // Some stores refuse the repeat of a completion that failed but took effect.
+            let is_complete = matches!(error.kind, ErrorKind::NotFound | ErrorKind::AlreadyExists)
                 && self
                     .store
                     .head(&self.key, self.priority)

@@ -42,7 +42,7 @@ pub(crate) fn parse_object_id(key: &str) -> Option<u64> {
     key.strip_prefix(ARCHIVE_PREFIX)?.parse().ok()
 }
 
-pub(super) fn encode_block(value: &impl Serialize) -> Bytes {
+pub(crate) fn encode_block(value: &impl Serialize) -> Bytes {
     let header = [&MAGIC[..], &[FORMAT_VERSION], &[0; 8]].concat();
     let mut block = postcard::to_extend(value, header).expect("an archive block is serializable");
     let checksum = xxh3_64(&block[HEADER_BYTES..]);
@@ -50,7 +50,7 @@ pub(super) fn encode_block(value: &impl Serialize) -> Bytes {
     block.into()
 }
 
-pub(super) fn decode_block<T: DeserializeOwned>(block: &[u8]) -> Result<T> {
+pub(crate) fn decode_block<T: DeserializeOwned>(block: &[u8]) -> Result<T> {
     ensure!(
         block.len() >= HEADER_BYTES && block[..4] == MAGIC,
         Internal,

@@ -16,7 +16,7 @@ use pennon_core::{Delta, TableId, TableState, Version};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::{
-    format::{ARCHIVE_PREFIX, BlockAddress, parse_object_id},
+    format::{ARCHIVE_PREFIX, BlockAddress, decode_block, encode_block, parse_object_id},
     reader::ArchiveReader,
     restore::restore_catalog,
     writer::archive_state,

@@ -6,7 +6,8 @@
 
 use imbl::OrdMap;
 use pennon_core::{
-    ClusterMetadata, ErrorKind, Result, TableId, TableInfo, TableName, TableState, Version, error,
+    ClusterMetadata, ErrorKind, Result, TableId, TableInfo, TableName, TableState, Version, ensure,
+    error,
 };
 use pennon_proto::catalog::Command;
 use pennon_store::{Priority, Store};
@@ -17,6 +18,7 @@ use super::{
 };
 use crate::{
     leader::Leader,
+    ownership::{read_ownership, take_over_bucket},
     state::{Record, Retention, TableImport, TableRecord},
 };
 
@@ -34,7 +36,8 @@ pub(crate) async fn restore_catalog(leader: &Leader) -> Result<Vec<(TableName, V
     // The first entry of a cluster sets its creation time.
     leader.sequencer.submit_record(Record::ReserveArchiveObject).await?;
     let state = context.replica.clone_state();
-    let catalog = load_catalog(&context.store, state.created_at_ms).await?;
+    let catalog = load_catalog(leader, state.created_at_ms).await?;
+    take_over_bucket(leader).await?;
 
     let namespaces = catalog.metadata.namespaces.into_iter().map(|(path, properties)| {
         Command::CreateNamespace { path, properties: properties.into_iter().collect() }
@@ -90,9 +93,16 @@ async fn build_import(
 }
 
 /// Replays the trailers from the last directory to the newest object before `created_at_ms`.
-async fn load_catalog(store: &Store, created_at_ms: u64) -> Result<ArchivedCatalog> {
+async fn load_catalog(leader: &Leader, created_at_ms: u64) -> Result<ArchivedCatalog> {
+    let store = &leader.context.store;
     let objects = store.list(ARCHIVE_PREFIX, Priority::Demand).await?;
     let object_ids = objects.iter().filter_map(|object| parse_object_id(&object.key));
+    ensure!(
+        object_ids.clone().all(|id| id < created_at_ms)
+            || read_ownership(leader).await? == Some(true),
+        InvalidInput,
+        "another cluster has written to {ARCHIVE_PREFIX} since this one was created. Stop that cluster, and create this one again"
+    );
     let object_id = object_ids.filter(|id| *id < created_at_ms).max().ok_or_else(|| {
         error!(
             NotFound,

@@ -3,8 +3,8 @@
 //! An object is deleted only once the committed state excludes every later reference to it: a
 //! record has marked it, or its upload epoch is below a committed floor. A deletion is therefore
 //! safe whenever it arrives, even from a leader that has been deposed since. The leader still
-//! confirms its leadership before each one. All times derive from the archive's clock, so cleanup
-//! is never ahead of the archive.
+//! confirms its leadership before each one, and that the cluster owns the bucket. All times derive
+//! from the archive's clock, so cleanup is never ahead of the archive.
 
 mod orphans;
 mod shared_objects;
@@ -18,6 +18,7 @@ use self::{orphans::sweep_orphans, shared_objects::SharedObjectSweep};
 use crate::{
     archive::{ARCHIVE_PREFIX, parse_object_id},
     leader::{Leader, run_concurrently},
+    ownership::claim_bucket,
     state::{CatalogState, GarbageEntry, Output, Record, StoredObject, TableRecord},
 };
 
@@ -46,6 +47,10 @@ impl<'a> Cleaner<'a> {
 
     /// Runs every step, and returns the first error.
     pub async fn run_round(&mut self) -> Result<()> {
+        // Such a cluster has no object, and must not claim the bucket.
+        if !self.leader.context.replica.state.lock().has_added_table() {
+            return Ok(());
+        }
         let results = [
             self.release_garbage().await,
             self.purge_removed_tables().await,
@@ -178,6 +183,9 @@ async fn list_keys(leader: &Leader, prefix: &str) -> Result<Vec<String>> {
 
 async fn delete_objects(leader: &Leader, keys: &[String]) -> Result<()> {
     const KEYS_PER_REQUEST: usize = 1000;
+    if !keys.is_empty() {
+        claim_bucket(leader).await?;
+    }
     let delete_chunk = async |keys: &[String]| {
         leader.confirm_leadership().await?;
         leader.context.store.delete_many(keys, Priority::Maintenance).await?;

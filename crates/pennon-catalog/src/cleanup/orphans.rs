@@ -1,7 +1,7 @@
 //! Deleting the old objects in a table's directory that no commit references: the files of failed
 //! commits, index builds and exports.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use pennon_core::{FileLocation, Result, TableId};
 use pennon_store::Priority;
@@ -51,23 +51,33 @@ async fn mark_orphans(
             orphans.remove(&entry.object);
         }
     }
+    // An unreferenced manifest is a fork, or an interrupted export. It may name any earlier object.
+    let manifests = orphans.iter().filter(|(object, _)| is_manifest(object));
+    let forked_at_ms = manifests.map(|(_, modified_at_ms)| *modified_at_ms).max();
+    orphans.retain(|_, modified_at_ms| Some(*modified_at_ms) > forked_at_ms);
     if orphans.is_empty() {
         return Ok(Vec::new());
     }
-    let objects = orphans.into_iter().take(MAX_MARKED_OBJECT_COUNT).collect();
+    let objects = orphans.into_keys().take(MAX_MARKED_OBJECT_COUNT).collect();
     commit_marks(leader, location, Record::MarkOrphans { table_id, objects }).await
 }
 
-/// The objects that were written after the table was added and before the upload floor.
+fn is_manifest(object: &StoredObject) -> bool {
+    matches!(object, StoredObject::Path(path) if path.starts_with("_versions/") && path.ends_with(".manifest"))
+}
+
+/// The objects that were written after the table was added and before the upload floor, with their
+/// modification times. If there are any, also every manifest written after the table was added.
 async fn list_old_objects(
     leader: &Leader,
     state: &CatalogState,
     table: &TableRecord,
     location: &str,
-) -> Result<BTreeSet<StoredObject>> {
+) -> Result<BTreeMap<StoredObject, u64>> {
     let prefix = format!("{location}/");
     let objects = leader.context.store.list(&prefix, Priority::Maintenance).await?;
-    let (mut old_objects, mut kept_objects) = (BTreeSet::new(), BTreeSet::new());
+    let (mut old_objects, mut kept_objects) = (BTreeMap::new(), BTreeSet::new());
+    let mut manifests = Vec::new();
     for info in &objects {
         let Some(key) = info.key.strip_prefix(&prefix) else { continue };
         let is_swept = match key.split_once('/') {
@@ -81,12 +91,18 @@ async fn list_old_objects(
             && is_below_floor
             && (table.added_at_ms..state.floors.upload_ms).contains(&info.modified_at_ms)
         {
-            old_objects.insert(object);
+            old_objects.insert(object, info.modified_at_ms);
+        } else if is_manifest(&object) && info.modified_at_ms >= table.added_at_ms {
+            manifests.push((object, info.modified_at_ms));
         } else {
             kept_objects.insert(object);
         }
     }
-    Ok(&old_objects - &kept_objects)
+    old_objects.retain(|object, _| !kept_objects.contains(object));
+    if !old_objects.is_empty() {
+        old_objects.extend(manifests);
+    }
+    Ok(old_objects)
 }
 
 /// Those of the head, the export and the garbage in memory.

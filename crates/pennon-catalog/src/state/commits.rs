@@ -124,7 +124,10 @@ impl TableRecord {
                 FileLocation::Shared { object_id, .. } => {
                     (object_id.get_timestamp_ms(), floors.shared_upload_ms)
                 }
-                FileLocation::External { .. } => return self.garbage.check_unmarked(delta),
+                FileLocation::External { .. } => {
+                    self.garbage.check_first_addition(delta)?;
+                    return self.garbage.check_unmarked(delta);
+                }
             };
             ensure!(
                 epoch_ms >= floor_ms,

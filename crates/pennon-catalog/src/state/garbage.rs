@@ -212,7 +212,7 @@ pub(crate) struct Garbage {
     /// The entries after the batches, the first with index `first_pending_index`.
     pub pending: Vector<GarbageEntry>,
     pub first_pending_index: u64,
-    /// The last version in which a Lance commit added each object, until the object is released. A
+    /// The last version in which a Lance client added each object, until the object is released. A
     /// restore adds objects that already have an entry, and this makes that entry void.
     added_versions: OrdMap<StoredObject, Version>,
     /// Orphans that cleanup has marked, with the time of the mark.
@@ -374,6 +374,21 @@ impl Garbage {
                 self.marked_orphans.remove(&object);
             }
         }
+    }
+
+    /// Two copies of a rebased transaction would put a file into two fragments, and the removal of
+    /// either would release it.
+    pub(super) fn check_first_addition(&self, delta: &Delta) -> Result<()> {
+        for object in delta.change.added_fragments.iter().flat_map(iter_fragment_objects) {
+            if let Some(version) = self.added_versions.get(&object) {
+                let key = object.get_key(".");
+                return Err(error!(
+                    InvalidInput,
+                    "{key} was already committed in version {version}"
+                ));
+            }
+        }
+        Ok(())
     }
 
     /// A Lance client's file names carry no upload epoch, so the marks stand in for the floor.

@@ -207,6 +207,11 @@ impl CatalogState {
         self.metadata.tables.get(&table_id).ok_or_else(|| build_table_not_found(table_id))
     }
 
+    /// Whether the cluster has ever had a table.
+    pub fn has_added_table(&self) -> bool {
+        self.next_table_id > self.get_first_table_id()
+    }
+
     /// What was unreachable at this time may be deleted. It is never ahead of the archive.
     pub fn get_cleanup_time_ms(&self) -> u64 {
         self.archive.clock_ms.saturating_sub(self.floors.cleanup_delay_ms)
@@ -238,6 +243,10 @@ impl CatalogState {
             backlog.garbage_file_count += status.garbage_file_count;
         }
         backlog
+    }
+
+    fn get_first_table_id(&self) -> u64 {
+        (self.created_at_ms / 1000 + 1) << ID_BITS_PER_SECOND
     }
 
     fn get_table_mut(&mut self, table_id: TableId) -> Result<&mut TableRecord> {
@@ -299,7 +308,7 @@ impl CatalogState {
             // Numbers that derive from the creation time do not repeat those of an earlier cluster
             // on the same bucket, whose ids are in object keys and on the disks of cache nodes.
             self.created_at_ms = tick.now_ms.max(1);
-            self.next_table_id = (tick.now_ms / 1000 + 1) << ID_BITS_PER_SECOND;
+            self.next_table_id = self.get_first_table_id();
             self.metadata_version = self.next_table_id;
             self.archive.metadata_version = self.metadata_version;
         }

@@ -1,6 +1,6 @@
 //! What cleanup deletes, and what it must keep.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::future::try_join_all;
@@ -8,7 +8,7 @@ use pennon_core::{
     Change, ErrorKind, FileLocation, Fragment, FragmentId, FragmentState, Index, TableInfo, Version,
 };
 use pennon_proto::catalog::{Command, LeaseKind};
-use pennon_store::Store;
+use pennon_store::{Priority, Store};
 
 use crate::{
     cluster::{Cluster, wait_until},
@@ -28,6 +28,19 @@ async fn run_cleanup(cluster: &Cluster, writer: &Writer) {
         cluster.advance_clock(CLEANUP_AGE_S);
         cluster.wait_for_deletion(&key).await;
     }
+}
+
+async fn start_orphan_cluster() -> Cluster {
+    Cluster::start_with(1, Store::new_in_memory().into(), 0, |config| config.orphan_age_s = 3).await
+}
+
+/// Returns once a sweep of `table` has covered every object that exists at the call.
+async fn run_orphan_sweep(cluster: &Cluster, table: &TableInfo) {
+    // The modification time must differ from those of the existing objects.
+    tokio::time::sleep(Duration::from_millis(2)).await;
+    let key = format!("{}/data/marker.lance", table.location);
+    cluster.put_object(&key).await;
+    cluster.wait_for_deletion(&key).await;
 }
 
 async fn find_objects<const COUNT: usize>(
@@ -186,10 +199,7 @@ async fn file_that_a_lance_restore_brings_back_is_kept_and_a_replaced_index_is_d
 
 #[tokio::test]
 async fn old_orphans_are_deleted_and_cannot_be_committed_afterwards() {
-    let cluster = Cluster::start_with(1, Arc::new(Store::new_in_memory()), 0, |config| {
-        config.orphan_age_s = 3
-    })
-    .await;
+    let cluster = start_orphan_cluster().await;
     let writer = Writer::connect(&cluster).await;
     let table = writer.create_table("t", None).await;
     let removed_key = writer.append_file(&cluster, &table, FileLocation::Standalone).await;
@@ -229,4 +239,118 @@ async fn old_orphans_are_deleted_and_cannot_be_committed_afterwards() {
         ErrorKind::Expired
     );
     assert_eq!(find_objects(&cluster, [&removed_key, &live_key, &foreign_key]).await, [true; 3]);
+}
+
+#[tokio::test]
+async fn files_of_a_fork_stay_until_its_manifest_is_deleted() {
+    let cluster = start_orphan_cluster().await;
+    let writer = Writer::connect(&cluster).await;
+    let table = writer.create_table("t", None).await;
+    let keys = ["data/fork.lance", "_deletions/0-1-2.arrow", "_versions/2.manifest"]
+        .map(|path| format!("{}/{path}", table.location));
+    for key in &keys {
+        cluster.put_object(key).await;
+    }
+    run_orphan_sweep(&cluster, &table).await;
+    assert_eq!(find_objects(&cluster, keys.each_ref()).await, [true; 3]);
+
+    cluster.store.delete_many(&keys[2..], Priority::Demand).await.unwrap();
+    let exported_key = record_export(&cluster, &writer, &table).await;
+    cluster.wait_for_deletion(&keys[0]).await;
+    assert!(cluster.has_object(&exported_key).await);
+}
+
+#[tokio::test]
+async fn sweep_keeps_rebased_files_and_files_with_spilled_lineage() {
+    let cluster = start_orphan_cluster().await;
+    let writer = Writer::connect(&cluster).await;
+    let table = writer.create_table("t", None).await;
+    let build_location = |path: &str| FileLocation::External { path: path.into() };
+    let removed_key = writer.append_file(&cluster, &table, build_location("removed.lance")).await;
+    let template = writer.get_head(&table).await.fragments[&FragmentId(0)].fragment.clone();
+    writer.delete_all_rows(&table).await;
+    let live_key = writer.append_file(&cluster, &table, build_location("live.lance")).await;
+    let files = ["rows.lance", "lineage.lance"].map(|path| writer.new_file(build_location(path)));
+    let [rows_key, lineage_key] = files.each_ref().map(|file| get_file_key(&table, file));
+    cluster.put_object(&rows_key).await;
+    cluster.put_object(&lineage_key).await;
+    let fragment = Arc::new(Fragment {
+        id: FragmentId(2),
+        files: files.into(),
+        lance_metadata: "spilled".into(),
+        ..Fragment::clone(&template)
+    });
+    let change = Change {
+        added_fragments: vec![FragmentState { fragment, deletions: None }],
+        next_fragment_id: FragmentId(3),
+        ..Change::default()
+    };
+    writer.commit_lance_change(&table, change).await.unwrap();
+
+    run_orphan_sweep(&cluster, &table).await;
+    let keys = [&removed_key, &live_key, &rows_key, &lineage_key];
+    assert_eq!(find_objects(&cluster, keys).await, [true; 4]);
+}
+
+#[tokio::test]
+async fn rebased_file_is_committed_once_and_stays_while_a_tag_names_it() {
+    let cluster = Cluster::start(1).await;
+    let writer = Writer::connect(&cluster).await;
+    let table = writer.create_table("t", Some(0)).await;
+    let location = FileLocation::External { path: "rebased.lance".into() };
+    let key = writer.append_file(&cluster, &table, location.clone()).await;
+    let copy = writer.build_append(&table, Version(1), 0, writer.new_file(location));
+    assert_eq!(writer.client.commit(copy).await.unwrap_err().kind, ErrorKind::InvalidInput);
+
+    writer.create_tag(&table, "v", 2).await.unwrap();
+    writer.delete_all_rows(&table).await;
+    run_cleanup(&cluster, &writer).await;
+    assert!(cluster.has_object(&key).await);
+    writer.execute(Command::DeleteTag { table_id: table.id, tag: "v".into() }).await.unwrap();
+    run_cleanup(&cluster, &writer).await;
+    assert!(!cluster.has_object(&key).await);
+}
+
+#[tokio::test]
+async fn second_cluster_adds_no_table_and_deletes_nothing() {
+    let owner = Cluster::start(1).await;
+    let second = Cluster::start_with(1, owner.store.clone(), 0, |_| {}).await;
+    let (writer, second_writer) = (Writer::connect(&owner).await, Writer::connect(&second).await);
+    let table = writer.create_table("t", Some(0)).await;
+    let key = writer.append_file(&owner, &table, writer.new_shared_location()).await;
+    writer.execute(Command::Archive).await.unwrap();
+
+    let error = second_writer.declare_table("u", None).await.unwrap_err();
+    assert!(error.message.contains("belongs to another cluster"), "{error}");
+    let error = second_writer.execute(Command::Restore).await.unwrap_err();
+    assert!(error.message.contains("another cluster has written"), "{error}");
+    second.advance_clock(3 * CLEANUP_AGE_S);
+    run_cleanup(&owner, &writer).await;
+    assert!(owner.has_object(&key).await);
+}
+
+#[tokio::test]
+async fn cluster_that_a_restore_has_replaced_deletes_nothing() {
+    let replaced = Cluster::start(1).await;
+    let old_writer = Writer::connect(&replaced).await;
+    let table = old_writer.create_table("t", Some(0)).await;
+    let restored_key = old_writer.append_file(&replaced, &table, FileLocation::Standalone).await;
+    old_writer.execute(Command::Archive).await.unwrap();
+    let owner = Cluster::start_with(1, replaced.store.clone(), 10_000, |_| {}).await;
+    let writer = Writer::connect(&owner).await;
+    writer.execute(Command::Restore).await.unwrap();
+    let new_table = writer.create_table("u", None).await;
+    let shared_key = writer.append_file(&owner, &new_table, writer.new_shared_location()).await;
+
+    // The second release follows a whole round at the advanced time.
+    for _ in 0..2 {
+        old_writer.append_file(&replaced, &table, FileLocation::Standalone).await;
+        old_writer.delete_all_rows(&table).await;
+        replaced.advance_clock(CLEANUP_AGE_S);
+        wait_until("the release of the garbage", async || {
+            old_writer.client.get_table_status(table.id).await.unwrap().garbage_file_count == 0
+        })
+        .await;
+    }
+    assert_eq!(find_objects(&owner, [&restored_key, &shared_key]).await, [true; 2]);
 }

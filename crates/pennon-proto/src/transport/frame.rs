@@ -98,7 +98,16 @@ pub(super) struct FrameReader {
     partial_messages: Vec<PartialMessage>,
 }
 
+/// The request id of a partly received message, and the number of its missing bytes.
+pub(super) type Progress = (u32, usize);
+
 impl FrameReader {
+    /// The partly received messages that hold a reservation, the least recently continued first.
+    pub fn iter_reserved_messages(&self) -> impl Iterator<Item = Progress> {
+        let messages = self.partial_messages.iter().filter(|message| message.reservation.is_some());
+        messages.map(|message| (message.request_id, message.missing_size))
+    }
+
     /// Reads once, and returns false at the end of the stream. Call it only after
     /// [`Self::parse_message`] has returned `None`.
     pub fn poll_fill(

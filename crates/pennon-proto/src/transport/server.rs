@@ -75,6 +75,8 @@ pub struct ServerOptions {
     /// One permit for each byte of the large requests being received or handled, over all
     /// connections. A request that does not fit is refused with `Overloaded`.
     pub request_budget: Arc<Semaphore>,
+    /// A connection is closed once a request that holds permits has received no byte for this long.
+    pub stall_timeout: Duration,
     /// How long requests in flight may take after the shutdown begins.
     pub drain_timeout: Duration,
 }
@@ -88,6 +90,7 @@ impl ServerOptions {
             connection_runtimes: Vec::new(),
             max_request_bytes: 256 << 20,
             request_budget: Arc::new(Semaphore::new(1 << 30)),
+            stall_timeout: Duration::from_secs(30),
             drain_timeout: Duration::from_secs(2),
         })
     }

@@ -7,18 +7,20 @@ use std::{
     future::poll_fn,
     io,
     pin::{Pin, pin},
-    task::{Context, Poll},
+    task::{Context, Poll, ready},
 };
 
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use pennon_core::{Result, error};
-use tokio::time::timeout;
+use tokio::time::{Sleep, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::{
     Body, MAX_MESSAGE_BYTES, ServerOptions, Stream, encode_message,
-    frame::{FrameReader, MAX_IN_FLIGHT_COUNT, Message, REPLY_ERROR, REPLY_OK, Reservation},
+    frame::{
+        FrameReader, MAX_IN_FLIGHT_COUNT, Message, Progress, REPLY_ERROR, REPLY_OK, Reservation,
+    },
     send_queue::SendQueue,
 };
 
@@ -43,6 +45,7 @@ pub(super) async fn answer_requests<F: Future<Output = Result<Body>>>(
         send_queue: SendQueue::default(),
         polled_calls: Vec::new(),
         other_calls: None,
+        stall_timer: None,
         is_draining: false,
     };
     let mut cancelled = pin!(shutdown.cancelled());
@@ -85,6 +88,8 @@ struct ServerConnection<'a, S, H, F> {
     send_queue: SendQueue,
     polled_calls: Vec<Call<F>>,
     other_calls: Option<FuturesUnordered<Call<F>>>,
+    /// Runs after a large request was seen incomplete, with its progress at that time.
+    stall_timer: Option<(Pin<Box<Sleep>>, Progress)>,
     is_draining: bool,
 }
 
@@ -102,7 +107,7 @@ where
             self.poll_other_calls(context);
             let is_sent = self.send_queue.poll_send(context, &mut self.stream)?.is_ready();
             if self.send_queue.is_full() {
-                return Poll::Pending;
+                return self.poll_stall(context).map(Err);
             }
             if !is_input_parsed {
                 continue;
@@ -110,10 +115,29 @@ where
             match self.reader.poll_fill(context, &mut self.stream)? {
                 Poll::Ready(true) => {}
                 Poll::Pending if !(self.is_draining && is_sent && self.count_calls() == 0) => {
-                    return Poll::Pending;
+                    return self.poll_stall(context).map(Err);
                 }
                 _ => return Poll::Ready(Ok(())),
             }
+        }
+    }
+
+    /// Resolves once a request that holds memory of the shared budget has stalled.
+    fn poll_stall(&mut self, context: &mut Context<'_>) -> Poll<io::Error> {
+        let stall_timeout = self.options.stall_timeout;
+        loop {
+            let mut messages = self.reader.iter_reserved_messages();
+            let Some((timer, progress)) = &mut self.stall_timer else {
+                let Some(progress) = messages.next() else { return Poll::Pending };
+                self.stall_timer = Some((Box::pin(sleep(stall_timeout)), progress));
+                continue;
+            };
+            ready!(timer.poll_unpin(context));
+            if messages.any(|current_progress| current_progress == *progress) {
+                let message = format!("a request received no byte for {stall_timeout:?}");
+                return Poll::Ready(io::Error::new(io::ErrorKind::TimedOut, message));
+            }
+            self.stall_timer = None;
         }
     }
 

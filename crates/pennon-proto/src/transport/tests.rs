@@ -313,3 +313,23 @@ proptest! {
         prop_assert_eq!(handshake.now_or_never().unwrap().is_ok(), message == b"\x00\x03key");
     }
 }
+
+#[tokio::test]
+async fn stalled_request_releases_its_memory() {
+    let mut options = ServerOptions::new("secret", None).unwrap();
+    options.stall_timeout = Duration::from_millis(20);
+    let budget_bytes = options.request_budget.available_permits();
+    let (mut client, server) = duplex(1 << 10);
+    let header =
+        frame::Header { payload_size: 1 << 20, remaining_size: 0, request_id: 1, code: ECHO };
+    client.write_all(&header.encode()).await.unwrap();
+
+    let handle = |_, body: Bytes| async { Ok(body.into()) };
+    let shutdown = CancellationToken::new();
+    let mut answer =
+        Box::pin(server_connection::answer_requests(server, handle, &options, &shutdown));
+    assert!(futures::poll!(&mut answer).is_pending());
+    assert_eq!(options.request_budget.available_permits(), budget_bytes - (1 << 20));
+    assert_eq!(answer.await.unwrap_err().kind(), io::ErrorKind::TimedOut);
+    assert_eq!(options.request_budget.available_permits(), budget_bytes);
+}

@@ -94,6 +94,11 @@ impl<S: StateMachine> RaftNode<S> {
         self.state.admission.is_admitted()
     }
 
+    /// The random number that the cluster got at its creation. A leader always has it.
+    pub fn get_cluster_id(&self) -> Option<u64> {
+        self.state.log.get_cluster_id()
+    }
+
     /// Answers one of `RAFT_METHODS` from an authenticated node.
     pub async fn handle_request(&self, method: u8, body: Bytes) -> Result<Bytes> {
         handler::handle_request(&self.state, method, &body).await.map(Body::into_bytes)

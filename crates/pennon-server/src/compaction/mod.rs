@@ -127,6 +127,10 @@ impl Scheduler {
             .filter(|plan| {
                 plan.sources.len() >= MIN_DELAYED_SOURCE_COUNT
                     || !node.writes.is_compaction_delayed(table_id)
+            })
+            .filter(|_| {
+                let schemas = table.get_schema(&state.definition);
+                !schemas.is_ok_and(|schemas| schemas.lance.has_legacy_format())
             });
         let Some(plan) = plan else {
             schedule.planned_at = Some((state.version, now));

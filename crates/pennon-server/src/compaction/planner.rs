@@ -56,7 +56,7 @@ pub fn plan_compaction(
     let mut groups: BTreeMap<Vec<usize>, Vec<Candidate>> = BTreeMap::new();
     for (id, state) in &table.fragments {
         let fragment = &state.fragment;
-        if excluded_ids.contains(id) || !fragment.lance_metadata.is_empty() {
+        if excluded_ids.contains(id) {
             continue;
         }
         let live_row_count = state.get_live_row_count();

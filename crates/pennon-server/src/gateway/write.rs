@@ -43,15 +43,8 @@ pub(super) async fn put_object(
         ObjectPath::Tag(tag) => put_tag(session, tag, &data, is_create_only).await?,
         ObjectPath::Transaction => {}
         ObjectPath::ClientFile => {
-            node.store.put_if_absent(key, data.clone(), Priority::Demand).await.map_err(
-                |error| {
-                    if error.kind == ErrorKind::AlreadyExists {
-                        build_overwrite_error(key)
-                    } else {
-                        error
-                    }
-                },
-            )?;
+            let put = node.store.put_if_absent(key, data.clone(), Priority::Demand);
+            put.await.map_err(|error| convert_creation_error(key, error))?;
             handle.record_upload(node, key, data.len() as u64);
             node.fill_object(key, data).await;
         }
@@ -92,12 +85,14 @@ pub(super) async fn complete_upload(
 ) -> Result<String> {
     check_multipart_key(session, key)?;
     let (node, store) = (&session.node, &session.node.store);
+    // The completion is conditional, but some stores ignore its condition.
     match store.head(key, Priority::Demand).await {
         Err(error) if error.kind == ErrorKind::NotFound => {}
         Err(error) => return Err(error),
         Ok(_) => return Err(build_overwrite_error(key)),
     }
-    store.complete_multipart(key, upload_id, part_e_tags, Priority::Demand).await?;
+    let completion = store.complete_multipart(key, upload_id, part_e_tags, Priority::Demand);
+    completion.await.map_err(|error| convert_creation_error(key, error))?;
     let size_bytes = node.get_object_size(key).await?;
     if !matches!(session.parse_path(key)?, ObjectPath::StagedManifest(_)) {
         session.get_writer()?.record_upload(node, key, size_bytes);
@@ -132,6 +127,10 @@ pub(super) async fn delete_object(session: &Session, key: &str) -> Result<()> {
             "{key:?} cannot be deleted: Pennon removes old versions and their files itself, after the table's retention period"
         )),
     }
+}
+
+fn convert_creation_error(key: &str, error: Error) -> Error {
+    if error.kind == ErrorKind::AlreadyExists { build_overwrite_error(key) } else { error }
 }
 
 fn build_overwrite_error(key: &str) -> Error {

@@ -1,6 +1,6 @@
 //! Routes that read and write rows.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use axum::{
     Json,
@@ -10,7 +10,7 @@ use axum::{
 };
 use bytes::Bytes;
 use pennon_core::{
-    CommitResult, ErrorKind, KeyList, Permission, Result, RowId, TableInfo, TableName,
+    CommitResult, ErrorKind, KeyList, Permission, Result, RowId, TableId, TableInfo, TableName,
     TransactionId, Version, ensure, error,
 };
 use pennon_lance::namespace_models::{
@@ -25,7 +25,6 @@ use pennon_proto::{
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
-use tokio::time::timeout;
 
 use super::{
     body::IpcBodyReader,
@@ -41,8 +40,6 @@ use crate::{
 
 /// A body up to this size is buffered and sent to the table's primary. A larger one is streamed.
 const MAX_FORWARDED_BODY_BYTES: usize = 8 << 20;
-/// A pinned take waits this long for the catalog to confirm its table's name.
-const PINNED_NAME_TIMEOUT: Duration = Duration::from_millis(500);
 
 pub(super) async fn create_table(call: Call, body: Body) -> ApiResult<Json<CreateTableResponse>> {
     let name = call.get_table_name();
@@ -294,17 +291,16 @@ pub(super) struct TakeRequest {
     row_ids: Option<Vec<RowId>>,
     keys: Option<Vec<Value>>,
     version: Option<Version>,
+    table_id: Option<TableId>,
     columns: Option<Vec<String>>,
 }
 
 pub(super) async fn take_rows(
     JsonCall(call, request): JsonCall<TakeRequest>,
 ) -> ApiResult<Response> {
+    let info = resolve_taken_table(&call, &request).await?;
     let rows = build_row_selector(request.row_ids, request.keys)?;
-    let (info, version) = match request.version {
-        Some(version) => (resolve_pinned_table(&call).await?, VersionSelector::Pinned(version)),
-        None => (call.resolve_table(Permission::Read).await?, VersionSelector::Latest),
-    };
+    let version = request.version.map_or(VersionSelector::Latest, VersionSelector::Pinned);
     let request = FetchRequest {
         table_id: info.id,
         version,
@@ -323,18 +319,19 @@ pub(super) async fn take_rows(
     Ok((headers, body).into_response())
 }
 
-/// A node that cannot reach the catalog still serves the versions that it holds, under the names
-/// that it last knew. The response names the table's id, for a caller that recreates tables.
-async fn resolve_pinned_table(call: &Call) -> Result<Arc<TableInfo>> {
-    if let Ok(resolved) = timeout(PINNED_NAME_TIMEOUT, call.resolve_table(Permission::Read)).await
-        && !resolved.as_ref().is_err_and(|error| error.kind.is_transient())
+/// The node's names may be stale, so only a request that pins both the table's id and the version
+/// is answered without a read barrier.
+async fn resolve_taken_table(call: &Call, request: &TakeRequest) -> Result<Arc<TableInfo>> {
+    let name = call.get_table_name();
+    if request.version.is_some()
+        && let Ok(info) = call.find_table(&name, Permission::Read)
+        && request.table_id == Some(info.id)
     {
-        return resolved;
+        return Ok(info);
     }
-    match call.find_table(&call.get_table_name(), Permission::Read) {
-        Err(error) if error.kind == ErrorKind::TableNotFound => {
-            call.resolve_table(Permission::Read).await
-        }
-        info => info,
+    let info = call.resolve_table(Permission::Read).await?;
+    if let Some(table_id) = request.table_id.filter(|table_id| *table_id != info.id) {
+        return Err(error!(TableNotFound, "table {name} has the id {}, not {table_id}", info.id));
     }
+    Ok(info)
 }

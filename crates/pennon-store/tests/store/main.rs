@@ -175,3 +175,17 @@ async fn concurrent_files_share_puts_and_are_readable_where_reported() {
     join_all((0..200).map(run_writer)).await;
     assert!(store.get_statistics().write_count < 1000, "{:?}", store.get_statistics());
 }
+
+#[tokio::test]
+async fn multipart_completion_does_not_replace_an_object() {
+    let (_directory, _simulator, store) = start_store(Behavior::IDEAL, 60_000).await;
+    let mut results = Vec::new();
+    for data in ["first", "second"] {
+        let upload_id = store.create_multipart("key", Demand).await.unwrap();
+        let etag = store.put_part("key", &upload_id, 0, data, Demand).await.unwrap();
+        let result = store.complete_multipart("key", &upload_id, vec![etag], Demand).await;
+        results.push(result.map_err(|error| error.kind));
+    }
+    assert_eq!(results, [Ok(()), Err(ErrorKind::AlreadyExists)]);
+    assert_eq!(store.get("key", Demand).await.unwrap(), "first");
+}

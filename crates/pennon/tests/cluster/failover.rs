@@ -3,7 +3,7 @@
 use std::cell::Cell;
 
 use futures::future::join_all;
-use pennon_client::{KeyList, RowSelector, Table, VersionSelector};
+use pennon_client::{KeyList, RowSelector, Table, VersionSelector, fetch_cluster_status};
 use pennon_dev::Role;
 
 use crate::fixture::{Fixture, build_row, wait_until};
@@ -107,4 +107,22 @@ async fn client_and_commits_survive_the_death_of_every_process() {
     for key in 0..=traffic.last_key.get() {
         assert_row_exists(&table, VersionSelector::Latest, key).await;
     }
+}
+
+#[tokio::test]
+async fn node_that_drains_when_it_stops_takes_tables_again_when_it_starts() {
+    let fixture =
+        Fixture::start(|options| options.cache_overrides.set("drain_timeout_s", 5).unwrap()).await;
+    let cluster = &fixture.cluster;
+    fixture.create_table("memories").await;
+    let (node_id, other_url) = (cluster.get_node_ids(Role::Cache)[0], &cluster.get_urls()[1]);
+    let is_draining = async || {
+        let status =
+            fetch_cluster_status(&[other_url], &cluster.build_client_options()).await.unwrap();
+        status.cache_nodes.iter().any(|node| node.id == node_id && node.is_draining)
+    };
+    cluster.stop_node(node_id).await.unwrap();
+    wait_until("the node is draining", &is_draining).await;
+    cluster.start_node(node_id).unwrap();
+    wait_until("the node is no longer draining", async || !is_draining().await).await;
 }

@@ -1,0 +1,106 @@
+"""Native writes that contend for one key, and the compaction of their files."""
+
+import threading
+import uuid
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pyarrow as pa
+from bucket import PlainTable, scan_with_lineage
+from cluster import ApiError, Cluster, RemoteTable, encode_ipc, wait_until
+from rows import make_rows, scan_and_check_take, scan_keys
+
+
+def spread_over_nodes(cluster: Cluster, table: RemoteTable, count: int) -> list[RemoteTable]:
+    apis = cluster.get_node_apis()
+    return [RemoteTable(apis[index % len(apis)], table.name) for index in range(count)]
+
+
+def test_writers_that_increment_one_row_all_progress_and_lose_no_update(
+    cluster: Cluster, table: RemoteTable
+) -> None:
+    writer_count, increment_count = 6, 8
+    table.create(pa.table({"id": [1], "value": [0]}), primary_key="id")
+    commit_counts = [0] * writer_count
+
+    def increment_value(writer: RemoteTable, writer_id: int) -> None:
+        # No writer stops before the slowest is done, so a starved one would fail.
+        for _ in range(100 * increment_count):
+            if min(commit_counts) >= increment_count:
+                return
+            version = writer.get_version()
+            value = writer.take(keys=[1], version=version)["value"][0].as_py()
+            row = pa.table({"id": [1], "value": [value + 1]})
+            try:
+                writer.upsert(row, base_version=version, writer_id=writer_id)
+                commit_counts[writer_id] += 1
+            except ApiError as error:
+                assert error.body["kind"] == "Conflict"
+        raise AssertionError(f"a writer is starved: {commit_counts}")
+
+    with ThreadPoolExecutor(writer_count) as executor:
+        writers = spread_over_nodes(cluster, table, writer_count)
+        list(executor.map(increment_value, writers, range(writer_count)))
+    assert table.take(keys=[1])["value"].to_pylist() == [sum(commit_counts)]
+
+
+def test_blind_upserts_of_one_key_on_different_nodes_leave_the_last_row(
+    cluster: Cluster, table: RemoteTable
+) -> None:
+    writer_count, key_count = 6, 10
+    table.create(make_rows([]), primary_key="id")
+    barrier = threading.Barrier(writer_count, timeout=120)
+
+    def upsert_keys(writer: RemoteTable, revision: int) -> list[int]:
+        versions = []
+        for key in range(key_count):
+            # A body of unknown length is committed by the node that receives it, not the primary.
+            chunks = iter([encode_ipc(make_rows([key], revision))])
+            barrier.wait()
+            versions.append(writer.upsert(chunks))
+        return versions
+
+    with ThreadPoolExecutor(writer_count) as executor:
+        writers = spread_over_nodes(cluster, table, writer_count)
+        versions = list(executor.map(upsert_keys, writers, range(writer_count)))
+
+    assert scan_keys(table) == list(range(key_count))
+    for key in range(key_count):
+        _, revision = max((versions[revision][key], revision) for revision in range(writer_count))
+        assert table.take(keys=[key])["text"].to_pylist() == [f"row {key} revision {revision}"]
+
+
+def test_fragment_with_spilled_lineage_is_compacted_again(table: RemoteTable) -> None:
+    table.create(make_rows([]), primary_key="id")
+    lease = table.post("lease/acquire", {"kind": "compaction", "duration_s": 300})
+    with ThreadPoolExecutor(32) as executor:
+        list(executor.map(lambda key: table.insert(make_rows([key])), range(300)))
+    expected = [row for row in scan_with_lineage(table.open_lance()) if row["id"] % 2]
+    table.post("lease/release", lease)
+
+    def list_physical_row_counts() -> list[int]:
+        return [fragment.physical_rows for fragment in table.open_lance().get_fragments()]
+
+    wait_until(lambda: list_physical_row_counts() == [300], "the commits are merged")
+    table.delete(keys=list(range(0, 300, 2)))
+    wait_until(lambda: list_physical_row_counts() == [150], "the deleted rows are dropped")
+    assert scan_with_lineage(table.open_lance()) == expected
+    scan_and_check_take(table, table.open_lance())
+
+
+def test_table_in_the_legacy_format_is_not_compacted(
+    private_cluster: Cluster, tmp_path: Path
+) -> None:
+    def register_and_delete_rows(file_version: str) -> RemoteTable:
+        plain_table = PlainTable(private_cluster, f"existing/{uuid.uuid4()}.lance")
+        options = {"data_storage_version": file_version, "enable_stable_row_ids": True}
+        plain_table.write(make_rows(range(4)), "create", **options)
+        table = RemoteTable(private_cluster.api, file_version)
+        table.post("register", {"location": plain_table.uri})
+        table.delete(row_ids=[0, 1, 2])
+        return table
+
+    legacy_table, stable_table = map(register_and_delete_rows, ["legacy", "stable"])
+    wait_until(lambda: stable_table.get_version() == 3, "the other table is compacted")
+    assert legacy_table.get_version() == 2
+    assert not any("a compaction failed" in log.read_text() for log in tmp_path.rglob("*.log"))
