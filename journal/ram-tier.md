@@ -40,5 +40,8 @@ Single records read from the disk become entries of their own. With RAM a tenth 
 - **Pinned segments distorted the policy.** Segments that readers held were left out of the queues'
   shares, so one large read made probation look small and the main queue was evicted: 39 of 300 hot
   records survived. Pinned segments now count in the shares but are not chosen.
+- **A preempted reader broke the budget.** `borrow_records` holds every segment while it runs. On
+  two cores, reclaiming went on meanwhile, copied survivors and freed nothing. A reclaim now waits up
+  to 100 ms for the previous segment to be released.
 - **Compaction of tables polluted RAM.** It read each cold row as if it were a fetch. Maintenance
   reads now neither copy into RAM nor count as hits on the disk.

@@ -23,6 +23,8 @@ const MAX_BACKOFF_MS: u64 = 1000;
 const BACKGROUND_WAIT_FACTOR: u32 = 30;
 /// A request is hedged once it is slower than this quantile, by `HEDGE_MARGIN`.
 const HEDGE_QUANTILE: f64 = 0.95;
+/// The time of a larger body, or of one whose size is a guess, would distort the estimate.
+const MAX_SAMPLED_BODY_BYTES: u64 = 512 << 10;
 const HEDGE_MARGIN: f64 = 1.2;
 const MIN_HEDGE_DELAY_S: f64 = 0.02;
 /// At most this share of requests is hedged, so that a slow store does not get twice the load.
@@ -181,9 +183,12 @@ impl Executor {
         let error = match timeout(attempt_timeout, attempt).await {
             Ok(Ok(value)) => {
                 permit.report_answer(false);
-                self.record_latency(
-                    started_at.elapsed().as_secs_f64() - body_bytes as f64 / TYPICAL_BYTES_PER_S,
-                );
+                if body_bytes <= MAX_SAMPLED_BODY_BYTES {
+                    self.record_latency(
+                        started_at.elapsed().as_secs_f64()
+                            - body_bytes as f64 / TYPICAL_BYTES_PER_S,
+                    );
+                }
                 return Ok(value);
             }
             Ok(Err(cause)) => {

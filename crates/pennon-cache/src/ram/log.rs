@@ -1,7 +1,7 @@
 //! The bookkeeping of the RAM tier's segments. One mutex guards it, and no copy happens under it.
 
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
 
 use super::index::IndexWriter;
 use super::segment::{Entry, Reservation, Segment, SegmentPool};
@@ -120,7 +120,7 @@ impl Log {
 
     /// Chooses a segment, and returns every entry that it ever held. It is retired when the caller
     /// has replaced or removed them all.
-    pub fn start_reclaim(&mut self) -> Option<(Victim, Vec<Entry>)> {
+    pub fn start_reclaim(&mut self) -> Option<(Victim, Vec<Entry>, Weak<Segment>)> {
         let states =
             self.segments.iter().flatten().filter(|state| !(state.is_open || state.is_reclaiming));
         let victim = choose_victim(states.map(|state| SegmentUsage {
@@ -135,7 +135,7 @@ impl Log {
         }))?;
         let state = self.get_state(victim.segment.id);
         state.is_reclaiming = true;
-        Some((victim, std::mem::take(&mut state.entries)))
+        Some((victim, std::mem::take(&mut state.entries), Arc::downgrade(&state.segment)))
     }
 
     fn account_removal(&mut self, entry: &Entry) {

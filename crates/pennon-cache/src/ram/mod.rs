@@ -6,7 +6,8 @@ mod log;
 mod segment;
 
 use std::sync::atomic::{AtomicU16, AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, Weak, mpsc};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -16,7 +17,7 @@ use self::index::{Index, IndexWriter};
 use self::log::Log;
 pub(crate) use self::segment::EntryId;
 pub use self::segment::prefetch_line;
-use self::segment::{Entry, SegmentPool, compute_entry_bytes};
+use self::segment::{Entry, Segment, SegmentPool, compute_entry_bytes};
 use crate::disk::DiskTier;
 use crate::policy::{EntryUsage, Queue, USABLE_SHARE};
 use crate::{CacheStatistics, Extent, ExtentKey};
@@ -30,6 +31,8 @@ const FREE_SEGMENT_COUNT: usize = 2;
 const MIN_SEGMENT_COUNT: usize = 8;
 /// An insert that finds no room after reclaiming this many segments is dropped.
 const MAX_RECLAIM_COUNT: usize = 64;
+/// How long a reclaim waits for readers to release the segment of the previous one.
+const RELEASE_TIMEOUT: Duration = Duration::from_millis(100);
 /// A larger extent that is on the disk is never promoted whole: one hot record would keep it all.
 const MAX_PROMOTED_EXTENT_BYTES: usize = 16 << 10;
 /// The lookups whose cache misses overlap.
@@ -44,7 +47,8 @@ pub(crate) struct RamTier {
     disk: Option<Arc<DiskTier>>,
     memory_bytes: usize,
     reclaim_signal: mpsc::SyncSender<()>,
-    reclaim_lock: Mutex<()>,
+    /// Held during a reclaim. It names the segment of the last one.
+    reclaim_lock: Mutex<Weak<Segment>>,
     eviction_count: AtomicU64,
 }
 
@@ -72,7 +76,7 @@ impl RamTier {
             disk,
             memory_bytes,
             reclaim_signal,
-            reclaim_lock: Mutex::new(()),
+            reclaim_lock: Mutex::default(),
             eviction_count: 0.into(),
         });
         tier.set_reserved_bytes(0);
@@ -233,11 +237,24 @@ impl RamTier {
     /// Empties one segment, or waits for the thread that is doing so. Returns false if none can be reclaimed.
     fn reclaim_segment(&self) -> bool {
         // One thread reclaims at a time, so that copies exceed the limit by one segment.
-        let Some(_reclaim_lock) = self.reclaim_lock.try_lock() else {
+        let Some(mut last_segment) = self.reclaim_lock.try_lock() else {
             drop(self.reclaim_lock.lock());
             return true;
         };
-        let Some((victim, entries)) = self.log.lock().start_reclaim() else { return false };
+        // A preempted reader may still hold the last segment. Reclaiming more meanwhile would evict
+        // and allocate without freeing anything. The caller then checks again whether it has room.
+        if last_segment.strong_count() > 0 {
+            let deadline = Instant::now() + RELEASE_TIMEOUT;
+            while last_segment.strong_count() > 0 && Instant::now() < deadline {
+                std::thread::sleep(Duration::from_micros(100));
+            }
+            *last_segment = Weak::new();
+            return true;
+        }
+        let Some((victim, entries, segment)) = self.log.lock().start_reclaim() else {
+            return false;
+        };
+        *last_segment = segment;
         let describe_entry = |entry: Entry| {
             let header = entry.get_header();
             let usage = EntryUsage {

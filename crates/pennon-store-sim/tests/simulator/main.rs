@@ -1,16 +1,18 @@
 mod behavior;
 mod conformance;
 
-use object_store::RetryConfig;
 use object_store::aws::{AmazonS3, AmazonS3Builder};
+use object_store::{ClientOptions, RetryConfig};
 use pennon_store_sim::{Behavior, StoreSim, StoreSimConfig};
 use tempfile::TempDir;
 
-/// A client that does not retry.
+/// A client that does not retry. It reuses no connection, as MinIO closes one after a refused PUT.
 fn build_client(config: &StoreSimConfig) -> AmazonS3 {
     AmazonS3Builder::new()
         .with_endpoint(format!("http://{}", config.address))
-        .with_allow_http(true)
+        .with_client_options(
+            ClientOptions::new().with_allow_http(true).with_pool_max_idle_per_host(0),
+        )
         .with_region("us-east-1")
         .with_bucket_name(&config.bucket)
         .with_access_key_id(&config.access_key_id)
