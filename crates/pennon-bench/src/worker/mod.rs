@@ -15,6 +15,7 @@ pub use self::polling::wait_for_next_poll;
 use self::{reader::Reader, traffic::Traffic};
 use crate::{
     clock::{ClockOffset, RunClock, get_monotonic_s, sleep_for},
+    deployment::count_own_sockets,
     generator::Generator,
     protocol::{
         MessageReader, MessageWriter, PROTOCOL_NAME, ToCoordinator, ToWorker, split_stream,
@@ -126,11 +127,13 @@ async fn run_phases(
     let Some(ToWorker::Connect(tables)) = control.incoming.recv().await else {
         bail!("expected Connect")
     };
+    let other_socket_count = count_own_sockets();
     let reader = Reader::connect(&generator, &setup, &credentials, &tables).await?;
     if setup.is_same_machine {
         control.offset = Rc::new(RefCell::new(ClockOffset::SAME_MACHINE));
     }
     let mut traffic = Traffic::new(generator, setup, reader, &tables, control.offset.clone());
+    traffic.other_socket_count = other_socket_count;
     control.outgoing.send(ToCoordinator::Ready).await?;
 
     let Some(ToWorker::Preload) = control.incoming.recv().await else { bail!("expected Preload") };

@@ -43,6 +43,8 @@ pub struct Traffic {
     pub clock: RunClock,
     /// The start of the run on the coordinator's monotonic clock.
     pub coordinator_origin_s: f64,
+    /// The sockets that were open before the reader connected.
+    pub other_socket_count: u64,
     state: RefCell<State>,
 }
 
@@ -98,7 +100,16 @@ impl Traffic {
             },
         });
         let clock = RunClock { origin_s: get_monotonic_s() };
-        Self { generator, setup, reader, offset, clock, coordinator_origin_s: 0.0, state }
+        Self {
+            generator,
+            setup,
+            reader,
+            offset,
+            clock,
+            coordinator_origin_s: 0.0,
+            other_socket_count: 0,
+            state,
+        }
     }
 
     pub async fn preload_rows(&self) -> Result<()> {
@@ -182,8 +193,7 @@ impl Traffic {
         let statistics = &mut self.state.borrow_mut().statistics;
         statistics.cpu_s = read_own_cpu_s() - start_cpu_s;
         statistics.run_queue_s = read_own_run_queue_s() - start_run_queue_s;
-        // One socket leads to the coordinator.
-        statistics.connection_count = socket_count.saturating_sub(1);
+        statistics.connection_count = socket_count.saturating_sub(self.other_socket_count);
     }
 
     async fn schedule_fetches(self: Rc<Self>) -> Result<()> {
