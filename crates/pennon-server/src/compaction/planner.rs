@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use foldhash::HashSet;
 use pennon_core::{FileLocation, FragmentId, FragmentState, TableState};
+use xxhash_rust::xxh3::xxh3_64;
 
 /// A merge that nothing forces makes its largest source at least this many times larger, so a row
 /// is rewritten once for each such factor of growth.
@@ -16,8 +17,10 @@ const MAX_SOURCE_COUNT: usize = 4096;
 const MAX_OUTPUT_ROW_COUNT: u64 = 1 << 20;
 /// A fragment below this size joins any merge: rewriting it costs less than keeping it.
 const TINY_FRAGMENT_BYTES: u64 = 64 << 10;
-/// A file leaves its shared object at this age, so that the object can be deleted.
-const MAX_SHARED_FILE_AGE_MS: u64 = 60_000;
+/// A file leaves its shared object at an age in this range, so that the object can be deleted. The
+/// age differs by table, or tables whose writes began together would all be compacted together.
+const MIN_SHARED_FILE_AGE_MS: u64 = 30_000;
+const MAX_SHARED_FILE_AGE_MS: u64 = 120_000;
 /// The deleted share of a fragment that forces a rewrite.
 const MAX_DELETED_SHARE: f64 = 0.4;
 /// The same, in a table that has had no commit for `IDLE_TIME_MS`.
@@ -52,6 +55,9 @@ pub fn plan_compaction(
     }
     let is_idle = now_ms.saturating_sub(table.timestamp_ms) >= IDLE_TIME_MS;
     let max_deleted_share = if is_idle { MAX_IDLE_DELETED_SHARE } else { MAX_DELETED_SHARE };
+    let shared_file_age_ms = MIN_SHARED_FILE_AGE_MS
+        + xxh3_64(&table.table_id.0.to_le_bytes())
+            % (MAX_SHARED_FILE_AGE_MS - MIN_SHARED_FILE_AGE_MS);
     // Fragments merge only with those that the same indexes of row ids cover.
     let mut groups: BTreeMap<Vec<usize>, Vec<Candidate>> = BTreeMap::new();
     for (id, state) in &table.fragments {
@@ -75,7 +81,7 @@ pub fn plan_compaction(
         let shared_file =
             fragment.files.iter().find(|file| matches!(file.location, FileLocation::Shared { .. }));
         let is_overdue = shared_file.is_some_and(|file| {
-            now_ms.saturating_sub(file.id.get_timestamp_ms()) >= MAX_SHARED_FILE_AGE_MS
+            now_ms.saturating_sub(file.id.get_timestamp_ms()) >= shared_file_age_ms
         });
         groups.entry(row_id_indexes).or_default().push(Candidate {
             state,
