@@ -40,6 +40,8 @@ only 1 of 40 fails, against 40 of 40 in the scripted scenario.
 - The first planted "skip deduplication" was not caught in 40 seeds. A repeated keyed write conflicts
   with itself, and the rejection then returned the first result. The bug had to cover rejections too.
 - A simulated compaction took its transaction id after its upload, so after a store outage a correct
-  `Expired` looked unjustified (2 of 72,000). It now takes the id first; the checker is unchanged.
+  `Expired` looked unjustified (2 of 72,000). Taking the id first hid that, but the transaction floor
+  then refused every slow compaction before the upload floor could, and production takes the id last.
+  The order is as it was, and the checker accepts `Expired` once the file is older than `orphan_age_s`.
 - No fault reaches the parent check, because periods fence a deposed sequencer first. The simulation
   injects stale deltas to exercise it.

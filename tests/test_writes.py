@@ -35,7 +35,8 @@ def test_writers_that_increment_one_row_all_progress_and_lose_no_update(
                 writer.upsert(row, base_version=version, writer_id=writer_id)
                 commit_counts[writer_id] += 1
             except ApiError as error:
-                assert error.body["kind"] == "Conflict"
+                if error.body["kind"] != "Conflict":
+                    raise
         raise AssertionError(f"a writer is starved: {commit_counts}")
 
     with ThreadPoolExecutor(writer_count) as executor:

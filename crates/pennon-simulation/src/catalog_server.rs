@@ -23,7 +23,7 @@ use crate::environment::network::{Incoming, Interface, NETWORK};
 use crate::environment::store::connect_to_store;
 use crate::history::{HISTORY, count_event};
 use crate::settings::{
-    CLUSTER_SECRET, PlantedBug, RETENTION_S, TRANSACTION_LIFETIME_S, is_planted,
+    CLUSTER_SECRET, ORPHAN_AGE_S, PlantedBug, RETENTION_S, TRANSACTION_LIFETIME_S, is_planted,
 };
 
 /// What the driver sees of one catalog process.
@@ -61,7 +61,7 @@ async fn serve_catalog(options: HostOptions, status: &ServerStatus) -> Result<()
         transaction_lifetime_s: TRANSACTION_LIFETIME_S,
         archive_interval_ms: 700,
         cleanup_interval_ms: 1000,
-        orphan_age_s: 2 * TRANSACTION_LIFETIME_S,
+        orphan_age_s: ORPHAN_AGE_S,
         replication_delay_s: 3,
         ..CatalogConfig::default()
     };

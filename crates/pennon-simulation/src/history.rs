@@ -143,6 +143,8 @@ pub struct History {
     pub writes: BTreeMap<(TransactionId, TableId), Write>,
     /// The key and the value of each row of each data file.
     pub files: BTreeMap<FileId, Vec<(Key, TransactionId)>>,
+    /// The output of each compaction, whose id is older than that of its transaction.
+    pub compaction_files: BTreeMap<TransactionId, FileId>,
     pub outcomes: Vec<Outcome>,
     pub reads: Vec<Read>,
     /// The tables that a cache node's metadata listed after a read barrier.

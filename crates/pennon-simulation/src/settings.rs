@@ -4,6 +4,7 @@ use std::sync::OnceLock;
 
 /// Short, so that ids, versions and files expire within a run.
 pub const TRANSACTION_LIFETIME_S: u64 = 4;
+pub const ORPHAN_AGE_S: u64 = 2 * TRANSACTION_LIFETIME_S;
 pub const RETENTION_S: u64 = 3;
 pub const CLUSTER_SECRET: &str = "simulation";
 

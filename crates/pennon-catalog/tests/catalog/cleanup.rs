@@ -316,17 +316,18 @@ async fn second_cluster_adds_no_table_and_deletes_nothing() {
     let owner = Cluster::start(1).await;
     let second = Cluster::start_with(1, owner.store.clone(), 0, |_| {}).await;
     let (writer, second_writer) = (Writer::connect(&owner).await, Writer::connect(&second).await);
+    // The first log entry sets the creation time, which must precede the owner's objects.
+    second_writer.execute(Command::Archive).await.unwrap();
     let table = writer.create_table("t", Some(0)).await;
     let key = writer.append_file(&owner, &table, writer.new_shared_location()).await;
-    writer.execute(Command::Archive).await.unwrap();
 
     let error = second_writer.declare_table("u", None).await.unwrap_err();
     assert!(error.message.contains("belongs to another cluster"), "{error}");
-    let error = second_writer.execute(Command::Restore).await.unwrap_err();
-    assert!(error.message.contains("another cluster has written"), "{error}");
     second.advance_clock(3 * CLEANUP_AGE_S);
     run_cleanup(&owner, &writer).await;
     assert!(owner.has_object(&key).await);
+    let error = second_writer.execute(Command::Restore).await.unwrap_err();
+    assert!(error.message.contains("another cluster has written"), "{error}");
 }
 
 #[tokio::test]

@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep};
 use super::{
     Handle,
     handle::RequestGuard,
-    peer::{PeerRequest, find_primary, send_request},
+    peer::{PeerRequest, send_request},
 };
 use crate::Node;
 
@@ -107,7 +107,7 @@ pub async fn stage_manifest(
     let (table_id, size_bytes) = (staged.table_id, manifest.len());
     let request = PeerRequest::PrepareCommit { table_id, version: staged.version, manifest };
     let intent = retry_transient_errors(|| async {
-        match send_request(node, find_primary(node, table_id), request.clone()).await {
+        match send_request(node, node.find_primary(table_id), request.clone()).await {
             Err(error) if error.kind.is_transient() => {
                 send_request(node, node.info.id, request.clone()).await
             }

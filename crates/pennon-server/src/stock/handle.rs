@@ -20,7 +20,7 @@ use tokio::time::Instant;
 
 use super::{
     commit::CommitOutcome,
-    peer::{PeerRequest, find_primary, send_request},
+    peer::{PeerRequest, send_request},
     turn::{Activity, Holder, Turn},
     turn_queue::TurnRequest,
 };
@@ -152,7 +152,7 @@ impl Handle {
         let (node, table_id) = (node.clone(), self.table_id);
         let request = PeerRequest::RecordUpload { table_id, key: key.to_owned(), size_bytes };
         tokio::spawn(
-            async move { send_request(&node, find_primary(&node, table_id), request).await },
+            async move { send_request(&node, node.find_primary(table_id), request).await },
         );
     }
 

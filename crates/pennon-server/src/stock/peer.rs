@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use pennon_core::{ClusterMetadata, Intent, NodeId, Result, TableId, Version, error};
+use pennon_core::{Intent, NodeId, Result, TableId, Version, error};
 use pennon_proto::transport::{Body, decode_message, encode_message};
 use serde::{Deserialize, Serialize};
 
@@ -94,13 +94,4 @@ pub(super) async fn send_request(
         }
         () = wait_until_unreachable => Err(error!(Unavailable, "node {node_id} is unreachable")),
     }
-}
-
-/// This node stands in for a primary that is unreachable.
-pub(super) fn find_primary(node: &Node, table_id: TableId) -> NodeId {
-    let find = |metadata: &ClusterMetadata| {
-        let primary = metadata.placements.get(&table_id)?.get_primary()?;
-        (!metadata.unreachable_nodes.contains(&primary)).then_some(primary)
-    };
-    node.catalog.read_metadata(find).unwrap_or(node.info.id)
 }

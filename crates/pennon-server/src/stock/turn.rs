@@ -9,7 +9,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
 
 use super::{
-    peer::{PeerRequest, find_primary, send_request},
+    peer::{PeerRequest, send_request},
     turn_queue::TurnRequest,
 };
 use crate::Node;
@@ -46,7 +46,7 @@ impl Turn {
         request: TurnRequest,
         holder: Holder,
     ) -> Result<Arc<Self>> {
-        let primary = find_primary(&node, request.table_id);
+        let primary = node.find_primary(request.table_id);
         let requested_at = Instant::now();
         send_request(&node, primary, PeerRequest::AcquireTurn(request)).await?;
         metrics::histogram!("pennon_stock_turn_wait_seconds").record(requested_at.elapsed());

@@ -67,12 +67,8 @@ pub async fn write_rows_on_primary(
     node: &Arc<Node>,
     request: WriteRequest,
 ) -> Result<CommitResult> {
-    let primary = node.catalog.read_metadata(|metadata| {
-        let primary = metadata.placements.get(&request.table_id)?.get_primary()?;
-        (primary != node.info.id && !metadata.unreachable_nodes.contains(&primary))
-            .then_some(primary)
-    });
-    if let Some(primary) = primary {
+    let primary = node.find_primary(request.table_id);
+    if primary != node.info.id {
         let body = encode_message(&request)?;
         match node.peers.call(primary, method::FORWARD_WRITE, body, FORWARD_TIMEOUT).await {
             Err(error) if error.kind.is_transient() => {}

@@ -7,7 +7,7 @@ use std::{
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use pennon_core::{CommitRequest, CommitResult, Result, TableId, error};
+use pennon_core::{CommitRequest, CommitResult, NodeId, Result, TableId, error};
 use pennon_store::{SharedUploader, Store};
 use tokio::sync::{OwnedRwLockWriteGuard, RwLock, Semaphore, SemaphorePermit};
 
@@ -106,6 +106,15 @@ impl TableWriteState {
 }
 
 impl Node {
+    /// The node that takes the table's writes. This node stands in for an unreachable primary.
+    pub(crate) fn find_primary(&self, table_id: TableId) -> NodeId {
+        let primary = self.catalog.read_metadata(|metadata| {
+            let primary = metadata.placements.get(&table_id)?.get_primary()?;
+            (!metadata.unreachable_nodes.contains(&primary)).then_some(primary)
+        });
+        primary.unwrap_or(self.info.id)
+    }
+
     /// Commits outside any [`CommitPause`]. Afterwards `table` normally holds the new version.
     pub(crate) async fn submit_commit(
         &self,

@@ -9,7 +9,7 @@ use pennon_core::{Error, ErrorKind, Version};
 use super::Ledger;
 use crate::environment::system::convert_to_elapsed_ms;
 use crate::history::{History, Outcome, Write, WriteKind};
-use crate::settings::TRANSACTION_LIFETIME_S;
+use crate::settings::{ORPHAN_AGE_S, TRANSACTION_LIFETIME_S};
 
 /// Whether the transaction at `version` wrote a key of `write`, if anyone reported that version.
 fn has_shared_key(
@@ -73,10 +73,10 @@ fn is_justified(
     error: &Error,
 ) -> bool {
     let table = &history.tables[&write.table_id];
-    let is_expired = |unix_time_ms| {
-        convert_to_elapsed_ms(unix_time_ms) + TRANSACTION_LIFETIME_S * 1000
-            <= outcome.span.end.time_ms
+    let has_age = |unix_time_ms, age_s: u64| {
+        convert_to_elapsed_ms(unix_time_ms) + age_s * 1000 <= outcome.span.end.time_ms
     };
+    let is_expired = |unix_time_ms| has_age(unix_time_ms, TRANSACTION_LIFETIME_S);
     match error.kind {
         ErrorKind::Conflict if write.kind == WriteKind::Compaction => true,
         ErrorKind::Conflict => error.conflict.as_ref().is_some_and(|conflict| {
@@ -86,7 +86,9 @@ fn is_justified(
         }),
         ErrorKind::Expired => {
             let next_deltas = table.applied_deltas.get(&write.base_version.get_next());
+            let file_id = history.compaction_files.get(&outcome.transaction_id);
             history.has_clock_jumps
+                || file_id.is_some_and(|id| has_age(id.get_timestamp_ms(), ORPHAN_AGE_S))
                 || is_expired(outcome.transaction_id.get_timestamp_ms())
                 || next_deltas.is_some_and(|deltas| is_expired(deltas[0].timestamp_ms))
         }

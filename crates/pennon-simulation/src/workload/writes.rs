@@ -223,7 +223,6 @@ pub async fn compact_table(node: Arc<CacheNode>) -> Option<()> {
     rows.retain(|(row, _)| source_fragment_ids.contains(&row.address.fragment_id));
     rows.sort_by_key(|(row, _)| row.row_id);
     let row_count = Some(rows.len() as u32).filter(|&count| count > 0)?;
-    let (transaction_id, base_version) = (node.catalog.new_transaction_id(), head.version);
     let file = register_file(FileLocation::Standalone, rows.iter().map(|(_, row)| *row).collect());
     upload_file(&node, table_id, &file).await.ok()?;
     sleep_ms(random_range(0..300)).await;
@@ -237,6 +236,9 @@ pub async fn compact_table(node: Arc<CacheNode>) -> Option<()> {
         lineage: Lineage { created_at: versions.clone(), last_updated_at: versions },
         lance_metadata: Bytes::new(),
     };
+    // As in production, the transaction id is taken after the upload.
+    let (transaction_id, base_version) = (node.catalog.new_transaction_id(), head.version);
+    HISTORY.lock().compaction_files.insert(transaction_id, fragment.files[0].id);
     let write = Write { table_id, kind: WriteKind::Compaction, base_version, keys: Vec::new() };
     record_writes(transaction_id, &[write]);
     let intent = Intent::Compaction(CompactionIntent {
