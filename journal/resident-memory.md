@@ -27,5 +27,5 @@ is reserved before `main` runs.
 ## Choice
 
 No delay when `memory_bytes` is under 4 GiB. Page faults and `madvise` then took about a tenth of a
-node's CPU time at 14,000 fetches/s, before the buffers of disk reads were pooled. Larger nodes keep
-the defaults, since a few hundred MB matter little there.
+node's CPU time at 14,000 fetches/s, before the buffers of disk reads were pooled. Larger nodes use a
+delay of 25 ms: see misses-and-warming.md.

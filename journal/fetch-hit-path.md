@@ -1,0 +1,56 @@
+# The cost of a cache hit
+
+## Problem
+
+The first version sent rows from the cache with one vectored write and no copy. Saturated on a busy
+machine it gave 22,200 fetches a CPU-second, against 40,600 for the bare server. `perf` showed 27% of
+the time in our code, and 17% in the kernel's copy from cold memory. Each row cost an allocation for
+its `Bytes` and two atomic writes to a count that all threads share.
+
+## Sending 10 rows of 4,300 bytes
+
+A C program sent random rows of a 1 GiB mapping over loopback, alternating the variants every 100
+replies. Median microseconds in the sender, in two runs on a busy machine:
+
+| Variant | Run 1 | Run 2 |
+|---|---|---|
+| `writev` from the rows | 17.2 | 13.2 |
+| The same, after prefetching 256 B of each | 16.2 | 12.0 |
+| The same, after prefetching all | 16.2 | 12.0 |
+| Copy to one buffer, `send` | 17.6 | 13.2 |
+| The same, prefetching the next row during each copy | **15.8** | **11.6** |
+| `vmsplice` and `splice` | | 48.1, and 19.2 instead of 8.4 in the receiver |
+
+The wrong guess was that a copy must cost more. The time goes to reading cold memory, whoever does it,
+and a buffer that stays in L2 makes the second copy nearly free. `vmsplice`, the only way to avoid the
+read, was four times slower. Its receiver polled the socket, which may have inflated that.
+
+With a copy, rows need no reference count. `PageCache::borrow_records` holds one guard on the segment
+table. Replies over 192 KiB would leave L2, and still go out with no copy.
+
+## Other changes
+
+- Each step of a lookup runs over all rows and prefetches for the next step. This landed with the copy,
+  and was not measured by itself.
+- 95% of the samples in mimalloc's small allocation were on the load of the free list's next pointer.
+  mimalloc cycles through all free blocks of a page, and 43 KB replies evict them. A last-in, first-out
+  list for each thread is now in front of it. `mi_wmalloc_small` was 2.4% of the whole machine on
+  `hubline.toml`, and afterwards no allocator function was above 0.42%.
+
+## Results
+
+`pennon bench peers workloads/hubline.toml --modes saturated` with 1,000,000 rows and 8 s, on an idle
+32-core EPYC VM, at commit 5f2e515. One run each. Fetches a CPU-second, over all service processes:
+
+| Requests in flight for each agent | Versions | Bare | Valkey | `get` | `take` |
+|---|---|---|---|---|---|
+| 8 | The workload's, half `latest` | 48,600 | 27,300 | 32,500 | 36,300 |
+| 8 | Pinned | | | 38,500 | |
+| 1 | Pinned | 43,600 | 27,400 | 29,100 | 29,300 |
+
+The targets, twice Valkey and 85% of the bare server, are missed. The bare server itself is only 1.6 to
+1.8 times Valkey here. Of Pennon's 3.3 to 3.75 cores, at most 3 were the threads that fetch. The rest
+was not profiled: it includes read barriers, and probably the placement changes that follow a load.
+
+Left to try: link-time optimization, and fewer dependent loads between a table id and its index. The
+lookup still takes about 4 µs on a loaded machine.
