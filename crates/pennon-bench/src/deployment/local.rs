@@ -81,9 +81,10 @@ impl LocalDeployment {
         options.binary = settings.binary.unwrap_or(options.binary);
         // The nodes share the machine, so none gets a thread for every core.
         let core_count = get_core_count();
-        options.cache_overrides.set("worker_threads", (core_count / cache_node_count).max(2))?;
+        options.cache_overrides.set("worker_threads", (core_count / 10).max(2))?;
+        options.cache_overrides.set("rpc_threads", (core_count / 2 / cache_node_count).max(2))?;
         options.catalog_overrides.set("worker_threads", 2)?;
-        options.store_overrides.set("worker_threads", (core_count / 4).max(2))?;
+        options.store_overrides.set("worker_threads", (core_count / 8).max(2))?;
         options.store_overrides.set("behavior", settings.store_behavior)?;
         for assignment in &arguments.config {
             let (path, value) = parse_assignment(assignment)?;
