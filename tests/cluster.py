@@ -145,6 +145,10 @@ class RemoteTable:
         body, _ = self.api.send("POST", f"/v1/table/{self.name}/take", json.dumps(request).encode())
         return pa.ipc.open_stream(body).read_all()
 
+    def get_id(self) -> int:
+        _, headers = self.api.send("POST", f"/v1/table/{self.name}/take", b'{"row_ids": [0]}')
+        return int(headers["x-pennon-table-id"])
+
     def get_version(self) -> int:
         return int(self.post("version/list", limit=1, descending="true")["versions"][0]["version"])
 

@@ -2,8 +2,6 @@
 
 import http.client
 import json
-import os
-import signal
 import urllib.parse
 import uuid
 from collections.abc import Callable
@@ -268,26 +266,13 @@ def test_renamed_table_keeps_its_rows_and_a_recreated_one_does_not(table: Remote
     assert scan_keys(renamed) == [2]
 
 
-def test_pinned_take_without_the_catalog_requires_the_table_id(private_cluster: Cluster) -> None:
-    table = RemoteTable(private_cluster.api, "t")
-
-    def create_and_take(key: int) -> int:
-        table.create(make_rows([key]))
-        request = json.dumps({"row_ids": [0], "version": 1}).encode()
-        return int(table.api.send("POST", "/v1/table/t/take", request)[1]["x-pennon-table-id"])
-
-    dropped_id = create_and_take(1)
+def test_take_with_the_id_of_a_dropped_table_is_refused(table: RemoteTable) -> None:
+    dropped_id = table.create(make_rows([1])).get_id()
     table.post("drop")
-    table_id = create_and_take(2)
+    table_id = table.create(make_rows([2])).get_id()
+    assert table.take(row_ids=[0], version=1, table_id=table_id)["id"].to_pylist() == [2]
     with pytest.raises(ApiError, match="TableNotFound"):
         table.take(row_ids=[0], version=1, table_id=dropped_id)
-
-    for node in private_cluster.get_nodes("catalog"):
-        os.kill(node["pid"], signal.SIGKILL)
-    assert table.take(row_ids=[0], version=1, table_id=table_id)["id"].to_pylist() == [2]
-    for request in [{"version": 1}, {"version": 1, "table_id": dropped_id}, {"table_id": table_id}]:
-        with pytest.raises(ApiError, match="Unavailable"):
-            table.take(row_ids=[0], **request)
 
 
 def test_tags_are_shared_by_the_rest_api_and_pylance(table: RemoteTable) -> None:

@@ -163,10 +163,13 @@ def test_tagged_version_stays_readable_after_its_deletions_version_expires(
 def test_node_without_a_catalog_serves_only_pinned_versions(private_cluster: Cluster) -> None:
     table = RemoteTable(private_cluster.api, "table").create(make_rows([1]), primary_key="id")
     rows = table.take(keys=[1], version=1)
+    table_id = table.get_id()
     for node in private_cluster.get_nodes("catalog"):
         os.kill(node["pid"], signal.SIGKILL)
 
-    assert table.take(keys=[1], version=1) == rows
-    with pytest.raises(ApiError, match="503 Unavailable") as raised:
-        table.take(keys=[1])
-    assert raised.value.body["retryable"] is True
+    assert table.take(keys=[1], version=1, table_id=table_id) == rows
+    # The name may have passed to another table, so a version alone pins nothing.
+    for pin in [{}, {"version": 1}, {"table_id": table_id}, {"version": 1, "table_id": 1}]:
+        with pytest.raises(ApiError, match="503 Unavailable") as raised:
+            table.take(keys=[1], **pin)
+        assert raised.value.body["retryable"] is True

@@ -153,7 +153,8 @@ impl FileSource for CachedTable {
     }
 
     async fn read_range(&self, file: &DataFile, range: Range<u64>) -> Result<Bytes> {
-        self.node.read_file(&self.info, file, range, Priority::Demand).await
+        let data = self.node.read_file(&self.info, file, range, Priority::Demand).await;
+        data.map_err(|cause| name_file(&self.namer.format_file_name(file), cause))
     }
 }
 
@@ -170,15 +171,21 @@ impl TableSource for CachedTable {
         {
             return get_deletion_file(&self.node, self.info.id, fragment_id, version).await;
         }
-        let size_bytes = self.node.get_object_size(&key).await?;
+        let size_bytes = self.get_object_size(path).await?;
         self.node.read_object(&key, size_bytes, 0..size_bytes, Priority::Demand).await
     }
 
     async fn get_object_size(&self, path: &str) -> Result<u64> {
-        self.node.get_object_size(&format!("{}/{path}", self.info.location)).await
+        let size_bytes = self.node.get_object_size(&format!("{}/{path}", self.info.location)).await;
+        size_bytes.map_err(|cause| name_file(path, cause))
     }
 
     async fn get_table_state(&self, version: Version) -> Result<TableState> {
         self.node.get_table_state(&self.table, version).await
     }
+}
+
+/// The errors of the cache name no store key, so this adds the name that the client knows.
+fn name_file(name: &str, cause: Error) -> Error {
+    Error::new(cause.kind, format!("cannot read {name:?}: {cause}"))
 }
