@@ -41,7 +41,7 @@ machine.
 | io_uring on one thread, a new buffer for each read | 87,000 | 13.7 µs | loaded |
 | The same with a buffer pool | 141,000 | 9.4 µs | idle |
 | `pread` on Tokio's blocking pool | 39,000 | 119 µs | idle |
-| `pread` on 32 threads of its own, one wake-up for a batch | 54,000 | 43 µs | loaded |
+| `pread` on 32 threads of its own, one wake-up for a batch | 96,000 | 33 µs | idle, fio 110,000 |
 
 The pool's own gain was not isolated. It was added because page faults and `madvise` took about a
 tenth of a node's CPU time once the allocator returned memory at once.
@@ -58,4 +58,7 @@ Three failures appeared only in `disk-tier.toml`:
 2. **Resident memory**: see `resident-memory.md`.
 3. **Collapse past capacity.** At 22,000 fetches/s the disk did 95,000 reads a second and 4 fetches
    a second succeeded. About 4,700 fetches could wait on each node, so each timed out before its
-   turn. A node now refuses a fetch while 1,024 reads wait.
+   turn. A node now refuses a fetch while 1,024 reads wait. On a VM where fio reached 110,000, 19,000
+   offered fetches a second then gave 13,800 answers, and 38,000 gave 15,900, at 84,000 to 94,000
+   reads a second and within the memory budget. That is about 6 reads for each answer, against 4.7
+   below capacity; I did not find out whether hedges or a colder RAM tier cause the difference.

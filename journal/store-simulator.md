@@ -14,7 +14,7 @@ create fewer inodes, but would need compaction to free the space of deleted ones
 `store_benchmark capacity` runs the clients and the simulator in one process with 8 worker threads,
 at the default latency. On an idle 32-core VM it reached 18,300 PUTs and 19,700 GETs of 19 KB a
 second, and 2,780 MB/s in PUTs of 16 MiB. That missed the target for reads, and those of up to 64 KiB
-no longer move to a blocking thread.
+no longer move to a blocking thread: 41,600 a second.
 
 ## Surprises
 
@@ -26,4 +26,5 @@ no longer move to a blocking thread.
 - **Writeback.** `store-throttle.toml` had a commit p99 of 367 ms over 60 s, and 103 ms over 30 s
   without duplicated uploads. The suspect was the kernel flushing gigabytes of the simulator's pages,
   30 s after they were written, ahead of the catalog's syncs. A thread now writes each object back
-  at once, 2 MiB at a time.
+  at once, 2 MiB at a time. Two later runs of 60 s had a commit p99 of 120 and 118 ms. Other changes
+  landed in between, so the cause is likely but not isolated.
