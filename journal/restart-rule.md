@@ -5,7 +5,7 @@ acknowledged writes. The design's answer was argued but untested: a restarted vo
 vote that its peers know, and votes again after a fresh entry commits without it, or after it has the
 last log id of all other voters.
 
-The rule that was built is in `crates/pennon-raft/src/admission/`. It differs in six ways.
+The rule that was built is in `crates/pennon-raft/src/admission/`. It differs in seven ways.
 
 ## 1. "The highest vote that its peers know" has a hole
 
@@ -65,6 +65,22 @@ with single entries, and none with the joint step that `change_member` now force
 
 For the same reason only admitted peers count toward a quorum of reports. One that has restored only
 its vote may have forgotten a committed membership. That case is argued, not reproduced.
+
+## 7. A leader can be outside the voters that a restarted node sees
+
+"Only voters' logs count" (section 3) assumed that the leader is a voter. Review found two exceptions.
+
+**A leader that removes itself.** L appends the membership {A, B, X} and then a commit. X acknowledges
+both and is wiped. It requires only the logs of A and B, which lack the commit. L commits with A and
+the forgotten acknowledgement, and B wins with X. `leader-removal` scripts this: 7 of 200 seeds lost
+an acknowledged commit and forked a table. Requiring L's log would bring back the stall of section 3,
+so a leader now transfers leadership and its successor removes it.
+
+**A new voter that wins under a joint membership which only it holds**, because the previous leader
+lost power before it synced the entry. A wiped voter would hear from "all voters" without it. The owner
+of a vote that is newer than the best log must now answer too. This is argued and has a unit test, but
+was not reproduced. If all old voters restart at that moment, they wait until the new one is in their
+`peers` and answers, or for the operator's override.
 
 ## Cost
 

@@ -30,6 +30,11 @@ only 1 of 40 fails, against 40 of 40 in the scripted scenario.
 | A repeated `remove-voter` answered "not a member" from an uncommitted removal, so the operator stopped a node that still counted | 1 of 72,000 | It commits an entry first |
 | **A stale `latest`.** A session outlived a period of leadership, its subscription request was refused in the 24 ms between two periods, and the client ignored the reply. Barriers then passed with no deltas | 1 of about 95,000; 4 of 700 once any request could be refused | Barriers carry the number of subscription changes, and a missing one ends the session |
 
+Review found a second stale `latest`, which one thread for each host cannot produce. Events enter the
+feed as each entry is applied, but the read index advances after the batch. While the applying thread
+was descheduled, one cache node could serve a version that another's later barrier did not wait for.
+A barrier now waits for every queued event. It was not reproduced.
+
 ## Mistakes in the checks
 
 - `cleanup` demanded that a version be readable *before* its tag was granted. A tag can revive a

@@ -25,8 +25,7 @@ const MAX_SESSION_COUNT: usize = 10_000;
 const MAX_BATCH_EVENT_COUNT: usize = 4096;
 
 struct Session {
-    /// Each event with the index of its log entry, or 0 if it answers a subscription.
-    events: VecDeque<(u64, FeedEvent)>,
+    events: VecDeque<FeedEvent>,
     delivered_count: u64,
     change_count: u64,
     polled_at: Instant,
@@ -34,8 +33,8 @@ struct Session {
 }
 
 impl Session {
-    fn push_event(&mut self, log_index: u64, event: FeedEvent) {
-        self.events.push_back((log_index, event));
+    fn push_event(&mut self, event: FeedEvent) {
+        self.events.push_back(event);
         if self.events.len() == 1 {
             self.has_events.notify_one();
         }
@@ -96,8 +95,7 @@ impl Feed {
         };
         if known_metadata_version != Some(state.metadata_version) {
             let metadata = Box::new(state.metadata.clone());
-            session
-                .push_event(0, FeedEvent::Metadata { version: state.metadata_version, metadata });
+            session.push_event(FeedEvent::Metadata { version: state.metadata_version, metadata });
         }
         let id = SessionId(rand::random());
         sessions.insert(id, session);
@@ -130,22 +128,20 @@ impl Feed {
     }
 
     /// The caller holds the lock of the state.
-    pub fn publish_events(&self, log_index: u64, events: Vec<FeedEvent>) {
+    pub fn publish_events(&self, events: Vec<FeedEvent>) {
         let Sessions { sessions, subscribers } = &mut *self.0.lock();
         for event in events {
             let table_id = match &event {
                 FeedEvent::Delta(delta) => delta.table_id,
                 FeedEvent::DropTable(table_id) => *table_id,
                 _ => {
-                    sessions
-                        .values_mut()
-                        .for_each(|session| session.push_event(log_index, event.clone()));
+                    sessions.values_mut().for_each(|session| session.push_event(event.clone()));
                     continue;
                 }
             };
             for id in subscribers.get(&table_id).into_iter().flatten() {
                 if let Some(session) = sessions.get_mut(id) {
-                    session.push_event(log_index, event.clone());
+                    session.push_event(event.clone());
                 }
             }
             if matches!(event, FeedEvent::DropTable(_)) {
@@ -154,17 +150,14 @@ impl Feed {
         }
     }
 
-    /// The length of the session's prefix that holds every event up to `log_index`.
-    pub fn count_events_through(
-        &self,
-        id: SessionId,
-        change_count: u64,
-        log_index: u64,
-    ) -> Result<u64> {
+    /// The number of events that the session has been given, delivered or not.
+    ///
+    /// A barrier waits for all of them. Raft's read index is not a sufficient bound: it advances
+    /// after a batch of entries, and another session may already have served their events.
+    pub fn count_events(&self, id: SessionId, change_count: u64) -> Result<u64> {
         let mut feed = self.0.lock();
         let session = feed.check_change_count(id, change_count)?;
-        let last_position = session.events.iter().rposition(|(index, _)| *index <= log_index);
-        Ok(session.delivered_count + last_position.map_or(0, |position| position as u64 + 1))
+        Ok(session.delivered_count + session.events.len() as u64)
     }
 
     /// A reply is lost only with its connection, which ends the session, so events are sent once.
@@ -209,9 +202,7 @@ impl Feed {
         let event_count = session.events.len().min(MAX_BATCH_EVENT_COUNT);
         session.polled_at = Instant::now();
         session.delivered_count += event_count as u64;
-        Ok(FeedBatch {
-            events: session.events.drain(..event_count).map(|(_, event)| event).collect(),
-        })
+        Ok(FeedBatch { events: session.events.drain(..event_count).collect() })
     }
 }
 
@@ -223,16 +214,16 @@ fn queue_missed_versions(
     known_version: Version,
 ) -> bool {
     let Ok(table) = state.get_table(table_id) else {
-        session.push_event(0, FeedEvent::DropTable(table_id));
+        session.push_event(FeedEvent::DropTable(table_id));
         return false;
     };
     if known_version < table.history.get_oldest_version() {
-        session.push_event(0, FeedEvent::InstallTable(Box::new(table.history.clone())));
+        session.push_event(FeedEvent::InstallTable(Box::new(table.history.clone())));
     } else {
         for delta in table.history.iter_deltas_after(known_version) {
-            session.push_event(0, FeedEvent::Delta(delta.clone()));
+            session.push_event(FeedEvent::Delta(delta.clone()));
         }
-        session.push_event(0, FeedEvent::CaughtUp(table_id));
+        session.push_event(FeedEvent::CaughtUp(table_id));
     }
     true
 }

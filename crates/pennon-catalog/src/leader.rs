@@ -247,11 +247,11 @@ impl Leader {
         &self,
         (session_id, change_count): (SessionId, u64),
     ) -> Result<BarrierReply> {
-        let log_index = self.confirm_leadership().await?;
+        self.confirm_leadership().await?;
         let feed = &self.context.replica.feed;
         let interval_us = feed.count_sessions() as u32 * BARRIER_INTERVAL_PER_SESSION_US;
         Ok(BarrierReply {
-            event_count: feed.count_events_through(session_id, change_count, log_index)?,
+            event_count: feed.count_events(session_id, change_count)?,
             min_interval_us: interval_us.max(MIN_BARRIER_INTERVAL_US),
         })
     }

@@ -77,7 +77,7 @@ impl StateMachine for Machine {
         }
         let mut state = self.0.state.lock();
         let outputs = records.iter().map(|record| state.apply_record(record)).collect();
-        self.0.feed.publish_events(index, state.take_events());
+        self.0.feed.publish_events(state.take_events());
         outputs
     }
 

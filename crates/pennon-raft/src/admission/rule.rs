@@ -92,7 +92,13 @@ impl Evidence<'_> {
                     .into(),
             );
         }
-        let missing_ids = self.find_missing(best_report.membership.voter_ids());
+        // The owner of a newer vote may lead under a joint membership that only its own log holds.
+        let last_leader_id = best_report.last_log_id.map(|log_id| log_id.leader_id);
+        let candidate_ids = (self.reports.values().filter_map(|report| report.vote))
+            .filter(|vote| Some(vote.leader_id) > last_leader_id)
+            .map(|vote| vote.leader_id.node_id);
+        let missing_ids =
+            self.find_missing(best_report.membership.voter_ids().chain(candidate_ids));
         if missing_ids.is_empty() {
             return follow(best_log);
         }

@@ -117,6 +117,16 @@ fn joint_membership_needs_reports_from_both_voter_sets() {
 }
 
 #[test]
+fn all_known_voters_are_not_enough_while_one_has_voted_for_a_new_voter() {
+    let vote = Some(Vote::new(8, 4));
+    let peers =
+        [(2, create_running_report(3, 9)), (3, Report { vote, ..create_running_report(3, 9) })];
+    let requirement = Requirement::Unknown;
+    let expected = Decision::Follow { cluster_id: Some(1), highest_vote: vote, requirement };
+    assert_eq!(decide(&peers, false, false), expected);
+}
+
+#[test]
 fn empty_node_does_not_choose_between_two_clusters() {
     let foreign = Report { cluster_id: Some(2), ..create_restarted_report(3, 99) };
     let peers = [(2, create_running_report(3, 9)), (3, foreign)];

@@ -101,7 +101,15 @@ pub async fn add_voter(node: &Arc<NodeState>, node_id: u64, address: String) -> 
 ///
 /// openraft would change one voter in a single entry. A restarted node that found such an entry
 /// uncommitted would ask too few of the previous voters, who may have elected another leader.
-async fn change_member(node: &NodeState, raft: &Raft, node_id: u64, is_voter: bool) -> Result<()> {
+///
+/// A leader never removes itself. It would commit entries as a non-voter, whose log a restarted
+/// node does not require. It transfers leadership instead, and the caller repeats the request.
+async fn change_member(
+    node: &Arc<NodeState>,
+    raft: &Raft,
+    node_id: u64,
+    is_voter: bool,
+) -> Result<()> {
     let current = node.get_membership();
     let old_voters = current.get_joint_config().last().cloned().unwrap_or_default();
     let mut new_voters = old_voters.clone();
@@ -109,6 +117,14 @@ async fn change_member(node: &NodeState, raft: &Raft, node_id: u64, is_voter: bo
     let mut steps = Vec::new();
     let is_changed =
         if is_voter { new_voters.insert(node_id) } else { new_voters.remove(&node_id) };
+    if !new_voters.contains(&node.get_id()) {
+        transfer_leadership(node).await;
+        let leader_id = node.get_id();
+        return Err(error!(
+            Unavailable,
+            "node {leader_id} cannot commit its own removal; repeat the request on the next leader"
+        ));
+    }
     if is_changed {
         steps.push(Membership::new(vec![old_voters, new_voters.clone()], members.clone()));
     }
@@ -163,7 +179,6 @@ pub async fn transfer_leadership(node: &Arc<NodeState>) {
         .filter(|&node_id| node_id != node.get_id() && is_admitted(&reports, node_id))
         .max_by_key(|node_id| reports[node_id].last_log_id);
     let Some(successor) = successor else { return };
-    raft.runtime_config().elect(false);
     if raft.trigger().transfer_leader(successor).await.is_ok() {
         let mut leadership = node.proposer.leadership.subscribe();
         let wait = leadership.wait_for(|leadership| {

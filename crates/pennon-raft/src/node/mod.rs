@@ -114,7 +114,8 @@ impl<S: StateMachine> RaftNode<S> {
         membership::add_voter(&self.state, node_id.0, address).await
     }
 
-    /// On the leader: removes a member, which may be the leader itself.
+    /// On the leader: removes a member. If `node_id` is the leader's, it transfers leadership and
+    /// fails with `Unavailable`, and the caller repeats the request on the next leader.
     pub async fn remove_voter(&self, node_id: NodeId) -> Result<()> {
         membership::remove_voter(&self.state, node_id.0).await
     }
@@ -134,6 +135,9 @@ impl<S: StateMachine> RaftNode<S> {
     /// Transfers leadership if this node leads, then stops. Keep serving `handle_request` until
     /// it returns.
     pub async fn shutdown(&self) {
+        if let Some(raft) = self.state.raft.get() {
+            raft.runtime_config().elect(false);
+        }
         membership::transfer_leadership(&self.state).await;
         let mut tasks = std::mem::take(&mut *self.tasks.lock());
         tasks.shutdown().await;

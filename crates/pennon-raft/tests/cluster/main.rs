@@ -68,7 +68,13 @@ async fn leader_is_replaced_by_a_new_voter() {
 
     cluster.start_node(4, false).await;
     leader.add_voter(NodeId(4), cluster.get_address(4)).await.unwrap();
-    leader.remove_voter(NodeId(leader_id)).await.unwrap();
+    let error = leader.remove_voter(NodeId(leader_id)).await.unwrap_err();
+    assert_eq!(error.kind, ErrorKind::Unavailable, "{error}");
+    harness::wait_until(async || {
+        let (next_leader_id, _) = cluster.wait_for_leader().await;
+        cluster.nodes[&next_leader_id].raft.remove_voter(NodeId(leader_id)).await.ok()
+    })
+    .await;
     cluster.stop_node(leader_id).await;
     cluster.commit_commands(10).await;
     cluster.check_commands().await;

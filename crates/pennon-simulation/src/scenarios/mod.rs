@@ -34,6 +34,8 @@ pub enum Scenario {
     ForgottenVote,
     /// A voter is wiped and reaches a deposed leader that holds an uncommitted change of voters.
     UncommittedMembership,
+    /// A voter is wiped while the leader is being removed.
+    LeaderRemoval,
     /// All hosts lose power at once, several times.
     PowerLoss,
 }
@@ -41,6 +43,7 @@ pub enum Scenario {
 pub fn run_scenario(scenario: Scenario) -> Result<()> {
     let voter_count = match scenario {
         Scenario::ForgottenVote | Scenario::UncommittedMembership => 5,
+        Scenario::LeaderRemoval => 4,
         _ => 3 + 2 * rand::random_range(0..2),
     };
     let cluster = &mut Cluster::create(voter_count)?;
@@ -55,6 +58,7 @@ pub fn run_scenario(scenario: Scenario) -> Result<()> {
         Scenario::WipedVoterAndOldLeader => restarts::resume_leader_beside_wiped_voter(cluster),
         Scenario::ForgottenVote => restarts::wipe_voter_during_campaign(cluster),
         Scenario::UncommittedMembership => restarts::wipe_voter_during_membership_change(cluster),
+        Scenario::LeaderRemoval => restarts::wipe_voter_during_leader_removal(cluster),
         Scenario::PowerLoss => restarts::cut_all_power(cluster),
     }?;
     end_faults(cluster);

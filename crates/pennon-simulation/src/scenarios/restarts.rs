@@ -136,6 +136,40 @@ pub fn wipe_voter_during_membership_change(cluster: &mut Cluster) -> Result<()> 
     cluster.run_for(8000)
 }
 
+/// A leader that appended its own removal would be no voter, so a wiped voter would not require its
+/// log. It could then commit with the forgotten acknowledgement and that of a delayed voter, and a
+/// lagging voter could win without that commit. The seed selects the step of the removal.
+pub fn wipe_voter_during_leader_removal(cluster: &mut Cluster) -> Result<()> {
+    let voter_ids = cluster.list_voters_from_leader()?;
+    let (leader_id, delayed_id, lagging_id, wiped_id) =
+        (voter_ids[0], voter_ids[1], voter_ids[2], voter_ids[3]);
+    let hold_appends = |link| NETWORK.lock().held_methods.insert((link, method::APPEND));
+    let remove_leader = || change_voter(OPERATOR_ID, voter_ids.clone(), leader_id, false);
+    hold_appends((leader_id, delayed_id));
+    cluster.start_operator_task(remove_leader());
+    cluster.run_for(random_range(40..140))?;
+    hold_appends((lagging_id, leader_id));
+    cluster.run_for(10)?;
+    hold_appends((leader_id, lagging_id));
+    cluster.run_for(150)?;
+
+    hold_appends((leader_id, wiped_id));
+    restart_with_empty_disk(cluster, wiped_id);
+    cluster.run_for(100)?;
+    NETWORK.lock().held_methods.remove(&((leader_id, delayed_id), method::APPEND));
+    cluster.run_for(150)?;
+    NETWORK.lock().partition(&[leader_id, delayed_id], &[lagging_id, wiped_id]);
+    cluster.run_for(4000)?;
+
+    NETWORK.lock().held_methods.clear();
+    NETWORK.lock().blocked_links.clear();
+    let status = cluster.start_operator_task(remove_leader());
+    cluster.wait_until("the voter is removed", 30_000, |_| status.exit_status.lock().is_some())?;
+    cluster.kill_host(leader_id);
+    cluster.catalog_ids.retain(|&id| id != leader_id);
+    Ok(())
+}
+
 pub fn cut_all_power(cluster: &mut Cluster) -> Result<()> {
     for _ in 0..3 {
         for host_id in cluster.catalog_ids.clone() {

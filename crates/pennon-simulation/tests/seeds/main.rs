@@ -97,6 +97,11 @@ fn uncommitted_membership_readmits_no_voter() {
 }
 
 #[test]
+fn removal_of_the_leader_loses_no_commit() {
+    assert_seeds_pass("leader-removal", 100);
+}
+
+#[test]
 fn cluster_returns_by_itself_after_a_power_loss() {
     assert_seeds_pass("power-loss", 10);
 }
