@@ -34,7 +34,11 @@ use crate::{
 /// How often a waiting request checks that its nodes still answer.
 const HEALTH_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// A write takes an upload, so it waits longer than a read before the first check.
-const FIRST_WRITE_CHECK_DELAY: Duration = Duration::from_millis(250);
+const MIN_WRITE_CHECK_DELAY: Duration = Duration::from_millis(250);
+const MAX_WRITE_CHECK_DELAY: Duration = Duration::from_secs(2);
+/// The delay as a multiple of the mean write latency. With a fixed delay, slow writes cause pings
+/// and failovers that slow them further. See journal/scale.md.
+const WRITE_CHECK_LATENCY_FACTOR: u64 = 3;
 /// After this long a read other than a fetch also goes to another node.
 const METADATA_HEDGE_DELAY: Duration = Duration::from_millis(400);
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(6);
@@ -52,6 +56,7 @@ const MAX_RETRY_DEBT: u64 = 200 * RETRY_COST;
 pub(crate) struct RetryState {
     retry_debt: AtomicU64,
     mean_fetch_latency_us: AtomicU64,
+    mean_write_latency_us: AtomicU64,
 }
 
 impl RetryState {
@@ -68,6 +73,17 @@ impl RetryState {
     fn get_hedge_delay(&self) -> Duration {
         let delay_us = HEDGE_LATENCY_FACTOR * self.mean_fetch_latency_us.load(Relaxed);
         Duration::from_micros(delay_us).clamp(MIN_HEDGE_DELAY, HEALTH_CHECK_INTERVAL)
+    }
+
+    fn record_write(&self, latency: Duration) {
+        let latency_us = latency.min(MAX_WRITE_CHECK_DELAY).as_micros() as u64;
+        let mean_us = self.mean_write_latency_us.load(Relaxed);
+        self.mean_write_latency_us.store((7 * mean_us + latency_us) / 8, Relaxed);
+    }
+
+    fn get_write_check_delay(&self) -> Duration {
+        let delay_us = WRITE_CHECK_LATENCY_FACTOR * self.mean_write_latency_us.load(Relaxed);
+        Duration::from_micros(delay_us).clamp(MIN_WRITE_CHECK_DELAY, MAX_WRITE_CHECK_DELAY)
     }
 
     fn try_spend_retry(&self) -> bool {
@@ -144,7 +160,7 @@ impl<'a> Request<'a> {
                     return Err(self.build_timeout_error(attempts));
                 }
                 self.check_attempts(&mut attempts, now - started_at);
-                timer.as_mut().reset(deadline.min(now + HEALTH_CHECK_INTERVAL));
+                timer.as_mut().reset(deadline.min(now + self.get_check_interval()));
                 continue;
             };
             let error = match reply {
@@ -152,6 +168,8 @@ impl<'a> Request<'a> {
                     if self.has_method(method::FETCH) {
                         node.fetch_count.fetch_add(1, Relaxed);
                         self.router.retry_state.record_fetch(started_at.elapsed());
+                    } else if self.has_method(method::WRITE) {
+                        self.router.retry_state.record_write(started_at.elapsed());
                     }
                     return Ok((reply, node.id));
                 }
@@ -168,8 +186,15 @@ impl<'a> Request<'a> {
 
     fn get_first_check_delay(&self) -> Duration {
         match self.traffic {
-            Traffic::Write => FIRST_WRITE_CHECK_DELAY,
+            Traffic::Write => self.router.retry_state.get_write_check_delay(),
             Traffic::Read if self.is_hedged() => self.router.retry_state.get_hedge_delay(),
+            Traffic::Read => HEALTH_CHECK_INTERVAL,
+        }
+    }
+
+    fn get_check_interval(&self) -> Duration {
+        match self.traffic {
+            Traffic::Write => self.router.retry_state.get_write_check_delay() / 2,
             Traffic::Read => HEALTH_CHECK_INTERVAL,
         }
     }
@@ -321,5 +346,22 @@ impl Attempts {
             timer.poll_unpin(context).map(|()| None)
         })
         .await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn write_check_delay_follows_write_latency_within_bounds() {
+        let state = RetryState::default();
+        let get_delay_after_writes = |latency_ms| {
+            (0..100).for_each(|_| state.record_write(Duration::from_millis(latency_ms)));
+            state.get_write_check_delay()
+        };
+        assert!((595..=600).contains(&get_delay_after_writes(200).as_millis()));
+        assert_eq!(get_delay_after_writes(10_000), MAX_WRITE_CHECK_DELAY);
+        assert_eq!(get_delay_after_writes(65), MIN_WRITE_CHECK_DELAY);
     }
 }
