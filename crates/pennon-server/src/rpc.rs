@@ -1,6 +1,9 @@
 //! The listener of the binary transport: authorization and dispatch.
 
-use std::{sync::Arc, time::Instant};
+use std::{
+    sync::{Arc, atomic::Ordering},
+    time::Instant,
+};
 
 use bytes::Bytes;
 use pennon_cache::Admission;
@@ -91,6 +94,12 @@ impl Handler for RpcHandler {
             _ => return Box::pin(self.handle_other_method(session, method, body)).await,
         };
         if is_thread_overloaded() {
+            // The table id is the first field of a `FetchRequest`.
+            if let Ok((table_id, _)) = postcard::take_from_bytes::<TableId>(&body) {
+                self.node.tables.read_table(table_id, |table| {
+                    table.refused_fetch_count.fetch_add(1, Ordering::Relaxed)
+                });
+            }
             return Err(self
                 .node
                 .admission

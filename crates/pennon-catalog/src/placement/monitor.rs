@@ -26,6 +26,9 @@ const PLAN_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_CHECK_GAP: Duration = Duration::from_millis(400);
 /// The extra time that nodes get to find a new leader.
 const ELECTION_GRACE: Duration = Duration::from_secs(1);
+/// After `ELECTION_GRACE`, a new leader collects load reports for this long before it rebalances.
+/// The first ones cover the election, during which linearizable fetches waited.
+const LOAD_COLLECTION_DURATION: Duration = Duration::from_secs(2);
 /// The weight of the newest second in a table's smoothed fetch rate.
 const LOAD_SMOOTHING_WEIGHT: f64 = 0.2;
 
@@ -216,8 +219,9 @@ impl Controller {
             let nodes: Vec<_> = metadata.cache_nodes.values().map(build_node).collect();
             let tables =
                 self.describe_tables(&context.replica.clone_state(), fresh_reports(), is_periodic);
+            let is_rebalancing = is_periodic && !self.is_collecting_load();
             let placements =
-                plan_placements(&nodes, &tables, &mut self.departures, is_periodic).into_iter();
+                plan_placements(&nodes, &tables, &mut self.departures, is_rebalancing).into_iter();
             changes.extend(
                 placements.map(|(id, placement)| {
                     MetadataChange::Placement(id, Some(Arc::new(placement)))
@@ -229,6 +233,10 @@ impl Controller {
         }
         (!changes.is_empty() || !incarnations.is_empty())
             .then_some(Record::Placement { changes, incarnations })
+    }
+
+    fn is_collecting_load(&self) -> bool {
+        self.started_at.elapsed() < ELECTION_GRACE + LOAD_COLLECTION_DURATION
     }
 
     fn describe_tables<'r>(
@@ -245,7 +253,7 @@ impl Controller {
         }
         let weight = if is_periodic { LOAD_SMOOTHING_WEIGHT } else { 0.0 };
         // A new leader has no smoothed rates, and must not take hot tables for cold ones.
-        let is_new_leader = self.listening_since.elapsed() < PLAN_INTERVAL;
+        let is_new_leader = self.is_collecting_load();
         let describe_table = |(&id, table): (&TableId, &Arc<TableRecord>)| {
             let (current_load, cached_bytes) = usage.get(&id).copied().unwrap_or_default();
             let previous_load = self.table_loads.get(&id).copied().unwrap_or_default();

@@ -127,7 +127,7 @@ pub(super) fn plan_placements(
         shard_counts.push(table_shards.len());
         shards.extend(table_shards);
     }
-    planner.choose_copy_counts(&mut shards);
+    planner.choose_copy_counts(&mut shards, is_rebalancing);
     planner.plan_existing_copies(&mut shards);
     for shard in &mut shards {
         planner.add_copies(shard, is_rebalancing);
@@ -247,7 +247,7 @@ impl<'a> Planner<'a> {
     }
 
     /// Every shard gets one copy. The remaining capacity goes to further copies, hottest first.
-    fn choose_copy_counts(&mut self, shards: &mut [Shard]) {
+    fn choose_copy_counts(&mut self, shards: &mut [Shard], is_rebalancing: bool) {
         let member_count = self.members.len();
         let capacity: f64 = self.members.iter().map(|node| self.accounts[*node].capacity).sum();
         let total_load: f64 = shards.iter().map(|shard| shard.load).sum();
@@ -264,7 +264,7 @@ impl<'a> Planner<'a> {
             for copy_count in 2..=member_count {
                 let exists = copy_count <= existing_count;
                 let load = shard.load / (copy_count - 1) as f64 * if exists { 2.0 } else { 1.0 };
-                if copy_count > 2 && load <= max_replica_load {
+                if copy_count > 2 && load <= max_replica_load && (is_rebalancing || !exists) {
                     break;
                 }
                 let is_needed_for_load = load > max_replica_load;

@@ -118,6 +118,16 @@ fn only_hot_table_is_on_every_node_if_the_budget_allows() {
 }
 
 #[test]
+fn copies_of_a_hot_table_are_dropped_only_while_rebalancing() {
+    let mut model = Model::new(8, 16.0, 1, 50_000.0);
+    assert_eq!(model.count_copies(), [8]);
+    model.tables[0].fetches_per_s = 0.0;
+    assert_eq!(plan_placements(&model.nodes, &model.tables, &mut Departures::new(), false), []);
+    model.converge();
+    assert_eq!(model.count_copies(), [2]);
+}
+
+#[test]
 fn small_budget_gives_second_copies_to_the_hottest_bytes() {
     let model = Model::new(3, 1.3, 2400, 6000.0);
     let copy_counts = model.count_copies();

@@ -204,9 +204,11 @@ impl PlacementFollower {
                 continue;
             }
             self.usages.insert(table_id, usage);
+            // The planner needs the offered load: an overloaded table must get more copies.
+            let refused_count = table.refused_fetch_count.swap(0, Ordering::Relaxed);
             self.table_loads.push(TableLoad {
                 table_id,
-                fetches_per_s: fetch_count as f32 / elapsed_s,
+                fetches_per_s: (fetch_count + refused_count) as f32 / elapsed_s,
                 cached_bytes: table.cached_bytes.load(Ordering::Relaxed),
             });
         }

@@ -10,11 +10,16 @@ use pennon_cache::{Admission, Extent, ExtentKey};
 use pennon_core::{NodeId, Result, TableId, TableState, Version};
 use pennon_proto::transport::{decode_message, encode_message};
 use tokio::sync::Semaphore;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{Node, Table, pages::FragmentPages, peers::method};
 
 /// A request to a peer asks for at least this much, and occupies one of its RPC threads meanwhile.
 const BATCH_BYTES: u64 = Extent::TARGET_BYTES as u64 / 2;
+/// The batch size of a table with `HOT_COPY_COUNT` copies or more. Its replicas may be overloaded
+/// until the new copies serve, and each request then waits in their queue. See journal/scale.md.
+const HOT_BATCH_BYTES: u64 = 8 * BATCH_BYTES;
+const HOT_COPY_COUNT: usize = 4;
 const PEER_TIMEOUT: Duration = Duration::from_secs(2);
 /// A compaction during one pass makes new extents, which the next pass copies.
 const MAX_PASS_COUNT: usize = 3;
@@ -52,8 +57,10 @@ pub async fn warm_table(
                 break;
             }
             let _permit = permits.copies.acquire().await;
-            if copy_extents(node, list_missing_extents(node, &table.get_head(), shards)).await == 0
-            {
+            let is_hot = node.list_replicas(table_id, None).len() >= HOT_COPY_COUNT;
+            let min_batch_bytes = if is_hot { HOT_BATCH_BYTES } else { BATCH_BYTES };
+            let missing_extents = list_missing_extents(node, &table.get_head(), shards);
+            if copy_extents(node, missing_extents, min_batch_bytes).await == 0 {
                 break;
             }
         }
@@ -90,8 +97,11 @@ fn list_missing_extents(node: &Node, state: &TableState, shards: &BTreeSet<u32>)
             {
                 // After a split, the replicas of other shards may hold the extent.
                 let mut node_ids = holders.clone();
-                node_ids
-                    .sort_by_key(|id| (!placement.shards[shard_index as usize].contains(id), *id));
+                node_ids.sort_by_key(|id| {
+                    // Nodes that warm the same table start with different replicas.
+                    let rank = xxh3_64_with_seed(&id.0.to_le_bytes(), node.info.id.0);
+                    (!placement.shards[shard_index as usize].contains(id), rank)
+                });
                 node_ids.dedup();
                 missing_extents.entry(node_ids).or_default().push((key, extent_bytes));
             }
@@ -101,13 +111,13 @@ fn list_missing_extents(node: &Node, state: &TableState, shards: &BTreeSet<u32>)
 }
 
 /// Returns the number of extents that it copied.
-async fn copy_extents(node: &Node, missing_extents: MissingExtents) -> usize {
+async fn copy_extents(node: &Node, missing_extents: MissingExtents, min_batch_bytes: u64) -> usize {
     let mut copied_count = 0;
     for (mut node_ids, extents) in missing_extents {
         let mut extents = extents.into_iter().peekable();
         while extents.peek().is_some() {
             let (mut keys, mut batch_bytes) = (Vec::new(), 0);
-            while let Some((key, size_bytes)) = extents.next_if(|_| batch_bytes < BATCH_BYTES) {
+            while let Some((key, size_bytes)) = extents.next_if(|_| batch_bytes < min_batch_bytes) {
                 keys.push(key);
                 batch_bytes += size_bytes;
             }

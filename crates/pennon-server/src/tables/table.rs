@@ -46,6 +46,8 @@ pub struct Table {
     pub(crate) head_index: ArcSwapOption<SharedRowIndex>,
     /// Fetches that this node answered from its own cache.
     pub(crate) fetch_count: AtomicU64,
+    /// Fetches refused for lack of CPU time since the last load report.
+    pub(crate) refused_fetch_count: AtomicU64,
     /// Whether this node is a replica, and has copied what its peers had cached.
     pub(crate) is_warm: AtomicBool,
     /// Set before the subscription ends: the error for requests that still hold this table.
@@ -75,6 +77,7 @@ impl Table {
             version: AtomicU64::new(history.get_head().version.0),
             head_index: ArcSwapOption::empty(),
             fetch_count: AtomicU64::new(0),
+            refused_fetch_count: AtomicU64::new(0),
             is_warm: AtomicBool::new(false),
             closing_error: OnceLock::new(),
             state: Mutex::new(HistoryState {
