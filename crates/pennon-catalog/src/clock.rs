@@ -14,6 +14,9 @@ use crate::state::CatalogState;
 
 /// How far a commit's timestamp may be ahead of the committed clock.
 const MAX_TIMESTAMP_LEAD_MS: u64 = 5000;
+/// How far a lease's start may be ahead of the committed clock. That clock lags by the length of
+/// an outage, and a lease that starts early expires early. A late start only delays cleanup.
+const MAX_LEASE_LEAD_MS: u64 = 24 * 3_600_000;
 /// Covers the age of a heartbeat and ordinary skew, so that the cap normally does not apply.
 const MAX_LEADER_LEAD_MS: u64 = 2000;
 
@@ -61,5 +64,26 @@ impl LeaderClock {
     pub fn get_commit_time_ms(&self, state: &CatalogState) -> u64 {
         let clock_ms = state.floors.clock_ms;
         (self.wall_clock)().clamp(clock_ms, clock_ms + MAX_TIMESTAMP_LEAD_MS)
+    }
+
+    pub fn get_lease_start_ms(&self, state: &CatalogState) -> u64 {
+        let clock_ms = state.floors.clock_ms;
+        (self.wall_clock)().clamp(clock_ms, clock_ms + MAX_LEASE_LEAD_MS)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+
+    #[test]
+    fn lease_starts_at_the_wall_time_while_the_committed_clock_lags() {
+        let state = CatalogState::default();
+        let get_start_ms =
+            |wall_time_ms| LeaderClock::new(Arc::new(move || wall_time_ms)).get_lease_start_ms(&state);
+        assert_eq!(get_start_ms(60_000), 60_000);
+        assert_eq!(get_start_ms(u64::MAX), MAX_LEASE_LEAD_MS);
     }
 }

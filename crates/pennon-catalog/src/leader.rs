@@ -147,7 +147,7 @@ impl Leader {
             }
             _ => None,
         };
-        let now_ms = self.clock.get_commit_time_ms(&self.context.replica.state.lock());
+        let now_ms = self.clock.get_lease_start_ms(&self.context.replica.state.lock());
         let mut context = CommandContext {
             now_ms,
             default_retention_s: self.context.config.default_retention_s,
