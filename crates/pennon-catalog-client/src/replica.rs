@@ -18,6 +18,9 @@ enum Subscription {
     CatchingUp {
         history: Box<TableHistory>,
         waiters: Vec<oneshot::Sender<()>>,
+        /// Identifies the request in the current session. The feed may still hold the `CaughtUp`
+        /// of an earlier subscription, after which the leader stopped sending the table's deltas.
+        change_count: u64,
     },
     Installed {
         version: Version,
@@ -66,7 +69,12 @@ impl Replica {
     pub fn attach_session(&self, session: &Arc<Session>) {
         let mut state = self.state.lock();
         let tables = state.tables.iter().map(|(id, table)| (*id, table.get_version())).collect();
-        session.change_subscriptions(tables, Vec::new());
+        let renewal_count = session.change_subscriptions(tables, Vec::new());
+        for subscription in state.tables.values_mut() {
+            if let Subscription::CatchingUp { change_count, .. } = subscription {
+                *change_count = renewal_count;
+            }
+        }
         state.session = Some(session.clone());
     }
 
@@ -76,10 +84,10 @@ impl Replica {
         let (table_id, version) = (history.get_head().table_id, history.get_head().version);
         let State { tables, session, .. } = &mut *self.state.lock();
         let subscription = tables.entry(table_id).or_insert_with(|| {
-            if let Some(session) = session {
-                session.change_subscriptions(vec![(table_id, version)], Vec::new());
-            }
-            Subscription::CatchingUp { history, waiters: Vec::new() }
+            let change_count = session.as_ref().map_or(0, |session| {
+                session.change_subscriptions(vec![(table_id, version)], Vec::new())
+            });
+            Subscription::CatchingUp { history, waiters: Vec::new(), change_count }
         });
         match subscription {
             Subscription::CatchingUp { waiters, .. } => waiters.push(sender),
@@ -118,12 +126,20 @@ impl Replica {
                 if let Some(subscription) = state.tables.get_mut(&head.table_id)
                     && subscription.get_version() <= head.version
                 {
-                    self.install_table(subscription, *history);
+                    match subscription {
+                        Subscription::CatchingUp { history: pending_history, .. } => {
+                            *pending_history = history
+                        }
+                        Subscription::Installed { .. } => {
+                            self.install_table(subscription, *history)
+                        }
+                    }
                 }
             }
-            FeedEvent::CaughtUp(table_id) => {
+            FeedEvent::CaughtUp { table_id, change_count: answered_count } => {
                 if let Some(subscription) = state.tables.get_mut(&table_id)
-                    && let Subscription::CatchingUp { history, .. } = subscription
+                    && let Subscription::CatchingUp { history, change_count, .. } = subscription
+                    && *change_count == answered_count
                 {
                     let history = TableHistory::clone(history);
                     self.install_table(subscription, history);
@@ -176,5 +192,28 @@ impl Replica {
             }
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pennon_core::TableState;
+
+    use super::*;
+
+    #[test]
+    fn table_is_installed_only_by_the_answer_to_its_own_subscription() {
+        let (replica, table_id) = (Replica::new(Arc::new(())), TableId(1));
+        let history = Box::new(TableHistory::new(TableState::new_uncommitted(table_id)));
+        let (waiters, change_count) = (Vec::new(), 2);
+        let subscription =
+            Subscription::CatchingUp { history: history.clone(), waiters, change_count };
+        replica.state.lock().tables.insert(table_id, subscription);
+
+        replica.apply_event(FeedEvent::InstallTable(history)).unwrap();
+        replica.apply_event(FeedEvent::CaughtUp { table_id, change_count: 0 }).unwrap();
+        assert!(!replica.is_installed(table_id));
+        replica.apply_event(FeedEvent::CaughtUp { table_id, change_count }).unwrap();
+        assert!(replica.is_installed(table_id));
     }
 }

@@ -58,12 +58,12 @@ impl Session {
     }
 
     /// Queues the request before it returns. The feed carries the answer. The caller holds the
-    /// lock of the subscriptions.
+    /// lock of the subscriptions. Returns the request's `change_count`.
     pub fn change_subscriptions(
         &self,
         added_tables: Vec<(TableId, Version)>,
         removed_tables: Vec<TableId>,
-    ) {
+    ) -> u64 {
         let change_count = self.change_count.load(Ordering::Acquire);
         let request =
             ChangeSubscriptions { session_id: self.id, change_count, added_tables, removed_tables };
@@ -71,6 +71,7 @@ impl Session {
         let _ = encode_message(&request)
             .and_then(|body| self.connection.send(method::CHANGE_SUBSCRIPTIONS, body));
         self.change_count.store(change_count + 1, Ordering::Release);
+        change_count
     }
 
     /// Returns the least interval between barriers that the leader asks for, in microseconds.

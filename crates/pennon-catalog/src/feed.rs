@@ -117,7 +117,10 @@ impl Feed {
             }
         }
         for (table_id, known_version) in request.added_tables {
-            if queue_missed_versions(feed.get_session(id)?, state, table_id, known_version) {
+            let session = feed.get_session(id)?;
+            if queue_missed_versions(session, state, table_id, known_version) {
+                let change_count = request.change_count;
+                session.push_event(FeedEvent::CaughtUp { table_id, change_count });
                 let subscribers = feed.subscribers.entry(table_id).or_default();
                 if !subscribers.contains(&id) {
                     subscribers.push(id);
@@ -223,7 +226,6 @@ fn queue_missed_versions(
         for delta in table.history.iter_deltas_after(known_version) {
             session.push_event(FeedEvent::Delta(delta.clone()));
         }
-        session.push_event(FeedEvent::CaughtUp(table_id));
     }
     true
 }

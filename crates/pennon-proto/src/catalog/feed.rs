@@ -62,7 +62,11 @@ pub enum FeedEvent {
     /// Replaces the history of a subscriber that is behind the oldest recent version.
     InstallTable(Box<TableHistory>),
     /// The earlier events have brought a new subscription up to the head.
-    CaughtUp(TableId),
+    CaughtUp {
+        table_id: TableId,
+        /// That of the `ChangeSubscriptions` which this event answers.
+        change_count: u64,
+    },
     Delta(Arc<Delta>),
     /// The table does not exist. The subscription has ended.
     DropTable(TableId),
