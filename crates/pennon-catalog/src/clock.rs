@@ -81,8 +81,9 @@ mod tests {
     #[test]
     fn lease_starts_at_the_wall_time_while_the_committed_clock_lags() {
         let state = CatalogState::default();
-        let get_start_ms =
-            |wall_time_ms| LeaderClock::new(Arc::new(move || wall_time_ms)).get_lease_start_ms(&state);
+        let get_start_ms = |wall_time_ms| {
+            LeaderClock::new(Arc::new(move || wall_time_ms)).get_lease_start_ms(&state)
+        };
         assert_eq!(get_start_ms(60_000), 60_000);
         assert_eq!(get_start_ms(u64::MAX), MAX_LEASE_LEAD_MS);
     }
