@@ -122,6 +122,12 @@ impl CatalogClient {
         read(&self.shared.sessions.replica.metadata.load())
     }
 
+    /// The tables whose placement changed after `known_epoch`, up to at least the epoch of any
+    /// metadata that was read before the call. `None` if they are no longer known.
+    pub fn list_moved_tables(&self, known_epoch: u64) -> Option<Vec<TableId>> {
+        self.shared.sessions.replica.placement_log.lock().list_changed_tables(known_epoch)
+    }
+
     pub fn watch_metadata(&self) -> watch::Receiver<Arc<ClusterMetadata>> {
         self.shared.sessions.replica.metadata_sender.subscribe()
     }

@@ -3,6 +3,7 @@
 mod client;
 mod config;
 mod discovery;
+mod placement_log;
 mod replica;
 mod session;
 

@@ -8,10 +8,10 @@ use std::{
 use arc_swap::ArcSwap;
 use parking_lot::Mutex;
 use pennon_core::{ClusterMetadata, Delta, Result, TableHistory, TableId, Version, ensure};
-use pennon_proto::catalog::FeedEvent;
+use pennon_proto::catalog::{FeedEvent, MetadataChange};
 use tokio::sync::{oneshot, watch};
 
-use crate::{FeedSink, session::Session};
+use crate::{FeedSink, placement_log::PlacementLog, session::Session};
 
 enum Subscription {
     /// The sink gets the history once the feed has brought it up to the head.
@@ -49,12 +49,15 @@ pub(crate) struct Replica {
     state: Mutex<State>,
     pub metadata: ArcSwap<ClusterMetadata>,
     pub metadata_sender: watch::Sender<Arc<ClusterMetadata>>,
+    /// It gets each change before `metadata` does.
+    pub placement_log: Mutex<PlacementLog>,
 }
 
 impl Replica {
     pub fn new(sink: Arc<dyn FeedSink>) -> Self {
         let (state, metadata, metadata_sender) = Default::default();
-        Self { sink, state, metadata, metadata_sender }
+        let placement_log = Mutex::new(PlacementLog::new(u64::MAX));
+        Self { sink, state, metadata, metadata_sender, placement_log }
     }
 
     pub fn get_metadata_version(&self) -> Option<u64> {
@@ -108,11 +111,19 @@ impl Replica {
         match event {
             FeedEvent::Metadata { version, metadata } => {
                 state.metadata_version = Some(version);
+                *self.placement_log.lock() = PlacementLog::new(metadata.placement_epoch);
                 self.publish_metadata(*metadata);
             }
             FeedEvent::MetadataChanges { version, changes } => {
                 let mut metadata = ClusterMetadata::clone(&self.metadata.load());
-                changes.iter().for_each(|change| change.clone().apply_to(&mut metadata));
+                for change in changes.iter() {
+                    change.clone().apply_to(&mut metadata);
+                    if let MetadataChange::Placement(table_id, _) = change {
+                        self.placement_log
+                            .lock()
+                            .record_change(metadata.placement_epoch, *table_id);
+                    }
+                }
                 state.metadata_version = Some(version);
                 self.publish_metadata(metadata);
             }

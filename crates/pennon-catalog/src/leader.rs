@@ -118,7 +118,9 @@ impl Leader {
             method::QUERY => {
                 run_detached(async move {
                     self.confirm_leadership().await?;
-                    encode_message(&answer_query(&self.context, decode_message(&body)?).await?)
+                    let result = answer_query(&self.context, decode_message(&body)?).await?;
+                    // The history of a busy table has tens of thousands of deltas.
+                    self.context.run_blocking(move || encode_message(&result)).await?
                 })
                 .await
             }

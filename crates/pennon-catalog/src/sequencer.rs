@@ -26,8 +26,8 @@ const MAX_QUEUED_REQUEST_COUNT: usize = 65_536;
 /// Requests that arrive while this many entries are in flight share the next entry and its fsync.
 const MAX_IN_FLIGHT_ENTRY_COUNT: usize = 4;
 /// An entry costs each voter far more than a record does. Tokio rounds the wait up to its next
-/// millisecond, so a busy leader proposes about 1,000 entries a second.
-const MIN_ENTRY_INTERVAL: Duration = Duration::from_micros(400);
+/// millisecond, so a busy leader proposes about 500 entries a second.
+const MIN_ENTRY_INTERVAL: Duration = Duration::from_micros(1400);
 const MAX_ENTRY_REQUEST_COUNT: usize = 1024;
 /// An entry takes no further record beyond this size.
 const TARGET_ENTRY_BYTES: usize = 1 << 20;

@@ -32,6 +32,7 @@ pub use client::{Client, CreateTableOptions};
 pub use computation::run_computation;
 pub use fetched_rows::FetchedRows;
 pub use lease::Lease;
+pub use node::MAX_READ_BATCH_SIZE;
 pub use options::{ClientOptions, Consistency};
 pub use pennon_core::{
     CommitResult, Error, ErrorKind, KeyList, NodeId, Result, RowId, TableId, TransactionId, Version,

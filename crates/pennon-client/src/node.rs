@@ -24,6 +24,8 @@ const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// Low enough that opening thousands of connections does not delay the node's requests.
 const CONNECT_CONCURRENCY: usize = 8;
+/// The most reads that share one write.
+pub const MAX_READ_BATCH_SIZE: usize = 8;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Traffic {
@@ -42,7 +44,7 @@ pub(crate) struct Node {
     pub url: String,
     read_channels: Vec<Channel>,
     write_channel: Channel,
-    next_channel_index: AtomicUsize,
+    channel_index: AtomicUsize,
     in_flight_count: AtomicUsize,
     pub fetch_count: AtomicU64,
     /// The catalog's opinion. It changes the order of nodes, and never excludes one.
@@ -68,7 +70,7 @@ impl Node {
             url: status.url.clone(),
             read_channels: std::iter::repeat_with(build_channel).take(connection_count).collect(),
             write_channel: build_channel(),
-            next_channel_index: 0.into(),
+            channel_index: 0.into(),
             in_flight_count: 0.into(),
             fetch_count: 0.into(),
             is_reachable: status.is_reachable.into(),
@@ -107,17 +109,19 @@ impl Node {
 
     /// Makes one attempt, with no timeout.
     pub async fn call(self: &Arc<Self>, traffic: Traffic, payload: Payload) -> Result<Bytes> {
+        // With no other request in flight, none is likely to join a batch.
+        let is_batched = traffic == Traffic::Read && self.get_in_flight_count() > 0;
         let channel = match traffic {
             Traffic::Write => &self.write_channel,
-            Traffic::Read => {
-                let index = self.next_channel_index.fetch_add(1, Relaxed);
-                &self.read_channels[index % self.read_channels.len()]
-            }
+            Traffic::Read => self.select_read_channel(),
         };
         let _in_flight = InFlightGuard::new(&self.in_flight_count);
         let connection = channel.get_connection().await;
         let reply = match &connection {
             Ok(connection) => match payload {
+                Payload::Message { method, body } if is_batched => {
+                    async { connection.send_batched(method, body)?.await }.await
+                }
                 Payload::Message { method, body } => connection.call(method, body).await,
                 Payload::Upload(upload) => Box::pin(upload.send(connection)).await,
             },
@@ -132,6 +136,18 @@ impl Node {
             self.has_answered.store(true, Relaxed);
         }
         reply
+    }
+
+    /// Takes the channels in turn, one for each batch. The requests of a batch share their system
+    /// calls and packets at both ends. See journal/transport.md.
+    fn select_read_channel(&self) -> &Channel {
+        let get_channel = |index| &self.read_channels[index % self.read_channels.len()];
+        let channel = get_channel(self.channel_index.load(Relaxed));
+        let batch_size = channel.get_open_connection().map_or(0, |it| it.count_batched_requests());
+        if (1..MAX_READ_BATCH_SIZE).contains(&batch_size) {
+            return channel;
+        }
+        get_channel(self.channel_index.fetch_add(1, Relaxed).wrapping_add(1))
     }
 
     /// Pings the node until it answers, unless that is under way.

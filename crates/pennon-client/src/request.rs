@@ -43,7 +43,7 @@ const WRITE_CHECK_LATENCY_FACTOR: u64 = 3;
 const METADATA_HEDGE_DELAY: Duration = Duration::from_millis(400);
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(6);
 /// The hedge delay, as a multiple of the mean fetch latency.
-const HEDGE_LATENCY_FACTOR: u64 = 4;
+const HEDGE_LATENCY_FACTOR: u64 = 2;
 const MAX_CONCURRENT_ATTEMPT_COUNT: usize = 3;
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(10);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(250);
@@ -55,24 +55,24 @@ const MAX_RETRY_DEBT: u64 = 200 * RETRY_COST;
 #[derive(Default)]
 pub(crate) struct RetryState {
     retry_debt: AtomicU64,
-    mean_fetch_latency_us: AtomicU64,
+    mean_fetch_latency_ns: AtomicU64,
     mean_write_latency_us: AtomicU64,
 }
 
 impl RetryState {
     /// A concurrent update may be lost, which only makes the estimates less exact.
     fn record_fetch(&self, latency: Duration) {
-        let latency_us = latency.min(HEALTH_CHECK_INTERVAL).as_micros() as u64;
-        let mean_us = self.mean_fetch_latency_us.load(Relaxed);
-        self.mean_fetch_latency_us.store((31 * mean_us + latency_us) / 32, Relaxed);
+        let latency_ns = latency.min(HEALTH_CHECK_INTERVAL).as_nanos() as u64;
+        let mean_ns = self.mean_fetch_latency_ns.load(Relaxed);
+        self.mean_fetch_latency_ns.store((511 * mean_ns + latency_ns) / 512, Relaxed);
         if let Some(debt) = self.retry_debt.load(Relaxed).checked_sub(1) {
             self.retry_debt.store(debt, Relaxed);
         }
     }
 
     fn get_hedge_delay(&self) -> Duration {
-        let delay_us = HEDGE_LATENCY_FACTOR * self.mean_fetch_latency_us.load(Relaxed);
-        Duration::from_micros(delay_us).clamp(MIN_HEDGE_DELAY, HEALTH_CHECK_INTERVAL)
+        let delay_ns = HEDGE_LATENCY_FACTOR * self.mean_fetch_latency_ns.load(Relaxed);
+        Duration::from_nanos(delay_ns).clamp(MIN_HEDGE_DELAY, HEALTH_CHECK_INTERVAL)
     }
 
     fn record_write(&self, latency: Duration) {

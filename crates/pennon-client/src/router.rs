@@ -82,7 +82,7 @@ impl Router {
             refreshed_at: Mutex::new(Instant::now()),
         });
         router.discover_nodes().await?;
-        let map = router.fetch_map(Vec::new(), router.options.read_timeout).await?;
+        let map = router.fetch_map(Vec::new(), None, router.options.read_timeout).await?;
         router.placement_epoch.store(map.placement_epoch, Relaxed);
         router.install_nodes(&map.cache_nodes);
         Ok(router)
@@ -107,7 +107,8 @@ impl Router {
         if let Some(placement) = table.placement.load_full() {
             return Ok(placement);
         }
-        let mut map = Box::pin(self.fetch_map(vec![table.id], self.options.read_timeout)).await?;
+        let mut map =
+            Box::pin(self.fetch_map(vec![table.id], None, self.options.read_timeout)).await?;
         self.observe_epoch(map.placement_epoch);
         // A node that does not know the table yet is asked again by the next request.
         let placement = map.placements.pop().map(|(_, placement)| Arc::new(placement));
@@ -161,35 +162,42 @@ impl Router {
 
     async fn refresh_map(self: &Arc<Self>) -> Result<()> {
         let known_epoch = self.placement_epoch.load(Relaxed);
-        if self.fetch_map(Vec::new(), REFRESH_TIMEOUT).await?.placement_epoch <= known_epoch {
+        let changes = self.fetch_map(Vec::new(), Some(known_epoch), REFRESH_TIMEOUT).await?;
+        if changes.placement_epoch <= known_epoch {
             return Ok(());
         }
-        let tables: HashMap<TableId, Arc<TableEntry>> = self
-            .tables
-            .lock()
-            .iter()
-            .filter_map(|(id, entry)| Some((*id, entry.upgrade()?)))
-            .collect();
-        let map = self.fetch_map(tables.keys().copied().collect(), REFRESH_TIMEOUT).await?;
-        if map.placement_epoch > known_epoch {
-            self.install_nodes(&map.cache_nodes);
+        self.install_nodes(&changes.cache_nodes);
+        let moved_tables: HashMap<TableId, Arc<TableEntry>> = {
+            let tables = self.tables.lock();
+            let table_ids =
+                changes.moved_table_ids.unwrap_or_else(|| tables.keys().copied().collect());
+            table_ids.into_iter().filter_map(|id| Some((id, tables.get(&id)?.upgrade()?))).collect()
+        };
+        if !moved_tables.is_empty() {
+            let table_ids = moved_tables.keys().copied().collect();
+            let map = self.fetch_map(table_ids, None, REFRESH_TIMEOUT).await?;
+            // Another node may have answered, one that has not seen the changes yet.
+            if map.placement_epoch < changes.placement_epoch {
+                return Ok(());
+            }
             for (table_id, placement) in map.placements {
-                if let Some(table) = tables.get(&table_id) {
+                if let Some(table) = moved_tables.get(&table_id) {
                     table.placement.store(Some(Arc::new(placement)));
                 }
             }
-            self.placement_epoch.store(map.placement_epoch, Relaxed);
         }
+        self.placement_epoch.store(changes.placement_epoch, Relaxed);
         Ok(())
     }
 
     async fn fetch_map(
         self: &Arc<Self>,
         table_ids: Vec<TableId>,
+        known_epoch: Option<u64>,
         timeout: Duration,
     ) -> Result<RoutingMap> {
-        let request =
-            Request::new_read(self, method::GET_ROUTING_MAP, &RoutingMapRequest { table_ids })?;
+        let message = RoutingMapRequest { table_ids, known_epoch };
+        let request = Request::new_read(self, method::GET_ROUTING_MAP, &message)?;
         let map: RoutingMap = Request { timeout, ..request }.send_and_decode().await?;
         self.clock_offset_ms.store(map.unix_time_ms.wrapping_sub(read_unix_time_ms()), Relaxed);
         Ok(map)

@@ -182,6 +182,8 @@ pub struct DescribeTableRequest {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RoutingMapRequest {
     pub table_ids: Vec<TableId>,
+    /// Asks for the tables whose placement has changed since this placement epoch.
+    pub known_epoch: Option<u64>,
 }
 
 /// A node answers it from its own metadata, with no read barrier.
@@ -193,23 +195,34 @@ pub struct RoutingMap {
     pub cache_nodes: Vec<CacheNodeStatus>,
     /// For those of the requested tables that exist and that the caller may read.
     pub placements: Vec<(TableId, TablePlacement)>,
+    /// The readable tables that have moved since `known_epoch`. `None` means that any may have.
+    pub moved_table_ids: Option<Vec<TableId>>,
 }
 
 impl RoutingMap {
     pub fn new(
         metadata: &ClusterMetadata,
         table_ids: &[TableId],
+        mut moved_table_ids: Option<Vec<TableId>>,
         is_readable: impl Fn(&TableInfo) -> bool,
     ) -> Self {
+        let is_readable = |table_id: &TableId| {
+            metadata.tables.get(table_id).is_some_and(|info| is_readable(info))
+        };
+        moved_table_ids.iter_mut().for_each(|table_ids| table_ids.retain(is_readable));
         let get_placement = |table_id: &TableId| {
-            metadata.tables.get(table_id).filter(|info| is_readable(info))?;
             Some((*table_id, TablePlacement::clone(metadata.placements.get(table_id)?)))
         };
         Self {
             unix_time_ms: crate::read_unix_time_ms(),
             placement_epoch: metadata.placement_epoch,
             cache_nodes: CacheNodeStatus::list_nodes(metadata),
-            placements: table_ids.iter().filter_map(get_placement).collect(),
+            placements: table_ids
+                .iter()
+                .filter(|id| is_readable(id))
+                .filter_map(get_placement)
+                .collect(),
+            moved_table_ids,
         }
     }
 }

@@ -6,6 +6,7 @@ pub mod auth;
 mod background;
 pub mod compaction;
 mod config;
+mod event_loop;
 mod export;
 mod fetch;
 mod gateway;

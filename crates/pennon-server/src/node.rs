@@ -14,6 +14,7 @@ use crate::{
     CacheConfig,
     admission::AdmissionControl,
     background::BackgroundRuntime,
+    event_loop::EventLoop,
     peers::Peers,
     prefetch::PrefetchState,
     tables::{FeedReceiver, TableRegistry},
@@ -37,6 +38,8 @@ pub struct Node {
     pub(crate) admission: AdmissionControl,
     pub(crate) prefetches: PrefetchState,
     is_ready: AtomicBool,
+    /// Runs the change feed and the read barriers, which must not wait behind writes.
+    _catalog_thread: EventLoop,
 }
 
 impl Node {
@@ -62,7 +65,11 @@ impl Node {
                 config.cluster_secret.clone(),
             )
         };
-        let catalog = CatalogClient::start(catalog_config, feed_receiver.clone())?;
+        let catalog_thread = EventLoop::start("catalog-client", || {})?;
+        let catalog = {
+            let _context = catalog_thread.handle.enter();
+            CatalogClient::start(catalog_config, feed_receiver.clone())?
+        };
         let node = Arc::new(Self {
             peers: Peers::new(&config, catalog.clone())?,
             background: BackgroundRuntime::start()?,
@@ -73,6 +80,7 @@ impl Node {
             admission: AdmissionControl::new(config.memory_bytes),
             prefetches: PrefetchState::default(),
             is_ready: AtomicBool::new(false),
+            _catalog_thread: catalog_thread,
             config,
             info,
             catalog,

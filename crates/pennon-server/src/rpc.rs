@@ -2,7 +2,7 @@
 
 use std::{
     sync::{Arc, atomic::Ordering},
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use bytes::Bytes;
@@ -26,7 +26,7 @@ use crate::{
     fetch::FetchOrigin,
     pages,
     peers::{self, decode_extents, encode_extents},
-    rpc_threads::{RpcThreads, is_thread_overloaded},
+    rpc_threads::{adapt_polling, is_thread_overloaded, start_rpc_thread},
     stock,
     tables::RowIndex,
     upload::{Uploads, describe_created_table, write_upload},
@@ -44,12 +44,23 @@ pub async fn serve(
 ) -> Result<()> {
     let worker_runtime = Handle::current();
     let thread_count = node.config.rpc_threads.unwrap_or(worker_runtime.metrics().num_workers());
-    let threads = RpcThreads::start(thread_count)?;
+    let threads = (0..thread_count).map(|_| start_rpc_thread()).collect::<Result<Vec<_>>>()?;
+    for (thread, &cpu) in threads.iter().zip(node.config.rpc_cpus.iter().cycle()) {
+        let pinning = thread.handle.spawn(async move { transport::pin_thread(cpu) });
+        pinning.await.map_err(|cause| error!(Internal, "cannot apply rpc_cpus: {cause}"))??;
+    }
+    for thread in &threads {
+        let (node, poll_interval) =
+            (node.clone(), Duration::from_micros(node.config.rpc_poll_interval_us));
+        let get_connection_count =
+            move || node.admission.get_connection_count() / thread_count as u64;
+        thread.handle.spawn(adapt_polling(poll_interval, get_connection_count));
+    }
     let request_memory_bytes = (node.config.memory_bytes / REQUEST_MEMORY_DIVISOR) as usize;
     let options = ServerOptions {
         max_request_bytes: request_memory_bytes.min(MAX_REQUEST_BYTES),
         request_budget: Arc::new(Semaphore::new(request_memory_bytes)),
-        connection_runtimes: threads.runtimes.clone(),
+        connection_runtimes: threads.iter().map(|thread| thread.handle.clone()).collect(),
         max_connection_count: node.config.max_connection_count,
         ..ServerOptions::new(&node.config.cluster_secret, node.config.tls.as_ref())?
     };
@@ -227,17 +238,25 @@ impl RpcHandler {
             method::GET_ROUTING_MAP => {
                 let (metadata, principal) = (node.catalog.get_metadata(), session.principal);
                 // A map of thousands of tables takes milliseconds.
+                let catalog = node.catalog.clone();
                 let build_map = async move {
                     let request: RoutingMapRequest = decode_message(&body)?;
+                    let moved_ids =
+                        request.known_epoch.and_then(|epoch| catalog.list_moved_tables(epoch));
                     let grant = principal
                         .as_ref()
                         .map(|principal| principal.get_grant(&metadata))
                         .transpose()?;
-                    encode_message(&RoutingMap::new(&metadata, &request.table_ids, |info| {
-                        grant.is_none_or(|grant| {
-                            grant.is_allowed(&info.name.namespace, Permission::Read)
-                        })
-                    }))
+                    encode_message(&RoutingMap::new(
+                        &metadata,
+                        &request.table_ids,
+                        moved_ids,
+                        |info| {
+                            grant.is_none_or(|grant| {
+                                grant.is_allowed(&info.name.namespace, Permission::Read)
+                            })
+                        },
+                    ))
                 };
                 node.background.run(build_map).await
             }

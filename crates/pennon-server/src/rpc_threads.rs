@@ -10,17 +10,23 @@ use std::{
 };
 
 use pennon_catalog_client::CatalogClient;
-use pennon_core::{Result, error};
-use tokio::{
-    runtime::{Builder, Handle},
-    sync::SetOnce,
-};
-use tokio_util::sync::{CancellationToken, DropGuard};
+use pennon_core::Result;
+use pennon_proto::transport::set_poll_interval;
+use tokio::sync::SetOnce;
+
+use crate::event_loop::EventLoop;
 
 /// A thread that has spent this long on one pass over its ready connections refuses the remaining
 /// fetches of the pass. It bounds the time that a request waits in a socket.
 const MAX_PASS_DURATION: Duration = Duration::from_millis(50);
 const PROBE_INTERVAL: Duration = Duration::from_millis(2);
+
+/// A thread polls its sockets if it has at least this many connections and fetches a second. A few
+/// connections may each wait for one reply before they send again, and polling would limit their
+/// rate.
+const MIN_POLLED_CONNECTION_COUNT: u64 = 256;
+const MIN_POLLED_FETCHES_PER_S: f64 = 3000.0;
+const RATE_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A probe is a task at the end of the thread's run queue. Its age is the duration of the pass.
 #[derive(Clone, Copy)]
@@ -34,40 +40,32 @@ type BarrierResult = Arc<SetOnce<Result<()>>>;
 thread_local! {
     /// `None` on other threads.
     static PROBE: Cell<Option<Probe>> = const { Cell::new(None) };
+    static FETCH_COUNT: Cell<u32> = const { Cell::new(0) };
     /// The barrier count that this thread last saw, and the result of the barrier after it.
     static NEXT_BARRIER: RefCell<Option<(u64, BarrierResult)>> = const { RefCell::new(None) };
 }
 
-/// The threads stop when it is dropped.
-pub struct RpcThreads {
-    pub runtimes: Vec<Handle>,
-    _stop_guard: DropGuard,
+pub fn start_rpc_thread() -> Result<EventLoop> {
+    EventLoop::start("rpc", || PROBE.set(Some(Probe { queued_at: Instant::now(), has_run: true })))
 }
 
-impl RpcThreads {
-    pub fn start(thread_count: usize) -> Result<Self> {
-        let stop = CancellationToken::new();
-        let stop_guard = stop.clone().drop_guard();
-        let start_thread = |_| {
-            let runtime = Builder::new_current_thread().enable_all().build()?;
-            let (handle, stop) = (runtime.handle().clone(), stop.clone());
-            std::thread::Builder::new().name("rpc".into()).spawn(move || {
-                PROBE.set(Some(Probe { queued_at: Instant::now(), has_run: true }));
-                runtime.block_on(stop.cancelled());
-            })?;
-            Ok(handle)
-        };
-        let runtimes = (0..thread_count).map(start_thread).collect::<std::io::Result<_>>();
-        let runtimes =
-            runtimes.map_err(|cause| error!(Internal, "cannot start an RPC thread: {cause}"))?;
-        Ok(Self { runtimes, _stop_guard: stop_guard })
+/// Turns polling on while the calling RPC thread is busy.
+pub async fn adapt_polling(poll_interval: Duration, get_connection_count: impl Fn() -> u64) {
+    loop {
+        tokio::time::sleep(RATE_INTERVAL).await;
+        let fetches_per_s = f64::from(FETCH_COUNT.take()) / RATE_INTERVAL.as_secs_f64();
+        let is_busy = fetches_per_s >= MIN_POLLED_FETCHES_PER_S
+            && get_connection_count() >= MIN_POLLED_CONNECTION_COUNT;
+        set_poll_interval(if is_busy { poll_interval } else { Duration::ZERO });
     }
 }
 
-/// Whether the calling thread has more work than it can do, and should refuse a new fetch.
+/// Counts a new fetch. Returns whether the calling thread has more work than it can do, and
+/// should refuse it.
 #[inline]
 pub fn is_thread_overloaded() -> bool {
     let Some(probe) = PROBE.get() else { return false };
+    FETCH_COUNT.set(FETCH_COUNT.get().wrapping_add(1));
     let now = Instant::now();
     if !probe.has_run {
         return now - probe.queued_at > MAX_PASS_DURATION;
@@ -106,12 +104,12 @@ mod tests {
 
     #[tokio::test]
     async fn thread_is_overloaded_until_its_pass_ends() {
-        let threads = RpcThreads::start(1).unwrap();
+        let thread = start_rpc_thread().unwrap();
         let long_pass = async {
             while !is_thread_overloaded() {}
             tokio::spawn(async { is_thread_overloaded() }).await.unwrap()
         };
-        let is_overloaded_in_next_pass = threads.runtimes[0].spawn(long_pass).await.unwrap();
+        let is_overloaded_in_next_pass = thread.handle.spawn(long_pass).await.unwrap();
         assert!(!is_overloaded_in_next_pass);
     }
 }

@@ -1,7 +1,8 @@
 //! Writes committed objects to the disk steadily, in the background.
 //!
 //! Left alone, the kernel collects gigabytes of dirty pages and then fills the disk's queue with
-//! them, which delays the syncs and reads of every node that shares the disk.
+//! them, which delays the syncs and reads of every node that shares the disk. Written pages
+//! are dropped, so that the page cache does not grow to the size of the store.
 
 use std::fs::File;
 use std::io;
@@ -35,5 +36,7 @@ fn write_file(path: PathBuf) -> io::Result<()> {
             return Err(io::Error::last_os_error());
         }
     }
+    // SAFETY: as above.
+    unsafe { libc::posix_fadvise(file.as_raw_fd(), 0, 0, libc::POSIX_FADV_DONTNEED) };
     Ok(())
 }

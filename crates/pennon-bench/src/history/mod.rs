@@ -83,6 +83,7 @@ pub async fn start_cluster(
     ];
     arguments.config.splice(0..0, maintenance_config);
     let settings = LocalSettings {
+        pins_threads: false,
         binary,
         cache_node_count: 3,
         memory_bytes: 3 * (384 << 20),

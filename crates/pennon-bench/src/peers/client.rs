@@ -2,6 +2,7 @@
 
 use std::{cell::Cell, io, net::SocketAddr, rc::Rc};
 
+use pennon_client::MAX_READ_BATCH_SIZE;
 use pennon_rows::EncodedRows;
 
 use super::resp::{Connection, Reply, encode_key, push_header, push_string};
@@ -27,9 +28,12 @@ impl PeerClient {
         Ok(Self { pools })
     }
 
+    /// Takes the connections in turn, one for each batch, as Pennon's client does.
     fn choose_connection(&self, table: u32) -> &Connection {
         let (connections, index) = &self.pools[table as usize % self.pools.len()];
-        index.set((index.get() + 1) % connections.len());
+        if !(1..MAX_READ_BATCH_SIZE).contains(&connections[index.get()].count_batched_commands()) {
+            index.set((index.get() + 1) % connections.len());
+        }
         &connections[index.get()]
     }
 

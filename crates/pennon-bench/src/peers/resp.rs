@@ -126,6 +126,8 @@ impl Reply {
 pub struct Connection {
     stream: TcpStream,
     write_lock: Mutex<()>,
+    /// The commands of the next write, and their number.
+    batch: RefCell<(Vec<u8>, usize)>,
     /// `None` after a failure.
     waiters: RefCell<Option<VecDeque<oneshot::Sender<Reply>>>>,
 }
@@ -135,7 +137,12 @@ impl Connection {
         let stream = TcpStream::connect(address).await?;
         stream.set_nodelay(true)?;
         let waiters = RefCell::new(Some(VecDeque::new()));
-        let connection = Rc::new(Self { stream, write_lock: Mutex::new(()), waiters });
+        let connection = Rc::new(Self {
+            stream,
+            write_lock: Mutex::new(()),
+            batch: RefCell::default(),
+            waiters,
+        });
         let reader = connection.clone();
         tokio::task::spawn_local(async move {
             let Err(error) = reader.read_replies().await;
@@ -160,12 +167,21 @@ impl Connection {
         }
     }
 
+    pub fn count_batched_commands(&self) -> usize {
+        self.batch.borrow().1
+    }
+
+    /// Commands that start before the runtime next polls for I/O share one write.
     pub async fn send_command(&self, command: &[u8]) -> io::Result<Reply> {
         let (sender, receiver) = oneshot::channel();
-        let write_guard = self.write_lock.lock().await;
         self.waiters.borrow_mut().as_mut().ok_or(io::ErrorKind::BrokenPipe)?.push_back(sender);
-        write_bytes(&self.stream, command).await?;
-        drop(write_guard);
+        self.batch.borrow_mut().0.extend_from_slice(command);
+        self.batch.borrow_mut().1 += 1;
+        if self.count_batched_commands() == 1 {
+            tokio::task::yield_now().await;
+            let _write_guard = self.write_lock.lock().await;
+            write_bytes(&self.stream, &self.batch.take().0).await?;
+        }
         receiver.await.map_err(|_| io::ErrorKind::BrokenPipe.into())
     }
 }

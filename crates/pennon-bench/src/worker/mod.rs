@@ -2,7 +2,6 @@
 //! the fetches of its share of the agents.
 
 mod load;
-mod polling;
 mod reader;
 mod traffic;
 
@@ -11,7 +10,6 @@ use std::{cell::RefCell, rc::Rc, sync::Arc};
 use anyhow::{Context, Result, bail};
 use tokio::{net::TcpStream, sync::mpsc};
 
-pub use self::polling::wait_for_next_poll;
 use self::{reader::Reader, traffic::Traffic};
 use crate::{
     clock::{ClockOffset, RunClock, get_monotonic_s, sleep_for},
@@ -120,6 +118,7 @@ async fn run_phases(
     credentials: Credentials,
 ) -> Result<crate::statistics::FetchStatistics> {
     let Some(ToWorker::Load(setup)) = control.incoming.recv().await else { bail!("expected Load") };
+    setup.cpu.map(pennon_proto::transport::pin_thread).transpose()?;
     let generator = Arc::new(Generator::new(setup.source.parse_workload()?));
     let loaded_tables = load::load_tables(&generator, &setup, &credentials).await?;
     control.outgoing.send(ToCoordinator::Loaded(loaded_tables)).await?;

@@ -1,20 +1,17 @@
 //! Phases 2 to 5 of one worker: the preload, and the timed fetches with their checks.
 
-use std::{cell::RefCell, collections::BTreeMap, rc::Rc, sync::Arc};
+use std::{cell::RefCell, collections::BTreeMap, rc::Rc, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use pennon_core::{NodeId, Version};
-use pennon_proto::service::VersionSelector;
+use pennon_proto::{service::VersionSelector, transport::set_poll_interval};
 use tokio::{
     sync::mpsc,
     task::{spawn_blocking, spawn_local, yield_now},
 };
 
-use super::{
-    polling::configure_polling,
-    reader::{Answer, FETCH_TIMEOUT_S, Reader},
-};
+use super::reader::{Answer, FETCH_TIMEOUT_S, Reader};
 use crate::{
     check::{AnsweredFetch, FetchChecker, Freshness, Rule, TableModel},
     clock::{ClockOffset, PreciseTimer, RunClock, get_monotonic_s, sleep_for},
@@ -28,6 +25,11 @@ use crate::{
 
 /// Fetches that are due within this time of each other start together, which saves system calls.
 const MIN_TIMER_INTERVAL_S: f64 = 150e-6;
+/// A worker with this many fetches a second polls its sockets. On loopback, a server that answers
+/// a sleeping client pays for waking it, which a client on another machine would not cost it. The
+/// interval adds to the measured latency. See `journal/load-generator.md`.
+const MIN_POLLED_RATE: f64 = 4000.0;
+const MAX_POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// Fetches started, or answers checked, before other tasks get a turn.
 const BATCH_SIZE: usize = 32;
 const CHECK_INTERVAL_S: f64 = 0.002;
@@ -209,7 +211,10 @@ impl Traffic {
             return Ok(());
         }
         raise_own_priority();
-        configure_polling(self.generator.workload.read.rate / self.setup.worker_count as f64);
+        if self.generator.workload.read.rate / self.setup.worker_count as f64 >= MIN_POLLED_RATE {
+            let limit_s = self.generator.workload.pass.fetch_p99_ms / 1000.0;
+            set_poll_interval(MAX_POLL_INTERVAL.min(Duration::from_secs_f64(limit_s / 15.0)));
+        }
         let timer = PreciseTimer::new()?;
         let arrivals = Arrivals::new(self.generator.clone(), Stream::Fetches);
         let mut started_count = 0;

@@ -17,6 +17,7 @@ use crate::{Extent, ExtentKey};
 pub(super) const ENTRY_ALIGNMENT: usize = align_of::<Header>();
 /// Hits are counted up to here, so that a hot entry's header is not written again.
 const MAX_HIT_COUNT: u8 = 7;
+const MIN_PAGE_BYTES: usize = 4096;
 
 /// Zeroed anonymous memory, in huge pages where the kernel allows.
 pub(super) struct Mapping {
@@ -33,7 +34,7 @@ impl Mapping {
     fn new(size_bytes: usize, is_prefaulted: bool) -> Option<Self> {
         let (protection, flags) =
             (libc::PROT_READ | libc::PROT_WRITE, libc::MAP_PRIVATE | libc::MAP_ANONYMOUS);
-        // SAFETY: a new anonymous mapping aliases nothing, and advice does not change its contents.
+        // SAFETY: a new anonymous mapping aliases nothing, and stays zeroed.
         unsafe {
             let address = libc::mmap(std::ptr::null_mut(), size_bytes, protection, flags, -1, 0);
             if address == libc::MAP_FAILED {
@@ -41,7 +42,10 @@ impl Mapping {
             }
             libc::madvise(address, size_bytes, libc::MADV_HUGEPAGE);
             if is_prefaulted {
-                libc::madvise(address, size_bytes, libc::MADV_POPULATE_WRITE);
+                // `MADV_POPULATE_WRITE` would block every `mmap` of the process meanwhile.
+                for offset in (0..size_bytes).step_by(MIN_PAGE_BYTES) {
+                    address.cast::<u8>().add(offset).write_volatile(0);
+                }
             }
             Some(Self { address: NonNull::new(address.cast())?, size_bytes })
         }

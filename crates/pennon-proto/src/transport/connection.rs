@@ -1,7 +1,7 @@
 //! The calling side of one connection.
 //!
 //! A caller writes its request to the stream itself, which saves a task switch. A driver task
-//! reads the replies, and writes whatever did not fit in the stream.
+//! reads the replies, and writes batched requests and whatever did not fit in the stream.
 
 use std::{
     collections::BTreeMap,
@@ -119,7 +119,22 @@ impl Connection {
     /// Queues a request before it returns, so the handler sees requests in the order of these
     /// calls. After an error, nothing was sent.
     pub fn send(&self, method: u8, body: impl Into<Body>) -> Result<PendingReply> {
-        let body = body.into();
+        self.queue_request(method, body.into(), false)
+    }
+
+    /// As [`Self::send`], but the driver task writes the request, together with those that other
+    /// tasks queue before it runs.
+    pub fn send_batched(&self, method: u8, body: impl Into<Body>) -> Result<PendingReply> {
+        self.queue_request(method, body.into(), true)
+    }
+
+    /// The requests that have been queued since the stream last took all of them.
+    pub fn count_batched_requests(&self) -> usize {
+        let state = self.0.shared.state.lock();
+        state.as_ref().map_or(0, |state| state.send_queue.get_message_count())
+    }
+
+    fn queue_request(&self, method: u8, body: Body, is_batched: bool) -> Result<PendingReply> {
         let size = body.get_size();
         ensure!(
             size <= MAX_MESSAGE_BYTES,
@@ -134,13 +149,15 @@ impl Connection {
         let was_idle = state.send_queue.is_empty();
         state.send_queue.push_ordered(request_id, method, body, size);
         // If the stream is full, it wakes the driver when it has room.
-        if was_idle
-            && let Some(waker) = &state.driver_waker
-            && let Poll::Ready(Err(cause)) =
+        if was_idle && let Some(waker) = &state.driver_waker {
+            if is_batched {
+                waker.wake_by_ref();
+            } else if let Poll::Ready(Err(cause)) =
                 state.send_queue.poll_send(&mut Context::from_waker(waker), &mut state.stream)
-        {
-            drop(guard);
-            self.0.shared.close(&cause.to_string());
+            {
+                drop(guard);
+                self.0.shared.close(&cause.to_string());
+            }
         }
         Ok(PendingReply { receiver, _connection: self.clone() })
     }

@@ -36,6 +36,8 @@ pub(super) struct SendQueue {
     size: usize,
     /// The first `MAX_INTERLEAVED_MESSAGE_COUNT` take turns to add a frame to `parts`.
     large_messages: VecDeque<LargeMessage>,
+    /// The messages of one frame that were queued since the queue was last empty.
+    message_count: usize,
     needs_flush: bool,
 }
 
@@ -56,6 +58,7 @@ impl SendQueue {
         self.parts.push_back(header.encode());
         self.parts.extend(body.parts.into_iter().filter(|part| !part.is_empty()));
         self.size += HEADER_BYTES + size;
+        self.message_count += 1;
     }
 
     /// As [`Self::push_ordered`], but later messages may overtake a large one.
@@ -88,6 +91,10 @@ impl SendQueue {
             *self = Self::default();
         }
         Poll::Ready(Ok(()))
+    }
+
+    pub fn get_message_count(&self) -> usize {
+        self.message_count
     }
 
     pub fn get_queued_size(&self) -> usize {

@@ -21,6 +21,7 @@ use pennon_proto::{
 use pennon_rows::{RowCodec, read_ipc_stream};
 use smallvec::SmallVec;
 
+use self::reply::ReplySchemas;
 use crate::{Node, Schemas, Table, rpc_threads, tables::RowIndex};
 
 /// A larger fetch runs on a background thread.
@@ -116,7 +117,6 @@ impl Node {
     /// then holds everything committed before the request, however recently it was subscribed.
     fn try_fetch(&self, request: &FetchRequest, has_passed_barrier: bool) -> InlineFetch {
         let fetch = |table: &Arc<Table>| {
-            table.prefetch_index();
             if !table.is_warm.load(Ordering::Relaxed) {
                 return InlineFetch::NeedsWait;
             }
@@ -124,6 +124,7 @@ impl Node {
             {
                 return InlineFetch::NeedsBarrier;
             }
+            table.prefetch_index();
             self.try_fetch_rows(table, request).map_or(InlineFetch::NeedsWait, InlineFetch::Done)
         };
         self.tables.read_table(request.table_id, fetch).unwrap_or(InlineFetch::NeedsWait)
@@ -139,11 +140,14 @@ impl Node {
         for (_, location) in located_rows.iter().flatten() {
             addresses.push(index.locator.get_record_address(*location));
         }
-        let schemas = (&**check_request(&index, request).ok()?, index.locator.get_schema_hash());
+        let schemas = check_request(&index, request).ok()?;
+        let schemas = ReplySchemas::new(request, schemas, index.locator.get_schema_hash());
+        // The pages are immutable, and a commit need not wait for the copy.
+        drop(index);
         let encode_reply = |rows: &[&[u8]]| {
             let row_ids = located_rows.iter().map(|row| row.map(|row| row.0));
             (rows.iter().map(|row| row.len()).sum::<usize>() <= MAX_COPIED_BYTES)
-                .then(|| self.encode_reply(request, schemas, version, row_ids, rows.iter()))
+                .then(|| self.encode_reply(request, &schemas, version, row_ids, rows.iter()))
         };
         let reply = self.cache.borrow_records(&addresses, encode_reply)??;
         table.fetch_count.fetch_add(1, Ordering::Relaxed);

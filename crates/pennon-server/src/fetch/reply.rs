@@ -1,5 +1,7 @@
 //! Projects rows into a fetch reply.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use pennon_cache::prefetch_line;
 use pennon_core::{Result, RowId, Version, ensure, limits::MAX_FETCH_REPLY_BYTES};
@@ -72,22 +74,37 @@ impl ReplyRows for std::vec::IntoIter<Option<Bytes>> {
     }
 }
 
+pub struct ReplySchemas {
+    hash: u64,
+    /// `None` unless the request has a projection or lacks the schema, so that most fetches write
+    /// no shared reference count.
+    schemas: Option<Arc<Schemas>>,
+}
+
+impl ReplySchemas {
+    #[inline]
+    pub fn new(request: &FetchRequest, schemas: &Arc<Schemas>, hash: u64) -> Self {
+        let is_needed = request.columns.is_some() || request.known_schema_hash != Some(hash);
+        Self { hash, schemas: is_needed.then(|| schemas.clone()) }
+    }
+}
+
 impl Node {
-    /// `rows` has one row for each `Some` of `row_ids`. It reads `schemas` only for a projection or
-    /// for a client that lacks the schema.
+    /// `rows` has one row for each `Some` of `row_ids`.
     #[inline]
     pub(super) fn encode_reply(
         &self,
         request: &FetchRequest,
-        (schemas, schema_hash): (&Schemas, u64),
+        ReplySchemas { hash, schemas }: &ReplySchemas,
         version: Version,
         row_ids: impl ExactSizeIterator<Item = Option<RowId>>,
         mut rows: impl ReplyRows,
     ) -> Result<Body> {
         let header = FetchHeader {
             version,
-            schema_hash,
-            schema: (request.known_schema_hash != Some(schema_hash)).then(|| schemas.ipc.clone()),
+            schema_hash: *hash,
+            schema: (schemas.as_ref().filter(|_| request.known_schema_hash != Some(*hash)))
+                .map(|schemas| schemas.ipc.clone()),
             placement_epoch: self.catalog.read_metadata(|metadata| metadata.placement_epoch),
         };
         let encode = |projection: Option<&Projection>| {
@@ -100,9 +117,9 @@ impl Node {
             }
             Ok(encoder.finish())
         };
-        let body = match &request.columns {
+        let body = match request.columns.as_ref().zip(schemas.as_ref()) {
             None => encode(None),
-            Some(columns) => {
+            Some((columns, schemas)) => {
                 schemas.with_projection(columns, |projection| encode(Some(projection)))
             }
         }?;

@@ -14,7 +14,7 @@ use pennon_proto::{
     transport::{Body, encode_message},
 };
 
-use super::{FetchOrigin, check_request, count_rows};
+use super::{FetchOrigin, ReplySchemas, check_request, count_rows};
 use crate::{
     Node, Table,
     pages::{LoadOptions, RowReference, RowSource},
@@ -127,8 +127,9 @@ async fn read_rows(
         Box::pin(node.load_missing_rows(&source, &references, &mut rows, options)).await?;
     }
     table.fetch_count.fetch_add(1, Ordering::Relaxed);
-    let schemas = (&*source.schemas, source.schemas.definition.schema_hash);
-    node.encode_reply(request, schemas, version, row_ids.into_iter(), rows.into_iter())
+    let schemas =
+        ReplySchemas::new(request, &source.schemas, source.schemas.definition.schema_hash);
+    node.encode_reply(request, &schemas, version, row_ids.into_iter(), rows.into_iter())
 }
 
 /// The answer of the first other node in `replicas` that gives one.

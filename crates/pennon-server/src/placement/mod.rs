@@ -31,7 +31,7 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 /// A read barrier costs the cluster as much CPU time as a dozen fetches, so a busy node trades some
 /// latency for fewer of them. See journal/fetch-threads.md.
 const BUSY_FETCHES_PER_S: f32 = 10_000.0;
-const BUSY_BARRIER_INTERVAL_US: f32 = 3000.0;
+const BUSY_BARRIER_INTERVAL_US: f32 = 2000.0;
 
 type ShardIndexes = BTreeSet<u32>;
 

@@ -18,9 +18,12 @@ use super::{
     schemas::have_same_rows,
 };
 
-/// How long a thread blocks on the index's lock before it does other work instead.
-const LOCK_TIMEOUT: Duration = Duration::from_micros(100);
+/// How long a thread spins on the index's lock before it does other work instead.
+const MAX_SPIN_DURATION: Duration = Duration::from_micros(40);
 const LOCK_RETRY_DELAY: Duration = Duration::from_millis(1);
+/// After this many attempts, a writer keeps new readers out while it waits, for `WRITE_TIMEOUT`.
+const MAX_SPINNING_WRITE_COUNT: usize = 4;
+const WRITE_TIMEOUT: Duration = Duration::from_micros(100);
 /// Keys of rows that were deleted by row id stay in the key index. It is rebuilt once they exceed
 /// the live rows by this many.
 const MAX_STALE_KEY_COUNT: u64 = 65_536;
@@ -173,8 +176,8 @@ impl RowIndex {
     }
 }
 
-/// A [`RowIndex`] behind a lock that never blocks a thread for longer than `LOCK_TIMEOUT`, so that
-/// a bulk change to one table does not delay the fetches of others.
+/// A [`RowIndex`] behind a lock that never blocks a thread for long, so that a bulk change to one
+/// table does not delay the fetches of others.
 pub struct SharedRowIndex {
     index: RwLock<RowIndex>,
     /// Held while the key index is built or extended. The index is not truncated meanwhile.
@@ -197,28 +200,47 @@ impl SharedRowIndex {
 
     #[inline]
     pub fn try_read(&self) -> Option<RwLockReadGuard<'_, RowIndex>> {
-        self.index.try_read_for(LOCK_TIMEOUT)
+        spin_until_locked(|| self.index.try_read())
     }
 
     pub fn try_write<T>(&self, write: impl FnOnce(&mut RowIndex) -> T) -> Option<T> {
-        self.index.try_write_for(LOCK_TIMEOUT).map(|mut index| write(&mut index))
+        spin_until_locked(|| self.index.try_write()).map(|mut index| write(&mut index))
     }
 
     pub async fn read<T>(&self, read: impl FnOnce(&RowIndex) -> T) -> T {
+        if let Some(index) = self.try_read() {
+            return read(&index);
+        }
         loop {
-            if let Some(index) = self.try_read() {
+            tokio::time::sleep(LOCK_RETRY_DELAY).await;
+            if let Some(index) = self.index.try_read() {
                 return read(&index);
             }
-            tokio::time::sleep(LOCK_RETRY_DELAY).await;
         }
     }
 
     pub async fn write<T>(&self, write: impl FnOnce(&mut RowIndex) -> T) -> T {
+        let mut attempt_count = 0;
         loop {
-            if let Some(mut index) = self.index.try_write_for(LOCK_TIMEOUT) {
+            attempt_count += 1;
+            if let Some(mut index) = match attempt_count {
+                ..=MAX_SPINNING_WRITE_COUNT => spin_until_locked(|| self.index.try_write()),
+                _ => self.index.try_write_for(WRITE_TIMEOUT),
+            } {
                 return write(&mut index);
             }
             tokio::time::sleep(LOCK_RETRY_DELAY).await;
         }
     }
+}
+
+/// The lock's own timed wait yields the CPU. On a busy machine a writer then keeps all readers out
+/// for another thread's time slice. See journal/fetch-threads.md.
+#[inline]
+fn spin_until_locked<G>(try_lock: impl Fn() -> Option<G>) -> Option<G> {
+    try_lock().or_else(|| {
+        let deadline = Instant::now() + MAX_SPIN_DURATION;
+        let attempts = std::iter::repeat_with(std::hint::spin_loop);
+        attempts.take_while(|()| Instant::now() < deadline).find_map(|()| try_lock())
+    })
 }

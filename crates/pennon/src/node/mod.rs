@@ -28,6 +28,8 @@ const RUNTIME_SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
 pub trait Role: Default + Serialize + DeserializeOwned {
     /// Whether a panic in any task ends the process.
     const ABORTS_ON_PANIC: bool = false;
+    /// Whether fewer TLB misses are worth slower page faults.
+    const USES_HUGE_PAGES: bool = true;
     /// Limits the default number of worker threads, which is the number of cores.
     const MAX_DEFAULT_WORKER_COUNT: usize = usize::MAX;
 
@@ -43,6 +45,8 @@ pub trait Role: Default + Serialize + DeserializeOwned {
 impl Role for CatalogConfig {
     // A voter that has lost a task could keep its leadership and decide nothing.
     const ABORTS_ON_PANIC: bool = true;
+    // Every linearizable read of the cluster waits for a stalled leader.
+    const USES_HUGE_PAGES: bool = false;
     const MAX_DEFAULT_WORKER_COUNT: usize = 8;
 
     fn get_tls(&self) -> Option<&TlsConfig> {
@@ -117,6 +121,9 @@ pub fn run_node<R: Role>(arguments: NodeArguments<R>) -> Result<()> {
         return settings::print_config(&process, &config);
     }
     crate::allocator::apply_memory_budget(config.get_memory_budget_bytes());
+    if !R::USES_HUGE_PAGES {
+        crate::allocator::disable_huge_pages();
+    }
     initialize_logging(&process, R::ABORTS_ON_PANIC)?;
     let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
     let worker_count = match process.worker_threads {

@@ -1,0 +1,46 @@
+//! When and where a busy single-threaded runtime runs.
+//!
+//! Waking a thread for each message costs the sender and the receiver more than a cache hit does,
+//! so the runtime can poll its sockets at intervals instead. See `journal/fetch-threads.md`.
+
+use std::{
+    cell::Cell,
+    time::{Duration, Instant},
+};
+
+use pennon_core::{Result, error};
+
+thread_local! {
+    /// The interval and the time of the next poll. `None` while polling is off.
+    static SCHEDULE: Cell<Option<(Duration, Instant)>> = const { Cell::new(None) };
+}
+
+/// Applies to the calling thread. A zero `interval` turns polling off.
+pub fn set_poll_interval(interval: Duration) {
+    let next_poll_at = SCHEDULE.get().map_or_else(Instant::now, |(_, next_poll_at)| next_poll_at);
+    SCHEDULE.set((!interval.is_zero()).then_some((interval, next_poll_at)));
+}
+
+/// The callback for [`tokio::runtime::Builder::on_thread_park`], which runs when no task is ready.
+pub fn wait_for_next_poll() {
+    if let Some((interval, next_poll_at)) = SCHEDULE.get() {
+        let now = Instant::now();
+        std::thread::sleep(next_poll_at.saturating_duration_since(now));
+        SCHEDULE.set(Some((interval, next_poll_at.max(now) + interval)));
+    }
+}
+
+/// Keeps the calling thread, and those that it starts later, on one CPU.
+#[cfg(target_os = "linux")]
+pub fn pin_thread(cpu: usize) -> Result<()> {
+    let mut cpus = nix::sched::CpuSet::new();
+    let result = cpus
+        .set(cpu)
+        .and_then(|()| nix::sched::sched_setaffinity(nix::unistd::Pid::from_raw(0), &cpus));
+    result.map_err(|cause| error!(InvalidInput, "cannot pin a thread to CPU {cpu}: {cause}"))
+}
+
+#[cfg(not(target_os = "linux"))]
+pub fn pin_thread(cpu: usize) -> Result<()> {
+    Err(error!(Unsupported, "pinning a thread to CPU {cpu} needs Linux"))
+}
