@@ -28,6 +28,7 @@ only 1 of 40 fails, against 40 of 40 in the scripted scenario.
 | A leader's clock that was wrong at the handshake spoiled the session's transaction ids for good | 2 of 1,500 | Each heartbeat renews the time |
 | A cache node that kept one session while all voters were replaced knew only dead addresses | 1 of 2,000 | Each heartbeat lists the members |
 | A repeated `remove-voter` answered "not a member" from an uncommitted removal, so the operator stopped a node that still counted | 1 of 72,000 | It commits an entry first |
+| A voter that was down while all the voters that it knew were replaced was never readmitted | 1 of 64,000 | Heartbeats carry the leader's address, and the voter probes it |
 | **A stale `latest`.** A session outlived a period of leadership, its subscription request was refused in the 24 ms between two periods, and the client ignored the reply. Barriers then passed with no deltas | 1 of about 95,000; 4 of 700 once any request could be refused | Barriers carry the number of subscription changes, and a missing one ends the session |
 
 Review found a second stale `latest`, which one thread for each host cannot produce. Events enter the

@@ -5,47 +5,23 @@ use std::sync::Arc;
 use foldhash::HashSet;
 use imbl::Vector;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use xxhash_rust::xxh3::xxh3_64;
+use smallvec::SmallVec;
 
 use crate::{
     Conflict, Delta, Error, KeyList, Operation, Result, RowId, TableState, Version, ensure,
     format_key,
+    write_filter::{BlockFilter, WriteSignature, hash_delta, hash_members},
 };
 
 /// Reconstructing a version applies at most this many deltas.
 const CHECKPOINT_INTERVAL: u64 = 512;
 
-/// A Bloom filter of one hash function over a write set. Disjoint signatures prove disjoint
-/// write sets, so a conflict check skips most deltas without reading them.
-#[derive(Clone, Copy, Debug, Default)]
-struct WriteSignature([u64; 4]);
-
-impl WriteSignature {
-    const FULL: Self = Self([u64::MAX; 4]);
-    /// With more members than this, nearly every bit would be set anyway.
-    const MAX_MEMBER_COUNT: usize = 256;
-
-    fn new(keys: &KeyList, row_ids: impl ExactSizeIterator<Item = RowId>) -> Self {
-        if keys.len() + row_ids.len() > Self::MAX_MEMBER_COUNT {
-            return Self::FULL;
-        }
-        let mut signature = Self::default();
-        let row_hashes = row_ids.map(|row_id| xxh3_64(&row_id.0.to_le_bytes()));
-        for hash in keys.iter().map(xxh3_64).chain(row_hashes) {
-            signature.0[(hash >> 6) as usize % 4] |= 1 << (hash % 64);
-        }
-        signature
-    }
-
-    fn intersects(&self, other: &Self) -> bool {
-        self.0.iter().zip(other.0).fold(0, |bits, (left, right)| bits | left & right) != 0
-    }
-}
-
 #[derive(Clone, Debug)]
 struct Entry {
     delta: Arc<Delta>,
     signature: WriteSignature,
+    /// Covers this entry and those before it, up to `BlockFilter::DELTA_COUNT` in all.
+    block_filter: Option<Arc<BlockFilter>>,
 }
 
 /// A range of consecutive versions. A clone takes constant time.
@@ -84,14 +60,20 @@ impl TableHistory {
         if delta.operation == Operation::Compaction {
             self.compactions.push_back(delta.clone());
         }
-        let signature = if delta.is_table_level() {
-            WriteSignature::FULL
-        } else {
-            let row_ids = delta.change.deleted_rows.iter().map(|row| row.row_id);
-            WriteSignature::new(&delta.change.written_keys, row_ids)
-        };
-        self.entries.push_back(Entry { delta, signature });
+        let signature = WriteSignature::new(hash_delta(&delta));
+        let block_filter = self.build_block_filter(&delta).map(Arc::new);
+        self.entries.push_back(Entry { delta, signature, block_filter });
         Ok(())
+    }
+
+    /// The filter of the block that `last_delta` completes, before it is in `entries`.
+    fn build_block_filter(&self, last_delta: &Delta) -> Option<BlockFilter> {
+        let (version, delta_count) = (last_delta.version.0, BlockFilter::DELTA_COUNT as u64);
+        if !version.is_multiple_of(delta_count) {
+            return None;
+        }
+        let deltas = self.iter_deltas_after(Version(version.saturating_sub(delta_count)));
+        BlockFilter::new(deltas.map(Arc::as_ref).chain([last_delta]))
     }
 
     pub fn get_head(&self) -> &TableState {
@@ -141,7 +123,7 @@ impl TableHistory {
     /// Makes `version`, or the head if that is older, the oldest version.
     pub fn truncate_before(&mut self, version: Version) {
         while self.oldest.version < version
-            && let Some(Entry { delta, signature }) = self.entries.pop_front()
+            && let Some(Entry { delta, signature, .. }) = self.entries.pop_front()
         {
             self.oldest.apply_delta(&delta).expect("the delta was applied to this state before");
             if signature.intersects(&WriteSignature::FULL) {
@@ -171,9 +153,21 @@ impl TableHistory {
         if keys.is_empty() && row_ids.is_empty() {
             return Ok(());
         }
-        let signature = WriteSignature::new(keys, row_ids.iter().copied());
-        let mut write_set = None;
-        for entry in self.iter_entries_after(base_version).rev() {
+        let hashes =
+            hash_members(keys, row_ids.iter().copied()).map(SmallVec::<[_; 16]>::from_iter);
+        let signature = WriteSignature::new(hashes.as_ref().map(|hashes| hashes.iter().copied()));
+        let (mut entries, mut write_set) = (self.entries.focus(), None);
+        let start = base_version.0.saturating_sub(self.oldest.version.0) as usize;
+        let mut end = entries.len();
+        while end > start {
+            let entry = entries.index(end - 1);
+            if let (Some(filter), Some(hashes)) = (&entry.block_filter, &hashes)
+                && !hashes.iter().any(|&hash| filter.may_contain(hash))
+            {
+                end = end.saturating_sub(BlockFilter::DELTA_COUNT);
+                continue;
+            }
+            end -= 1;
             if entry.signature.intersects(&signature) {
                 write_set
                     .get_or_insert_with(|| WriteSet::new(keys, row_ids))

@@ -15,6 +15,7 @@ mod resolve;
 mod row_ids;
 mod table;
 mod version_sequence;
+mod write_filter;
 
 pub use commit::*;
 pub use delta::*;

@@ -71,7 +71,11 @@ pub async fn handle_request(node: &Arc<NodeState>, method: u8, body: &[u8]) -> R
 }
 
 async fn handle_append(node: &NodeState, append: Append) -> Result<AppendResult<Types>> {
-    let (raft, Append { kind, request }) = (node.get_raft()?, append);
+    let Append { kind, request, leader_address } = append;
+    if let Some(address) = leader_address {
+        node.admission.record_leader(request.vote.leader_id.node_id, address);
+    }
+    let raft = node.get_raft()?;
     let previous_log_id = request.prev_log_id;
     let (is_same_vote, has_previous_entry) = {
         let log = node.log.lock_state();

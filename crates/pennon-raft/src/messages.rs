@@ -66,6 +66,8 @@ pub enum AppendKind {
 pub struct Append {
     pub kind: AppendKind,
     pub request: AppendEntriesRequest<Types>,
+    /// Set in heartbeats, for a restarted node whose log and `peers` predate this leader.
+    pub leader_address: Option<String>,
 }
 
 /// `AppendError`, which has no encoding of its own.

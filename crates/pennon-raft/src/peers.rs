@@ -116,7 +116,9 @@ impl PeerClient {
             let kind = if position == 0 { AppendKind::First } else { AppendKind::Continuation };
             (kind, election_timeout * 2 + transfer_time)
         };
-        let append = Append { kind, request };
+        let get_own_address = || self.node.get_addresses().remove(&self.node.get_id());
+        let leader_address = self.is_for_heartbeats.then(get_own_address).flatten();
+        let append = Append { kind, request, leader_address };
         let result: Result<_, AppendRejection> =
             self.call_as_leader(method::APPEND, &append, timeout).await.map_err(convert_error)?;
         Ok(result.map_err(Into::into))

@@ -105,7 +105,7 @@ impl WorkloadArguments {
     fn pins_threads(&self, workload: &Workload) -> bool {
         let is_open_loop = self.read_options.saturate.is_none();
         let is_allowed = !self.no_pinning && self.remote.url.is_empty();
-        is_allowed && is_open_loop && sizing::needs_pinning(workload, get_core_count())
+        is_allowed && is_open_loop && sizing::is_machine_busy(workload, get_core_count())
     }
 
     async fn start_deployment(&self, workload: &Workload) -> Result<Deployment> {

@@ -3,7 +3,7 @@
 use pennon_store_sim::Behavior;
 
 use crate::{
-    deployment::LocalSettings,
+    deployment::{LocalSettings, get_core_count},
     workload::{Action, IntegerRange, Workload},
 };
 
@@ -58,6 +58,7 @@ pub fn derive_local_settings(workload: &Workload, catalog_node_count: usize) -> 
             error_rate: store.error_rate,
             ..Behavior::default()
         },
+        is_machine_busy: is_machine_busy(workload, get_core_count()),
         pins_threads: false,
         has_proxies: workload.has_event(Action::IsolateLeader),
     }
@@ -85,7 +86,7 @@ fn estimate_worker_cores(workload: &Workload) -> f64 {
 
 /// Whether the run keeps most of the machine busy. The kernel may then leave two busy threads on
 /// one CPU for tens of milliseconds. See `journal/fetch-threads.md`.
-pub fn needs_pinning(workload: &Workload, core_count: usize) -> bool {
+pub fn is_machine_busy(workload: &Workload, core_count: usize) -> bool {
     core_count >= MIN_PINNING_CORE_COUNT
         && estimate_worker_cores(workload) >= core_count as f64 / 8.0
 }

@@ -185,3 +185,23 @@ fn truncated_history_reconstructs_versions_and_expires_older_bases() {
     );
     assert_eq!(history.iter_deltas_after(Version(2000)).count(), 0);
 }
+
+#[test]
+fn conflict_check_finds_the_newest_winner_in_a_long_history() {
+    let mut harness = Harness::new();
+    // Key 255 is rare, so most blocks of deltas are skipped for it.
+    for index in 0..700 {
+        let key = if index % 193 == 0 { 255 } else { (index % 250) as u8 };
+        harness.write(&[key], false, 0).unwrap();
+    }
+    harness.history.truncate_before(Version(37));
+    for (base_version, key) in (37..=701).flat_map(|base| (0..=255).map(move |key| (base, key))) {
+        let winner = harness.written_keys.iter().rposition(|keys| keys.contains(&key));
+        let expected = winner.filter(|&version| version > base_version);
+        let mut keys = KeyList::default();
+        keys.push_integer(key.into());
+        let result = harness.history.check_conflicts(Version(base_version as u64), &keys, &[]);
+        let actual = result.err().map(|error| error.conflict.unwrap().winning_version.0 as usize);
+        assert_eq!(actual, expected, "base version {base_version}, key {key}");
+    }
+}

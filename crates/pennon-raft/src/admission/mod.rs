@@ -32,6 +32,9 @@ pub struct AdmissionState {
     status: Mutex<Admission>,
     requirement: Mutex<Requirement>,
     is_forced: AtomicBool,
+    /// The id and address of the sender of the latest heartbeat. It is probed like any other peer,
+    /// since every other voter that this node knows may have been removed.
+    last_leader: Mutex<Option<(u64, String)>>,
 }
 
 impl AdmissionState {
@@ -40,6 +43,7 @@ impl AdmissionState {
             status: Mutex::new(Admission::Waiting("it has not probed its peers yet".into())),
             requirement: Mutex::new(Requirement::Unknown),
             is_forced: AtomicBool::new(false),
+            last_leader: Mutex::default(),
         }
     }
 
@@ -53,6 +57,10 @@ impl AdmissionState {
 
     pub fn force(&self) {
         self.is_forced.store(true, Ordering::Relaxed);
+    }
+
+    pub fn record_leader(&self, node_id: u64, address: String) {
+        *self.last_leader.lock() = Some((node_id, address));
     }
 
     pub fn check_candidate(&self, last_log_id: Option<LogId>) -> Result<()> {
@@ -90,8 +98,9 @@ pub async fn run_admission(node: Arc<NodeState>, applier: Applier) -> Result<()>
     let mut addresses = node.get_addresses();
     loop {
         let configured = node.config.peers.iter().map(|(id, address)| (id.0, address.clone()));
-        let mut reports =
-            probe_peers(&node, addresses.into_iter().chain(configured).collect(), probe).await;
+        let last_leader = node.admission.last_leader.lock().clone();
+        let targets = last_leader.into_iter().chain(addresses).chain(configured).collect();
+        let mut reports = probe_peers(&node, targets, probe).await;
         let foreign_ids =
             Vec::from_iter(reports.extract_if(.., |_, it| node.is_foreign(it)).map(|it| it.0));
         reports.insert(node.get_id(), node.build_report());

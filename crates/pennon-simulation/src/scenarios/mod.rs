@@ -36,6 +36,8 @@ pub enum Scenario {
     UncommittedMembership,
     /// A voter is wiped while the leader is being removed.
     LeaderRemoval,
+    /// A voter is down while all the others are replaced, and restarts with its old `peers`.
+    ReplacedPeers,
     /// All hosts lose power at once, several times.
     PowerLoss,
 }
@@ -44,6 +46,7 @@ pub fn run_scenario(scenario: Scenario) -> Result<()> {
     let voter_count = match scenario {
         Scenario::ForgottenVote | Scenario::UncommittedMembership => 5,
         Scenario::LeaderRemoval => 4,
+        Scenario::ReplacedPeers => 3,
         _ => 3 + 2 * rand::random_range(0..2),
     };
     let cluster = &mut Cluster::create(voter_count)?;
@@ -59,6 +62,7 @@ pub fn run_scenario(scenario: Scenario) -> Result<()> {
         Scenario::ForgottenVote => restarts::wipe_voter_during_campaign(cluster),
         Scenario::UncommittedMembership => restarts::wipe_voter_during_membership_change(cluster),
         Scenario::LeaderRemoval => restarts::wipe_voter_during_leader_removal(cluster),
+        Scenario::ReplacedPeers => restarts::restart_voter_with_replaced_peers(cluster),
         Scenario::PowerLoss => restarts::cut_all_power(cluster),
     }?;
     end_faults(cluster);

@@ -144,9 +144,8 @@ pub fn wipe_voter_during_leader_removal(cluster: &mut Cluster) -> Result<()> {
     let (leader_id, delayed_id, lagging_id, wiped_id) =
         (voter_ids[0], voter_ids[1], voter_ids[2], voter_ids[3]);
     let hold_appends = |link| NETWORK.lock().held_methods.insert((link, method::APPEND));
-    let remove_leader = || change_voter(OPERATOR_ID, voter_ids.clone(), leader_id, false);
     hold_appends((leader_id, delayed_id));
-    cluster.start_operator_task(remove_leader());
+    cluster.start_operator_task(change_voter(OPERATOR_ID, voter_ids.clone(), leader_id, false));
     cluster.run_for(random_range(40..140))?;
     hold_appends((lagging_id, leader_id));
     cluster.run_for(10)?;
@@ -163,10 +162,36 @@ pub fn wipe_voter_during_leader_removal(cluster: &mut Cluster) -> Result<()> {
 
     NETWORK.lock().held_methods.clear();
     NETWORK.lock().blocked_links.clear();
-    let status = cluster.start_operator_task(remove_leader());
-    cluster.wait_until("the voter is removed", 30_000, |_| status.exit_status.lock().is_some())?;
-    cluster.kill_host(leader_id);
-    cluster.catalog_ids.retain(|&id| id != leader_id);
+    remove_voter(cluster, leader_id)
+}
+
+fn run_voter_change(cluster: &mut Cluster, host_id: HostId, is_addition: bool) -> Result<()> {
+    let task = change_voter(OPERATOR_ID, cluster.catalog_ids.clone(), host_id, is_addition);
+    let status = cluster.start_operator_task(task);
+    cluster.wait_until("the voters have changed", 30_000, |_| status.exit_status.lock().is_some())
+}
+
+fn remove_voter(cluster: &mut Cluster, host_id: HostId) -> Result<()> {
+    run_voter_change(cluster, host_id, false)?;
+    cluster.kill_host(host_id);
+    cluster.catalog_ids.retain(|&id| id != host_id);
+    Ok(())
+}
+
+/// Neither the voter's log nor its configuration names a node that still runs.
+pub fn restart_voter_with_replaced_peers(cluster: &mut Cluster) -> Result<()> {
+    let original_ids = cluster.list_voters_from_leader()?;
+    let stopped_id = original_ids[2];
+    cluster.kill_host(stopped_id);
+    for (&old_id, new_id) in original_ids[..2].iter().zip(4..) {
+        cluster.catalog_ids.push(new_id);
+        cluster.start_host(new_id);
+        run_voter_change(cluster, new_id, true)?;
+        remove_voter(cluster, old_id)?;
+    }
+    let current_ids = std::mem::replace(&mut cluster.catalog_ids, original_ids);
+    cluster.start_host(stopped_id);
+    cluster.catalog_ids = current_ids;
     Ok(())
 }
 

@@ -131,3 +131,8 @@ fn voting_straight_after_a_restart_is_caught() {
     assert_bug_is_caught("vote-after-restart", "wiped-and-lagging-voters", "durability: ");
     assert_bug_is_caught("vote-after-restart", "wiped-voter-and-old-leader", "versions: ");
 }
+
+#[test]
+fn restarted_voter_finds_the_voters_that_replaced_its_peers() {
+    assert_seeds_pass("replaced-peers", 20);
+}
