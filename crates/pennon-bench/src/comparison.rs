@@ -10,7 +10,8 @@ use crate::{
 /// The saturated runs have this many connections, and single-threaded servers.
 const SATURATED_CONNECTION_COUNT: u64 = 96;
 const SATURATED_SERVER_COUNT: usize = 3;
-const SATURATED_DEPTH: u64 = 1;
+/// With fewer fetches in flight, a server would idle while they wait for a read barrier.
+const SATURATED_DEPTH: u64 = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
 #[serde(rename_all = "snake_case")]
@@ -65,7 +66,8 @@ fn configure_run(base: &WorkloadArguments, mode: Mode, server: Server) -> Worklo
         arguments.read_options.saturate.get_or_insert(SATURATED_DEPTH);
         arguments.workers.get_or_insert((get_core_count() / 4).clamp(1, 8));
         arguments.cluster.cache_nodes.get_or_insert(SATURATED_SERVER_COUNT);
-        arguments.cluster.config.insert(0, "cache.worker_threads=1".to_owned());
+        let thread_counts = ["cache.worker_threads=1", "cache.rpc_threads=1"];
+        arguments.cluster.config.splice(..0, thread_counts.map(String::from));
     }
     arguments
 }

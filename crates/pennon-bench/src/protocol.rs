@@ -57,8 +57,6 @@ pub struct WorkerSetup {
     pub table_name_prefix: String,
     /// Whether the worker reads the coordinator's monotonic clock.
     pub is_same_machine: bool,
-    /// The CPU that the worker has to itself.
-    pub cpu: Option<usize>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

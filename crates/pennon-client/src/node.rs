@@ -85,7 +85,7 @@ impl Node {
         self.write_channel.get_address()
     }
 
-    pub fn get_in_flight_count(&self) -> usize {
+    fn get_in_flight_count(&self) -> usize {
         self.in_flight_count.load(Relaxed)
     }
 
@@ -141,13 +141,29 @@ impl Node {
     /// Takes the channels in turn, one for each batch. The requests of a batch share their system
     /// calls and packets at both ends. See journal/transport.md.
     fn select_read_channel(&self) -> &Channel {
-        let get_channel = |index| &self.read_channels[index % self.read_channels.len()];
-        let channel = get_channel(self.channel_index.load(Relaxed));
-        let batch_size = channel.get_open_connection().map_or(0, |it| it.count_batched_requests());
-        if (1..MAX_READ_BATCH_SIZE).contains(&batch_size) {
-            return channel;
+        if !self.has_open_batch() {
+            self.channel_index.fetch_add(1, Relaxed);
         }
-        get_channel(self.channel_index.fetch_add(1, Relaxed).wrapping_add(1))
+        self.get_current_channel()
+    }
+
+    fn get_current_channel(&self) -> &Channel {
+        &self.read_channels[self.channel_index.load(Relaxed) % self.read_channels.len()]
+    }
+
+    fn has_open_batch(&self) -> bool {
+        let connection = self.get_current_channel().get_open_connection();
+        connection.is_some_and(|it| (1..MAX_READ_BATCH_SIZE).contains(&it.count_batched_requests()))
+    }
+
+    /// Ranks the replicas of a read, lowest first. A read that joins a batch costs about half.
+    pub fn estimate_read_cost(&self) -> usize {
+        let in_flight_count = self.get_in_flight_count();
+        if in_flight_count > 0 && self.has_open_batch() {
+            in_flight_count / 2
+        } else {
+            in_flight_count
+        }
     }
 
     /// Pings the node until it answers, unless that is under way.

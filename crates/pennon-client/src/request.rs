@@ -220,7 +220,7 @@ impl<'a> Request<'a> {
         let replica = match self.traffic {
             Traffic::Write => replicas.next(),
             Traffic::Read => {
-                replicas.min_by_key(|node| (node.get_in_flight_count(), rand::random::<u32>()))
+                replicas.min_by_key(|node| (node.estimate_read_cost(), rand::random::<u32>()))
             }
         };
         let get_rank = |node: &&Arc<Node>| {

@@ -27,8 +27,6 @@ pub(crate) fn write_config_files(
         );
     }
     let catalog_addresses: Vec<&Value> = peers.iter().map(|peer| &peer["address"]).collect();
-    let mut rpc_cpus =
-        options.rpc_cpus.chunks((options.rpc_cpus.len() / options.cache_node_count).max(1));
     for node in nodes {
         let (mut config, overrides) = match node.role {
             Role::StoreSim => {
@@ -43,7 +41,7 @@ pub(crate) fn write_config_files(
             Role::Cache => {
                 let config = json!({
                     "http_address": node.http_address, "catalog_addresses": catalog_addresses,
-                    "root_api_key": state.api_key, "rpc_cpus": rpc_cpus.next().unwrap_or_default(),
+                    "root_api_key": state.api_key,
                     "memory_bytes": options.memory_bytes, "disk_bytes": options.disk_bytes,
                 });
                 (config, &options.cache_overrides)

@@ -51,8 +51,6 @@ pub struct ClusterOptions {
     /// Such as `worker_threads` or `default_retention_s`.
     pub catalog_overrides: ConfigOverrides,
     pub cache_overrides: ConfigOverrides,
-    /// Split evenly among the cache nodes, as their `rpc_cpus`.
-    pub rpc_cpus: Vec<usize>,
     /// Such as `behavior`.
     pub store_overrides: ConfigOverrides,
     pub catalog_proxy: Option<CatalogProxy>,
@@ -74,7 +72,6 @@ impl ClusterOptions {
             catalog_overrides: ConfigOverrides::default(),
             cache_overrides: ConfigOverrides::default(),
             store_overrides: ConfigOverrides::default(),
-            rpc_cpus: Vec::new(),
             catalog_proxy: None,
             uses_tls: false,
         })

@@ -39,10 +39,6 @@ pub struct CacheConfig {
     /// The threads that serve `rpc_address`, each with its own event loop. The default is the
     /// number of worker threads. With 0, the worker threads serve it, with no overload control.
     pub rpc_threads: Option<usize>,
-    /// The CPUs to which the RPC threads are pinned in turn. Pinning avoids two of them sharing a
-    /// CPU, and is off by default because it needs CPUs that nothing else keeps busy. See
-    /// journal/fetch-threads.md.
-    pub rpc_cpus: Vec<usize>,
     /// A busy RPC thread with many connections polls them this often instead of waiting for them,
     /// which saves wake-ups. 0 turns that off.
     pub rpc_poll_interval_us: u64,
@@ -78,7 +74,6 @@ impl Default for CacheConfig {
             disk_bytes: 0,
             use_io_uring: true,
             rpc_threads: None,
-            rpc_cpus: Vec::new(),
             rpc_poll_interval_us: 500,
             max_connection_count: 65_536,
             history_s: 125,

@@ -15,8 +15,13 @@ impl EventLoop {
     /// `initialize` runs on the new thread before any task.
     pub fn start(name: &str, initialize: fn()) -> Result<Self> {
         let convert_error = |cause| error!(Internal, "cannot start the {name} thread: {cause}");
-        let runtime =
-            Builder::new_current_thread().on_thread_park(wait_for_next_poll).enable_all().build();
+        let runtime = Builder::new_current_thread()
+            .on_thread_park(wait_for_next_poll)
+            // By default only every 31st task is one that another thread woke. On a busy thread,
+            // finished barriers and commits then queue for seconds.
+            .global_queue_interval(2)
+            .enable_all()
+            .build();
         let (runtime, stop) = (runtime.map_err(convert_error)?, CancellationToken::new());
         let event_loop =
             Self { handle: runtime.handle().clone(), _stop_guard: stop.clone().drop_guard() };

@@ -1,7 +1,7 @@
 //! The listener of the binary transport: authorization and dispatch.
 
 use std::{
-    sync::{Arc, atomic::Ordering},
+    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -26,7 +26,7 @@ use crate::{
     fetch::FetchOrigin,
     pages,
     peers::{self, decode_extents, encode_extents},
-    rpc_threads::{adapt_polling, is_thread_overloaded, start_rpc_thread},
+    rpc_threads::{adapt_polling, count_fetch, start_rpc_thread},
     stock,
     tables::RowIndex,
     upload::{Uploads, describe_created_table, write_upload},
@@ -45,10 +45,6 @@ pub async fn serve(
     let worker_runtime = Handle::current();
     let thread_count = node.config.rpc_threads.unwrap_or(worker_runtime.metrics().num_workers());
     let threads = (0..thread_count).map(|_| start_rpc_thread()).collect::<Result<Vec<_>>>()?;
-    for (thread, &cpu) in threads.iter().zip(node.config.rpc_cpus.iter().cycle()) {
-        let pinning = thread.handle.spawn(async move { transport::pin_thread(cpu) });
-        pinning.await.map_err(|cause| error!(Internal, "cannot apply rpc_cpus: {cause}"))??;
-    }
     for thread in &threads {
         let (node, poll_interval) =
             (node.clone(), Duration::from_micros(node.config.rpc_poll_interval_us));
@@ -104,18 +100,7 @@ impl Handler for RpcHandler {
             peers::method::FETCH_FROM_SHARD if session.principal.is_none() => FetchOrigin::Shard,
             _ => return Box::pin(self.handle_other_method(session, method, body)).await,
         };
-        if is_thread_overloaded() {
-            // The table id is the first field of a `FetchRequest`.
-            if let Ok((table_id, _)) = postcard::take_from_bytes::<TableId>(&body) {
-                self.node.tables.read_table(table_id, |table| {
-                    table.refused_fetch_count.fetch_add(1, Ordering::Relaxed)
-                });
-            }
-            return Err(self
-                .node
-                .admission
-                .refuse_fetch("the node has more fetches than it can answer"));
-        }
+        count_fetch();
         let request: FetchRequest = decode_message(&body)?;
         drop(body);
         if !self.is_allowed_on_all_tables(session, Permission::Read) {

@@ -60,12 +60,15 @@ pub async fn adapt_polling(poll_interval: Duration, get_connection_count: impl F
     }
 }
 
-/// Counts a new fetch. Returns whether the calling thread has more work than it can do, and
-/// should refuse it.
+#[inline]
+pub fn count_fetch() {
+    FETCH_COUNT.set(FETCH_COUNT.get().wrapping_add(1));
+}
+
+/// Whether the calling thread has more work than it can do, and should refuse a fetch.
 #[inline]
 pub fn is_thread_overloaded() -> bool {
     let Some(probe) = PROBE.get() else { return false };
-    FETCH_COUNT.set(FETCH_COUNT.get().wrapping_add(1));
     let now = Instant::now();
     if !probe.has_run {
         return now - probe.queued_at > MAX_PASS_DURATION;

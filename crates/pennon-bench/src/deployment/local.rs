@@ -9,7 +9,7 @@ use pennon_dev::{ClusterOptions, LocalCluster};
 use pennon_store_sim::{Behavior, ControlClient};
 use tempfile::TempDir;
 
-use super::{get_core_count, list_own_cpus, proxy::ProxyNetwork};
+use super::{get_core_count, proxy::ProxyNetwork};
 use crate::{
     service::{Credentials, Endpoint},
     workload::parse_assignment,
@@ -52,10 +52,6 @@ pub struct LocalSettings {
     pub disk_bytes: u64,
     pub store_behavior: Behavior,
     pub has_proxies: bool,
-    /// Whether fetches keep most cores busy, so that further threads would only compete for them.
-    pub is_machine_busy: bool,
-    /// Whether the RPC threads get CPUs of their own, the lowest ones.
-    pub pins_threads: bool,
 }
 
 pub struct LocalDeployment {
@@ -85,14 +81,8 @@ impl LocalDeployment {
         options.binary = settings.binary.unwrap_or(options.binary);
         // The nodes share the machine, so none gets a thread for every core.
         let core_count = get_core_count();
-        let worker_divisor = if settings.is_machine_busy { 16 } else { 8 };
-        let rpc_thread_count = (core_count * 3 / 8 / cache_node_count).max(2);
-        options.cache_overrides.set("worker_threads", (core_count / worker_divisor).max(2))?;
-        options.cache_overrides.set("rpc_threads", rpc_thread_count)?;
-        if settings.pins_threads {
-            options.rpc_cpus = list_own_cpus();
-            options.rpc_cpus.truncate(rpc_thread_count * cache_node_count);
-        }
+        options.cache_overrides.set("worker_threads", (core_count / 10).max(2))?;
+        options.cache_overrides.set("rpc_threads", (core_count / 2 / cache_node_count).max(2))?;
         options.catalog_overrides.set("worker_threads", 2)?;
         options.store_overrides.set("worker_threads", (core_count / 8).max(2))?;
         options.store_overrides.set("behavior", settings.store_behavior)?;

@@ -1,15 +1,14 @@
 //! The servers that a run measures.
 
-mod cpus;
 mod local;
 mod process_usage;
 mod proxy;
 mod sampler;
 
-pub use cpus::{get_core_count, list_own_cpus, reserve_cpus};
 pub use local::{ClusterArguments, LocalDeployment, LocalSettings};
 pub use process_usage::{
-    count_own_sockets, describe_hardware, raise_own_priority, read_own_cpu_s, read_own_run_queue_s,
+    count_own_sockets, describe_hardware, get_core_count, raise_own_priority, read_own_cpu_s,
+    read_own_run_queue_s,
 };
 pub use sampler::{NodeRole, Sample, Sampler};
 

@@ -6,8 +6,6 @@ use std::{
     path::Path,
 };
 
-use super::get_core_count;
-
 /// `USER_HZ`, which Linux's ABI fixes.
 const TICKS_PER_S: f64 = 100.0;
 const PAGE_BYTES: u64 = 4096;
@@ -79,6 +77,10 @@ pub fn read_resident_memory(pid: u32) -> ResidentMemory {
 fn parse_kibibytes(text: &str, key: &str) -> Option<u64> {
     let value = text.lines().find_map(|line| line.strip_prefix(key))?;
     Some(value.split_whitespace().next()?.parse::<u64>().ok()? << 10)
+}
+
+pub fn get_core_count() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
 }
 
 /// The processor, core count and memory of this machine.

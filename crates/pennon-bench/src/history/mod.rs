@@ -83,8 +83,6 @@ pub async fn start_cluster(
     ];
     arguments.config.splice(0..0, maintenance_config);
     let settings = LocalSettings {
-        is_machine_busy: false,
-        pins_threads: false,
         binary,
         cache_node_count: 3,
         memory_bytes: 3 * (384 << 20),

@@ -19,7 +19,7 @@ use super::{
 };
 use crate::{
     clock::{RunClock, get_monotonic_s},
-    deployment::{Deployment, Sample, Sampler, list_own_cpus, read_own_cpu_s},
+    deployment::{Deployment, Sample, Sampler, get_core_count, read_own_cpu_s},
     generator::Generator,
     protocol::{LoadedTable, ToCoordinator, ToWorker, WorkerSetup},
     report::{Measurements, Report, Topology},
@@ -98,7 +98,9 @@ async fn read_topology(
         }
         (_, None) => bail!("the deployment has no servers"),
     };
-    let worker_count = arguments.count_workers(&generator.workload, cache_node_count);
+    let derived_count =
+        sizing::count_workers(&generator.workload, cache_node_count, get_core_count());
+    let worker_count = arguments.workers.unwrap_or(derived_count);
     Ok(Topology { catalog_node_count, cache_node_count, worker_count, writer_client_count: 0 })
 }
 
@@ -121,12 +123,9 @@ impl Coordinator<'_> {
             ),
             table_name_prefix: create_table_name_prefix("bench"),
             is_same_machine: self.arguments.remote.listen.is_none(),
-            cpu: None,
         };
-        let mut cpus =
-            if self.arguments.pins_threads(workload) { list_own_cpus() } else { Vec::new() };
         for index in 0..topology.worker_count {
-            (setup.worker_index, setup.cpu) = (index as u64, cpus.pop());
+            setup.worker_index = index as u64;
             self.workers.send_message(index, &ToWorker::Load(setup.clone())).await?;
         }
         let mut tables = vec![LoadedTable::default(); workload.data.tables as usize];

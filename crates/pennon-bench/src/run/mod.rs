@@ -14,7 +14,7 @@ use std::{net::SocketAddr, path::PathBuf, sync::Arc};
 use anyhow::{Result, ensure};
 
 use crate::{
-    deployment::{ClusterArguments, Deployment, LocalDeployment, get_core_count, reserve_cpus},
+    deployment::{ClusterArguments, Deployment, LocalDeployment},
     generator::Generator,
     peers::{PeerKind, PeerServers},
     protocol::ReadOptions,
@@ -40,9 +40,6 @@ pub struct WorkloadArguments {
     /// Keeps one commit in flight for each writer, ignoring write.rate's arrival times
     #[arg(long)]
     pub closed_loop_writers: bool,
-    /// Pins no thread to a CPU. Use it on a machine that does other work
-    #[arg(long)]
-    pub no_pinning: bool,
     #[command(flatten)]
     pub read_options: ReadOptions,
     /// Measures another server in Pennon's place. Requires write.rate=0
@@ -98,20 +95,7 @@ impl WorkloadArguments {
         Ok(())
     }
 
-    fn count_workers(&self, workload: &Workload, node_count: usize) -> usize {
-        self.workers.unwrap_or(sizing::count_workers(workload, node_count, get_core_count()))
-    }
-
-    fn pins_threads(&self, workload: &Workload) -> bool {
-        let is_open_loop = self.read_options.saturate.is_none();
-        let is_allowed = !self.no_pinning && self.remote.url.is_empty();
-        is_allowed && is_open_loop && sizing::is_machine_busy(workload, get_core_count())
-    }
-
     async fn start_deployment(&self, workload: &Workload) -> Result<Deployment> {
-        let node_count = self.cluster.cache_nodes.unwrap_or(sizing::count_servers(workload));
-        let worker_count = self.count_workers(workload, node_count);
-        reserve_cpus(if self.pins_threads(workload) { worker_count } else { 0 })?;
         if let Some(kind) = self.peer {
             let fewest_servers = sizing::count_servers(workload)
                 .max(kind.count_servers_for_rate(workload.read.rate));
@@ -120,9 +104,8 @@ impl WorkloadArguments {
         }
         let RemoteArguments { url, credentials, metrics_url, .. } = self.remote.clone();
         if url.is_empty() {
-            let mut settings =
+            let settings =
                 sizing::derive_local_settings(workload, self.cluster.catalog_nodes.unwrap_or(3));
-            settings.pins_threads = self.pins_threads(workload);
             return Ok(Deployment::Local(Box::new(
                 LocalDeployment::start(&self.cluster, settings).await?,
             )));

@@ -3,7 +3,7 @@
 use pennon_store_sim::Behavior;
 
 use crate::{
-    deployment::{LocalSettings, get_core_count},
+    deployment::LocalSettings,
     workload::{Action, IntegerRange, Workload},
 };
 
@@ -14,9 +14,8 @@ const WORKER_FETCH_COST_S: f64 = 22e-6;
 const WORKER_BYTE_COST_S: f64 = 0.3e-9;
 /// Low enough that queueing in a worker stays far below the limit on the start delay.
 const WORKER_UTILIZATION: f64 = 0.5;
-/// Applies once the workers would take about a third of the cores.
-const MAX_WORKER_UTILIZATION: f64 = 0.75;
-const MIN_PINNING_CORE_COUNT: usize = 16;
+/// Applies once the workers would take a third of the cores. Fewer workers send larger batches.
+const MAX_WORKER_UTILIZATION: f64 = 0.67;
 /// Fetches that wait for a new leader are answered in one burst, during which the next ones must
 /// still start on time.
 const LEADER_FAULT_WORKER_UTILIZATION: f64 = 0.1;
@@ -58,8 +57,6 @@ pub fn derive_local_settings(workload: &Workload, catalog_node_count: usize) -> 
             error_rate: store.error_rate,
             ..Behavior::default()
         },
-        is_machine_busy: is_machine_busy(workload, get_core_count()),
-        pins_threads: false,
         has_proxies: workload.has_event(Action::IsolateLeader),
     }
 }
@@ -77,22 +74,12 @@ pub fn count_worker_connections_per_node(
     (count_connections_per_node(workload, node_count) as usize).div_ceil(worker_count)
 }
 
-fn estimate_worker_cores(workload: &Workload) -> f64 {
+pub fn count_workers(workload: &Workload, node_count: usize, core_count: usize) -> usize {
     let answer_bytes =
         workload.read.k.compute_mean(IntegerRange::get_mean) * workload.get_mean_row_bytes();
     let fetch_cost_s = WORKER_FETCH_COST_S + WORKER_BYTE_COST_S * answer_bytes;
-    get_peak_rate(workload, workload.read.rate, Action::ReadRate) * fetch_cost_s
-}
-
-/// Whether the run keeps most of the machine busy. The kernel may then leave two busy threads on
-/// one CPU for tens of milliseconds. See `journal/fetch-threads.md`.
-pub fn is_machine_busy(workload: &Workload, core_count: usize) -> bool {
-    core_count >= MIN_PINNING_CORE_COUNT
-        && estimate_worker_cores(workload) >= core_count as f64 / 8.0
-}
-
-pub fn count_workers(workload: &Workload, node_count: usize, core_count: usize) -> usize {
-    let busy_core_count = estimate_worker_cores(workload);
+    let busy_core_count =
+        get_peak_rate(workload, workload.read.rate, Action::ReadRate) * fetch_cost_s;
     let has_leader_fault = workload.events.iter().any(|event| event.action.is_leader_fault());
     let utilization =
         if has_leader_fault { LEADER_FAULT_WORKER_UTILIZATION } else { WORKER_UTILIZATION };
@@ -100,7 +87,7 @@ pub fn count_workers(workload: &Workload, node_count: usize, core_count: usize) 
     let loading_count = (workload.get_data_bytes() / 4e9).ceil().min(workload.data.tables.into());
     let ideal_count = (busy_core_count / utilization).ceil().max(loading_count) as usize;
     let min_count = (busy_core_count / MAX_WORKER_UTILIZATION).ceil() as usize;
-    let count = ideal_count.min(core_count * 5 / 16).max(min_count).min(core_count / 2);
+    let count = ideal_count.min(core_count / 3).max(min_count).min(core_count / 2);
     let connection_count = count_connections_per_node(workload, node_count) * node_count as u64;
     count.max(connection_count.div_ceil(MAX_CONNECTIONS_PER_PROCESS) as usize)
 }

@@ -118,7 +118,6 @@ async fn run_phases(
     credentials: Credentials,
 ) -> Result<crate::statistics::FetchStatistics> {
     let Some(ToWorker::Load(setup)) = control.incoming.recv().await else { bail!("expected Load") };
-    setup.cpu.map(pennon_proto::transport::pin_thread).transpose()?;
     let generator = Arc::new(Generator::new(setup.source.parse_workload()?));
     let loaded_tables = load::load_tables(&generator, &setup, &credentials).await?;
     control.outgoing.send(ToCoordinator::Loaded(loaded_tables)).await?;

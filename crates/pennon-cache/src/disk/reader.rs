@@ -41,7 +41,7 @@ pub(super) struct RingQueue {
 pub(super) struct Reader {
     device: Arc<Device>,
     ring_queue: Option<Arc<RingQueue>>,
-    /// Started once the ring is known not to work.
+    /// Started by the first read that the ring cannot take.
     pread_pool: OnceLock<Option<PreadPool>>,
 }
 
@@ -54,20 +54,7 @@ impl Reader {
                 )
                 .ok()
         });
-        let reader = Self { device, ring_queue, pread_pool: OnceLock::new() };
-        if reader.ring_queue.is_none() {
-            // Threads inherit the CPU affinity of their parent, and a later caller may be pinned.
-            reader.get_pread_pool();
-        }
-        reader
-    }
-
-    fn get_pread_pool(&self) -> Option<&PreadPool> {
-        let start_pool = || {
-            let log_error = |cause: &_| tracing::error!(%cause, "cannot start the disk's threads");
-            PreadPool::start(&self.device).inspect_err(log_error).ok()
-        };
-        self.pread_pool.get_or_init(start_pool).as_ref()
+        Self { device, ring_queue, pread_pool: OnceLock::new() }
     }
 
     /// Returns the reads in order, or none if the ring fails while it has them.
@@ -79,7 +66,10 @@ impl Reader {
             },
             _ => reads,
         };
-        let Some(pool) = self.get_pread_pool() else { return Vec::new() };
+        let start_pool = || {
+            PreadPool::start(&self.device).inspect_err(|cause| tracing::error!(%cause, "cannot start the threads that read the cache file")).ok()
+        };
+        let Some(pool) = self.pread_pool.get_or_init(start_pool) else { return Vec::new() };
         pool.push_batch(reads).await.unwrap_or_default()
     }
 }

@@ -31,7 +31,7 @@ pub use channel::Channel;
 pub use connection::{Connection, PendingReply};
 pub use frame::MAX_MESSAGE_BYTES;
 pub use handshake::{Credential, Peer, parse_hello_node_id};
-pub use polling::{pin_thread, set_poll_interval, wait_for_next_poll};
+pub use polling::{set_poll_interval, wait_for_next_poll};
 pub use server::{Handler, ServerOptions, run_detached, serve, serve_connection};
 pub use socket::{BoxStream, Connector, Stream, TcpConnector, bind_listener};
 pub use tls::TlsConfig;

@@ -1,14 +1,12 @@
-//! When and where a busy single-threaded runtime runs.
+//! Makes a busy single-threaded runtime poll its sockets at intervals instead of waiting for them.
 //!
-//! Waking a thread for each message costs the sender and the receiver more than a cache hit does,
-//! so the runtime can poll its sockets at intervals instead. See `journal/fetch-threads.md`.
+//! Waking a thread for each message costs the sender and the receiver more than a cache hit does.
+//! See `journal/fetch-threads.md`.
 
 use std::{
     cell::Cell,
     time::{Duration, Instant},
 };
-
-use pennon_core::{Result, error};
 
 thread_local! {
     /// The interval and the time of the next poll. `None` while polling is off.
@@ -28,19 +26,4 @@ pub fn wait_for_next_poll() {
         std::thread::sleep(next_poll_at.saturating_duration_since(now));
         SCHEDULE.set(Some((interval, next_poll_at.max(now) + interval)));
     }
-}
-
-/// Keeps the calling thread, and those that it starts later, on one CPU.
-#[cfg(target_os = "linux")]
-pub fn pin_thread(cpu: usize) -> Result<()> {
-    let mut cpus = nix::sched::CpuSet::new();
-    let result = cpus
-        .set(cpu)
-        .and_then(|()| nix::sched::sched_setaffinity(nix::unistd::Pid::from_raw(0), &cpus));
-    result.map_err(|cause| error!(InvalidInput, "cannot pin a thread to CPU {cpu}: {cause}"))
-}
-
-#[cfg(not(target_os = "linux"))]
-pub fn pin_thread(cpu: usize) -> Result<()> {
-    Err(error!(Unsupported, "pinning a thread to CPU {cpu} needs Linux"))
 }

@@ -97,6 +97,7 @@ impl Node {
             LimitExceeded,
             "a fetch of {row_count} rows exceeds the limit of {MAX_FETCH_ROW_COUNT}"
         );
+        self.check_thread_load(request)?;
         if row_count > MAX_INLINE_ROW_COUNT {
             return Box::pin(waiting::answer_large_fetch(self, request, origin)).await;
         }
@@ -109,8 +110,21 @@ impl Node {
             }
             rpc_threads::pass_read_barrier(&self.catalog).await?;
             has_passed_barrier = true;
+            // Nearly all the work is still ahead, and a barrier releases many fetches at once.
+            self.check_thread_load(request)?;
         }
         Box::pin(waiting::answer_fetch(self, request, origin, has_passed_barrier)).await
+    }
+
+    #[inline]
+    fn check_thread_load(&self, request: &FetchRequest) -> Result<()> {
+        if !rpc_threads::is_thread_overloaded() {
+            return Ok(());
+        }
+        self.tables.read_table(request.table_id, |table| {
+            table.refused_fetch_count.fetch_add(1, Ordering::Relaxed)
+        });
+        Err(self.admission.refuse_fetch("the node has more fetches than it can answer"))
     }
 
     /// With `has_passed_barrier`, a barrier has passed since the request arrived. Any open table
