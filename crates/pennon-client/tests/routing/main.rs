@@ -33,6 +33,17 @@ async fn fetches_use_every_replica_and_follow_a_new_placement() {
 }
 
 #[tokio::test]
+async fn batched_fetches_get_their_own_rows() {
+    let cluster = FakeCluster::start(&[&[1]]);
+    let table = cluster.open_table(|options| options.connections_per_node = 8).await;
+    table.get_client().open_connections().await.unwrap();
+    let fetch_row = async |row_id| get_values(&fetch_rows(&table, &[row_id]).await.unwrap());
+    let row_ids = 1000..1000 + 8 * MAX_READ_BATCH_SIZE as u64;
+    let values = futures::future::join_all(row_ids.clone().map(fetch_row)).await;
+    assert_eq!(values.concat(), Vec::from_iter(row_ids));
+}
+
+#[tokio::test]
 async fn rows_of_several_shards_come_from_one_version_in_request_order() {
     let cluster = FakeCluster::start(&[&[1], &[2], &[3]]);
     let table = cluster.open_table(|_| {}).await;

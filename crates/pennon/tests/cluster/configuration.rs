@@ -28,6 +28,7 @@ fn flag_overrides_environment_which_overrides_file() {
     let file = "\u{feff}node_id = 1\r\nhistory_s = 1\r\nmemory_bytes = '2 GiB'\r\n[store]\r\nbucket = 'file'";
     let variables = [
         ("PENNON_NODE_ID", "2"),
+        ("PENNON_RPC_THREADS", "5"),
         ("PENNON_STORE_BUCKET", "123"),
         ("PENNON_CLUSTER_SECRET", "hidden"),
     ];
@@ -36,6 +37,7 @@ fn flag_overrides_environment_which_overrides_file() {
     let config = print_config("cache", file, &arguments, &variables).unwrap();
     assert_eq!(config["node_id"], 3.into());
     assert_eq!(config["store"]["bucket"], "123".into());
+    assert_eq!(config["rpc_threads"], 5.into());
     assert_eq!(config["history_s"], 1.into());
     assert_eq!(config["memory_bytes"], (2i64 << 30).into());
     assert_eq!(config["catalog_addresses"], vec!["a:1", "b:2"].into());
