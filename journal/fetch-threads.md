@@ -15,32 +15,77 @@ gave 13,200 fetches a CPU-second against 28,300 with pins. The catalog alone too
 
 - The fetches of one thread wait for a barrier as one caller, so it costs one remote wake-up a thread.
   This was already in the figure above.
-- A node spaces its barriers in proportion to its fetch rate, up to 3 ms at 10,000 a second. A fixed
+- A node spaces its barriers in proportion to its fetch rate, up to 3 ms at 10,000 a second (now 2). A fixed
   3 ms would slow a client that sends one request at a time. The number of waiters could not be the
   signal, because the first change hides it.
 
 On `miss-storm.toml` the catalog fell from 0.62 to 0.23 cores, with its worker threads also reduced from
 4 to 1. Fetch p99 is 5.5 ms.
 
+## Hubline on one machine
+
+At commit 5f2e515 the machine was CPU-bound: 159,000 of 200,000 fetches/s were answered, and the
+service and the generator took 13 cores each. Copying rows was a small part. At 160,000/s an RPC thread
+spent 54 µs on a fetch, 31 of them in the kernel: wake-ups, and TCP on sockets that 40,000 connections
+keep cold.
+
+Each row adds to the previous one. 160,000 fetches/s and 4,000 commits/s for 6 s, 4 cache nodes, one
+run each:
+
+| Change | p50 ms | p99 ms | Service cores | Generator µs a fetch |
+|---|---|---|---|---|
+| None (d479256) | 5.1 | 42.2 | 14.0 | 57.3 |
+| A busy RPC thread polls every 500 µs | 3.9 | 24.1 | 14.2 | 55.0 |
+| A client's concurrent reads share a write | 3.0 | 13.5 | 14.0 | 51.0 |
+| The generator polls every 1 ms, not 250 µs, so batches grow; fewer log entries | 3.0 | 9.1 | 13.6 | 43.6 |
+
+That carried 200,000/s on 23 to 24 of the 32 cores. @AB@
+
+What remained was the tail:
+
+- **The index's lock.** A timed wait in `parking_lot` yields the CPU, and a waiting writer keeps
+  readers out meanwhile. A fetch also held the lock while it copied rows. Traces showed up to 700 fetches
+  a second on a node waiting over 8 ms for an index, some for 500 ms. The lock is now taken by spinning,
+  and released before the copy. Most seconds then had under 10 such waits.
+- **Routing maps.** After each change of placement, every client downloaded the placement of each of
+  its tables: 1.7 cores on the nodes and the writers while a node returned. A node now lists the tables that
+  have moved.
+- **The change feed and read barriers** got a thread of their own. Its gain was not measured by itself.
+- **Hedges** start at twice the mean latency, as four times was past the limit of 15 ms. Not measured by itself.
+- **Reads favor a replica with an open batch.** The p99 was 11.1 and 11.8 ms with it, and 12.8 and
+  14.6 without, in alternating runs. It saved 0.2 cores, where I had estimated 1.1.
+
+What failed:
+
+| Option | Result |
+|---|---|
+| Pinning RPC threads and generators to CPUs (commit 558d837) | Within one run on a disturbed host, the median second's p99 fell from 28 to 18 ms. But on a quiet host it made no difference, a pinned thread cannot leave a slow virtual CPU, and with three pinned threads a node the loss of a node overloaded the rest |
+| Shorter time slices for the barrier's threads | No clear change |
+| No priority for the generator | p99 of 46 ms against 28 in the median second |
+| Checking each answer before reading the next (`event_interval(2)` in the generator) | 2% less CPU, but after a stall the sends outran the reads, and a generator stayed 1 s behind |
+| A heap without huge pages | No more 10 ms page faults, but the RPC threads' user time rose from 3.8 to 4.8 cores. Only the catalog does without them |
+| More RPC threads | Worse: 12 busy threads gave a p99 of 8 to 9 ms where 16 gave 12 to 17 |
+
+The p99 follows the host more than any of these. With identical settings it was 11 ms while the
+hypervisor stole 0.02 to 0.2 cores, and 35 to 90 ms at 0.3 to 0.6. A profile also shows single virtual
+CPUs frozen for 40 to 120 ms about once a second. Left to try: link-time optimization, a cheaper
+commit path (it takes about 5 of the service's 14.5 cores), and serving peers' copies on other threads
+than clients' fetches.
+
 ## Overload
 
 A hit has no queue of its own to bound: requests wait in sockets. A thread queues an empty task at most
 every 2 ms, and that task's age is the length of the current pass over the ready connections. Past 50 ms
-it refuses the rest of the pass. A refusal still costs a read and a write, so this protects latency more
-than throughput. The target of 80% of capacity at twice the load has no valid measurement from RAM. The one
-attempt, on a machine whose cores other work had taken, answered 12% of the assumed capacity, and the
-generator started its fetches 200 ms late at p99.
+it refuses the rest of the pass.
 
-## Hubline on one machine
+With one RPC thread on each of three nodes the capacity was 52,400 fetches/s. At twice that, one run each:
 
-Idle 32-core EPYC VM, commit 5f2e515, 4 cache nodes with `worker_threads = 2` and `rpc_threads = 4`, one
-run each. Both fail, with no violation.
+| Change | Answered | Recovery | Commit p99 |
+|---|---|---|---|
+| None | 68% of the capacity | 4 s | 4.3 s |
+| The check is repeated after the read barrier | 87% | 3 s | 3.9 s |
+| Tokio's `global_queue_interval` of 2, not 31 | 117% | 1 s | 0.29 s |
 
-| Offered | Result |
-|---|---|
-| 200,000 fetches/s, no event, 10 s | 159,000 answered. The service took 13.3 cores, the generator 13.1, and the hypervisor stole 3.0 |
-| 120,000 fetches/s, the whole workload | p99 by 10 s: 19, 16, 22, 14, 95 and 82 ms. Commit p99 485 ms. The hypervisor stole 1.5 cores |
-
-The loss of the node cost little (p99 23 ms in the recovery window). The last two periods hold its return
-and also the first compactions of files that have been in shared objects for 60 s. Their shares were not
-separated. At commit 1a55e39, 3 nodes with 3 threads each answered 104,000 of 200,000.
+A run with neither change gave 97% and 3 s, so the first step is within the noise. I first guessed that
+the backlog hid in the kernel, but passes did last only 57 ms. It was in Tokio's queue of tasks woken by
+other threads, which a busy thread serves once in 31 tasks. Every barrier and every commit passes through it.

@@ -30,7 +30,7 @@ and the upper bound for the time of the answer. On loopback the interval was 0.4
 The guess was 30 µs for a fetch of 43 KB. It is 44 µs against the bare server and 57 µs through the
 Rust client. The profile is flat: 63% kernel, and cache misses on sockets and connection state that
 round-robin use of thousands of connections keeps cold. With the first estimate, `hubline.toml` got
-12 workers at 95% load and fell behind; it now gets 16.
+12 workers at 95% load and fell behind; with batching, 11 are enough.
 
 75,000 fetches/s, 15,000 connections, 6 workers, no writes, 4 s, one run each on a shared machine:
 
@@ -48,6 +48,7 @@ round-robin use of thousands of connections keeps cold. With the first estimate,
   I suspected the runtime's park hook. It was other load on the machine: pinned to 8 contended
   cores, runs with and without polling collapsed alike. The report has shown the workers' wait for a
   core since then.
+  The interval is now 1 ms, and the fetches of one interval share writes: see fetch-threads.md.
 - **Priority** (nice -10) costs nothing on an idle machine. The 33 ms above came with other load.
 - **A bitmap of written ids** in front of the model took the lookup of the expected row from 3.9% of
   a worker's time to 0.6%.

@@ -28,4 +28,6 @@ is reserved before `main` runs.
 
 No delay when `memory_bytes` is under 4 GiB. Page faults and `madvise` then took about a tenth of a
 node's CPU time at 14,000 fetches/s, before the buffers of disk reads were pooled. Larger nodes use a
-delay of 25 ms: see misses-and-warming.md.
+delay of 25 ms: see misses-and-warming.md. From 8 GiB the delay is 2 s. At 200,000 fetches/s that gave a
+p99 of 10.5 ms against 13.1, and 0.3 cores less, in one run each: on this VM the first write to a huge
+page can take 10 ms.

@@ -21,6 +21,10 @@ fetches per CPU-second. The goal was at least 85% of a server that only gathers 
 `strace -c` on a cache node during 5,000 sequential fetches counted 5,030 `recvfrom`, 5,026 `writev`
 and 5,158 `epoll_wait`. 19,000 idle connections added 1.9 KiB each to the node's resident memory.
 
+A read that finds others in flight leaves its write to the driver task, and later reads join it on the
+same connection, up to 8. A client with one request in flight still writes it at once.
+[fetch-threads.md](fetch-threads.md) has the gain.
+
 ## Against HTTP, and the cost of TLS
 
 `cargo run --release -p pennon-proto --example compare_transports`: one server thread, one client

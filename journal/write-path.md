@@ -12,8 +12,11 @@ keys. Every commit leaves a fragment of a few rows, 345 million a day.
 | A hash index from key to its last version, on the leader | Not built. A new leader would have to rebuild it, and a bulk load would put millions of keys into it for the length of the window |
 | **Scan the deltas after the base version, behind a 256-bit signature of each** | Chosen. It has no state besides the history, so cache nodes run the same check before the upload. It was 0.3% of the service's CPU samples at 4,000 commits/s |
 
-The scan grows with the age of the base version. A base that is 120 s old on a table with 5,000
-commits/s reads 600,000 signatures. That case was not measured.
+The scan grows with the age of the base version, and that made `hot-table-writers.toml` collapse at
+5,000 commits/s: a delay aged the base versions, which slowed the checks, until they took 3 cores on the
+primary and the leader and the run never finished its audit. Every 64th delta now carries a 1 KiB Bloom
+filter of its block, which the scan skips. With that, and with 4 worker threads instead of 2, the same
+run passed at a commit p99 of 204 ms, and the check was no longer among the top symbols.
 
 ## Rejections
 

@@ -195,11 +195,12 @@ fn conflict_check_finds_the_newest_winner_in_a_long_history() {
         harness.write(&[key], false, 0).unwrap();
     }
     harness.history.truncate_before(Version(37));
-    for (base_version, key) in (37..=701).flat_map(|base| (0..=255).map(move |key| (base, key))) {
+    for (base_version, key) in (37..=701).flat_map(|base| (0..=u8::MAX).map(move |key| (base, key)))
+    {
         let winner = harness.written_keys.iter().rposition(|keys| keys.contains(&key));
         let expected = winner.filter(|&version| version > base_version);
         let mut keys = KeyList::default();
-        keys.push_integer(key.into());
+        keys.push_integer(key);
         let result = harness.history.check_conflicts(Version(base_version as u64), &keys, &[]);
         let actual = result.err().map(|error| error.conflict.unwrap().winning_version.0 as usize);
         assert_eq!(actual, expected, "base version {base_version}, key {key}");
