@@ -39,7 +39,17 @@ run each:
 | A client's concurrent reads share a write | 3.0 | 13.5 | 14.0 | 51.0 |
 | The generator polls every 1 ms, not 250 µs, so batches grow; fewer log entries | 3.0 | 9.1 | 13.6 | 43.6 |
 
-That carried 200,000/s on 23 to 24 of the 32 cores. @AB@
+That carried 200,000/s on 23 to 24 of the 32 cores. Timed alternately at 140,000 fetches/s and 2,800 commits/s, three
+runs each, as the median and range. The hypervisor stole 2.0 to 2.4 cores in the old commit's runs and
+0.1 to 2.1 in the new one's, and a run of the old commit with no steal gave 11,100 and 62.8.
+
+| Commit | Fetches a CPU-second of the service | Generator µs a fetch |
+|---|---|---|
+| d479256 | 11,020 (10,780 to 11,460) | 62.8 (60.7 to 63.0) |
+| b439692 with `rpc_poll_interval_us = 0` | 12,370 (11,400 to 12,630) | 46.1 (44.7 to 49.4) |
+| b439692 | 12,990 (11,080 to 13,390) | 40.4 (38.1 to 48.6) |
+
+The gain of the servers' polling by itself is within that noise.
 
 What remained was the tail:
 

@@ -38,7 +38,7 @@ async fn batched_fetches_get_their_own_rows() {
     let table = cluster.open_table(|options| options.connections_per_node = 8).await;
     table.get_client().open_connections().await.unwrap();
     let fetch_row = async |row_id| get_values(&fetch_rows(&table, &[row_id]).await.unwrap());
-    let row_ids = 1000..1000 + 8 * MAX_READ_BATCH_SIZE as u64;
+    let row_ids = (0..).step_by(10).take(8 * MAX_READ_BATCH_SIZE);
     let values = futures::future::join_all(row_ids.clone().map(fetch_row)).await;
     assert_eq!(values.concat(), Vec::from_iter(row_ids));
 }
