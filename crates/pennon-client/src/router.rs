@@ -112,7 +112,10 @@ impl Router {
         self.observe_epoch(map.placement_epoch);
         // A node that does not know the table yet is asked again by the next request.
         let placement = map.placements.pop().map(|(_, placement)| Arc::new(placement));
-        table.placement.store(placement.clone());
+        // So is one that lags: a refresh reloads only tables that move after the router's epoch.
+        if map.placement_epoch >= self.placement_epoch.load(Relaxed) {
+            table.placement.store(placement.clone());
+        }
         Ok(placement.unwrap_or_default())
     }
 
