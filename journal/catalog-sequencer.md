@@ -46,6 +46,10 @@ The rate is reached for 30 s and the p99 is missed. No run at 40,000 a second ha
 which the applier also truncates one delta for each that it adds. The next step would be to apply
 an entry's tables on several threads, and to free truncated deltas outside the applier.
 
+On an otherwise idle machine, with entries 2 ms apart instead of 1, the p99 was 156 ms, and 134 ms
+without huge pages. So other load was not the cause. At 20,000 a second it was 39 ms. The five voters share
+one disk, and its part was not separated from the applier's.
+
 Two runs collapsed, at a load average over 120, with latencies of 20 to 30 s. My reading is that the
 leader's queue filled and the retries of `Overloaded` took what capacity was left. The client now backs
 off and keeps at most 1,024 requests in flight. It has not recurred, but neither has that load.

@@ -52,5 +52,10 @@ The targets, twice Valkey and 85% of the bare server, are missed. The bare serve
 1.8 times Valkey here. Of Pennon's 3.3 to 3.75 cores, at most 3 were the threads that fetch. The rest
 was not profiled: it includes read barriers, and probably the placement changes that follow a load.
 
+With batched requests the bare server gained more than Pennon did, and Pennon is now at 57 to 68% of it:
+[docs/performance.md](../docs/performance.md) has the figures. A saturated RPC thread spends a sixth of its
+time copying rows and an eighth in the lookup, where most samples fall on prefetch instructions. I take
+those for TLB misses, which are expensive in a VM.
+
 Left to try: link-time optimization, and fewer dependent loads between a table id and its index. The
 lookup still takes about 4 µs on a loaded machine.

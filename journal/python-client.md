@@ -23,7 +23,7 @@ reads its own reply, as the Rust client does. That has two costs. A background t
 runtime for 1 ms in every 50 so that leases are renewed between calls. And a long conversion would
 stall other threads' replies, so conversions over 1 MiB move to a blocking thread.
 
-The asyncio API still has both wake-ups, and misses the target. Removing them needs the event loop
+On an idle machine the last row was later 48 and 179 µs. The asyncio API still has both wake-ups, and misses the target. Removing them needs the event loop
 to poll tokio's epoll descriptor, which tokio does not expose. Results reach the loop through a
 socket pair and a queue, not `call_soon_threadsafe`, so that no Rust thread takes the GIL: it would
 wait behind busy Python threads while holding up every other reply.

@@ -8,7 +8,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::future::join_all;
-use pennon_core::{Error, ErrorKind, NodeId, Result, RowId, Version, ensure, error};
+use pennon_core::{ErrorKind, NodeId, Result, RowId, Version, ensure, error};
 use pennon_proto::{
     service::{FetchReply, FetchRequest, RowSelector, VersionSelector},
     transport::{Body, encode_message},
@@ -19,6 +19,7 @@ use crate::{
     Node, Table,
     pages::{LoadOptions, RowReference, RowSource},
     peers::method,
+    tables::IndexSelector,
 };
 
 /// After this, the node answers by itself.
@@ -69,25 +70,40 @@ pub async fn answer_fetch(
         true => table.select_version(request.version)?,
         false => node.resolve_version(&table, request.version).await?,
     };
-    match read_rows(node, &table, request, origin, version).await {
+    match read_rows(node, &table, request, origin, version, IndexSelector::Covering(version)).await
+    {
         Err(error) if error.kind == ErrorKind::NotFound => {
-            Err(Box::pin(explain_missing_file(node, &table, version)).await)
+            Box::pin(read_from_own_files(node, &table, request, origin, version)).await
         }
         result => result,
     }
 }
 
-/// The node may hold a version for longer than the table retains it, and than its files exist.
-async fn explain_missing_file(node: &Node, table: &Table, version: Version) -> Error {
-    if let Err(error) = node.catalog.get_table_state(table.get_id(), version).await {
-        return error;
+/// Repeats a read that missed a file. The node may hold a version for longer than the table retains
+/// it. And an index of several versions may locate a row in a later compaction's file, which no
+/// tag or lease on `version` keeps.
+async fn read_from_own_files(
+    node: &Arc<Node>,
+    table: &Arc<Table>,
+    request: &FetchRequest,
+    origin: FetchOrigin,
+    version: Version,
+) -> Result<Body> {
+    let state = node.catalog.get_table_state(table.get_id(), version).await?;
+    table.drop_old_indexes();
+    let index = node.build_old_index(table, state).await?;
+    match read_rows(node, table, request, origin, version, IndexSelector::Exact(&index)).await {
+        Err(error) if error.kind == ErrorKind::NotFound => {
+            // The version may have expired during the read.
+            node.catalog.get_table_state(table.get_id(), version).await?;
+            tracing::error!(table_id = %table.get_id(), %version, "a retained version has lost a data file");
+            Err(error!(
+                Internal,
+                "a data file of version {version} is missing from the object store"
+            ))
+        }
+        result => result,
     }
-    // An old index that stays in use can refer to the files of later versions that have expired.
-    if table.drop_old_indexes() {
-        return error!(Unavailable, "the index of version {version} is being rebuilt");
-    }
-    tracing::error!(table_id = %table.get_id(), %version, "a retained version has lost a data file");
-    error!(Internal, "a data file of version {version} is missing from the object store")
 }
 
 async fn read_rows(
@@ -96,10 +112,11 @@ async fn read_rows(
     request: &FetchRequest,
     origin: FetchOrigin,
     version: Version,
+    index_selector: IndexSelector<'_>,
 ) -> Result<Body> {
     let (table_id, row_count) = (request.table_id, count_rows(&request.rows));
     let (schemas, row_ids, references) = node
-        .read_located_rows(table, &request.rows, Some(version), |index, _, located_rows| {
+        .read_located_rows(table, &request.rows, index_selector, |index, _, located_rows| {
             let row_ids: Vec<_> = located_rows.iter().map(|row| row.map(|row| row.0)).collect();
             let references: Vec<_> =
                 located_rows.iter().flatten().map(|row| RowReference::new(index, row.1)).collect();

@@ -21,3 +21,4 @@ pub(crate) use registry::{FeedReceiver, TableRegistry};
 pub(crate) use row_index::{IndexGap, LocatedRows, RowIndex, SharedRowIndex};
 pub use schemas::Schemas;
 pub use table::Table;
+pub(crate) use versions::IndexSelector;

@@ -177,9 +177,8 @@ impl Table {
         self.old_indexes.lock().iter().cloned().collect()
     }
 
-    /// Returns whether there were any.
-    pub(crate) fn drop_old_indexes(&self) -> bool {
-        !std::mem::take(&mut *self.old_indexes.lock()).is_empty()
+    pub(crate) fn drop_old_indexes(&self) {
+        self.old_indexes.lock().clear();
     }
 
     pub(super) fn add_old_index(&self, index: Arc<SharedRowIndex>) {

@@ -16,6 +16,15 @@ const MAX_SESSION_STALENESS: Duration = Duration::from_millis(50);
 /// A lookup is repeated after each of: a new index, a key index build and its extension.
 const MAX_LOOKUP_ATTEMPT_COUNT: usize = 8;
 
+#[derive(Clone, Copy)]
+pub(crate) enum IndexSelector<'a> {
+    Head,
+    /// Any index that covers the version.
+    Covering(Version),
+    /// This index, at its newest version.
+    Exact(&'a Arc<SharedRowIndex>),
+}
+
 impl Node {
     /// Whether a read of a table that the node holds at `head_version` must pass a read barrier.
     #[inline]
@@ -111,7 +120,7 @@ impl Node {
         table: &Arc<Table>,
         rows: &RowSelector,
     ) -> Result<(Version, Vec<Option<DeletedRow>>)> {
-        self.read_located_rows(table, rows, None, |index, version, located_rows| {
+        self.read_located_rows(table, rows, IndexSelector::Head, |index, version, located_rows| {
             let resolve_row = |row: &Option<_>| {
                 let (row_id, _) = (*row)?;
                 Some(DeletedRow { row_id, address: index.locator.get_head_address(row_id)? })
@@ -121,22 +130,26 @@ impl Node {
         .await
     }
 
-    /// Locates `rows` at `version`, or at the head if that is `None`, and passes them to `read`
-    /// under the index's lock. It builds the indexes that the lookup needs.
+    /// Locates `rows` and passes them to `read` under the index's lock. It builds the indexes that
+    /// the lookup needs.
     pub(crate) async fn read_located_rows<T>(
         self: &Arc<Self>,
         table: &Arc<Table>,
         rows: &RowSelector,
-        version: Option<Version>,
+        selector: IndexSelector<'_>,
         read: impl Fn(&RowIndex, Version, LocatedRows) -> Result<T>,
     ) -> Result<T> {
         let needs_keys = matches!(rows, RowSelector::Keys(_));
         for _ in 0..MAX_LOOKUP_ATTEMPT_COUNT {
-            let index = match version {
-                Some(version) => self.find_index(table, version, needs_keys).await?,
-                None => {
-                    table.wait_for_index(table.select_version(VersionSelector::Latest)?).await?
+            let (index, version) = match selector {
+                IndexSelector::Head => {
+                    let head_version = table.select_version(VersionSelector::Latest)?;
+                    (table.wait_for_index(head_version).await?, None)
                 }
+                IndexSelector::Covering(version) => {
+                    (self.find_index(table, version, needs_keys).await?, Some(version))
+                }
+                IndexSelector::Exact(index) => (index.clone(), None),
             };
             let lookup = index.read(|index| {
                 let version = version.unwrap_or(index.get_version());
@@ -188,7 +201,15 @@ impl Node {
         if let Some(index) = find_old_index().await {
             return Ok(index);
         }
-        let state = self.get_table_state(table, version).await?;
+        self.build_old_index(table, self.get_table_state(table, version).await?).await
+    }
+
+    /// Builds an index of `state` alone, which refers only to the files of that version.
+    pub(crate) async fn build_old_index(
+        &self,
+        table: &Table,
+        state: TableState,
+    ) -> Result<Arc<SharedRowIndex>> {
         let schemas = table.get_schema(&state.definition);
         let build = async move { Ok(SharedRowIndex::new(RowIndex::new(&state, schemas))) };
         let index = self.background.run(build).await?;
