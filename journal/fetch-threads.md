@@ -78,7 +78,8 @@ What failed:
 
 The p99 follows the host more than any of these. With identical settings it was 11 ms while the
 hypervisor stole 0.02 to 0.2 cores, and 35 to 90 ms at 0.3 to 0.6. A profile also shows single virtual
-CPUs frozen for 40 to 120 ms about once a second. Left to try: link-time optimization, a cheaper
+CPUs frozen for 40 to 120 ms about once a second. It also reached 110 to 150 ms with almost no steal, on hosts where
+a fetch cost the generator 15% more. Left to try: link-time optimization, a cheaper
 commit path (it takes about 5 of the service's 14.5 cores), and serving peers' copies on other threads
 than clients' fetches.
 

@@ -42,6 +42,18 @@ Unit tests plant a violation of each promise in a record. I also planted bugs in
   of another cluster on the same machine.
   A local cluster now reserves its ports for as long as it exists.
 
+## A tagged version that lost a file
+
+At 4c6bca7, two runs on separate machines each had one read of a tagged or leased version fail with
+`Internal`. No data was lost. The head index holds 125 s of versions, and locates an unchanged row in the
+newest compaction's file. With a transaction lifetime of 20 s, cleanup deleted such a file sooner than that,
+and a cache miss then failed. A read that misses a file now builds an index from the version's own state.
+With `--transaction-lifetime-s 5`, 3 of 12 local runs failed before the fix. After it, 0 of 8 did.
+
+The same build passed two local runs of 300 s, 30,000 random seeds and 600 seeds of each other scenario.
+With `--url` the check cannot test the minority promise, so a separate probe did: in 21 periods without a
+majority, none of 155 commits and 616 `latest` reads succeeded.
+
 ## A full disk
 
 The tests need no privileges, so they do not fill a disk. I did it once outside them, with each
