@@ -48,9 +48,10 @@ At 4c6bca7, two runs on separate machines each had one read of a tagged or lease
 `Internal`. No data was lost. The head index holds 125 s of versions, and locates an unchanged row in the
 newest compaction's file. With a transaction lifetime of 20 s, cleanup deleted such a file sooner than that,
 and a cache miss then failed. A read that misses a file now builds an index from the version's own state.
-With `--transaction-lifetime-s 5`, 3 of 12 local runs failed before the fix. After it, 0 of 8 did.
+With `--transaction-lifetime-s 5`, 3 of 12 local runs failed before the fix. After it, 0 of 8 did, and 164b02b
+passed 600 s on separate machines with 33 faults, 288,926 commits and 1.08 million reads.
 
-The same build passed two local runs of 300 s, 30,000 random seeds and 600 seeds of each other scenario.
+4c6bca7 passed two local runs of 300 s, 30,000 random seeds and 600 seeds of each other scenario.
 With `--url` the check cannot test the minority promise, so a separate probe did: in 21 periods without a
 majority, none of 155 commits and 616 `latest` reads succeeded.
 
