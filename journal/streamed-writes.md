@@ -65,4 +65,5 @@ A delete by row id must read its rows' keys. For 4 million uncached rows, on a b
 8,192 rows one after another took 38 to 49 s, and fetches of 50,000 over 60 s. Eight at a time never
 finished: the fetcher shed one, which restarted the write. Four at a time, each repeated when it is shed,
 take 21 s. On a node of 2 GiB or less they can use all of the fetcher's capacity for misses meanwhile.
-Reading only the key column from the files would avoid both costs, and is not built.
+Reading only the key column from the files avoids both costs. A delete of at least 65,536 row ids
+does that.

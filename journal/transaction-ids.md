@@ -16,8 +16,7 @@ nothing. A REST retry after a drop and a create found no outcome under the new t
 | **Store a digest with the outcome** | Chosen: 8 bytes |
 
 A command's digest covers all of it. A write's has two halves, the operation and a hash of its keys and
-row count, and an unknown half matches anything. The values are not covered, and an update or a partial
-upsert has only the first half. An id with an outcome on one table is refused on every other.
+row count, and an unknown half matches anything. The values are not covered. An id with an outcome on one table is refused on every other.
 
 ## Creation
 

@@ -2,7 +2,7 @@
 
 import pyarrow as pa
 from bucket import PlainTable
-from cluster import Api, Cluster, RemoteTable, wait_until
+from cluster import Cluster, RemoteTable, wait_until
 from release_fixture import run_command
 from rows import make_rows
 
@@ -28,11 +28,7 @@ def wait_for_compaction(table: RemoteTable) -> None:
 
 
 def count_failures(cluster: Cluster) -> int:
-    apis = [Api(f"http://{node['metrics_address']}", "") for node in cluster.get_nodes("cache")]
-    pages = [api.send("GET", "/metrics")[0] for api in apis]
-    lines = b"".join(pages).decode().splitlines()
-    prefix = 'pennon_job_failures_total{job="compaction"}'
-    return sum(int(line.split()[-1]) for line in lines if line.startswith(prefix))
+    return int(cluster.sum_metric('pennon_job_failures_total{job="compaction"}'))
 
 
 def test_table_with_a_damaged_file_is_reported_and_stops_no_other(private_cluster: Cluster) -> None:

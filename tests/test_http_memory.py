@@ -2,7 +2,6 @@
 
 import http.client
 import os
-import re
 import resource
 import shutil
 import socket
@@ -15,6 +14,7 @@ from pathlib import Path
 import pyarrow as pa
 import pytest
 from cluster import GATEWAY_BUCKET, Api, ApiError, Cluster, RemoteTable, start_cluster, wait_until
+from node_process import read_peak_resident_bytes
 
 MEMORY_BYTES = 384 << 20
 VALUE_BYTES = 1 << 16
@@ -25,8 +25,7 @@ def node(tmp_path: Path) -> Iterator[Cluster]:
     arguments = ["--catalog-nodes=1", "--cache-nodes=1", f"--memory-bytes={MEMORY_BYTES}"]
     with start_cluster(tmp_path, *arguments, "--store-set=behavior.latency_ms=[0,0]") as cluster:
         yield cluster
-        status = Path(f"/proc/{cluster.get_nodes('cache')[0]['pid']}/status").read_text()
-        assert int(re.findall(r"VmHWM:\s*(\d+)", status)[0]) << 10 <= MEMORY_BYTES
+        assert read_peak_resident_bytes(cluster.get_nodes("cache")[0]) <= MEMORY_BYTES
     shutil.rmtree(tmp_path / "data", ignore_errors=True)
 
 

@@ -1,6 +1,5 @@
 """Writes stay within a node's memory budget, whatever their number and their decoded size."""
 
-import re
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -8,6 +7,7 @@ import numpy as np
 import pyarrow as pa
 import pytest
 from cluster import ApiError, Cluster, RemoteTable, start_cluster
+from node_process import read_peak_resident_bytes
 
 import pennon
 
@@ -34,9 +34,7 @@ def test_concurrent_and_expanding_writes_stay_within_the_memory_budget(tmp_path:
         with pytest.raises(ApiError, match="smaller record batches"):
             RemoteTable(cluster.api, "t").post("insert", bytes(sink.getvalue()))
 
-        status = Path(f"/proc/{cluster.get_nodes('cache')[0]['pid']}/status").read_text()
-        (peak_kib,) = re.findall(r"VmHWM:\s*(\d+)", status)
-        assert int(peak_kib) << 10 <= MEMORY_BYTES
+        assert read_peak_resident_bytes(cluster.get_nodes("cache")[0]) <= MEMORY_BYTES
 
 
 def test_bulk_delete_by_row_id_writes_the_keys_of_its_rows(

@@ -36,7 +36,7 @@ pub fn convert_keys(
             Some(key_field) => pennon_rows::convert_keys(column, key_field),
             None => encode_keys(column),
         };
-        keys.map_err(convert_error)?.iter().for_each(|key| all_keys.push_encoded(key));
+        all_keys.append_keys(&keys.map_err(convert_error)?);
     }
     Ok(Keys(all_keys))
 }

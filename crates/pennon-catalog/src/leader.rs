@@ -209,7 +209,7 @@ impl Leader {
                     Command::DeclareTable { .. }
                         | Command::StageTable { .. }
                         | Command::RegisterTable(_)
-                ) && !self.context.replica.state.lock().has_added_table()
+                ) && !self.context.has_added_table()
                 {
                     self.first_claim.get_or_try_init(|| claim_bucket(&self.handle)).await?;
                 }

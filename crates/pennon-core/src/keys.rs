@@ -46,6 +46,11 @@ impl KeyList {
         self.lengths.len()
     }
 
+    /// The size of the keys, without their lengths.
+    pub fn get_encoded_bytes(&self) -> usize {
+        self.bytes.len()
+    }
+
     /// The size of the keys and of their lengths.
     pub fn get_size_bytes(&self) -> usize {
         self.bytes.len() + size_of_val(self.lengths.as_slice())
@@ -68,6 +73,11 @@ impl KeyList {
     pub fn push_encoded(&mut self, key: &[u8]) {
         self.bytes.extend_from_slice(key);
         self.lengths.push(key.len() as u32);
+    }
+
+    pub fn append_keys(&mut self, other: &Self) {
+        self.bytes.extend_from_slice(&other.bytes);
+        self.lengths.extend_from_slice(&other.lengths);
     }
 
     pub fn push_integer(&mut self, value: impl Into<i128>) {

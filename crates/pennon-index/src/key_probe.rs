@@ -90,10 +90,6 @@ impl ProbePlan {
         Self { runs, directories: covering_directories, uncovered_run_indexes }
     }
 
-    pub fn get_runs(&self) -> &[KeyRun] {
-        &self.runs
-    }
-
     pub fn get_size_bytes(&self) -> usize {
         self.runs.len() * (size_of::<KeyRun>() + size_of::<Option<u32>>())
     }

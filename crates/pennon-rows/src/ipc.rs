@@ -128,7 +128,7 @@ impl IpcStreamDecoder {
     }
 }
 
-fn build_stream_error(cause: impl std::fmt::Display) -> Error {
+pub fn build_stream_error(cause: impl std::fmt::Display) -> Error {
     error!(InvalidInput, "the data is not a valid Arrow IPC stream: {cause}")
 }
 
@@ -148,11 +148,6 @@ fn parse_message(prefix: &[u8]) -> Result<(usize, Option<Message<'_>>)> {
             !prefix.starts_with(&CONTINUATION_MARKER.to_le_bytes()),
             LimitExceeded,
             "an Arrow IPC header has {header_length} bytes, and the limit is {MAX_HEADER_BYTES}"
-        );
-        ensure!(
-            !prefix.starts_with(&CONTINUATION_MARKER.to_le_bytes()),
-            LimitExceeded,
-            "an Arrow IPC header of {header_length} bytes exceeds the limit of {MAX_HEADER_BYTES} bytes"
         );
         return Err(build_stream_error(match prefix {
             [b'A', b'R', b'R', b'O', ..] => "it is an Arrow file; write the streaming format",

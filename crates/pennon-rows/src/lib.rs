@@ -31,8 +31,8 @@ mod types;
 pub use codec::{EncodedRows, Projection, RowCodec};
 pub use convert::MAX_JSON_DEPTH;
 pub use ipc::{
-    IpcMessageKind, IpcStreamDecoder, describe_ipc_message, measure_ipc_messages, read_ipc_stream,
-    write_ipc_stream,
+    IpcMessageKind, IpcStreamDecoder, build_stream_error, describe_ipc_message,
+    measure_ipc_messages, read_ipc_stream, write_ipc_stream,
 };
 pub use keys::{check_keys, convert_json_keys, convert_keys, encode_keys, is_key_type};
 pub use measure::{MAX_DECODED_BYTES, count_rows_within, measure_rows};

@@ -73,17 +73,9 @@ impl PartialBatch {
         Ok(Self { batch: map_batch(self.batch)?, ..self })
     }
 
-    pub fn is_complete(&self) -> bool {
-        self.omitted_rows.iter().all(Option::is_none)
-    }
-
     /// The indices in the table's schema of the columns that at least one row omits.
     pub fn list_omitted_columns(&self) -> Vec<usize> {
         (0..self.omitted_rows.len()).filter(|&index| self.omitted_rows[index].is_some()).collect()
-    }
-
-    pub fn has_omitted_value(&self, row_index: usize) -> bool {
-        self.omitted_rows.iter().flatten().any(|rows| rows.is_null(row_index))
     }
 
     /// The batch as new rows. Fails if one omits a column that is not nullable.

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use pennon_core::{ErrorKind, Result, layout};
+use pennon_core::{Result, layout};
 use pennon_store::{Priority, Store};
 use prost::Message;
 
@@ -65,11 +65,9 @@ impl Directory {
         let mut reads = Vec::new();
         for (object, entry) in manifests {
             reads.push(async move {
-                match store.get(&entry.keys[0], Priority::Maintenance).await {
-                    // It has been deleted since the listing, and so protects nothing.
-                    Err(error) if error.kind == ErrorKind::NotFound => Ok(Some(object.clone())),
-                    file => Ok(is_exported_manifest(&file?).then(|| object.clone())),
-                }
+                let file = store.get_if_present(&entry.keys[0], Priority::Maintenance).await?;
+                // One that has been deleted since the listing protects nothing.
+                Ok(file.is_none_or(|file| is_exported_manifest(&file)).then(|| object.clone()))
             });
         }
         Ok(run_concurrently(reads).await?.into_iter().flatten().collect())

@@ -6,7 +6,8 @@ use pennon_core::{Delta, Operation, Result, TableId, Version, ensure};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    CatalogState, StoredObject, TableRecord, Verdict, has_unknown_deletion_file, iter_objects,
+    CatalogState, StoredObject, TableRecord, Verdict, has_unknown_deletion_file,
+    stored_object::iter_added_objects,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -73,7 +74,6 @@ impl CatalogState {
     /// Refuses a commit that names an object that cleanup has deleted or may delete.
     pub(super) fn check_deletion_marks(&self, table: &TableRecord, delta: &Delta) -> Result<()> {
         let change = &delta.change;
-        let indices = change.indices.as_deref().map_or(&[][..], Vec::as_slice);
         ensure!(
             !(change.added_fragments.iter().any(has_unknown_deletion_file)
                 && table.garbage.marks.has_deletion_file()),
@@ -81,7 +81,7 @@ impl CatalogState {
             "the name of a deletion file of the commit cannot be decoded, so it may be one that cleanup has deleted"
         );
         let is_lance_commit = matches!(delta.operation, Operation::Lance { .. });
-        for object in iter_objects(change.added_fragments.iter(), indices) {
+        for object in iter_added_objects(change) {
             let is_marked = match object {
                 // The upload floor refuses it in a native commit.
                 StoredObject::Shared(_) => {

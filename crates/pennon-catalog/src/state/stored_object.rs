@@ -1,7 +1,7 @@
 //! The store objects that the versions of a table name.
 
 use pennon_core::{
-    FileId, FileLocation, FragmentState, Index, SharedObjectId, TableState, Version, layout,
+    Change, FileId, FileLocation, FragmentState, Index, SharedObjectId, TableState, Version, layout,
 };
 use prost::Message;
 use serde::{Deserialize, Serialize};
@@ -137,6 +137,12 @@ pub(crate) fn iter_objects<'a>(
     indices: &'a [Index],
 ) -> impl Iterator<Item = StoredObject> {
     fragments.flat_map(iter_fragment_objects).chain(iter_index_objects(indices))
+}
+
+/// The objects of the fragments and indexes that `change` adds.
+pub(super) fn iter_added_objects(change: &Change) -> impl Iterator<Item = StoredObject> {
+    let indices = change.indices.as_deref().map_or(&[][..], Vec::as_slice);
+    iter_objects(change.added_fragments.iter(), indices)
 }
 
 /// Every object that `state` references.

@@ -7,7 +7,7 @@ use pennon_core::{Delta, Result, TableId, Version, error};
 use super::{
     CatalogState, Deferral, GarbageEntry, Pin, StoredObject, TableRecord,
     garbage::{Garbage, Origin},
-    iter_objects,
+    stored_object::iter_added_objects,
 };
 
 impl CatalogState {
@@ -112,9 +112,10 @@ impl Garbage {
 
     /// A Lance client's file names carry no upload epoch, so the marks stand in for the floor.
     pub(super) fn check_unmarked(&self, delta: &Delta) -> Result<()> {
-        let change = &delta.change;
-        let indices = change.indices.as_deref().map_or(&[][..], Vec::as_slice);
-        let mut objects = iter_objects(change.added_fragments.iter(), indices);
+        if !self.has_orphan_marks() {
+            return Ok(());
+        }
+        let mut objects = iter_added_objects(&delta.change);
         match objects.find(|object| self.marked_orphans.contains_key(object)) {
             Some(object) => Err(error!(
                 Expired,

@@ -201,10 +201,9 @@ async fn append_keys(
     batch: &KeyList,
     source: &Arc<dyn TableSource>,
 ) -> Result<()> {
-    let size_bytes: usize = batch.iter().map(|key| key.len() + size_of::<u32>()).sum();
     // A vector that grows holds up to twice its length.
-    source.reserve_memory(2 * size_bytes as u64).await?;
-    batch.iter().for_each(|key| keys.push_encoded(key));
+    source.reserve_memory(2 * batch.get_size_bytes() as u64).await?;
+    keys.append_keys(batch);
     Ok(())
 }
 

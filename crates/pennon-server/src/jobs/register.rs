@@ -120,13 +120,10 @@ async fn record_fence(cluster: &ClusterView, table_id: TableId, Fence { key, ver
 
 /// The manifest may be another writer's, and a PUT that failed may have taken effect.
 async fn remove_fence(store: &Store, fence: &Fence) -> Result<()> {
-    match store.get(&fence.key, Priority::Demand).await {
-        Ok(file) if file == fence.file => {
-            store.delete_many(std::slice::from_ref(&fence.key), Priority::Demand).await
-        }
-        Err(error) if error.kind != ErrorKind::NotFound => Err(error),
-        _ => Ok(()),
+    if store.get_if_present(&fence.key, Priority::Demand).await?.as_ref() != Some(&fence.file) {
+        return Ok(());
     }
+    store.delete_many(std::slice::from_ref(&fence.key), Priority::Demand).await
 }
 
 /// Reads and checks the table, and writes nothing.

@@ -17,7 +17,7 @@ use pennon_rows::{check_keys, encode_keys};
 use super::{
     Transaction, WriteOptions, Writer,
     arbiter::{KeyClaim, KeyHashes},
-    keys::{KeyListSize, append_keys, check_key_count, remove_repeated_keys},
+    keys::{KeyListSize, check_key_count, remove_repeated_keys},
     memory::{WorkingMemory, run_step},
     stored_keys::read_key_column,
 };
@@ -281,7 +281,7 @@ impl<'a> Write<'a> {
             while let Some(keys) = reads.try_next().await? {
                 key_size.add(KeyListSize::measure(&keys))?;
                 memory.require_commit(key_size.estimate_commit_bytes(rows.len()))?;
-                append_keys(&mut write.written_keys, &keys);
+                write.written_keys.append_keys(&keys);
             }
         }
         match rows {

@@ -22,7 +22,7 @@ pub struct KeyListSize {
 
 impl KeyListSize {
     pub fn measure(keys: &KeyList) -> Self {
-        Self { key_count: keys.len(), encoded_bytes: keys.iter().map(<[u8]>::len).sum() }
+        Self { key_count: keys.len(), encoded_bytes: keys.get_encoded_bytes() }
     }
 
     /// Fails if the sum has more keys than one commit may write.
@@ -50,10 +50,6 @@ pub fn check_key_count(key_count: usize) -> Result<()> {
         "a commit writes at most {MAX_COMMIT_KEY_COUNT} keys or deleted rows"
     );
     Ok(())
-}
-
-pub fn append_keys(keys: &mut KeyList, other: &KeyList) {
-    other.iter().for_each(|key| keys.push_encoded(key));
 }
 
 pub fn check_distinct_keys(keys: &KeyList) -> Result<()> {

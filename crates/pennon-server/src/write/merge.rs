@@ -19,7 +19,7 @@ use super::{
     WriteMode,
     commit::{Effect, Write, get_key_field, is_lost_race},
     input::{RowReader, Segment},
-    keys::{KeyListSize, append_keys},
+    keys::KeyListSize,
     memory::{WorkingMemory, run_step},
     staging::{FileBuilder, FileStager, MAX_INLINE_BYTES, StagedRows},
 };
@@ -117,10 +117,10 @@ impl Write<'_> {
         let (mut fragments, mut keys) = (Vec::new(), KeyList::default());
         for MergedSegment { staged, .. } in merged.iter().flatten() {
             fragments.extend_from_slice(&staged.fragments);
-            append_keys(&mut keys, &staged.keys);
+            keys.append_keys(&staged.keys);
         }
         // They count as written, so that the commit conflicts with a concurrent insert of one.
-        merged.iter().flatten().for_each(|segment| append_keys(&mut keys, &segment.absent_keys));
+        merged.iter().flatten().for_each(|segment| keys.append_keys(&segment.absent_keys));
         let read_versions = merged.iter().flatten().map(|segment| segment.read_version);
         let base_version = read_versions.chain(self.options.base_version).min();
         let rows = RowSelector::Keys(keys);

@@ -13,7 +13,7 @@ use pennon_transport::{decode_message, encode_message};
 use super::{
     Writer,
     input::{Input, RowReader, Segment, Spool},
-    keys::{KeyListSize, append_keys, check_distinct_keys},
+    keys::{KeyListSize, check_distinct_keys},
     memory::{WorkingMemory, run_step},
 };
 use crate::pages::{Schemas, StoredFile};
@@ -89,7 +89,7 @@ impl<'a> FileStager<'a> {
                 let new_keys = encode_keys(conform_batch(&key_column, &schema)?.column(0))?;
                 key_size.add(KeyListSize::measure(&new_keys))?;
                 memory.require_keys(key_size.estimate_list_bytes())?;
-                append_keys(&mut keys, &new_keys);
+                keys.append_keys(&new_keys);
             }
         }
         check_distinct_keys(&keys).map(|()| keys)
@@ -146,7 +146,7 @@ impl<'a> FileStager<'a> {
         memory.require_commit(staged.key_size.estimate_commit_bytes(0))?;
         staged.keys = KeyList::with_capacity(staged.key_size.key_count);
         for spool in key_spools {
-            append_keys(&mut staged.keys, &decode_message(&spool.read_all().await?)?);
+            staged.keys.append_keys(&decode_message(&spool.read_all().await?)?);
         }
         check_distinct_keys(&staged.keys)?;
         Ok((staged, memory))
@@ -246,7 +246,7 @@ impl FileBuilder<'_> {
         if let Some(key_index) = self.stager.schemas.lance.get_primary_key_index() {
             let keys = encode_keys(batch.column(key_index))?;
             self.staged.key_size.add(KeyListSize::measure(&keys))?;
-            append_keys(&mut self.staged.keys, &keys);
+            self.staged.keys.append_keys(&keys);
         }
         self.batches.extend((batch.num_rows() > 0).then_some(batch));
         Ok(())

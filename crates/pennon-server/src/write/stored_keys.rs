@@ -8,7 +8,6 @@ use pennon_core::{DeletedRow, KeyList, Result, error};
 use pennon_rows::encode_keys;
 use pennon_store::Priority;
 
-use super::keys::append_keys;
 use crate::{
     pages::{PageStore, RowSource},
     tables::Table,
@@ -51,7 +50,7 @@ pub async fn read_key_column(
             .await?;
         let values = take(batch.column(0), &indices, None)
             .map_err(|cause| error!(Internal, "cannot select the keys: {cause}"))?;
-        append_keys(&mut keys, &encode_keys(&values)?);
+        keys.append_keys(&encode_keys(&values)?);
     }
     Ok(Some(keys))
 }

@@ -4,13 +4,15 @@
 use axum::http::{HeaderMap, HeaderValue, Uri, header::ETAG};
 use s3s::{S3Result, s3_error};
 
+use super::digests::{CHECKSUM_OPTIONS, CHECKSUM_PREFIX};
+
 /// The prefix of the conditions on the source of a copy.
 pub(super) const COPY_SOURCE_PREFIX: &str = "x-amz-copy-source-";
 /// A header that starts with one of these is refused, unless its operation lists it.
 const SIGNIFICANT_HEADER_PREFIXES: [&str; 8] = [
     "if-",
     "x-amz-if-",
-    "x-amz-checksum-",
+    CHECKSUM_PREFIX,
     "x-amz-mp-object-size",
     "x-amz-object-lock-",
     "x-amz-server-side-encryption-customer-",
@@ -42,12 +44,17 @@ pub(super) fn refuse_unsupported_parameters(
         return Err(s3_error!(NotImplemented, "{operation} is not supported"));
     }
     let is_supported = |name: &str| match (operation, name) {
-        (_, "x-amz-checksum-algorithm" | "x-amz-checksum-mode" | "x-amz-checksum-type") => true,
+        _ if name
+            .strip_prefix(CHECKSUM_PREFIX)
+            .is_some_and(|option| CHECKSUM_OPTIONS.contains(&option)) =>
+        {
+            true
+        }
         // Objects are never overwritten, apart from tags.
         ("PutObject" | "CopyObject" | "CompleteMultipartUpload", "if-none-match") => {
             headers[name] == "*"
         }
-        ("PutObject" | "UploadPart" | "DeleteObjects", _) => name.starts_with("x-amz-checksum-"),
+        ("PutObject" | "UploadPart" | "DeleteObjects", _) => name.starts_with(CHECKSUM_PREFIX),
         ("GetObject" | "HeadObject", _) => READ_CONDITIONS.contains(&name),
         ("CopyObject", _) => name
             .strip_prefix(COPY_SOURCE_PREFIX)

@@ -8,9 +8,9 @@ use s3s::{
     s3_error,
 };
 
-const CHECKSUM_PREFIX: &str = "x-amz-checksum-";
+pub(super) const CHECKSUM_PREFIX: &str = "x-amz-checksum-";
 /// Headers with that prefix that hold no checksum.
-const CHECKSUM_OPTIONS: [&str; 3] = ["algorithm", "mode", "type"];
+pub(super) const CHECKSUM_OPTIONS: [&str; 3] = ["algorithm", "mode", "type"];
 
 /// The name and the value of each checksum header.
 pub(super) fn iter_checksums(

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use foldhash::HashMap;
 use futures::future::try_join_all;
-use pennon_core::{ErrorKind, Result, Version, ensure, error};
+use pennon_core::{Result, Version, ensure, error};
 use pennon_lance::{
     format_manifest_name, is_generated_manifest, is_read_only_manifest, parse_manifest_name,
 };
@@ -123,9 +123,8 @@ impl Directory {
         let decoded_bytes = *size_bytes as usize * pennon_lance::DECODED_MANIFEST_FACTOR;
         let _reservation = self.memory.reserve(MemoryClass::Request, decoded_bytes).await?;
         self.request_count += 1;
-        let file = match self.store.get(key, self.priority).await {
-            Err(error) if error.kind == ErrorKind::NotFound => return Ok(None),
-            file => file?,
+        let Some(file) = self.store.get_if_present(key, self.priority).await? else {
+            return Ok(None);
         };
         let (is_generated, is_read_only) =
             (is_generated_manifest(&file), is_read_only_manifest(&file));

@@ -14,7 +14,7 @@ pub(super) struct Schedule {
     seen_version: (Version, Instant),
     /// When the last attempt ended.
     attempted_at: Instant,
-    /// The result of the last attempt that succeeded.
+    /// The result of the last attempt. `None` if it failed.
     exported_version: Option<Version>,
     /// Each doubles the delay, so that a table that keeps failing leaves the time to the others.
     failure_count: u32,

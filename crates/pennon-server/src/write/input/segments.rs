@@ -8,7 +8,7 @@ use futures::{
     stream::{BoxStream, Fuse},
 };
 use pennon_core::{Result, ensure, error};
-use pennon_rows::{IpcMessageKind, describe_ipc_message};
+use pennon_rows::{IpcMessageKind, build_stream_error, describe_ipc_message};
 
 use super::spool::{Spool, SpoolDirectory};
 
@@ -202,8 +202,4 @@ impl SegmentReader {
         }
         Ok(Some(self.chunk.split_to(max_bytes.min(self.chunk.len()))))
     }
-}
-
-fn build_stream_error(cause: &str) -> pennon_core::Error {
-    error!(InvalidInput, "the data is not a valid Arrow IPC stream: {cause}")
 }
