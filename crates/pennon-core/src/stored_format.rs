@@ -1,19 +1,22 @@
 //! The versions of the catalog's stored formats: log entries, snapshots and archive blocks.
 //!
 //! postcard has no field tags, so the version in a header says which fields a value has. A field
-//! that version 2 added, at any depth, is marked `#[serde(deserialize_with = "added_in_version_2")]`.
+//! that version N added, at any depth, is marked `#[serde(deserialize_with = "added_in_version_N")]`.
 //! An enum only gains variants at its end. Encoding always writes the current version.
 
 use std::cell::Cell;
 
-use serde::{Deserialize, Deserializer, de::DeserializeOwned};
+use serde::{Deserialize, Deserializer, Serialize, de::DeserializeOwned};
 
 use crate::{Result, error};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+/// Serialized as the index of its variant. A catalog state of version 2 has a `bool` in its place.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum FormatVersion {
+    #[default]
     V1 = 1,
     V2 = 2,
+    V3 = 3,
 }
 
 thread_local! {
@@ -31,17 +34,20 @@ impl Drop for VersionGuard {
 }
 
 impl FormatVersion {
-    pub const CURRENT: Self = Self::V2;
+    pub const CURRENT: Self = Self::V3;
 
     /// `subject` names the versioned value in the error.
     pub fn parse_version(subject: &str, number: u8) -> Result<Self> {
-        [Self::V1, Self::V2].into_iter().find(|version| *version as u8 == number).ok_or_else(|| {
-            error!(
-                Unsupported,
-                "{subject} has format version {number}, and this build reads versions 1 to {}",
-                Self::CURRENT as u8
-            )
-        })
+        [Self::V1, Self::V2, Self::V3]
+            .into_iter()
+            .find(|version| *version as u8 == number)
+            .ok_or_else(|| {
+                error!(
+                    Unsupported,
+                    "{subject} has format version {number}, and this build reads versions 1 to {}",
+                    Self::CURRENT as u8
+                )
+            })
     }
 
     /// The version of the value that this thread is decoding.
@@ -64,7 +70,21 @@ impl FormatVersion {
 pub fn added_in_version_2<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
     deserializer: D,
 ) -> Result<T, D::Error> {
-    if DECODED_VERSION.get() < FormatVersion::V2 {
+    deserialize_added_field(FormatVersion::V2, deserializer)
+}
+
+/// Deserializes a field that versions 1 and 2 lack. In their values it has its default.
+pub fn added_in_version_3<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
+    deserializer: D,
+) -> Result<T, D::Error> {
+    deserialize_added_field(FormatVersion::V3, deserializer)
+}
+
+fn deserialize_added_field<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
+    first_version: FormatVersion,
+    deserializer: D,
+) -> Result<T, D::Error> {
+    if DECODED_VERSION.get() < first_version {
         Ok(T::default())
     } else {
         T::deserialize(deserializer)

@@ -16,7 +16,7 @@ const MAGIC: [u8; 4] = *b"PNON";
 const PROTOCOL_VERSION: u16 = 1;
 /// The version of a node's hello message, which stands for all messages between nodes. They change
 /// more often than those of clients.
-const NODE_PROTOCOL_VERSION: u16 = 2;
+const NODE_PROTOCOL_VERSION: u16 = 3;
 /// The magic, the protocol version and the size of the message.
 const PREFIX_BYTES: usize = 8;
 /// Bounds what a remote side can make the server allocate before it is authenticated.

@@ -1,9 +1,9 @@
-//! The migration of the state from format version 1.
+//! The migration of the state from earlier format versions.
 //!
 //! Voters take snapshots at different log indexes, so a migration at the time of decoding would
-//! give them different states. It runs at the first log entry of version 2 instead. Until then every
-//! field that version 2 added keeps its default or is reset here, and records apply under the rules
-//! of version 1.
+//! give them different states. It runs at the first log entry of a new version instead. Until then
+//! every field that the new version added keeps its default or is reset here, and records apply
+//! under the rules that they were logged with.
 
 use std::sync::Arc;
 
@@ -14,8 +14,9 @@ use super::CatalogState;
 impl CatalogState {
     /// Precedes the records of each log entry.
     pub fn start_entry(&mut self, version: FormatVersion) {
-        if version >= FormatVersion::V2 && self.is_replaying_version_1() {
-            self.is_migrated = true;
+        let previous_version = self.log_format_version;
+        self.log_format_version = previous_version.max(version);
+        if previous_version < FormatVersion::V2 && version >= FormatVersion::V2 {
             self.revoke_orphaned_api_keys();
             let clock_ms = self.floors.clock_ms;
             for table_id in self.tables.keys().copied().collect::<Vec<_>>() {
@@ -32,7 +33,7 @@ impl CatalogState {
     /// Whether the records being applied were logged in format version 1. Their results have been
     /// acknowledged, so a check that version 2 added must not refuse them.
     pub fn is_replaying_version_1(&self) -> bool {
-        !self.is_migrated
+        self.log_format_version < FormatVersion::V2
     }
 }
 

@@ -25,7 +25,8 @@ use std::sync::Arc;
 use imbl::OrdMap;
 use pennon_core::{
     ClusterMetadata, CommitResult, Delta, Error, NodeId, RequestDigest, Result, TableId, TableInfo,
-    TransactionId, error, stored_format::added_in_version_2,
+    TransactionId, error,
+    stored_format::{FormatVersion, added_in_version_2},
 };
 use pennon_proto::catalog::{Backlog, Command, CommandResult, FeedEvent, MetadataChange};
 use serde::{Deserialize, Serialize};
@@ -153,9 +154,9 @@ pub(crate) struct CatalogState {
     next_table_id: u64,
     /// The first table of the next tick.
     tick_cursor: TableId,
-    /// Set by the first log entry of format version 2.
+    /// The highest format version of an applied log entry.
     #[serde(deserialize_with = "added_in_version_2")]
-    is_migrated: bool,
+    log_format_version: FormatVersion,
     #[serde(deserialize_with = "added_in_version_2")]
     pub shared_object_marks: DeletionMarks,
     #[serde(deserialize_with = "added_in_version_2")]
