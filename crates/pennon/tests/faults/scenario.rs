@@ -57,7 +57,7 @@ impl Scenario {
         // Two tables can get the same two cache nodes, which leaves the third with no files.
         let run = HistoryRun::start(
             &local.endpoint,
-            LoadOptions { tables: 3, writers: 12, readers: 4, transaction_lifetime_s },
+            LoadOptions { tables: 3, writers: 18, readers: 4, transaction_lifetime_s },
         )
         .await?;
         run.wait_for_commits(COMMIT_COUNT).await?;
