@@ -15,6 +15,7 @@ use tokio::sync::{OwnedSemaphorePermit, oneshot};
 use crate::disk::{DiskTier, RecordRun};
 use crate::policy::Queue;
 use crate::ram::{EntryId, RamTier};
+use crate::threads::ThreadSupervisor;
 use crate::{Admission, CacheConfig, CacheStatistics, Extent, ExtentKey, Lookup};
 
 const MAX_MEMORY_BYTES: u64 = 1 << 44;
@@ -30,6 +31,7 @@ type Load = Shared<oneshot::Receiver<Result<Extent>>>;
 pub struct PageCache {
     ram: Arc<RamTier>,
     disk: Option<Arc<DiskTier>>,
+    threads: ThreadSupervisor,
     loads: Mutex<HashMap<ExtentKey, Load>>,
     reserved_bytes: AtomicU64,
     load_count: AtomicU64,
@@ -56,13 +58,17 @@ impl PageCache {
             InvalidInput,
             "memory_bytes {memory_bytes} exceeds {MAX_MEMORY_BYTES}"
         );
-        let disk = tokio::task::spawn_blocking(move || DiskTier::open(&config)).await;
+        let threads = ThreadSupervisor::default();
+        let disk_threads = threads.clone();
+        let disk =
+            tokio::task::spawn_blocking(move || DiskTier::open(&config, &disk_threads)).await;
         let disk =
             disk.map_err(|cause| error!(Internal, "cannot open the disk tier: {cause}"))??;
-        let ram = RamTier::new(memory_bytes as usize, disk.clone())?;
+        let ram = RamTier::new(memory_bytes as usize, disk.clone(), &threads)?;
         let cache = Arc::new(Self {
             ram,
             disk,
+            threads,
             loads: Mutex::default(),
             reserved_bytes: 0.into(),
             load_count: 0.into(),
@@ -75,6 +81,11 @@ impl PageCache {
             }
         });
         Ok(cache)
+    }
+
+    /// Returns once one of the cache's threads has panicked. The caller must stop using the cache.
+    pub async fn wait_for_failure(&self) -> pennon_core::Error {
+        self.threads.wait_for_failure().await
     }
 
     /// Never waits. Prefer [`Self::get_records`] for several records.

@@ -8,6 +8,7 @@ mod disk;
 mod extent;
 mod policy;
 mod ram;
+mod threads;
 mod types;
 
 pub use cache::PageCache;

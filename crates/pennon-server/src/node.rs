@@ -91,6 +91,8 @@ async fn run_node(
     let result = tokio::select! {
         result = async { tokio::try_join!(rpc_server, http_server, control) } => result.map(drop),
         failure = cluster.catalog.wait_for_failure() => Err(failure),
+        // A flush could wait for the thread that failed.
+        failure = services.pages.cache.wait_for_failure() => return Err(failure),
     };
     services.readiness.set_ready(false);
     services.pages.cache.flush().await;

@@ -26,6 +26,7 @@ use self::index::{Entry, Index, Location};
 use self::reader::{PageRead, Reader};
 use self::writer::{BATCH_PAGE_COUNT, Command, SPARE_REGION_COUNT, Writer};
 use crate::policy::{Queue, USABLE_SHARE};
+use crate::threads::ThreadSupervisor;
 use crate::{CacheConfig, CacheStatistics, Extent, ExtentKey};
 
 const FILE_NAME: &str = "pages";
@@ -112,7 +113,7 @@ pub(crate) struct DiskTier {
 
 impl DiskTier {
     /// Blocks while it reads the tables. `None` if `disk_bytes` is too small for a tier.
-    pub fn open(config: &CacheConfig) -> Result<Option<Arc<Self>>> {
+    pub fn open(config: &CacheConfig, threads: &ThreadSupervisor) -> Result<Option<Arc<Self>>> {
         let disk_bytes = config.disk_bytes;
         if disk_bytes < MIN_REGION_COUNT * MIN_REGION_BYTES {
             if disk_bytes > 0 {
@@ -137,13 +138,11 @@ impl DiskTier {
             Arc::new(Shared { device: Arc::new(device), index, counters: Counters::default() });
         let writer = Writer::new(shared.clone(), recovery::recover_regions(&shared));
         let (commands, receiver) = mpsc::channel();
-        let writer_thread = std::thread::Builder::new()
-            .name("cache-write".into())
-            .spawn(|| writer.run_commands(receiver));
+        let writer_thread = threads.spawn_thread("cache-write", || writer.run_commands(receiver));
         let permit_count =
             ((config.memory_bytes / 48).clamp(1 << 20, 128 << 20) / PAGE_BYTES as u64) as u32;
         Ok(Some(Arc::new(Self {
-            reader: Reader::new(shared.device.clone(), config.use_io_uring),
+            reader: Reader::new(shared.device.clone(), config.use_io_uring, threads.clone()),
             buffers: BufferPool::default(),
             pending_read_count: 0.into(),
             shared,
@@ -367,7 +366,7 @@ mod tests {
             directory: directory.path().into(),
             ..Default::default()
         };
-        let disk = DiskTier::open(&config).unwrap().unwrap();
+        let disk = DiskTier::open(&config, &ThreadSupervisor::default()).unwrap().unwrap();
         disk.shared.device.page_limit.store((32 << 20) / PAGE_BYTES as u64, Relaxed);
         insert_extents(&disk, 0..100).await;
         let statistics = disk.get_statistics();

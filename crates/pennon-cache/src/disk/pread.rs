@@ -11,6 +11,7 @@ use tokio::sync::oneshot;
 
 use super::device::Device;
 use super::reader::PageRead;
+use crate::threads::ThreadSupervisor;
 
 const THREAD_COUNT: usize = 32;
 
@@ -45,13 +46,11 @@ struct Queue {
 pub(super) struct PreadPool(Arc<Queue>);
 
 impl PreadPool {
-    pub fn start(device: &Arc<Device>) -> std::io::Result<Self> {
+    pub fn start(device: &Arc<Device>, threads: &ThreadSupervisor) -> std::io::Result<Self> {
         let pool = Self(Arc::default());
         for _ in 0..THREAD_COUNT {
             let (queue, device) = (pool.0.clone(), device.clone());
-            std::thread::Builder::new()
-                .name("cache-pread".into())
-                .spawn(move || run_reads(&queue, &device))?;
+            threads.spawn_thread("cache-pread", move || run_reads(&queue, &device))?;
         }
         Ok(pool)
     }

@@ -15,6 +15,7 @@ use tokio::sync::oneshot;
 use super::device::{Device, PageBuffer};
 use super::format::PAGE_BYTES;
 use super::pread::PreadPool;
+use crate::threads::ThreadSupervisor;
 
 const RING_DEPTH: u32 = 128;
 const WAKE_UP_TOKEN: u64 = u64::MAX;
@@ -42,19 +43,20 @@ pub(super) struct Reader {
     device: Arc<Device>,
     ring_queue: Option<Arc<RingQueue>>,
     /// Started by the first read that the ring cannot take.
+    threads: ThreadSupervisor,
     pread_pool: OnceLock<Option<PreadPool>>,
 }
 
 impl Reader {
-    pub fn new(device: Arc<Device>, use_io_uring: bool) -> Self {
-        let ring_queue = use_io_uring.then(|| start_ring(&device)).and_then(|result| {
+    pub fn new(device: Arc<Device>, use_io_uring: bool, threads: ThreadSupervisor) -> Self {
+        let ring_queue = use_io_uring.then(|| start_ring(&device, &threads)).and_then(|result| {
             result
                 .inspect_err(
                     |cause| tracing::info!(%cause, "io_uring is not available: using pread"),
                 )
                 .ok()
         });
-        Self { device, ring_queue, pread_pool: OnceLock::new() }
+        Self { device, ring_queue, pread_pool: OnceLock::new(), threads }
     }
 
     /// Returns the reads in order, or none if the ring fails while it has them.
@@ -67,7 +69,7 @@ impl Reader {
             _ => reads,
         };
         let start_pool = || {
-            PreadPool::start(&self.device).inspect_err(|cause| tracing::error!(%cause, "cannot start the threads that read the cache file")).ok()
+            PreadPool::start(&self.device, &self.threads).inspect_err(|cause| tracing::error!(%cause, "cannot start the threads that read the cache file")).ok()
         };
         let Some(pool) = self.pread_pool.get_or_init(start_pool) else { return Vec::new() };
         pool.push_batch(reads).await.unwrap_or_default()
@@ -108,7 +110,7 @@ impl RingQueue {
     }
 }
 
-fn start_ring(device: &Arc<Device>) -> io::Result<Arc<RingQueue>> {
+fn start_ring(device: &Arc<Device>, threads: &ThreadSupervisor) -> io::Result<Arc<RingQueue>> {
     // SAFETY: the call takes no pointer, and a descriptor that it returns has no other owner.
     let wake_up = match unsafe { libc::eventfd(0, libc::EFD_CLOEXEC | libc::EFD_NONBLOCK) } {
         -1 => return Err(io::Error::last_os_error()),
@@ -118,7 +120,7 @@ fn start_ring(device: &Arc<Device>) -> io::Result<Arc<RingQueue>> {
     let queue = Arc::new(RingQueue { batches: Mutex::new(Some(Vec::new())), wake_up });
     let (thread_queue, device) = (queue.clone(), device.clone());
     let (started, start_result) = std::sync::mpsc::channel();
-    std::thread::Builder::new().name("cache-read".into()).spawn(move || {
+    threads.spawn_thread("cache-read", move || {
         // Deferred completions need Linux 6.1, and a ring that one thread creates and uses.
         let deferring_ring =
             IoUring::builder().setup_single_issuer().setup_defer_taskrun().build(2 * RING_DEPTH);

@@ -19,6 +19,7 @@ pub(crate) use self::segment::EntryId;
 use self::segment::{Entry, Segment, SegmentPool, compute_entry_bytes};
 use crate::disk::DiskTier;
 use crate::policy::{EntryUsage, Queue, USABLE_SHARE};
+use crate::threads::ThreadSupervisor;
 use crate::{CacheStatistics, Extent, ExtentKey};
 
 /// The index has one slot, and the ghost table one fingerprint, for this many bytes of budget.
@@ -52,7 +53,11 @@ pub(crate) struct RamTier {
 }
 
 impl RamTier {
-    pub fn new(memory_bytes: usize, disk: Option<Arc<DiskTier>>) -> Result<Arc<Self>> {
+    pub fn new(
+        memory_bytes: usize,
+        disk: Option<Arc<DiskTier>>,
+        threads: &ThreadSupervisor,
+    ) -> Result<Arc<Self>> {
         let pool =
             SegmentPool::new((memory_bytes / 192).next_power_of_two().clamp(128 << 10, 32 << 20));
         // A segment of one entry has over a quarter of the standard size.
@@ -87,8 +92,7 @@ impl RamTier {
                 {}
             }
         };
-        let thread =
-            std::thread::Builder::new().name("cache-reclaim".into()).spawn(reclaim_segments);
+        let thread = threads.spawn_thread("cache-reclaim", reclaim_segments);
         thread.map_err(|cause| error!(Internal, "cannot start the cache's thread: {cause}"))?;
         Ok(tier)
     }
