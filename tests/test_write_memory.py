@@ -6,7 +6,7 @@ from pathlib import Path
 import numpy as np
 import pyarrow as pa
 import pytest
-from cluster import ApiError, Cluster, RemoteTable, start_cluster
+from cluster import ApiError, Cluster, RemoteTable, start_cluster, wait_until
 from node_process import read_peak_resident_bytes
 
 import pennon
@@ -35,6 +35,24 @@ def test_concurrent_and_expanding_writes_stay_within_the_memory_budget(tmp_path:
             RemoteTable(cluster.api, "t").post("insert", bytes(sink.getvalue()))
 
         assert read_peak_resident_bytes(cluster.get_nodes("cache")[0]) <= MEMORY_BYTES
+
+
+def test_null_tensors_are_compacted_and_fetched_within_the_memory_budget(tmp_path: Path) -> None:
+    memory_bytes, row_count = 2 * MEMORY_BYTES, 3000
+    arguments = ["--cache-nodes=1", "--catalog-nodes=1", f"--memory-bytes={memory_bytes}"]
+    with start_cluster(tmp_path, *arguments, "--store-set=behavior.latency_ms=[0,0]") as cluster:
+        schema = pa.schema({"id": pa.int64(), "image": pa.list_(pa.float32(), 100_000)})
+        db = pennon.connect(cluster.url, api_key=cluster.api_key)
+        table = db.create_table("t", schema, primary_key="id")
+        with table.pause_compaction():
+            table.append(pa.table({"id": np.arange(row_count)}))
+            assert table.describe().fragment_count > 32
+        wait_until(lambda: table.describe().fragment_count <= 32, "the fragments are merged")
+
+        rows = RemoteTable(cluster.api, "t").take(keys=list(range(1024)))
+        assert rows["id"].to_pylist() == list(range(1024))
+        assert rows["image"].null_count == 1024
+        assert read_peak_resident_bytes(cluster.get_nodes("cache")[0]) <= memory_bytes
 
 
 def test_bulk_delete_by_row_id_writes_the_keys_of_its_rows(

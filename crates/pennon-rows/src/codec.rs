@@ -13,7 +13,7 @@ use smallvec::SmallVec;
 use crate::{
     decode::decode_children,
     encode::ColumnEncoder,
-    layout::{Layout, Shape},
+    layout::{Layout, Shape, measure_decoded_slots},
 };
 
 /// Consecutive rows in one buffer.
@@ -100,6 +100,22 @@ impl RowCodec {
                 RecordBatch::try_new_with_options(self.schema.clone(), arrays, &options)
             })
             .map_err(|error| error!(Internal, "cannot decode {} rows: {error}", rows.len()))
+    }
+
+    /// The number of leading `rows` that first reach `max_bytes` once decoded, and about their
+    /// decoded size. A null takes a few bytes in a row, and its type's whole width in an array.
+    pub fn measure_leading_rows(
+        &self,
+        rows: &[impl AsRef<[u8]>],
+        max_bytes: usize,
+    ) -> (usize, usize) {
+        let (mut row_count, mut size_bytes) = (0, 0_usize);
+        while row_count < rows.len() && size_bytes < max_bytes {
+            let row = rows[row_count].as_ref();
+            let row_bytes = measure_decoded_slots(&self.columns, row).max(row.len());
+            (row_count, size_bytes) = (row_count + 1, size_bytes.saturating_add(row_bytes));
+        }
+        (row_count, size_bytes)
     }
 
     /// The little-endian bytes of a fixed-width value, the bytes of a string or binary value, or

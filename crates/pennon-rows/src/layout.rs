@@ -3,6 +3,8 @@
 use arrow::datatypes::DataType;
 use pennon_core::{Result, error};
 
+use crate::measure::measure_null;
+
 /// The length prefix of a null value of variable size.
 pub(crate) const NULL_LENGTH: u32 = u32::MAX;
 
@@ -68,6 +70,23 @@ impl Layout {
         }
     }
 
+    /// About the bytes that `value` takes in an Arrow array. A malformed part counts as null.
+    pub fn measure_decoded_value(&self, value: Value) -> usize {
+        let Some(mut input) = value else { return measure_null(&self.stored_type) };
+        let size_bytes = match &self.shape {
+            Shape::Struct { children } => measure_decoded_slots(children, input),
+            Shape::List { element, fixed_size } if element.get_packed_width().is_none() => {
+                if fixed_size.is_none() {
+                    split_u32(&mut input);
+                }
+                let elements = std::iter::from_fn(|| element.split_slot(&mut input));
+                elements.map(|it| element.measure_decoded_value(it)).fold(0, usize::saturating_add)
+            }
+            _ => 0,
+        };
+        size_bytes.max(value.map_or(0, <[u8]>::len))
+    }
+
     /// Removes one slot from the front of `input`. Returns `None` if `input` is malformed.
     #[inline]
     pub fn split_slot<'a>(&self, input: &mut &'a [u8]) -> Option<Value<'a>> {
@@ -84,6 +103,13 @@ impl Layout {
         };
         input.split_off(..length).map(Some)
     }
+}
+
+/// The sum of [`Layout::measure_decoded_value`] over the slots in `input`, one for each layout.
+pub(crate) fn measure_decoded_slots(layouts: &[Layout], mut input: &[u8]) -> usize {
+    (layouts.iter())
+        .map(|layout| layout.measure_decoded_value(layout.split_slot(&mut input).flatten()))
+        .fold(0, usize::saturating_add)
 }
 
 /// Removes a `u32` from the front of `input`.

@@ -20,6 +20,21 @@ fn assert_round_trip(batch: &RecordBatch) {
     assert_eq!(&decoded, batch);
 }
 
+#[test]
+fn null_counts_with_its_decoded_width_at_any_depth() {
+    let tensor_type = DataType::new_fixed_size_list(DataType::Float32, 1000, true);
+    let field = Arc::new(Field::new_list_field(tensor_type.clone(), true));
+    let offsets = arrow::buffer::OffsetBuffer::from_lengths([3; 4]);
+    let lists = ListArray::new(field, offsets, new_null_array(&tensor_type, 12), None);
+    let columns = [("tensor", new_null_array(&tensor_type, 4)), ("lists", Arc::new(lists))];
+    let batch = RecordBatch::try_from_iter(columns).unwrap();
+    let codec = RowCodec::new(batch.schema()).unwrap();
+    let rows = codec.encode_batch(&batch).unwrap();
+    let rows: Vec<_> = rows.iter_rows().collect();
+    assert_eq!(codec.measure_leading_rows(&rows, 20_000), (2, 32_000));
+    assert_eq!(codec.measure_leading_rows(&rows, usize::MAX), (4, 64_000));
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(2000))]
 

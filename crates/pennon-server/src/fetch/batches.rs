@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use pennon_core::Result;
+use arrow::array::RecordBatch;
+use pennon_core::{Result, Version};
 use pennon_proto::service::{FetchReplySplitter, FetchRequest};
 
 use super::{FetchOrigin, FetchedRows, Fetcher};
 
 const MAX_BATCH_BYTES: usize = 256 << 10;
-/// A null value takes its whole width once it is decoded.
 const MAX_BATCH_ROW_COUNT: usize = 1024;
 
 impl Fetcher {
@@ -17,11 +17,30 @@ impl Fetcher {
     pub async fn fetch_batches(
         self: &Arc<Self>,
         request: FetchRequest,
-    ) -> Result<impl Iterator<Item = Result<FetchedRows>> + Send + use<>> {
+    ) -> Result<impl Iterator<Item = Result<(Version, RecordBatch)>> + Send + use<>> {
         let request = FetchRequest { known_schema_hash: None, ..request };
         let body = self.answer_fetch(&request, FetchOrigin::Client).await?;
         let replies = FetchReplySplitter::new(body, MAX_BATCH_BYTES, MAX_BATCH_ROW_COUNT)?;
-        Ok(replies
-            .map(move |reply| Ok(FetchedRows { reply: reply?, columns: request.columns.clone() })))
+        Ok(replies.flat_map(move |reply| {
+            decode_batches(
+                reply.map(|reply| FetchedRows { reply, columns: request.columns.clone() }),
+            )
+        }))
     }
+}
+
+/// A null takes its type's whole width once it is decoded, so a small reply can be many batches.
+fn decode_batches(
+    rows: Result<FetchedRows>,
+) -> impl Iterator<Item = Result<(Version, RecordBatch)>> {
+    let mut next_index = Some(0);
+    std::iter::from_fn(move || {
+        let first_index = next_index.take()?;
+        Some(rows.as_ref().map_err(Clone::clone).and_then(|rows| {
+            let batch = rows.decode_batch(first_index, MAX_BATCH_BYTES)?;
+            let row_count = rows.reply.iter_rows().flatten().count();
+            next_index = Some(first_index + batch.num_rows()).filter(|&index| index < row_count);
+            Ok((rows.get_version(), batch))
+        }))
+    })
 }

@@ -2,16 +2,13 @@
 
 use std::sync::Arc;
 
-use arrow::{error::ArrowError, ipc::writer::StreamWriter};
+use arrow::{array::RecordBatch, error::ArrowError, ipc::writer::StreamWriter};
 use axum::body::Body;
 use bytes::Bytes;
 use futures::stream;
 use pennon_core::{Error, Result, Version, error};
 
-use crate::{
-    fetch::FetchedRows,
-    runtime::{MemoryBudget, MemoryClass},
-};
+use crate::runtime::{MemoryBudget, MemoryClass};
 
 fn convert_error(cause: ArrowError) -> Error {
     error!(Internal, "cannot write an Arrow IPC stream: {cause}")
@@ -20,11 +17,11 @@ fn convert_error(cause: ArrowError) -> Error {
 /// Returns the version that was read. The first batch is encoded at once, so that an error in the
 /// schema gets a status. A later one breaks the connection.
 pub(super) async fn encode_batches(
-    mut batches: impl Iterator<Item = Result<FetchedRows>> + Send + 'static,
+    mut batches: impl Iterator<Item = Result<(Version, RecordBatch)>> + Send + 'static,
     memory: Arc<MemoryBudget>,
 ) -> Result<(Version, Body)> {
-    let rows = batches.next().ok_or_else(|| error!(Internal, "a fetch has no batch"))??;
-    let (version, batch) = (rows.get_version(), rows.to_record_batch()?);
+    let (version, batch) =
+        batches.next().ok_or_else(|| error!(Internal, "a fetch has no batch"))??;
     let mut writer = StreamWriter::try_new(Vec::new(), &batch.schema()).map_err(convert_error)?;
     writer.write(&batch).map_err(convert_error)?;
     let mut batches = batches.peekable();
@@ -34,12 +31,12 @@ pub(super) async fn encode_batches(
     }
     let pieces = stream::try_unfold(Some((writer, batches, memory)), |state| async {
         let Some((mut writer, mut batches, memory)) = state else { return Ok::<_, Error>(None) };
-        let Some(rows) = batches.next() else {
+        let Some(batch) = batches.next() else {
             drop(batches);
             return Ok(Some((finish_stream(writer, &memory).await?, None)));
         };
         let piece = Bytes::from(std::mem::take(writer.get_mut()));
-        writer.write(&rows?.to_record_batch()?).map_err(convert_error)?;
+        writer.write(&batch?.1).map_err(convert_error)?;
         Ok(Some((piece, Some((writer, batches, memory)))))
     });
     Ok((version, Body::from_stream(pieces)))

@@ -86,11 +86,8 @@ impl<'a> ChunkReader<'a> {
                 values => break values?,
             }
         };
-        let (mut row_count, mut size_bytes) = (0, 0);
-        while row_count < values.len() && size_bytes < CHUNK_BYTES {
-            size_bytes += values[row_count].len();
-            row_count += 1;
-        }
+        let codec = &self.table.get_schema(&self.state.definition)?.codec;
+        let (row_count, size_bytes) = codec.measure_leading_rows(&values, CHUNK_BYTES);
         values.truncate(row_count);
         *rows = &rows[row_count..];
         let max_row_count = MAX_CHUNK_ROW_COUNT.min(CHUNK_GROWTH_FACTOR * self.chunk_row_count);
@@ -98,7 +95,7 @@ impl<'a> ChunkReader<'a> {
             (CHUNK_BYTES * row_count / size_bytes.max(1)).clamp(1, max_row_count);
         self.decoded_bytes += size_bytes;
         self.reserve_memory(self.decoded_bytes, size_bytes).await?;
-        self.table.get_schema(&self.state.definition)?.codec.decode_rows(&values).map(Some)
+        codec.decode_rows(&values).map(Some)
     }
 
     async fn reserve_memory(&mut self, output_bytes: usize, chunk_bytes: usize) -> Result<()> {
