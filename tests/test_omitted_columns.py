@@ -145,7 +145,19 @@ def test_streamed_upsert_keeps_omitted_values_that_are_edited_meanwhile(
 
 
 def test_writers_that_do_not_know_a_new_column_keep_working(memories: pennon.Table) -> None:
-    memories.snapshot().to_lance().add_columns(pa.field("extra", pa.int64()))
+    is_done = threading.Event()
+
+    def upsert_rows() -> None:
+        while not is_done.is_set():
+            memories.upsert([build_row(2)])
+
+    with ThreadPoolExecutor(1) as executor:
+        upserts = executor.submit(upsert_rows)
+        try:
+            memories.snapshot().to_lance().add_columns(pa.field("extra", pa.int64()))
+        finally:
+            is_done.set()
+        upserts.result()
     memories.update([{"id": 0, "extra": 7}])
     memories.upsert(pa.Table.from_pylist([build_row(0, count=1)], SCHEMA))
     memories.append(pa.Table.from_pylist([build_row(3)], SCHEMA))

@@ -11,8 +11,8 @@ use std::{
 
 use futures::future::select_ok;
 use pennon_core::{
-    ClusterMetadata, CommitRequest, CommitResult, Delta, Error, ErrorKind, RequestDigest, Result,
-    TableId, TableState, TransactionId, Version, ensure, error,
+    ClusterMetadata, CommitRequest, CommitResult, Delta, Error, ErrorKind, KeyList, RequestDigest,
+    Result, RowId, TableId, TableState, TransactionId, Version, ensure, error,
 };
 use pennon_proto::catalog::{
     CatalogStatus, Clock, Command, CommandResult, CommitOperation, LoadReport, Query, QueryResult,
@@ -286,6 +286,20 @@ impl CatalogClient {
     /// The oldest version of a registered table has no delta, which is reported as `NotFound`.
     pub async fn get_delta(&self, table_id: TableId, version: Version) -> Result<Arc<Delta>> {
         send_query!(self, Delta { table_id, version })
+    }
+
+    /// As [`pennon_core::TableHistory::check_conflicts`], on the catalog's whole conflict window.
+    pub async fn check_conflicts(
+        &self,
+        table_id: TableId,
+        base_version: Version,
+        keys: &KeyList,
+        row_ids: &[RowId],
+    ) -> Result<()> {
+        send_query!(
+            self,
+            Conflicts { table_id, base_version, keys: keys.clone(), row_ids: row_ids.to_vec() }
+        )
     }
 
     /// Includes tagged, leased and exported versions.

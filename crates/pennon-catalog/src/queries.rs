@@ -36,6 +36,11 @@ pub(crate) async fn answer_query(context: &Context, query: Query) -> Result<Quer
         Query::TableStatus { table_id } => {
             QueryResult::TableStatus(TableView::new(context, table_id)?.table.get_status())
         }
+        Query::Conflicts { table_id, base_version, keys, row_ids } => {
+            let history = TableView::new(context, table_id)?.table.history.clone();
+            let check_conflicts = move || history.check_conflicts(base_version, &keys, &row_ids);
+            QueryResult::Conflicts(context.run_blocking(check_conflicts).await??)
+        }
         Query::Versions { table_id, range } => {
             QueryResult::Versions(TableView::new(context, table_id)?.list_versions(range).await?)
         }

@@ -34,6 +34,8 @@ pub struct WriteIntent {
     pub deleted_rows: Vec<DeletedRow>,
     /// As [`Change::written_keys`].
     pub written_keys: KeyList,
+    /// If set, the commit conflicts with a backfill that is not older than its transaction id.
+    pub may_omit_columns: bool,
 }
 
 /// Replaces fragments by one that holds the rows that were live in them at `read_version`.

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     CommitResult, FragmentId, FragmentState, Index, KeyList, Renumbering, RowAddress, RowId,
     RowIdSequence, TableDefinition, TableId, TransactionId, Version,
+    stored_format::added_in_version_3,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -69,6 +70,10 @@ pub struct Change {
     /// In a table with a primary key: the keys of the live rows of the fragments with new ids, in
     /// order, then the keys that the commit deletes, present or absent. Empty for a compaction.
     pub written_keys: KeyList,
+    /// Whether the commit changes the schema and brings values that the parent does not show: it
+    /// adds a computed column, casts one, or restores or overwrites the table with other columns.
+    #[serde(deserialize_with = "added_in_version_3")]
+    pub is_backfill: bool,
 }
 
 /// One version of one table.

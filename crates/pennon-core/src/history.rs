@@ -9,9 +9,10 @@ use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
-    Conflict, Delta, Error, KeyList, Result, RowId, TableState, Version,
+    Conflict, Delta, Error, KeyList, Result, RowId, TableState, TransactionId, Version,
     delta_log::{DeltaLog, Entry},
     ensure, format_key,
+    stored_format::added_in_version_3,
     write_filter::{WriteSignature, hash_members},
 };
 
@@ -33,6 +34,14 @@ pub struct TableHistory {
     relocations: Vector<Arc<Delta>>,
     /// No version after this one and up to `oldest` wrote a row.
     conflict_floor: Version,
+    /// It outlasts its delta, because an upload may take far longer than the conflict window.
+    last_backfill: Option<Backfill>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Backfill {
+    version: Version,
+    timestamp_ms: u64,
 }
 
 impl TableHistory {
@@ -44,6 +53,7 @@ impl TableHistory {
             head: state,
             checkpoints: Vector::new(),
             relocations: Vector::new(),
+            last_backfill: None,
         }
     }
 
@@ -55,6 +65,10 @@ impl TableHistory {
         }
         if delta.is_relocation() {
             self.relocations.push_back(delta.clone());
+        }
+        if delta.change.is_backfill {
+            let Delta { version, timestamp_ms, .. } = *delta;
+            self.last_backfill = Some(Backfill { version, timestamp_ms });
         }
         self.deltas.push_back(delta);
         Ok(())
@@ -160,7 +174,8 @@ impl TableHistory {
         }
         if version == self.head.version.0 {
             // An idle table then holds no list chunks.
-            *self = Self { conflict_floor: self.conflict_floor, ..Self::new(self.head.clone()) };
+            let Self { conflict_floor, last_backfill, .. } = *self;
+            *self = Self { conflict_floor, last_backfill, ..Self::new(self.head.clone()) };
         }
     }
 
@@ -196,6 +211,21 @@ impl TableHistory {
             self.conflict_floor
         );
         Ok(())
+    }
+
+    /// Fails with `Conflict` if a backfill was committed after `transaction_id` was generated. Its
+    /// values were computed without the rows of that write, whose sender could not supply them, so
+    /// a write that omits columns would leave them null or stale.
+    pub fn check_backfills(&self, transaction_id: TransactionId) -> Result<()> {
+        let sent_at_ms = transaction_id.get_timestamp_ms();
+        let backfill = self.last_backfill.filter(|backfill| backfill.timestamp_ms >= sent_at_ms);
+        let Some(Backfill { version, .. }) = backfill else { return Ok(()) };
+        Err(Error::from_conflict(
+            Conflict { winning_version: version, key: None, row_id: None },
+            format!(
+                "version {version} changed the columns and their values while this write, which omits columns, was in flight"
+            ),
+        ))
     }
 
     /// The held relocations with a version above `version`, oldest first.
@@ -270,15 +300,22 @@ impl Serialize for TableHistory {
                 serializer.collect_seq(self.0.iter_deltas_after(Version(0)))
             }
         }
-        (&self.oldest, self.conflict_floor, Deltas(self)).serialize(serializer)
+        (&self.oldest, self.conflict_floor, Deltas(self), self.last_backfill).serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for TableHistory {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (oldest, conflict_floor, deltas) =
-            <(TableState, Version, Vec<Arc<Delta>>)>::deserialize(deserializer)?;
-        let mut history = Self { conflict_floor, ..Self::new(oldest) };
+        #[derive(Deserialize)]
+        struct StoredHistory(
+            TableState,
+            Version,
+            Vec<Arc<Delta>>,
+            #[serde(deserialize_with = "added_in_version_3")] Option<Backfill>,
+        );
+        let StoredHistory(oldest, conflict_floor, deltas, last_backfill) =
+            StoredHistory::deserialize(deserializer)?;
+        let mut history = Self { conflict_floor, last_backfill, ..Self::new(oldest) };
         for delta in deltas {
             history.apply_delta(delta).map_err(serde::de::Error::custom)?;
         }

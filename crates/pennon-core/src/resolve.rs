@@ -38,7 +38,12 @@ pub fn resolve_commit(
         _ if !is_created => {
             return Err(error!(TableNotFound, "table {} has no version", head.table_id));
         }
-        Intent::Write(write) => resolve_write(history, write)?,
+        Intent::Write(write) => {
+            if write.may_omit_columns {
+                history.check_backfills(request.transaction_id)?;
+            }
+            resolve_write(history, write)?
+        }
         Intent::Compaction(compaction) => {
             (Operation::Compaction, resolve_compaction(history, compaction)?)
         }

@@ -12,8 +12,8 @@ pub use command::*;
 pub use feed::*;
 pub use identity::*;
 use pennon_core::{
-    CacheNodeInfo, CommitRequest, Delta, Error, NodeId, RequestDigest, TableHistory, TableId,
-    TableState, TransactionId, Version,
+    CacheNodeInfo, CommitRequest, Delta, Error, KeyList, NodeId, RequestDigest, RowId,
+    TableHistory, TableId, TableState, TransactionId, Version,
 };
 use serde::{Deserialize, Serialize};
 pub use shared_rounds::SharedRounds;
@@ -87,11 +87,31 @@ pub enum CommitOperation {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Query {
-    RecentHistory { table_id: TableId },
-    TableState { table_id: TableId, version: Version },
-    Delta { table_id: TableId, version: Version },
-    Versions { table_id: TableId, range: VersionRange },
-    TableStatus { table_id: TableId },
+    RecentHistory {
+        table_id: TableId,
+    },
+    TableState {
+        table_id: TableId,
+        version: Version,
+    },
+    Delta {
+        table_id: TableId,
+        version: Version,
+    },
+    Versions {
+        table_id: TableId,
+        range: VersionRange,
+    },
+    TableStatus {
+        table_id: TableId,
+    },
+    /// Fails as [`TableHistory::check_conflicts`] does, on the whole conflict window.
+    Conflicts {
+        table_id: TableId,
+        base_version: Version,
+        keys: KeyList,
+        row_ids: Vec<RowId>,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -101,6 +121,7 @@ pub enum QueryResult {
     Delta(Arc<Delta>),
     Versions(Vec<VersionInfo>),
     TableStatus(TableStatus),
+    Conflicts(()),
 }
 
 /// One page of a table's retained versions.

@@ -280,6 +280,32 @@ fn truncated_history_reconstructs_versions_and_expires_older_bases() {
 }
 
 #[test]
+fn write_that_omits_columns_conflicts_with_a_later_backfill_that_was_truncated() {
+    let mut harness = Harness::new();
+    let change = Change { is_backfill: true, ..Change::default() };
+    let (parent_version, transaction) = (Version::FIRST, Bytes::new());
+    let resolve_intent = |history: &TableHistory, intent, sent_at_ms| {
+        let transaction_id = TransactionId::new(sent_at_ms, 0);
+        resolve_commit(history, &CommitRequest { transaction_id, table_id: TableId(1), intent }, 50)
+    };
+    let backfill = Intent::Lance { parent_version, change, transaction, is_row_level: false };
+    let backfill = resolve_intent(&harness.history, backfill, 0).unwrap();
+    harness.history.apply_delta(Arc::new(backfill)).unwrap();
+    harness.write(&[1], false, 0).unwrap();
+    harness.history.truncate_before(Version(3));
+    let history: TableHistory =
+        postcard::from_bytes(&postcard::to_stdvec(&harness.history).unwrap()).unwrap();
+
+    for (may_omit_columns, sent_at_ms, expected) in
+        [(true, 49, Some(Version(2))), (true, 51, None), (false, 49, None)]
+    {
+        let write = WriteIntent { may_omit_columns, ..WriteIntent::default() };
+        let error = resolve_intent(&history, Intent::Write(write), sent_at_ms).err();
+        assert_eq!(error.map(|error| error.conflict.unwrap().winning_version), expected);
+    }
+}
+
+#[test]
 fn conflict_check_finds_the_newest_winner_in_a_long_history() {
     let mut harness = Harness::new();
     // Key 255 is rare, so most blocks of deltas are skipped for it.

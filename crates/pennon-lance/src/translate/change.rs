@@ -2,10 +2,15 @@
 
 use std::{collections::HashSet, sync::Arc};
 
+use lance_table::format::pb;
 use pennon_core::{
-    Change, DeletedRow, FileLocation, FragmentState, Result, RowAddress, TableState, ensure,
+    Change, DeletedRow, FileLocation, FragmentState, Result, RowAddress, TableState, Version,
+    ensure, error,
 };
+use prost::Message;
 use roaring::{RoaringBitmap, RoaringTreemap};
+
+use crate::definition::decode_definition;
 
 /// A commit that writes or deletes more rows lists neither rows nor keys. It then conflicts with
 /// every write in flight, but its catalog record stays small.
@@ -29,6 +34,35 @@ pub(super) fn compute_change(parent: &TableState, state: &TableState) -> Change 
         next_row_id: state.next_row_id,
         ..Change::default()
     }
+}
+
+/// The value of [`Change::is_backfill`]: the schema changes, and a data file is new or holds a field
+/// that the parent's schema lacks. Dropping or renaming a column, or adding a null one, does neither.
+pub(super) fn is_backfill(parent: &TableState, state: &TableState) -> Result<bool> {
+    if parent.version < Version::FIRST
+        || parent.definition.schema_hash == state.definition.schema_hash
+    {
+        return Ok(false);
+    }
+    let list_field_ids = |state: &TableState| -> Result<HashSet<i32>> {
+        Ok(decode_definition(&state.definition)?.fields.iter().map(|field| field.id).collect())
+    };
+    let added_field_ids = &list_field_ids(state)? - &list_field_ids(parent)?;
+    for (fragment_id, new) in &state.fragments {
+        let old_files =
+            parent.fragments.get(fragment_id).map_or(&[][..], |old| &old.fragment.files);
+        for file in &new.fragment.files {
+            let message = pb::DataFile::decode(file.lance_metadata.clone()).map_err(|cause| {
+                error!(Internal, "cannot decode data file {}: {cause}", file.id)
+            })?;
+            if old_files.iter().all(|old_file| old_file.id != file.id)
+                || message.fields.iter().any(|field_id| added_field_ids.contains(field_id))
+            {
+                return Ok(true);
+            }
+        }
+    }
+    Ok(false)
 }
 
 fn is_same_deletions(old: &FragmentState, new: &FragmentState) -> bool {

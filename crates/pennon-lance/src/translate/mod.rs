@@ -27,7 +27,7 @@ use pennon_core::{
 pub use rebase::{RowTransaction, translate_row_transaction};
 
 use self::{
-    change::{check_distinct_files, check_row_ids, compute_change, list_deleted_rows},
+    change::{check_distinct_files, check_row_ids, compute_change, is_backfill, list_deleted_rows},
     files::check_index_files,
     fragments::{FragmentTranslator, Trust},
     permissions::{Base, Permissions},
@@ -130,6 +130,7 @@ pub async fn translate_manifest(
     check_distinct_files(state.fragments.values())?;
 
     let mut change = compute_change(parent, &state);
+    change.is_backfill = is_backfill(parent, &state)?;
     let is_restore = matches!(permissions.base, Base::Restored(_));
     if state.definition.has_stable_row_ids && !is_restore {
         check_row_ids(parent, &state, &change)?;

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use pennon_core::{
     CommitRequest, CommitResult, Conflict, Error, ErrorKind, KeyList, Result, TableId, TableState,
-    TransactionId, Version, ensure, error,
+    TransactionId, Version, ensure,
 };
 use pennon_lance::{
     RowTransaction, TranslatedCommit, translate_manifest, translate_row_transaction,
@@ -113,15 +113,7 @@ async fn submit_transaction(
     match check_new_keys(&source, &commit).await {
         // A key that a concurrent commit wrote is a conflict, not a duplicate.
         Err(duplicate) if duplicate.kind == ErrorKind::DuplicateKey => {
-            let history = table.get_history();
-            if history.get_oldest_version() > base.version {
-                return Err(error!(
-                    Expired,
-                    "{duplicate}, and read version {} is older than the conflict window",
-                    base.version
-                ));
-            }
-            history.check_conflicts(base.version, &commit.new_keys, &[])?;
+            committer.tables.check_conflicts(&table, base.version, &commit.new_keys, &[]).await?;
             return Err(duplicate);
         }
         result => result?,

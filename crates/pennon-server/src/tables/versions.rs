@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use pennon_core::{Result, TableId, TableState, Version, ensure};
+use pennon_core::{ErrorKind, KeyList, Result, RowId, TableId, TableState, Version, ensure};
 use pennon_index::RowIndex;
 use pennon_proto::service::{TableDescription, VersionSelector};
 
@@ -51,6 +51,24 @@ impl TableRegistry {
         }
     }
 
+    /// As [`pennon_core::TableHistory::check_conflicts`], for at least the versions up to this node's
+    /// head. The catalog decides if this node has truncated one of them.
+    pub async fn check_conflicts(
+        &self,
+        table: &Table,
+        base_version: Version,
+        keys: &KeyList,
+        row_ids: &[RowId],
+    ) -> Result<()> {
+        match table.get_history().check_conflicts(base_version, keys, row_ids) {
+            Err(error) if error.kind == ErrorKind::Expired => {
+                let catalog = &self.cluster.catalog;
+                Box::pin(catalog.check_conflicts(table.get_id(), base_version, keys, row_ids)).await
+            }
+            result => result,
+        }
+    }
+
     /// The commit that made `version`. `None` if the version has expired, or is the oldest of a
     /// registered table.
     pub async fn get_delta(
@@ -64,10 +82,7 @@ impl TableRegistry {
         }
         match self.cluster.catalog.get_delta(table_id, version).await {
             Err(error)
-                if matches!(
-                    error.kind,
-                    pennon_core::ErrorKind::VersionNotFound | pennon_core::ErrorKind::NotFound
-                ) =>
+                if matches!(error.kind, ErrorKind::VersionNotFound | ErrorKind::NotFound) =>
             {
                 Ok(None)
             }

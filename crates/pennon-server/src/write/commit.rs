@@ -49,6 +49,8 @@ pub struct Write<'a> {
     pub table: Arc<Table>,
     pub options: WriteOptions,
     pub transaction: &'a Transaction,
+    /// Whether a row may lack a column of the schema that the write is being converted to.
+    pub may_omit_columns: bool,
 }
 
 impl<'a> Write<'a> {
@@ -61,7 +63,7 @@ impl<'a> Write<'a> {
         let table = writer.tables.open_table(options.table_id).await?;
         let version = options.base_version.unwrap_or(Version::FIRST);
         writer.tables.resolve_version(&table, VersionSelector::Pinned(version)).await?;
-        Ok(Self { writer, table, options, transaction })
+        Ok(Self { writer, table, options, transaction, may_omit_columns: false })
     }
 
     pub async fn delete_rows(&self, mut rows: RowSelector) -> Result<CommitResult> {
@@ -116,8 +118,22 @@ impl<'a> Write<'a> {
         hash != schemas.definition.schema_hash
     }
 
-    /// Fails if a commit that this node holds already conflicts with the write.
-    fn check_conflicts(&self, keys: &KeyList, row_ids: &[RowId]) -> Result<()> {
+    /// Fails if a commit between the base version and this node's head conflicts with the write.
+    pub async fn check_conflicts(&self, keys: &KeyList, row_ids: &[RowId]) -> Result<()> {
+        let Some(base_version) = self.options.base_version else { return Ok(()) };
+        self.writer.tables.check_conflicts(&self.table, base_version, keys, row_ids).await
+    }
+
+    /// Fails if the catalog is certain to reject the write because of a backfill.
+    pub fn check_backfills(&self) -> Result<()> {
+        if !self.may_omit_columns {
+            return Ok(());
+        }
+        self.table.read_history(|history| history.check_backfills(self.transaction.get_id()))
+    }
+
+    /// Rejects a write before its upload if a commit that this node holds conflicts with it.
+    fn check_held_conflicts(&self, keys: &KeyList, row_ids: &[RowId]) -> Result<()> {
         let Some(base_version) = self.options.base_version else { return Ok(()) };
         let result = match keys.len() + row_ids.len() {
             ..=BATCH_ROW_COUNT => self
@@ -128,7 +144,7 @@ impl<'a> Write<'a> {
         };
         match result {
             // The leader may hold a longer history.
-            Err(error) if error.kind == ErrorKind::Expired && row_ids.is_empty() => Ok(()),
+            Err(error) if error.kind == ErrorKind::Expired => Ok(()),
             result => result,
         }
     }
@@ -137,7 +153,7 @@ impl<'a> Write<'a> {
         let state = self.writer.get_table_state(self.options.table_id);
         let hashes = KeyHashes::new(keys, row_ids);
         let mut claim = state.arbiter.claim_keys(self.options.writer_id, hashes);
-        match claim.lock_keys(|| self.check_conflicts(keys, row_ids)).await {
+        match claim.lock_keys(|| self.check_held_conflicts(keys, row_ids)).await {
             Ok(()) => Ok(claim),
             Err(error) => {
                 claim.reserve_for_retry();
@@ -179,6 +195,7 @@ impl<'a> Write<'a> {
     /// the winner.
     pub async fn may_retry(&self, schemas: Option<&Schemas>, attempt_count: usize) -> Result<bool> {
         self.pass_read_barrier().await?;
+        self.check_backfills()?;
         Ok(self.options.base_version.is_none()
             && attempt_count < MAX_ATTEMPT_COUNT
             && !schemas.is_some_and(|schemas| self.has_schema_changed(schemas)))
@@ -204,6 +221,7 @@ impl<'a> Write<'a> {
         };
         write.base_version = base_version.unwrap_or(write.resolved_version);
         write.schema_hash = schemas.definition.schema_hash;
+        write.may_omit_columns = self.may_omit_columns;
         write.fragments = fragments.to_vec();
         let (table_id, intent) = (self.options.table_id, Intent::Write(write));
         let submit = |transaction_id| {
@@ -258,7 +276,7 @@ impl<'a> Write<'a> {
                     if let Some(key) =
                         live_rows.next().and_then(|it| keys.iter().nth(it.0 as usize))
                     {
-                        self.check_conflicts(keys, &[])?;
+                        self.check_conflicts(keys, &[]).await?;
                         let key = format_key(key);
                         return Err(error!(
                             DuplicateKey,
@@ -271,11 +289,11 @@ impl<'a> Write<'a> {
         }
         if let (RowSelector::RowIds(_), Some(column)) = (rows, &schemas.definition.primary_key) {
             // The leader rejects the write if one of the rows has been deleted since its lookup.
-            let (version, rows) = (self.table.get_version(), &write.deleted_rows);
+            let rows = &write.deleted_rows;
             let is_bulk = rows.len() >= MIN_BULK_ROW_COUNT;
             let reads: Vec<_> = rows
                 .chunks(BATCH_ROW_COUNT)
-                .map(|rows| self.read_keys(column, rows, version, is_bulk))
+                .map(|rows| self.read_keys(column, rows, is_bulk))
                 .collect();
             let mut reads = stream::iter(reads).buffered(KEY_READ_CONCURRENCY).boxed();
             while let Some(keys) = reads.try_next().await? {
@@ -287,18 +305,15 @@ impl<'a> Write<'a> {
         match rows {
             RowSelector::Keys(keys) => write.written_keys = keys.clone(),
             // The intent omits rows that were deleted after the base version.
-            RowSelector::RowIds(row_ids) => self.check_conflicts(&KeyList::default(), row_ids)?,
+            RowSelector::RowIds(row_ids) if write.deleted_rows.len() < row_ids.len() => {
+                self.check_conflicts(&KeyList::default(), row_ids).await?
+            }
+            RowSelector::RowIds(_) => {}
         }
         Ok(write)
     }
 
-    async fn read_keys(
-        &self,
-        column: &str,
-        rows: &[DeletedRow],
-        version: Version,
-        is_bulk: bool,
-    ) -> Result<KeyList> {
+    async fn read_keys(&self, column: &str, rows: &[DeletedRow], is_bulk: bool) -> Result<KeyList> {
         if is_bulk
             && let Some(keys) =
                 read_key_column(&self.writer.pages, &self.table, column, rows).await?
@@ -306,28 +321,33 @@ impl<'a> Write<'a> {
             return Ok(keys);
         }
         let rows = RowSelector::RowIds(rows.iter().map(|row| row.row_id).collect());
-        let stored = self.fetch_rows(version, rows, vec![column.to_owned()]).await?;
+        let stored = self.fetch_rows(rows, vec![column.to_owned()]).await?;
         encode_keys(stored.to_record_batch()?.column(0))
     }
 
-    pub async fn fetch_rows(
-        &self,
-        version: Version,
-        rows: RowSelector,
-        columns: Vec<String>,
-    ) -> Result<FetchedRows> {
-        let (table_id, version) = (self.options.table_id, VersionSelector::Pinned(version));
-        let columns = Some(columns);
-        let request = FetchRequest { table_id, version, rows, columns, known_schema_hash: None };
-        // The fetcher sheds load, and one refusal must not restart a write of many fetches.
+    /// Reads at this node's head, because nothing retains an older version for the write. The catalog
+    /// rejects the commit if one of the rows has changed since an earlier base version.
+    pub async fn fetch_rows(&self, rows: RowSelector, columns: Vec<String>) -> Result<FetchedRows> {
+        let (table_id, columns) = (self.options.table_id, Some(columns));
+        let version = VersionSelector::Latest;
+        let mut request =
+            FetchRequest { table_id, version, rows, columns, known_schema_hash: None };
         let deadline = Instant::now() + FETCH_RETRY_TIMEOUT;
         loop {
-            match self.writer.fetcher.fetch(&request).await {
-                Err(error) if error.kind == ErrorKind::Overloaded && Instant::now() < deadline => {
-                    tokio::time::sleep(FETCH_RETRY_DELAY).await
+            request.version = VersionSelector::Pinned(self.table.get_version());
+            let error = match self.writer.fetcher.fetch(&request).await {
+                // The fetcher sheds load, and one refusal must not restart a write of many fetches.
+                Err(error) if error.kind == ErrorKind::Overloaded => error,
+                Err(error) if error.kind == ErrorKind::VersionNotFound => {
+                    self.pass_read_barrier().await?;
+                    error!(Unavailable, "the version expired while the write read it: {error}")
                 }
                 result => return result,
+            };
+            if Instant::now() >= deadline {
+                return Err(error);
             }
+            tokio::time::sleep(FETCH_RETRY_DELAY).await
         }
     }
 }

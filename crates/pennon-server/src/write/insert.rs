@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::Schema;
 use futures::FutureExt;
-use pennon_core::{CommitResult, Conflict, Error, ErrorKind, Result, Version, error};
+use pennon_core::{CommitResult, ErrorKind, Result, ensure};
 use pennon_proto::service::RowSelector;
 
 use super::{
@@ -21,7 +21,7 @@ const MAX_CONVERSION_COUNT: usize = 4;
 
 impl Write<'_> {
     /// The first segment of `input` has arrived.
-    pub async fn insert_rows(&self, mode: WriteMode, mut input: Input) -> Result<CommitResult> {
+    pub async fn insert_rows(mut self, mode: WriteMode, mut input: Input) -> Result<CommitResult> {
         if input.get_only_segment().is_none() {
             // The segments may not be kept for a second conversion.
             self.pass_read_barrier().await?;
@@ -30,6 +30,14 @@ impl Write<'_> {
         loop {
             conversion_count += 1;
             let schemas = self.get_head_schemas()?;
+            self.may_omit_columns =
+                !has_same_columns(&*input.decode_schema()?, schemas.lance.get_arrow_schema());
+            self.check_backfills()?;
+            ensure!(
+                !input.is_consumed() && conversion_count <= MAX_CONVERSION_COUNT,
+                Unavailable,
+                "the table's schema changed during the write"
+            );
             let error = match self.insert_with_schemas(mode, &mut input, &schemas).await {
                 Err(error) if !error.kind.is_transient() => error,
                 result => return result,
@@ -41,9 +49,6 @@ impl Write<'_> {
             self.pass_read_barrier().await?;
             if !self.has_schema_changed(&schemas) {
                 return Err(error);
-            }
-            if input.is_consumed() || conversion_count == MAX_CONVERSION_COUNT {
-                return Err(error!(Unavailable, "the table's schema changed during the write"));
             }
         }
     }
@@ -58,14 +63,9 @@ impl Write<'_> {
         let is_single_segment = input.get_only_segment().is_some();
         let stager = FileStager { writer: self.writer, info: &info, schemas, is_single_segment };
         let effect = if mode == WriteMode::Append { Effect::Refuse } else { Effect::Replace };
-        let may_omit_columns =
-            !has_same_columns(&*input.decode_schema()?, schemas.lance.get_arrow_schema());
-        if may_omit_columns {
-            self.check_concurrent_backfills()?;
-        }
         if mode != WriteMode::Append {
             get_key_field(schemas, "an upsert or update")?;
-            if mode == WriteMode::Update || may_omit_columns {
+            if mode == WriteMode::Update || self.may_omit_columns {
                 input.receive_all_segments().await?;
                 return self.merge_rows(mode, stager, input.get_segments()).boxed().await;
             }
@@ -79,27 +79,6 @@ impl Write<'_> {
         let claim = self.lock_keys(&staged.keys, &[]).await?;
         let rows = RowSelector::Keys(staged.keys);
         self.commit_rows(claim, schemas, effect, &staged.fragments, &rows, &mut memory).await
-    }
-
-    /// A column that was added with values after the write was sent was computed without the write's
-    /// rows, and its sender could not supply it. Landing would leave those values null or stale.
-    fn check_concurrent_backfills(&self) -> Result<()> {
-        let (history, sent_at_ms) =
-            (self.table.get_history(), self.transaction.get_id().get_timestamp_ms());
-        let get_schema_hash = |version| Some(history.get_state(version)?.definition.schema_hash);
-        let backfill = (history.iter_deltas_after(Version::FIRST).rev())
-            .take_while(|delta| delta.timestamp_ms >= sent_at_ms)
-            .filter(|delta| {
-                delta.change.definition.is_some() && !delta.change.added_fragments.is_empty()
-            })
-            .find(|delta| {
-                get_schema_hash(Version(delta.version.0 - 1)) != get_schema_hash(delta.version)
-            });
-        let Some(winning_version) = backfill.map(|delta| delta.version) else { return Ok(()) };
-        let message = format!(
-            "version {winning_version} changed the columns and their values while this write, which omits columns, was in flight"
-        );
-        Err(Error::from_conflict(Conflict { winning_version, key: None, row_id: None }, message))
     }
 
     async fn insert_segment(

@@ -1,7 +1,7 @@
 //! Upserts and updates whose rows omit columns. They are read-modify-writes on the node.
 //!
-//! The omitted values are copied from the rows of one version, and the commit has that version as
-//! its base, so the catalog rejects it if a copy is stale. The segments with a changed row are then
+//! The omitted values are copied from the latest rows. The commit's base is a version from before the
+//! first copy, so the catalog rejects it if a copy is stale. The segments with a changed row are then
 //! read and staged again. The keys are locked throughout, so that only a commit through another
 //! node causes that.
 
@@ -35,14 +35,13 @@ struct MergedSegment {
     staged: StagedRows,
     /// The keys of an update that had no row.
     absent_keys: KeyList,
-    /// The copied values and the absent keys are those of this version.
+    /// The copied values and the absent keys are those of this version or a later one.
     read_version: Version,
 }
 
 /// What the reads of one segment share.
 struct Merge<'a> {
     mode: WriteMode,
-    read_version: Version,
     stager: FileStager<'a>,
     files: FileBuilder<'a>,
     absent_keys: KeyList,
@@ -85,7 +84,10 @@ impl Write<'_> {
                     merged[index] = Some(self.merge_segment(mode, stager, segment, memory).await?);
                 }
                 if validated_at.elapsed() > VALIDATION_INTERVAL {
-                    merged.iter_mut().flatten().for_each(|it| drop(self.advance_read_version(it)));
+                    for segment in merged.iter_mut().flatten() {
+                        // The commit reports the conflict.
+                        let _ = self.advance_read_version(segment).await;
+                    }
                     validated_at = Instant::now();
                 }
             }
@@ -100,7 +102,11 @@ impl Write<'_> {
                     // `Expired` may refer to a file, so it keeps no segment.
                     let is_expired = error.kind == ErrorKind::Expired;
                     for segment in &mut merged {
-                        segment.take_if(|it| is_expired || self.advance_read_version(it).is_err());
+                        if let Some(mut staged) = segment.take().filter(|_| !is_expired)
+                            && self.advance_read_version(&mut staged).await.is_ok()
+                        {
+                            *segment = Some(staged);
+                        }
                     }
                 }
                 result => return result,
@@ -128,13 +134,13 @@ impl Write<'_> {
             .await
     }
 
-    /// Fails, and changes nothing, if a commit that this node holds may have written one of the keys.
-    fn advance_read_version(&self, segment: &mut MergedSegment) -> Result<()> {
-        let history = self.table.get_history();
+    /// Fails, and changes nothing, if a commit since the read version may have written one of the keys.
+    async fn advance_read_version(&self, segment: &mut MergedSegment) -> Result<()> {
+        let (tables, head_version) = (&self.writer.tables, self.table.get_version());
         for keys in [&segment.staged.keys, &segment.absent_keys] {
-            history.check_conflicts(segment.read_version, keys, &[])?;
+            tables.check_conflicts(&self.table, segment.read_version, keys, &[]).await?;
         }
-        segment.read_version = history.get_head().version;
+        segment.read_version = head_version;
         Ok(())
     }
 
@@ -145,13 +151,9 @@ impl Write<'_> {
         segment: &Segment,
         memory: &mut WorkingMemory,
     ) -> Result<MergedSegment> {
-        // The version is read first, so that the schema is known to be that of the version.
         let read_version = self.table.get_version();
-        if self.has_schema_changed(stager.schemas) {
-            return Err(error!(Expired, "the table's schema changed during the write"));
-        }
         let (files, absent_keys) = (stager.start_files(), KeyList::default());
-        let mut merge = Merge { mode, read_version, stager, files, absent_keys };
+        let mut merge = Merge { mode, stager, files, absent_keys };
         let (schema, slice_bytes) =
             (stager.schemas.lance.get_arrow_schema(), stager.get_slice_bytes());
         let mut reader = RowReader::open(segment, memory).await?;
@@ -174,7 +176,7 @@ impl Write<'_> {
     /// Returns the size of the stored values, or `None` if they must be read in smaller slices.
     async fn merge_slice(
         &self,
-        Merge { mode, read_version, stager, files, absent_keys }: &mut Merge<'_>,
+        Merge { mode, stager, files, absent_keys }: &mut Merge<'_>,
         rows: RecordBatch,
         memory: &mut WorkingMemory,
     ) -> Result<Option<usize>> {
@@ -188,12 +190,15 @@ impl Write<'_> {
         let omitted_columns = partial.list_omitted_columns().into_iter();
         let columns = omitted_columns.map(|index| schema.field(index).name()).chain([key_name]);
         let (selector, columns) = (RowSelector::Keys(keys.clone()), columns.cloned().collect());
-        let stored = match self.fetch_rows(*read_version, selector, columns).await {
+        let stored = match self.fetch_rows(selector, columns).await {
             Err(error) if error.kind == ErrorKind::LimitExceeded && row_count > 1 => {
                 return Ok(None);
             }
             stored => stored?,
         };
+        if stored.reply.header.schema_hash != stager.schemas.definition.schema_hash {
+            return Err(error!(Expired, "the table's schema changed during the write"));
+        }
         let stored_bytes = stored.reply.get_size();
         if stored_bytes > 2 * stager.get_slice_bytes() && row_count > 1 {
             return Ok(None);
@@ -214,7 +219,12 @@ impl Write<'_> {
             partial = lance.conform_partial_batch(&rows)?;
             stored_indices.retain(Option::is_some);
         }
-        files.push_rows(partial.merge_stored_rows(&stored.to_record_batch()?, &stored_indices)?)?;
+        let merged_rows = partial.merge_stored_rows(&stored.to_record_batch()?, &stored_indices);
+        if merged_rows.is_err() {
+            // A row lacks a required value if its key was deleted after the base version.
+            self.check_conflicts(&keys, &[]).await?;
+        }
+        files.push_rows(merged_rows?)?;
         Ok(Some(stored_bytes))
     }
 }

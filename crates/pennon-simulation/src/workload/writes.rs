@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use pennon_core::layout::get_object_key;
 use pennon_core::{
     CommitRequest, CommitResult, CompactionIntent, DataFile, DeletedRow, Delta, FileId,
-    FileLocation, Fragment, FragmentId, Intent, KeyList, Lineage, NewFragment, Result, RowAddress,
+    FileLocation, Fragment, FragmentId, Intent, Lineage, NewFragment, Result, RowAddress,
     SharedObjectId, TableDefinition, TableHistory, TableId, TableState, TransactionId, Version,
     VersionSequence, WriteIntent, ensure, resolve_commit,
 };
@@ -165,8 +165,7 @@ fn build_request(
         schema_hash: 0,
         fragments: vec![NewFragment { files: vec![file], row_count: write.keys.len() as u32 }],
         replaced_rows: live_rows.collect(),
-        deleted_rows: Vec::new(),
-        written_keys: KeyList::default(),
+        ..WriteIntent::default()
     };
     write.keys.iter().for_each(|&key| intent.written_keys.push_integer(key));
     let intent = match write.kind {
