@@ -151,10 +151,20 @@ pub struct ClusterMetadata {
     /// Grows with every change to `cache_nodes`, `unreachable_nodes` or `placements`.
     pub placement_epoch: u64,
     pub api_keys: OrdMap<ApiKeyHash, ApiKeyInfo>,
+    /// The tables whose name has meant, or may have meant, another table. It is no field of
+    /// [`TableInfo`], whose encoding released clients read.
+    #[serde(deserialize_with = "crate::stored_format::added_in_version_3")]
+    pub tables_with_reused_name: OrdSet<TableId>,
 }
 
 impl ClusterMetadata {
     pub fn has_namespace(&self, path: &[String]) -> bool {
         path.is_empty() || self.namespaces.contains_key(path)
+    }
+
+    /// Whether `name` means `table_id`, and has never meant another table with a version.
+    pub fn is_name_unambiguous(&self, name: &TableName, table_id: TableId) -> bool {
+        self.table_ids.get(name) == Some(&table_id)
+            && !self.tables_with_reused_name.contains(&table_id)
     }
 }

@@ -28,6 +28,9 @@ impl CatalogState {
                 Arc::make_mut(&mut self.removed_tables[&table_id].table).max_shared_lag_ms = None;
             }
         }
+        if previous_version < FormatVersion::V3 && version >= FormatVersion::V3 {
+            self.migrate_name_history();
+        }
     }
 
     /// Whether the records being applied were logged in format version 1. Their results have been

@@ -12,6 +12,7 @@ mod import;
 mod initial_placement;
 mod marking;
 mod migration;
+mod name_history;
 mod outcomes;
 mod registration;
 mod removal;
@@ -164,6 +165,8 @@ pub(crate) struct CatalogState {
     /// The time of each slow write's last renewal, which stands in for the timestamp of its id.
     #[serde(deserialize_with = "added_in_version_2")]
     renewal_times_ms: OrdMap<TransactionId, u64>,
+    #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_3")]
+    name_history: name_history::NameHistory,
     #[serde(skip)]
     events: Vec<FeedEvent>,
     #[serde(skip)]
@@ -276,6 +279,11 @@ impl CatalogState {
     }
 
     fn change_metadata(&mut self, change: MetadataChange) {
+        if let MetadataChange::Table(table_id, info) = &change
+            && self.log_format_version >= FormatVersion::V3
+        {
+            self.track_table_name(*table_id, info.as_deref());
+        }
         self.metadata_version += 1;
         change.clone().apply_to(&mut self.metadata);
         self.metadata_changes.push(change);

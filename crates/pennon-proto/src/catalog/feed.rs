@@ -81,6 +81,7 @@ pub enum MetadataChange {
     Reachability { node_id: NodeId, is_reachable: bool },
     Placement(TableId, Option<Arc<TablePlacement>>),
     ApiKey(ApiKeyHash, Option<ApiKeyInfo>),
+    NameReuse { table_id: TableId, is_reused: bool },
 }
 
 impl MetadataChange {
@@ -110,6 +111,12 @@ impl MetadataChange {
                 set_entry(&mut metadata.placements, table_id, value)
             }
             Self::ApiKey(hash, info) => set_entry(&mut metadata.api_keys, hash, info),
+            Self::NameReuse { table_id, is_reused: true } => {
+                metadata.tables_with_reused_name.insert(table_id);
+            }
+            Self::NameReuse { table_id, is_reused: false } => {
+                metadata.tables_with_reused_name.remove(&table_id);
+            }
         }
     }
 }

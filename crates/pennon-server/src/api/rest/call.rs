@@ -3,16 +3,22 @@
 use std::{collections::HashMap, fmt::Display, str::FromStr, sync::Arc};
 
 use axum::{
+    Json,
     body::{Body, HttpBody},
     extract::{FromRequestParts, OriginalUri, Path},
     http::request::Parts,
 };
 use pennon_core::{
-    NamespacePath, Permission, Result, TableInfo, TableName, TransactionId, Version, ensure, error,
+    NamespacePath, Permission, Result, TableId, TableInfo, TableName, TransactionId, Version,
+    ensure, error,
 };
 use pennon_proto::catalog::{Command, CommandResult};
 
-use super::{Service, error::ApiError, parameters::parse_parameters};
+use super::{
+    Service,
+    error::ApiError,
+    parameters::{TABLE_ID, TABLE_ID_HEADER, TableRoute, parse_parameters},
+};
 use crate::{
     api::{
         Services,
@@ -32,6 +38,9 @@ pub(super) struct Call {
     pub identifier: String,
     spaced_identifier: Option<String>,
     parameters: Vec<(String, String)>,
+    is_table_route: bool,
+    /// The table that the name must mean.
+    pub expected_table_id: Option<TableId>,
     /// The memory of a JSON body. A write drops it first, and reserves what it keeps by itself.
     pub body_reservation: Option<Reservation>,
 }
@@ -78,16 +87,38 @@ impl Call {
             Path::<HashMap<String, String>>::from_request_parts(parts, service)
                 .await
                 .map_err(|cause| error!(InvalidInput, "malformed path: {cause}"))?;
-        let call = Self {
+        let mut call = Self {
             services: service.services.clone(),
             principal,
             identifier: path_parameters.remove("id").unwrap_or_default(),
             spaced_identifier: decode_spaced_identifier(parts),
             parameters: parse_parameters(parts)?,
+            is_table_route: parts.extensions.get::<TableRoute>().is_some(),
+            expected_table_id: None,
             body_reservation: None,
         };
+        if let Some(text) = call.get_parameter::<String>(TABLE_ID)? {
+            call.expect_table_id(&text)?;
+        }
+        for value in parts.headers.get_all(TABLE_ID_HEADER) {
+            call.expect_table_id(&String::from_utf8_lossy(value.as_bytes()))?;
+        }
         refuse_branch(call.iter_parameter_values("branch").next())?;
         Ok(call)
+    }
+
+    pub fn expect_table_id(&mut self, text: &str) -> Result<()> {
+        ensure!(self.is_table_route, InvalidInput, "only the routes of one table take {TABLE_ID}");
+        let table_id = text.parse().map(TableId).map_err(|cause| {
+            error!(InvalidInput, "the parameter {TABLE_ID}={text:?} is malformed: {cause}")
+        })?;
+        let first_id = *self.expected_table_id.get_or_insert(table_id);
+        ensure!(
+            first_id == table_id,
+            InvalidInput,
+            "{TABLE_ID} has the different values {first_id} and {table_id}"
+        );
+        Ok(())
     }
 
     /// Checks the path against the `id` of the body. Lance clients send a space as `+`, and others
@@ -207,7 +238,40 @@ impl Call {
 
     /// Reads the node's metadata with no barrier.
     pub fn find_table(&self, name: &TableName, permission: Permission) -> Result<Arc<TableInfo>> {
-        self.services.authorizer.find_table(&self.principal, name, permission)
+        let info = self.services.authorizer.find_table(&self.principal, name, permission)?;
+        match self.expected_table_id.filter(|table_id| *table_id != info.id) {
+            Some(table_id) => {
+                Err(error!(TableNotFound, "table {name} has the id {}, not {table_id}", info.id))
+            }
+            None => Ok(info),
+        }
+    }
+
+    /// The table of a write. Versions and row ids start again in each table, so a write that
+    /// `depends_on_read` through them must identify the table that it read.
+    pub async fn resolve_written_table(&self, depends_on_read: bool) -> Result<Arc<TableInfo>> {
+        let info = self.resolve_table(Permission::Write).await?;
+        let is_identified = || {
+            let catalog = &self.services.cluster.catalog;
+            self.expected_table_id.is_some()
+                || catalog
+                    .read_metadata(|metadata| metadata.is_name_unambiguous(&info.name, info.id))
+        };
+        ensure!(
+            !depends_on_read || is_identified(),
+            InvalidInput,
+            "the name {} may have meant another table, so a write with a base version or row ids needs {TABLE_ID}: the {TABLE_ID_HEADER} header of the read that gave them",
+            info.name
+        );
+        Ok(info)
+    }
+
+    /// For a route that needs no existing table: fails if the call expects another table.
+    pub async fn check_expected_table(&self) -> Result<()> {
+        if self.expected_table_id.is_some() {
+            self.resolve_table(Permission::Write).await?;
+        }
+        Ok(())
     }
 
     pub async fn execute_command(&self, command: Command) -> Result<CommandResult> {
@@ -216,6 +280,13 @@ impl Call {
             .execute_command(&self.principal, self.get_transaction_id()?, command)
             .await
     }
+}
+
+/// A reply with the header that gives the id of its table.
+pub(super) type TableReply<T> = ([(&'static str, String); 1], Json<T>);
+
+pub(super) fn build_table_reply<T>(info: &TableInfo, body: T) -> TableReply<T> {
+    ([(TABLE_ID_HEADER, info.id.to_string())], Json(body))
 }
 
 pub(super) fn refuse_branch(branch: Option<&str>) -> Result<()> {

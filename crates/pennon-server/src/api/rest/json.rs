@@ -6,30 +6,27 @@ use axum::extract::{FromRequest, Request};
 use pennon_core::{Error, Result, ensure, error};
 use serde::{
     Deserialize, Deserializer,
-    de::{self, DeserializeOwned, IgnoredAny, MapAccess, Visitor},
+    de::{self, DeserializeOwned, MapAccess, Visitor},
 };
 use serde_json::{Map, Value};
 
-use super::{Service, call::Call, error::ApiError};
+use super::{Service, call::Call, error::ApiError, parameters::TABLE_ID};
 
 const MAX_JSON_BYTES: usize = 8 << 20;
 /// Bounds on the memory of a parsed value in a list that has doubled, and of an object's first node.
 const VALUE_BYTES: usize = 72;
 const OBJECT_BYTES: usize = 704;
 /// These hold 64-bit integers, which JavaScript can send only as strings.
-const INTEGER_FIELDS: [&str; 4] = ["row_ids", "fragment_ids", "table_id", "version"];
+const INTEGER_FIELDS: [&str; 3] = ["row_ids", "fragment_ids", "version"];
+/// Every request of the specification has these fields, and they do not change its result.
+const IGNORED_FIELDS: [&str; 2] = ["context", "identity"];
 
 /// A call with a JSON body. An empty body, and `null`, count as `{}`.
 pub(super) struct JsonCall<T>(pub Call, pub T);
 
-/// The body of a route that has only the fields of every request in the specification.
+/// The body of a route that has no fields of its own.
 #[derive(Deserialize)]
-pub(super) struct EmptyRequest {
-    #[serde(rename = "identity")]
-    _identity: Option<IgnoredAny>,
-    #[serde(rename = "context")]
-    _context: Option<IgnoredAny>,
-}
+pub(super) struct EmptyRequest {}
 
 impl<T: DeserializeOwned> FromRequest<Service> for JsonCall<T> {
     type Rejection = ApiError;
@@ -45,6 +42,12 @@ impl<T: DeserializeOwned> FromRequest<Service> for JsonCall<T> {
             id.map_err(|cause| error!(InvalidInput, "id is malformed: {cause}"))?,
         )?;
         check_repeated_parameters(&call, &fields)?;
+        match fields.remove(TABLE_ID) {
+            None | Some(Value::Null) => {}
+            Some(Value::String(text)) => call.expect_table_id(&text)?,
+            Some(value) => call.expect_table_id(&value.to_string())?,
+        }
+        fields.retain(|name, _| !IGNORED_FIELDS.contains(&name.as_str()));
         let request = convert_fields(fields)?;
         call.body_reservation = Some(body.reservation);
         Ok(Self(call, request))

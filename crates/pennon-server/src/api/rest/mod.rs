@@ -29,7 +29,11 @@ use pennon_core::{Result, error};
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
 
-use self::{call::Authenticated, error::ApiError, parameters::KnownParameters};
+use self::{
+    call::Authenticated,
+    error::ApiError,
+    parameters::{KnownParameters, TableRoute},
+};
 use super::{Services, listener, s3};
 use crate::runtime::{MemoryBudget, MemoryClass};
 
@@ -183,7 +187,7 @@ fn build_router() -> Router<Service> {
         .route("/v1/table/batch-commit", post(versions::commit_tables))
         .route("/v1/table/version/batch-create", post(versions::create_versions))
         .nest("/v1/namespace/{id}", namespace_routes)
-        .nest("/v1/table/{id}", table_routes)
+        .nest("/v1/table/{id}", table_routes.route_layer(Extension(TableRoute)))
         .route("/v1/transaction/{*rest}", any(refuse_unsupported_route))
         .route("/v1/materialized_view/{*rest}", any(refuse_unsupported_route))
         .route(&format!("/{}", s3::BUCKET), any(call_gateway))

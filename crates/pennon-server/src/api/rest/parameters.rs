@@ -8,6 +8,14 @@ use pennon_core::{Result, ensure, error};
 const DELIMITER: &str = "delimiter";
 /// The only parameter that may repeat.
 const MERGE_COLUMN: &str = "on";
+/// Every route of a table takes it in the query, in a JSON body or as [`TABLE_ID_HEADER`].
+pub(super) const TABLE_ID: &str = "table_id";
+/// In a request, it is for Lance clients, which can add headers but no query parameters.
+pub(super) const TABLE_ID_HEADER: &str = "x-pennon-table-id";
+
+/// An extension of the requests to the routes under `/v1/table/{id}`.
+#[derive(Clone)]
+pub(super) struct TableRoute;
 
 /// The query parameters of a route, as an extension of its requests. By default it has none.
 #[derive(Clone, Default)]
@@ -20,7 +28,7 @@ pub(super) fn parse_parameters(parts: &Parts) -> Result<Vec<(String, String)>> {
     let query = parts.uri.query().unwrap_or_default();
     for (name, value) in url::form_urlencoded::parse(query.as_bytes()).into_owned() {
         ensure!(
-            name == DELIMITER || known_names.contains(&name.as_str()),
+            [DELIMITER, TABLE_ID].contains(&name.as_str()) || known_names.contains(&name.as_str()),
             InvalidInput,
             "this route has no query parameter {name:?}; it has {known_names:?}"
         );
@@ -37,7 +45,7 @@ pub(super) fn parse_parameters(parts: &Parts) -> Result<Vec<(String, String)>> {
 /// Proxies add headers of their own, so only those that look like a parameter are refused.
 fn check_headers(headers: &HeaderMap) -> Result<()> {
     let is_parameter = |name: &&str| {
-        name.starts_with("x-pennon")
+        (name.starts_with("x-pennon") && *name != TABLE_ID_HEADER)
             || name.replace('_', "-").ends_with("base-version")
             || ["if-match", "if-unmodified-since"].contains(name)
     };

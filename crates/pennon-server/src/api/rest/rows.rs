@@ -10,8 +10,8 @@ use axum::{
 };
 use bytes::Bytes;
 use pennon_core::{
-    CommitResult, Error, ErrorKind, KeyList, Permission, Result, RowId, TableId, TableInfo,
-    TableName, TransactionId, Version, ensure, error,
+    CommitResult, Error, ErrorKind, KeyList, Permission, Result, RowId, TableInfo, TableName,
+    TransactionId, Version, ensure, error,
 };
 use pennon_lance::namespace_models::{
     CreateTableResponse, InsertIntoTableResponse, MergeInsertIntoTableResponse,
@@ -24,9 +24,10 @@ use serde_json::{Value, json};
 
 use super::{
     arrow_reply::encode_batches,
-    call::{Call, parse_mode},
+    call::{Call, TableReply, build_table_reply, parse_mode},
     error::ApiResult,
     json::JsonCall,
+    parameters::TABLE_ID_HEADER,
     tables::{get_properties, vend_credentials},
     versions::get_table_state,
 };
@@ -36,7 +37,10 @@ use crate::{
     write::{self, Destination, Overwrite, Transaction, WriteMode, WriteOptions},
 };
 
-pub(super) async fn create_table(call: Call, body: Body) -> ApiResult<Json<CreateTableResponse>> {
+pub(super) async fn create_table(
+    call: Call,
+    body: Body,
+) -> ApiResult<TableReply<CreateTableResponse>> {
     let name = call.get_table_name();
     let mode = parse_mode(
         "mode",
@@ -49,7 +53,11 @@ pub(super) async fn create_table(call: Call, body: Body) -> ApiResult<Json<Creat
         }
     }
     let existing_info = match call.resolve_table(Permission::Write).await {
-        Err(error) if error.kind == ErrorKind::TableNotFound => None,
+        Err(error)
+            if error.kind == ErrorKind::TableNotFound && call.expected_table_id.is_none() =>
+        {
+            None
+        }
         info => Some(info?).filter(|info| info.is_created),
     };
     let info = match (existing_info, mode) {
@@ -66,13 +74,16 @@ pub(super) async fn create_table(call: Call, body: Body) -> ApiResult<Json<Creat
         },
     };
     let table = call.services.tables.open_table(info.id).await.map_err(report_created_table)?;
-    Ok(Json(CreateTableResponse {
-        location: Some(format_table_uri(&info.location)),
-        version: Some(table.get_version().max(Version::FIRST).0 as i64),
-        storage_options: vend_credentials(&call, &info, None).map_err(report_created_table)?,
-        properties: get_properties(&info),
-        ..Default::default()
-    }))
+    Ok(build_table_reply(
+        &info,
+        CreateTableResponse {
+            location: Some(format_table_uri(&info.location)),
+            version: Some(table.get_version().max(Version::FIRST).0 as i64),
+            storage_options: vend_credentials(&call, &info, None).map_err(report_created_table)?,
+            properties: get_properties(&info),
+            ..Default::default()
+        },
+    ))
 }
 
 async fn write_new_table(
@@ -124,7 +135,7 @@ pub(super) async fn insert_rows(
         )
         .into());
     }
-    let info = call.resolve_table(Permission::Write).await?;
+    let info = call.resolve_written_table(has_base_version(&call)).await?;
     let (transaction_id, result) = write_body(&call, &info, WriteMode::Append, body).await?;
     Ok(Json(InsertIntoTableResponse {
         transaction_id: Some(transaction_id.to_string()),
@@ -138,7 +149,7 @@ pub(super) async fn merge_rows(
     call: Call,
     body: Body,
 ) -> ApiResult<Json<MergeInsertIntoTableResponse>> {
-    let info = call.resolve_table(Permission::Write).await?;
+    let info = call.resolve_written_table(has_base_version(&call)).await?;
     let head = get_table_state(&call, &info, None).await?;
     let mode = parse_merge_mode(&call, head.definition.primary_key.as_deref())?;
     let (transaction_id, result) = write_body(&call, &info, mode, body).await?;
@@ -176,6 +187,10 @@ fn parse_merge_mode(call: &Call, primary_key: Option<&str>) -> Result<WriteMode>
     );
     let is_upsert = call.get_flag("when_not_matched_insert_all")? == Some(true);
     Ok(if is_upsert { WriteMode::Upsert } else { WriteMode::Update })
+}
+
+fn has_base_version(call: &Call) -> bool {
+    call.iter_parameter_values("base_version").next().is_some()
 }
 
 fn build_write_options(call: &Call, info: &TableInfo) -> Result<WriteOptions> {
@@ -268,7 +283,8 @@ pub(super) struct DeleteRowsRequest {
 pub(super) async fn delete_rows(
     JsonCall(mut call, request): JsonCall<DeleteRowsRequest>,
 ) -> ApiResult<Json<Value>> {
-    let info = call.resolve_table(Permission::Write).await?;
+    let depends_on_read = has_base_version(&call) || request.row_ids.is_some();
+    let info = call.resolve_written_table(depends_on_read).await?;
     let rows = build_row_selector(&call, &info, None, request.row_ids, request.keys).await?;
     let (operation, options) = (WriteOperation::Delete(rows), build_write_options(&call, &info)?);
     call.body_reservation = None;
@@ -291,7 +307,8 @@ pub(super) async fn commit_transaction(
     JsonCall(mut call, request): JsonCall<CommitTransactionRequest>,
 ) -> ApiResult<Json<Value>> {
     call.body_reservation = None;
-    let info = call.resolve_table(Permission::Write).await?;
+    // The transaction has a read version, and the fragment ids of that version.
+    let info = call.resolve_written_table(true).await?;
     let transaction_id = request.transaction_id.map_or_else(|| call.get_transaction_id(), Ok)?;
     let result = lance_commit::commit_transaction(
         &call.services.committer,
@@ -309,7 +326,6 @@ pub(super) struct TakeRequest {
     row_ids: Option<Vec<RowId>>,
     keys: Option<Vec<Value>>,
     version: Option<Version>,
-    table_id: Option<TableId>,
     columns: Option<Vec<String>>,
 }
 
@@ -332,7 +348,7 @@ pub(super) async fn take_rows(
     let headers = [
         (CONTENT_TYPE.as_str(), "application/vnd.apache.arrow.stream".to_owned()),
         ("x-pennon-version", version.to_string()),
-        ("x-pennon-table-id", info.id.to_string()),
+        (TABLE_ID_HEADER, info.id.to_string()),
     ];
     Ok((headers, body).into_response())
 }
@@ -340,16 +356,11 @@ pub(super) async fn take_rows(
 /// The node's names may be stale, so only a request that pins both the table's id and the version
 /// is answered without a read barrier.
 async fn resolve_taken_table(call: &Call, request: &TakeRequest) -> Result<Arc<TableInfo>> {
-    let name = call.get_table_name();
     if request.version.is_some()
-        && let Ok(info) = call.find_table(&name, Permission::Read)
-        && request.table_id == Some(info.id)
+        && call.expected_table_id.is_some()
+        && let Ok(info) = call.find_table(&call.get_table_name(), Permission::Read)
     {
         return Ok(info);
     }
-    let info = call.resolve_table(Permission::Read).await?;
-    if let Some(table_id) = request.table_id.filter(|table_id| *table_id != info.id) {
-        return Err(error!(TableNotFound, "table {name} has the id {}, not {table_id}", info.id));
-    }
-    Ok(info)
+    call.resolve_table(Permission::Read).await
 }

@@ -12,7 +12,7 @@ use pennon_proto::{
 use serde_json::{Value, json};
 
 use super::{
-    call::{Call, parse_mode, parse_version, refuse_branch},
+    call::{Call, TableReply, build_table_reply, parse_mode, parse_version, refuse_branch},
     error::{ApiError, ApiResult},
     json::{EmptyRequest, JsonCall},
     tags::find_tag,
@@ -35,23 +35,27 @@ fn get_identifier(TableName { namespace, name }: &TableName) -> Option<Vec<Strin
 
 pub(super) async fn declare_table(
     JsonCall(call, request): JsonCall<DeclareTableRequest>,
-) -> ApiResult<Json<DeclareTableResponse>> {
+) -> ApiResult<TableReply<DeclareTableResponse>> {
     if let Some(location) = request.location {
         return Err(error!(Unsupported, "Pennon chooses the location of a new table; write to {location:?} directly and register it").into());
     }
+    call.check_expected_table().await?;
     let command = Command::DeclareTable {
         name: call.get_table_name(),
         retention_s: call.get_parameter("retention_s")?,
         properties: request.properties.into_iter().flatten().collect(),
     };
     let info = call.execute_command(command).await?.into_table()?;
-    Ok(Json(DeclareTableResponse {
-        location: Some(format_table_uri(&info.location)),
-        storage_options: vend_credentials(&call, &info, request.vend_credentials)?,
-        properties: get_properties(&info),
-        managed_versioning: Some(true),
-        ..Default::default()
-    }))
+    Ok(build_table_reply(
+        &info,
+        DeclareTableResponse {
+            location: Some(format_table_uri(&info.location)),
+            storage_options: vend_credentials(&call, &info, request.vend_credentials)?,
+            properties: get_properties(&info),
+            managed_versioning: Some(true),
+            ..Default::default()
+        },
+    ))
 }
 
 pub(super) fn vend_credentials(
@@ -66,7 +70,7 @@ pub(super) fn vend_credentials(
 
 pub(super) async fn describe_table(
     JsonCall(call, request): JsonCall<DescribeTableRequest>,
-) -> ApiResult<Json<DescribeTableResponse>> {
+) -> ApiResult<TableReply<DescribeTableResponse>> {
     refuse_branch(request.branch.as_deref())?;
     let info = call.resolve_table(Permission::Read).await?;
     let location = Some(format_table_uri(&info.location));
@@ -97,7 +101,7 @@ pub(super) async fn describe_table(
             add_details(&call, &state, &mut response).await?;
         }
     }
-    Ok(Json(response))
+    Ok(build_table_reply(&info, response))
 }
 
 async fn add_details(
@@ -166,10 +170,11 @@ pub(super) async fn rename_table(
 
 pub(super) async fn register_table(
     JsonCall(call, request): JsonCall<RegisterTableRequest>,
-) -> ApiResult<Json<RegisterTableResponse>> {
+) -> ApiResult<TableReply<RegisterTableResponse>> {
     // A location outside the catalog belongs to no namespace, so no lesser key may claim it.
     call.services.cluster.catalog.pass_read_barrier().await?;
     call.check_permission(&[], Permission::Admin)?;
+    call.check_expected_table().await?;
     if parse_mode("mode", request.mode.as_deref(), &["create", "overwrite"])? == "overwrite" {
         return Err(error!(
             Unsupported,
@@ -200,11 +205,14 @@ pub(super) async fn register_table(
         properties,
     )
     .await?;
-    Ok(Json(RegisterTableResponse {
-        location: Some(format_table_uri(&info.location)),
-        properties: get_properties(&info),
-        ..Default::default()
-    }))
+    Ok(build_table_reply(
+        &info,
+        RegisterTableResponse {
+            location: Some(format_table_uri(&info.location)),
+            properties: get_properties(&info),
+            ..Default::default()
+        },
+    ))
 }
 
 pub(super) async fn deregister_table(

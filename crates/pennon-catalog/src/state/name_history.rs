@@ -1,0 +1,82 @@
+//! Which tables have a name that has meant another table.
+//!
+//! Versions and row ids start again in each table, so a write that gives them with only a name may
+//! have read another table. Clients keep row ids for any length of time, so no entry expires. Where
+//! the history is incomplete, a name counts as reused. See `journal/table-identity.md`.
+
+use imbl::OrdMap;
+use pennon_core::{TableId, TableInfo, TableName};
+use pennon_proto::catalog::MetadataChange;
+use serde::{Deserialize, Serialize};
+
+use super::{CatalogState, RestoreStatus};
+
+const MAX_NAME_COUNT: usize = 100_000;
+
+/// The names that a table with a version has left.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct NameHistory {
+    /// By the hash of the name: the table that had it, or `None` if several did.
+    former_tables: OrdMap<u64, Option<TableId>>,
+    has_overflowed: bool,
+}
+
+impl NameHistory {
+    fn record_former_name(&mut self, name: &TableName, table_id: TableId) {
+        if self.has_overflowed {
+            return;
+        }
+        let former_table = self.former_tables.entry(hash_name(name)).or_insert(Some(table_id));
+        former_table.take_if(|former_id| *former_id != table_id);
+        if self.former_tables.len() > MAX_NAME_COUNT {
+            *self = Self { former_tables: OrdMap::new(), has_overflowed: true };
+        }
+    }
+
+    fn is_name_reused(&self, name: &TableName, table_id: TableId) -> bool {
+        self.has_overflowed
+            || self.former_tables.get(&hash_name(name)).is_some_and(|id| *id != Some(table_id))
+    }
+}
+
+/// The hash is stored, so it must not change between releases.
+fn hash_name(name: &TableName) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(name.to_string().as_bytes())
+}
+
+impl CatalogState {
+    /// Precedes each change of a table's info to `new_info`.
+    pub(super) fn track_table_name(&mut self, table_id: TableId, new_info: Option<&TableInfo>) {
+        let old_info = self.metadata.tables.get(&table_id);
+        let new_name = new_info.map(|info| &info.name);
+        if old_info.map(|info| &info.name) == new_name {
+            return;
+        }
+        if let Some(info) = old_info.filter(|info| info.is_created && !info.name.is_staged()) {
+            self.name_history.record_former_name(&info.name, table_id);
+        }
+        self.update_name_reuse(table_id, new_name);
+    }
+
+    /// Of their former names, earlier format versions kept only those of the dropped tables.
+    pub(super) fn migrate_name_history(&mut self) {
+        let dropped_infos: Vec<_> =
+            self.iter_dropped_tables().map(|(dropped, _)| dropped.info.clone()).collect();
+        for info in dropped_infos {
+            self.name_history.record_former_name(&info.name, info.id);
+        }
+        for (name, table_id) in &self.metadata.table_ids.clone() {
+            self.update_name_reuse(*table_id, Some(name));
+        }
+    }
+
+    fn update_name_reuse(&mut self, table_id: TableId, name: Option<&TableName>) {
+        // The archive lacks the last tables, versions and row ids of the earlier cluster.
+        let is_restored = !matches!(self.restore_status, RestoreStatus::NotStarted);
+        let is_reused = name
+            .is_some_and(|name| is_restored || self.name_history.is_name_reused(name, table_id));
+        if is_reused != self.metadata.tables_with_reused_name.contains(&table_id) {
+            self.change_metadata(MetadataChange::NameReuse { table_id, is_reused });
+        }
+    }
+}
