@@ -1,11 +1,16 @@
 """Registering existing Lance tables in place, and deregistering tables."""
 
+import re
+import struct
 from typing import Any
 
+import lance
 import pyarrow as pa
 import pytest
 from bucket import PlainTable, find_plain_table, scan_with_lineage
-from cluster import ApiError, Cluster, RemoteTable
+from cluster import GATEWAY_BUCKET, ApiError, Cluster, RemoteTable
+from lance.file import LanceFileWriter
+from lance.fragment import DataFile, FragmentMetadata
 from rows import (
     KEYED_SCHEMA,
     make_rows,
@@ -141,3 +146,96 @@ def test_table_that_pennon_cannot_serve_is_refused_with_the_cause(
             table.post("register", {"location": plain_table.uri})
     with pytest.raises(ApiError, match="TableNotFound"):
         table.post("describe")
+
+
+def test_rebuilt_table_is_not_served_from_the_caches_of_its_last_registration(
+    cluster: Cluster, table: RemoteTable, plain_table: PlainTable
+) -> None:
+    store, e_tags = cluster.connect_store(), set()
+    # The second file has the size of the first, and the third has another.
+    for keys in [range(100, 200), range(200, 300), range(300, 900)]:
+        listing = store.list_objects_v2(Bucket="pennon", Prefix=f"{plain_table.location}/")
+        for entry in listing.get("Contents", []):
+            store.delete_object(Bucket="pennon", Key=entry["Key"])
+        rows = make_rows(keys, schema=KEYED_SCHEMA)
+        write_with_fixed_file_name(plain_table, rows)
+        table.post("register", {"location": plain_table.uri})
+        scanned = scan_and_check_take(table, table.open_lance())
+        assert scanned.drop_columns("_rowid").to_pylist() == rows.to_pylist()
+        assert table.take(keys=[keys[0]])["id"].to_pylist() == [keys[0]]
+        data_key = f"{plain_table.location}/data/part-0.lance"
+        gateway, _ = table.connect_gateway()
+        e_tags.add(gateway.head_object(Bucket=GATEWAY_BUCKET, Key=data_key)["ETag"])
+        table.post("deregister")
+    assert len(e_tags) == 3
+
+
+def write_with_fixed_file_name(plain_table: PlainTable, rows: pa.Table) -> None:
+    dataset = plain_table.write(rows.slice(0, 0), "create", enable_stable_row_ids=True)
+    options = plain_table.storage_options
+    with LanceFileWriter(
+        f"{plain_table.uri}/data/part-0.lance",
+        rows.schema,
+        storage_options=options,
+        version=dataset.data_storage_version,
+    ) as writer:
+        writer.write_batch(rows)
+    fragment = FragmentMetadata(0, [DataFile.create(dataset, "part-0.lance")], rows.num_rows)
+    append = lance.LanceOperation.Append([fragment])
+    lance.LanceDataset.commit(plain_table.uri, append, read_version=1, storage_options=options)
+
+
+def set_writer_version(cluster: Cluster, plain_table: PlainTable, version: str | None) -> None:
+    """Rewrites the newest manifest as if the Lance release `version` had written it."""
+    store = cluster.connect_store()
+    key = f"{plain_table.location}/_versions/{2**64 - 1 - plain_table.open().version}.manifest"
+    manifest = store.get_object(Bucket="pennon", Key=key)["Body"].read()
+    (offset,) = struct.unpack("<Q", manifest[-16:-8])
+    message = manifest[offset + 4 : -16]
+    # The protobuf tag and length of `writer_version`, and its `library` field.
+    [field] = re.finditer(rb"\x6a(.)\x0a\x05lance", message, re.DOTALL)
+    message = message[: field.start()] + message[field.end(1) + field[1][0] :]
+    if version is not None:
+        writer = b"\x0a\x05lance\x12" + bytes([len(version)]) + version.encode()
+        message += b"\x6a" + bytes([len(writer)]) + writer
+    body = manifest[:offset] + struct.pack("<I", len(message)) + message + manifest[-16:]
+    store.put_object(Bucket="pennon", Key=key, Body=body)
+
+
+def test_row_counts_of_an_old_lance_release_are_refused_until_lance_recomputes_them(
+    cluster: Cluster, table: RemoteTable, plain_table: PlainTable
+) -> None:
+    dataset = plain_table.write(make_rows(range(5)), "create")
+    [fragment] = lance.fragment.write_fragments(
+        make_rows(range(5, 10)), dataset, storage_options=plain_table.storage_options
+    )
+    fragment.physical_rows = 3
+    lance.LanceDataset.commit(dataset, lance.LanceOperation.Append([fragment]), read_version=1)
+    assert plain_table.open().count_rows() == 8
+    set_writer_version(cluster, plain_table, None)
+    with pytest.raises(ApiError, match=r"version 2 .*row counts may be wrong; commit with"):
+        table.post("register", {"location": plain_table.uri})
+    assert (plain_table.open().version, plain_table.open().count_rows()) == (2, 10)
+
+    plain_table.open().delete("false")
+    plain_table.open().tags.create("old", 2)
+    with pytest.raises(ApiError, match=r"version 2 .*delete the tags"):
+        table.post("register", {"location": plain_table.uri})
+    plain_table.open().tags.delete("old")
+    table.post("register", {"location": plain_table.uri})
+    assert [version["version"] for version in table.open_lance().versions()] == [3, 4]
+    assert scan_and_check_take(table, table.open_lance())["id"].to_pylist() == list(range(10))
+    table.post("deregister")
+    assert plain_table.open().count_rows() == 10
+
+
+def test_index_of_an_old_lance_release_is_refused(
+    cluster: Cluster, table: RemoteTable, plain_table: PlainTable
+) -> None:
+    plain_table.write(make_rows(range(5)), "create").create_scalar_index("id", "BTREE")
+    set_writer_version(cluster, plain_table, "0.8.14")
+    with pytest.raises(ApiError, match="index fragment bitmaps may be wrong"):
+        table.post("register", {"location": plain_table.uri})
+    set_writer_version(cluster, plain_table, "0.8.15")
+    table.post("register", {"location": plain_table.uri})
+    assert scan_keys(table) == list(range(5))

@@ -4,7 +4,10 @@
 //! feature flag that it does not know.
 
 use bytes::Bytes;
-use lance_table::format::pb::{self, transaction::Operation};
+use lance_table::format::{
+    WriterVersion,
+    pb::{self, transaction::Operation},
+};
 use pennon_core::{Change, Intent, Result, TableState, TransactionId, Version};
 use prost::Message;
 
@@ -13,6 +16,26 @@ use crate::{
     manifest::{append_section, build_timestamp, build_writer_version, finish_manifest_file},
     translate::ParsedManifest,
 };
+
+/// The first Lance release that recorded the fragments of an index correctly.
+const MIN_INDEX_WRITER_VERSION: (u64, u64, u64) = (0, 8, 15);
+
+/// Names the metadata of a manifest that Lance recomputes because of its `writer_version`. A fence
+/// or a generated manifest has Pennon's `writer_version`, which would make Lance trust that metadata.
+pub fn find_outdated_metadata(manifest_file: &Bytes) -> Result<Option<&'static str>> {
+    let manifest = ParsedManifest::parse(manifest_file)?;
+    let Some(pb::manifest::WriterVersion { library, version, .. }) =
+        manifest.message.writer_version
+    else {
+        return Ok(Some("row counts"));
+    };
+    let writer = WriterVersion { library, version, prerelease: None, build_metadata: None };
+    let is_outdated = writer.library == "lance"
+        && writer.lance_lib_version().is_none_or(|version| {
+            (version.major, version.minor, version.patch) < MIN_INDEX_WRITER_VERSION
+        });
+    Ok((is_outdated && !manifest.indices.is_empty()).then_some("index fragment bitmaps"))
+}
 
 /// The read-only manifest of the version after `head_file`, with the same contents and files.
 pub fn generate_next_fence(head_file: &Bytes, transaction_id: TransactionId) -> Result<Bytes> {

@@ -24,7 +24,7 @@ mod translate;
 pub use definition::{TableSchema, build_definition};
 pub use dictionaries::DictionaryBudget;
 pub use encode::{FileEncoder, encode_file};
-pub use fence::{build_empty_commit, generate_next_fence};
+pub use fence::{build_empty_commit, find_outdated_metadata, generate_next_fence};
 pub use fragment::generate_deletion_file;
 pub use index::list_index_files;
 pub use key_column::find_key_column;

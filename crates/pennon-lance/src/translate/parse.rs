@@ -19,7 +19,7 @@ pub(crate) struct ParsedManifest {
     pub message: pb::Manifest,
     /// Where the section of `message` starts in the file.
     pub message_offset: usize,
-    indices: Vec<pb::IndexMetadata>,
+    pub indices: Vec<pb::IndexMetadata>,
     /// Empty if the transaction is not inline.
     pub transaction: Bytes,
 }

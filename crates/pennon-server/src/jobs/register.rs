@@ -12,7 +12,7 @@ use pennon_core::{
 };
 use pennon_lance::{
     DECODED_MANIFEST_FACTOR, FileSource, HistoryTranslator, TableSource, check_unique_keys,
-    generate_next_fence,
+    find_outdated_metadata, generate_next_fence,
 };
 use pennon_proto::catalog::{Command, LeaseKind, Registration};
 use pennon_store::{ObjectInfo, Priority, Store};
@@ -152,12 +152,25 @@ async fn read_registration(
     let mut translator = HistoryTranslator::new(source.clone());
     let (mut states, mut head_file) = (Vec::new(), Bytes::new());
     while let Some((version, file)) = files.try_next().await? {
-        let delta = translator.translate_next(version, &file).await.map_err(|cause| {
-            Error::new(
-                cause.kind,
-                format!("cannot register version {version} of {location:?}: {cause}"),
-            )
-        })?;
+        let name_version = |cause: Error| {
+            let message = format!("cannot register version {version} of {location:?}: {cause}");
+            Error::new(cause.kind, message)
+        };
+        if let Some(metadata) = find_outdated_metadata(&file).map_err(name_version)? {
+            let remedy = if version == head_version {
+                r#"commit with a current Lance first, for example `dataset.delete("false")`"#
+            } else if tags.values().any(|tagged_version| *tagged_version == version) {
+                "delete the tags of this version"
+            } else {
+                // The history starts after it.
+                continue;
+            };
+            return Err(name_version(error!(
+                Unsupported,
+                "an old Lance release wrote it, so its {metadata} may be wrong; {remedy}"
+            )));
+        }
+        let delta = translator.translate_next(version, &file).await.map_err(name_version)?;
         states.push((translator.get_state().clone(), delta));
         head_file = file;
     }

@@ -65,8 +65,8 @@ async fn execute_request(
         }
         PeerRequest::ReleaseLock { lock_id } => committer.lock_queues.release_lock(lock_id),
         PeerRequest::RecordUpload { table_id, key, size_bytes, confirmed_at_ms } => {
-            committer.pages.record_object_size(&key, size_bytes);
-            committer.recent_uploads.insert(key, size_bytes, confirmed_at_ms);
+            committer.pages.record_object_size(table_id, &key, size_bytes);
+            committer.recent_uploads.insert(table_id, key, size_bytes, confirmed_at_ms);
             committer.writer.delay_compaction(table_id, COMPACTION_DELAY);
         }
         PeerRequest::PrepareCommit { table_id, version, manifest } => {

@@ -17,6 +17,7 @@ use pennon_transport::read_unix_time_ms;
 use super::LanceCommitter;
 use crate::{
     lance_files::{ObjectPath, get_deletion_file},
+    pages::StoredFile,
     runtime::{GrowingReservation, MemoryClass},
     tables::Table,
 };
@@ -29,7 +30,7 @@ const MAX_RECENT_UPLOAD_COUNT: usize = 16_384;
 const RESTORE_LEASE_DURATION_S: u64 = 900;
 
 /// The size of each recent upload through a gateway, and the Unix time at which the store confirmed it.
-pub(super) struct RecentUploads(quick_cache::sync::Cache<String, (u64, u64)>);
+pub(super) struct RecentUploads(quick_cache::sync::Cache<(TableId, String), (u64, u64)>);
 
 impl Default for RecentUploads {
     fn default() -> Self {
@@ -38,12 +39,12 @@ impl Default for RecentUploads {
 }
 
 impl RecentUploads {
-    pub fn insert(&self, key: String, size_bytes: u64, confirmed_at_ms: u64) {
-        self.0.insert(key, (size_bytes, confirmed_at_ms));
+    pub fn insert(&self, table_id: TableId, key: String, size_bytes: u64, confirmed_at_ms: u64) {
+        self.0.insert((table_id, key), (size_bytes, confirmed_at_ms));
     }
 
-    fn find_size_bytes(&self, key: &str) -> Option<u64> {
-        let (size_bytes, confirmed_at_ms) = self.0.get(key)?;
+    fn find_size_bytes(&self, table_id: TableId, key: &str) -> Option<u64> {
+        let (size_bytes, confirmed_at_ms) = self.0.get(&(table_id, key.to_owned()))?;
         let age_ms = read_unix_time_ms().abs_diff(confirmed_at_ms);
         (age_ms < UPLOAD_CONFIRMATION_LIFETIME_MS).then_some(size_bytes)
     }
@@ -110,12 +111,13 @@ impl TableSource for CommitSource {
         }
         let size_bytes = self.get_object_size(path).await?;
         self.reserve_memory(2 * size_bytes).await?;
-        self.committer.pages.read_object(&key, size_bytes, 0..size_bytes, Priority::Demand).await
+        let file = StoredFile::for_object(self.info.id, &key, size_bytes);
+        self.committer.pages.read_stored_file(&file, 0..size_bytes, Priority::Demand).await
     }
 
     async fn get_object_size(&self, path: &str) -> Result<u64> {
         let key = format!("{}/{path}", self.info.location);
-        let recent_size_bytes = self.committer.recent_uploads.find_size_bytes(&key);
+        let recent_size_bytes = self.committer.recent_uploads.find_size_bytes(self.info.id, &key);
         if let Some(size_bytes) = recent_size_bytes.filter(|_| self.accepts_recent_uploads) {
             return Ok(size_bytes);
         }

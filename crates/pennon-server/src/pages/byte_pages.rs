@@ -1,7 +1,8 @@
 //! Reads ranges of store objects through the cache.
 //!
 //! Each extent has one owner among the cache nodes, chosen by rendezvous hashing, and only the
-//! owner reads it from the store. Store objects are immutable, so a page is never stale.
+//! owner reads it from the store. An object is immutable only while its table is in the catalog: a
+//! deregistered directory can be rebuilt under the same names. So every key includes the table id.
 
 use std::{ops::Range, sync::Arc};
 
@@ -9,7 +10,7 @@ use bytes::{Buf, Bytes};
 use futures::{StreamExt, TryStreamExt, stream};
 use pennon_cache::{Admission, Extent, ExtentKey};
 use pennon_core::{
-    DataFile, Error, ErrorKind, NodeId, Result, TableInfo, ensure, layout::get_object_key,
+    DataFile, Error, ErrorKind, NodeId, Result, TableId, TableInfo, ensure, layout::get_object_key,
 };
 use pennon_store::Priority;
 use pennon_transport::{Body, decode_message, encode_message};
@@ -34,24 +35,26 @@ const OBJECT_SIZE_SEED: u64 = 2;
 /// A whole store object, or a file inside a shared one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StoredFile {
+    pub table_id: TableId,
     pub key: String,
     pub offset: u64,
     pub size_bytes: u64,
 }
 
 impl StoredFile {
-    pub fn for_object(key: &str, size_bytes: u64) -> Self {
-        Self { key: key.to_owned(), offset: 0, size_bytes }
+    pub fn for_object(table_id: TableId, key: &str, size_bytes: u64) -> Self {
+        Self { table_id, key: key.to_owned(), offset: 0, size_bytes }
     }
 
-    pub fn for_data_file(table_location: &str, file: &DataFile) -> Self {
-        let (key, offset) = get_object_key(table_location, file);
-        Self { key, offset, size_bytes: file.size_bytes }
+    pub fn for_data_file(table: &TableInfo, file: &DataFile) -> Self {
+        let (key, offset) = get_object_key(&table.location, file);
+        Self { table_id: table.id, key, offset, size_bytes: file.size_bytes }
     }
 
     /// The key of an extent that holds exactly `range` of the file.
     pub(super) fn get_range_key(&self, range: &Range<u64>, seed: u64) -> ExtentKey {
-        let numbers = [self.offset, self.size_bytes, range.start, range.end].map(u64::to_le_bytes);
+        let numbers = [self.table_id.0, self.offset, self.size_bytes, range.start, range.end]
+            .map(u64::to_le_bytes);
         ExtentKey(xxh3_128_with_seed(&[numbers.as_flattened(), self.key.as_bytes()].concat(), seed))
     }
 
@@ -88,8 +91,9 @@ fn redact_store_error(cause: Error) -> Error {
     Error { message, ..cause }
 }
 
-fn get_object_size_key(key: &str) -> ExtentKey {
-    ExtentKey(xxh3_128_with_seed(key.as_bytes(), OBJECT_SIZE_SEED))
+fn get_object_size_key(table_id: TableId, key: &str) -> ExtentKey {
+    let identity = [&table_id.0.to_le_bytes(), key.as_bytes()].concat();
+    ExtentKey(xxh3_128_with_seed(&identity, OBJECT_SIZE_SEED))
 }
 
 fn encode_object_size(size_bytes: u64) -> Extent {
@@ -106,13 +110,13 @@ struct LoadByteExtentRequest {
 
 impl PageStore {
     /// The size of an immutable object. Concurrent calls share one request to the store.
-    pub async fn get_object_size(self: &Arc<Self>, key: &str) -> Result<u64> {
+    pub async fn get_object_size(self: &Arc<Self>, table_id: TableId, key: &str) -> Result<u64> {
         let read_size = || {
             let (pages, key) = (self.clone(), key.to_owned());
             async move { pages.read_object_size(&key).await.map(encode_object_size) }
         };
-        let extent =
-            self.cache.get_or_load(get_object_size_key(key), Admission::Normal, read_size).await?;
+        let size_key = get_object_size_key(table_id, key);
+        let extent = self.cache.get_or_load(size_key, Admission::Normal, read_size).await?;
         Ok(extent.get_data().as_ref().get_u64_le())
     }
 
@@ -122,28 +126,14 @@ impl PageStore {
     }
 
     /// Saves [`Self::get_object_size`] its request.
-    pub fn record_object_size(&self, key: &str, size_bytes: u64) {
-        if !self.cache.contains(get_object_size_key(key)) {
-            self.cache.insert(
-                get_object_size_key(key),
-                encode_object_size(size_bytes),
-                Admission::Normal,
-            );
+    pub fn record_object_size(&self, table_id: TableId, key: &str, size_bytes: u64) {
+        let size_key = get_object_size_key(table_id, key);
+        if !self.cache.contains(size_key) {
+            self.cache.insert(size_key, encode_object_size(size_bytes), Admission::Normal);
         }
     }
 
-    /// Reads a range of an immutable object into one buffer.
-    pub async fn read_object(
-        self: &Arc<Self>,
-        key: &str,
-        object_size: u64,
-        range: Range<u64>,
-        priority: Priority,
-    ) -> Result<Bytes> {
-        self.read_stored_file(&StoredFile::for_object(key, object_size), range, priority).await
-    }
-
-    /// As [`Self::read_object`], with `range` relative to the start of `file`.
+    /// Reads `range`, which is relative to the start of `file`, into one buffer.
     pub async fn read_file(
         self: &Arc<Self>,
         table: &TableInfo,
@@ -151,8 +141,7 @@ impl PageStore {
         range: Range<u64>,
         priority: Priority,
     ) -> Result<Bytes> {
-        self.read_stored_file(&StoredFile::for_data_file(&table.location, file), range, priority)
-            .await
+        self.read_stored_file(&StoredFile::for_data_file(table, file), range, priority).await
     }
 
     pub async fn read_stored_file(

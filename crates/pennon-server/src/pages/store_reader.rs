@@ -98,7 +98,7 @@ impl FileSource for StoreReader {
 
     async fn read_range(&self, data_file: &DataFile, range: Range<u64>) -> Result<Bytes> {
         let (page_store, priority) = (&self.page_store, self.priority);
-        let file = StoredFile::for_data_file(&self.table.location, data_file);
+        let file = StoredFile::for_data_file(&self.table, data_file);
         if page_store.has_byte_pages(&file, &range) {
             return page_store.read_stored_file(&file, range, priority).await;
         }

@@ -86,12 +86,12 @@ async fn file_range_spans_extents_and_a_missing_file_names_no_key() {
     let node = TestNode::start(&generate_texts(1, 1)).await;
     let data: Vec<u8> = rand::random_iter().take(5 * BYTE_EXTENT_BYTES as usize / 2).collect();
     node.store.put("secret/file", data.clone().into(), Priority::Demand).await.unwrap();
-    let file = StoredFile::for_object("secret/file", data.len() as u64);
+    let file = StoredFile::for_object(TABLE_ID, "secret/file", data.len() as u64);
     for range in [BYTE_EXTENT_BYTES - 3..2 * BYTE_EXTENT_BYTES + 5, 7..20_000, 9..9] {
         let actual = node.pages.read_stored_file(&file, range.clone(), Priority::Demand).await;
         assert!(actual.unwrap() == data[range.start as usize..range.end as usize]);
     }
     assert_eq!(node.count_store_reads(), 3);
-    let error = node.pages.get_object_size("secret/other").await.unwrap_err();
+    let error = node.pages.get_object_size(TABLE_ID, "secret/other").await.unwrap_err();
     assert!(error.kind == ErrorKind::NotFound && !error.message.contains("secret"), "{error}");
 }

@@ -192,7 +192,7 @@ impl<'a> FileStager<'a> {
         let (location, ()) = tokio::join!(upload, fill);
         file.location = location?;
         if writer.tables.read_table(info.id, |table| table.has_gateway_readers()) == Some(true) {
-            let stored_file = StoredFile::for_data_file(&info.location, &file);
+            let stored_file = StoredFile::for_data_file(info, &file);
             writer.pages.fill_stored_file(&stored_file, data).await;
         }
         Ok(NewFragment { files: vec![file], row_count })

@@ -1,7 +1,7 @@
 //! LIST: the catalog's versions, tags and virtual files, merged with the store's other objects.
 
 use futures::{StreamExt, TryStreamExt, stream};
-use pennon_core::{Result, Version, error};
+use pennon_core::{Result, TableId, Version, error};
 use pennon_lance::format_manifest_name;
 use pennon_proto::catalog::VersionRange;
 use pennon_store::Priority;
@@ -35,8 +35,9 @@ impl ListedObject {
         Self { key, size_bytes, modified_at_ms, tagged_version: None }
     }
 
-    pub fn compute_e_tag(&self) -> String {
-        compute_e_tag(&self.key, self.tagged_version.map_or(self.size_bytes, |version| version.0))
+    pub fn compute_e_tag(&self, table_id: TableId) -> String {
+        let revision = self.tagged_version.map_or(self.size_bytes, |version| version.0);
+        compute_e_tag(table_id, &self.key, revision)
     }
 }
 

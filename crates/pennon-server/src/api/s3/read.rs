@@ -3,7 +3,7 @@
 use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use pennon_core::{DataFile, ErrorKind, Result, error};
+use pennon_core::{DataFile, ErrorKind, Result, TableId, error};
 use pennon_store::Priority;
 
 use super::caller::Caller;
@@ -32,8 +32,9 @@ impl Object {
         let Caller { services, info, .. } = caller;
         let from_bytes = |bytes: Bytes| (bytes.len() as u64, Contents::Generated(bytes));
         let open_stored = || async {
-            let size_bytes = services.pages.get_object_size(key).await?;
-            Result::Ok((size_bytes, Contents::Stored(StoredFile::for_object(key, size_bytes))))
+            let size_bytes = services.pages.get_object_size(info.id, key).await?;
+            let file = StoredFile::for_object(info.id, key, size_bytes);
+            Result::Ok((size_bytes, Contents::Stored(file)))
         };
         let mut tagged_version = None;
         let (size_bytes, contents) = match caller.parse_path(key)? {
@@ -64,10 +65,7 @@ impl Object {
                     (id, location, Some(size_bytes)) => {
                         let file =
                             DataFile { id, location, size_bytes, lance_metadata: Bytes::new() };
-                        (
-                            size_bytes,
-                            Contents::Stored(StoredFile::for_data_file(&info.location, &file)),
-                        )
+                        (size_bytes, Contents::Stored(StoredFile::for_data_file(info, &file)))
                     }
                     _ => open_stored().await?,
                 }
@@ -76,7 +74,8 @@ impl Object {
                 open_stored().await?
             }
         };
-        let e_tag = compute_e_tag(key, tagged_version.map_or(size_bytes, |version| version.0));
+        let e_tag =
+            compute_e_tag(info.id, key, tagged_version.map_or(size_bytes, |version| version.0));
         Ok(Self { services: services.clone(), contents, size_bytes, e_tag })
     }
 
@@ -96,7 +95,8 @@ impl Object {
     }
 }
 
-/// `revision` is the version of a tag. Other objects never change, and it is their size.
-pub(super) fn compute_e_tag(key: &str, revision: u64) -> String {
-    format!("{:.16}-{revision}", blake3::hash(key.as_bytes()).to_hex().as_str())
+/// `revision` is the version of a tag. Other objects of one table never change, and it is their size.
+pub(super) fn compute_e_tag(table_id: TableId, key: &str, revision: u64) -> String {
+    let hash = blake3::hash(format!("{table_id} {key}").as_bytes());
+    format!("{:.16}-{revision}", hash.to_hex().as_str())
 }

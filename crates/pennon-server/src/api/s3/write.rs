@@ -24,7 +24,7 @@ pub(super) async fn put_object(
     is_create_only: bool,
 ) -> Result<String> {
     let (services, handle) = (&caller.services, caller.get_writer()?);
-    let e_tag = compute_e_tag(key, data.len() as u64);
+    let e_tag = compute_e_tag(caller.info.id, key, data.len() as u64);
     let describe_manifest = |version: Version, key: String| StagedManifest {
         table_id: caller.info.id,
         version,
@@ -49,14 +49,15 @@ pub(super) async fn put_object(
             commit_staged_manifests(&services.committer, vec![staged]).await?;
         }
         ObjectPath::Tag(tag) => {
-            return Ok(compute_e_tag(key, put_tag(caller, tag, &data, is_create_only).await?.0));
+            let version = put_tag(caller, tag, &data, is_create_only).await?;
+            return Ok(compute_e_tag(caller.info.id, key, version.0));
         }
         ObjectPath::Transaction => {}
         ObjectPath::ClientFile => {
             let put = services.store.put_if_absent(key, data.clone(), Priority::Demand);
             put.await.map_err(|error| convert_creation_error(key, error))?;
             handle.record_upload(&services.committer, key, data.len() as u64);
-            services.pages.fill_object(key, data).await;
+            services.pages.fill_object(caller.info.id, key, data).await;
         }
         _ => return Err(build_unwritable_error(key)),
     }
@@ -108,10 +109,10 @@ pub(super) async fn complete_upload(
     }
     let completion = store.complete_multipart(key, upload_id, part_e_tags, Priority::Demand);
     completion.await.map_err(|error| convert_creation_error(key, error))?;
-    let size_bytes = services.pages.get_object_size(key).await?;
+    let size_bytes = services.pages.get_object_size(caller.info.id, key).await?;
     if !matches!(caller.parse_path(key)?, ObjectPath::StagedManifest(_)) {
         caller.get_writer()?.record_upload(&services.committer, key, size_bytes);
-        return Ok(compute_e_tag(key, size_bytes));
+        return Ok(compute_e_tag(caller.info.id, key, size_bytes));
     }
     let manifest = async {
         ensure!(

@@ -27,8 +27,10 @@ async fn plan_of_one_column_caches_its_ranges_and_not_the_file() {
     let size_bytes = node.fragment_pages.fragment.get_size_bytes();
     assert!(report.is_complete && report.cached_bytes == report.total_bytes);
     assert!((1..size_bytes / 10).contains(&report.total_bytes), "{report:?}");
-    let (file, read_count) =
-        (StoredFile::for_object(&report.files[0].path, size_bytes), node.count_store_reads());
+    let (file, read_count) = (
+        StoredFile::for_object(TABLE_ID, &report.files[0].path, size_bytes),
+        node.count_store_reads(),
+    );
     for &(start, end) in &report.files[0].ranges {
         node.pages.read_stored_file(&file, start..end, Priority::Demand).await.unwrap();
     }
