@@ -42,3 +42,33 @@ archived version. A name that is declared and has no version has no fence; fork 
 A registered table that has not changed has a writable head. Its primary commits an empty version
 through the catalog and exports it. A PUT straight to the bucket would race with native commits for
 that version number.
+
+## Tags and branches that bypass the catalog
+
+Neither needs a commit, so the fence let both through, and cleanup deleted their files. Now the catalog
+lists `_refs/` before it marks an object of a table, and for each export. The hard part is a tag that
+the table was registered with: its file stays in the bucket after the tag is deleted through Pennon.
+
+| Option | Result |
+|---|---|
+| Adopt the tag into the catalog | Not built. Its version may have expired, and it does nothing for a branch |
+| Compare the file's time with the registration | Only for tables of earlier releases and restored ones. S3's times have a resolution of a second, so it misses a tag made just after the registration, or during it |
+| Record the registered names and versions, and read the tag files | Chosen. One LIST, and one GET for each tag file |
+
+## Manifests of old Lance releases
+
+Lance distrusts `physical_rows` if a manifest has no `writer_version`, and index bitmaps from before
+0.8.15. The fence set a `writer_version` and kept both, so plain Lance then counted rows wrongly too.
+
+| Option | Result |
+|---|---|
+| Keep the head's `writer_version` in the fence | Not built. The catalog's counts, and every generated manifest, would still be wrong |
+| Recount from the files' footers | Not built. It leaves the bitmaps, which need Lance's index readers |
+| Refuse, and name the Lance commit that repairs both | Chosen |
+
+## A directory that is registered twice
+
+Byte pages, object sizes, upload confirmations and ETags were keyed by the object's name, so a table
+that was rebuilt in place was served from the old bytes. Row pages, key pages and Lance's metadata
+had the table id in their keys, but were decoded from those byte pages. All keys now include the table
+id, which each registration changes. That needs no invalidation, on disk or on a node that is down.

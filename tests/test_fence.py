@@ -8,6 +8,8 @@ from bucket import PlainTable, find_plain_table
 from cluster import ApiError, Cluster, RemoteTable, start_cluster, wait_until
 from release_fixture import run_command
 from rows import KEYED_SCHEMA, make_rows, scan_keys
+from test_cleanup import SETTINGS as CLEANUP_SETTINGS
+from test_cleanup import list_paths, wait_for_cleanup
 from test_export import EXPORT_OFTEN
 
 
@@ -16,6 +18,12 @@ def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
     """Never exports in the background, so only the fence can refuse a writer."""
     directory = tmp_path_factory.mktemp("fence")
     with start_cluster(directory, "--cache-set=export_requests_per_s=0") as running_cluster:
+        yield running_cluster
+
+
+@pytest.fixture
+def cleaning_cluster(tmp_path: Path) -> Iterator[Cluster]:
+    with start_cluster(tmp_path, "--cache-nodes=1", *CLEANUP_SETTINGS) as running_cluster:
         yield running_cluster
 
 
@@ -111,3 +119,64 @@ def test_foreign_objects_and_a_failing_table_stop_no_other_export(tmp_path: Path
         store.delete_object(Bucket="pennon", Key=f"{failing_location}/_versions/7.manifest")
         find_plain_table(cluster, failing).wait_for_version(failing.insert(make_rows([2])))
         wait_until(lambda: not list_failures(), "the status shows no failure")
+
+
+def register_tagged_table(cluster: Cluster, name: str) -> tuple[RemoteTable, PlainTable]:
+    """Version 1 has no rows and the tag `registered`, which is then deleted through Pennon."""
+    table, plain_table = RemoteTable(cluster.api, name), PlainTable(cluster, f"old/{name}.lance")
+    plain_table.write(KEYED_SCHEMA.empty_table(), "create").tags.create("registered", 1)
+    plain_table.write(make_rows([1, 2], schema=KEYED_SCHEMA), "append")
+    table.post("register", {"location": plain_table.uri})
+    table.post("tags/delete", {"tag": "registered"})
+    return table, plain_table
+
+
+def expire_registered_rows(cluster: Cluster, table: RemoteTable) -> None:
+    run_command(cluster, "retention", table.name, "0")
+    table.delete(keys=[1, 2])
+
+
+def wait_for_data_deletion(cluster: Cluster, plain_table: PlainTable) -> None:
+    wait_until(
+        lambda: not list_paths(cluster, f"{plain_table.location}/data"), "the data file is deleted"
+    )
+
+
+@pytest.mark.parametrize("ref_kind", ["new tag", "moved tag", "branch"])
+def test_direct_tag_or_branch_is_a_fork_that_stops_cleanup(
+    cleaning_cluster: Cluster, ref_kind: str
+) -> None:
+    cluster = cleaning_cluster
+    table, plain_table = register_tagged_table(cluster, "forked")
+    ref_name, dataset = "registered" if ref_kind == "moved tag" else "direct", plain_table.open()
+    if ref_kind == "branch":
+        dataset.create_branch(ref_name, 2)
+    else:
+        (dataset.tags.create if ref_kind == "new tag" else dataset.tags.update)(ref_name, 2)
+    expire_registered_rows(cluster, table)
+    # Its file expires later, and the tag file from before its registration is no fork.
+    control_table, control_plain_table = register_tagged_table(cluster, "control")
+    expire_registered_rows(cluster, control_table)
+    wait_for_data_deletion(cluster, control_plain_table)
+    wait_for_cleanup(cluster)
+
+    ref = (ref_name, None) if ref_kind == "branch" else ref_name
+    assert plain_table.open().checkout_version(ref).to_table()["id"].to_pylist() == [1, 2]
+    wait_until(lambda: cluster.sum_metric("pennon_forked_tables") == 1, "the fork is reported")
+    with pytest.raises(ApiError, match=rf"forked: .*/{ref_name}\.json"):
+        table.post("deregister")
+
+    (dataset.branches if ref_kind == "branch" else dataset.tags).delete(ref_name)
+    wait_for_data_deletion(cluster, plain_table)
+    table.post("deregister")
+
+
+def test_drop_keeps_the_files_of_a_direct_tag(cleaning_cluster: Cluster) -> None:
+    table = RemoteTable(cleaning_cluster.api, "t").create(make_rows([1]))
+    plain_table = find_plain_table(cleaning_cluster, table)
+    plain_table.open().tags.create("direct", 1)
+    table.post("drop")
+    # The first may be purged in the same round as the table.
+    wait_for_cleanup(cleaning_cluster)
+    wait_for_cleanup(cleaning_cluster)
+    assert plain_table.open("direct").to_table() == make_rows([1])

@@ -315,6 +315,11 @@ impl CatalogClient {
         send_query!(self, TableStatus { table_id })
     }
 
+    /// The path, under the table's location, of a tag or a branch that bypassed the catalog.
+    pub async fn find_foreign_ref(&self, table_id: TableId) -> Result<Option<String>> {
+        send_query!(self, ForeignRef { table_id })
+    }
+
     /// How long the leader accepts a transaction id.
     pub fn get_transaction_lifetime(&self) -> Duration {
         let lifetime_s = *self.shared.sessions.transaction_lifetime_s.lock();

@@ -7,6 +7,7 @@ use pennon_proto::catalog::{Query, QueryResult, VersionInfo, VersionRange};
 
 use crate::{
     archive::ArchiveReader,
+    cleanup::find_foreign_ref_of_table,
     context::Context,
     state::{Pin, TableRecord},
 };
@@ -40,6 +41,9 @@ pub(crate) async fn answer_query(context: &Context, query: Query) -> Result<Quer
             let history = TableView::new(context, table_id)?.table.history.clone();
             let check_conflicts = move || history.check_conflicts(base_version, &keys, &row_ids);
             QueryResult::Conflicts(context.run_blocking(check_conflicts).await??)
+        }
+        Query::ForeignRef { table_id } => {
+            QueryResult::ForeignRef(find_foreign_ref_of_table(context, table_id).await?)
         }
         Query::Versions { table_id, range } => {
             QueryResult::Versions(TableView::new(context, table_id)?.list_versions(range).await?)

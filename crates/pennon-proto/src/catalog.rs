@@ -112,6 +112,9 @@ pub enum Query {
         keys: KeyList,
         row_ids: Vec<RowId>,
     },
+    ForeignRef {
+        table_id: TableId,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -122,6 +125,7 @@ pub enum QueryResult {
     Versions(Vec<VersionInfo>),
     TableStatus(TableStatus),
     Conflicts(()),
+    ForeignRef(Option<String>),
 }
 
 /// One page of a table's retained versions.

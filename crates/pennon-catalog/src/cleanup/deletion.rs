@@ -3,9 +3,10 @@
 
 use std::collections::BTreeSet;
 
-use pennon_core::{Result, TableId, Version};
+use pennon_core::{Result, TableId, Version, error};
 use pennon_store::{FailedDelete, Priority};
 
+use super::find_foreign_ref_of_table;
 use crate::{
     leader_handle::{LeaderHandle, run_all, run_concurrently},
     ownership::claim_bucket,
@@ -25,7 +26,7 @@ pub(super) fn has_room_for_marks(state: &CatalogState) -> bool {
 }
 
 /// Commits what a check found at `checked_version`. The last record removes the garbage entries
-/// before `end_index`.
+/// before `end_index`. Fails if a tag or a branch in the bucket may need an unreachable object.
 pub(super) async fn commit_verdicts(
     leader: &LeaderHandle,
     table_id: TableId,
@@ -33,6 +34,14 @@ pub(super) async fn commit_verdicts(
     mut verdicts: Vec<(StoredObject, Verdict)>,
     end_index: u64,
 ) -> Result<()> {
+    if verdicts.iter().any(|(_, verdict)| matches!(verdict, Verdict::Unreachable))
+        && let Some(path) = find_foreign_ref_of_table(&leader.context, table_id).await?
+    {
+        return Err(error!(
+            InvalidInput,
+            "table {table_id} is forked: {path:?} may need its files"
+        ));
+    }
     loop {
         let part = verdicts.split_off(verdicts.len().saturating_sub(MAX_RECORD_OBJECT_COUNT));
         let end_index = if verdicts.is_empty() { end_index } else { 0 };

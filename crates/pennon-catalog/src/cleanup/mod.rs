@@ -9,6 +9,7 @@
 mod archive_objects;
 mod deletion;
 mod directory;
+mod foreign_refs;
 mod orphans;
 mod reachability;
 mod removed_tables;
@@ -23,7 +24,9 @@ use pennon_core::{Result, SharedObjectId, TableId, TableState};
 use pennon_store::Priority;
 
 use self::deletion::{delete_marked_objects, has_room_for_marks};
-pub(crate) use self::directory::find_newest_manifest_time_ms;
+pub(crate) use self::{
+    directory::find_newest_manifest_time_ms, foreign_refs::find_foreign_ref_of_table,
+};
 use crate::{archive::ArchiveReader, leader_handle::LeaderHandle};
 
 /// A check reads the archive, so checks are spaced by this share of the retention.

@@ -9,6 +9,7 @@ use super::{
     Cleaner,
     deletion::delete_keys,
     directory::{Directory, find_recorded_objects},
+    foreign_refs::find_foreign_ref,
 };
 use crate::{
     leader_handle::run_all,
@@ -60,10 +61,13 @@ impl Cleaner<'_> {
                 && !recorded_objects.contains(object)
                 && !own_manifests.contains(object)
         });
-        if let Some((_, entry)) = fork {
+        let info = removed.dropped_table.as_ref().map(|dropped| &*dropped.info);
+        let foreign_ref = find_foreign_ref(store, &removed.location, &removed.table, info).await?;
+        if let Some(object) = fork.map(|(_, entry)| &entry.keys[0]).or(foreign_ref.as_ref()) {
             tracing::warn!(
-                manifest = entry.keys[0],
-                "keeping the files of a dropped table, as a manifest of another writer may name them"
+                location = removed.location,
+                object,
+                "keeping the files of a dropped table, as an object of another writer may name them"
             );
             return Ok(Vec::new());
         }

@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use pennon_core::{
     Delta, Result, TableId, TableInfo, TableName, TableState, Version, ensure, error, layout,
+    stored_format::FormatVersion,
 };
 use pennon_proto::catalog::{MetadataChange, Registration};
 
@@ -80,6 +81,10 @@ impl CatalogState {
         }
         if !self.is_replaying_version_1() {
             table.retention.fence_version = table.get_version();
+        }
+        if self.log_format_version >= FormatVersion::V3 {
+            table.bucket_tags = tags.clone().into_iter().collect();
+            table.has_registered_bucket_tags = true;
         }
         table.export = Some(Export { version: table.get_version(), objects: Arc::default() });
         let mut info = build_table_info(name, location.clone(), retention_s, properties)?;

@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
-use imbl::OrdMap;
+use imbl::{OrdMap, OrdSet};
 use pennon_core::{
     Delta, FileLocation, FragmentId, LeaseId, Operation, Result, TableHistory, TableInfo,
-    TableState, Version, error, stored_format::added_in_version_2,
+    TableState, Version, error,
+    stored_format::{added_in_version_2, added_in_version_3},
 };
 use pennon_proto::catalog::{LeaseKind, OperationKind, TableStatus, VersionInfo};
 use serde::{Deserialize, Serialize};
@@ -145,6 +146,13 @@ pub(crate) struct TableRecord {
     /// if the table has commits of format version 1.
     #[serde(deserialize_with = "added_in_version_2")]
     pub max_shared_lag_ms: Option<u64>,
+    /// The tag files that the bucket may hold without being a fork, also once the catalog's tags
+    /// have changed.
+    #[serde(deserialize_with = "added_in_version_3")]
+    pub bucket_tags: OrdSet<(String, Version)>,
+    /// Whether `bucket_tags` includes the tags of the registration. A restore loses them.
+    #[serde(deserialize_with = "added_in_version_3")]
+    pub has_registered_bucket_tags: bool,
 }
 
 impl TableRecord {
@@ -161,6 +169,8 @@ impl TableRecord {
             export: None,
             leases: OrdMap::new(),
             max_shared_lag_ms: Some(0),
+            bucket_tags: OrdSet::new(),
+            has_registered_bucket_tags: false,
         }
     }
 

@@ -101,12 +101,8 @@ pub async fn export_final_version(exporter: &Exporter, table_id: TableId) -> Res
     export.writer.delete_read_only_manifests().await
 }
 
-fn check_no_fork(fork: Option<Version>) -> Result<()> {
-    let Some(version) = fork else { return Ok(()) };
-    Err(error!(
-        InvalidInput,
-        "the table is forked: a writer committed version {version} straight to the bucket, and Pennon does not have its changes. Copy them into the table, then delete that manifest and the later ones from _versions/"
-    ))
+fn check_no_fork(fork: Option<String>) -> Result<()> {
+    fork.map_or(Ok(()), |cause| Err(error!(InvalidInput, "the table is forked: {cause}")))
 }
 
 impl<'a> TableExport<'a> {
@@ -130,8 +126,21 @@ impl<'a> TableExport<'a> {
         Ok(Self { exporter, info, status, writer })
     }
 
-    /// Finds a version that a Lance client committed straight to the bucket.
-    async fn find_fork(&mut self) -> Result<Option<Version>> {
+    /// Describes what a Lance client wrote straight to the bucket, and how to resolve it.
+    async fn find_fork(&mut self) -> Result<Option<String>> {
+        if let Some(version) = self.find_forked_version().await? {
+            return Ok(Some(format!(
+                "a writer committed version {version} straight to the bucket, and Pennon does not have its changes. Copy them into the table, then delete that manifest and the later ones from _versions/"
+            )));
+        }
+        self.writer.directory.request_count += 1;
+        let path = self.exporter.cluster.catalog.find_foreign_ref(self.info.id).await?;
+        Ok(path.map(|path| format!(
+            "a writer put {path} straight into the bucket, and cleanup has stopped to keep its files. Delete that tag or branch, or create the same tag through Pennon"
+        )))
+    }
+
+    async fn find_forked_version(&mut self) -> Result<Option<Version>> {
         let Some(version) = self.writer.directory.find_foreign_version().await? else {
             return Ok(None);
         };
