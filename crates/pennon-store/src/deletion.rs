@@ -8,9 +8,12 @@ use object_store::path::Path;
 use parking_lot::Mutex;
 use pennon_core::{Error, Result};
 
-use crate::executor::Request;
+use crate::executor::{BodySize, Request};
 use crate::store::{MAX_KEY_COUNT, parse_key};
 use crate::{Priority, Store};
+
+/// The timeout allows the store as long for each key as for a body of this size.
+const BODY_BYTES_PER_KEY: u64 = 16 << 10;
 
 /// An object that may still exist.
 #[derive(Clone, Debug)]
@@ -45,6 +48,7 @@ impl Store {
 
     async fn delete_paths(&self, paths: BTreeSet<Path>, priority: Priority) -> Vec<FailedDelete> {
         let Some(first_path) = paths.first().cloned() else { return Vec::new() };
+        let body_size = BodySize::new(paths.len() as u64 * BODY_BYTES_PER_KEY);
         let remaining_paths = Arc::new(Mutex::new(paths));
         let send = || {
             let paths = stream::iter(remaining_paths.lock().clone()).map(Ok).boxed();
@@ -62,7 +66,7 @@ impl Store {
             }
         };
         let description = ("DELETE", first_path.as_ref());
-        let request = Request { description, priority, body_bytes: 16 << 20, is_hedgeable: false };
+        let request = Request { description, priority, body_size, is_hedgeable: false };
         let Err(error) = self.writes.execute_request(request, None, send).await else {
             return Vec::new();
         };

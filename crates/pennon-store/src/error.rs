@@ -8,6 +8,8 @@ use pennon_core::ErrorKind;
 /// The codes with which S3 refuses what a caller chose: a range, or the parts of an upload.
 const CALLER_ERROR_CODES: [&str; 4] =
     ["InvalidRange", "InvalidPart", "InvalidPartOrder", "EntityTooSmall"];
+/// Any other 404 may come from a proxy that has no route to the store.
+const NOT_FOUND_ERROR_CODES: [&str; 2] = ["NoSuchKey", "NoSuchUpload"];
 /// The codes of a 400 after which the same request can succeed.
 const TRANSIENT_ERROR_CODES: [&str; 3] = ["RequestTimeout", "ExpiredToken", "IncompleteBody"];
 
@@ -36,6 +38,13 @@ pub(crate) fn find_reply(error: &object_store::Error) -> Option<(u16, &str)> {
     })
 }
 
+/// For the error of a ranged GET. S3 answers 416 for an empty object. Other stores answer 200, which
+/// object_store turns into an error with no status.
+pub(crate) fn may_be_empty_object(error: &object_store::Error) -> bool {
+    !matches!(error, object_store::Error::NotFound { .. })
+        && matches!(find_reply(error), None | Some((416, _)))
+}
+
 /// A refusal of the service's bucket, credentials or request is `Internal`: the service's own caller
 /// cannot correct it.
 pub(crate) fn classify_error(error: &object_store::Error) -> ErrorKind {
@@ -46,6 +55,7 @@ pub(crate) fn classify_error(error: &object_store::Error) -> ErrorKind {
         // A conditional PUT that raced with another write, and did nothing.
         (_, 409) => ErrorKind::Unavailable,
         _ if has_code("NoSuchBucket") => ErrorKind::Internal,
+        (_, 404) if !NOT_FOUND_ERROR_CODES.into_iter().any(has_code) => ErrorKind::Unavailable,
         (NotFound { .. }, _) => ErrorKind::NotFound,
         (AlreadyExists { .. }, _) | (_, 412) => ErrorKind::AlreadyExists,
         (NotSupported { .. } | NotImplemented { .. }, _) | (_, 501) => ErrorKind::Unsupported,

@@ -1,5 +1,6 @@
 //! Runs the reads, or the writes, of a store: limiter, timeouts, hedging and retries.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -8,7 +9,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use pennon_core::{Error, Result, error};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::StoreConfig;
 use crate::error::{classify_error, find_reply};
@@ -23,7 +24,7 @@ const MAX_BACKOFF_MS: u64 = 1000;
 const BACKGROUND_WAIT_FACTOR: u32 = 30;
 /// A request is hedged once it is slower than this quantile, by `HEDGE_MARGIN`.
 const HEDGE_QUANTILE: f64 = 0.95;
-/// The time of a larger body, or of one whose size is a guess, would distort the estimate.
+/// The time of a larger body would distort the estimate.
 const MAX_SAMPLED_BODY_BYTES: u64 = 512 << 10;
 const HEDGE_MARGIN: f64 = 1.2;
 const MIN_HEDGE_DELAY_S: f64 = 0.02;
@@ -35,10 +36,46 @@ pub(crate) struct Request<'a> {
     /// The operation and its key, for errors.
     pub description: (&'static str, &'a str),
     pub priority: Priority,
-    /// The expected size of the body, in either direction.
-    pub body_bytes: u64,
+    pub body_size: BodySize,
     /// Whether two attempts may be in flight at once.
     pub is_hedgeable: bool,
+}
+
+/// The expected size of a request's body, in either direction. A GET of a whole object starts at 0,
+/// and sets it from the headers of the reply.
+#[derive(Clone, Default)]
+pub(crate) struct BodySize(Arc<AtomicU64>);
+
+impl BodySize {
+    pub fn new(size_bytes: u64) -> Self {
+        Self(Arc::new(size_bytes.into()))
+    }
+
+    pub fn set_bytes(&self, size_bytes: u64) {
+        self.0.store(size_bytes, Ordering::Relaxed);
+    }
+
+    fn get_bytes(&self) -> u64 {
+        self.0.load(Ordering::Relaxed).min(u32::MAX.into())
+    }
+
+    /// Waits for `base_timeout` plus the time of the body at `bytes_per_s`. The error is that sum.
+    async fn run_with_timeout<T>(
+        &self,
+        base_timeout: Duration,
+        bytes_per_s: f64,
+        attempt: impl Future<Output = T>,
+    ) -> Result<T, Duration> {
+        let (started_at, mut attempt) = (Instant::now(), pin!(attempt));
+        loop {
+            let size_bytes = self.get_bytes();
+            let timeout = base_timeout + Duration::from_secs_f64(size_bytes as f64 / bytes_per_s);
+            match timeout_at(started_at + timeout, &mut attempt).await {
+                Err(_) if self.get_bytes() > size_bytes => {}
+                result => return result.map_err(|_| timeout),
+            }
+        }
+    }
 }
 
 struct Hedging {
@@ -136,15 +173,17 @@ impl Executor {
         T: Send + 'static,
         F: Future<Output = object_store::Result<T>> + Send + 'static,
     {
-        let start_attempt = |permit| self.clone().run_attempt(request.body_bytes, permit, send());
+        let body_size = &request.body_size;
+        let start_attempt = |permit| self.clone().run_attempt(body_size.clone(), permit, send());
         let mut attempt = Box::pin(start_attempt(permit));
         if !request.is_hedgeable || request.priority != Priority::Demand {
             return attempt.await;
         }
         let latency_s = self.hedging.lock().latency_s * HEDGE_MARGIN;
-        let delay_s =
-            latency_s.max(MIN_HEDGE_DELAY_S) + request.body_bytes as f64 / TYPICAL_BYTES_PER_S;
-        if let Ok(result) = timeout(Duration::from_secs_f64(delay_s), &mut attempt).await {
+        let delay = Duration::from_secs_f64(latency_s.max(MIN_HEDGE_DELAY_S));
+        if let Ok(result) =
+            body_size.run_with_timeout(delay, TYPICAL_BYTES_PER_S, &mut attempt).await
+        {
             return result;
         }
         let Some(permit) = self.try_acquire_hedge_permit() else { return attempt.await };
@@ -169,18 +208,18 @@ impl Executor {
 
     async fn run_attempt<T>(
         self: Arc<Self>,
-        body_bytes: u64,
+        body_size: BodySize,
         permit: Permit,
         attempt: impl Future<Output = object_store::Result<T>>,
     ) -> Result<T> {
         self.request_count.fetch_add(1, Ordering::Relaxed);
         self.request_counter.increment(1);
         let started_at = Instant::now();
-        let attempt_timeout =
-            ATTEMPT_TIMEOUT + Duration::from_secs_f64(body_bytes as f64 / SLOWEST_BYTES_PER_S);
-        let error = match timeout(attempt_timeout, attempt).await {
+        let attempt = body_size.run_with_timeout(ATTEMPT_TIMEOUT, SLOWEST_BYTES_PER_S, attempt);
+        let error = match attempt.await {
             Ok(Ok(value)) => {
                 permit.report_answer(false);
+                let body_bytes = body_size.get_bytes();
                 if body_bytes <= MAX_SAMPLED_BODY_BYTES {
                     self.record_latency(
                         started_at.elapsed().as_secs_f64()
@@ -196,7 +235,7 @@ impl Executor {
                 }
                 Error::new(classify_error(&cause), cause.to_string())
             }
-            Err(_) => error!(Unavailable, "no answer within {attempt_timeout:?}"),
+            Err(attempt_timeout) => error!(Unavailable, "no answer within {attempt_timeout:?}"),
         };
         self.failure_counter.increment(error.kind.is_transient().into());
         Err(error)

@@ -10,7 +10,7 @@ use object_store::ObjectStore;
 use pennon_core::Result;
 
 use crate::bucket_requests::{Page, Query};
-use crate::executor::Request;
+use crate::executor::{BodySize, Request};
 use crate::store::{MAX_KEY_COUNT, parse_key};
 use crate::{ObjectInfo, Priority, Store};
 
@@ -96,8 +96,12 @@ impl Store {
     {
         let mut entries = Vec::new();
         loop {
-            let request =
-                Request { description, priority, body_bytes: 1 << 20, is_hedgeable: true };
+            let request = Request {
+                description,
+                priority,
+                body_size: BodySize::new(1 << 20),
+                is_hedgeable: true,
+            };
             let page = self.reads.execute_request(request, None, || send(query.clone())).await?;
             entries.extend(page.entries.into_iter().filter(&is_listed));
             match page.continuation {

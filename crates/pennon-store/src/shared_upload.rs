@@ -10,9 +10,11 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
+use futures::FutureExt;
 use object_store::{PutMode, PutPayload};
 use pennon_core::layout::get_shared_object_key;
 use pennon_core::{Result, SharedObjectId, error};
+use pennon_transport::catch_panic;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -59,7 +61,7 @@ impl SharedUploader {
             tokens: MAX_TOKENS,
             refilled_at: Instant::now(),
         };
-        tokio::spawn(dispatcher.dispatch_files());
+        tokio::spawn(dispatcher.supervise_dispatch());
         Self { queue, upload_timeout, node_count }
     }
 
@@ -99,7 +101,18 @@ struct Dispatcher {
 }
 
 impl Dispatcher {
-    async fn dispatch_files(mut self) {
+    /// A panic fails the uploads that were being packed, with `Unavailable`. The queue survives it.
+    async fn supervise_dispatch(mut self) {
+        let failure_counter =
+            metrics::counter!("pennon_task_failures_total", "task" => "shared_uploads");
+        while let Err(error) = catch_panic(self.dispatch_files().map(Ok)).await {
+            failure_counter.increment(1);
+            tracing::error!(%error, "restarting the dispatcher of shared uploads");
+        }
+    }
+
+    /// Returns once the uploader is dropped.
+    async fn dispatch_files(&mut self) {
         // The files of the last object that may get their second copy in the next one.
         let mut last_files: Vec<PendingFile> = Vec::new();
         loop {

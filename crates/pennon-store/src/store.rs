@@ -8,19 +8,19 @@ use object_store::memory::InMemory;
 use object_store::multipart::MultipartStore;
 use object_store::path::Path;
 use object_store::{
-    HeaderMap, HeaderValue, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutPayload,
+    GetOptions, HeaderMap, HeaderValue, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode,
+    PutPayload,
 };
 use pennon_core::{ErrorKind, Result, ensure, error};
 
 use crate::bucket_requests::BucketClient;
-use crate::executor::{Executor, Request};
+use crate::error::may_be_empty_object;
+use crate::executor::{BodySize, Executor, Request};
 use crate::limiter::Permit;
 use crate::{Priority, StoreConfig};
 
 /// The most keys that S3 lists or deletes in one request.
 pub(crate) const MAX_KEY_COUNT: usize = 1000;
-/// `get` reads objects of unknown size. It sets its timeout for this one.
-const UNKNOWN_BODY_BYTES: u64 = 64 << 20;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ObjectInfo {
@@ -44,8 +44,9 @@ pub struct StoreStatistics {
     pub write_count: u64,
 }
 
-/// A missing object is `NotFound`. An outage is `Unavailable`, after which a write may have
-/// taken effect. Every error of a request has [`pennon_core::Error::is_from_store`] set.
+/// An object that the store itself reports as missing is `NotFound`. An outage is `Unavailable`,
+/// after which a write may have taken effect. Every error of a request has
+/// [`pennon_core::Error::is_from_store`] set.
 pub struct Store {
     pub(crate) config: StoreConfig,
     pub(crate) backend: Arc<dyn ObjectStore>,
@@ -95,16 +96,15 @@ impl Store {
     }
 
     pub async fn get(&self, key: &str, priority: Priority) -> Result<Bytes> {
-        let request = Request {
-            description: ("GET", key),
-            priority,
-            body_bytes: UNKNOWN_BODY_BYTES,
-            is_hedgeable: true,
-        };
-        self.read_object(
-            request,
-            |backend, path| async move { backend.get(&path).await?.bytes().await },
-        )
+        let body_size = BodySize::default();
+        self.read_object(key, priority, body_size.clone(), |backend, path| {
+            let body_size = body_size.clone();
+            async move {
+                let reply = backend.get(&path).await?;
+                body_size.set_bytes(reply.meta.size);
+                reply.bytes().await
+            }
+        })
         .await
     }
 
@@ -119,21 +119,29 @@ impl Store {
             return Ok(Bytes::new());
         }
         let Range { start, end } = range;
-        let body_bytes = (end - start).min(u32::MAX.into());
-        let request =
-            Request { description: ("GET", key), priority, body_bytes, is_hedgeable: true };
-        self.read_object(request, |backend, path| async move {
+        self.read_object(key, priority, BodySize::new(end - start), |backend, path| async move {
             backend.get_range(&path, start..end).await
         })
         .await
     }
 
+    /// Sends a GET of the first byte: the 404 of a HEAD has no body, so it cannot be told from that
+    /// of a proxy.
     pub async fn head(&self, key: &str, priority: Priority) -> Result<ObjectInfo> {
-        let request =
-            Request { description: ("HEAD", key), priority, body_bytes: 0, is_hedgeable: true };
-        self.read_object(request, |backend, path| async move { backend.head(&path).await })
-            .await
-            .map(Into::into)
+        self.read_object(key, priority, BodySize::default(), |backend, path| async move {
+            match backend.get_opts(&path, GetOptions::new().with_range(Some(0..1))).await {
+                Ok(reply) => {
+                    let object = reply.meta.clone().into();
+                    // Reading the body keeps the connection usable.
+                    reply.bytes().await.map(|_| object)
+                }
+                Err(error) if may_be_empty_object(&error) => {
+                    backend.head(&path).await.map(Into::into)
+                }
+                Err(error) => Err(error),
+            }
+        })
+        .await
     }
 
     /// A delayed attempt may land later, so write each key with one content only.
@@ -166,14 +174,14 @@ impl Store {
         permit: Option<Permit>,
     ) -> Result<()> {
         let path = parse_key(key)?;
-        let (body_bytes, is_hedgeable) =
-            (payload.content_length() as u64, mode == PutMode::Overwrite);
+        let (body_size, is_hedgeable) =
+            (BodySize::new(payload.content_length() as u64), mode == PutMode::Overwrite);
         let send = || {
             let (backend, path, payload, mode) =
                 (self.backend.clone(), path.clone(), payload.clone(), mode.clone());
             async move { backend.put_opts(&path, payload, mode.into()).await.map(drop) }
         };
-        let request = Request { description: ("PUT", key), priority, body_bytes, is_hedgeable };
+        let request = Request { description: ("PUT", key), priority, body_size, is_hedgeable };
         self.writes.execute_request(request, permit, send).await
     }
 
@@ -186,14 +194,18 @@ impl Store {
 
     async fn read_object<T, F>(
         &self,
-        request: Request<'_>,
+        key: &str,
+        priority: Priority,
+        body_size: BodySize,
         send: impl Fn(Arc<dyn ObjectStore>, Path) -> F,
     ) -> Result<T>
     where
         T: Send + 'static,
         F: Future<Output = object_store::Result<T>> + Send + 'static,
     {
-        let path = parse_key(request.description.1)?;
+        let path = parse_key(key)?;
+        let request =
+            Request { description: ("GET", key), priority, body_size, is_hedgeable: true };
         self.reads.execute_request(request, None, || send(self.backend.clone(), path.clone())).await
     }
 }

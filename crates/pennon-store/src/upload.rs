@@ -10,15 +10,15 @@ use object_store::{PutMode, PutPayload};
 use pennon_core::{ErrorKind, Result, error};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::executor::Request;
+use crate::executor::{BodySize, Request};
 use crate::store::parse_key;
 use crate::{Priority, Store};
 
 /// Grows by this much every 1,000 parts, so that S3's 10,000 parts hold 460 GB.
 const PART_BYTES: usize = 8 << 20;
 const MAX_PARTS_IN_FLIGHT: usize = 4;
-/// Completion may copy the object. Its timeout is that of a body of this size.
-const COMPLETION_BODY_BYTES: u64 = 120 << 20;
+/// Completion may copy the object. Its timeout is that of its parts, up to a body of this size.
+const MAX_COMPLETION_BODY_BYTES: u64 = 120 << 20;
 
 impl Store {
     /// Starts a streaming upload in bounded memory. A small object takes one PUT.
@@ -84,7 +84,7 @@ impl Store {
         self.send_multipart_request(
             ("CompleteMultipartUpload", key),
             priority,
-            COMPLETION_BODY_BYTES,
+            MAX_COMPLETION_BODY_BYTES.min((etags.len() * PART_BYTES) as u64),
             send,
         )
         .await
@@ -123,7 +123,12 @@ impl Store {
             .multipart_backend
             .as_ref()
             .ok_or_else(|| error!(Unsupported, "this store has no multipart uploads"))?;
-        let request = Request { description, priority, body_bytes, is_hedgeable: false };
+        let request = Request {
+            description,
+            priority,
+            body_size: BodySize::new(body_bytes),
+            is_hedgeable: false,
+        };
         self.writes.execute_request(request, None, || send(backend.clone(), path.clone())).await
     }
 }

@@ -1,5 +1,6 @@
 //! The store client against the simulator.
 
+mod faults;
 mod listings_and_deletes;
 
 use std::sync::Arc;
