@@ -37,6 +37,15 @@ leader uses the rest of its lease to archive, and the restore reads the archive 
 The price is that commits stop when no voter has reached the store for 8 s. Most commits need the
 store anyway.
 
+### Four holes in the lease
+
+| Fault | Cause | Options |
+|---|---|---|
+| A 4.5 s stall of the store stopped commits for 69 s | A GET of unknown size had the timeout of 64 MiB | A timeout around the renewal leaves every other small GET slow, and never renews on a store that is slower than it. Not built. **The timeout and the hedge delay start at those of an empty body, and grow with the size in the reply's headers.** A delete and a completion scale with their keys and parts |
+| A voter that restarted without the store stopped commits once it led | It borrowed no lease before it had read the marker, so that a wrong bucket got no archive | Handing over the leadership needs a rule for the case that nobody has the store. Not built. **The lease and the right to write are separate.** The lender also sends its fingerprint of the bucket, or no restarted cache node could join |
+| A proxy's 404 made every voter exit | Any 404 was a missing object | **Only `NoSuchKey` and `NoSuchUpload` are.** Confirming a HEAD's 404 with a GET doubles the check before each gateway PUT. Not built. A GET of one byte replaces the HEAD, and only an empty object costs a second request |
+| A replaced cluster acknowledged tags and drops | Only commits checked the lease | **Every command does, but for a list of exemptions,** so a new command is safe by default |
+
 ## Torn or corrupt
 
 The log took an incomplete last frame for a torn write, and so also a flipped bit in a length field.

@@ -35,7 +35,7 @@ const YIELD_INTERVAL_BYTES: u64 = 64 << 10;
 pub(crate) async fn archive_state(leader: &LeaderHandle) -> Result<()> {
     let context = &leader.context;
     if context.has_added_table() {
-        context.bucket.wait_for_lease().await?;
+        context.bucket.wait_for_write_access().await?;
     }
     let max_span_age_ms = context.config.archive_interval_ms * MAX_SPAN_INTERVAL_COUNT;
     let mut state = context.replica.clone_state();
@@ -97,7 +97,7 @@ pub(crate) async fn archive_state(leader: &LeaderHandle) -> Result<()> {
         writer.upload.write(trailer_block).await?;
         writer.upload.write(trailer_offset.to_le_bytes().to_vec().into()).await?;
         leader.confirm_leadership().await?;
-        context.bucket.wait_for_lease().await?;
+        context.bucket.wait_for_write_access().await?;
         let size_bytes = writer.upload.finish().await?;
         metrics::counter!("pennon_archive_objects_total").increment(1);
         metrics::counter!("pennon_archive_bytes_total").increment(size_bytes);

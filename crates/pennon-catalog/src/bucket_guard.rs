@@ -25,10 +25,13 @@ pub(crate) async fn guard_bucket(
     network: &dyn Network,
     get_leader: impl Fn() -> Option<Arc<Leader>>,
 ) -> Result<Infallible> {
-    verify_store(context).await?;
+    let verify_and_renew = async {
+        verify_store(context).await?;
+        Result::Ok(renew_leases(context, &get_leader).await)
+    };
     let cause = tokio::select! {
         biased;
-        cause = renew_leases(context, &get_leader) => cause,
+        cause = verify_and_renew => cause?,
         never = borrow_leases(context, network) => match never {},
     };
     context.bucket.set_fence(&cause);
@@ -120,14 +123,14 @@ async fn find_foreign_bucket(
 }
 
 /// Takes over the leases of other voters, so that a leader which alone cannot reach the store stops
-/// no commit. A borrowed lease ends no later than its source.
+/// no commit, even if it has not reached the store since its start.
 async fn borrow_leases(context: &Context, network: &dyn Network) -> Infallible {
     let interval = get_renewal_interval(context);
     let borrow_lease = async |address: String| -> Result<()> {
         let started_at = context.bucket.get_timestamp();
         let request = encode_message(&context.get_cluster_id()?)?.into_bytes();
         let reply = network.call(&address, method::GET_OWNERSHIP_LEASE, request, interval / 2);
-        context.bucket.extend_lease(started_at, decode_message(&reply.await?)?);
+        context.bucket.borrow_lease(started_at, decode_message(&reply.await?)?);
         Ok(())
     };
     loop {

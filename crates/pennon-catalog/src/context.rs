@@ -48,6 +48,22 @@ impl Context {
         self.replica.state.lock().has_added_table()
     }
 
+    /// Starts `change` under the ownership lease, and returns its result only if the lease still
+    /// holds. A cluster that has never had a table has no lease, and no restore replaces it.
+    pub async fn run_under_lease<T>(&self, change: impl Future<Output = Result<T>>) -> Result<T> {
+        let confirm_ownership = async || {
+            if self.bucket.get_remaining_lease().is_zero() && self.has_added_table() {
+                self.bucket.wait_for_lease().await?;
+            }
+            self.bucket.check_not_fenced()
+        };
+        confirm_ownership().await?;
+        let result = change.await?;
+        // The last archive of a fenced cluster holds what was applied before this check.
+        confirm_ownership().await.map_err(|cause| error!(OutcomeUnknown, "{cause}"))?;
+        Ok(result)
+    }
+
     pub fn list_member_addresses(&self) -> Vec<String> {
         self.raft.get_members().into_iter().map(|(_, address)| address).collect()
     }

@@ -23,7 +23,7 @@ use crate::{
     clock::LeaderClock,
     context::Context,
     leader_handle::LeaderHandle,
-    ownership::claim_bucket,
+    ownership::{claim_bucket, needs_ownership_lease},
     placement::NodeMonitor,
     prepared_commit::PreparedCommit,
     queries::{TableView, answer_query},
@@ -127,7 +127,12 @@ impl Leader {
             method::EXECUTE => {
                 run_detached(async move {
                     let (transaction_id, command) = decode_message(&body)?;
-                    encode_message(&self.execute_command(transaction_id, command).await?)
+                    let needs_lease = needs_ownership_lease(&command);
+                    let execution = self.execute_command(transaction_id, command);
+                    encode_message(&match needs_lease {
+                        true => self.context.run_under_lease(execution).await?,
+                        false => execution.await?,
+                    })
                 })
                 .await
             }

@@ -118,7 +118,8 @@ impl NodeState {
         has_leader
             && raft.is_admitted()
             && !self.failure.initialized()
-            && self.describe_cluster().is_some_and(|cluster| cluster.bucket.is_some())
+            && self.describe_cluster().is_some()
+            && self.context.bucket.get_own_fingerprint(self.context.has_added_table()).is_some()
     }
 
     /// A cluster with no table must not claim a bucket that no cache node has verified.
@@ -165,14 +166,7 @@ impl NodeState {
                 encode_message(&())
             }
             method::COMMIT => {
-                // A cluster that has never had a table has no lease, and rejects every commit.
-                if bucket.get_remaining_lease().is_zero() && self.context.has_added_table() {
-                    bucket.wait_for_lease().await?;
-                }
-                let reply = leader.handle_request(method, body).await?;
-                // The last archive of a fenced cluster holds what was applied before these checks.
-                let confirmation = bucket.wait_for_lease().await.and(bucket.check_not_fenced());
-                confirmation.map(|()| reply).map_err(|cause| error!(OutcomeUnknown, "{cause}"))
+                self.context.run_under_lease(leader.handle_request(method, body)).await
             }
             _ => leader.handle_request(method, body).await,
         }
@@ -346,8 +340,7 @@ impl Handler for CatalogNode {
             }),
             method::GET_OWNERSHIP_LEASE => {
                 self.state.check_cluster_id(decode_message(&body)?)?;
-                context.bucket.check_not_fenced()?;
-                encode_message(&context.bucket.get_remaining_lease())
+                encode_message(&context.bucket.lend_lease()?)
             }
             method::GET_STATUS => encode_message(&Box::pin(self.state.get_status()).await),
             method::FORCE_ADMISSION => {

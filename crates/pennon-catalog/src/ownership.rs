@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use pennon_core::{ErrorKind, Result, ensure, error};
+use pennon_proto::catalog::Command;
 use pennon_store::{OWNER_KEY, Priority};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
@@ -41,6 +42,25 @@ impl Marker {
     fn get_longest_lease_ms(self) -> u64 {
         self.lease_ms.max(self.previous_lease_ms)
     }
+}
+
+/// A replaced cluster must not acknowledge a change that the restore lacks. Readers, the revocation
+/// of a key and the operation of nodes go on while the store is down.
+pub(crate) fn needs_ownership_lease(command: &Command) -> bool {
+    !matches!(
+        command,
+        Command::AcquireLease { .. }
+            | Command::RenewLease { .. }
+            | Command::ReleaseLease { .. }
+            | Command::RevokeApiKey { .. }
+            | Command::SetDraining { .. }
+            | Command::RemoveCacheNode { .. }
+            | Command::AddVoter { .. }
+            | Command::RemoveVoter { .. }
+            // These two confirm the ownership themselves.
+            | Command::Archive
+            | Command::Restore
+    )
 }
 
 /// Whether this cluster is the owner, or `None` if the bucket has no owner. Renews an owner's lease.

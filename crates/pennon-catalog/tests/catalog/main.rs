@@ -7,6 +7,7 @@ mod commits;
 mod history;
 mod identity;
 mod nodes;
+mod ownership_lease;
 mod renumbering;
 mod staging;
 mod transaction_ids;
