@@ -63,3 +63,26 @@ No value changed.
   null for it. The first guess, that pylance's `update` had erased it, was wrong: Lance's reader
   parses the name as a path. The reader now gets another name. Arrow's C interface cuts a name at NUL.
 - arrow-rs writes an invalid stream for some slices of nested run-end arrays. The server refuses it.
+
+## Omitted struct fields
+
+An upsert filled an omitted field of a struct with null, and so erased the values of a field that was
+added after its writer was deployed.
+
+| Option | Result |
+|---|---|
+| Keep the stored value, as for a column | Not built. It needs a mask for each nested field, and has no meaning in a list, whose elements have no identity |
+| Refuse only if the stored value is not null | Not built. It needs the masks too, and a writer would pass its tests on new rows and fail later |
+| Refuse an upsert or update whose struct type lacks a field | Chosen. It is one check of the schema. Python also refuses dicts that differ in their keys, because their common Arrow type would hide the omission |
+
+## What a type does not say
+
+- Only storage types were compared, so a period of days was stored as one of months. Extension names
+  and parameters are now compared at every depth, and for keys.
+- Iterating over a Polars series truncates nanoseconds, so a delete hit another row. Keys now take the
+  path of a column.
+- pyarrow reads the `datetime` fields of a pandas timestamp, whose year is 1972 if the real one is
+  out of range. The client now counts the ticks of timestamps and durations itself.
+- Integers among floats travel as float64, which the server rounds to float32. A union type would let
+  the server check them, but adds a kind of input for one case. The client checks them against its
+  cached schema, so a client that has not read the table since the column was narrowed still rounds.

@@ -80,6 +80,12 @@ REFUSED_VALUES: list[tuple[str, list[Any]]] = [
     ("uint64", [2.0**60]),
     ("float32", [2**24 + 1]),
     ("float32", [1e39]),
+    ("float32", [0.5, 2**24 + 1]),
+    ("vector[]", [[np.int32(2**24 + 1), 0.5]]),
+    ("duration", [np.timedelta64(3, "10s")]),
+    ("duration", [pd.Timedelta(np.timedelta64(2**60, "s"))]),
+    ("local", [np.datetime64(3, "100ms")]),
+    ("local", [pa.scalar(1, pa.timestamp("s")), pa.scalar(1, pa.timestamp("us"))]),
     ("float64", [0.5, 2**53 + 1]),
     ("float64", [0.5, np.int64(2**53 + 1)]),
     ("float64", [Decimal("0.1")]),
@@ -260,6 +266,144 @@ def test_timestamp_key_is_converted_exactly(database: pennon.Database, unique_na
     assert table.get([NOON]).num_rows == table.get(np.array([NOON], "datetime64[ns]")).num_rows == 1
     with pytest.raises(pennon.InvalidInputError, match="cannot hold exactly"):
         table.delete([NOON.replace(microsecond=1)])
+
+
+EPOCH_WITH_OFFSET = datetime.datetime(
+    1970, 1, 1, tzinfo=datetime.timezone(datetime.timedelta(microseconds=-5))
+)
+
+
+@pytest.mark.parametrize(
+    ("data_type", "values", "expected_ticks"),
+    [
+        (pa.timestamp("s"), [pd.Timestamp(np.datetime64(10**12, "s"))], [10**12]),
+        (pa.timestamp("s"), [pd.Timestamp(np.datetime64(-(10**11), "s"))], [-(10**11)]),
+        (
+            pa.timestamp("us", "UTC"),
+            [NOON.replace(1970, 1, 1, 0, tzinfo=UTC), EPOCH_WITH_OFFSET],
+            [0, 5],
+        ),
+        (pa.duration("s"), [pd.Timedelta(np.timedelta64(10**12, "s"))], [10**12]),
+        (pa.duration("ns"), [pd.Timedelta(-1), datetime.timedelta(seconds=1)], [-1, 10**9]),
+    ],
+    ids=range(5),
+)
+def test_time_is_stored_with_its_ticks(
+    database: pennon.Database,
+    unique_name: str,
+    data_type: pa.DataType,
+    values: list[Any],
+    expected_ticks: list[int],
+) -> None:
+    table = database.create_table(unique_name, pa.schema({"v": data_type}))
+    row_ids = table.append([{"v": value} for value in values]).row_ids
+    assert table.take(row_ids)["v"].cast(pa.int64()).to_pylist() == expected_ticks
+
+
+def test_integer_in_an_inferred_vector_is_not_rounded(
+    database: pennon.Database, unique_name: str
+) -> None:
+    with pytest.raises(pennon.InvalidInputError, match=re.escape('"vector[]"')):
+        database.create_table(unique_name, [{"vector": [2**24 + 1, 0.5]}])
+
+
+def test_pandas_categories_convert_as_values_do(typed_table: pennon.Table) -> None:
+    dates = pd.Categorical(pd.Index([NOON.date(), NOON], dtype=object))
+    with pytest.raises(pennon.InvalidInputError, match=r'"date" .* mixes'):
+        typed_table.append(pd.DataFrame({"id": [20, 21], "date": dates}))
+    dates = pd.Categorical([None, NOON.date()])
+    typed_table.append(pd.DataFrame({"id": [20, 21], "date": dates}))
+    assert typed_table.get([20, 21])["date"].to_pylist() == [None, NOON.date()]
+
+
+@pytest.mark.parametrize(
+    "convert_keys",
+    [
+        lambda keys: keys,
+        lambda keys: keys.to_pylist(),
+        lambda keys: keys.to_numpy(),
+        lambda keys: keys.to_pandas(),
+        lambda keys: pd.Index(keys.to_pandas()),
+        pl.Series,
+    ],
+    ids=["pyarrow", "list", "numpy", "pandas", "index", "polars"],
+)
+def test_keys_keep_their_nanoseconds(
+    database: pennon.Database, unique_name: str, convert_keys: Any
+) -> None:
+    times = pa.array([10**18, 10**18 + 1, 10**18 + 999], pa.timestamp("ns"))
+    table = database.create_table(unique_name, pa.table({"at": times, "n": [0, 1, 2]}), "at")
+    keys = convert_keys(times[1:])
+    assert table.get(keys)["n"].to_pylist() == table.snapshot().get(keys)["n"].to_pylist() == [1, 2]
+    table.delete(keys)
+    assert table.get(times)["n"].to_pylist() == [0]
+
+
+def test_polars_objects_are_refused_as_a_column_and_exact_as_keys(
+    database: pennon.Database, unique_name: str
+) -> None:
+    keys = pl.Series("id", [uuid.UUID(int=1)], dtype=pl.Object)
+    with pytest.raises(pennon.InvalidInputError, match='"id" has the Polars type Object'):
+        database.create_table(unique_name, keys.to_frame())
+    table = database.create_table(unique_name, [{"id": keys[0], "data": b""}], "id")
+    with pytest.raises(pennon.InvalidInputError, match='"data" has the Polars type Object'):
+        table.append(pl.DataFrame({"id": [bytes(16)], "data": keys}))
+    assert table.get(keys)["id"].to_pylist() == [keys[0]]
+
+
+def build_periods(frequency: str) -> pa.Array:
+    return pa.array(pd.PeriodIndex.from_ordinals([7], freq=frequency).array)
+
+
+def build_tensors(shape: list[int], **parameters: Any) -> pa.Array:
+    storage = pa.array([range(6)], pa.list_(pa.int8(), 6))
+    return pa.ExtensionArray.from_storage(
+        pa.fixed_shape_tensor(pa.int8(), shape, **parameters), storage
+    )
+
+
+NESTINGS = {
+    "v": lambda array: array,
+    "v.a": lambda array: pa.StructArray.from_arrays([array], ["a"]),
+    "v[]": lambda array: pa.ListArray.from_arrays([0, 1], array),
+    "v[].value": lambda array: pa.MapArray.from_arrays([0, 1], pa.array(["k"]), array),
+}
+
+
+@pytest.mark.parametrize("path", NESTINGS)
+def test_other_extension_type_is_refused(
+    database: pennon.Database, unique_name: str, path: str
+) -> None:
+    months, matrices = build_periods("M"), build_tensors([2, 3])
+    cases = [
+        (months, months.storage, [build_periods("D")]),
+        (months.storage, months.storage, [months, pa.array([1], pa.int8()).view(pa.bool8())]),
+        (matrices.storage, build_tensors([6]), [matrices]),
+        (
+            matrices,
+            build_tensors([2, 3], permutation=[0, 1]),
+            [build_tensors([3, 2]), build_tensors([2, 3], permutation=[1, 0])],
+        ),
+    ]
+    for index, (initial_values, equal_values, other_arrays) in enumerate(cases):
+        rows = pa.table({"v": NESTINGS[path](initial_values)})
+        table = database.create_table(f"{unique_name}_{index}", rows)
+        for array in other_arrays:
+            with pytest.raises(pennon.InvalidInputError, match=re.escape(f'"{path}" has the ext')):
+                table.append(pa.table({"v": NESTINGS[path](array)}))
+        table.append(rows)
+        table.append(pa.table({"v": NESTINGS[path](equal_values)}))
+        assert table.take(range(4)) == pa.concat_tables([rows] * 3)
+
+
+def test_key_of_another_extension_type_is_refused(
+    database: pennon.Database, unique_name: str
+) -> None:
+    table = database.create_table(unique_name, pa.table({"id": build_periods("M")}), "id")
+    for keys in (build_periods("D"), build_periods("D").to_pandas(), list(build_periods("D"))):
+        with pytest.raises(pennon.InvalidInputError, match='"id" has the extension type'):
+            table.delete(keys)
+    assert table.get(build_periods("M").to_pandas()).num_rows == 1
 
 
 def test_write_works_while_another_thread_imports_pandas(

@@ -1,15 +1,17 @@
 """Writes that omit columns, and the writes of a snapshot."""
 
 import asyncio
+import re
 import threading
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from typing import Any
 
+import pandas as pd
 import pyarrow as pa
 import pytest
-from cluster import Cluster, RemoteTable, encode_ipc, wait_until
+from cluster import ApiError, Cluster, RemoteTable, encode_ipc, wait_until
 from lance.commit import CommitConflictError
 
 import pennon
@@ -43,6 +45,43 @@ def assert_rows(table: pennon.Table, expected: list[dict[str, Any]]) -> None:
     snapshot = table.snapshot()
     assert snapshot.get([row["id"] for row in expected]).to_pylist() == expected
     assert snapshot.to_lance().to_table().sort_by("id").to_pylist() == expected
+
+
+PAIR = pa.struct({"a": pa.int64(), "b": pa.int64()})
+NESTED_PAIRS: dict[str, tuple[Callable[[pa.DataType], pa.DataType], Callable[[Any], Any]]] = {
+    "v.b": (lambda pair: pair, lambda pair: pair),
+    "v.inner.b": (lambda pair: pa.struct({"inner": pair}), lambda pair: {"inner": pair}),
+    "v[].b": (pa.list_, lambda pair: [pair]),
+    "v[].value.b": (lambda pair: pa.map_(pa.string(), pair), lambda pair: [("k", pair)]),
+}
+
+
+@pytest.mark.parametrize("path", NESTED_PAIRS)
+def test_omitted_struct_field_is_refused_except_in_an_append(
+    cluster: Cluster, database: pennon.Database, unique_name: str, path: str
+) -> None:
+    nest_type, nest_value = NESTED_PAIRS[path]
+    rows = [{"id": key, "v": nest_value({"a": 1, "b": 2})} for key in range(2)]
+    schema = pa.schema({"id": pa.int64(), "v": nest_type(PAIR)})
+    table = database.create_table(unique_name, rows, "id", schema=schema)
+    partial_row = {"id": 0, "v": nest_value({"a": 3})}
+    partial_schema = schema.set(1, pa.field("v", nest_type(pa.struct([PAIR.field("a")]))))
+    partial_table = pa.Table.from_pylist([partial_row], partial_schema)
+    mixed_rows = [rows[1], partial_row]
+
+    for data in ([partial_row], mixed_rows, pd.DataFrame(mixed_rows), partial_table):
+        for write in (table.upsert, table.update, table.snapshot().upsert):
+            with pytest.raises(pennon.InvalidInputError, match=re.escape(f'"{path}" is omitted')):
+                write(data)
+    with pytest.raises(ApiError, match="is omitted"):
+        RemoteTable(cluster.api, unique_name).upsert(partial_table)
+    assert_rows(table, rows)
+
+    null_field = nest_value({"a": 3, "b": None})
+    table.append([partial_row | {"id": 2}])
+    table.upsert([{"id": 0, "v": null_field}, {"id": 1}, {"id": 3, "v": None}])
+    values = [null_field, rows[1]["v"], null_field, None]
+    assert_rows(table, [{"id": key, "v": value} for key, value in enumerate(values)])
 
 
 def test_each_row_keeps_the_columns_that_it_omits(memories: pennon.Table) -> None:
@@ -205,6 +244,16 @@ def test_write_in_flight_during_a_backfill_is_rejected_and_its_retry_lands(
         memories.upsert(rows, transaction_id=transaction_id)
     memories.upsert(rows)
     assert memories.get([0]).select(["count", "extra"]).to_pylist() == [{"count": 5, "extra": 1}]
+
+
+def test_append_in_flight_during_the_backfill_of_a_struct_field_is_rejected(
+    database: pennon.Database, unique_name: str
+) -> None:
+    table = database.create_table(unique_name, [{"v": {"a": 1}}])
+    transaction_id = database.create_transaction_id()
+    table.snapshot().to_lance().add_columns(pa.table({"v": [{"b": 2}]}))
+    with pytest.raises(pennon.ConflictError, match="omits columns"):
+        table.append([{"v": {"a": 3}}], transaction_id=transaction_id)
 
 
 def test_snapshot_writes_conflict_only_on_their_own_rows(memories: pennon.Table) -> None:

@@ -9,7 +9,7 @@ import pyarrow as pa
 
 from . import _native
 from ._errors import InvalidInputError
-from ._values import build_array, classify_value, list_names, report_conversion_errors
+from ._values import Target, build_array, classify_value, list_names, report_conversion_errors
 
 
 class ArrowStream(Protocol):
@@ -26,16 +26,17 @@ Values: TypeAlias = Iterable[Any]
 def convert_rows(data: Rows, schema: pa.Schema | None, keeps_omitted: bool = False) -> pa.Table:
     """The server converts the result to the table's types, so `schema` may be stale.
 
-    A value that a dict omits is null, or with `keeps_omitted` is marked as omitted.
+    A value that a dict omits is null. With `keeps_omitted`, an omitted column is marked as such,
+    and an omitted field of a struct is refused.
     """
     if isinstance(data, pa.Table):
         list_names([data.column_names], "")
         return data
     kind = classify_value(data)
     if kind == "pandas.DataFrame":
-        return _convert_pandas_frame(data, schema)
+        return _convert_pandas_frame(data, schema, keeps_omitted)
     if kind == "polars.DataFrame":
-        return data.to_arrow()  # type: ignore[union-attr]
+        return _convert_polars_frame(data)
     if hasattr(data, "__arrow_c_stream__"):
         return pa.RecordBatchReader.from_stream(data).read_all()
     if not isinstance(data, Sequence) or not all(isinstance(row, Mapping) for row in data):
@@ -52,6 +53,8 @@ def convert_initial_rows(data: Rows | pa.Schema, schema: pa.Schema | None) -> pa
     has_python_values = isinstance(data, Sequence) or hasattr(data, "iloc")
     if schema is None and has_python_values:
         schema = _infer_vector_schema(table)
+        # Integers among the floats of a vector must fit its type.
+        table = table if schema is None else convert_rows(data, schema)
     if schema is None:
         return table
     return pa.Table.from_batches(map(pa.record_batch, _native.convert_table(table, schema)))
@@ -64,10 +67,27 @@ def convert_row_ids(row_ids: Values) -> list[int]:
 
 
 def convert_keys(keys: Values, key_field: pa.Field | None) -> _native.Keys:
-    if not isinstance(keys, (pa.Array, pa.ChunkedArray)):
-        name = "key" if key_field is None else key_field.name
-        keys = build_array(_list_values(keys, "keys"), None, name)
-    return _native.convert_keys(pa.table([keys], ["key"]), key_field)
+    target = Target("key" if key_field is None else key_field.name, None)
+    with report_conversion_errors(target.path):
+        column = _convert_key_column(keys, target)
+    return _native.convert_keys(pa.table([column], ["key"]), key_field)
+
+
+def _convert_key_column(keys: Any, target: Target) -> pa.Array | pa.ChunkedArray:
+    """Keys convert as a column of rows does. Iterating over an array can truncate its values."""
+    if isinstance(keys, (pa.Array, pa.ChunkedArray)):
+        return keys
+    if classify_value(keys) == "polars.Series":
+        if not keys.dtype.is_object():
+            return _convert_polars_frame(keys.to_frame(target.path))[0]
+    elif not hasattr(keys, "columns"):
+        if hasattr(keys, "iloc"):
+            return _convert_pandas_series(keys, target)
+        if hasattr(keys, "__arrow_c_array__"):
+            return pa.array(keys)
+        if hasattr(keys, "__arrow_c_stream__"):
+            return pa.chunked_array(keys)
+    return build_array(_list_values(keys, "keys"), target)
 
 
 def find_key_field(schema: pa.Schema) -> pa.Field | None:
@@ -99,30 +119,53 @@ def _convert_dicts(
     for name in list_names(rows, "") or list(types)[:1]:
         if "." in name:
             raise InvalidInputError(f'the name of column "{name}" has a dot')
-        columns[name] = build_array([row.get(name) for row in rows], types.get(name), name)
+        target = Target(name, types.get(name), keeps_omitted)
+        columns[name] = build_array([row.get(name) for row in rows], target)
         if keeps_omitted and any(is_omitted := [name not in row for row in rows]):
             columns[f"{name}.omitted"] = pa.array(is_omitted, pa.bool_())
     return pa.table(columns)
 
 
-def _convert_pandas_frame(frame: Any, schema: pa.Schema | None) -> pa.Table:
+def _convert_polars_frame(frame: Any) -> pa.Table:
+    # Polars exports such a column as the addresses of its Python objects. It cannot be nested.
+    for name, data_type in frame.schema.items():
+        if data_type.is_object():
+            raise InvalidInputError(
+                f'column "{name}" has the Polars type Object; convert it, or pass a list of dicts'
+            )
+    return frame.to_arrow()
+
+
+def _convert_pandas_frame(frame: Any, schema: pa.Schema | None, keeps_omitted: bool) -> pa.Table:
     """A named index holds columns. What pandas counts as missing, NaN included, is null."""
     index_names = [name for name in frame.index.names if name is not None]
     index_names = [name for name in index_names if name not in frame.columns]
     if index_names:
         frame = frame.reset_index(index_names)
     list_names([frame.columns], "")
-    types, arrays = _get_column_types(schema), []
-    for name, series in frame.items():
-        with report_conversion_errors(name):
-            # pandas gives a column with only missing values the type float64.
-            if series.dtype == object or (name in types and series.isna().all()):
-                pairs = zip(series, series.isna(), strict=True)
-                values = [None if is_missing else value for value, is_missing in pairs]
-                arrays.append(build_array(values, types.get(name), name))
-            else:
-                arrays.append(pa.array(series))
+    types = _get_column_types(schema)
+    arrays = [
+        _convert_pandas_series(series, Target(name, types.get(name), keeps_omitted))
+        for name, series in frame.items()
+    ]
     return pa.table(arrays, list(frame.columns))
+
+
+def _convert_pandas_series(series: Any, target: Target) -> pa.Array | pa.ChunkedArray:
+    with report_conversion_errors(target.path):
+        # pandas gives a column with only missing values the type float64.
+        is_untyped = target.table_type is not None and series.isna().all()
+        # pyarrow ends a NumPy byte string at its first NUL.
+        if is_untyped or series.dtype == object or series.dtype.kind == "S":
+            pairs = zip(series, series.isna(), strict=True)
+            return build_array(
+                [None if is_missing else value for value, is_missing in pairs], target
+            )
+        categories = getattr(series.dtype, "categories", None)
+        if categories is not None and categories.dtype == object and len(categories) > 0:
+            indices = pa.array(series.cat.codes.to_numpy(), mask=series.isna().to_numpy())
+            return pa.DictionaryArray.from_arrays(indices, build_array(list(categories), target))
+        return pa.array(series)
 
 
 def _infer_vector_schema(table: pa.Table) -> pa.Schema | None:

@@ -6,9 +6,13 @@ fit a type. So the type here follows from the values, and the server converts it
 
 from __future__ import annotations
 
+import datetime
 import itertools
+import re
+import struct
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager, suppress
+from dataclasses import dataclass
 from decimal import Decimal
 from functools import lru_cache
 from typing import Any
@@ -51,7 +55,13 @@ _KINDS = {
     ("pandas", "Series"): "list",
     ("pandas", "DataFrame"): "pandas.DataFrame",
     ("polars", "DataFrame"): "polars.DataFrame",
+    ("polars", "Series"): "polars.Series",
 }
+_UNIT_NS = {"s": 10**9, "ms": 10**6, "us": 10**3, "ns": 1}
+_MICROSECOND = datetime.timedelta(microseconds=1)
+_LOCAL_EPOCH = datetime.datetime(1970, 1, 1)
+_UTC_EPOCH = _LOCAL_EPOCH.replace(tzinfo=datetime.timezone.utc)
+_NARROW_FLOAT_FORMATS = {pa.float16(): "<e", pa.float32(): "<f"}
 
 
 @lru_cache(maxsize=256)
@@ -77,26 +87,44 @@ def report_conversion_errors(path: str) -> Iterator[None]:
         raise InvalidInputError(f'column "{path}" cannot be converted: {error}') from error
 
 
-def build_array(
-    values: list[Any], table_type: pa.DataType | None, path: str, depth: int = 1
-) -> pa.Array:
-    """`table_type` only tells a map from a struct or a list. It may be stale, or unknown."""
-    with report_conversion_errors(path):
-        if depth > _native.MAX_TYPE_DEPTH:
+@dataclass(frozen=True)
+class Target:
+    """The column, or the field or elements inside one, that values are built for."""
+
+    path: str
+    table_type: pa.DataType | None
+    """May be stale, or unknown. No value is converted to it."""
+    needs_whole_structs: bool = False
+    """Whether a dict may not omit a field, whose stored value a null would replace."""
+    depth: int = 1
+
+    def build_child(self, suffix: str, table_type: pa.DataType | None, levels: int = 1) -> Target:
+        return Target(self.path + suffix, table_type, self.needs_whole_structs, self.depth + levels)
+
+    def get_storage_type(self) -> pa.DataType:
+        table_type = pa.null() if self.table_type is None else self.table_type
+        return getattr(table_type, "storage_type", table_type)
+
+
+def build_array(values: list[Any], target: Target) -> pa.Array:
+    with report_conversion_errors(target.path):
+        if target.depth > _native.MAX_TYPE_DEPTH:
             raise ValueError(f"it is nested more than {_native.MAX_TYPE_DEPTH} levels deep")
         types = set(map(type, values)) - {type(None)}
         kinds = set(map(_classify_type, types))
         if "null" in kinds:
             values = [None if classify_value(value) == "null" else value for value in values]
-            return build_array(values, table_type, path, depth)
+            return build_array(values, target)
         if not kinds:
             return pa.nulls(len(values))
-        if table_type is not None and pa.types.is_map(table_type) and kinds <= {"dict", "list"}:
-            return _build_maps(values, table_type, path, depth)
+        if pa.types.is_map(target.get_storage_type()) and kinds <= {"dict", "list"}:
+            return _build_maps(values, target)
         if kinds == {"dict"}:
-            return _build_structs(values, table_type, path, depth)
+            return _build_structs(values, target)
         if kinds == {"list"}:
-            return _build_lists(values, table_type, path, depth)
+            return _build_lists(values, target)
+        if kinds == {"int", "float"}:
+            _check_integers_fit(values, target.get_storage_type())
         if kinds in ({"int", "float"}, {"int", "Decimal"}):
             kinds.remove("int")
         if len(kinds) > 1:
@@ -115,12 +143,22 @@ def _build_scalars(values: list[Any], kind: str, types: set[type]) -> pa.Array:
         return _build_integers(values if types == {int} else _map_values(int, values))
     if kind == "Decimal":
         return pa.array(_map_values(_to_decimal, values))
-    if kind in ("str", "bytes", "bool", "date", "UUID", "Scalar"):
+    if kind == "bytes":
+        return pa.array(values if types == {bytes} else _map_values(bytes, values))
+    if kind in ("str", "bool", "date", "UUID"):
         return pa.array(values)
     present_values = [value for value in values if value is not None]
+    if kind == "Scalar":
+        data_type = present_values[0].type
+        if any(value.type != data_type for value in present_values):
+            raise ValueError("it mixes Arrow scalars of different types")
+        return pa.array(values, data_type)
     if kind in ("datetime64", "timedelta64"):
         if len({value.dtype for value in present_values}) > 1:
             raise ValueError(f"it mixes {kind} values of different units")
+        # pyarrow ignores the multiplier of a unit such as `100ms`.
+        if re.search(r"\[\d", str(dtype := present_values[0].dtype)):
+            raise ValueError(f"the unit of {dtype} has a multiplier")
         return pa.array(values)
     if kind in ("datetime", "time", "timedelta"):
         return _build_times(values, present_values, kind)
@@ -133,6 +171,16 @@ def _to_float(value: Any) -> float:
     if float(value) != exact_value and value == value:
         raise ValueError(f"it has floats, and a float cannot hold {value} exactly")
     return float(value)
+
+
+def _check_integers_fit(values: list[Any], table_type: pa.DataType) -> None:
+    """Integers among floats are sent as floats, which the server rounds to a narrower type."""
+    if (float_format := _NARROW_FLOAT_FORMATS.get(table_type)) is None:
+        return
+    integers = {int(v) for v in values if type(v) is not float and classify_value(v) == "int"}
+    for value in integers:
+        if struct.unpack(float_format, struct.pack(float_format, float(value)))[0] != value:
+            raise ValueError(f"the type {table_type} cannot hold the integer {value} exactly")
 
 
 def _to_decimal(value: Any) -> Decimal:
@@ -155,13 +203,27 @@ def _build_times(values: list[Any], present_values: list[Any], kind: str) -> pa.
         raise ValueError("it mixes times with and without a zone")
     if kind == "time" and True in has_zones:
         raise ValueError("a time of day cannot have a zone")
-    array = pa.array(values)
-    # pyarrow infers microseconds, even for the nanoseconds of pandas.
-    if kind == "datetime" and any(getattr(value, "nanosecond", 0) for value in present_values):
-        return pa.array(values, pa.timestamp("ns", array.type.tz))
-    if kind == "timedelta" and any(getattr(value, "nanoseconds", 0) for value in present_values):
-        return pa.array(values, pa.duration("ns"))
-    return array
+    if kind == "time":
+        return pa.array(values)
+    # pyarrow reads the fields of the base class, which do not hold every value of pandas.
+    ticks = _map_values(_count_nanoseconds, values)
+    unit = "ns" if any(count % 1000 for count in ticks if count) else "us"
+    if unit == "us":
+        ticks = _map_values(lambda count: count // 1000, ticks)
+    if kind == "timedelta":
+        return pa.array(ticks, pa.duration(unit))
+    return pa.array(ticks, pa.timestamp(unit, pa.infer_type(present_values[:1]).tz))
+
+
+def _count_nanoseconds(value: Any) -> int:
+    """The length of a timedelta, or the time of a datetime since 1970."""
+    if hasattr(value, "asm8"):
+        return int(value.asm8.view("int64")) * _UNIT_NS[getattr(value, "unit", "ns")]
+    nanoseconds: int = getattr(value, "nanosecond", 0) % 1000
+    if isinstance(value, datetime.datetime):
+        epoch = _LOCAL_EPOCH if value.tzinfo is None else _UTC_EPOCH
+        value = datetime.datetime.__sub__(value, epoch)
+    return datetime.timedelta.__floordiv__(value, _MICROSECOND) * 1000 + nanoseconds
 
 
 def list_names(rows: list[Any], path: str) -> list[str]:
@@ -176,17 +238,26 @@ def list_names(rows: list[Any], path: str) -> list[str]:
     return names
 
 
-def _build_structs(
-    values: list[Any], table_type: pa.DataType | None, path: str, depth: int
-) -> pa.Array:
+def _build_structs(values: list[Any], target: Target) -> pa.Array:
     rows: list[Any] = [{} if value is None else value for value in values]
-    names = list_names(rows, f"{path}.")
+    names = list_names(rows, f"{target.path}.")
     if not names:
         return pa.array(_map_values(dict, values), pa.struct([]))
-    is_struct = table_type is not None and pa.types.is_struct(table_type)
-    types = {field.name: field.type for field in table_type} if is_struct else {}  # type: ignore[union-attr]
+    # The server refuses a field that every dict omits.
+    for value in values if target.needs_whole_structs else []:
+        if value is not None and len(value) < len(names):
+            name = next(name for name in names if name not in value)
+            raise InvalidInputError(
+                f'column "{target.path}.{name}" is omitted, but an upsert or update replaces a '
+                "whole struct; give the field a value or None"
+            )
+    table_type = target.get_storage_type()
+    fields = table_type if pa.types.is_struct(table_type) else []
+    types = {field.name: field.type for field in fields}
     children = [
-        build_array([row.get(name) for row in rows], types.get(name), f"{path}.{name}", depth + 1)
+        build_array(
+            [row.get(name) for row in rows], target.build_child(f".{name}", types.get(name))
+        )
         for name in names
     ]
     mask = pa.array([value is None for value in values], pa.bool_())
@@ -202,18 +273,16 @@ def _build_offsets(values: list[Any]) -> pa.Array:
     return pa.array([*starts, offsets[-1]], pa.int32())
 
 
-def _build_lists(
-    values: list[Any], table_type: pa.DataType | None, path: str, depth: int
-) -> pa.Array:
+def _build_lists(values: list[Any], target: Target) -> pa.Array:
     lists = [value for value in values if value is not None]
     if _are_number_arrays(lists):
         import numpy
 
         elements = pa.array(numpy.concatenate(lists))
     else:
-        element_type = getattr(table_type, "value_type", None)
+        element_type = getattr(target.get_storage_type(), "value_type", None)
         flat_values = list(itertools.chain.from_iterable(lists))
-        elements = build_array(flat_values, element_type, f"{path}[]", depth + 1)
+        elements = build_array(flat_values, target.build_child("[]", element_type))
     return pa.ListArray.from_arrays(_build_offsets(values), elements)
 
 
@@ -225,14 +294,15 @@ def _are_number_arrays(lists: list[Any]) -> bool:
     return len(dtypes) == 1 and dtypes.pop().kind in "biuf"
 
 
-def _build_maps(values: list[Any], table_type: pa.DataType, path: str, depth: int) -> pa.Array:
+def _build_maps(values: list[Any], target: Target) -> pa.Array:
     maps = [value.items() if isinstance(value, Mapping) else value for value in values]
     entries = [entry for entries in maps if entries is not None for entry in entries]
     if not all(isinstance(entry, (tuple, list)) and len(entry) == 2 for entry in entries):
         raise ValueError("a map must be a dict or a list of pairs")
     keys, items = [key for key, _ in entries], [item for _, item in entries]
+    table_type = target.get_storage_type()
     return pa.MapArray.from_arrays(
         _build_offsets(values),
-        build_array(keys, table_type.key_type, f"{path}[].key", depth + 2),
-        build_array(items, table_type.item_type, f"{path}[].value", depth + 2),
+        build_array(keys, target.build_child("[].key", table_type.key_type, levels=2)),
+        build_array(items, target.build_child("[].value", table_type.item_type, levels=2)),
     )

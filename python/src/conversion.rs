@@ -31,9 +31,10 @@ pub fn convert_keys(
 ) -> PyResult<Keys> {
     let key_field = key_field.as_ref().map(import_schema).transpose()?;
     let mut all_keys = KeyList::default();
-    for column in import_table(keys)?.1.iter().flat_map(RecordBatch::columns) {
+    let (schema, batches) = import_table(keys)?;
+    for column in batches.iter().flat_map(RecordBatch::columns) {
         let keys = match &key_field {
-            Some(key_field) => pennon_rows::convert_keys(column, key_field),
+            Some(key_field) => pennon_rows::convert_keys(column, schema.field(0), key_field),
             None => encode_keys(column),
         };
         all_keys.append_keys(&keys.map_err(convert_error)?);

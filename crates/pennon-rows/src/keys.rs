@@ -12,7 +12,7 @@ use pennon_core::{
     limits::MAX_KEY_BYTES,
 };
 
-use crate::{conform_batch, types::get_value_type};
+use crate::{conform_batch, extension::check_extension, path::Path, types::get_value_type};
 
 /// Whether a column of this type can be a primary key.
 pub fn is_key_type(data_type: &DataType) -> bool {
@@ -38,8 +38,8 @@ fn get_signed_range(bit_count: usize) -> RangeInclusive<i128> {
 }
 
 /// Converts a user's keys to the type of `key_field`, as a write converts them, and encodes them.
-/// A float is not a key, even a whole one.
-pub fn convert_keys(array: &dyn Array, key_field: &Field) -> Result<KeyList> {
+/// `field` describes `array`. A float is not a key, even a whole one.
+pub fn convert_keys(array: &dyn Array, field: &Field, key_field: &Field) -> Result<KeyList> {
     let (name, source, target) = (key_field.name(), array.data_type(), key_field.data_type());
     if array.is_empty() {
         return Ok(KeyList::default());
@@ -50,6 +50,7 @@ pub fn convert_keys(array: &dyn Array, key_field: &Field) -> Result<KeyList> {
         InvalidInput,
         "the keys have type {source}, but the primary key {name:?} has type {target}"
     );
+    check_extension(field, key_field, &Path::new(key_field))?;
     if source == target {
         return encode_keys(array);
     }

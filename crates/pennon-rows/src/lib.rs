@@ -18,6 +18,7 @@ mod codec;
 mod convert;
 mod decode;
 mod encode;
+mod extension;
 mod ipc;
 mod keys;
 mod layout;
@@ -36,7 +37,7 @@ pub use ipc::{
 };
 pub use keys::{check_keys, convert_json_keys, convert_keys, encode_keys, is_key_type};
 pub use measure::{MAX_DECODED_BYTES, count_rows_within, measure_rows};
-pub use omitted::{PartialBatch, conform_batch};
+pub use omitted::{PartialBatch, check_no_omitted_fields, conform_batch};
 pub use schema::{
     MAX_FIELD_COUNT, MAX_TYPE_DEPTH, build_table_schema, check_schema_size, widen_dictionaries,
 };

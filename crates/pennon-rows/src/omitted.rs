@@ -17,6 +17,7 @@ use pennon_core::{Result, ensure, error};
 use crate::{
     convert::{build_batch, convert_columns},
     path::Path,
+    types::{OmittedFields, check_columns},
 };
 
 const OMITTED_SUFFIX: &str = ".omitted";
@@ -25,6 +26,12 @@ const OMITTED_SUFFIX: &str = ".omitted";
 /// is null. docs/types.md lists the conversions.
 pub fn conform_batch(batch: &RecordBatch, schema: &Schema) -> Result<RecordBatch> {
     PartialBatch::new(batch, schema)?.fill_with_nulls()
+}
+
+/// Refuses rows of `input` whose structs, at any depth, lack a field that `table` has. In an upsert
+/// or update, the null that fills such a field would replace its stored value.
+pub fn check_no_omitted_fields(input: &Schema, table: &Schema) -> Result<()> {
+    check_columns(input, table, OmittedFields::Refuse)
 }
 
 /// Rows in a table's types, some of whose values may be omitted.

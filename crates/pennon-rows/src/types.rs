@@ -1,9 +1,9 @@
 //! Which types convert to which. Whether each value fits is decided later.
 
-use arrow::datatypes::{DataType, Field, FieldRef, Fields};
+use arrow::datatypes::{DataType, Field, FieldRef, Fields, Schema};
 use pennon_core::Result;
 
-use crate::path::Path;
+use crate::{extension::check_extension, path::Path};
 
 /// The type without its dictionary or run-end encoding.
 pub(crate) fn get_value_type(data_type: &DataType) -> &DataType {
@@ -28,30 +28,65 @@ pub(crate) fn get_element_field(data_type: &DataType) -> Option<&FieldRef> {
     }
 }
 
-pub(crate) fn check_convertible(source: &DataType, target: &DataType, path: &Path) -> Result<()> {
+/// What to do with a struct that lacks a field of the table's type.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum OmittedFields {
+    Allow,
+    Refuse,
+}
+
+/// Checks the columns of `source` that `target` has.
+pub(crate) fn check_columns(
+    source: &Schema,
+    target: &Schema,
+    omitted: OmittedFields,
+) -> Result<()> {
+    target.fields().iter().try_for_each(|target| match source.fields().find(target.name()) {
+        Some((_, source)) => check_convertible(source, target, omitted, &Path::new(target)),
+        None => Ok(()),
+    })
+}
+
+fn check_convertible(
+    source: &Field,
+    target: &Field,
+    omitted: OmittedFields,
+    path: &Path,
+) -> Result<()> {
     use DataType::*;
+    check_extension(source, target, path)?;
+    if let RunEndEncoded(_, values) = source.data_type() {
+        return check_convertible(values, target, omitted, path);
+    }
+    let (source, target) = (source.data_type(), target.data_type());
     let (source_values, target_values) = (get_value_type(source), get_value_type(target));
     let elements = get_element_field(source_values).zip(get_element_field(target_values));
-    let elements = elements.map(|(source, target)| (source.data_type(), target.data_type()));
     let element_path = Path::Elements(path);
     match (source_values, target_values, elements) {
         // Writers name the key and the value of a map differently.
-        (Map(..), Map(..), Some((Struct(sources), Struct(targets))))
-            if sources.len() == targets.len() =>
+        (Map(..), Map(..), Some((source, target)))
+            if let (Struct(sources), Struct(targets)) =
+                (source.data_type(), target.data_type())
+                && sources.len() == targets.len() =>
         {
             sources.iter().zip(targets).try_for_each(|(source, target)| {
                 let path = Path::Field(&element_path, target.name());
-                check_convertible(source.data_type(), target.data_type(), &path)
+                check_convertible(source, target, omitted, &path)
             })
         }
-        (_, _, Some((source, target))) => check_convertible(source, target, &element_path),
-        (Struct(sources), Struct(targets), _) => check_fields(sources, targets, path),
+        (_, _, Some((source, target))) => check_convertible(source, target, omitted, &element_path),
+        (Struct(sources), Struct(targets), _) => check_fields(sources, targets, omitted, path),
         _ if is_convertible_scalar(source_values, target_values) => Ok(()),
         _ => Err(path.build_type_error(source, target)),
     }
 }
 
-fn check_fields(sources: &Fields, targets: &Fields, path: &Path) -> Result<()> {
+fn check_fields(
+    sources: &Fields,
+    targets: &Fields,
+    omitted: OmittedFields,
+    path: &Path,
+) -> Result<()> {
     for (index, source) in sources.iter().enumerate() {
         let path = Path::Field(path, source.name());
         let (_, target) = targets
@@ -60,7 +95,14 @@ fn check_fields(sources: &Fields, targets: &Fields, path: &Path) -> Result<()> {
         if sources[..index].iter().any(|other| other.name() == source.name()) {
             return Err(path.build_error("is repeated"));
         }
-        check_convertible(source.data_type(), target.data_type(), &path)?;
+        check_convertible(source, target, omitted, &path)?;
+    }
+    if omitted == OmittedFields::Refuse
+        && let Some(target) = targets.iter().find(|target| sources.find(target.name()).is_none())
+    {
+        return Err(Path::Field(path, target.name()).build_error(
+            "is omitted, but an upsert or update replaces a whole struct; give the field a value or null",
+        ));
     }
     Ok(())
 }

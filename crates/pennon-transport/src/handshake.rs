@@ -13,9 +13,12 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use super::{Handler, Stream, decode_message, encode_message};
 
 const MAGIC: [u8; 4] = *b"PNON";
-const PROTOCOL_VERSION: u16 = 1;
-/// The version of a node's hello message, which stands for all messages between nodes. They change
-/// more often than those of clients.
+/// The version of every handshake message after the hello, which all releases read, and of the hello
+/// of clients up to release 8f4e5eb.
+const BASE_PROTOCOL_VERSION: u16 = 1;
+/// The version of a client's hello message. Clients and nodes take theirs from one sequence.
+const CLIENT_PROTOCOL_VERSION: u16 = 4;
+/// The version of a node's hello message, which stands for all messages between nodes.
 const NODE_PROTOCOL_VERSION: u16 = 3;
 /// The magic, the protocol version and the size of the message.
 const PREFIX_BYTES: usize = 8;
@@ -35,10 +38,17 @@ pub enum Credential {
 /// The connecting side, as the server sees it.
 #[derive(Clone, PartialEq, Eq)]
 pub enum RemoteIdentity {
-    /// The handler must check the key.
-    ApiKey(String),
+    ApiKey(ClientIdentity),
     /// It has proved that it holds the cluster secret.
     Node(NodeId),
+}
+
+#[derive(Clone, PartialEq, Eq)]
+pub struct ClientIdentity {
+    /// The handler must check it.
+    pub api_key: String,
+    /// Whether the client's protocol version is older than that of this build.
+    pub is_outdated: bool,
 }
 
 impl fmt::Debug for Credential {
@@ -82,7 +92,8 @@ pub(super) async fn perform_client_handshake(
 ) -> Result<u64> {
     let expected_proof = match credential {
         Credential::ApiKey(api_key) => {
-            write_message(stream, &Hello::ApiKey(api_key.clone())).await?;
+            let hello = Hello::ApiKey(api_key.clone());
+            write_versioned_message(stream, CLIENT_PROTOCOL_VERSION, &hello).await?;
             None
         }
         Credential::Node { id, cluster_secret } => {
@@ -142,7 +153,10 @@ async fn identify_remote(
 ) -> Result<(RemoteIdentity, Option<Proof>)> {
     let (version, hello) = read_versioned_message(stream).await?;
     let (id, nonce) = match hello {
-        Hello::ApiKey(api_key) => return Ok((RemoteIdentity::ApiKey(api_key), None)),
+        Hello::ApiKey(api_key) => {
+            let is_outdated = version < CLIENT_PROTOCOL_VERSION;
+            return Ok((RemoteIdentity::ApiKey(ClientIdentity { api_key, is_outdated }), None));
+        }
         Hello::Node { id, nonce } => (id, nonce),
     };
     ensure!(
@@ -184,9 +198,9 @@ fn parse_prefix(prefix: &[u8; PREFIX_BYTES]) -> Result<(u16, usize)> {
     );
     let version = u16::from_le_bytes([prefix[4], prefix[5]]);
     ensure!(
-        [PROTOCOL_VERSION, NODE_PROTOCOL_VERSION].contains(&version),
+        [BASE_PROTOCOL_VERSION, CLIENT_PROTOCOL_VERSION, NODE_PROTOCOL_VERSION].contains(&version),
         Unsupported,
-        "transport version {version} is unknown; this build supports version {PROTOCOL_VERSION} for clients and {NODE_PROTOCOL_VERSION} for nodes"
+        "transport version {version} is unknown; this build supports versions {BASE_PROTOCOL_VERSION} and {CLIENT_PROTOCOL_VERSION} for clients and {NODE_PROTOCOL_VERSION} for nodes"
     );
     let size = usize::from(u16::from_le_bytes([prefix[6], prefix[7]]));
     check_message_size(size)?;
@@ -216,7 +230,7 @@ async fn read_versioned_message<T: DeserializeOwned>(stream: &mut impl Stream) -
 }
 
 async fn write_message(stream: &mut impl Stream, message: &impl Serialize) -> Result<()> {
-    write_versioned_message(stream, PROTOCOL_VERSION, message).await
+    write_versioned_message(stream, BASE_PROTOCOL_VERSION, message).await
 }
 
 async fn write_versioned_message(

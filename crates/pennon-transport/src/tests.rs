@@ -36,8 +36,10 @@ impl Handler for TestHandler {
     type ConnectionState = ();
 
     async fn authenticate(&self, peer: RemoteIdentity) -> Result<()> {
-        let is_known =
-            peer == RemoteIdentity::ApiKey("key".into()) || peer == RemoteIdentity::Node(NodeId(7));
+        let is_known = match peer {
+            RemoteIdentity::ApiKey(client) => client.api_key == "key",
+            RemoteIdentity::Node(id) => id == NodeId(7),
+        };
         ensure!(is_known, Unauthenticated, "unknown peer");
         Ok(())
     }

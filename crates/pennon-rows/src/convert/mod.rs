@@ -19,7 +19,7 @@ use pennon_core::{Result, ensure, error};
 use crate::{
     measure::{MAX_DECODED_BYTES, measure_rows},
     path::Path,
-    types::{self, get_value_type},
+    types::{self, OmittedFields, get_value_type},
 };
 
 /// Converts the columns of `batch`, which `schema` must have, in the order of `schema`. A column
@@ -31,11 +31,7 @@ pub(crate) fn convert_columns(
 ) -> Result<Vec<Option<ArrayRef>>> {
     let columns: Vec<_> =
         schema.fields().iter().map(|field| batch.column_by_name(field.name())).collect();
-    for (field, column) in schema.fields().iter().zip(&columns) {
-        if let Some(column) = column {
-            types::check_convertible(column.data_type(), field.data_type(), &Path::new(field))?;
-        }
-    }
+    types::check_columns(batch.schema_ref(), schema, OmittedFields::Allow)?;
     ensure!(
         measure_rows(batch, schema) <= MAX_DECODED_BYTES,
         LimitExceeded,
@@ -63,7 +59,7 @@ pub(crate) fn build_batch(
         .map_err(|error| error!(InvalidInput, "the data does not match the schema: {error}"))
 }
 
-/// `array` has passed [`types::check_convertible`]. Its values under `parent_nulls` are undefined:
+/// `array` has passed [`types::check_columns`]. Its values under `parent_nulls` are undefined:
 /// they are neither checked nor kept.
 fn convert_array(
     array: &ArrayRef,

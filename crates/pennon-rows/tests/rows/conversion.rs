@@ -179,8 +179,10 @@ fn key_of_another_type_is_an_error() {
         let error = convert_json_keys(&build_keys(&[text], &[]), &integer_field).unwrap_err();
         assert!(error.message.contains("primary key \"c\", which has type Int64"), "{error}");
     }
-    assert!(convert_keys(&Float64Array::from(vec![1.0]), &integer_field).is_err());
-    assert!(convert_keys(&Date32Array::from(vec![1]), &integer_field).is_err());
+    for keys in [&Float64Array::from(vec![1.0]) as &dyn Array, &Date32Array::from(vec![1])] {
+        let field = build_field(keys.data_type().clone());
+        assert!(convert_keys(keys, &field, &integer_field).is_err());
+    }
 }
 
 #[test]

@@ -9,7 +9,7 @@ use pennon_proto::service::{
     RoutingMapRequest, TableSelector, UploadRequest, UploadTarget, WriteRequest, method,
 };
 use pennon_transport::{
-    Body, Handler, RemoteIdentity, ServerOptions, decode_message, encode_message,
+    Body, ClientIdentity, Handler, RemoteIdentity, ServerOptions, decode_message, encode_message,
 };
 use tokio::{net::TcpListener, runtime::Handle};
 use tokio_util::sync::CancellationToken;
@@ -83,6 +83,8 @@ struct RpcHandler {
 struct ClientState {
     /// `None` for a node of the cluster, which may call every method.
     principal: Option<Principal>,
+    /// Older clients can change values and repeat transaction ids, so they may not write rows.
+    is_outdated: bool,
     uploads: Uploads,
     _connection: Arc<()>,
     _memory: TrackedMemory,
@@ -92,14 +94,15 @@ impl Handler for RpcHandler {
     type ConnectionState = ClientState;
 
     async fn authenticate(&self, identity: RemoteIdentity) -> Result<ClientState> {
-        let principal = match identity {
-            RemoteIdentity::ApiKey(api_key) => {
-                Some(self.services.authorizer.authenticate(&api_key).await?)
+        let (principal, is_outdated) = match identity {
+            RemoteIdentity::ApiKey(ClientIdentity { api_key, is_outdated }) => {
+                (Some(self.services.authorizer.authenticate(&api_key).await?), is_outdated)
             }
-            RemoteIdentity::Node(_) => None,
+            RemoteIdentity::Node(_) => (None, false),
         };
         Ok(ClientState {
             principal,
+            is_outdated,
             uploads: Uploads::default(),
             _connection: self.connections.clone(),
             _memory: self.services.runtime.memory.track(CONNECTION_BYTES),
@@ -193,6 +196,12 @@ impl RpcHandler {
     ) -> Result<Body> {
         let services = self.services.clone();
         match method {
+            method::WRITE | method::CREATE_TABLE | method::START_UPLOAD if client.is_outdated => {
+                Err(error!(
+                    Unsupported,
+                    "this release of the Pennon client can lose or change written values, so it may only read; upgrade the client to write"
+                ))
+            }
             method::WRITE => {
                 let request: WriteRequest = decode_message(&body)?;
                 self.check_table_permission(client, request.table_id, Permission::Write).await?;

@@ -6,6 +6,7 @@ use arrow::datatypes::Schema;
 use futures::FutureExt;
 use pennon_core::{CommitResult, ErrorKind, Result, ensure};
 use pennon_proto::service::RowSelector;
+use pennon_rows::check_no_omitted_fields;
 
 use super::{
     WriteMode,
@@ -65,6 +66,7 @@ impl Write<'_> {
         let effect = if mode == WriteMode::Append { Effect::Refuse } else { Effect::Replace };
         if mode != WriteMode::Append {
             get_key_field(schemas, "an upsert or update")?;
+            check_no_omitted_fields(&*input.decode_schema()?, schemas.lance.get_arrow_schema())?;
             if mode == WriteMode::Update || self.may_omit_columns {
                 input.receive_all_segments().await?;
                 return self.merge_rows(mode, stager, input.get_segments()).boxed().await;
@@ -109,8 +111,9 @@ impl Write<'_> {
     }
 }
 
-/// If so, no row omits a column.
+/// If so, no row omits a column or a field of a struct.
 fn has_same_columns(input: &Schema, table: &Schema) -> bool {
-    let (input, table) = (input.fields(), table.fields());
-    input.len() == table.len() && table.iter().all(|field| input.find(field.name()).is_some())
+    input.fields().len() == table.fields().len()
+        && table.fields().iter().all(|field| input.fields().find(field.name()).is_some())
+        && check_no_omitted_fields(input, table).is_ok()
 }

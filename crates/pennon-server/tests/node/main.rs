@@ -3,6 +3,7 @@
 mod cluster;
 mod faults;
 mod limits;
+mod released_client;
 mod silent_peer;
 
 use std::{collections::BTreeMap, sync::Arc};
