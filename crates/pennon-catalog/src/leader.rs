@@ -148,6 +148,7 @@ impl Leader {
         let pinned_version = match command {
             Command::CreateTag { table_id, version, .. }
             | Command::UpdateTag { table_id, version, .. }
+            | Command::ProtectExportedObjects { table_id, version, .. }
             | Command::RecordExport { table_id, version, .. }
             | Command::AcquireLease { table_id, kind: LeaseKind::Reader(version), .. } => {
                 Some((table_id, version))

@@ -49,7 +49,7 @@ pub(super) async fn commit_verdicts(
         match leader.sequencer.submit_record(Record::MarkObjects(record)).await {
             Err(error) if error.kind.is_transient() => return Err(error),
             Ok(_) if !verdicts.is_empty() => {}
-            // An error means that the table has been removed.
+            // An error means that the table has been removed, or is frozen.
             _ => return Ok(()),
         }
     }

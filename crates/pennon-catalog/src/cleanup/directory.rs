@@ -87,7 +87,7 @@ pub(super) async fn find_recorded_objects(
     mut objects: BTreeSet<StoredObject>,
 ) -> Result<BTreeSet<StoredObject>> {
     let mut recorded_objects = BTreeSet::new();
-    let exported_objects = table.export.iter().flat_map(|export| export.objects.iter());
+    let exported_objects = table.iter_exported_objects();
     for object in list_objects(table.history.get_head())
         .chain(exported_objects.chain(table.garbage.iter_unspilled_objects()).cloned())
     {

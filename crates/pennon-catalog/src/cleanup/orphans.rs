@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use parking_lot::Mutex;
-use pennon_core::{FileLocation, Result, TableId};
+use pennon_core::{Result, TableId};
 
 use super::{
     Cleaner,
@@ -114,13 +114,5 @@ fn list_old_objects(
             && entry.first_modified_at_ms >= start_ms
             && entry.last_modified_at_ms < upload_floor_ms
     });
-    let mut objects: BTreeSet<_> = entries.map(|(object, _)| object.clone()).collect();
-    // An export in progress may have copied a shared file of the head.
-    for file in table.history.get_head().fragments.values().flat_map(|state| &state.fragment.files)
-    {
-        if matches!(file.location, FileLocation::Shared { .. }) {
-            objects.remove(&StoredObject::Standalone(file.id));
-        }
-    }
-    objects
+    entries.map(|(object, _)| object.clone()).collect()
 }

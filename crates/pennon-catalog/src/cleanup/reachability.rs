@@ -41,7 +41,7 @@ impl Cleaner<'_> {
         // No version names a manifest.
         let is_finished = || candidates.lock().remaining.iter().all(StoredObject::is_manifest);
         candidates.lock().keep_version(head, Verdict::Referenced, retry);
-        for object in table.export.iter().flat_map(|export| export.objects.iter()) {
+        for object in table.iter_exported_objects() {
             candidates.lock().keep_object(object, Verdict::Referenced);
         }
         if is_finished() || head.version < Version::FIRST {

@@ -3,16 +3,13 @@
 use std::collections::BTreeMap;
 
 use pennon_core::{
-    ApiKeyHash, ApiKeyInfo, CacheNodeInfo, Conflict, Error, LeaseId, NamespacePath, NodeId, Result,
-    TableId, TableInfo, TableName, Version, ensure, error, limits::MAX_NAME_BYTES,
+    ApiKeyHash, ApiKeyInfo, CacheNodeInfo, Error, LeaseId, NamespacePath, NodeId, Result, TableId,
+    TableInfo, TableName, Version, ensure, error, limits::MAX_NAME_BYTES,
 };
 use pennon_proto::catalog::{Command, CommandResult, LeaseKind, MetadataChange};
 use serde::{Deserialize, Serialize};
 
-use super::{
-    CatalogState, Pin, StoredObject,
-    table::{Export, Lease},
-};
+use super::{CatalogState, Pin, table::Lease};
 
 const MAX_NAMESPACE_DEPTH: usize = 16;
 const MAX_PROPERTY_BYTES: usize = 16 << 10;
@@ -79,7 +76,9 @@ impl CatalogState {
             Command::UndropTable { name, is_cluster_admin } => {
                 return self.undrop_table(name, *is_cluster_admin).map(CommandResult::Table);
             }
-            Command::DeregisterTable { table_id } => self.deregister_table(*table_id)?,
+            Command::DeregisterTable { table_id, lease_id } => {
+                self.deregister_table(*table_id, *lease_id)?
+            }
             Command::RenameTable { table_id, new_name } => {
                 self.get_table(*table_id)?;
                 self.check_new_table_name(new_name)?;
@@ -102,6 +101,7 @@ impl CatalogState {
             }
             Command::DeleteTag { table_id, tag } => {
                 self.check_tag_exists(*table_id, tag)?;
+                self.get_table(*table_id)?.check_not_frozen()?;
                 self.update_table_info(*table_id, |info| info.tags = info.tags.without(tag));
             }
             Command::SetRetention { table_id, retention_s } => {
@@ -133,9 +133,13 @@ impl CatalogState {
             Command::RecordExport { table_id, version, object_keys } => {
                 self.record_export(*table_id, *version, object_keys, context)?;
             }
-            Command::ProtectExportedObjects { table_id, version, object_keys } => {
-                let objects = self.parse_exported_objects(*table_id, object_keys)?;
-                self.get_table_mut(*table_id)?.protect_exported_objects(*version, &objects)?;
+            &Command::ProtectExportedObjects {
+                table_id,
+                version,
+                ref object_keys,
+                deregistration_lease_id: lease_id,
+            } => {
+                self.protect_exported_objects(table_id, version, object_keys, lease_id, context)?;
             }
             Command::CreateApiKey { hash, info } => {
                 if !self.is_replaying_version_1() {
@@ -228,19 +232,7 @@ impl CatalogState {
         Ok(())
     }
 
-    fn deregister_table(&mut self, table_id: TableId) -> Result<()> {
-        let status = self.get_table(table_id)?.get_status();
-        if status.exported_version.unwrap_or_default() != status.version {
-            let conflict = Conflict { winning_version: status.version, key: None, row_id: None };
-            return Err(Error::from_conflict(
-                conflict,
-                format!("version {} is not exported", status.version),
-            ));
-        }
-        self.remove_table(table_id, false)
-    }
-
-    fn add_pin(&mut self, table_id: TableId, context: &CommandContext) -> Result<()> {
+    pub(super) fn add_pin(&mut self, table_id: TableId, context: &CommandContext) -> Result<()> {
         let (pin, retained_at_ms) =
             context.pin.clone().ok_or_else(|| error!(Internal, "the command has no pin"))??;
         // Cleanup lags by more than the transaction floor does, so it has not reached the version.
@@ -267,6 +259,7 @@ impl CatalogState {
         version: Version,
         context: &CommandContext,
     ) -> Result<()> {
+        self.get_table(table_id)?.check_not_frozen()?;
         self.add_pin(table_id, context)?;
         self.update_table_info(table_id, |info| {
             info.tags = info.tags.update(tag.to_owned(), version)
@@ -302,6 +295,7 @@ impl CatalogState {
             LeaseKind::Compaction => {
                 self.update_table_info(table_id, |info| info.is_compaction_paused = true)
             }
+            LeaseKind::Deregistration => self.prepare_freeze(table_id)?,
         }
         let lease_id = context.lease_id;
         let acquired_at_ms = if self.is_replaying_version_1() { 0 } else { self.floors.clock_ms };
@@ -309,48 +303,6 @@ impl CatalogState {
             .leases
             .insert(lease_id, Lease { kind, expires_at_ms, acquired_at_ms });
         Ok(lease_id)
-    }
-
-    fn record_export(
-        &mut self,
-        table_id: TableId,
-        version: Version,
-        object_keys: &[String],
-        context: &CommandContext,
-    ) -> Result<()> {
-        let status = self.get_table(table_id)?.get_status();
-        let (exported_version, archived_version) =
-            (status.exported_version.unwrap_or_default(), status.archived_version);
-        // Version 1 is a new table's fence. A restore omits a table that has no archived version.
-        let max_version = archived_version.max(exported_version).max(Version::FIRST);
-        ensure!(
-            (exported_version..=max_version).contains(&version),
-            InvalidInput,
-            "version {version} is not between exported version {exported_version} and archived version {archived_version}"
-        );
-        let objects = self.parse_exported_objects(table_id, object_keys)?;
-        self.get_table(table_id)?.check_exported_objects(version, &objects)?;
-        self.add_pin(table_id, context)?;
-        let clock_ms = self.floors.clock_ms;
-        self.get_table_mut(table_id)?
-            .set_export(Export { version, objects: objects.into() }, clock_ms);
-        Ok(())
-    }
-
-    /// The result is sorted.
-    fn parse_exported_objects(
-        &self,
-        table_id: TableId,
-        object_keys: &[String],
-    ) -> Result<Vec<StoredObject>> {
-        let prefix = format!("{}/", self.get_table_info(table_id)?.location);
-        let parse_key = |key: &String| {
-            let object = key.strip_prefix(&prefix).map(StoredObject::from_relative_key);
-            object.ok_or_else(|| error!(InvalidInput, "key {key:?} is not under {prefix:?}"))
-        };
-        let mut objects = object_keys.iter().map(parse_key).collect::<Result<Vec<_>>>()?;
-        objects.sort_unstable();
-        Ok(objects)
     }
 
     fn create_api_key(&mut self, hash: &ApiKeyHash, info: &ApiKeyInfo) -> Result<()> {

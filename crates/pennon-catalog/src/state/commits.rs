@@ -124,8 +124,9 @@ impl CatalogState {
 }
 
 impl TableRecord {
-    /// Checks a delta against the compaction leases, the upload floors and the marks of cleanup.
+    /// Checks a delta against the leases, the upload floors and the marks of cleanup.
     pub fn check_admission(&self, delta: &Delta, floors: &Floors) -> Result<()> {
+        self.check_not_frozen()?;
         match delta.operation {
             Operation::Lance { .. } => return self.garbage.check_unmarked(delta),
             Operation::Compaction if self.has_compaction_lease() => {

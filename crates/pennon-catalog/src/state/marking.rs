@@ -23,16 +23,15 @@ pub(crate) struct TableVerdicts {
 impl CatalogState {
     /// A tag or a lease since the check names a version that the check has covered, or a later one.
     pub(super) fn mark_objects(&mut self, record: &TableVerdicts) -> Result<()> {
-        let TableRecord { garbage, export, .. } = self.get_table_mut(record.table_id)?;
+        let table = self.get_table_mut(record.table_id)?;
+        table.check_not_frozen()?;
         for (object, verdict) in &record.verdicts {
-            let is_named_again = garbage.added_versions.get(object) > Some(&record.checked_version)
-                || export
-                    .as_ref()
-                    .is_some_and(|export| export.objects.binary_search(object).is_ok());
-            garbage
-                .apply_verdict(object, if is_named_again { Verdict::Referenced } else { *verdict });
+            let is_named_again = table.is_exported_object(object)
+                || table.garbage.added_versions.get(object) > Some(&record.checked_version);
+            let verdict = if is_named_again { Verdict::Referenced } else { *verdict };
+            table.garbage.apply_verdict(object, verdict);
         }
-        garbage.remove_entries_before(record.end_index);
+        table.garbage.remove_entries_before(record.end_index);
         Ok(())
     }
 
@@ -105,15 +104,11 @@ mod tests {
     use bytes::Bytes;
     use pennon_core::{
         Change, DataFile, ErrorKind, FileId, FileLocation, Fragment, FragmentId, FragmentState,
-        LeaseId, SharedObjectId, TableName, TransactionId, stored_format::FormatVersion,
+        SharedObjectId, TableName, TransactionId, stored_format::FormatVersion,
     };
-    use pennon_proto::catalog::LeaseKind;
 
     use super::*;
-    use crate::state::{
-        Record, Retention, Tick,
-        table::{Export, Lease},
-    };
+    use crate::state::{Record, Retention, Tick};
 
     const DAY_MS: u64 = 24 * 3_600_000;
 
@@ -219,47 +214,6 @@ mod tests {
             set_clock(&mut state, 10 * DAY_MS);
             commit_file(&mut state, table_id, location).unwrap();
         }
-    }
-
-    #[test]
-    fn export_may_write_a_deleted_name_only_after_the_deletion() {
-        let (mut state, table_id) = create_state();
-        let objects = [StoredObject::from_relative_key("_deletions/0-1-0.arrow")];
-        let check_export = |state: &CatalogState, acquired_at_ms| {
-            let mut table = TableRecord::clone(&state.tables[&table_id]);
-            let kind = LeaseKind::Reader(Version::FIRST);
-            table
-                .leases
-                .insert(LeaseId(1), Lease { kind, expires_at_ms: u64::MAX, acquired_at_ms });
-            table.check_exported_objects(Version::FIRST, &objects)
-        };
-        mark_object(&mut state, table_id, &objects[0]);
-        assert_eq!(check_export(&state, DAY_MS + 1).unwrap_err().kind, ErrorKind::Expired);
-        state.confirm_deletions(&[(Some(table_id), objects[0].clone())]);
-        assert_eq!(check_export(&state, DAY_MS).unwrap_err().kind, ErrorKind::Expired);
-        check_export(&state, DAY_MS + 1).unwrap();
-    }
-
-    #[test]
-    fn export_protects_an_object_unless_it_is_marked() {
-        let (mut state, table_id) = create_state();
-        let [protected, marked] =
-            ["data/a.lance", "data/b.lance"].map(StoredObject::from_relative_key);
-        let protect_object = |state: &mut CatalogState, object: &StoredObject| {
-            let table = state.get_table_mut(table_id).unwrap();
-            table.protect_exported_objects(Version::FIRST, std::slice::from_ref(object))
-        };
-        let export = Export { version: Version::FIRST, objects: [].into() };
-        state.get_table_mut(table_id).unwrap().set_export(export.clone(), DAY_MS);
-
-        protect_object(&mut state, &protected).unwrap();
-        mark_object(&mut state, table_id, &protected);
-        assert!(state.tables[&table_id].garbage.marks.pending.is_empty());
-        mark_object(&mut state, table_id, &marked);
-        assert_eq!(protect_object(&mut state, &marked).unwrap_err().kind, ErrorKind::Expired);
-
-        state.get_table_mut(table_id).unwrap().set_export(export, DAY_MS);
-        assert_eq!(state.tables[&table_id].garbage.pending[0].object, protected);
     }
 
     #[test]

@@ -38,6 +38,11 @@ impl CatalogState {
     pub fn is_replaying_version_1(&self) -> bool {
         self.log_format_version < FormatVersion::V2
     }
+
+    /// Whether the records being applied were logged in format version 1 or 2.
+    pub fn is_replaying_version_2(&self) -> bool {
+        self.log_format_version < FormatVersion::V3
+    }
 }
 
 #[cfg(test)]

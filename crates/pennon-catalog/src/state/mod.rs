@@ -7,6 +7,7 @@ mod archive_index;
 mod commands;
 mod commits;
 mod deletion_marks;
+mod exports;
 mod garbage;
 mod import;
 mod initial_placement;

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use pennon_core::{Result, TableId, TableInfo, TableName, ensure, error};
-use pennon_proto::catalog::{FeedEvent, MetadataChange};
+use pennon_core::{Conflict, Error, LeaseId, Result, TableId, TableInfo, TableName, ensure, error};
+use pennon_proto::catalog::{FeedEvent, LeaseKind, MetadataChange};
 use serde::{Deserialize, Serialize};
 
 use super::{CatalogState, TableRecord};
@@ -47,7 +47,58 @@ impl RemovedTable {
     }
 }
 
+impl TableRecord {
+    pub(super) fn check_not_frozen(&self) -> Result<()> {
+        let is_frozen = self.find_deregistration_lease().is_some();
+        ensure!(!is_frozen, Conflict, "the table is being deregistered");
+        Ok(())
+    }
+
+    /// Passes only if the table has been frozen without a pause since `lease_id` was acquired.
+    pub(super) fn check_deregistration_lease(&self, lease_id: LeaseId) -> Result<()> {
+        ensure!(
+            self.find_deregistration_lease() == Some(lease_id),
+            Conflict,
+            "the deregistration has timed out, or a later call has replaced it"
+        );
+        Ok(())
+    }
+
+    fn find_deregistration_lease(&self) -> Option<LeaseId> {
+        let lease = self.leases.iter().find(|(_, lease)| lease.kind == LeaseKind::Deregistration);
+        lease.map(|(lease_id, _)| *lease_id)
+    }
+}
+
 impl CatalogState {
+    /// Precedes a new deregistration lease. The holder of an earlier one may have crashed.
+    pub(super) fn prepare_freeze(&mut self, table_id: TableId) -> Result<()> {
+        let tags = self.get_table_info(table_id)?.tags.clone();
+        let table = self.get_table_mut(table_id)?;
+        // An attempt that fails leaves their files in the bucket.
+        table.bucket_tags.extend(tags);
+        if let Some(lease_id) = table.find_deregistration_lease() {
+            table.leases.remove(&lease_id);
+        }
+        self.update_table_info(table_id, |info| info.is_compaction_paused = true);
+        Ok(())
+    }
+
+    pub(super) fn deregister_table(&mut self, table_id: TableId, lease_id: LeaseId) -> Result<()> {
+        let table = self.get_table(table_id)?;
+        let (version, export) = (table.get_version(), table.export.as_ref());
+        if !self.is_replaying_version_2() {
+            table.check_deregistration_lease(lease_id)?;
+        } else if export.map(|export| export.version).unwrap_or_default() != version {
+            let conflict = Conflict { winning_version: version, key: None, row_id: None };
+            return Err(Error::from_conflict(
+                conflict,
+                format!("version {version} is not exported"),
+            ));
+        }
+        self.remove_table(table_id, false)
+    }
+
     pub(super) fn remove_table(&mut self, table_id: TableId, is_dropped: bool) -> Result<()> {
         let info = self.get_table_info(table_id)?.clone();
         if let Some(table) = self.tables.remove(&table_id) {

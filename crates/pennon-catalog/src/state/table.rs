@@ -5,7 +5,7 @@ use std::sync::Arc;
 use imbl::{OrdMap, OrdSet};
 use pennon_core::{
     Delta, FileLocation, FragmentId, LeaseId, Operation, Result, TableHistory, TableInfo,
-    TableState, Version, error,
+    TableState, Version,
     stored_format::{added_in_version_2, added_in_version_3},
 };
 use pennon_proto::catalog::{LeaseKind, OperationKind, TableStatus, VersionInfo};
@@ -117,6 +117,7 @@ pub(super) struct Lease {
     pub kind: LeaseKind,
     pub expires_at_ms: u64,
     #[serde(deserialize_with = "added_in_version_2")]
+    /// Only log entries of format version 2 use it.
     pub acquired_at_ms: u64,
 }
 
@@ -153,6 +154,9 @@ pub(crate) struct TableRecord {
     /// Whether `bucket_tags` includes the tags of the registration. A restore loses them.
     #[serde(deserialize_with = "added_in_version_3")]
     pub has_registered_bucket_tags: bool,
+    /// The sorted objects that are protected for each version and not yet part of `export`.
+    #[serde(deserialize_with = "added_in_version_3")]
+    pub(super) protected_objects: OrdMap<Version, Arc<[StoredObject]>>,
 }
 
 impl TableRecord {
@@ -171,6 +175,7 @@ impl TableRecord {
             max_shared_lag_ms: Some(0),
             bucket_tags: OrdSet::new(),
             has_registered_bucket_tags: false,
+            protected_objects: OrdMap::new(),
         }
     }
 
@@ -192,6 +197,7 @@ impl TableRecord {
     /// Whether a tag, a reader lease or the export names `version`.
     pub fn is_named(&self, info: &TableInfo, version: Version) -> bool {
         self.export.as_ref().is_some_and(|export| export.version == version)
+            || self.protected_objects.contains_key(&version)
             || info.tags.values().any(|tagged_version| *tagged_version == version)
             || self.leases.values().any(|lease| lease.kind == LeaseKind::Reader(version))
     }
@@ -200,14 +206,16 @@ impl TableRecord {
     pub fn iter_named_versions(&self, info: &TableInfo) -> impl Iterator<Item = Version> {
         let leased_versions = self.leases.values().filter_map(|lease| match lease.kind {
             LeaseKind::Reader(version) => Some(version),
-            LeaseKind::Compaction => None,
+            LeaseKind::Compaction | LeaseKind::Deregistration => None,
         });
         let exported_version = self.export.as_ref().map(|export| export.version);
-        info.tags.values().copied().chain(leased_versions).chain(exported_version)
+        let exported_versions = self.protected_objects.keys().copied().chain(exported_version);
+        info.tags.values().copied().chain(leased_versions).chain(exported_versions)
     }
 
+    /// Whether a lease suspends compaction.
     pub(super) fn has_compaction_lease(&self) -> bool {
-        self.leases.values().any(|lease| lease.kind == LeaseKind::Compaction)
+        self.leases.values().any(|lease| !matches!(lease.kind, LeaseKind::Reader(_)))
     }
 
     /// Fails, and changes nothing, unless the head is the parent of `delta`.
@@ -238,57 +246,6 @@ impl TableRecord {
             }
         }
         Ok(())
-    }
-
-    /// An export writes its objects under a lease, and may write the name of a deleted object
-    /// again. Fails if cleanup may have deleted one of `objects` after that write.
-    pub(super) fn check_exported_objects(
-        &self,
-        version: Version,
-        objects: &[StoredObject],
-    ) -> Result<()> {
-        let leases = self.leases.values().filter(|lease| lease.kind == LeaseKind::Reader(version));
-        let started_at_ms = leases.map(|lease| lease.acquired_at_ms).min().unwrap_or(0);
-        match objects
-            .iter()
-            .find(|object| self.garbage.marks.is_marked_since(object, started_at_ms))
-        {
-            Some(object) => Err(error!(
-                Expired,
-                "cleanup has deleted {} during the export",
-                object.get_key(".")
-            )),
-            None => Ok(()),
-        }
-    }
-
-    /// A restore can bring back a file whose copy has an entry from an earlier export. Cleanup keeps
-    /// `objects` from now on, and the next export releases those that it does not list.
-    pub(super) fn protect_exported_objects(
-        &mut self,
-        version: Version,
-        objects: &[StoredObject],
-    ) -> Result<()> {
-        self.check_exported_objects(version, objects)?;
-        // Before the first export, no garbage entry names an exported object.
-        if let Some(export) = &mut self.export {
-            let mut merged_objects = [&export.objects[..], objects].concat();
-            merged_objects.sort();
-            merged_objects.dedup();
-            export.objects = merged_objects.into();
-        }
-        Ok(())
-    }
-
-    pub(super) fn set_export(&mut self, export: Export, clock_ms: u64) {
-        let next_version = self.get_version().get_next();
-        if let Some(previous) = &self.export {
-            let objects = previous.objects.iter();
-            for object in objects.filter(|object| export.objects.binary_search(object).is_err()) {
-                self.garbage.add_exported_object(object.clone(), next_version, clock_ms);
-            }
-        }
-        self.export = Some(export);
     }
 
     /// The deferred objects whose reason to be kept has ended.

@@ -12,6 +12,7 @@ use pennon_store::{Priority, Store};
 
 use crate::{
     cluster::{Cluster, wait_until},
+    exports::freeze_table,
     writer::{Writer, get_file_key},
 };
 
@@ -152,7 +153,8 @@ async fn dropped_table_loses_its_files_and_deregistered_table_keeps_them() {
     let manifest_key = record_export(&cluster, &writer, &deregistered).await;
 
     writer.execute(Command::DropTable { table_id: dropped.id }).await.unwrap();
-    writer.execute(Command::DeregisterTable { table_id: deregistered.id }).await.unwrap();
+    let lease_id = freeze_table(&writer, &deregistered, 60).await;
+    writer.execute(Command::DeregisterTable { table_id: deregistered.id, lease_id }).await.unwrap();
     run_cleanup(&cluster, &writer).await;
 
     assert_eq!(

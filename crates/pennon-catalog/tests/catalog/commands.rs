@@ -49,7 +49,7 @@ async fn invalid_command_names_its_cause_and_changes_nothing() {
             Command::AcquireLease { table_id, kind: LeaseKind::Compaction, duration_s: 0 },
             ErrorKind::InvalidInput,
         ),
-        (Command::DeregisterTable { table_id }, ErrorKind::Conflict),
+        (Command::DeregisterTable { table_id, lease_id: Default::default() }, ErrorKind::Conflict),
         (Command::RevokeApiKey { name: "k".into() }, ErrorKind::NotFound),
         (Command::Restore, ErrorKind::NotFound),
     ] {

@@ -4,6 +4,7 @@ mod cleanup;
 mod cluster;
 mod commands;
 mod commits;
+mod exports;
 mod history;
 mod identity;
 mod nodes;

@@ -14,6 +14,9 @@ pub enum LeaseKind {
     Reader(Version),
     /// Suspends compaction of the table.
     Compaction,
+    /// Freezes the table: the catalog refuses commits, changes of tags and exports with `Conflict`,
+    /// and cleanup marks none of its files. It ends any earlier lease of this kind.
+    Deregistration,
 }
 
 /// An existing Lance table. The catalog replaces the table ids in the states and deltas.
@@ -60,9 +63,11 @@ pub enum Command {
     },
     /// Answered with [`CommandResult::Table`]. The head counts as exported.
     RegisterTable(Box<Registration>),
-    /// Forgets a table and keeps its files. Fails with `Conflict` unless the head is exported.
+    /// Forgets a table and keeps its files. Fails with `Conflict` unless `lease_id` still freezes it.
     DeregisterTable {
         table_id: TableId,
+        #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_3")]
+        lease_id: LeaseId,
     },
     CreateTag {
         table_id: TableId,
@@ -98,9 +103,8 @@ pub enum Command {
         lease_id: LeaseId,
     },
     /// Pins an archived version, not older than the exported one, as the exported version.
-    /// `object_keys` lists each object that this or an earlier export wrote and that the version
-    /// needs: manifest, deletion files and standalone copies of shared files. Cleanup deletes the
-    /// objects that only the previous export listed. Hold a reader lease while writing them.
+    /// Its objects are `object_keys`, and those that were protected or recorded for `version`.
+    /// Cleanup deletes the objects that only earlier versions listed.
     RecordExport {
         table_id: TableId,
         version: Version,
@@ -162,13 +166,16 @@ pub enum Command {
         /// dropped too is refused, as the new namespace of that name may be someone else's.
         is_cluster_admin: bool,
     },
-    /// Adds `object_keys`, which were written under a reader lease on `version`, to the objects of
-    /// the current export. Fails with `Expired` if cleanup may have deleted one since the lease.
-    /// It precedes the write of a manifest that names them.
+    /// Keeps `version` and `object_keys` until a later version is exported. It precedes the write of
+    /// a manifest, and lists that manifest, its deletion files and its copies of shared files. Fails
+    /// with `Expired` if cleanup has marked one, and with `Conflict` if a later version is exported.
     ProtectExportedObjects {
         table_id: TableId,
         version: Version,
         object_keys: Vec<String>,
+        /// `None` for a background export.
+        #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_3")]
+        deregistration_lease_id: Option<LeaseId>,
     },
 }
 

@@ -185,6 +185,7 @@ fn authorize_command(
             })
         }
         Command::RegisterTable(_)
+        | Command::AcquireLease { kind: LeaseKind::Deregistration, .. }
         | Command::DeregisterTable { .. }
         | Command::StageTable { .. }
         | Command::PublishTable { .. }

@@ -1,4 +1,4 @@
-//! Adopting an existing Lance table in place, and leaving one.
+//! Adopting an existing Lance table in place.
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
@@ -14,10 +14,10 @@ use pennon_lance::{
     DECODED_MANIFEST_FACTOR, FileSource, HistoryTranslator, TableSource, check_unique_keys,
     find_outdated_metadata, generate_next_fence,
 };
-use pennon_proto::catalog::{Command, LeaseKind, Registration};
+use pennon_proto::catalog::{Command, Registration};
 use pennon_store::{ObjectInfo, Priority, Store};
 
-use super::export::{Directory, Exporter, LEASE_DURATION_S, export_final_version};
+use super::export::{Directory, Exporter};
 use crate::{
     cluster::ClusterView,
     runtime::{GrowingReservation, MemoryClass, NodeRuntime},
@@ -29,8 +29,6 @@ const MAX_VERSION_COUNT: usize = 1000;
 const MAX_HISTORY_BYTES: usize = 32 << 20;
 const MAX_READ_CONCURRENCY: u64 = 16;
 const MAX_READ_AHEAD_BYTES: u64 = 16 << 20;
-/// Each commit that lands during a deregistration makes it start again.
-const MAX_DEREGISTRATION_ATTEMPT_COUNT: usize = 3;
 
 pub struct Registrar {
     pub cluster: Arc<ClusterView>,
@@ -207,44 +205,6 @@ fn select_manifests(
     let versions = (1..=directory.get_newest_version().unwrap_or_default().0).rev().map(Version);
     let newest_manifests = versions.map_while(find_manifest).take(MAX_VERSION_COUNT);
     newest_manifests.chain(tags.values().copied().filter_map(find_manifest)).collect()
-}
-
-/// Removes the table from the catalog, and leaves its last version and its tags in the bucket as a
-/// plain, writable Lance table.
-pub async fn deregister_table(registrar: &Arc<Registrar>, table_id: TableId) -> Result<()> {
-    let (background, registrar) = (&registrar.runtime.background, registrar.clone());
-    let deregister = async move {
-        // Compactions are commits too.
-        let acquire = Command::AcquireLease {
-            table_id,
-            kind: LeaseKind::Compaction,
-            duration_s: LEASE_DURATION_S,
-        };
-        let lease_id = registrar.cluster.catalog.execute(acquire).await?.into_lease()?;
-        let result = export_and_deregister(&registrar, table_id).await;
-        if result.is_err() {
-            // A lease that is not released expires.
-            let _ = registrar
-                .cluster
-                .catalog
-                .execute(Command::ReleaseLease { table_id, lease_id })
-                .await;
-        }
-        result
-    };
-    background.run(deregister).await
-}
-
-async fn export_and_deregister(registrar: &Registrar, table_id: TableId) -> Result<()> {
-    for _ in 0..MAX_DEREGISTRATION_ATTEMPT_COUNT {
-        registrar.cluster.catalog.execute(Command::Archive).await?;
-        export_final_version(&registrar.exporter, table_id).await?;
-        match registrar.cluster.catalog.execute(Command::DeregisterTable { table_id }).await {
-            Err(error) if error.kind == ErrorKind::Conflict => {}
-            result => return result.map(drop),
-        }
-    }
-    Err(error!(Conflict, "the table is taking commits; stop its writers before deregistering it"))
 }
 
 /// A table that is not in the catalog. Its objects bypass the cache, since they may yet change.

@@ -20,7 +20,7 @@ use super::{
 };
 use crate::{
     api::s3::{BUCKET, format_table_uri, issue_storage_options},
-    jobs::register,
+    jobs::{export, register},
 };
 
 const DEFAULT_PREFETCH_WAIT_MS: u64 = 10_000;
@@ -219,7 +219,7 @@ pub(super) async fn deregister_table(
     JsonCall(call, _): JsonCall<EmptyRequest>,
 ) -> ApiResult<Json<DeregisterTableResponse>> {
     let info = call.resolve_table(Permission::Admin).await?;
-    register::deregister_table(&call.services.registrar, info.id).await?;
+    export::deregister_table(&call.services.registrar.exporter, info.id).await?;
     Ok(Json(DeregisterTableResponse {
         id: get_identifier(&info.name),
         // The gateway no longer serves the table, so this is its location in the store.

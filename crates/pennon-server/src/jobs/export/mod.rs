@@ -4,14 +4,16 @@
 //! After version 1, only archived versions are exported, so a table that is restored from the
 //! archive is never behind the bucket.
 //!
-//! A lease pins the version while it is written, and the catalog afterwards. An
-//! export's objects depend only on its version, so two nodes may write one at the same time.
-//! The catalog protects the objects before the manifest that names them is written.
+//! A lease pins the version while it is written, and the catalog afterwards. Every copy and deletion
+//! file gets a new random name, so no delayed deletion can remove it. The catalog protects these
+//! objects before the manifest that names them is written. If two nodes export one version, the
+//! first manifest stays.
 //!
 //! The newest manifest of a directory is a fence: it has a writer flag that Lance does not know, so
 //! a writer that goes straight to the bucket is refused. Some Lance releases ignore the flag. A
 //! version of theirs is reported as a fork, and the table's export stops so as not to hide it.
 
+mod deregistration;
 mod directory;
 mod schedule;
 mod table_export;
@@ -27,8 +29,9 @@ use pennon_store::Store;
 use tokio::time::sleep;
 
 pub use self::{
+    deregistration::deregister_table,
     directory::Directory,
-    table_export::{LEASE_DURATION_S, export_final_version, fence_new_table},
+    table_export::{LEASE_DURATION_S, fence_new_table},
 };
 use self::{
     schedule::Schedule,

@@ -2,7 +2,6 @@
 
 use std::{sync::Arc, time::Duration};
 
-use foldhash::HashSet;
 use pennon_core::{
     CommitRequest, Delta, ErrorKind, Result, TableId, TableInfo, TableState, Version, error,
 };
@@ -11,7 +10,12 @@ use pennon_proto::catalog::{Command, LeaseKind, TableStatus, VersionRange};
 use pennon_store::Priority;
 use tokio::time::timeout;
 
-use super::{Directory, Exporter, directory::ManifestKinds, writer::ExportWriter};
+use super::{
+    Directory, Exporter,
+    directory::ManifestKinds,
+    writer::{CopyIds, ExportWriter},
+};
+use crate::cluster::ClusterView;
 
 /// It bounds the duration of one export.
 pub const LEASE_DURATION_S: u64 = 900;
@@ -20,18 +24,18 @@ pub const LEASE_DURATION_S: u64 = 900;
 #[derive(Default)]
 pub(super) struct ExportProgress {
     /// The last version that this process exported, and its objects.
-    last_export: Option<(Version, HashSet<String>)>,
+    last_export: Option<(Version, CopyIds)>,
     manifest_kinds: ManifestKinds,
     pub is_forked: bool,
     /// The store requests of the last attempt.
     pub request_count: usize,
 }
 
-struct TableExport<'a> {
+pub(super) struct TableExport<'a> {
     exporter: &'a Exporter,
-    info: Arc<TableInfo>,
-    status: TableStatus,
-    writer: ExportWriter,
+    pub info: Arc<TableInfo>,
+    pub status: TableStatus,
+    pub writer: ExportWriter,
 }
 
 /// Exports the newest archived version, and fences a directory that Lance could still write.
@@ -53,11 +57,13 @@ pub(super) async fn export_archived_version(
         let TableStatus { archived_version, exported_version, .. } = export.status;
         let mut version = exported_version.unwrap_or_default();
         if archived_version > version {
+            match export.export_version(archived_version).await {
+                // The table is being deregistered, or another node has exported a later version.
+                Err(error) if error.kind == ErrorKind::Conflict => return Ok(version),
+                result => result?,
+            }
             version = archived_version;
-            // After a failure every object is written again: cleanup may have deleted one.
-            progress.last_export = None;
-            export.export_version(version, true).await?;
-            progress.last_export = Some((version, std::mem::take(&mut export.writer.object_keys)));
+            progress.last_export = Some((version, std::mem::take(&mut export.writer.copy_ids)));
             metrics::counter!("pennon_exports_total").increment(1);
         }
         export.fence_directory(version).await.map(|()| version)
@@ -76,29 +82,27 @@ pub async fn fence_new_table(exporter: Arc<Exporter>, table_id: TableId) {
         if export.status.exported_version.is_some() {
             return Ok(());
         }
-        export.export_version(Version::FIRST, true).await
+        export.export_version(Version::FIRST).await
     };
     if let Err(error) = fence.await {
         tracing::warn!(%table_id, %error, "a new table has no fence until its next export");
     }
 }
 
-/// Exports the newest archived version and the tags as a table that plain Lance can write.
-pub async fn export_final_version(exporter: &Exporter, table_id: TableId) -> Result<()> {
-    exporter.cluster.catalog.pass_read_barrier().await?;
-    let mut export = TableExport::open(exporter, table_id, None, Priority::Maintenance).await?;
-    export.writer.directory.read_listing().await?;
-    check_no_fork(export.find_fork().await?)?;
-    let exported_version = export.status.exported_version.unwrap_or_default();
-    let version = export.status.archived_version.max(exported_version);
-    let is_unchanged =
-        version == exported_version && export.writer.directory.is_writable(version).await?;
-    if version >= Version::FIRST && !is_unchanged {
-        export.export_version(version, false).await?;
-    } else {
-        export.write_tags().await?;
+/// Commits a version after `head_version` that changes nothing. Its export will be the fence.
+pub(super) async fn commit_empty_version(
+    cluster: &ClusterView,
+    table_id: TableId,
+    head_version: Version,
+) -> Result<()> {
+    let transaction_id = cluster.catalog.new_transaction_id();
+    let head = cluster.catalog.get_table_state(table_id, head_version).await?;
+    let intent = build_empty_commit(&head, transaction_id);
+    match cluster.catalog.commit(CommitRequest { transaction_id, table_id, intent }).await {
+        // Another commit has landed, or the table is frozen.
+        Err(error) if error.kind != ErrorKind::Conflict => Err(error),
+        _ => Ok(()),
     }
-    export.writer.delete_read_only_manifests().await
 }
 
 fn check_no_fork(fork: Option<String>) -> Result<()> {
@@ -107,10 +111,10 @@ fn check_no_fork(fork: Option<String>) -> Result<()> {
 
 impl<'a> TableExport<'a> {
     /// Does not list the directory.
-    async fn open(
+    pub async fn open(
         exporter: &'a Exporter,
         table_id: TableId,
-        last_export: Option<&(Version, HashSet<String>)>,
+        last_export: Option<&(Version, CopyIds)>,
         priority: Priority,
     ) -> Result<Self> {
         let Exporter { cluster, runtime, store, .. } = exporter;
@@ -120,10 +124,14 @@ impl<'a> TableExport<'a> {
         // Cleanup may have deleted the objects of an export that another node has replaced.
         let last_export =
             last_export.filter(|(version, _)| Some(*version) == status.exported_version);
-        let existing_keys = last_export.map(|(_, keys)| keys.clone()).unwrap_or_default();
+        let reusable_ids = last_export.map(|(_, copy_ids)| copy_ids.clone()).unwrap_or_default();
         let writer =
-            ExportWriter::new(directory, cluster.create_file_namer(table_id), existing_keys);
+            ExportWriter::new(directory, cluster.create_file_namer(table_id), reusable_ids);
         Ok(Self { exporter, info, status, writer })
+    }
+
+    pub async fn check_no_fork(&mut self) -> Result<()> {
+        check_no_fork(self.find_fork().await?)
     }
 
     /// Describes what a Lance client wrote straight to the bucket, and how to resolve it.
@@ -159,46 +167,37 @@ impl<'a> TableExport<'a> {
 
     /// For a table of an earlier release, or one whose deregistration was interrupted.
     async fn fence_directory(&mut self, exported_version: Version) -> Result<()> {
-        let (cluster, directory) = (&self.exporter.cluster, &mut self.writer.directory);
-        // A deregistration pauses compaction before it writes its manifest.
-        let is_last_manifest = exported_version == self.status.version;
-        if !is_last_manifest
-            || !directory.is_writable(exported_version).await?
-            || cluster.resolve_table(&self.info.name).await?.is_compaction_paused
+        if exported_version == self.status.version
+            && self.writer.directory.is_writable(exported_version).await?
         {
-            return Ok(());
+            commit_empty_version(&self.exporter.cluster, self.info.id, exported_version).await?;
         }
-        // The export of this version will be the fence.
-        let (table_id, transaction_id) = (self.info.id, cluster.catalog.new_transaction_id());
-        let head = cluster.catalog.get_table_state(table_id, exported_version).await?;
-        let intent = build_empty_commit(&head, transaction_id);
-        match cluster.catalog.commit(CommitRequest { transaction_id, table_id, intent }).await {
-            Err(error) if error.kind != ErrorKind::Conflict => Err(error),
-            _ => Ok(()),
-        }
+        Ok(())
     }
 
-    /// Writes `version` and pins it.
-    async fn export_version(&mut self, version: Version, is_read_only: bool) -> Result<()> {
+    /// Writes the read-only manifest of `version` and pins it.
+    async fn export_version(&mut self, version: Version) -> Result<()> {
         let (catalog, table_id) = (&self.exporter.cluster.catalog, self.info.id);
         let kind = LeaseKind::Reader(version);
         let acquire = Command::AcquireLease { table_id, kind, duration_s: LEASE_DURATION_S };
         let lease_id = catalog.execute(acquire).await?.into_lease()?;
         let export = async {
-            if !is_read_only {
-                // The catalog refuses the record of an object that was deleted since the lease.
-                self.write_tags().await?;
+            let (state, delta) = self.read_version(version).await?;
+            let mut object_keys = Vec::new();
+            if let Some(exported_keys) = self.writer.find_exported_keys(&state).await? {
+                object_keys = exported_keys;
+            } else {
+                let (state, object_keys) = self.writer.write_objects(state).await?;
+                let protect = Command::ProtectExportedObjects {
+                    table_id,
+                    version,
+                    object_keys,
+                    deregistration_lease_id: None,
+                };
+                catalog.execute(protect).await?;
+                self.writer.write_manifest(&state, delta.as_deref(), true).await?;
             }
-            let (state, delta) = self.write_objects(version).await?;
-            // Lance reads a manifest as soon as it exists, even if `RecordExport` then fails.
-            let object_keys = self.writer.list_new_keys();
-            if !object_keys.is_empty() {
-                catalog
-                    .execute(Command::ProtectExportedObjects { table_id, version, object_keys })
-                    .await?;
-            }
-            self.writer.publish_version(&state, delta.as_deref(), is_read_only).await?;
-            let object_keys = self.writer.object_keys.iter().cloned().collect();
+            self.writer.directory.delete_version_hint().await?;
             catalog.execute(Command::RecordExport { table_id, version, object_keys }).await
         };
         let result = timeout(Duration::from_secs(LEASE_DURATION_S), export).await;
@@ -211,32 +210,13 @@ impl<'a> TableExport<'a> {
     }
 
     /// Returns the state and the delta for the manifest of `version`.
-    async fn write_objects(
-        &mut self,
-        version: Version,
-    ) -> Result<(TableState, Option<Arc<Delta>>)> {
+    pub async fn read_version(&self, version: Version) -> Result<(TableState, Option<Arc<Delta>>)> {
         let state = self.exporter.cluster.catalog.get_table_state(self.info.id, version).await?;
         let delta = match self.exporter.cluster.catalog.get_delta(self.info.id, version).await {
             // The oldest version of a registered table has none.
             Err(error) if error.kind == ErrorKind::NotFound => None,
             delta => Some(delta?),
         };
-        Ok((self.writer.write_objects(state).await?, delta))
-    }
-
-    /// Makes the bucket's tags those of the catalog, with their versions.
-    async fn write_tags(&mut self) -> Result<()> {
-        let tags = self.info.tags.clone();
-        for (tag, &version) in &tags {
-            let manifest_bytes = match self.writer.directory.is_writable(version).await? {
-                true => self.writer.directory.manifests[&version].size_bytes,
-                false => {
-                    let (state, delta) = self.write_objects(version).await?;
-                    self.writer.publish_version(&state, delta.as_deref(), false).await?
-                }
-            };
-            self.writer.write_tag(tag, version, manifest_bytes).await?;
-        }
-        self.writer.delete_tags(|name| !tags.contains_key(name)).await
+        Ok((state, delta))
     }
 }

@@ -5,14 +5,18 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use foldhash::HashSet;
 use pennon_core::{
-    layout::{FileNamer, get_shared_object_key, get_standalone_object_key},
+    layout::{FileNamer, get_shared_object_key},
     *,
 };
-use pennon_lance::{build_definition, format_deletion_file_name, generate_next_fence};
+use pennon_lance::{build_definition, generate_next_fence};
 use pennon_store::{Priority::Demand, Store};
 use tokio::time::advance;
 
-use super::{Directory, schedule::Schedule, writer::ExportWriter};
+use super::{
+    Directory,
+    schedule::Schedule,
+    writer::{CopyIds, ExportWriter},
+};
 use crate::runtime::MemoryBudget;
 
 const LOCATION: &str = "t.lance";
@@ -46,16 +50,16 @@ async fn open_store() -> Arc<Store> {
     Arc::new(store)
 }
 
-async fn open_writer(store: &Arc<Store>, existing_keys: HashSet<String>) -> ExportWriter {
+async fn open_writer(store: &Arc<Store>, reusable_ids: CopyIds) -> ExportWriter {
     let directory =
         Directory::list(store, &MemoryBudget::open_for_test(192 << 20).await, LOCATION, Demand)
             .await;
-    ExportWriter::new(directory.unwrap(), FileNamer::new("secret", TableId(1)), existing_keys)
+    ExportWriter::new(directory.unwrap(), FileNamer::new("secret", TableId(1)), reusable_ids)
 }
 
 async fn export_version(store: &Arc<Store>, version: u64, is_read_only: bool) -> ExportWriter {
-    let mut writer = open_writer(store, HashSet::default()).await;
-    writer.write_version(build_state(version), None, is_read_only).await.unwrap();
+    let mut writer = open_writer(store, CopyIds::default()).await;
+    writer.write_version(version, is_read_only).await.unwrap();
     writer
 }
 
@@ -64,57 +68,90 @@ async fn list_keys(store: &Store) -> HashSet<String> {
 }
 
 impl ExportWriter {
-    async fn write_version(
-        &mut self,
-        state: pennon_core::TableState,
-        delta: Option<&pennon_core::Delta>,
-        is_read_only: bool,
-    ) -> pennon_core::Result<u64> {
-        let state = self.write_objects(state).await?;
-        self.publish_version(&state, delta, is_read_only).await
+    /// Returns the keys to protect.
+    async fn write_version(&mut self, version: u64, is_read_only: bool) -> Result<HashSet<String>> {
+        let (state, keys) = self.write_objects(build_state(version)).await?;
+        self.write_manifest(&state, None, is_read_only).await?;
+        Ok(keys.into_iter().collect())
     }
 }
 
 #[tokio::test]
 async fn export_records_exactly_what_it_wrote() {
     let store = open_store().await;
-    let writer = export_version(&store, 1, true).await;
-    let data_key = get_standalone_object_key(LOCATION, FILE_ID);
-    let deletion_name = format_deletion_file_name(FragmentId(0), Version(1));
-    let expected_keys = [
-        data_key.clone(),
-        format!("{LOCATION}/_deletions/{deletion_name}"),
-        writer.directory.format_manifest_key(Version(1)),
-    ];
-    assert_eq!(writer.object_keys, HashSet::from_iter(expected_keys));
-    assert_eq!(list_keys(&store).await, writer.object_keys);
-    assert_eq!(store.get(&data_key, Demand).await.unwrap(), "file");
+    let mut writer = open_writer(&store, CopyIds::default()).await;
+    let keys = writer.write_version(1, true).await.unwrap();
+    assert_eq!(list_keys(&store).await, keys);
+    assert_eq!(keys.len(), 3);
+    let data_key = keys.iter().find(|key| key.contains("/data/")).unwrap();
+    assert_eq!(store.get(data_key, Demand).await.unwrap(), "file");
 
-    let mut next_writer = open_writer(&store, writer.object_keys).await;
+    let mut next_writer = open_writer(&store, writer.copy_ids).await;
     let write_count = store.get_statistics().write_count;
-    next_writer.write_version(build_state(2), None, true).await.unwrap();
+    let next_keys = next_writer.write_version(2, true).await.unwrap();
     assert_eq!(store.get_statistics().write_count, write_count + 1);
-    assert!(next_writer.object_keys.contains(&data_key));
+    assert_eq!(next_keys.intersection(&keys).count(), 2);
+}
+
+#[tokio::test]
+async fn file_that_is_written_again_gets_a_new_key() {
+    let store = open_store().await;
+    export_version(&store, 1, true).await;
+    let first_keys = list_keys(&store).await;
+    let mut writer = open_writer(&store, CopyIds::default()).await;
+    assert!(writer.write_version(2, true).await.unwrap().is_disjoint(&first_keys));
+}
+
+#[tokio::test]
+async fn repeated_export_records_the_objects_of_the_first_manifest() {
+    let store = open_store().await;
+    export_version(&store, 1, true).await;
+    let mut writer = open_writer(&store, CopyIds::default()).await;
+    let keys = writer.find_exported_keys(&build_state(1)).await.unwrap().unwrap();
+    assert_eq!(HashSet::from_iter(keys), list_keys(&store).await);
+    assert_eq!(writer.find_exported_keys(&build_state(2)).await, Ok(None));
 }
 
 #[tokio::test]
 async fn failed_export_writes_no_manifest() {
     let store = open_store().await;
     store.put(&get_shared_object_key(OBJECT_ID), "..fi".into(), Demand).await.unwrap();
-    let mut writer = open_writer(&store, HashSet::default()).await;
-    let error = writer.write_version(build_state(1), None, true).await.unwrap_err();
+    let mut writer = open_writer(&store, CopyIds::default()).await;
+    let error = writer.write_version(1, true).await.unwrap_err();
     assert!(error.message.contains("truncated"), "{error}");
-    let directory = open_writer(&store, HashSet::default()).await.directory;
+    let directory = open_writer(&store, CopyIds::default()).await.directory;
     assert!(directory.manifests.is_empty());
 }
 
 #[tokio::test]
 async fn background_export_neither_replaces_nor_claims_a_writable_manifest() {
     let store = open_store().await;
+    let mut delayed_writer = open_writer(&store, CopyIds::default()).await;
     export_version(&store, 1, false).await;
-    let mut writer = export_version(&store, 1, true).await;
-    assert!(!writer.object_keys.contains(&writer.directory.format_manifest_key(Version(1))));
+    let error = delayed_writer.write_version(1, true).await.unwrap_err();
+    assert_eq!(error.kind, ErrorKind::AlreadyExists);
+    let mut writer = open_writer(&store, CopyIds::default()).await;
+    assert_eq!(writer.find_exported_keys(&build_state(1)).await, Ok(Some(Vec::new())));
     assert!(writer.directory.is_writable(Version(1)).await.unwrap());
+}
+
+#[tokio::test]
+async fn version_is_complete_only_with_a_writable_manifest_and_each_of_its_files() {
+    let is_complete = async |store: &Arc<Store>| {
+        let mut directory = open_writer(store, CopyIds::default()).await.directory;
+        let stored_keys = directory.list_file_keys().await.unwrap();
+        directory.is_complete(Version(1), &stored_keys).await.unwrap()
+    };
+    let store = open_store().await;
+    export_version(&store, 1, true).await;
+    assert!(!is_complete(&store).await);
+    for directory in ["/data/", "/_deletions/", "/_versions/"] {
+        export_version(&store, 1, false).await;
+        assert!(is_complete(&store).await);
+        let keys = list_keys(&store).await.into_iter().filter(|key| key.contains(directory));
+        store.delete_many(&Vec::from_iter(keys), Demand).await.unwrap();
+        assert!(!is_complete(&store).await, "{directory}");
+    }
 }
 
 #[tokio::test]
@@ -123,7 +160,7 @@ async fn foreign_manifest_is_found_below_later_exports() {
     let mut directory = export_version(&store, 3, true).await.directory;
     assert_eq!(directory.find_foreign_version().await, Ok(None));
     store.put(&directory.format_manifest_key(Version(2)), "foreign".into(), Demand).await.unwrap();
-    let mut directory = open_writer(&store, HashSet::default()).await.directory;
+    let mut directory = open_writer(&store, CopyIds::default()).await.directory;
     assert_eq!(directory.find_foreign_version().await, Ok(Some(Version(2))));
 }
 
@@ -135,9 +172,11 @@ async fn final_export_deletes_fences_and_exports_but_no_older_manifest() {
     let fence = generate_next_fence(&head_file, TransactionId::new(1, 1)).unwrap();
     store.put(&directory.format_manifest_key(Version(2)), fence, Demand).await.unwrap();
     export_version(&store, 3, true).await;
-    export_version(&store, 4, false).await.delete_read_only_manifests().await.unwrap();
-    let directory = open_writer(&store, HashSet::default()).await.directory;
-    assert_eq!(directory.list_versions_descending(), [Version(4), Version(1)]);
+    // An earlier attempt has left this one.
+    export_version(&store, 4, false).await;
+    export_version(&store, 5, false).await.directory.delete_read_only_manifests().await.unwrap();
+    let directory = open_writer(&store, CopyIds::default()).await.directory;
+    assert_eq!(directory.list_versions_descending(), [5, 4, 1].map(Version));
 }
 
 /// The seconds until `schedule` is due, with the version that `get_version` gives for each second.

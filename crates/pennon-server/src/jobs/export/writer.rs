@@ -1,23 +1,33 @@
-//! Writes versions and tags of a table as plain Lance files. It uses only the store.
+//! Writes versions of a table as plain Lance files. It uses only the store.
 
 use std::sync::Arc;
 
-use foldhash::HashSet;
+use foldhash::{HashMap, HashSet};
 use futures::{StreamExt, TryStreamExt, stream};
 use pennon_core::{
-    DataFile, Deletions, Delta, ErrorKind, FileLocation, Fragment, FragmentState, Result,
-    TableState, Version, ensure,
-    layout::{FileNamer, get_object_key, get_standalone_object_key},
+    DataFile, Deletions, Delta, FileId, FileLocation, FragmentId, Result, TableState, Version,
+    ensure,
+    layout::{FileNamer, get_object_key},
 };
 use pennon_lance::{
-    estimate_manifest_memory_bytes, format_deletion_file_name, generate_deletion_file,
-    generate_manifest, generate_read_only_manifest,
+    estimate_manifest_memory_bytes, generate_deletion_file, generate_manifest,
+    generate_read_only_manifest, rename_deletion_file,
 };
 
-use super::Directory;
-use crate::{lance_files::TagFile, runtime::MemoryClass};
+use super::{Directory, directory::ManifestKind};
+use crate::runtime::MemoryClass;
 
 const WRITE_CONCURRENCY: usize = 16;
+
+/// A file that plain Lance cannot read until an export has written it.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) enum Source {
+    Deletions(FragmentId, Version),
+    SharedFile(FileId),
+}
+
+/// The random bits in the name of each source's object.
+pub(super) type CopyIds = HashMap<Source, u128>;
 
 enum Contents {
     Deletions(Arc<Deletions>),
@@ -29,62 +39,104 @@ pub(super) struct ExportWriter {
     pub directory: Directory,
     namer: FileNamer,
     /// The objects of the current export, which are not written again.
-    existing_keys: HashSet<String>,
-    /// Every object that this or an earlier export wrote and that the exported versions need.
-    pub object_keys: HashSet<String>,
+    reusable_ids: CopyIds,
+    /// The objects that the versions of this export need.
+    pub copy_ids: CopyIds,
 }
 
 impl ExportWriter {
-    pub fn new(directory: Directory, namer: FileNamer, existing_keys: HashSet<String>) -> Self {
-        Self { directory, namer, existing_keys, object_keys: HashSet::default() }
+    pub fn new(directory: Directory, namer: FileNamer, reusable_ids: CopyIds) -> Self {
+        Self { directory, namer, reusable_ids, copy_ids: CopyIds::default() }
     }
 
-    /// Writes the objects that `state` needs. Returns the state that names them.
-    pub async fn write_objects(&mut self, state: TableState) -> Result<TableState> {
-        let (state, mut objects) = make_standalone(&self.directory.location, state);
-        objects.retain(|(key, _)| {
-            self.object_keys.insert(key.clone()) && !self.existing_keys.contains(key)
-        });
+    /// Writes the objects that `state` needs. Returns the state that names them, and the keys to
+    /// protect: its manifest's, and those that no earlier call has returned.
+    pub async fn write_objects(
+        &mut self,
+        mut state: TableState,
+    ) -> Result<(TableState, Vec<String>)> {
+        let location = self.directory.location.clone();
+        let mut objects = Vec::new();
+        for (fragment_id, mut fragment_state) in state.fragments.clone() {
+            if let Some(deletions) =
+                fragment_state.deletions.take_if(|deletions| deletions.lance_metadata.is_empty())
+            {
+                let source = Source::Deletions(fragment_id, deletions.version);
+                let (copy_id, is_first_use) = self.choose_copy_id(source);
+                // Ids of one encoded length keep a writable manifest shorter than a read-only one.
+                let file_id = copy_id as u64 | 1 << 63;
+                let (copy, path) = rename_deletion_file(fragment_id, &deletions, file_id)?;
+                let (key, contents) =
+                    (format!("{location}/{path}"), Contents::Deletions(deletions));
+                objects.extend(is_first_use.then_some((source, key, contents)));
+                fragment_state.deletions = Some(Arc::new(copy));
+            }
+            for index in 0..fragment_state.fragment.files.len() {
+                let file = fragment_state.fragment.files[index].clone();
+                if matches!(file.location, FileLocation::Shared { .. }) {
+                    let source = Source::SharedFile(file.id);
+                    let (copy_id, is_first_use) = self.choose_copy_id(source);
+                    let copy = &mut Arc::make_mut(&mut fragment_state.fragment).files[index];
+                    copy.id = FileId::new(file.id.get_timestamp_ms(), copy_id);
+                    copy.location = FileLocation::Standalone;
+                    let (key, _) = get_object_key(&location, copy);
+                    objects.extend(is_first_use.then_some((
+                        source,
+                        key,
+                        Contents::SharedFile(file),
+                    )));
+                }
+            }
+            state.fragments.insert(fragment_id, fragment_state);
+        }
+        let mut keys: Vec<_> = objects.iter().map(|(_, key, _)| key.clone()).collect();
+        keys.push(self.directory.format_manifest_key(state.version));
+        objects.retain(|(source, ..)| !self.reusable_ids.contains_key(source));
         self.directory.request_count +=
-            objects.iter().map(|(_, contents)| contents.count_requests()).sum::<usize>();
-        let writes: Vec<_> =
-            objects.into_iter().map(|(key, contents)| self.write_object(key, contents)).collect();
+            objects.iter().map(|(.., contents)| contents.count_requests()).sum::<usize>();
+        let writes: Vec<_> = objects
+            .into_iter()
+            .map(|(_, key, contents)| self.write_object(key, contents))
+            .collect();
         stream::iter(writes).buffer_unordered(WRITE_CONCURRENCY).try_collect::<()>().await?;
-        Ok(state)
+        Ok((state, keys))
     }
 
-    /// The keys that the current export does not list.
-    pub fn list_new_keys(&self) -> Vec<String> {
-        self.object_keys.difference(&self.existing_keys).cloned().collect()
+    /// Also returns whether this is the export's first use of `source`.
+    fn choose_copy_id(&mut self, source: Source) -> (u128, bool) {
+        let known_id = self.copy_ids.get(&source).or_else(|| self.reusable_ids.get(&source));
+        let copy_id = known_id.copied().unwrap_or_else(rand::random);
+        (copy_id, self.copy_ids.insert(source, copy_id).is_none())
     }
 
-    /// Returns the size of the manifest. `state` is the result of `write_objects`, and `delta` is
-    /// the one that made it.
-    pub async fn publish_version(
+    /// If the bucket has a manifest of `state`, the keys that the export has to record for it. An
+    /// interrupted export or another cluster has written it, with its own names for the objects.
+    pub async fn find_exported_keys(&mut self, state: &TableState) -> Result<Option<Vec<String>>> {
+        let directory = &mut self.directory;
+        let Some((kind, mut keys)) = directory.read_file_keys(state.version).await? else {
+            return Ok(None);
+        };
+        // It is the table's former writer's, or a deregistration's, which has protected its objects.
+        if !kind.is_read_only {
+            return Ok(Some(Vec::new()));
+        }
+        let files = state.fragments.values().flat_map(|state| &state.fragment.files);
+        let table_keys: HashSet<_> =
+            files.map(|file| get_object_key(&directory.location, file).0).collect();
+        keys.retain(|key| !table_keys.contains(key));
+        keys.push(directory.format_manifest_key(state.version));
+        Ok(Some(keys))
+    }
+
+    /// `state` is the result of `write_objects`, and `delta` is the one that made it.
+    pub async fn write_manifest(
         &mut self,
         state: &TableState,
         delta: Option<&Delta>,
         is_read_only: bool,
-    ) -> Result<u64> {
-        let size_bytes = self.write_manifest(state, delta, is_read_only).await?;
-        let keys = Vec::from_iter(self.directory.version_hint_key.take());
-        self.directory.store.delete_many(&keys, self.directory.priority).await?;
-        Ok(size_bytes)
-    }
-
-    async fn write_manifest(
-        &mut self,
-        state: &TableState,
-        delta: Option<&Delta>,
-        is_read_only: bool,
-    ) -> Result<u64> {
+    ) -> Result<()> {
         let directory = &mut self.directory;
         let key = directory.format_manifest_key(state.version);
-        // An interrupted export, another cluster or the table's former writer has written it.
-        if is_read_only && let Some(kind) = directory.read_kind(state.version).await? {
-            self.object_keys.extend(kind.is_read_only.then_some(key));
-            return Ok(directory.manifests[&state.version].size_bytes);
-        }
         let memory_bytes = estimate_manifest_memory_bytes(state);
         let _reservation = directory.memory.reserve(MemoryClass::Request, memory_bytes).await?;
         let generate = if is_read_only { generate_read_only_manifest } else { generate_manifest };
@@ -96,25 +148,16 @@ impl ExportWriter {
             true => directory.store.put_if_absent(&key, manifest, directory.priority).await?,
             false => directory.store.put(&key, manifest, directory.priority).await?,
         }
-        let kind = super::directory::ManifestKind { is_generated: true, is_read_only };
+        let kind = ManifestKind { is_generated: true, is_read_only };
         directory.kinds.insert((state.version, size_bytes), kind);
-        self.object_keys.insert(key);
-        Ok(size_bytes)
+        Ok(())
     }
 
     async fn write_object(&self, key: String, contents: Contents) -> Result<()> {
         let Directory { store, memory, location, .. } = &self.directory;
         let _reservation = memory.reserve(MemoryClass::Request, contents.get_size_bytes()).await?;
         let data = match contents {
-            Contents::Deletions(deletions) => {
-                // A registered directory may have the file, which cleanup protects by its time. One
-                // with other contents is from the interrupted export of a lost cluster.
-                let data = generate_deletion_file(&deletions);
-                match store.put_if_absent(&key, data.clone(), self.directory.priority).await {
-                    Err(error) if error.kind == ErrorKind::AlreadyExists => data,
-                    result => return result,
-                }
-            }
+            Contents::Deletions(deletions) => generate_deletion_file(&deletions),
             Contents::SharedFile(file) => {
                 let (object_key, offset) = get_object_key(location, &file);
                 let range = offset..offset + file.size_bytes;
@@ -129,40 +172,6 @@ impl ExportWriter {
         };
         store.put(&key, data, self.directory.priority).await
     }
-
-    pub async fn write_tag(&self, tag: &str, version: Version, manifest_bytes: u64) -> Result<()> {
-        let manifest_size = manifest_bytes as usize;
-        let file = TagFile { branch: None, version, manifest_size, metadata: Default::default() };
-        let file = serde_json::to_vec(&file).expect("a tag must encode as JSON");
-        self.directory
-            .store
-            .put(&self.directory.format_tag_key(tag), file.into(), self.directory.priority)
-            .await
-    }
-
-    pub async fn delete_tags(&self, is_deleted: impl Fn(&String) -> bool) -> Result<()> {
-        let names = self.directory.list_tag_names().await?.into_iter().filter(is_deleted);
-        let keys: Vec<_> = names.map(|name| self.directory.format_tag_key(&name)).collect();
-        self.directory.store.delete_many(&keys, self.directory.priority).await
-    }
-
-    /// Deletes the fences, and the manifests of earlier background exports, whose files cleanup may
-    /// have deleted.
-    pub async fn delete_read_only_manifests(&mut self) -> Result<()> {
-        let mut keys = Vec::new();
-        for version in self.directory.list_versions_descending() {
-            let key = self.directory.manifests[&version].key.clone();
-            if self.object_keys.contains(&key) {
-                continue;
-            }
-            // Exports are newer than the manifests that the table was registered with.
-            if self.directory.is_writable(version).await? {
-                break;
-            }
-            keys.push(key);
-        }
-        self.directory.store.delete_many(&keys, self.directory.priority).await
-    }
 }
 
 impl Contents {
@@ -176,33 +185,4 @@ impl Contents {
             Self::SharedFile(file) => file.size_bytes as usize,
         }
     }
-}
-
-/// `state` with no file in a shared object, and the objects that it needs.
-fn make_standalone(location: &str, mut state: TableState) -> (TableState, Vec<(String, Contents)>) {
-    let mut objects = Vec::new();
-    for (id, FragmentState { fragment, deletions }) in state.fragments.clone() {
-        if let Some(deletions) =
-            deletions.as_ref().filter(|deletions| deletions.lance_metadata.is_empty())
-        {
-            let key = format!(
-                "{location}/_deletions/{}",
-                format_deletion_file_name(id, deletions.version)
-            );
-            objects.push((key, Contents::Deletions(deletions.clone())));
-        }
-        let is_shared = |file: &DataFile| matches!(file.location, FileLocation::Shared { .. });
-        if fragment.files.iter().any(is_shared) {
-            let mut fragment = Fragment::clone(&fragment);
-            for file in fragment.files.iter_mut().filter(|file| is_shared(file)) {
-                objects.push((
-                    get_standalone_object_key(location, file.id),
-                    Contents::SharedFile(file.clone()),
-                ));
-                file.location = FileLocation::Standalone;
-            }
-            state.fragments.insert(id, FragmentState { fragment: Arc::new(fragment), deletions });
-        }
-    }
-    (state, objects)
 }
