@@ -16,6 +16,13 @@ class PlainTable:
         self.location = location
         self.uri = f"s3://{cluster.ready['store']['bucket']}/{location}"
         self.storage_options = cluster.get_store_options()
+        self.cluster = cluster
+
+    def list_objects(self, directory: str = "") -> dict[str, str]:
+        """Returns the ETag of each key under `directory`."""
+        bucket, prefix = self.cluster.ready["store"]["bucket"], f"{self.location}/{directory}"
+        page = self.cluster.connect_store().list_objects_v2(Bucket=bucket, Prefix=prefix)
+        return {entry["Key"]: entry["ETag"] for entry in page.get("Contents", [])}
 
     def open(self, version: int | str | None = None) -> lance.LanceDataset:
         return lance.dataset(self.uri, version=version, storage_options=self.storage_options)

@@ -214,11 +214,21 @@ class Cluster:
     def get_store_uri(self, key: str) -> str:
         return f"s3://{self.ready['store']['bucket']}/{key}"
 
-    def get_store_counters(self) -> dict[str, int]:
+    def send_store_control(self, method: str, route: str, body: Any = None) -> bytes:
         store = self.ready["store"]
-        headers = {"authorization": f"Bearer {store['secret_access_key']}"}
-        body, _ = Api(store["endpoint"], "").send("GET", "/_control/counters", headers=headers)
-        return dict(json.loads(body))
+        headers = {
+            "authorization": f"Bearer {store['secret_access_key']}",
+            "content-type": "application/json",
+        }
+        data = None if body is None else json.dumps(body).encode()
+        return Api(store["endpoint"], "").send(method, f"/_control/{route}", data, {}, headers)[0]
+
+    def get_store_counters(self) -> dict[str, int]:
+        return dict(json.loads(self.send_store_control("GET", "counters")))
+
+    def set_store_behavior(self, **changes: Any) -> None:
+        behavior = json.loads(self.send_store_control("GET", "behavior"))
+        self.send_store_control("PUT", "behavior", behavior | changes)
 
     def sum_metric(self, prefix: str) -> float:
         """Sums the cache nodes' series whose name and labels start with `prefix`."""

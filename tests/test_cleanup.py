@@ -1,6 +1,5 @@
 """What a drop keeps and deletes, with real Lance tables and a real S3 API."""
 
-import json
 import os
 import shutil
 import uuid
@@ -10,7 +9,7 @@ from pathlib import Path
 import pyarrow as pa
 import pytest
 from bucket import PlainTable
-from cluster import Api, Cluster, RemoteTable, erase_catalog, start_cluster, wait_until
+from cluster import Cluster, RemoteTable, erase_catalog, start_cluster, wait_until
 from release_fixture import FAST_STORE, run_command
 
 import pennon
@@ -156,19 +155,11 @@ def test_drop_deletes_registered_files_only_after_the_user_set_the_retention(
 
 
 def test_deletion_that_fails_inside_a_200_is_repeated(cluster: Cluster) -> None:
-    store = cluster.ready["store"]
-    control = Api(store["endpoint"], "")
-    headers = {"authorization": f"Bearer {store['secret_access_key']}"}
-
-    def set_delete_error_rate(rate: float) -> None:
-        behavior = {"latency_ms": [0, 0], "error_rate": 0.0, "delete_error_rate": rate}
-        control.send("PUT", "/_control/behavior", json.dumps(behavior).encode(), headers=headers)
-
-    set_delete_error_rate(0.9)
+    cluster.set_store_behavior(latency_ms=[0, 0], error_rate=0, delete_error_rate=0.9)
     try:
         wait_for_cleanup(cluster)
     finally:
-        set_delete_error_rate(0.0)
+        cluster.set_store_behavior(delete_error_rate=0.0)
 
 
 def test_abandoned_uploads_are_aborted_unless_they_are_foreign(

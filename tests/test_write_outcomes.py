@@ -1,6 +1,5 @@
 """The reply to a write says what happened, however slow the write or the cluster is."""
 
-import json
 import os
 import signal
 import socket
@@ -132,18 +131,6 @@ def get_rpc_port(cluster: Cluster) -> int:
     return int(config["rpc_address"].rsplit(":", 1)[1])
 
 
-def set_store_error_rate(cluster: Cluster, error_rate: float) -> None:
-    store = cluster.ready["store"]
-    control = Api(store["endpoint"], "")
-    headers = {
-        "authorization": f"Bearer {store['secret_access_key']}",
-        "content-type": "application/json",
-    }
-    behavior = json.loads(control.send("GET", "/_control/behavior", headers=headers)[0])
-    body = json.dumps(behavior | {"error_rate": error_rate}).encode()
-    control.send("PUT", "/_control/behavior", body, headers=headers)
-
-
 def test_write_that_a_paused_primary_holds_is_not_reported_as_failed(tmp_path: Path) -> None:
     arguments = [
         "--cache-set",
@@ -161,10 +148,10 @@ def test_write_that_a_paused_primary_holds_is_not_reported_as_failed(tmp_path: P
 
         os.kill(primary["pid"], signal.SIGSTOP)
         try:
-            set_store_error_rate(cluster, 1)
+            cluster.set_store_behavior(error_rate=1)
             with pytest.raises(ApiError) as caught:
                 writer.insert(pa.table({"id": [42]}))
-            set_store_error_rate(cluster, 0)
+            cluster.set_store_behavior(error_rate=0)
         finally:
             os.kill(primary["pid"], signal.SIGCONT)
         assert caught.value.body["kind"] == "OutcomeUnknown"

@@ -1,0 +1,231 @@
+"""Deregistration beside writers, cleanup, failures and crashes."""
+
+import os
+import signal
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from datetime import timedelta
+from functools import partial
+from itertools import count, takewhile
+from pathlib import Path
+
+import pytest
+from bucket import PlainTable, find_plain_table
+from cluster import ApiError, Cluster, RemoteTable, start_cluster, wait_until
+from release_fixture import run_command
+from rows import KEYED_SCHEMA, make_rows, scan_keys
+from test_export import EXPORT_OFTEN
+from test_registered_exports import CLEAN_UP_OFTEN
+
+
+@pytest.fixture
+def cleaning_cluster(tmp_path: Path) -> Iterator[Cluster]:
+    with start_cluster(tmp_path, "--cache-nodes=2", *EXPORT_OFTEN, *CLEAN_UP_OFTEN) as cluster:
+        yield cluster
+
+
+def read_keys(plain_table: PlainTable, version: int | str | None = None) -> list[int]:
+    return sorted(plain_table.open(version).to_table()["id"].to_pylist())
+
+
+def check_table_is_plain(plain_table: PlainTable, tags: dict[str, list[int]]) -> None:
+    """Checks that Lance can write the table and clean it up, and that it has exactly `tags`."""
+    dataset = plain_table.open()
+    dataset.delete("id = -1")
+    dataset.cleanup_old_versions(timedelta(0), error_if_tagged_old_versions=False)
+    assert {tag: read_keys(plain_table, tag) for tag in dataset.tags.list()} == tags
+
+
+def create_tagged_table(cluster: Cluster) -> tuple[RemoteTable, PlainTable]:
+    """Tag `golden` has the keys 1 and 2, in a shared file with deletions that the head lacks."""
+    table = RemoteTable(cluster.api, "t")
+    table.create(make_rows([0, 1, 2], schema=KEYED_SCHEMA), retention_s=3600)
+    table.post("lease/acquire", {"kind": "compaction", "duration_s": 300})
+    table.post("tags/create", {"tag": "golden", "version": table.delete(keys=[0])})
+    run_command(cluster, "retention", "t", "1")
+    return table, find_plain_table(cluster, table)
+
+
+def fail_deregistration(cluster: Cluster, table: RemoteTable) -> None:
+    """The attempt fails after it has written its manifests."""
+    cluster.set_store_behavior(delete_error_rate=1)
+    with pytest.raises(ApiError, match="Unavailable"):
+        table.post("deregister")
+    cluster.set_store_behavior(delete_error_rate=0)
+
+
+def is_accepted(send_request: Callable[[], object]) -> bool:
+    try:
+        send_request()
+    except ApiError as error:
+        if error.status not in (404, 409, 503):
+            raise
+        return False
+    return True
+
+
+def test_acknowledged_writes_and_tags_are_in_the_deregistered_table(
+    cluster: Cluster, table: RemoteTable
+) -> None:
+    plain_table = find_plain_table(cluster, table.create(make_rows([0])))
+    with ThreadPoolExecutor(3) as executor:
+        deregistration = executor.submit(table.post, "deregister")
+
+        def list_accepted(send_request: Callable[[int], object]) -> list[int]:
+            indexes = takewhile(lambda _: not deregistration.done(), count(1))
+            return [index for index in indexes if is_accepted(partial(send_request, index))]
+
+        keys = executor.submit(list_accepted, lambda key: table.insert(make_rows([key])))
+        tag_indexes = list_accepted(
+            lambda index: table.post("tags/create", {"tag": f"v{index}", "version": 1})
+        )
+        deregistration.result()
+    assert read_keys(plain_table) == [0, *keys.result()]
+    check_table_is_plain(plain_table, {f"v{index}": [0] for index in tag_indexes})
+
+
+def test_tags_of_a_registered_table_keep_their_metadata(
+    cluster: Cluster, table: RemoteTable
+) -> None:
+    plain_table = PlainTable(cluster, f"existing/{table.name}.lance")
+    tags = plain_table.write(make_rows([1]), "create").tags
+    for tag in ["kept", "moved", "deleted"]:
+        tags.create(tag, 1)
+        tags.replace_metadata(tag, {"model": tag})
+    expected, original_objects = tags.list(), plain_table.list_objects()
+    table.post("register", {"location": plain_table.uri})
+    version = table.insert(make_rows([2]))
+    table.post("tags/update", {"tag": "moved", "version": version})
+    table.post("tags/delete", {"tag": "deleted"})
+    table.post("deregister")
+
+    actual = plain_table.open().tags.list()
+    assert actual["kept"] == expected["kept"]
+    assert actual["moved"]["metadata"] == {"model": "moved"}
+    changed_keys = dict(original_objects.items() - plain_table.list_objects().items())
+    assert {Path(key).name for key in changed_keys if "hint" not in key} == {
+        "moved.json",
+        "deleted.json",
+    }
+    check_table_is_plain(plain_table, {"kept": [1], "moved": [1, 2]})
+
+
+def test_repeat_of_a_failed_deregistration_leaves_no_fence(private_cluster: Cluster) -> None:
+    table = RemoteTable(private_cluster.api, "t").create(make_rows([1]))
+    plain_table = find_plain_table(private_cluster, table)
+    table.insert(make_rows([2]))
+    fail_deregistration(private_cluster, table)
+    table.post("deregister")
+    assert read_keys(plain_table) == [1, 2]
+    check_table_is_plain(plain_table, {})
+
+
+def test_failed_deregistration_is_fenced_cleaned_up_and_not_trusted(
+    cleaning_cluster: Cluster,
+) -> None:
+    table, plain_table = create_tagged_table(cleaning_cluster)
+    table.insert(make_rows([3], schema=KEYED_SCHEMA))
+    version = table.delete(keys=[1, 2])
+    fail_deregistration(cleaning_cluster, table)
+
+    plain_table.wait_for_version(version + 1)
+    with pytest.raises((OSError, ValueError), match="cannot be written"):
+        plain_table.write(make_rows([9], schema=KEYED_SCHEMA), "append")
+    wait_until(
+        lambda: (
+            len(plain_table.list_objects("data/") | plain_table.list_objects("_versions/")) == 2
+        ),
+        "only the manifest and the file of the last export remain",
+    )
+    table.post("deregister")
+    assert read_keys(plain_table) == [3]
+    check_table_is_plain(plain_table, {"golden": [1, 2]})
+
+
+def test_drop_after_a_failed_deregistration_leaves_the_table_as_registered(
+    cleaning_cluster: Cluster,
+) -> None:
+    plain_table = PlainTable(cleaning_cluster, "existing/t.lance")
+    plain_table.write(make_rows([1]), "create").tags.create("golden", 1)
+    original_objects = plain_table.list_objects()
+    table = RemoteTable(cleaning_cluster.api, "t")
+    table.post("register", {"location": plain_table.uri})
+    plain_table.wait_for_version(table.insert(make_rows([2])))
+    table.insert(make_rows([3]))
+    fail_deregistration(cleaning_cluster, table)
+    table.post("drop")
+
+    wait_until(
+        lambda: plain_table.list_objects().keys() <= original_objects.keys(), "the table is purged"
+    )
+    assert all(
+        "hint" in key for key, _ in original_objects.items() - plain_table.list_objects().items()
+    )
+    assert read_keys(plain_table) == read_keys(plain_table, "golden") == [1]
+
+
+@pytest.mark.parametrize("is_repeated_at_once", [True, False])
+def test_crash_in_a_deregistration_loses_nothing_and_the_table_thaws(
+    cleaning_cluster: Cluster, is_repeated_at_once: bool
+) -> None:
+    table, plain_table = create_tagged_table(cleaning_cluster)
+    crashing_api, surviving_api = cleaning_cluster.get_node_apis()
+    table.insert(make_rows([3], schema=KEYED_SCHEMA))
+    plain_table.wait_for_version(table.delete(keys=[1, 2]))
+    # The newest manifest sorts first.
+    head_key, fence_e_tag = min(plain_table.list_objects("_versions/").items())
+    cleaning_cluster.set_store_behavior(delete_error_rate=1)
+    with ThreadPoolExecutor(1) as executor:
+        executor.submit(RemoteTable(crashing_api, "t").post, "deregister")
+        wait_until(
+            lambda: plain_table.list_objects()[head_key] != fence_e_tag, "the head is writable"
+        )
+        os.kill(cleaning_cluster.get_nodes("cache")[0]["pid"], signal.SIGKILL)
+    cleaning_cluster.set_store_behavior(delete_error_rate=0)
+
+    table, expected_keys = RemoteTable(surviving_api, "t"), [3]
+    with pytest.raises(ApiError, match="being deregistered"):
+        table.post("tags/delete", {"tag": "golden"})
+    assert scan_keys(table) == expected_keys
+    if not is_repeated_at_once:
+        rows = make_rows([4], schema=KEYED_SCHEMA)
+        wait_until(lambda: is_accepted(lambda: table.insert(rows)), "the table thaws")
+        expected_keys.append(4)
+    table.post("deregister")
+    assert read_keys(plain_table) == expected_keys
+    check_table_is_plain(plain_table, {"golden": [1, 2]})
+
+
+def test_delayed_deletions_remove_no_file_of_a_restored_version(cleaning_cluster: Cluster) -> None:
+    table, plain_table = create_tagged_table(cleaning_cluster)
+    plain_table.wait_for_version(2)
+    exported_keys = plain_table.list_objects("data/") | plain_table.list_objects("_deletions/")
+    table.delete(keys=[1, 2])
+    wait_until(
+        lambda: exported_keys.keys().isdisjoint(plain_table.list_objects()),
+        "cleanup deletes the files of the export",
+    )
+    table.open_lance("golden").restore()
+    table.post("deregister")
+
+    for key in exported_keys:
+        cleaning_cluster.connect_store().delete_object(Bucket="pennon", Key=key)
+    assert read_keys(plain_table) == [1, 2]
+    check_table_is_plain(plain_table, {"golden": [1, 2]})
+
+
+def test_tag_keeps_its_deletion_file_after_a_second_registration(cleaning_cluster: Cluster) -> None:
+    table, plain_table = create_tagged_table(cleaning_cluster)
+    table.post("deregister")
+    table.post("register", {"location": plain_table.uri})
+    run_command(cleaning_cluster, "retention", "t", "1")
+    plain_table.wait_for_version(table.insert(make_rows([3], schema=KEYED_SCHEMA)))
+    manifest_key = min(plain_table.list_objects("_versions/"))
+    plain_table.wait_for_version(table.delete(keys=[1]))
+    wait_until(
+        lambda: manifest_key not in plain_table.list_objects(), "cleanup deletes the earlier export"
+    )
+
+    assert read_keys(plain_table, "golden") == [1, 2]
+    table.post("deregister")
+    check_table_is_plain(plain_table, {"golden": [1, 2]})
