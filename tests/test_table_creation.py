@@ -86,6 +86,43 @@ def test_failed_create_or_overwrite_changes_nothing(cluster: Cluster, namespace:
     cluster.api.post(f"/v1/namespace/{namespace}/drop")
 
 
+def test_create_that_lost_its_name_is_rejected_again_after_a_drop(
+    cluster: Cluster, namespace: str
+) -> None:
+    table = RemoteTable(cluster.api, f"{namespace}$t")
+
+    def try_create(key: int, transaction_id: str) -> bool:
+        try:
+            table.create(make_rows([key]), transaction_id=transaction_id)
+        except ApiError as error:
+            if error.body["kind"] != "AlreadyExists":
+                raise
+            return False
+        return True
+
+    # The creates are staged before the first is published, so the others fail in their last step.
+    transaction_ids = [new_transaction_id(cluster) for _ in range(8)]
+    with ThreadPoolExecutor(8) as pool:
+        outcomes = list(pool.map(try_create, range(8), transaction_ids))
+    assert scan_keys(table) == [outcomes.index(True)]
+    table.post("drop")
+
+    assert list(map(try_create, range(8), transaction_ids)) == outcomes
+    assert list_tables(cluster, namespace) == []
+
+
+def test_repeat_of_an_overwrite_returns_its_outcome_after_a_later_one(
+    cluster: Cluster, table: RemoteTable
+) -> None:
+    query = {"mode": "overwrite", "transaction_id": new_transaction_id(cluster)}
+    location = table.post("create", make_rows([1]), **query)["location"]
+    table.create(make_rows([2]), mode="overwrite")
+
+    reply = table.post("create", make_rows([1]), **query)
+
+    assert (reply["location"], reply["version"], scan_keys(table)) == (location, 1, [2])
+
+
 def test_create_sets_the_retention_of_a_declared_name(table: RemoteTable) -> None:
     table.post("declare", {"properties": {"owner": "a"}}, retention_s=1000)
 

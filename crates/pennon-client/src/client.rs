@@ -7,10 +7,10 @@ use std::{
 
 use arrow::{array::RecordBatch, datatypes::Schema};
 use futures::future::try_join_all;
-use pennon_core::{NodeId, Result, TableId, TableName, TransactionId};
+use pennon_core::{NodeId, Result, TableId, TableName, TransactionId, Version};
 use pennon_proto::{
     admin::TableSummary,
-    service::{CreateTableRequest, TableDescription, UploadTarget},
+    service::{CreateTableRequest, CreatedTable, UploadTarget},
 };
 
 use crate::{
@@ -85,9 +85,11 @@ impl Client {
             data: encode_rows(schema, batches).await?,
         };
         let request = Request::new_row_write(&self.router, UploadTarget::CreateTable(request))?;
-        let description: TableDescription = request.send_and_decode().await?;
-        let table = self.get_table(description.info.id);
-        table.record_description(&description)?;
+        let CreatedTable { info, placement, schema, schema_hash } =
+            request.send_and_decode().await?;
+        let table = self.open_summarized_table(TableSummary { info, placement });
+        table.record_version(Version::FIRST);
+        table.record_schema(schema_hash, schema)?;
         Ok(table)
     }
 

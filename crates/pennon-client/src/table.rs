@@ -94,13 +94,13 @@ impl Table {
         Request { replicas, affinity, ..request }.send_and_decode().await
     }
 
-    pub(crate) fn record_description(&self, description: &TableDescription) -> Result<()> {
+    fn record_description(&self, description: &TableDescription) -> Result<()> {
         self.entry.placement.store(Some(Arc::new(description.placement.clone())));
         self.record_version(description.version);
         self.record_schema(description.schema_hash, description.schema.clone()).map(drop)
     }
 
-    fn record_schema(&self, hash: u64, ipc_stream: Bytes) -> Result<Arc<TableSchema>> {
+    pub(crate) fn record_schema(&self, hash: u64, ipc_stream: Bytes) -> Result<Arc<TableSchema>> {
         let schema = TableSchema::parse(hash, ipc_stream)?;
         self.entry.schema.store(Some(schema.clone()));
         Ok(schema)

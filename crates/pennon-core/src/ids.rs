@@ -84,6 +84,12 @@ impl TransactionId {
     pub fn get_staging_id(self) -> Self {
         Self::new(self.get_timestamp_ms(), !self.0.as_u128())
     }
+
+    /// The id of the command that publishes the table which this transaction creates.
+    #[must_use]
+    pub fn get_publishing_id(self) -> Self {
+        Self::new(self.get_timestamp_ms(), self.0.as_u128() ^ u128::from(u64::MAX))
+    }
 }
 
 impl Version {

@@ -15,7 +15,7 @@ pub mod method {
     pub const FETCH: u8 = 0;
     /// [`super::WriteRequest`] to [`pennon_core::CommitResult`].
     pub const WRITE: u8 = 1;
-    /// [`super::CreateTableRequest`] to [`super::TableDescription`].
+    /// [`super::CreateTableRequest`] to [`super::CreatedTable`].
     pub const CREATE_TABLE: u8 = 2;
     /// [`super::DescribeTableRequest`] to [`super::TableDescription`].
     pub const DESCRIBE_TABLE: u8 = 3;
@@ -101,6 +101,16 @@ pub struct CreateTableRequest {
     pub retention_s: Option<u64>,
     /// An Arrow IPC stream with the schema and any number of rows.
     pub data: Bytes,
+}
+
+/// The table as its creation left it. It may have been replaced since.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CreatedTable {
+    pub info: TableInfo,
+    pub placement: TablePlacement,
+    /// As in [`TableDescription`].
+    pub schema: Bytes,
+    pub schema_hash: u64,
 }
 
 /// A request whose Arrow IPC stream is left empty, and sent in chunks instead.

@@ -57,13 +57,16 @@ impl CatalogState {
                 }
                 self.create_namespace(path, properties)?;
             }
-            Command::StageTable { name, retention_s, is_overwrite } => {
+            Command::StageTable { name, retention_s, is_overwrite, expected_table_id } => {
+                self.check_name_owner(name, *expected_table_id)?;
                 return self
                     .stage_table(name, *retention_s, context.default_retention_s, *is_overwrite)
                     .map(CommandResult::Table);
             }
-            Command::PublishTable { table_id, is_overwrite } => {
-                return self.publish_table(*table_id, *is_overwrite).map(CommandResult::Table);
+            Command::PublishTable { table_id, is_overwrite, expected_table_id } => {
+                return self
+                    .publish_table(*table_id, *is_overwrite, *expected_table_id)
+                    .map(CommandResult::Table);
             }
             Command::DeclareTable { name, retention_s, properties } => {
                 let retention_s = retention_s.unwrap_or(context.default_retention_s);

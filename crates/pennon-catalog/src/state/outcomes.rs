@@ -4,7 +4,7 @@
 use imbl::OrdMap;
 use pennon_core::{
     CommitResult, RequestDigest, Result, TableId, TransactionId, ensure,
-    stored_format::added_in_version_2,
+    stored_format::{FormatVersion, added_in_version_2},
 };
 use serde::{Deserialize, Serialize};
 
@@ -60,10 +60,14 @@ impl CatalogState {
             "transaction {transaction_id} is too old to renew"
         );
         self.renewal_times_ms.insert(transaction_id, self.floors.clock_ms);
-        // A create that is repeated must find the table that it staged.
+        // A create that is repeated must find the table that it staged, and whether it was published.
         let staging_id = transaction_id.get_staging_id();
         if self.outcomes.0.contains_key(&(staging_id, COMMAND_SCOPE)) {
             self.renewal_times_ms.insert(staging_id, self.floors.clock_ms);
+            if self.log_format_version >= FormatVersion::V3 {
+                let publishing_id = transaction_id.get_publishing_id();
+                self.renewal_times_ms.insert(publishing_id, self.floors.clock_ms);
+            }
         }
         Ok(())
     }

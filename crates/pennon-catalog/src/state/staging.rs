@@ -29,10 +29,12 @@ impl CatalogState {
         &mut self,
         table_id: TableId,
         is_overwrite: bool,
+        expected_table_id: Option<TableId>,
     ) -> Result<Arc<TableInfo>> {
         let info = self.get_table_info(table_id)?;
         if let Some(name) = info.name.parse_staged_name() {
             ensure!(info.is_created, InvalidInput, "table {table_id} has no version");
+            self.check_name_owner(&name, expected_table_id)?;
             if let Some(replaced_info) = self.find_replaced_table(&name, is_overwrite)? {
                 self.remove_table(replaced_info.id, true)?;
             }
@@ -46,6 +48,20 @@ impl CatalogState {
         self.get_table_info(table_id).is_ok_and(|info| info.name.is_staged())
             && self.tables[&table_id].added_at_ms < self.floors.upload_ms
             && self.remove_table(table_id, true).is_ok()
+    }
+
+    pub(super) fn check_name_owner(
+        &self,
+        name: &TableName,
+        expected_table_id: Option<TableId>,
+    ) -> Result<()> {
+        let Some(table_id) = expected_table_id else { return Ok(()) };
+        ensure!(
+            self.metadata.table_ids.get(name) == Some(&table_id),
+            TableNotFound,
+            "the table with id {table_id} does not have the name {name}"
+        );
+        Ok(())
     }
 
     /// The table that has `name`. Fails if it has a version and must not be overwritten.

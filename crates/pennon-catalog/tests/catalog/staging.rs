@@ -13,7 +13,12 @@ use crate::{
 };
 
 async fn stage_table(writer: &Writer, name: &str, is_overwrite: bool) -> Result<Arc<TableInfo>> {
-    let command = Command::StageTable { name: parse_name(name), retention_s: None, is_overwrite };
+    let command = Command::StageTable {
+        name: parse_name(name),
+        retention_s: None,
+        is_overwrite,
+        expected_table_id: None,
+    };
     let table = writer.execute(command).await?.into_table()?;
     let intent = Intent::Create { definition: build_definition(), write: WriteIntent::default() };
     writer.client.commit(writer.build_request(&table, intent)).await?;
@@ -21,7 +26,8 @@ async fn stage_table(writer: &Writer, name: &str, is_overwrite: bool) -> Result<
 }
 
 async fn publish_table(writer: &Writer, table: &TableInfo, is_overwrite: bool) -> Result<TableId> {
-    let command = Command::PublishTable { table_id: table.id, is_overwrite };
+    let command =
+        Command::PublishTable { table_id: table.id, is_overwrite, expected_table_id: None };
     Ok(writer.execute(command).await?.into_table()?.id)
 }
 
@@ -85,8 +91,12 @@ async fn create_finds_its_staged_table_and_outcome_while_its_id_is_renewed() {
     let cluster = Cluster::start(1).await;
     let writer = Writer::connect(&cluster).await;
     let stage = async |transaction_id: TransactionId| {
-        let command =
-            Command::StageTable { name: parse_name("t"), retention_s: None, is_overwrite: false };
+        let command = Command::StageTable {
+            name: parse_name("t"),
+            retention_s: None,
+            is_overwrite: false,
+            expected_table_id: None,
+        };
         let result = writer.client.execute_once(transaction_id.get_staging_id(), command).await;
         result.unwrap().into_table().unwrap().id
     };
@@ -107,6 +117,9 @@ async fn create_finds_its_staged_table_and_outcome_while_its_id_is_renewed() {
         writer.client.renew_transaction(transaction_id).await.unwrap();
         assert_eq!(stage(transaction_id).await, table_id);
     }
+    let command = Command::PublishTable { table_id, is_overwrite: false, expected_table_id: None };
+    let outcome = writer.client.execute_once(transaction_id.get_publishing_id(), command).await;
+    assert_eq!(outcome.unwrap_err().message, format!("table {table_id} has no version"));
     for error in [rejection.clone(), Error::new(ErrorKind::Conflict, "a later outcome")] {
         let outcome = writer.client.reject(transaction_id, table_id, error).await;
         assert_eq!(outcome, Err(rejection.clone()));

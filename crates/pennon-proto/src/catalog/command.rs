@@ -150,6 +150,9 @@ pub enum Command {
         name: TableName,
         retention_s: Option<u64>,
         is_overwrite: bool,
+        /// If set, fails unless this table has the name.
+        #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_3")]
+        expected_table_id: Option<TableId>,
     },
     /// Gives a staged table with a version its name, and in the same step drops the table that has
     /// the name: any table if `is_overwrite`, else only one without a version. A repeat changes
@@ -157,6 +160,9 @@ pub enum Command {
     PublishTable {
         table_id: TableId,
         is_overwrite: bool,
+        /// If set, fails unless this table has the name.
+        #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_3")]
+        expected_table_id: Option<TableId>,
     },
     /// Brings back the table that was last dropped under `name`, within its retention. Answered
     /// with [`CommandResult::Table`].

@@ -18,7 +18,7 @@ use super::{
     Services, admin,
     auth::Principal,
     peer::handle_peer_method,
-    upload::{Uploads, describe_created_table, write_upload},
+    upload::{Uploads, write_upload},
 };
 use crate::{
     cluster::peers,
@@ -213,12 +213,8 @@ impl RpcHandler {
             method::CREATE_TABLE => {
                 let request: CreateTableRequest = decode_message(&body)?;
                 self.check_permission(client, &request.name.namespace, Permission::Write)?;
-                let table_id = self
-                    .run_detached(
-                        async move { write::create_table(&services.writer, request).await },
-                    )
-                    .await?;
-                describe_created_table(&self.services, table_id).await
+                let create = async move { write::create_table(&services.writer, request).await };
+                encode_message(&self.run_detached(create).await?)
             }
             method::START_UPLOAD => self.run_upload(client, decode_message(&body)?).await,
             method::UPLOAD_CHUNK => client.uploads.receive_chunk(body).await,

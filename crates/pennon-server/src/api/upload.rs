@@ -8,8 +8,8 @@ use futures::{
     stream::{self, BoxStream},
 };
 use parking_lot::Mutex;
-use pennon_core::{Error, Result, TableId, ensure, error};
-use pennon_proto::service::{UploadTarget, VersionSelector};
+use pennon_core::{Error, Result, ensure, error};
+use pennon_proto::service::UploadTarget;
 use pennon_transport::{Body, encode_message};
 use tokio::sync::{mpsc, watch};
 
@@ -126,20 +126,9 @@ pub async fn write_upload(
             encode_message(&write.await?)
         }
         UploadTarget::CreateTable(request) => {
-            let table_id =
-                write::create_table_from_stream(writer, &transaction, request, None, chunks)
-                    .await?;
-            describe_created_table(&services, table_id).await
+            let create =
+                write::create_table_from_stream(writer, &transaction, request, None, None, chunks);
+            encode_message(&create.await?)
         }
     }
-}
-
-pub async fn describe_created_table(services: &Arc<Services>, table_id: TableId) -> Result<Body> {
-    let description = services.tables.describe_table(table_id, VersionSelector::Latest).await;
-    encode_message(&description.map_err(report_created_table)?)
-}
-
-/// The commit has landed, so a later failure must not tell the client that nothing changed.
-pub fn report_created_table(cause: Error) -> Error {
-    error!(OutcomeUnknown, "the table was created, but cannot be described: {cause}")
 }

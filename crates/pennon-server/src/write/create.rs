@@ -1,12 +1,20 @@
 //! Creates a table under a hidden name, commits version 1, and then gives the table its name. Only
 //! that last step is visible, and the catalog drops a table that never reaches it.
+//!
+//! Each of the three steps has its own transaction id, derived from the request's. A repeat thus
+//! gets the first outcome of each step, whatever has since happened to the name or the table.
 
 use std::{fmt::Display, sync::Arc};
 
 use bytes::Bytes;
 use futures::{FutureExt, Stream};
-use pennon_core::{CommitRequest, Error, ErrorKind, Intent, Result, TableId, WriteIntent, error};
-use pennon_proto::{catalog::Command, service::CreateTableRequest};
+use pennon_core::{
+    CommitRequest, Error, ErrorKind, Intent, Result, TableId, TransactionId, WriteIntent, error,
+};
+use pennon_proto::{
+    catalog::Command,
+    service::{CreateTableRequest, CreatedTable},
+};
 
 use super::{Transaction, Writer, input::Input, staging::FileStager};
 use crate::pages::Schemas;
@@ -17,21 +25,25 @@ pub struct Overwrite {
     pub old_primary_key: Option<String>,
 }
 
-pub async fn create_table(writer: &Arc<Writer>, request: CreateTableRequest) -> Result<TableId> {
+pub async fn create_table(
+    writer: &Arc<Writer>,
+    request: CreateTableRequest,
+) -> Result<CreatedTable> {
     let transaction = Transaction::new(&writer.cluster.catalog, request.transaction_id);
     let input = Input::from_buffer(request.data.clone());
-    create_table_from_input(writer, &transaction, request, false, input).await
+    create_table_from_input(writer, &transaction, request, false, None, input).await
 }
 
 /// As [`create_table`], with the Arrow IPC stream `chunks` instead of `request.data`. Call it on the
-/// background threads.
+/// background threads. With `expected_table_id`, it replaces only that table.
 pub async fn create_table_from_stream<E: Display>(
     writer: &Arc<Writer>,
     transaction: &Transaction,
     mut request: CreateTableRequest,
     overwrite: Option<Overwrite>,
+    expected_table_id: Option<TableId>,
     chunks: impl Stream<Item = Result<Bytes, E>> + Send + 'static,
-) -> Result<TableId> {
+) -> Result<CreatedTable> {
     let input = transaction.keep_alive(writer.open_input(chunks)).await?;
     let is_overwrite = overwrite.is_some();
     let old_primary_key = overwrite.and_then(|overwrite| overwrite.old_primary_key);
@@ -40,7 +52,8 @@ pub async fn create_table_from_stream<E: Display>(
         let declared_key = pennon_lance::build_definition(&schema, None)?.primary_key;
         request.primary_key = declared_key.or(schema.index_of(&key).is_ok().then_some(key));
     }
-    create_table_from_input(writer, transaction, request, is_overwrite, input).await
+    create_table_from_input(writer, transaction, request, is_overwrite, expected_table_id, input)
+        .await
 }
 
 async fn create_table_from_input(
@@ -48,21 +61,25 @@ async fn create_table_from_input(
     transaction: &Transaction,
     request: CreateTableRequest,
     is_overwrite: bool,
+    expected_table_id: Option<TableId>,
     mut input: Input,
-) -> Result<TableId> {
+) -> Result<CreatedTable> {
     let CreateTableRequest { name, transaction_id, primary_key, retention_s, .. } = request;
     let schema = &*input.decode_schema()?;
     let definition = Arc::new(pennon_lance::build_definition(schema, primary_key.as_deref())?);
-    let schemas = Arc::new(Schemas::new(&definition)?);
+    let (schemas, schema_hash) = (Arc::new(Schemas::new(&definition)?), definition.schema_hash);
 
-    let staging_id = transaction_id.get_staging_id();
     let catalog = &writer.cluster.catalog;
-    let command = Command::StageTable { name: name.clone(), retention_s, is_overwrite };
-    let result = catalog.execute_once(staging_id, command).await.map_err(|error| {
-        let message = error.message.replace(&staging_id.to_string(), &transaction_id.to_string());
-        Error { message, ..error }
-    });
-    let table_id = result?.into_table()?.id;
+    let execute_step = |step_id: TransactionId, command| async move {
+        let result = catalog.execute_once(step_id, command).await.map_err(|error| {
+            let message = error.message.replace(&step_id.to_string(), &transaction_id.to_string());
+            Error { message, ..error }
+        });
+        result?.into_table()
+    };
+    let command =
+        Command::StageTable { name: name.clone(), retention_s, is_overwrite, expected_table_id };
+    let table_id = execute_step(transaction_id.get_staging_id(), command).await?.id;
     transaction.set_operation("create");
     let commit = async {
         let build_exists_error = || error!(AlreadyExists, "table {name} already exists");
@@ -88,7 +105,14 @@ async fn create_table_from_input(
         })
     };
     transaction.run(table_id, transaction.keep_alive(commit.boxed())).await?;
-    catalog.execute(Command::PublishTable { table_id, is_overwrite }).await?;
+    let command = Command::PublishTable { table_id, is_overwrite, expected_table_id };
+    let info = execute_step(transaction_id.get_publishing_id(), command).await?;
     (writer.fence_new_table)(table_id).await;
-    Ok(table_id)
+    let placement = catalog.read_metadata(|metadata| metadata.placements.get(&table_id).cloned());
+    Ok(CreatedTable {
+        info: Arc::unwrap_or_clone(info),
+        placement: Arc::unwrap_or_clone(placement.unwrap_or_default()),
+        schema: schemas.ipc.clone(),
+        schema_hash,
+    })
 }

@@ -153,7 +153,7 @@ impl Cluster {
     pub async fn create_table_with_key(&self, primary_key: Option<String>) -> TableId {
         let node = self.get_node(NODE_IDS[0]);
         let request = build_create_request(node, primary_key);
-        let table_id = write::create_table(&node.writer, request).await.unwrap();
+        let table_id = write::create_table(&node.writer, request).await.unwrap().info.id;
         for node in self.iter_nodes() {
             node.tables.describe_table(table_id, VersionSelector::Latest).await.unwrap();
         }

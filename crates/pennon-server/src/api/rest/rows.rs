@@ -11,7 +11,7 @@ use axum::{
 use bytes::Bytes;
 use pennon_core::{
     CommitResult, Error, ErrorKind, KeyList, Permission, Result, RowId, TableInfo, TableName,
-    TransactionId, Version, ensure, error,
+    TableState, TransactionId, Version, ensure, error,
 };
 use pennon_lance::namespace_models::{
     CreateTableResponse, InsertIntoTableResponse, MergeInsertIntoTableResponse,
@@ -32,7 +32,7 @@ use super::{
     versions::get_table_state,
 };
 use crate::{
-    api::{s3::format_table_uri, upload::report_created_table},
+    api::s3::format_table_uri,
     lance_commit,
     write::{self, Destination, Overwrite, Transaction, WriteMode, WriteOptions},
 };
@@ -52,38 +52,51 @@ pub(super) async fn create_table(
             return Err(error!(Unsupported, "{parameter} is not supported on this route").into());
         }
     }
-    let existing_info = match call.resolve_table(Permission::Write).await {
-        Err(error)
-            if error.kind == ErrorKind::TableNotFound && call.expected_table_id.is_none() =>
-        {
-            None
-        }
-        info => Some(info?).filter(|info| info.is_created),
-    };
-    let info = match (existing_info, mode) {
-        (Some(info), "exist_ok") => info,
-        (old_info, "overwrite") => {
-            let overwrite = authorize_overwrite(&call, old_info.as_deref()).await?;
-            write_new_table(&call, name, overwrite, body).await?
+    call.services.cluster.catalog.pass_read_barrier().await?;
+    call.check_permission(&name.namespace, Permission::Write)?;
+    let existing_table = if mode == "create" { None } else { find_existing_table(&call).await? };
+    let (info, version) = match (existing_table, mode) {
+        (Some((info, head)), "exist_ok") => (info, head.version),
+        (old_table, "overwrite") => {
+            let overwrite = authorize_overwrite(&call, old_table.map(|(_, head)| head))?;
+            (write_new_table(&call, name, overwrite, body).await?, Version::FIRST)
         }
         _ => match write_new_table(&call, name, None, body).await {
             Err(error) if error.kind == ErrorKind::AlreadyExists && mode == "exist_ok" => {
-                call.resolve_table(Permission::Write).await?
+                let (info, head) = find_existing_table(&call).await?.ok_or(error)?;
+                (info, head.version)
             }
-            info => info?,
+            info => (info?, Version::FIRST),
         },
     };
-    let table = call.services.tables.open_table(info.id).await.map_err(report_created_table)?;
+    // The table may exist by now, so the error must not tell the client that nothing changed.
+    let storage_options = vend_credentials(&call, &info, None).map_err(|cause| {
+        error!(OutcomeUnknown, "the table exists, but its credentials were not issued: {cause}")
+    })?;
     Ok(build_table_reply(
         &info,
         CreateTableResponse {
             location: Some(format_table_uri(&info.location)),
-            version: Some(table.get_version().max(Version::FIRST).0 as i64),
-            storage_options: vend_credentials(&call, &info, None).map_err(report_created_table)?,
+            version: Some(version.0 as i64),
+            storage_options,
             properties: get_properties(&info),
             ..Default::default()
         },
     ))
+}
+
+/// The table that has the route's name, and its head, unless the call expects another table.
+async fn find_existing_table(call: &Call) -> Result<Option<(Arc<TableInfo>, TableState)>> {
+    let read_head = |info: Arc<TableInfo>| async move {
+        match info.is_created && call.expected_table_id.is_none_or(|id| id == info.id) {
+            true => get_table_state(call, &info, None).await.map(|head| Some((info, head))),
+            false => Ok(None),
+        }
+    };
+    match call.services.cluster.read_named_table(&call.get_table_name(), read_head).await {
+        Err(error) if error.kind == ErrorKind::TableNotFound => Ok(None),
+        table => table,
+    }
 }
 
 async fn write_new_table(
@@ -101,25 +114,29 @@ async fn write_new_table(
     };
     let transaction = Transaction::new(&call.services.cluster.catalog, request.transaction_id);
     let (writer, chunks) = (call.services.writer.clone(), body.into_data_stream());
+    let expected_table_id = call.expected_table_id;
     let create = async move {
-        write::create_table_from_stream(&writer, &transaction, request, overwrite, chunks).await
+        write::create_table_from_stream(
+            &writer,
+            &transaction,
+            request,
+            overwrite,
+            expected_table_id,
+            chunks,
+        )
+        .await
     };
-    let table_id = call.services.runtime.background.run(create).await?;
-    call.services.cluster.get_table_info(table_id).await.map_err(report_created_table)
+    Ok(Arc::new(call.services.runtime.background.run(create).await?.info))
 }
 
 /// A key that may not drop tables can still create one whose name is free.
-async fn authorize_overwrite(
-    call: &Call,
-    old_info: Option<&TableInfo>,
-) -> Result<Option<Overwrite>> {
+fn authorize_overwrite(call: &Call, old_head: Option<TableState>) -> Result<Option<Overwrite>> {
     let permission = call.check_permission(&call.get_table_name().namespace, Permission::Admin);
-    let Some(old_info) = old_info else {
+    let Some(old_head) = old_head else {
         return Ok(permission.ok().map(|()| Overwrite { old_primary_key: None }));
     };
     permission?;
-    let state = get_table_state(call, old_info, None).await?;
-    Ok(Some(Overwrite { old_primary_key: state.definition.primary_key.clone() }))
+    Ok(Some(Overwrite { old_primary_key: old_head.definition.primary_key.clone() }))
 }
 
 pub(super) async fn insert_rows(

@@ -48,7 +48,7 @@ async fn run_seed(seed: u64, overlap_count: usize) {
         let request = request.clone();
         async move { write::create_table(&node.writer, request).await }
     };
-    let table_id = auditor.send_request(create_table).await.unwrap();
+    let table_id = auditor.send_request(create_table).await.unwrap().info.id;
     auditor.table_id = table_id;
 
     let stop = CancellationToken::new();
