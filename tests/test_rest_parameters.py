@@ -73,6 +73,20 @@ def test_every_option_of_the_stock_client_is_accepted(table: RemoteTable) -> Non
     assert client.drop_table(models.DropTableRequest(**common)).id == [table.name]
 
 
+@pytest.mark.parametrize(
+    "fields", [{"context": {}}, {"context": {"a": "b"}, "identity": {"api_key": "unused"}}]
+)
+def test_route_with_no_fields_accepts_those_of_every_request(
+    table: RemoteTable, fields: dict[str, Any]
+) -> None:
+    """The Java client always sends `context`."""
+    for route in ["exists", "describe"]:
+        table.api.post(f"/v1/namespace/$/{route}", fields)
+    for route in ["drop", "deregister"]:
+        assert table.create(make_rows([1])).post("tags/list", fields)["tags"] == {}
+        assert table.post(route, fields | {"id": [table.name]})["id"] == [table.name]
+
+
 def test_large_integers_may_be_decimal_strings(table: RemoteTable) -> None:
     large_key = 2**53 + 1
     table.create(make_rows([42, large_key]), primary_key="id")

@@ -28,18 +28,23 @@ def open_dataset(
     import lance_namespace
 
     table.register_external_client()
-    properties = {"uri": description.url, "header.x-api-key": credentials.api_key}
+    properties = {
+        "uri": description.url,
+        "header.x-api-key": credentials.api_key,
+        # pylance sends every request by name, which another table may take at any time.
+        "header.x-pennon-table-id": str(description.table_id),
+    }
     if credentials.ca_file is not None:
         properties["tls.ssl_ca_cert"] = credentials.ca_file
-    dataset = lance.dataset(
-        namespace_client=lance_namespace.connect("rest", properties),
-        table_id=description.name.split(DELIMITER),
-        version=description.version,
-    )
-    # pylance opens by name, which another table may have taken since the description.
-    if not urllib.parse.unquote(dataset.uri).rstrip("/").endswith(description.location):
-        raise build_error("TableNotFound", f"table {description.name} was dropped or renamed")
-    return dataset
+    try:
+        return lance.dataset(
+            namespace_client=lance_namespace.connect("rest", properties),
+            table_id=description.name.split(DELIMITER),
+            version=description.version,
+        )
+    except lance_namespace.TableNotFoundError as error:
+        message = f"table {description.name} was dropped or renamed"
+        raise build_error("TableNotFound", message) from error
 
 
 def commit_transaction(
@@ -89,7 +94,9 @@ def _post_transaction(
     transaction_id: str,
 ) -> int:
     name = urllib.parse.quote(description.name, safe="")
-    query = urllib.parse.urlencode({"transaction_id": transaction_id})
+    query = urllib.parse.urlencode(
+        {"transaction_id": transaction_id, "table_id": description.table_id}
+    )
     url = f"{description.url}/v1/table/{name}/commit_transaction?{query}"
     request = urllib.request.Request(url, json.dumps({"transaction": transaction}).encode())
     request.add_header("content-type", "application/json")

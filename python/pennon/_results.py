@@ -22,6 +22,8 @@ class TableDescription:
     """The key prefix of the table's Lance directory in the bucket."""
     url: str
     """The cache node that is best placed for the table's REST and S3 requests."""
+    table_id: int
+    """Identifies the table in a REST request, since a name can pass to another table."""
 
 
 @dataclass(frozen=True)

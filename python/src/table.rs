@@ -139,6 +139,7 @@ impl Table {
                 "name": info.name.to_string(), "location": info.location, "version": description.version,
                 "primary_key": description.primary_key, "row_count": description.row_count,
                 "fragment_count": description.fragment_count, "url": table.select_url().await?,
+                "table_id": info.id,
             }))
         })
     }

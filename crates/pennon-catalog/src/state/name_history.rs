@@ -80,3 +80,71 @@ impl CatalogState {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use pennon_core::stored_format::FormatVersion;
+
+    use super::*;
+
+    fn parse_name(identifier: &str) -> TableName {
+        TableName::parse_identifier(identifier, TableName::DELIMITER)
+    }
+
+    fn create_table(state: &mut CatalogState, identifier: &str) -> Arc<TableInfo> {
+        let info = state.declare_table(&parse_name(identifier), 60, &[].into()).unwrap();
+        state.update_table_info(info.id, |info| info.is_created = true);
+        info
+    }
+
+    fn is_unambiguous(state: &CatalogState, info: &TableInfo) -> bool {
+        state.metadata.is_name_unambiguous(&info.name, info.id)
+    }
+
+    #[test]
+    fn every_new_name_counts_as_reused_after_an_overflow() {
+        let mut state = CatalogState::default();
+        state.start_entry(FormatVersion::V3);
+        for index in 0..MAX_NAME_COUNT {
+            state
+                .name_history
+                .record_former_name(&parse_name(&index.to_string()), TableId::default());
+        }
+        let (kept, dropped) =
+            (create_table(&mut state, "kept"), create_table(&mut state, "dropped"));
+
+        state.remove_table(dropped.id, true).unwrap();
+
+        assert!(state.name_history.former_tables.is_empty());
+        assert!(is_unambiguous(&state, &kept));
+        for identifier in ["0", "dropped", "new"] {
+            let info = create_table(&mut state, identifier);
+            assert!(!is_unambiguous(&state, &info));
+            state.remove_table(info.id, true).unwrap();
+        }
+        assert!(state.name_history.former_tables.is_empty());
+        assert!(state.metadata.tables_with_reused_name.is_empty());
+    }
+
+    #[test]
+    fn migration_takes_the_names_of_dropped_tables() {
+        let mut state = CatalogState::default();
+        state.start_entry(FormatVersion::V2);
+        for identifier in ["recreated", "free"] {
+            let table_id = create_table(&mut state, identifier).id;
+            state.remove_table(table_id, true).unwrap();
+        }
+        let (recreated, other) =
+            (create_table(&mut state, "recreated"), create_table(&mut state, "other"));
+        // A voter whose snapshot is from here must reach the same state.
+        assert!(state.name_history.former_tables.is_empty());
+
+        state.start_entry(FormatVersion::V3);
+
+        let free = create_table(&mut state, "free");
+        let results = [recreated, free, other].map(|info| is_unambiguous(&state, &info));
+        assert_eq!(results, [false, false, true]);
+    }
+}
