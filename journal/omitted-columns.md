@@ -39,3 +39,17 @@ saw rows whose new column was null or stale: `add_columns` had computed it while
 those writes back, and they landed right after it. Such a write is now a `Conflict` if its
 transaction id is older than the commit that added the values. An all-null column rejects nothing. A
 write that is sent after that commit without the column still lands, as an old writer's must.
+
+The node first searched its own history for that commit. One bulk commit, or an upload longer than
+`history_s`, removed it, and the write landed. The search also took every schema change that replaced
+a fragment for a backfill: dropping a backfilled column rejected writes, and restoring a dropped one
+did not. The translation of a Lance commit now sets `is_backfill` from its files and field ids, each
+history keeps the last backfill beyond its deltas, and the leader checks it at the commit. Searching
+the catalog's deltas would not do, because an upload can outlast the conflict window too.
+
+## Versions that the node has truncated
+
+Four more checks read the node's history: of row ids that are no longer live, of duplicate keys in an
+append and in a Lance transaction, and of staged copies. They now send one query to the catalog when the
+node lacks a version. Copies were read at one pinned version, which a short retention could expire.
+They are now read at the head: the commit's older base version already proves that the rows are the same.
