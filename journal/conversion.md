@@ -81,6 +81,9 @@ added after its writer was deployed.
   and parameters are now compared at every depth, and for keys.
 - Iterating over a Polars series truncates nanoseconds, so a delete hit another row. Keys now take the
   path of a column.
+- After a key column was altered from seconds to milliseconds, a client with the old schema deleted
+  another row. A fetch of such keys is now repeated if its reply has another unit, and a delete reads
+  the schema first. The key type in the write request would save that round trip; it was not built.
 - pyarrow reads the `datetime` fields of a pandas timestamp, whose year is 1972 if the real one is
   out of range. The client now counts the ticks of timestamps and durations itself.
 - Integers among floats travel as float64, which the server rounds to float32. A union type would let

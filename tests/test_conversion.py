@@ -339,6 +339,19 @@ def test_keys_keep_their_nanoseconds(
     assert table.get(times)["n"].to_pylist() == [0]
 
 
+def test_stale_schema_does_not_change_the_unit_of_keys(
+    database: pennon.Database, unique_name: str
+) -> None:
+    times = pa.array([1, 1000], pa.timestamp("s"))
+    table = database.create_table(unique_name, pa.table({"at": times, "n": [0, 1]}), "at")
+    table.snapshot().to_lance().alter_columns({"path": "at", "data_type": pa.timestamp("ms")})
+    assert table.get(times[1:])["n"].to_pylist() == [1]
+    # Opening an old version caches its schema.
+    assert table.snapshot(1).schema.field("at").type == times.type
+    table.delete(times[1:])
+    assert table.take([0, 1])["n"].to_pylist() == [0]
+
+
 def test_polars_objects_are_refused_as_a_column_and_exact_as_keys(
     database: pennon.Database, unique_name: str
 ) -> None:

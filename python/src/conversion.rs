@@ -3,7 +3,10 @@
 
 use std::sync::Arc;
 
-use arrow::{array::RecordBatch, datatypes::Schema};
+use arrow::{
+    array::RecordBatch,
+    datatypes::{Field, Schema},
+};
 use pennon_client::RowSelector;
 use pennon_core::{KeyList, Result, RowId, error};
 use pennon_rows::{build_table_schema, conform_batch, count_rows_within, encode_keys};
@@ -20,8 +23,39 @@ use crate::{
 /// The rows that are converted at a time.
 const BATCH_BYTES: usize = 64 << 20;
 
+const PRIMARY_KEY_METADATA: &str = "lance-schema:unenforced-primary-key";
+
 #[pyclass(frozen)]
-pub struct Keys(KeyList);
+pub struct Keys {
+    encoded: KeyList,
+    tick_keys: Option<TickKeys>,
+}
+
+/// Dates, timestamps or periods, as they were given. Their encoding holds no unit, so it names other
+/// rows if the cached key type has been replaced.
+#[derive(Clone)]
+pub struct TickKeys(Vec<RecordBatch>);
+
+impl TickKeys {
+    pub fn convert_for_schema(&self, schema: &Schema) -> Result<RowSelector> {
+        let key_field = schema.fields().iter().find(|field| {
+            field.metadata().get(PRIMARY_KEY_METADATA).is_some_and(|value| value == "true")
+        });
+        encode_batches(&self.0, key_field.map(AsRef::as_ref)).map(RowSelector::Keys)
+    }
+}
+
+fn encode_batches(batches: &[RecordBatch], key_field: Option<&Field>) -> Result<KeyList> {
+    let mut keys = KeyList::default();
+    for batch in batches {
+        let (column, field) = (batch.column(0), batch.schema_ref().field(0));
+        keys.append_keys(&match key_field {
+            Some(key_field) => pennon_rows::convert_keys(column, field, key_field)?,
+            None => encode_keys(column)?,
+        });
+    }
+    Ok(keys)
+}
 
 /// `keys` is an Arrow table with one column. Without `key_field`, only the server checks them.
 #[pyfunction]
@@ -29,23 +63,25 @@ pub fn convert_keys(
     keys: &Bound<'_, PyAny>,
     key_field: Option<Bound<'_, PyAny>>,
 ) -> PyResult<Keys> {
-    let key_field = key_field.as_ref().map(import_schema).transpose()?;
-    let mut all_keys = KeyList::default();
+    let key_field: Option<Field> = key_field.as_ref().map(import_schema).transpose()?;
     let (schema, batches) = import_table(keys)?;
-    for column in batches.iter().flat_map(RecordBatch::columns) {
-        let keys = match &key_field {
-            Some(key_field) => pennon_rows::convert_keys(column, schema.field(0), key_field),
-            None => encode_keys(column),
-        };
-        all_keys.append_keys(&keys.map_err(convert_error)?);
-    }
-    Ok(Keys(all_keys))
+    let encoded = encode_batches(&batches, key_field.as_ref()).map_err(convert_error)?;
+    let has_unit = schema.fields().iter().map(AsRef::as_ref).chain(&key_field).any(|field| {
+        field.data_type().is_temporal()
+            || field.extension_type_metadata().is_some_and(|text| !text.is_empty())
+    });
+    Ok(Keys { encoded, tick_keys: has_unit.then_some(TickKeys(batches)) })
+}
+
+/// `rows` is [`Keys`] or a list of row ids.
+pub fn get_tick_keys(rows: &Bound<'_, PyAny>) -> Option<TickKeys> {
+    rows.cast::<Keys>().ok()?.get().tick_keys.clone()
 }
 
 /// `rows` is [`Keys`] or a list of row ids.
 pub fn import_row_selector(rows: &Bound<'_, PyAny>) -> PyResult<RowSelector> {
     let Ok(row_ids) = rows.cast::<PyList>() else {
-        return Ok(RowSelector::Keys(rows.cast::<Keys>()?.get().0.clone()));
+        return Ok(RowSelector::Keys(rows.cast::<Keys>()?.get().encoded.clone()));
     };
     let convert_row_id = |item: Bound<'_, PyAny>| {
         let row_id = item.extract().ok().filter(|_| !item.is_instance_of::<PyBool>());

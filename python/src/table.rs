@@ -2,8 +2,8 @@
 
 use parking_lot::Mutex;
 use pennon_client::{FetchedRows, WriteOperation, encode_rows, run_computation};
-use pennon_core::{Result, TransactionId, Version, error};
-use pennon_proto::catalog::VersionRange;
+use pennon_core::{ErrorKind, Result, TransactionId, Version, error};
+use pennon_proto::{catalog::VersionRange, service::VersionSelector};
 use pyo3::prelude::*;
 use serde_json::json;
 
@@ -11,7 +11,7 @@ use crate::{
     arrow_capsules::{ArrowBatch, ArrowSchema, import_table},
     call::{Attached, Call, convert_error},
     client::{convert_timeout, encode_json},
-    conversion::import_row_selector,
+    conversion::{get_tick_keys, import_row_selector},
 };
 
 fn parse_transaction_id(text: &str) -> PyResult<TransactionId> {
@@ -44,8 +44,9 @@ impl Table {
             Some(text) => parse_transaction_id(text)?,
         };
         self.0.prepare_call(|table| async move {
-            let result =
-                table.write(transaction_id, base_version.map(Version), operation.await?).await?;
+            let operation =
+                operation.await.map_err(|error| table.record_write_error(error, transaction_id))?;
+            let result = table.write(transaction_id, base_version.map(Version), operation).await?;
             Ok((result.version.0, result.row_ids.iter().map(|row_id| row_id.0).collect::<Vec<_>>()))
         })
     }
@@ -86,8 +87,18 @@ impl Table {
         base_version: Option<u64>,
         transaction_id: Option<&str>,
     ) -> PyResult<Call> {
-        let rows = import_row_selector(rows)?;
-        self.prepare_write(base_version, transaction_id, async { Ok(WriteOperation::Delete(rows)) })
+        let (tick_keys, mut rows) = (get_tick_keys(rows), import_row_selector(rows)?);
+        let table = self.0.get_value()?.clone();
+        self.prepare_write(base_version, transaction_id, async move {
+            if let Some(keys) = tick_keys {
+                match table.open_snapshot(None).await {
+                    // The repeat of a delete still gets its outcome after a drop.
+                    Err(error) if error.kind == ErrorKind::TableNotFound => {}
+                    snapshot => rows = keys.convert_for_schema(snapshot?.get_schema())?,
+                }
+            }
+            Ok(WriteOperation::Delete(rows))
+        })
     }
 
     fn register_external_client(&self) -> PyResult<()> {
@@ -120,13 +131,18 @@ impl Table {
         columns: Option<Vec<String>>,
         with_row_id: bool,
     ) -> PyResult<Call> {
-        let rows = import_row_selector(rows)?;
+        let (tick_keys, rows) = (get_tick_keys(rows), import_row_selector(rows)?);
         let call = self.0.prepare_call(|table| async move {
-            export_rows(
-                table.fetch(table.select_latest_version(), rows, columns).await?,
-                with_row_id,
-            )
-            .await
+            let retry = tick_keys.map(|keys| (keys, rows.clone(), columns.clone()));
+            let mut fetched = table.fetch(table.select_latest_version(), rows, columns).await?;
+            if let Some((keys, sent_rows, columns)) = retry {
+                let rows = keys.convert_for_schema(fetched.get_table_codec().get_schema())?;
+                if rows != sent_rows {
+                    let version = VersionSelector::Pinned(fetched.get_version());
+                    fetched = Box::pin(table.fetch(version, rows, columns)).await?;
+                }
+            }
+            export_rows(fetched, with_row_id).await
         })?;
         Ok(call.allow_inline_start())
     }
