@@ -1,5 +1,6 @@
 """A transaction id belongs to one request, and a create or an overwrite is one step."""
 
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
 import pyarrow as pa
@@ -148,6 +149,43 @@ def test_name_always_has_a_table_during_overwrites(cluster: Cluster, table: Remo
     table.insert(make_rows([9]))
     overwrite(3)
     assert scan_keys(table) == [3, 9]
+
+
+def test_requests_by_name_follow_concurrent_overwrites(
+    cluster: Cluster, table: RemoteTable
+) -> None:
+    rows = make_rows([1], schema=KEYED_SCHEMA)
+    table.create(rows)
+    database = pennon.connect(cluster.url, api_key=cluster.api_key)
+    reads = [
+        lambda: table.take(keys=[1]),
+        lambda: table.post("describe", {"load_detailed_metadata": True}),
+        lambda: table.post("count_rows"),
+        lambda: table.post("exists", {"version": 1}),
+        lambda: table.post("version/describe"),
+        lambda: table.post("version/list"),
+        lambda: table.create(rows, mode="exist_ok"),
+        lambda: database.open_table(table.name),
+    ]
+    writes = [lambda: table.upsert(rows), lambda: table.delete(keys=[2])]
+
+    def overwrite_repeatedly() -> None:
+        for _ in range(30):
+            table.create(rows, mode="overwrite")
+
+    def send_repeatedly(send: Callable[[], object]) -> None:
+        while not all(overwrite.done() for overwrite in overwrites):
+            try:
+                send()
+            except ApiError as error:
+                if send not in writes or error.body["kind"] != "Conflict":
+                    raise
+
+    with ThreadPoolExecutor(2 + len(reads + writes)) as pool:
+        overwrites = [pool.submit(overwrite_repeatedly) for _ in range(2)]
+        list(pool.map(send_repeatedly, reads + writes))
+    for overwrite in overwrites:
+        overwrite.result()
 
 
 @pytest.mark.parametrize("mode", ["create", "overwrite"])

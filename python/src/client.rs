@@ -82,9 +82,13 @@ impl Client {
     fn open_table(&self, name: String) -> PyResult<Call> {
         let executor = self.0.executor;
         self.0.prepare_call(|client| async move {
-            let table = client.open_table(&name).await?;
-            // Caches the schema, which gives types to rows that are not Arrow data.
-            table.open_snapshot(None).await?;
+            let open_table = |summary| async {
+                let table = client.open_summarized_table(summary);
+                // Caches the schema, which gives types to rows that are not Arrow data.
+                table.open_snapshot(None).await?;
+                Ok(table)
+            };
+            let table = client.run_on_named_table(&name, open_table).await?;
             Ok(Table(Attached::new(executor, table)))
         })
     }

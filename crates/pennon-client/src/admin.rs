@@ -1,6 +1,8 @@
 //! Listings, and changes to the catalog other than commits.
 
-use pennon_core::{ApiKeyInfo, ErrorKind, NamespacePath, NodeId, Result, TableName};
+use pennon_core::{
+    ApiKeyInfo, ErrorKind, NamespacePath, NodeId, Result, TableName, follow_table_name,
+};
 use pennon_proto::{
     admin::{AdminRequest, TableSummary},
     catalog::{CatalogStatus, Command, CommandResult, TableStatus, VersionInfo, VersionRange},
@@ -21,8 +23,9 @@ impl Client {
     }
 
     pub async fn drop_table(&self, identifier: &str) -> Result<()> {
-        let table_id = self.resolve_table(identifier).await?.info.id;
-        self.execute(Command::DropTable { table_id }).await.map(drop)
+        let drop_table =
+            |table: TableSummary| self.execute(Command::DropTable { table_id: table.info.id });
+        self.run_on_named_table(identifier, drop_table).await.map(drop)
     }
 
     /// Brings back the table that was last dropped under this name, within its retention.
@@ -43,6 +46,17 @@ impl Client {
     pub async fn resolve_table(&self, identifier: &str) -> Result<TableSummary> {
         let name = TableName::parse_identifier(identifier, TableName::DELIMITER);
         self.query(AdminRequest::ResolveTable(name)).await
+    }
+
+    /// Calls `run` with the table that has the name, and again each time that it fails because an
+    /// overwrite has replaced that table.
+    pub async fn run_on_named_table<T, F: Future<Output = Result<T>>>(
+        &self,
+        identifier: &str,
+        run: impl Fn(TableSummary) -> F,
+    ) -> Result<T> {
+        let resolve = || self.resolve_table(identifier);
+        follow_table_name(resolve().await?, resolve, |table| table.info.id, run).await
     }
 
     /// The tables in and below `namespace` that the API key may read, sorted by name.

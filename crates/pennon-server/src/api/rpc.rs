@@ -223,15 +223,18 @@ impl RpcHandler {
             }
             method::DESCRIBE_TABLE => {
                 let request: DescribeTableRequest = decode_message(&body)?;
-                let table_id = match request.table {
-                    TableSelector::Id(table_id) => table_id,
+                let describe = |table_id| async move {
+                    self.check_table_permission(client, table_id, Permission::Read).await?;
+                    self.services.tables.describe_table(table_id, request.version).await
+                };
+                encode_message(&match request.table {
+                    TableSelector::Id(table_id) => describe(table_id).await?,
                     TableSelector::Name(name) => {
                         self.check_permission(client, &name.namespace, Permission::Read)?;
-                        services.cluster.resolve_table(&name).await?.id
+                        let info = services.cluster.resolve_table(&name).await?;
+                        services.cluster.read_named_table(info, |info| describe(info.id)).await?
                     }
-                };
-                self.check_table_permission(client, table_id, Permission::Read).await?;
-                encode_message(&services.tables.describe_table(table_id, request.version).await?)
+                })
             }
             method::GET_ROUTING_MAP => {
                 let (metadata, principal) =

@@ -4,14 +4,12 @@ use std::sync::Arc;
 
 use pennon_catalog_client::CatalogClient;
 use pennon_core::{
-    CacheNodeInfo, Error, ErrorKind, FileId, NodeId, Result, RowId, TableId, TableInfo, TableName,
-    error, layout::FileNamer,
+    CacheNodeInfo, Error, FileId, NodeId, Result, RowId, TableId, TableInfo, TableName, error,
+    follow_table_name, layout::FileNamer,
 };
 
 use super::peers::Peers;
 use crate::CacheConfig;
-
-const MAX_READ_ATTEMPT_COUNT: usize = 16;
 
 pub struct ClusterView {
     /// This node's id and advertised addresses.
@@ -37,30 +35,15 @@ impl ClusterView {
         self.find_table(name)
     }
 
-    /// Calls `read` with the table that has `name`, and again if an overwrite or a rename gives the
-    /// name to another table meanwhile. `read` must have no effect when it fails.
+    /// Calls `read` with `info`, and again if that table is removed meanwhile and another has its
+    /// name. `read` must have no effect when it fails.
     pub async fn read_named_table<T, F: Future<Output = Result<T>>>(
         &self,
-        name: &TableName,
+        info: Arc<TableInfo>,
         read: impl Fn(Arc<TableInfo>) -> F,
     ) -> Result<T> {
-        let mut info = self.resolve_table(name).await?;
-        for _ in 0..MAX_READ_ATTEMPT_COUNT {
-            let table_id = info.id;
-            match read(info).await {
-                Err(error) if error.kind == ErrorKind::TableNotFound => {
-                    info = self.resolve_table(name).await?;
-                    if info.id == table_id {
-                        return Err(error);
-                    }
-                }
-                result => return result,
-            }
-        }
-        Err(error!(
-            Unavailable,
-            "table {name} was replaced {MAX_READ_ATTEMPT_COUNT} times during the request"
-        ))
+        let name = &info.name.clone();
+        follow_table_name(info, || self.resolve_table(name), |info| info.id, read).await
     }
 
     /// Reads the node's metadata with no barrier.

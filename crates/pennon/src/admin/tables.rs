@@ -66,8 +66,11 @@ pub async fn print_history(target: &Target, identifier: &str, limit: usize) -> R
         VersionRange::MAX_LIMIT
     );
     let client = target.connect().await?;
-    let info = client.resolve_table(identifier).await?.info;
     let range = VersionRange { after: None, limit, is_descending: true };
+    let list_versions = |TableSummary { info, .. }| async {
+        client.get_table(info.id).list_versions(range).await.map(|versions| (info, versions))
+    };
+    let (info, versions) = client.run_on_named_table(identifier, list_versions).await?;
     let build_row = |VersionInfo { version, transaction_id, timestamp_ms, operation }| {
         let time = DateTime::from_timestamp_millis(timestamp_ms as i64);
         let time = time.map(|time| time.to_rfc3339_opts(SecondsFormat::Millis, true));
@@ -75,7 +78,6 @@ pub async fn print_history(target: &Target, identifier: &str, limit: usize) -> R
             info.tags.iter().filter(|tag| *tag.1 == version).map(|tag| tag.0).collect();
         [json!(version), json!(time), json!(operation), json!(transaction_id), json!(tags)]
     };
-    let versions = client.get_table(info.id).list_versions(range).await?;
     print_rows(
         target,
         ["version", "time", "operation", "transaction_id", "tags"],
@@ -85,7 +87,11 @@ pub async fn print_history(target: &Target, identifier: &str, limit: usize) -> R
 
 pub async fn print_placement(target: &Target, identifier: &str) -> Result<()> {
     let client = target.connect().await?;
-    let TableSummary { info, placement } = client.resolve_table(identifier).await?;
+    let get_status = |table: TableSummary| async {
+        client.get_table(table.info.id).get_status().await.map(|status| (table, status))
+    };
+    let (TableSummary { info, placement }, status) =
+        client.run_on_named_table(identifier, get_status).await?;
     let mut copies: Vec<(u32, NodeId, &str)> = Vec::new();
     for (shard_index, node_ids) in (0..).zip(&placement.shards) {
         let roles = ["primary"].into_iter().chain(std::iter::repeat("replica"));
@@ -100,7 +106,7 @@ pub async fn print_placement(target: &Target, identifier: &str) -> Result<()> {
             .map(|&(shard_index, node_id)| (shard_index, node_id, "warming")),
     );
     let table = client.get_table(info.id);
-    let shard_bytes = table.get_status().await?.size_bytes / placement.shards.len().max(1) as u64;
+    let shard_bytes = status.size_bytes / placement.shards.len().max(1) as u64;
     let cached_sizes =
         table.get_cached_bytes(&copies.iter().map(|copy| copy.1).collect::<Vec<_>>()).await?;
     let build_row = |((shard_index, node_id, role), cached_bytes): (_, Option<u64>)| {
@@ -116,6 +122,8 @@ pub async fn print_placement(target: &Target, identifier: &str) -> Result<()> {
 
 pub async fn set_retention(target: &Target, identifier: &str, retention_s: u64) -> Result<()> {
     let client = target.connect().await?;
-    let table_id = client.resolve_table(identifier).await?.info.id;
-    Ok(client.execute(Command::SetRetention { table_id, retention_s }).await.map(drop)?)
+    let set_retention = |table: TableSummary| {
+        client.execute(Command::SetRetention { table_id: table.info.id, retention_s })
+    };
+    Ok(client.run_on_named_table(identifier, set_retention).await.map(drop)?)
 }

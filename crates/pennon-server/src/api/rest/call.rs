@@ -18,6 +18,7 @@ use super::{
     Service,
     error::ApiError,
     parameters::{TABLE_ID, TABLE_ID_HEADER, TableRoute, parse_parameters},
+    replacement::ResolvedName,
 };
 use crate::{
     api::{
@@ -41,6 +42,7 @@ pub(super) struct Call {
     is_table_route: bool,
     /// The table that the name must mean.
     pub expected_table_id: Option<TableId>,
+    resolved_name: ResolvedName,
     /// The memory of a JSON body. A write drops it first, and reserves what it keeps by itself.
     pub body_reservation: Option<Reservation>,
 }
@@ -95,6 +97,7 @@ impl Call {
             parameters: parse_parameters(parts)?,
             is_table_route: parts.extensions.get::<TableRoute>().is_some(),
             expected_table_id: None,
+            resolved_name: parts.extensions.get().cloned().unwrap_or_default(),
             body_reservation: None,
         };
         if let Some(text) = call.get_parameter::<String>(TABLE_ID)? {
@@ -236,6 +239,19 @@ impl Call {
         self.find_table(&self.get_table_name(), permission)
     }
 
+    /// Calls `read` with the table of the route. Unless the call expects that table, it is called
+    /// again if an overwrite replaces the table meanwhile.
+    pub async fn read_table<T, F: Future<Output = Result<T>>>(
+        &self,
+        read: impl Fn(Arc<TableInfo>) -> F,
+    ) -> Result<T> {
+        let info = self.resolve_table(Permission::Read).await?;
+        match self.expected_table_id {
+            Some(_) => read(info).await,
+            None => self.services.cluster.read_named_table(info, read).await,
+        }
+    }
+
     /// Reads the node's metadata with no barrier.
     pub fn find_table(&self, name: &TableName, permission: Permission) -> Result<Arc<TableInfo>> {
         let info = self.services.authorizer.find_table(&self.principal, name, permission)?;
@@ -243,7 +259,12 @@ impl Call {
             Some(table_id) => {
                 Err(error!(TableNotFound, "table {name} has the id {}, not {table_id}", info.id))
             }
-            None => Ok(info),
+            None => {
+                if self.expected_table_id.is_none() {
+                    self.resolved_name.record_name(&self.services, name);
+                }
+                Ok(info)
+            }
         }
     }
 

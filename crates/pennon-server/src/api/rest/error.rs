@@ -1,7 +1,7 @@
 //! Errors as JSON, with the codes of the Lance Namespace specification.
 
 use axum::{
-    Json,
+    Extension, Json,
     http::StatusCode,
     response::{IntoResponse, Response},
 };
@@ -83,6 +83,6 @@ impl IntoResponse for ApiError {
         if let Some(conflict) = conflict {
             body["conflict"] = json!(conflict);
         }
-        (self.status, Json(body)).into_response()
+        (self.status, Extension(kind), Json(body)).into_response()
     }
 }

@@ -8,6 +8,7 @@ mod error;
 mod json;
 mod namespaces;
 mod parameters;
+mod replacement;
 mod rows;
 mod tables;
 mod tags;
@@ -170,6 +171,8 @@ fn build_router() -> Router<Service> {
     for route in UNSUPPORTED_TABLE_ROUTES {
         table_routes = table_routes.route(&format!("/{route}"), any(refuse_unsupported_route));
     }
+    let table_routes =
+        table_routes.route_layer(middleware::from_fn(replacement::report_replaced_table));
     Router::new()
         .route("/health", get("ok\n"))
         .route("/ready", get(check_ready))

@@ -29,7 +29,7 @@ use super::{
     json::JsonCall,
     parameters::TABLE_ID_HEADER,
     tables::{get_properties, vend_credentials},
-    versions::get_table_state,
+    versions::{get_table_state, read_table_state},
 };
 use crate::{
     api::s3::format_table_uri,
@@ -87,15 +87,10 @@ pub(super) async fn create_table(
 
 /// The table that has the route's name, and its head, unless the call expects another table.
 async fn find_existing_table(call: &Call) -> Result<Option<(Arc<TableInfo>, TableState)>> {
-    let read_head = |info: Arc<TableInfo>| async move {
-        match info.is_created && call.expected_table_id.is_none_or(|id| id == info.id) {
-            true => get_table_state(call, &info, None).await.map(|head| Some((info, head))),
-            false => Ok(None),
-        }
-    };
-    match call.services.cluster.read_named_table(&call.get_table_name(), read_head).await {
-        Err(error) if error.kind == ErrorKind::TableNotFound => Ok(None),
-        table => table,
+    match read_table_state(call, None).await {
+        // A declared name has no version.
+        Err(Error { kind: ErrorKind::TableNotFound | ErrorKind::VersionNotFound, .. }) => Ok(None),
+        table => table.map(Some),
     }
 }
 
@@ -261,7 +256,7 @@ async fn build_row_selector(
     info: &TableInfo,
     version: Option<Version>,
     row_ids: Option<Vec<RowId>>,
-    keys: Option<Vec<Value>>,
+    keys: Option<&[Value]>,
 ) -> Result<RowSelector> {
     let values = match (row_ids, keys) {
         (Some(row_ids), None) => return Ok(RowSelector::RowIds(row_ids)),
@@ -302,7 +297,9 @@ pub(super) async fn delete_rows(
 ) -> ApiResult<Json<Value>> {
     let depends_on_read = has_base_version(&call) || request.row_ids.is_some();
     let info = call.resolve_written_table(depends_on_read).await?;
-    let rows = build_row_selector(&call, &info, None, request.row_ids, request.keys).await?;
+    let rows =
+        build_row_selector(&call, &info, None, request.row_ids, request.keys.as_deref()).await?;
+    drop(request.keys);
     let (operation, options) = (WriteOperation::Delete(rows), build_write_options(&call, &info)?);
     call.body_reservation = None;
     let (writer, transaction_id) = (call.services.writer.clone(), call.get_transaction_id()?);
@@ -349,15 +346,30 @@ pub(super) struct TakeRequest {
 pub(super) async fn take_rows(
     JsonCall(call, request): JsonCall<TakeRequest>,
 ) -> ApiResult<Response> {
-    let info = resolve_taken_table(&call, &request).await?;
-    let rows =
-        build_row_selector(&call, &info, request.version, request.row_ids, request.keys).await?;
+    // The node's names may be stale, so only a request that pins both the table's id and the
+    // version is answered without a read barrier.
+    if request.version.is_some()
+        && call.expected_table_id.is_some()
+        && let Ok(info) = call.find_table(&call.get_table_name(), Permission::Read)
+    {
+        return Ok(take_from_table(&call, &request, info).await?);
+    }
+    Ok(call.read_table(|info| take_from_table(&call, &request, info)).await?)
+}
+
+async fn take_from_table(
+    call: &Call,
+    request: &TakeRequest,
+    info: Arc<TableInfo>,
+) -> Result<Response> {
+    let (row_ids, keys) = (request.row_ids.clone(), request.keys.as_deref());
+    let rows = build_row_selector(call, &info, request.version, row_ids, keys).await?;
     let version = request.version.map_or(VersionSelector::Latest, VersionSelector::Pinned);
     let request = FetchRequest {
         table_id: info.id,
         version,
         rows,
-        columns: request.columns,
+        columns: request.columns.clone(),
         known_schema_hash: None,
     };
     let batches = call.services.fetcher.fetch_batches(request).await?;
@@ -368,16 +380,4 @@ pub(super) async fn take_rows(
         (TABLE_ID_HEADER, info.id.to_string()),
     ];
     Ok((headers, body).into_response())
-}
-
-/// The node's names may be stale, so only a request that pins both the table's id and the version
-/// is answered without a read barrier.
-async fn resolve_taken_table(call: &Call, request: &TakeRequest) -> Result<Arc<TableInfo>> {
-    if request.version.is_some()
-        && call.expected_table_id.is_some()
-        && let Ok(info) = call.find_table(&call.get_table_name(), Permission::Read)
-    {
-        return Ok(info);
-    }
-    call.resolve_table(Permission::Read).await
 }

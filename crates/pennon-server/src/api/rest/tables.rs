@@ -1,6 +1,6 @@
 //! Routes on a table as a whole.
 
-use std::collections::HashMap;
+use std::{collections::HashMap, sync::Arc};
 
 use axum::Json;
 use pennon_core::{Permission, Result, TableInfo, TableName, TableState, error};
@@ -16,7 +16,7 @@ use super::{
     error::{ApiError, ApiResult},
     json::{EmptyRequest, JsonCall},
     tags::find_tag,
-    versions::get_table_state,
+    versions::{get_table_state, read_table_state},
 };
 use crate::{
     api::s3::{BUCKET, format_table_uri, issue_storage_options},
@@ -72,14 +72,22 @@ pub(super) async fn describe_table(
     JsonCall(call, request): JsonCall<DescribeTableRequest>,
 ) -> ApiResult<TableReply<DescribeTableResponse>> {
     refuse_branch(request.branch.as_deref())?;
-    let info = call.resolve_table(Permission::Read).await?;
+    let reply = call.read_table(|info| build_description(&call, &request, info)).await;
+    reply.map_err(ApiError::from_tag_error)
+}
+
+async fn build_description(
+    call: &Call,
+    request: &DescribeTableRequest,
+    info: Arc<TableInfo>,
+) -> Result<TableReply<DescribeTableResponse>> {
     let location = Some(format_table_uri(&info.location));
     let mut response = DescribeTableResponse {
         table: Some(info.name.name.clone()),
         namespace: Some(info.name.namespace.clone()),
         table_uri: location.clone(),
         location,
-        storage_options: vend_credentials(&call, &info, request.vend_credentials)?,
+        storage_options: vend_credentials(call, &info, request.vend_credentials)?,
         properties: get_properties(&info),
         managed_versioning: Some(true),
         is_only_declared: Some(!info.is_created),
@@ -87,18 +95,18 @@ pub(super) async fn describe_table(
     };
     let version = match (request.version, &request.tag) {
         (Some(_), Some(_)) => {
-            return Err(error!(InvalidInput, "give either version or tag, not both").into());
+            return Err(error!(InvalidInput, "give either version or tag, not both"));
         }
-        (None, Some(tag)) => Some(find_tag(&info, tag).map_err(ApiError::from_tag_error)?),
+        (None, Some(tag)) => Some(find_tag(&info, tag)?),
         (version, None) => version.map(parse_version).transpose()?,
     };
     let is_detailed =
         call.get_flag("load_detailed_metadata")?.or(request.load_detailed_metadata) == Some(true);
     if version.is_some() || info.is_created {
-        let state = get_table_state(&call, &info, version).await?;
+        let state = get_table_state(call, &info, version).await?;
         response.version = Some(state.version.0 as i64);
         if is_detailed {
-            add_details(&call, &state, &mut response).await?;
+            add_details(call, &state, &mut response).await?;
         }
     }
     Ok(build_table_reply(&info, response))
@@ -126,9 +134,9 @@ async fn add_details(
 pub(super) async fn check_table_exists(
     JsonCall(call, request): JsonCall<TableExistsRequest>,
 ) -> ApiResult<Json<Value>> {
-    let info = call.resolve_table(Permission::Read).await?;
-    if let Some(version) = request.version {
-        get_table_state(&call, &info, Some(parse_version(version)?)).await?;
+    match request.version.map(parse_version).transpose()? {
+        Some(version) => drop(read_table_state(&call, Some(version)).await?),
+        None => drop(call.resolve_table(Permission::Read).await?),
     }
     Ok(Json(json!({})))
 }
@@ -144,9 +152,8 @@ pub(super) async fn count_rows(
         )
         .into());
     }
-    let info = call.resolve_table(Permission::Read).await?;
     let version = request.version.map(parse_version).transpose()?;
-    Ok(Json(get_table_state(&call, &info, version).await?.count_live_rows()))
+    Ok(Json(read_table_state(&call, version).await?.1.count_live_rows()))
 }
 
 pub(super) async fn drop_table(
@@ -232,12 +239,10 @@ pub(super) async fn deregister_table(
 pub(super) async fn prefetch_table(
     JsonCall(call, plan): JsonCall<PrefetchPlan>,
 ) -> ApiResult<Json<PrefetchReport>> {
-    let info = call.resolve_table(Permission::Read).await?;
     let wait_ms = call.get_parameter("wait_ms")?.unwrap_or(DEFAULT_PREFETCH_WAIT_MS);
-    Ok(Json(
-        call.services
-            .prefetcher
-            .prefetch(PrefetchRequest { table_id: info.id, plan, wait_ms })
-            .await?,
-    ))
+    let prefetch = |info: Arc<TableInfo>| {
+        let request = PrefetchRequest { table_id: info.id, plan: plan.clone(), wait_ms };
+        call.services.prefetcher.prefetch(request)
+    };
+    Ok(Json(call.read_table(prefetch).await?))
 }

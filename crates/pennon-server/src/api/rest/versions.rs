@@ -1,5 +1,7 @@
 //! Listing, describing and creating versions: the managed versioning of Lance clients.
 
+use std::sync::Arc;
+
 use axum::Json;
 use pennon_core::{Permission, Result, TableInfo, TableName, TableState, Version, ensure, error};
 use pennon_lance::namespace_models::*;
@@ -36,6 +38,17 @@ pub(super) async fn get_table_state(
         .await
 }
 
+/// The table of the route, and its state at `version` or its head.
+pub(super) async fn read_table_state(
+    call: &Call,
+    version: Option<Version>,
+) -> Result<(Arc<TableInfo>, TableState)> {
+    let read = |info: Arc<TableInfo>| async move {
+        get_table_state(call, &info, version).await.map(|state| (info, state))
+    };
+    call.read_table(read).await
+}
+
 /// It has no size, which would cost a manifest for each listed version: clients send HEAD.
 fn describe_manifest(
     info: &TableInfo,
@@ -52,9 +65,8 @@ pub(super) async fn describe_version(
     JsonCall(call, request): JsonCall<DescribeTableVersionRequest>,
 ) -> ApiResult<Json<DescribeTableVersionResponse>> {
     refuse_branch(request.branch.as_deref())?;
-    let info = call.resolve_table(Permission::Read).await?;
-    let state =
-        get_table_state(&call, &info, request.version.map(parse_version).transpose()?).await?;
+    let version = request.version.map(parse_version).transpose()?;
+    let (info, state) = read_table_state(&call, version).await?;
     let version = describe_manifest(&info, state.version, Some(state.timestamp_ms));
     Ok(Json(DescribeTableVersionResponse::new(version)))
 }
@@ -63,7 +75,6 @@ pub(super) async fn list_versions(
     JsonCall(call, request): JsonCall<ListTableVersionsRequest>,
 ) -> ApiResult<Json<ListTableVersionsResponse>> {
     refuse_branch(request.branch.as_deref())?;
-    let info = call.resolve_table(Permission::Read).await?;
     let page_token = call.get_parameter::<String>("page_token")?.or(request.page_token);
     let after = page_token.filter(|token| !token.is_empty()).map(|token| {
         token
@@ -76,7 +87,17 @@ pub(super) async fn list_versions(
         limit: call.get_page_size(request.limit)?,
         is_descending: call.get_flag("descending")?.or(request.descending).unwrap_or(false),
     };
-    let versions = match range {
+    let versions = call.read_table(|info| list_manifests(&call, range, info)).await?;
+    let page_token = versions.get(range.limit - 1).map(|last| last.version.to_string());
+    Ok(Json(ListTableVersionsResponse { versions, page_token, ..Default::default() }))
+}
+
+async fn list_manifests(
+    call: &Call,
+    range: VersionRange,
+    info: Arc<TableInfo>,
+) -> Result<Vec<TableVersion>> {
+    Ok(match range {
         _ if !info.is_created => Vec::new(),
         // Every client that opens the table asks this, so the catalog's leader does not answer it.
         VersionRange { after: None, limit: 1, is_descending: true } => {
@@ -85,15 +106,13 @@ pub(super) async fn list_versions(
             {
                 call.services.cluster.catalog.pass_read_barrier().await?;
             }
-            let head = get_table_state(&call, &info, None).await?;
+            let head = get_table_state(call, &info, None).await?;
             vec![describe_manifest(&info, head.version, Some(head.timestamp_ms))]
         }
         _ => (call.services.cluster.catalog.list_versions(info.id, range).await?.iter())
             .map(|entry| describe_manifest(&info, entry.version, Some(entry.timestamp_ms)))
             .collect(),
-    };
-    let page_token = versions.get(range.limit - 1).map(|last| last.version.to_string());
-    Ok(Json(ListTableVersionsResponse { versions, page_token, ..Default::default() }))
+    })
 }
 
 pub(super) async fn create_version(
