@@ -35,16 +35,39 @@ every row id.
 - **Writes in flight** hold addresses. They used to be moved only if their fragment id had left the
   head, which a reused id defeats. Now a row is moved unless it is live at its address.
 - **Lance clients** see a `Rewrite`, so an edit of a moved fragment retries and an append lands.
-- **Indexes of row addresses** keep stale entries whose addresses come back into use. Lance masks them by
-  the bitmap, as it must after a column rewrite. `tests/test_fragment_ids.py` makes the addresses
-  collide, then queries, optimizes and compacts, with and without stable row ids.
+- **Indexes of row addresses** are dropped. See below.
 - **A removed fragment in an index bitmap** tells Lance to filter results, so it gets a new id too.
-- **The fragment reuse index** would translate recycled ids. It is dropped, with all coverage.
+- **The fragment reuse index** would translate recycled ids. It is dropped, with every index.
 - **Cleanup** compared fragment ids to decide what a tag holds. An old tag would have held all later
   garbage, so recycled ids use the version of the fragment's rows.
 
 The property test found one fault in the first design: a compaction whose source had been emptied by
 deletes took the fragment that was then moved *to* that id for its source.
+
+## Stale index entries
+
+The first design kept an index of row addresses, and removed the moved fragments from its bitmap, by
+which Lance masks entries. That was wrong. A Lance compaction of covered fragments gives its output a
+recycled id and adds that id to the bitmap, so the old entries match again: a filtered `delete` removed
+other rows. The test missed it because it ran `optimize_indices()` before the compaction.
+
+| Option | Verdict |
+|---|---|
+| Drop only the indexes whose bitmap has a recyclable id | The bitmap does not bound the entries: Lance removes a fragment from it and keeps the entries |
+| Rewrite the index files | Needs a query engine, and code for each index type |
+| **Drop every index of row addresses, and list it in `pennon status`** | Chosen |
+
+An index can also enter a table after the renumbering, so the state records the version of the last one
+(`Numbering`).
+
+- **A build that began earlier** conflicts in Lance only if it covers a moved fragment, not a deleted
+  one. It is refused by its `dataset_version`. That holds for indexes of row ids too, whose bitmap
+  would cover a later fragment.
+- **A table of format version 2, one registered with part of its history, and a restored version**
+  do not show whether their
+  indexes outlived a renumbering. If the table has used a recyclable id, one version drops them and
+  moves nothing. Moving would reuse ids that were assigned seconds ago. The cost is a needless
+  rebuild for a table that passed 2^30 and was never renumbered.
 
 ## Other counters
 

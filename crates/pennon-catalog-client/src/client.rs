@@ -320,6 +320,11 @@ impl CatalogClient {
         send_query!(self, ForeignRef { table_id })
     }
 
+    /// The table and the name of each index that a renumbering has dropped.
+    pub async fn list_dropped_indices(&self) -> Result<Vec<(TableId, String)>> {
+        send_query!(self, DroppedIndices {})
+    }
+
     /// How long the leader accepts a transaction id.
     pub fn get_transaction_lifetime(&self) -> Duration {
         let lifetime_s = *self.shared.sessions.transaction_lifetime_s.lock();

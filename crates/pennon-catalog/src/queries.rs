@@ -9,6 +9,7 @@ use crate::{
     archive::ArchiveReader,
     cleanup::find_foreign_ref_of_table,
     context::Context,
+    renumbering::list_dropped_indices,
     state::{Pin, TableRecord},
 };
 
@@ -25,6 +26,9 @@ pub(crate) struct TableView<'a> {
 
 pub(crate) async fn answer_query(context: &Context, query: Query) -> Result<QueryResult> {
     Ok(match query {
+        Query::DroppedIndices {} => {
+            QueryResult::DroppedIndices(list_dropped_indices(&context.replica.clone_state()))
+        }
         Query::RecentHistory { table_id } => {
             let mut history = TableView::new(context, table_id)?.table.history.clone();
             let truncate = move || {

@@ -43,10 +43,21 @@ pub(crate) async fn renumber_if_due(leader: &LeaderHandle, table_id: TableId) {
     }
 }
 
+/// The indexes that renumberings have dropped. Takes time proportional to the number of tables.
+pub(crate) fn list_dropped_indices(state: &CatalogState) -> Vec<(TableId, String)> {
+    let dropped_indices = state.tables.iter().flat_map(|(table_id, table)| {
+        let names = &table.history.get_head().numbering.dropped_index_names;
+        names.iter().map(|name| (*table_id, name.clone()))
+    });
+    dropped_indices.collect()
+}
+
 fn is_renumbering_due(state: &CatalogState, table_id: TableId) -> bool {
     let Ok(table) = state.get_table(table_id) else { return false };
-    let next_fragment_id = table.history.get_head().next_fragment_id;
-    next_fragment_id >= URGENT_RENUMBERING_FRAGMENT_ID
+    let head = table.history.get_head();
+    let next_fragment_id = head.next_fragment_id;
+    head.has_unknown_numbering()
+        || next_fragment_id >= URGENT_RENUMBERING_FRAGMENT_ID
         || next_fragment_id >= RENUMBERING_FRAGMENT_ID
             && state.get_table_info(table_id).is_ok_and(|info| !info.is_compaction_paused)
 }

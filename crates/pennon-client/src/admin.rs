@@ -4,7 +4,7 @@ use pennon_core::{
     ApiKeyInfo, ErrorKind, NamespacePath, NodeId, Result, TableName, follow_table_name,
 };
 use pennon_proto::{
-    admin::{AdminRequest, TableSummary},
+    admin::{AdminRequest, DroppedIndex, TableSummary},
     catalog::{CatalogStatus, Command, CommandResult, TableStatus, VersionInfo, VersionRange},
     service::method,
 };
@@ -62,6 +62,11 @@ impl Client {
     /// The tables in and below `namespace` that the API key may read, sorted by name.
     pub async fn list_tables(&self, namespace: NamespacePath) -> Result<Vec<TableSummary>> {
         self.query(AdminRequest::ListTables(namespace)).await
+    }
+
+    /// The indexes that must be built again, because a renumbering of fragment ids dropped them.
+    pub async fn list_dropped_indices(&self) -> Result<Vec<DroppedIndex>> {
+        self.query(AdminRequest::ListDroppedIndices).await
     }
 
     pub async fn list_api_keys(&self) -> Result<Vec<ApiKeyInfo>> {

@@ -74,6 +74,9 @@ pub struct Change {
     /// adds a computed column, casts one, or restores or overwrites the table with other columns.
     #[serde(deserialize_with = "added_in_version_3")]
     pub is_backfill: bool,
+    /// Whether the commit restores a version from before a renumbering, with its indexes.
+    #[serde(deserialize_with = "crate::stored_format::added_in_version_3")]
+    pub restores_old_numbering: bool,
 }
 
 /// One version of one table.

@@ -3,9 +3,10 @@
 //!
 //! A renumbering moves each fragment at or above [`FIRST_RECYCLED_FRAGMENT_ID`] to an unused id
 //! below it, and allocation restarts there. A fragment therefore moves at most once, and no id names
-//! two fragments in consecutive versions. No file is written. See journal/fragment-ids.md.
+//! two fragments in consecutive versions. No file is written. An index of row addresses is dropped,
+//! because its entries would match the rows of later fragments. See journal/fragment-ids.md.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
 use roaring::RoaringBitmap;
@@ -13,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Change, Deletions, Fragment, FragmentId, FragmentState, Index, Result, RowAddress, RowId,
-    RowIdSequence, TableState, Version, ensure,
+    RowIdSequence, TableState, Version, ensure, stored_format::added_in_version_3,
 };
 
 /// The ids from this one on are used again after each renumbering.
@@ -32,19 +33,89 @@ pub struct Renumbering {
     pub moves: Vec<(FragmentId, FragmentId)>,
     /// Whether fragments move in a table whose row ids are row addresses.
     pub changes_row_ids: bool,
+    /// `None` in format version 2, whose renumberings kept every index.
+    #[serde(deserialize_with = "added_in_version_3")]
+    pub dropped_index_names: Option<Vec<String>>,
+}
+
+/// What is known about the reuse of a table's fragment ids.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Numbering {
+    /// No fragment id has been reused since this version, and no index holds an older address.
+    /// `None` while no id is recyclable, or if the table's past is unknown.
+    pub first_version: Option<Version>,
+    /// The indexes that the last renumbering dropped, and that have not been built again.
+    pub dropped_index_names: Vec<String>,
+}
+
+impl TableState {
+    /// Whether an index could hold an address that has been recycled: in a table that was
+    /// registered, restored from before a renumbering, or stored in format version 2.
+    pub fn has_unknown_numbering(&self) -> bool {
+        self.numbering.first_version.is_none()
+            && self.next_fragment_id >= FIRST_RECYCLED_FRAGMENT_ID
+    }
+
+    /// Whether the fragment ids of `version` may have named other fragments than they do now.
+    pub fn is_renumbered_after(&self, version: Version) -> bool {
+        self.numbering.first_version.is_some_and(|first_version| version < first_version)
+    }
+
+    /// Call it before `change` is applied.
+    pub(crate) fn update_numbering(&mut self, change: &Change) {
+        if change.restores_old_numbering {
+            Arc::make_mut(&mut self.numbering).first_version = None;
+        } else if self.next_fragment_id < FIRST_RECYCLED_FRAGMENT_ID
+            && change.next_fragment_id >= FIRST_RECYCLED_FRAGMENT_ID
+        {
+            Arc::make_mut(&mut self.numbering).first_version = Some(Version(0));
+        }
+        if let Some(indices) = &change.indices {
+            let dropped_names = &mut Arc::make_mut(&mut self.numbering).dropped_index_names;
+            dropped_names.retain(|name| indices.iter().all(|index| index.name != *name));
+        }
+    }
 }
 
 impl Renumbering {
-    /// The renumbering of `head`, and the rest of its change.
+    /// The renumbering of `head`, and the rest of its change. If ids are left but the numbering is
+    /// unknown, it only drops indexes.
     pub(crate) fn plan(head: &TableState) -> Result<(Self, Change)> {
-        let first_recycled_id = FIRST_RECYCLED_FRAGMENT_ID.0;
+        let is_exhausted = head.next_fragment_id >= RENUMBERING_FRAGMENT_ID;
         ensure!(
-            head.next_fragment_id >= RENUMBERING_FRAGMENT_ID,
+            is_exhausted || head.has_unknown_numbering(),
             InvalidInput,
             "the next fragment id of table {} is {}, so no renumbering is due",
             head.table_id,
             head.next_fragment_id
         );
+        let (mut indices, dropped_index_names) = partition_indices(&head.indices);
+        let mut renumbering = Self {
+            moves: if is_exhausted { Self::plan_moves(head)? } else { Vec::new() },
+            changes_row_ids: false,
+            dropped_index_names: Some(dropped_index_names),
+        };
+        for ids in indices.iter_mut().flat_map(|index| &mut index.fragment_ids) {
+            let get_new_id = |id| renumbering.find_new_id(FragmentId(id)).map_or(id, |new| new.0);
+            *ids = ids.iter().map(get_new_id).collect();
+        }
+        renumbering.moves.retain(|(old_id, _)| head.fragments.contains_key(old_id));
+        renumbering.changes_row_ids =
+            !head.definition.has_stable_row_ids && !renumbering.moves.is_empty();
+        let change = Change {
+            indices: (indices != *head.indices).then(|| Arc::new(indices)),
+            next_fragment_id: match is_exhausted {
+                true => FIRST_RECYCLED_FRAGMENT_ID,
+                false => head.next_fragment_id,
+            },
+            next_row_id: head.next_row_id,
+            ..Change::default()
+        };
+        Ok((renumbering, change))
+    }
+
+    fn plan_moves(head: &TableState) -> Result<Vec<(FragmentId, FragmentId)>> {
+        let first_recycled_id = FIRST_RECYCLED_FRAGMENT_ID.0;
         // An index may cover removed fragments, which tells Lance to filter its results.
         let mut used_ids: RoaringBitmap = head.fragments.keys().map(|id| id.0).collect();
         head.indices.iter().flat_map(|index| &index.fragment_ids).for_each(|ids| used_ids |= ids);
@@ -58,19 +129,7 @@ impl Renumbering {
             head.table_id
         );
         moves.reverse();
-
-        let mut renumbering = Self { moves, changes_row_ids: false };
-        let indices = renumbering.move_index_coverage(&head.indices);
-        renumbering.moves.retain(|(old_id, _)| head.fragments.contains_key(old_id));
-        renumbering.changes_row_ids =
-            !head.definition.has_stable_row_ids && !renumbering.moves.is_empty();
-        let change = Change {
-            indices: (indices != *head.indices).then(|| Arc::new(indices)),
-            next_fragment_id: FIRST_RECYCLED_FRAGMENT_ID,
-            next_row_id: head.next_row_id,
-            ..Change::default()
-        };
-        Ok((renumbering, change))
+        Ok(moves)
     }
 
     pub fn find_new_id(&self, old_id: FragmentId) -> Option<FragmentId> {
@@ -80,6 +139,10 @@ impl Renumbering {
 
     /// Moves the fragments of `state`, which becomes `version`.
     pub(crate) fn apply_to(&self, state: &mut TableState, version: Version) {
+        state.numbering = Arc::new(Numbering {
+            first_version: self.dropped_index_names.is_some().then_some(version),
+            dropped_index_names: self.dropped_index_names.clone().unwrap_or_default(),
+        });
         for &(old_id, id) in &self.moves {
             let Some(old) = state.fragments.remove(&old_id) else { continue };
             let mut fragment = Fragment { id, ..Arc::unwrap_or_clone(old.fragment) };
@@ -96,21 +159,18 @@ impl Renumbering {
             state.fragments.insert(id, FragmentState { fragment: Arc::new(fragment), deletions });
         }
     }
+}
 
-    /// An index of row ids covers the new ids. An index of row addresses no longer covers the moved
-    /// fragments, as after a compaction. An index whose coverage is not known covers nothing.
-    fn move_index_coverage(&self, indices: &[Index]) -> Vec<Index> {
-        let is_reuse_index = |index: &Index| index.name == FRAGMENT_REUSE_INDEX_NAME;
-        // Lance would translate recycled ids through it, and without it the coverage is outdated.
-        let has_reuse_index = indices.iter().any(is_reuse_index);
-        let move_coverage = |index: &Index| {
-            let old_ids = index.fragment_ids.iter().flatten().filter(|_| !has_reuse_index);
-            let new_ids = old_ids.filter_map(|id| match self.find_new_id(FragmentId(id)) {
-                Some(new_id) => (!index.stores_row_addresses).then_some(new_id.0),
-                None => Some(id),
-            });
-            Index { fragment_ids: Some(new_ids.collect()), ..index.clone() }
-        };
-        indices.iter().filter(|index| !is_reuse_index(index)).map(move_coverage).collect()
-    }
+/// The indexes that outlive a renumbering, and the names of the others. One that is kept stores
+/// stable row ids, and has a known coverage that can be moved to the new fragment ids.
+fn partition_indices(indices: &[Index]) -> (Vec<Index>, Vec<String>) {
+    // Lance would translate recycled ids through it, and without it all coverage is outdated.
+    let has_reuse_index = indices.iter().any(|index| index.name == FRAGMENT_REUSE_INDEX_NAME);
+    let (kept_indices, dropped_indices): (Vec<_>, Vec<_>) =
+        indices.iter().cloned().partition(|index| {
+            !index.stores_row_addresses && index.fragment_ids.is_some() && !has_reuse_index
+        });
+    let mut names: BTreeSet<_> = dropped_indices.into_iter().map(|index| index.name).collect();
+    names.remove(FRAGMENT_REUSE_INDEX_NAME);
+    (kept_indices, names.into_iter().collect())
 }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 use crate::{
-    DeletedRow, Deletions, Delta, FragmentId, FragmentState, Operation, Result, TableId,
+    DeletedRow, Deletions, Delta, FragmentId, FragmentState, Numbering, Operation, Result, TableId,
     TransactionId, Version, ensure, error,
 };
 
@@ -52,6 +52,8 @@ pub struct TableState {
     pub indices: Arc<Vec<Index>>,
     pub next_fragment_id: FragmentId,
     pub next_row_id: u64,
+    #[serde(deserialize_with = "crate::stored_format::added_in_version_3")]
+    pub numbering: Arc<Numbering>,
 }
 
 impl TableState {
@@ -73,6 +75,7 @@ impl TableState {
             indices: Arc::default(),
             next_fragment_id: FragmentId(0),
             next_row_id: 0,
+            numbering: Arc::default(),
         }
     }
 
@@ -100,6 +103,7 @@ impl TableState {
         if let Operation::Renumbering(renumbering) = &delta.operation {
             renumbering.apply_to(self, delta.version);
         }
+        self.update_numbering(change);
         for rows in change.deleted_rows.chunk_by(DeletedRow::has_same_fragment) {
             let fragment_id = rows[0].address.fragment_id;
             // A row that is listed twice may have emptied its fragment already.

@@ -1,7 +1,7 @@
 //! Index segments to and from Lance's `IndexMetadata` messages.
 
 use lance_table::format::{index_details_are_row_addrs, pb};
-use pennon_core::{Index, Result, ensure, error};
+use pennon_core::{Index, Result, TableState, Version, ensure, error};
 use prost::Message;
 use roaring::RoaringBitmap;
 use uuid::Uuid;
@@ -66,6 +66,22 @@ pub(crate) fn translate_index(
         stores_row_addresses: !(has_stable_row_ids && stores_row_ids),
         lance_metadata: metadata.encode_to_vec().into(),
     })
+}
+
+/// Refuses a new index whose build began before a renumbering. Its coverage, and its row addresses,
+/// would refer to other fragments.
+pub(crate) fn check_index_numbering(parent: &TableState, indices: &[Index]) -> Result<()> {
+    let is_new = |index: &&Index| parent.indices.iter().all(|old| old.uuid != index.uuid);
+    for index in indices.iter().filter(is_new) {
+        let version = Version(decode_index_message(index)?.dataset_version);
+        ensure!(
+            !parent.is_renumbered_after(version),
+            InvalidInput,
+            "index {:?} was built from version {version}, and the fragment ids have since been recycled; build it again",
+            index.name
+        );
+    }
+    Ok(())
 }
 
 fn is_inside_directory(path: &str) -> bool {

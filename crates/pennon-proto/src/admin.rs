@@ -30,6 +30,8 @@ pub enum AdminRequest {
     ForceAdmission(NodeId),
     /// `Vec<JobFailure>`: the answering node's, for the tables that the API key may read.
     ListJobFailures,
+    /// `Vec<DroppedIndex>`, for the tables that the API key may read.
+    ListDroppedIndices,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,4 +50,11 @@ pub struct JobFailure {
     /// Since the last success.
     pub failure_count: u64,
     pub message: String,
+}
+
+/// An index that a renumbering of fragment ids dropped, and that has not been built again.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DroppedIndex {
+    pub table: String,
+    pub index: String,
 }

@@ -87,6 +87,7 @@ pub enum CommitOperation {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Query {
+    DroppedIndices {},
     RecentHistory {
         table_id: TableId,
     },
@@ -119,6 +120,7 @@ pub enum Query {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum QueryResult {
+    DroppedIndices(Vec<(TableId, String)>),
     RecentHistory(Box<TableHistory>),
     TableState(TableState),
     Delta(Arc<Delta>),

@@ -219,6 +219,7 @@ proptest! {
                     rows.map(|row| row.0).collect::<BTreeSet<_>>()
                 };
                 prop_assert_eq!(list_covered_rows(head), list_covered_rows(&parent));
+                prop_assert!(head.indices.iter().all(|index| !index.stores_row_addresses));
             } else if operation == 0 {
                 harness.exhaust_fragment_ids();
             } else if operation == 1 {
@@ -251,6 +252,36 @@ proptest! {
             prop_assert_eq!(harness.history.get_state(state.version), Some(state));
         }
     }
+}
+
+#[test]
+fn indexes_that_a_renumbering_of_format_version_2_kept_are_dropped_once() {
+    let mut harness = Harness::new();
+    harness.exhaust_fragment_ids();
+    harness.write(&[1], false, 0).unwrap();
+    harness.build_indices();
+    assert!(!harness.history.get_head().has_unknown_numbering());
+    let (table_id, transaction_id) = (harness.history.get_head().table_id, Default::default());
+    let request = CommitRequest { transaction_id, table_id, intent: Intent::Renumbering };
+    let mut delta = resolve_commit(&harness.history, &request, 0).unwrap();
+    let Operation::Renumbering(renumbering) = &mut delta.operation else { panic!("{delta:?}") };
+    (renumbering.dropped_index_names, delta.change.indices) = (None, None);
+    harness.history.apply_delta(Arc::new(delta)).unwrap();
+    harness.written_keys.push(Vec::new());
+    harness.write(&[2], false, 0).unwrap();
+    let parent = harness.get_state(0);
+    assert!(parent.has_unknown_numbering());
+
+    harness.commit(Intent::Renumbering, &[]).unwrap();
+
+    let head = harness.get_state(0);
+    assert_eq!(head.indices[..], parent.indices[..1]);
+    assert_eq!(head.numbering.dropped_index_names, [parent.indices[1].name.clone()]);
+    assert_eq!(
+        (head.fragments, head.next_fragment_id),
+        (parent.fragments, parent.next_fragment_id)
+    );
+    assert_eq!(harness.commit(Intent::Renumbering, &[]).unwrap_err().kind, ErrorKind::InvalidInput);
 }
 
 #[test]

@@ -32,7 +32,10 @@ use self::{
     fragments::{FragmentTranslator, Trust},
     permissions::{Base, Permissions},
 };
-use crate::{DECODED_MANIFEST_FACTOR, FileSource, TableSchema, manifest::build_state_message};
+use crate::{
+    DECODED_MANIFEST_FACTOR, FileSource, TableSchema, index::check_index_numbering,
+    manifest::build_state_message,
+};
 
 /// Reads the objects and versions of one table. Paths are relative to the table's location.
 #[async_trait]
@@ -132,6 +135,11 @@ pub async fn translate_manifest(
     let mut change = compute_change(parent, &state);
     change.is_backfill = is_backfill(parent, &state)?;
     let is_restore = matches!(permissions.base, Base::Restored(_));
+    if is_restore {
+        change.restores_old_numbering = parent.is_renumbered_after(base.version);
+    } else {
+        check_index_numbering(parent, &state.indices)?;
+    }
     if state.definition.has_stable_row_ids && !is_restore {
         check_row_ids(parent, &state, &change)?;
     }

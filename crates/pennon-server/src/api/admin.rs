@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering;
 
 use pennon_core::{ClusterMetadata, Permission, Result, TableInfo, error};
-use pennon_proto::admin::{AdminRequest, JobFailure, TableSummary};
+use pennon_proto::admin::{AdminRequest, DroppedIndex, JobFailure, TableSummary};
 use pennon_transport::{Body, encode_message};
 
 use super::{
@@ -50,6 +50,16 @@ pub(crate) async fn answer_request(
             encode_message(&table.map_or(0, |table| table.cached_bytes.load(Ordering::Relaxed)))
         }
         AdminRequest::ListJobFailures => encode_message(&list_job_failures(services, principal)),
+        AdminRequest::ListDroppedIndices => {
+            let (indices, metadata) =
+                (catalog.list_dropped_indices().await?, catalog.get_metadata());
+            let indices = indices.into_iter().filter_map(|(table_id, index)| {
+                let table = metadata.tables.get(&table_id)?.name.to_string();
+                let is_readable = services.authorizer.is_table_readable(principal, table_id);
+                is_readable.then_some(DroppedIndex { table, index })
+            });
+            encode_message(&indices.collect::<Vec<_>>())
+        }
         AdminRequest::ListApiKeys => {
             encode_message(&services.authorizer.list_api_keys(principal).await?)
         }

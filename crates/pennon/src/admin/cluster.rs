@@ -43,11 +43,17 @@ pub enum MembershipCommand {
 pub async fn print_status(target: &Target) -> Result<()> {
     let status = fetch_cluster_status(&target.url, &target.build_options()?).await?;
     // A node that has not reached the catalog accepts only the root key on its other port.
-    let failures = async { target.connect().await.ok()?.list_job_failures().await.ok() };
-    let failures = failures.await.unwrap_or_default();
+    let (mut failures, mut dropped_indices) = (Vec::new(), Vec::new());
+    if let Ok(client) = target.connect().await {
+        failures = client.list_job_failures().await.unwrap_or_default();
+        if status.leader_id.is_some() {
+            dropped_indices = client.list_dropped_indices().await.unwrap_or_default();
+        }
+    }
     if target.json {
         let mut report = json!(status);
         report["job_failures"] = json!(failures);
+        report["dropped_indices"] = json!(dropped_indices);
         return print_json(&report);
     }
     let catalog_rows = status.catalog_nodes.iter().map(|node| {
@@ -80,6 +86,11 @@ pub async fn print_status(target: &Target) -> Result<()> {
             },
         );
         print_rows(target, ["node", "failing_job", "table", "failures", "last_error"], rows)?;
+    }
+    if !dropped_indices.is_empty() {
+        println!();
+        let rows = dropped_indices.iter().map(|index| [json!(index.table), json!(index.index)]);
+        print_rows(target, ["table", "dropped_index"], rows)?;
     }
     if status.leader_id.is_none() {
         eprintln!(
