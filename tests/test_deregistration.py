@@ -54,6 +54,11 @@ def fail_deregistration(cluster: Cluster, table: RemoteTable) -> None:
     cluster.set_store_behavior(delete_error_rate=0)
 
 
+def wait_for_manifest_deletion(plain_table: PlainTable, version: int) -> None:
+    key = f"{plain_table.location}/_versions/{2**64 - 1 - version}.manifest"
+    wait_until(lambda: key not in plain_table.list_objects(), f"cleanup deletes version {version}")
+
+
 def is_accepted(send_request: Callable[[], object]) -> bool:
     try:
         send_request()
@@ -131,12 +136,9 @@ def test_failed_deregistration_is_fenced_cleaned_up_and_not_trusted(
     plain_table.wait_for_version(version + 1)
     with pytest.raises((OSError, ValueError), match="cannot be written"):
         plain_table.write(make_rows([9], schema=KEYED_SCHEMA), "append")
-    wait_until(
-        lambda: (
-            len(plain_table.list_objects("data/") | plain_table.list_objects("_versions/")) == 2
-        ),
-        "only the manifest and the file of the last export remain",
-    )
+    wait_for_manifest_deletion(plain_table, version)
+    for key in plain_table.list_objects("_deletions/"):
+        cleaning_cluster.connect_store().delete_object(Bucket="pennon", Key=key)
     table.post("deregister")
     assert read_keys(plain_table) == [3]
     check_table_is_plain(plain_table, {"golden": [1, 2]})
@@ -196,19 +198,20 @@ def test_crash_in_a_deregistration_loses_nothing_and_the_table_thaws(
     check_table_is_plain(plain_table, {"golden": [1, 2]})
 
 
-def test_delayed_deletions_remove_no_file_of_a_restored_version(cleaning_cluster: Cluster) -> None:
+def test_delayed_deletions_remove_no_file_or_manifest(cleaning_cluster: Cluster) -> None:
     table, plain_table = create_tagged_table(cleaning_cluster)
     plain_table.wait_for_version(2)
-    exported_keys = plain_table.list_objects("data/") | plain_table.list_objects("_deletions/")
-    table.delete(keys=[1, 2])
-    wait_until(
-        lambda: exported_keys.keys().isdisjoint(plain_table.list_objects()),
-        "cleanup deletes the files of the export",
-    )
+    exported_keys = plain_table.list_objects().keys()
+    version = plain_table.wait_for_version(table.delete(keys=[1, 2])).version
+    plain_table.wait_for_version(table.insert(make_rows([3], schema=KEYED_SCHEMA)))
+    wait_for_manifest_deletion(plain_table, version)
+    deleted_keys = exported_keys - plain_table.list_objects().keys()
+    # The manifest of a tagged version stays, and with it the files that it names.
+    assert read_keys(plain_table, 2) == [1, 2]
     table.open_lance("golden").restore()
     table.post("deregister")
 
-    for key in exported_keys:
+    for key in deleted_keys:
         cleaning_cluster.connect_store().delete_object(Bucket="pennon", Key=key)
     assert read_keys(plain_table) == [1, 2]
     check_table_is_plain(plain_table, {"golden": [1, 2]})
@@ -219,12 +222,10 @@ def test_tag_keeps_its_deletion_file_after_a_second_registration(cleaning_cluste
     table.post("deregister")
     table.post("register", {"location": plain_table.uri})
     run_command(cleaning_cluster, "retention", "t", "1")
-    plain_table.wait_for_version(table.insert(make_rows([3], schema=KEYED_SCHEMA)))
-    manifest_key = min(plain_table.list_objects("_versions/"))
+    version = table.insert(make_rows([3], schema=KEYED_SCHEMA))
+    plain_table.wait_for_version(version)
     plain_table.wait_for_version(table.delete(keys=[1]))
-    wait_until(
-        lambda: manifest_key not in plain_table.list_objects(), "cleanup deletes the earlier export"
-    )
+    wait_for_manifest_deletion(plain_table, version)
 
     assert read_keys(plain_table, "golden") == [1, 2]
     table.post("deregister")

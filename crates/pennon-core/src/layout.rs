@@ -14,6 +14,8 @@ pub const FILE_NAME_PREFIX: &str = "pennon-";
 const FILE_NAME_SUFFIX: &str = ".lance";
 /// The writer feature flag of an exported manifest. Lance does not know it, and so refuses to commit.
 pub const EXPORTED_MANIFEST_FLAG: u64 = 1 << 62;
+/// The library that the manifests of Pennon name as their writer.
+pub const WRITER_LIBRARY: &str = "pennon";
 
 pub fn get_default_table_location(table_id: TableId) -> String {
     format!("{TABLE_PREFIX}/{table_id}.lance")

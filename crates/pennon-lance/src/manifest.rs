@@ -39,7 +39,7 @@ pub fn estimate_manifest_memory_bytes(state: &TableState) -> usize {
 /// The version is that of the manifest format, so that two releases generate the same bytes.
 pub(crate) fn build_writer_version() -> pb::manifest::WriterVersion {
     pb::manifest::WriterVersion {
-        library: "pennon".into(),
+        library: pennon_core::layout::WRITER_LIBRARY.into(),
         version: "1.0.0".into(),
         ..Default::default()
     }

@@ -2,10 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use pennon_core::{Result, layout};
+use pennon_core::Result;
 use pennon_store::{Priority, Store};
-use prost::Message;
 
+use super::manifests::is_exported_manifest;
 use crate::{
     archive::ArchiveReader,
     leader_handle::run_concurrently,
@@ -47,7 +47,7 @@ impl Directory {
         self.entries.iter().filter(|(object, _)| object.is_manifest())
     }
 
-    /// The manifests that Pennon wrote as an export or a fence. Of those that precede the
+    /// The manifests that Pennon wrote. Of those that precede the
     /// registration only its fence is one: the others may be a user's copy of an export.
     /// `skipped_objects` after the registration are not read.
     pub async fn find_exported_manifests(
@@ -58,7 +58,7 @@ impl Directory {
     ) -> Result<BTreeSet<StoredObject>> {
         let manifests = self.iter_manifests().filter(|(object, entry)| {
             match retention.precedes_registration(entry.last_modified_at_ms) {
-                true => object.is_manifest_of(retention.fence_version),
+                true => object.get_manifest_version() == Some(retention.fence_version),
                 false => !skipped_objects.contains(object),
             }
         });
@@ -101,23 +101,4 @@ pub(super) async fn find_recorded_objects(
         recorded_objects.extend(entries.iter().filter_map(|entry| objects.take(&entry.object)));
     }
     Ok(recorded_objects)
-}
-
-/// The field of Lance's `Manifest` message that marks an export.
-#[derive(Message)]
-struct ManifestFlags {
-    #[prost(uint64, tag = "10")]
-    writer_feature_flags: u64,
-}
-
-/// A manifest file ends with the offset of its message, which follows its length there.
-fn is_exported_manifest(file: &[u8]) -> bool {
-    let decode_flags = || {
-        let (body, footer) = file.split_last_chunk::<16>()?;
-        let offset = usize::try_from(u64::from_le_bytes(*footer.first_chunk()?)).ok()?;
-        let (length, message) = body.get(offset..)?.split_first_chunk()?;
-        ManifestFlags::decode(message.get(..u32::from_le_bytes(*length) as usize)?).ok()
-    };
-    decode_flags()
-        .is_some_and(|flags| flags.writer_feature_flags & layout::EXPORTED_MANIFEST_FLAG != 0)
 }

@@ -10,6 +10,7 @@ mod archive_objects;
 mod deletion;
 mod directory;
 mod foreign_refs;
+mod manifests;
 mod orphans;
 mod reachability;
 mod removed_tables;

@@ -7,7 +7,7 @@
 use std::{collections::BTreeSet, ops::Range};
 
 use parking_lot::Mutex;
-use pennon_core::{FragmentState, Index, Result, TableState, Version, error};
+use pennon_core::{FragmentState, Index, Result, TableInfo, TableState, Version, error};
 
 use super::Cleaner;
 use crate::state::{
@@ -38,8 +38,7 @@ impl Cleaner<'_> {
         let retry = Verdict::Deferred(Deferral::Horizon(state.floors.clock_ms));
         // Many checks need no I/O, and would delay commits if they ran in one poll.
         tokio::task::yield_now().await;
-        // No version names a manifest.
-        let is_finished = || candidates.lock().remaining.iter().all(StoredObject::is_manifest);
+        let is_finished = || candidates.lock().remaining.is_empty();
         candidates.lock().keep_version(head, Verdict::Referenced, retry);
         for object in table.iter_exported_objects() {
             candidates.lock().keep_object(object, Verdict::Referenced);
@@ -67,6 +66,10 @@ impl Cleaner<'_> {
             let pinned_state = reader.load_state(table, version).await?;
             let verdict = Verdict::Deferred(Deferral::Pin(version));
             candidates.lock().keep_version(&pinned_state, verdict, verdict);
+        }
+        if let Some(TableInfo { location, .. }) = info.map(|info| &**info) {
+            self.keep_manifests(candidates, location, oldest_version, &pinned_versions, retry)
+                .await?;
         }
 
         let Some(Range { start, end }) =

@@ -108,16 +108,11 @@ impl TableRecord {
         recorded_objects.chain(self.protected_objects.values()).map(|objects| &objects[..])
     }
 
-    /// A mark outlives an export, so this refuses every file that was deleted after its write. Only
-    /// a manifest, whose key is fixed, may be written again once its deletion is confirmed.
+    /// A mark outlives an export, so this refuses every object that was deleted after its write.
     fn check_export(&self, version: Version, objects: &[StoredObject]) -> Result<()> {
         let exported_version = self.get_status().exported_version.unwrap_or_default();
         ensure!(version >= exported_version, Conflict, "version {exported_version} is exported");
-        let marks = &self.garbage.marks;
-        check_unmarked(objects, |object| match object.is_manifest() {
-            true => marks.pending.contains(object),
-            false => marks.is_marked_since(object, 0),
-        })
+        self.check_unmarked_since(objects, 0)
     }
 
     /// Moves the objects of earlier versions that `export` does not list to the garbage list.
@@ -140,7 +135,7 @@ impl TableRecord {
     fn check_version_2_export(&self, version: Version, objects: &[StoredObject]) -> Result<()> {
         let leases = self.leases.values().filter(|lease| lease.kind == LeaseKind::Reader(version));
         let started_at_ms = leases.map(|lease| lease.acquired_at_ms).min().unwrap_or(0);
-        check_unmarked(objects, |object| self.garbage.marks.is_marked_since(object, started_at_ms))
+        self.check_unmarked_since(objects, started_at_ms)
     }
 
     /// Format version 2 added the objects to the recorded export.
@@ -151,14 +146,13 @@ impl TableRecord {
         }
         Ok(())
     }
-}
 
-fn check_unmarked(
-    objects: &[StoredObject],
-    is_marked: impl Fn(&StoredObject) -> bool,
-) -> Result<()> {
-    let Some(object) = objects.iter().find(|object| is_marked(object)) else { return Ok(()) };
-    Err(error!(Expired, "cleanup is deleting {}; try again later", object.get_key(".")))
+    fn check_unmarked_since(&self, objects: &[StoredObject], time_ms: u64) -> Result<()> {
+        let is_marked =
+            |object: &&StoredObject| self.garbage.marks.is_marked_since(object, time_ms);
+        let Some(object) = objects.iter().find(is_marked) else { return Ok(()) };
+        Err(error!(Expired, "cleanup has deleted {}; try again later", object.get_key(".")))
+    }
 }
 
 /// The sorted union.

@@ -33,6 +33,14 @@ impl StoredObject {
         }
     }
 
+    /// The file that Lance's `DeletionFile` message names. `None` if it is empty or undecodable.
+    pub fn from_deletion_message(fragment_id: u64, message: &[u8]) -> Option<Self> {
+        let message = Some(message).filter(|bytes| !bytes.is_empty())?;
+        let DeletionFileName { file_type, read_version, id } = Message::decode(message).ok()?;
+        let extension = ["arrow", "bin"].get(usize::try_from(file_type).ok()?)?;
+        Some(Self::Path(format!("_deletions/{fragment_id}-{read_version}-{id}.{extension}").into()))
+    }
+
     pub fn get_key(&self, table_location: &str) -> String {
         match self {
             Self::Shared(object_id) => layout::get_shared_object_key(*object_id),
@@ -65,10 +73,10 @@ impl StoredObject {
     }
 
     /// In either of Lance's naming schemes.
-    pub fn is_manifest_of(&self, Version(version): Version) -> bool {
-        let stem = self.find_name_in("_versions/").and_then(|name| name.strip_suffix(".manifest"));
-        stem.and_then(|stem| stem.parse::<u64>().ok())
-            .is_some_and(|number| number == version || number == u64::MAX - version)
+    pub fn get_manifest_version(&self) -> Option<Version> {
+        let digits = self.find_name_in("_versions/")?.strip_suffix(".manifest")?;
+        let number: u64 = digits.parse().ok()?;
+        Some(Version(if digits.len() == 20 { u64::MAX - number } else { number }))
     }
 
     /// The manifest of a commit that is no version of the table.
@@ -114,12 +122,8 @@ pub(super) fn iter_fragment_objects(state: &FragmentState) -> impl Iterator<Item
 }
 
 fn find_deletion_object(state: &FragmentState) -> Option<StoredObject> {
-    let message =
-        Some(&state.deletions.as_ref()?.lance_metadata[..]).filter(|bytes| !bytes.is_empty())?;
-    let DeletionFileName { file_type, read_version, id } = Message::decode(message).ok()?;
-    let extension = ["arrow", "bin"].get(usize::try_from(file_type).ok()?)?;
-    let path = format!("_deletions/{}-{read_version}-{id}.{extension}", state.fragment.id);
-    Some(StoredObject::Path(path.into()))
+    let message = &state.deletions.as_ref()?.lance_metadata;
+    StoredObject::from_deletion_message(state.fragment.id.0.into(), message)
 }
 
 /// Whether the fragment has a Lance client's deletion file whose name cannot be decoded.

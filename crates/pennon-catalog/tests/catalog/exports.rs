@@ -2,6 +2,7 @@
 
 use pennon_core::{ErrorKind, FileLocation, LeaseId, Result, TableInfo, Version};
 use pennon_proto::catalog::{Command, LeaseKind};
+use pennon_store::Priority;
 
 use crate::{
     cleanup::{find_objects, run_cleanup},
@@ -73,7 +74,7 @@ async fn protection_lasts_until_a_later_version_is_exported() {
 }
 
 #[tokio::test]
-async fn export_may_reuse_the_deleted_key_of_a_manifest_but_not_of_a_file() {
+async fn manifest_stays_while_its_version_is_tagged_and_no_deleted_key_is_reused() {
     let cluster = Cluster::start(1).await;
     let writer = Writer::connect(&cluster).await;
     let table = writer.create_table("t", Some(0)).await;
@@ -81,17 +82,20 @@ async fn export_may_reuse_the_deleted_key_of_a_manifest_but_not_of_a_file() {
     let file_key = put_file(&cluster, &table, "_deletions/0-1-2.bin").await;
     protect_object(&writer, &table, 1, &file_key, None).await.unwrap();
     record_export(&writer, &table, 1, &manifest_key).await.unwrap();
+    writer.create_tag(&table, "v", 1).await.unwrap();
     writer.append_file(&cluster, &table, FileLocation::Standalone).await;
     let next_key = put_file(&cluster, &table, "_versions/2.manifest").await;
     record_export(&writer, &table, 2, &next_key).await.unwrap();
     cluster.advance_clock(400);
-    cluster.wait_for_deletion(&manifest_key).await;
+    cluster.wait_for_deletion(&file_key).await;
 
-    let is_accepted =
-        async || protect_object(&writer, &table, 2, &manifest_key, None).await.is_ok();
-    wait_until("the deletion is confirmed", is_accepted).await;
     let error = protect_object(&writer, &table, 2, &file_key, None).await.unwrap_err();
     assert_eq!(error.kind, ErrorKind::Expired);
+    run_cleanup(&cluster, &writer).await;
+    assert!(cluster.has_object(&manifest_key).await);
+    writer.execute(Command::DeleteTag { table_id: table.id, tag: "v".into() }).await.unwrap();
+    run_cleanup(&cluster, &writer).await;
+    assert!(!cluster.has_object(&manifest_key).await);
 }
 
 #[tokio::test]
@@ -147,4 +151,18 @@ async fn deregistration_needs_the_lease_that_freezes_the_table() {
     }
     protect_object(&writer, &table, 1, &key, Some(lease_id)).await.unwrap();
     writer.execute(Command::DeregisterTable { table_id, lease_id }).await.unwrap();
+}
+
+#[tokio::test]
+async fn tag_file_of_a_failed_deregistration_is_no_fork() {
+    let cluster = Cluster::start(1).await;
+    let writer = Writer::connect(&cluster).await;
+    let table = writer.create_table("t", None).await;
+    writer.create_tag(&table, "v", 1).await.unwrap();
+    let (table_id, lease_id) = (table.id, freeze_table(&writer, &table, LONG_DURATION_S).await);
+    let key = format!("{}/_refs/tags/v.json", table.location);
+    cluster.store.put(&key, r#"{"version":1}"#.into(), Priority::Demand).await.unwrap();
+    writer.execute(Command::ReleaseLease { table_id, lease_id }).await.unwrap();
+    writer.execute(Command::DeleteTag { table_id, tag: "v".into() }).await.unwrap();
+    assert_eq!(writer.client.find_foreign_ref(table_id).await, Ok(None));
 }

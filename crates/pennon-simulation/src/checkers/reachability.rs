@@ -23,6 +23,13 @@ impl ModelVersion {
     }
 }
 
+/// A manifest that Pennon wrote into a table's directory.
+pub struct ModelManifest {
+    /// Its own key, and those of its copies of shared files.
+    pub keys: Vec<String>,
+    pub is_writable: bool,
+}
+
 pub struct ModelTable {
     pub id: TableId,
     pub name: TableName,
@@ -33,8 +40,10 @@ pub struct ModelTable {
     pub tags: BTreeMap<String, Version>,
     /// Each with the time at which it expires.
     pub leases: Vec<(Version, u64)>,
-    /// The version, and the keys that the export wrote.
-    pub export: Option<(Version, Vec<String>)>,
+    pub exported_version: Option<Version>,
+    /// The keys that the catalog has promised to keep until a later version is exported.
+    pub protected_keys: BTreeMap<Version, Vec<String>>,
+    pub manifests: BTreeMap<Version, ModelManifest>,
     /// The files that the table's manifests named at its registration.
     pub registered_keys: BTreeSet<String>,
     pub dropped_at_ms: Option<u64>,
@@ -45,7 +54,8 @@ pub struct Model {
     pub tables: Vec<ModelTable>,
     /// Objects that Pennon must never delete.
     pub foreign_keys: BTreeSet<String>,
-    /// Objects that Pennon may keep, as a restore has lost the record of who owns them.
+    /// Objects that Pennon may keep, as their table is deregistered or a restore has lost the
+    /// record of who owns them.
     pub disowned_keys: BTreeSet<String>,
     /// The name of the file that each Lance `DeletionFile` message stands for.
     pub deletion_file_names: BTreeMap<Bytes, String>,
@@ -55,7 +65,7 @@ pub struct Model {
 
 impl ModelTable {
     pub fn new(id: TableId, name: TableName, location: String, retention_s: u64) -> Self {
-        let (versions, tags, leases, export, registered_keys, dropped_at_ms) = Default::default();
+        let (versions, tags, leases, registered_keys, dropped_at_ms) = Default::default();
         Self {
             id,
             name,
@@ -65,7 +75,9 @@ impl ModelTable {
             versions,
             tags,
             leases,
-            export,
+            exported_version: None,
+            protected_keys: BTreeMap::new(),
+            manifests: BTreeMap::new(),
             registered_keys,
             dropped_at_ms,
         }
@@ -94,6 +106,11 @@ impl ModelTable {
         }
     }
 
+    pub fn record_export(&mut self, version: Version) {
+        self.exported_version = Some(version);
+        self.protected_keys = self.protected_keys.split_off(&version);
+    }
+
     /// Whether the table is live or can be undropped at `time_ms`.
     pub fn is_kept(&self, time_ms: u64) -> bool {
         self.dropped_at_ms.is_none_or(|dropped_at_ms| time_ms < dropped_at_ms + self.retention_ms)
@@ -104,7 +121,8 @@ impl ModelTable {
             && (time_ms < self.versions[&version].expires_at_ms
                 || self.tags.values().any(|tagged_version| *tagged_version == version)
                 || self.leases.iter().any(|lease| lease.0 == version && time_ms < lease.1)
-                || self.export.as_ref().is_some_and(|export| export.0 == version))
+                || self.exported_version == Some(version)
+                || self.protected_keys.contains_key(&version))
     }
 
     fn iter_readable_states(&self) -> impl Iterator<Item = &TableState> {
@@ -141,6 +159,31 @@ impl Model {
         keys
     }
 
+    /// The files of a version, and its manifest in the bucket with that manifest's copies.
+    fn list_version_keys(&self, table: &ModelTable, version: Version) -> Vec<String> {
+        let mut keys = self.list_keys(&table.location, &table.versions[&version].state);
+        keys.extend(table.manifests.get(&version).into_iter().flat_map(|it| it.keys.clone()));
+        keys
+    }
+
+    /// `versions` must stay whole for ever, without shared objects. The rest of the directory,
+    /// `stored_keys`, is no longer Pennon's to delete.
+    pub fn record_deregistration(
+        &mut self,
+        table_index: usize,
+        versions: &BTreeSet<Version>,
+        stored_keys: Vec<String>,
+    ) {
+        let table = &self.tables[table_index];
+        let keys = versions.iter().flat_map(|version| self.list_version_keys(table, *version));
+        let keys: Vec<_> = keys.filter(|key| key.starts_with(&table.location)).collect();
+        self.foreign_keys.extend(keys);
+        self.disowned_keys.extend(stored_keys);
+        // No undrop brings it back.
+        let table = &mut self.tables[table_index];
+        (table.dropped_at_ms, table.retention_ms) = (Some(0), 0);
+    }
+
     /// Each key with the reason for which it is needed now.
     fn list_required_keys(&self) -> BTreeMap<String, String> {
         let mut keys: BTreeMap<_, _> =
@@ -154,15 +197,12 @@ impl Model {
                 );
             };
             for state in table.iter_readable_states() {
-                add_keys(
-                    self.list_keys(&table.location, state),
-                    &format!("it is in version {}", state.version),
-                );
+                let keys = self.list_version_keys(table, state.version);
+                add_keys(keys, &format!("it is in version {}", state.version));
             }
-            if let Some((_, export_keys)) =
-                table.export.as_ref().filter(|_| table.is_kept(get_elapsed_ms()))
-            {
-                add_keys(export_keys.clone(), "it is in the export");
+            if table.is_kept(get_elapsed_ms()) {
+                let keys = table.protected_keys.values().flatten();
+                add_keys(keys.cloned().collect(), "it is in an export");
             }
             if !table.is_retention_set {
                 add_keys(
@@ -211,14 +251,10 @@ impl Model {
     }
 }
 
-/// The objects that were deleted and not written again, each with the time of its deletion.
+/// Each deleted key, with the time of its last deletion. Writing a key again does not make it safe,
+/// since an earlier attempt at the deletion may still take effect.
 pub fn list_deletions() -> BTreeMap<String, u64> {
-    let mut deletions = BTreeMap::new();
-    for write in &HISTORY.lock().store_writes {
-        match write.is_deletion {
-            true => deletions.insert(write.key.clone(), write.time_ms),
-            false => deletions.remove(&write.key),
-        };
-    }
-    deletions
+    let history = HISTORY.lock();
+    let deletions = history.store_writes.iter().filter(|write| write.is_deletion);
+    deletions.map(|write| (write.key.clone(), write.time_ms)).collect()
 }

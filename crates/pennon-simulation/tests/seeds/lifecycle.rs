@@ -7,7 +7,10 @@ use crate::assert_seeds_pass;
 #[track_caller]
 fn assert_operations_are_reached(counters: &BTreeMap<String, u64>, min_count: u64) {
     for name in [
+        "deregistered_tables",
+        "exports",
         "finished_histories",
+        "interrupted_deregistrations",
         "late_commits",
         "leases",
         "refused_late_commits",

@@ -120,6 +120,11 @@ impl Client<'_> {
         self.commit_intent(table_index, build_lance_intent(&head, &child)).await.map(drop)
     }
 
+    pub(super) async fn commit_empty_version(&mut self, table_index: usize) -> Result<()> {
+        let head = self.model.tables[table_index].get_head();
+        self.commit_intent(table_index, build_lance_intent(head, head)).await.map(drop)
+    }
+
     /// The version may have expired long ago.
     pub(super) async fn restore_version(&mut self, table_index: usize) -> Result<()> {
         let table = &self.model.tables[table_index];

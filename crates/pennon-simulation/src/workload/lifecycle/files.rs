@@ -4,12 +4,13 @@ use std::sync::Arc;
 
 use super::ChooseItem;
 use bytes::Bytes;
-use pennon_core::layout::{EXPORTED_MANIFEST_FLAG, get_object_key};
+use pennon_core::layout::{EXPORTED_MANIFEST_FLAG, WRITER_LIBRARY, get_object_key};
 use pennon_core::{
     Change, DataFile, Deletions, FileId, FileLocation, Fragment, FragmentId, FragmentState, Index,
-    RowId, TableDefinition, TableState,
+    RowId, TableDefinition, TableState, Version,
 };
 use pennon_proto::catalog::build_system_clock;
+use prost::encoding;
 use rand::{random_bool, random_range};
 
 use super::Client;
@@ -78,13 +79,33 @@ pub fn build_change(parent: &TableState, child: &TableState) -> Change {
     }
 }
 
-/// A manifest file whose message has only the writer feature flags.
-pub fn build_manifest(is_exported: bool) -> Bytes {
-    const WRITER_FLAGS_KEY: u8 = 10 << 3;
-    let flags = if is_exported { EXPORTED_MANIFEST_FLAG } else { 0 };
-    let varint =
-        (0..9).map(|index| (flags >> (7 * index)) as u8 & 0x7f | if index < 8 { 0x80 } else { 0 });
-    10u32.to_le_bytes().into_iter().chain([WRITER_FLAGS_KEY]).chain(varint).chain([0; 16]).collect()
+pub fn format_manifest_key(location: &str, version: Version) -> String {
+    format!("{location}/_versions/{:020}.manifest", u64::MAX - version.0)
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum ManifestKind {
+    Foreign,
+    Export,
+    Deregistration,
+}
+
+/// A manifest file whose message has only its writer, its flags and the data files `file_names`.
+pub fn build_manifest(kind: ManifestKind, file_names: &[String]) -> Bytes {
+    let wrap_field = |tag, value: &[u8]| {
+        let mut field = Vec::new();
+        encoding::bytes::encode(tag, &value.to_vec(), &mut field);
+        field
+    };
+    let library = if kind == ManifestKind::Foreign { "lance" } else { WRITER_LIBRARY };
+    let mut message = wrap_field(13, &wrap_field(1, library.as_bytes()));
+    if kind == ManifestKind::Export {
+        encoding::uint64::encode(10, &EXPORTED_MANIFEST_FLAG, &mut message);
+    }
+    for name in file_names {
+        message.extend(wrap_field(2, &wrap_field(2, &wrap_field(1, name.as_bytes()))));
+    }
+    [&(message.len() as u32).to_le_bytes()[..], &message, &[0; 16]].concat().into()
 }
 
 impl Client<'_> {

@@ -2,6 +2,7 @@
 //! reachability model after every operation.
 
 mod commits;
+mod exports;
 mod files;
 mod tables;
 
@@ -86,7 +87,7 @@ pub async fn run_lifecycle(
     }
     *DELETE_ERROR_RATE.lock() = 0.0;
     for table_index in client.list_live_tables() {
-        client.export_table(table_index).await?;
+        while !client.export_table(table_index).await? {}
     }
     client.check_settled_bucket().await?;
     for table_index in client.list_live_tables() {
@@ -120,7 +121,7 @@ impl Client<'_> {
             56..60 => self.commit_upload().await,
             60..68 => self.change_tag(index).await,
             68..71 => self.acquire_lease(index).await,
-            71..75 => self.export_table(index).await,
+            71..75 | 86..89 => self.export_table(index).await.map(drop),
             75..77 => self.set_retention(index).await,
             77..79 => self.drop_table(index).await,
             79..83 => self.undrop_table().await,
@@ -129,6 +130,7 @@ impl Client<'_> {
                 *DELETE_ERROR_RATE.lock() = [0.0, 0.0, 0.5, 1.0][random_range(0..4)];
                 Ok(())
             }
+            89..91 => self.deregister_table(index).await,
             _ => self.wait_and_check(random_range(0..8000)).await,
         }
     }

@@ -1,22 +1,23 @@
-//! Adding, pinning, exporting, dropping and undropping tables, and restoring the catalog.
+//! Adding, pinning, dropping and undropping tables, and restoring the catalog.
 
 use std::collections::BTreeMap;
 
 use super::ChooseItem;
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
-use pennon_core::layout::get_standalone_object_key;
 use pennon_core::{
-    Delta, ErrorKind, FileLocation, Intent, Operation, TableId, TableName, TableState,
-    TransactionId, Version, WriteIntent,
+    Delta, ErrorKind, Intent, Operation, TableId, TableName, TableState, TransactionId, Version,
+    WriteIntent,
 };
 use pennon_proto::catalog::{Command, CommandResult, LeaseKind, Registration, build_system_clock};
 use rand::{random_bool, random_range};
 
-use super::files::{build_change, build_definition, build_manifest, restore_contents};
+use super::files::{
+    ManifestKind, build_change, build_definition, build_manifest, format_manifest_key,
+    restore_contents,
+};
 use super::{Client, RETENTIONS_S};
-use crate::checkers::reachability::{ModelTable, ModelVersion, UNDECODABLE_PREFIX};
-use crate::environment::sleep_ms;
+use crate::checkers::reachability::{ModelManifest, ModelTable, ModelVersion, UNDECODABLE_PREFIX};
 use crate::environment::system::get_elapsed_ms;
 use crate::history::count_event;
 use crate::settings::RETENTION_S;
@@ -26,10 +27,6 @@ const CLOCK_MARGIN_MS: u64 = 1000;
 
 fn choose_retention_s() -> u64 {
     RETENTIONS_S[random_range(0..RETENTIONS_S.len())]
-}
-
-fn format_manifest_key(location: &str, version: Version) -> String {
-    format!("{location}/_versions/{:020}.manifest", u64::MAX - version.0)
 }
 
 fn build_delta(parent: &TableState, child: &TableState) -> Delta {
@@ -98,8 +95,10 @@ impl Client<'_> {
             states.push(head.clone());
             let key = format_manifest_key(&location, head.version);
             match is_fence {
-                true => self.put_object(&key, build_manifest(true)).await,
-                false => self.put_foreign_key(key, build_manifest(false)).await,
+                true => self.put_object(&key, build_manifest(ManifestKind::Export, &[])).await,
+                false => {
+                    self.put_foreign_key(key, build_manifest(ManifestKind::Foreign, &[])).await
+                }
             }
         }
         let tagged_versions = states.iter().map(|state| state.version).filter(|_| random_bool(0.4));
@@ -131,7 +130,10 @@ impl Client<'_> {
         .await?;
 
         let mut table = ModelTable::new(info.id, name, location, RETENTION_S);
-        (table.tags, table.export) = (tags, Some((head.version, object_keys)));
+        (table.tags, table.exported_version) = (tags, Some(head.version));
+        table
+            .manifests
+            .insert(head.version, ModelManifest { keys: object_keys, is_writable: false });
         for state in states.iter().chain(&retained_states) {
             table.registered_keys.extend(self.model.list_keys(&table.location, state));
             table.add_version(state.clone(), sent_at_ms);
@@ -238,45 +240,6 @@ impl Client<'_> {
         Ok(())
     }
 
-    /// Exports the head, with a copy of each file in a shared object.
-    pub(super) async fn export_table(&mut self, table_index: usize) -> Result<()> {
-        let table = &self.model.tables[table_index];
-        let (table_id, version) = (table.id, table.get_head().version);
-        if table.export.as_ref().is_some_and(|export| export.0 == version) {
-            return Ok(());
-        }
-        self.execute(Command::Archive).await?;
-        let acquire =
-            Command::AcquireLease { table_id, kind: LeaseKind::Reader(version), duration_s: 10 };
-        self.execute(acquire).await?;
-        let files = table.get_head().fragments.values().flat_map(|state| &state.fragment.files);
-        let shared_files =
-            files.filter(|file| matches!(file.location, FileLocation::Shared { .. }));
-        let mut object_keys: Vec<_> =
-            shared_files.map(|file| get_standalone_object_key(&table.location, file.id)).collect();
-        object_keys.push(format_manifest_key(&table.location, version));
-        for key in &object_keys {
-            self.put_object(key, build_manifest(true)).await;
-        }
-        match self
-            .try_execute(Command::RecordExport {
-                table_id,
-                version,
-                object_keys: object_keys.clone(),
-            })
-            .await?
-        {
-            Ok(_) => self.model.tables[table_index].export = Some((version, object_keys)),
-            Err(error) if error.kind == ErrorKind::Expired => {
-                count_event("lifecycle.refused_exports");
-                sleep_ms(1000).await;
-                self.model.disowned_keys.extend(object_keys);
-            }
-            Err(error) => bail!("the export of version {version} is refused: {error}"),
-        }
-        Ok(())
-    }
-
     pub(super) async fn drop_table(&mut self, table_index: usize) -> Result<()> {
         let sent_at_ms = get_elapsed_ms();
         self.execute(Command::DropTable { table_id: self.model.tables[table_index].id }).await?;
@@ -356,7 +319,7 @@ impl Client<'_> {
                 table.versions.insert(*version, ModelVersion::new_head(head));
             }
             // The archive holds no leases, exports or garbage lists.
-            (table.leases, table.export) = Default::default();
+            (table.leases, table.exported_version, table.protected_keys) = Default::default();
             let table = &self.model.tables[table_index];
             let head_keys = self.model.list_keys(&table.location, table.get_head());
             let replaced_keys = table
