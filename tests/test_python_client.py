@@ -281,6 +281,27 @@ def test_forked_child_must_connect_again(cluster: Cluster, memories: pennon.Tabl
     assert memories.get([0, 1]).to_pylist() == build_rows(1)
 
 
+@pytest.mark.filterwarnings("ignore:.*fork.*")
+def test_forked_children_create_distinct_transaction_ids(
+    cluster: Cluster, database: pennon.Database
+) -> None:
+    context = multiprocessing.get_context("fork")
+    transaction_ids = context.SimpleQueue()
+
+    def run_child() -> None:
+        child_database = pennon.connect(cluster.url, api_key=cluster.api_key)
+        transaction_ids.put(child_database.create_transaction_id())
+
+    database.create_transaction_id()  # Seeds any generator that the children would inherit.
+    for _ in range(4):
+        child = context.Process(target=run_child)
+        child.start()
+        child.join()
+        assert child.exitcode == 0
+    # The last 12 hexadecimal digits of an id are random.
+    assert len({transaction_ids.get()[-12:] for _ in range(4)}) == 4
+
+
 def test_tls_carries_native_and_pylance_requests(tmp_path: Path) -> None:
     script = """
 import pennon

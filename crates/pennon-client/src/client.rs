@@ -12,10 +12,25 @@ use pennon_proto::{
     admin::TableSummary,
     service::{CreateTableRequest, CreatedTable, UploadTarget},
 };
+use rand::{
+    RngExt,
+    distr::{Distribution, StandardUniform},
+    rand_core::UnwrapErr,
+    rngs::SysRng,
+};
 
 use crate::{
     ClientOptions, Table, bootstrap::SeedUrls, encode_rows, request::Request, router::Router,
 };
+
+/// Asks the operating system each time. A generator in the process, such as that of
+/// `rand::random`, is copied by a fork, and every child would draw the same ids.
+pub(crate) fn generate_id<T>() -> T
+where
+    StandardUniform: Distribution<T>,
+{
+    UnwrapErr(SysRng).random()
+}
 
 #[derive(Clone, Debug, Default)]
 pub struct CreateTableOptions {
@@ -37,7 +52,7 @@ impl Client {
     /// Any one of `urls` must answer. With `https` URLs, every connection uses TLS.
     pub async fn connect(urls: &[impl AsRef<str>], options: ClientOptions) -> Result<Self> {
         let router = Router::connect(SeedUrls::parse(urls)?, options).await?;
-        Ok(Self { router, writer_id: rand::random() })
+        Ok(Self { router, writer_id: generate_id() })
     }
 
     /// Opens every read connection to every healthy node now instead of on first use, and again
@@ -66,7 +81,7 @@ impl Client {
 
     /// Stamped with the cluster's time, so the local clock may be wrong.
     pub fn create_transaction_id(&self) -> TransactionId {
-        TransactionId::new(self.router.estimate_cluster_time_ms(), rand::random())
+        TransactionId::new(self.router.estimate_cluster_time_ms(), generate_id())
     }
 
     /// Commits `batches`, which may be empty, as version 1.

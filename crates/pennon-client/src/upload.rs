@@ -15,7 +15,9 @@ use pennon_rows::write_ipc_stream;
 use pennon_transport::{Connection, encode_message};
 use tokio::time::Instant;
 
-use crate::{node::Payload, request::Request, router::Router, run_computation};
+use crate::{
+    client::generate_id, node::Payload, request::Request, router::Router, run_computation,
+};
 
 /// More rows than this are sent in chunks, whose replies show the progress on a slow link.
 const MAX_SINGLE_REQUEST_BYTES: usize = 2 << 20;
@@ -118,7 +120,7 @@ impl Upload {
 
     /// Makes one attempt, and returns the reply to the write.
     pub async fn send(&self, connection: &Connection) -> Result<Bytes> {
-        let upload_id: u64 = rand::random();
+        let upload_id: u64 = generate_id();
         let target = self.target.clone();
         let request = UploadRequest { upload_id, size_bytes: self.rows.len() as u64, target };
         let mut reply = connection.send(method::START_UPLOAD, encode_message(&request)?)?;
