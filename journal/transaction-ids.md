@@ -13,10 +13,41 @@ nothing. A REST retry after a drop and a create found no outcome under the new t
 | Derive the internal id from the id and the request | A reused id then lands as a new write, and `versions()` shows ids that no client chose |
 | Compare the repeat's intent with the first delta | A repeat often has no intent: it is rejected on the node, because its own keys now exist. An update's rows also differ between attempts |
 | Hash the body | A streamed write can be rejected before its body ends, and a retry may encode the same rows differently |
-| **Store a digest with the outcome** | Chosen: 8 bytes |
+| **Store a digest with the outcome** | Chosen: 16 bytes |
 
-A command's digest covers all of it. A write's has two halves, the operation and a hash of its keys and
-row count, and an unknown half matches anything. The values are not covered. An id with an outcome on one table is refused on every other.
+A command's digest covers all of it. A write's has the operation and a hash of its content. An id with
+an outcome on one table is refused on every other.
+
+## What the digest covers
+
+The first digest covered only the keys and the row count, on the guess that ids repeat only by a
+programmer's mistake. But the client drew ids from `rand::random`, whose state a fork copies. Workers that
+were forked from one parent made the same id whenever they wrote in the same millisecond, and their
+appends were acknowledged as repeats and dropped. The client now asks the operating system for each id.
+Nodes never fork, and keep their generator.
+
+| Option for the content | Verdict |
+|---|---|
+| Hash the bytes of the Arrow IPC stream | Needs no decoding. But a repeat with other batch boundaries, or other bytes under its nulls, would be told to use a new id, and would land twice |
+| Hash the row pages, which a write encodes anyway | They have the table's schema and an update's stored values, and both change between attempts |
+| Hash inside the conversion | No second decoding, but segments convert concurrently, and a write that fails in its conversion has no hash. It would get the outcome of other rows |
+| **Decode each segment as it arrives, and hash its values with xxh3** | Chosen. It costs one more decoding, which copies nothing unless the stream is compressed |
+
+A write that is rejected before its last row has no content hash. If its id has landed, it gets
+`OutcomeUnknown`, not that outcome. A write of several segments therefore first asks the catalog whether its
+id has landed, and then only hashes its rows.
+
+Digests of format version 2 have no content hash, so for one transaction lifetime after the upgrade their
+writes match any request with the same operation and table.
+
+## A repeat whose table is gone
+
+The node resolved the name, or checked the permission, before the catalog saw the id. A repeat after a drop
+got `TableNotFound`, and after an overwrite it was told to use a new id: both mean "never lands". Now
+a write that would be refused, or whose name has meant another table, asks where its id landed, and runs
+against that table. Other writes make no extra request. After a rename, the old name cannot be told from a
+reuse of the id on another table, so that repeat needs `table_id`. Storing the name with each outcome would
+cost every commit, and still miss a rename during the upload.
 
 ## Creation
 

@@ -193,6 +193,9 @@ def test_uncommitted_upsert_is_rebased_over_writes_and_compaction(table: RemoteT
     transaction_id = table.api.post("/v1/transaction-id")["transaction_id"]
     version = commit_transaction(table, transaction, transaction_id=transaction_id)
     assert commit_transaction(table, transaction, transaction_id=transaction_id) == version
+    other_transaction = prepare_upsert(table.open_lance(), make_rows([30]))
+    with pytest.raises(ApiError, match=r"400 .*already used"):
+        commit_transaction(table, other_transaction, transaction_id=transaction_id)
     expected = pa.concat_tables([make_rows([0]), make_rows([1, 2, 20], 1), make_rows([3], 2)])
     rows = scan_and_check_take(table, table.open_lance()).sort_by("id")
     assert (

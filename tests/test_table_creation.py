@@ -60,8 +60,9 @@ def test_id_of_a_write_is_refused_for_any_other_write(cluster: Cluster, table: R
 
     table.post("drop")
     table.create(make_rows([1], schema=KEYED_SCHEMA))
+    assert table.post("insert", make_rows([2]), **query) == reply
     with pytest.raises(ApiError, match=r"400 .*dropped table of the same name"):
-        table.post("insert", make_rows([2]), **query)
+        table.post("insert", make_rows([2]), table_id=table.get_id(), **query)
     assert scan_keys(table) == [1]
 
 

@@ -15,8 +15,8 @@ use pennon_core::{
     Result, RowId, TableId, TableState, TransactionId, Version, ensure, error,
 };
 use pennon_proto::catalog::{
-    CatalogStatus, Clock, Command, CommandResult, CommitOperation, LoadReport, Query, QueryResult,
-    SharedRounds, TableStatus, VersionInfo, VersionRange, build_system_clock, method,
+    CatalogStatus, Clock, Command, CommandResult, CommitOperation, LandedCommit, LoadReport, Query,
+    QueryResult, SharedRounds, TableStatus, VersionInfo, VersionRange, build_system_clock, method,
 };
 use pennon_transport::{
     Channel, Connector, Credential, TcpConnector, decode_message, encode_message, supervise_task,
@@ -276,6 +276,11 @@ impl CatalogClient {
         let (operation, timeout) =
             (CommitOperation::Renew(transaction_id), self.shared.request_timeout);
         self.shared.call::<Vec<CommitResult>>(method::COMMIT, operation, timeout).await.map(drop)
+    }
+
+    /// Linearizable. `None` if the transaction has not landed, or its outcome is forgotten.
+    pub async fn find_commit(&self, transaction_id: TransactionId) -> Result<Option<LandedCommit>> {
+        send_query!(self, LandedCommit { transaction_id })
     }
 
     /// Any retained version, from the archive if necessary.

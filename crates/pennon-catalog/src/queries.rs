@@ -49,6 +49,9 @@ pub(crate) async fn answer_query(context: &Context, query: Query) -> Result<Quer
         Query::ForeignRef { table_id } => {
             QueryResult::ForeignRef(find_foreign_ref_of_table(context, table_id).await?)
         }
+        Query::LandedCommit { transaction_id } => {
+            QueryResult::LandedCommit(context.replica.state.lock().find_commit(transaction_id))
+        }
         Query::Versions { table_id, range } => {
             QueryResult::Versions(TableView::new(context, table_id)?.list_versions(range).await?)
         }

@@ -1,40 +1,74 @@
 //! Tells the repeat of a request from another request that reuses its transaction id.
 
+use std::io::BufWriter;
+
 use serde::{Deserialize, Serialize};
 
-/// Two hashes of a request. Zero stands for a part that is unknown, and matches any value: a write
+use crate::stored_format::added_in_version_3;
+
+/// Hashes of a request. Zero stands for a part that is unknown, and matches any value: a write
 /// that is rejected before its rows are read has no content hash.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RequestDigest {
     operation_hash: u32,
-    content_hash: u32,
+    /// The second half of a command's hash. Format version 2 also kept the hash of a write's keys
+    /// here, which later writes leave unknown.
+    command_hash: u32,
+    /// Everything that a request asks for, apart from a write's operation and table.
+    #[serde(deserialize_with = "added_in_version_3")]
+    content_hash: u64,
 }
 
 impl RequestDigest {
-    /// The digest of an operation, such as `"upsert"`, whose content is unknown.
+    /// The digest of a write's operation, such as `"upsert"`, whose content is unknown.
     pub fn from_operation(operation: &str) -> Self {
-        Self { content_hash: 0, ..Self::from_request(&operation) }
+        Self { command_hash: 0, content_hash: 0, ..Self::from_request(&operation) }
     }
 
     pub fn from_request(request: &impl Serialize) -> Self {
-        let hasher = postcard::to_io(request, std::io::BufWriter::new(blake3::Hasher::new()));
+        let hasher = postcard::to_io(request, BufWriter::new(blake3::Hasher::new()));
         let hasher = hasher.ok().and_then(|writer| writer.into_inner().ok());
         let hash = hasher.expect("a request is serializable").finalize();
         let (words, _) = hash.as_bytes().as_chunks();
-        let [operation_hash, content_hash] =
-            [words[0], words[1]].map(|word| u32::from_le_bytes(word).max(1));
-        Self { operation_hash, content_hash }
+        let [operation_hash, command_hash, content_hash] =
+            [words[0], words[1], words[2]].map(|word| u32::from_le_bytes(word).max(1));
+        Self { operation_hash, command_hash, content_hash: content_hash.into() }
     }
 
-    /// `content` must be the same in every attempt of the request.
+    /// `content_hash` must be the same in every attempt of the request.
     #[must_use]
-    pub fn with_content(self, content: &impl Serialize) -> Self {
-        Self { content_hash: Self::from_request(content).content_hash, ..self }
+    pub fn with_content(self, content_hash: u64) -> Self {
+        Self { content_hash: content_hash.max(1), ..self }
+    }
+
+    /// False in every digest of format versions 1 and 2.
+    pub fn has_content(self) -> bool {
+        self.content_hash != 0
     }
 
     pub fn is_compatible_with(self, other: Self) -> bool {
-        let is_compatible = |left, right| left == right || left == 0 || right == 0;
-        is_compatible(self.operation_hash, other.operation_hash)
+        let is_compatible = |left: u64, right: u64| left == right || left == 0 || right == 0;
+        is_compatible(self.operation_hash.into(), other.operation_hash.into())
+            && is_compatible(self.command_hash.into(), other.command_hash.into())
             && is_compatible(self.content_hash, other.content_hash)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::stored_format::FormatVersion;
+
+    #[test]
+    fn digest_of_format_version_2_matches_the_repeat_of_its_operation_only() {
+        let [append, upsert] = ["append", "upsert"].map(RequestDigest::from_operation);
+        let decode_digest = |key_hash: u32| -> RequestDigest {
+            let bytes = postcard::to_stdvec(&(append.operation_hash, key_hash)).unwrap();
+            FormatVersion::V2.decode_value(&bytes).unwrap()
+        };
+        assert!(decode_digest(7).is_compatible_with(append.with_content(9)));
+        assert!(!decode_digest(7).is_compatible_with(upsert.with_content(9)));
+        // An old log entry replays with the result that it had.
+        assert!(!decode_digest(7).is_compatible_with(decode_digest(8)));
     }
 }

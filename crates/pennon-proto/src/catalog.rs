@@ -13,7 +13,7 @@ pub use feed::*;
 pub use identity::*;
 use pennon_core::{
     CacheNodeInfo, CommitRequest, Delta, Error, KeyList, NodeId, RequestDigest, RowId,
-    TableHistory, TableId, TableState, TransactionId, Version,
+    TableDefinition, TableHistory, TableId, TableName, TableState, TransactionId, Version,
 };
 use serde::{Deserialize, Serialize};
 pub use shared_rounds::SharedRounds;
@@ -116,6 +116,9 @@ pub enum Query {
     ForeignRef {
         table_id: TableId,
     },
+    LandedCommit {
+        transaction_id: TransactionId,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -128,6 +131,15 @@ pub enum QueryResult {
     TableStatus(TableStatus),
     Conflicts(()),
     ForeignRef(Option<String>),
+    LandedCommit(Option<LandedCommit>),
+}
+
+/// Where a recent transaction has committed. The table may have been dropped or renamed since.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LandedCommit {
+    pub table_id: TableId,
+    /// The table's last name and definition. `None` if it was deregistered.
+    pub table: Option<(TableName, Arc<TableDefinition>)>,
 }
 
 /// One page of a table's retained versions.

@@ -19,6 +19,7 @@ mod convert;
 mod decode;
 mod encode;
 mod extension;
+mod hash;
 mod ipc;
 mod keys;
 mod layout;
@@ -31,6 +32,7 @@ mod types;
 
 pub use codec::{EncodedRows, Projection, RowCodec};
 pub use convert::MAX_JSON_DEPTH;
+pub use hash::hash_rows;
 pub use ipc::{
     IpcMessageKind, IpcStreamDecoder, build_stream_error, describe_ipc_message,
     measure_ipc_messages, read_ipc_stream, write_ipc_stream,

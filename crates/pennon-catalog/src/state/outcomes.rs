@@ -6,6 +6,7 @@ use pennon_core::{
     CommitResult, RequestDigest, Result, TableId, TransactionId, ensure,
     stored_format::{FormatVersion, added_in_version_2},
 };
+use pennon_proto::catalog::LandedCommit;
 use serde::{Deserialize, Serialize};
 
 use super::{CatalogState, Output};
@@ -93,6 +94,21 @@ impl CatalogState {
             || self.renewal_times_ms.contains_key(&transaction_id)
     }
 
+    /// The first table to which the transaction has committed.
+    pub fn find_commit(&self, transaction_id: TransactionId) -> Option<LandedCommit> {
+        let keys = (transaction_id, TableId(0))..=(transaction_id, TableId(u64::MAX));
+        let mut outcomes = self.outcomes.0.range(keys);
+        let (&(_, table_id), _) = outcomes.find(|(_, it)| matches!(it, Outcome::Committed(..)))?;
+        let table = self.metadata.tables.get(&table_id).zip(self.tables.get(&table_id));
+        let table = table.or_else(|| {
+            let removed = self.removed_tables.get(&table_id)?;
+            Some((&removed.dropped_table.as_ref()?.info, &removed.table))
+        });
+        let table = table
+            .map(|(info, table)| (info.name.clone(), table.history.get_head().definition.clone()));
+        Some(LandedCommit { table_id, table })
+    }
+
     /// The recorded outcome of a transaction, or `None` if it may still be decided. `is_in_request`
     /// tells whether the request uses the same transaction id for another table as well.
     pub(super) fn find_outcome(
@@ -131,8 +147,18 @@ impl CatalogState {
             return check_same_request(is_in_request(first_table_id), difference).map(|()| None);
         };
         let (Outcome::Committed(_, first_digest) | Outcome::Other(_, first_digest)) = outcome;
-        // Version 1 recorded no digest, and the outcome of a command may describe any table.
+        // The outcome of a command may describe any table, so it needs a digest that is known to match.
         let is_same = match table_id {
+            COMMAND_SCOPE if digest.has_content() && !first_digest.has_content() => {
+                // Version 1 recorded no digest, and version 2 encoded some commands differently.
+                ensure!(
+                    *first_digest != RequestDigest::default()
+                        && first_digest.is_compatible_with(digest),
+                    OutcomeUnknown,
+                    "transaction id {transaction_id} was used before an upgrade, by a request that cannot be compared with this one"
+                );
+                true
+            }
             COMMAND_SCOPE => *first_digest == digest,
             _ => first_digest.is_compatible_with(digest),
         };
@@ -141,5 +167,32 @@ impl CatalogState {
             Outcome::Committed(result, _) => Ok(Some(Output::Commits(vec![result.clone()]))),
             Outcome::Other(result, _) => Result::clone(result).map(Some),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pennon_core::{ErrorKind, stored_format::FormatVersion};
+    use pennon_proto::catalog::CommandResult;
+
+    use super::*;
+
+    #[test]
+    fn command_of_format_version_2_is_never_denied_to_its_repeat() {
+        let digest = RequestDigest::from_request(&"command");
+        let old_digest = FormatVersion::V2.decode_value(&postcard::to_stdvec(&digest).unwrap());
+        let key = OutcomeKey { transaction_id: TransactionId::new(1, 1), table_id: COMMAND_SCOPE };
+        let mut state = CatalogState::default();
+        state.start_entry(FormatVersion::CURRENT);
+        state.outcomes.record_result(
+            key,
+            old_digest.unwrap(),
+            Ok(Output::Command(CommandResult::Done)),
+        );
+
+        assert!(state.find_outcome(key, digest, |_| false).unwrap().is_some());
+        let changed_digest = RequestDigest::from_request(&("command", "added field"));
+        let error = state.find_outcome(key, changed_digest, |_| false).unwrap_err();
+        assert_eq!(error.kind, ErrorKind::OutcomeUnknown);
     }
 }

@@ -90,13 +90,13 @@ async fn commit_does_not_get_the_outcome_of_another_operation_or_other_rows() {
         client.reject_with_digest(request.transaction_id, table.id, digest, error)
     };
     let [append, delete] = ["append", "delete"].map(RequestDigest::from_operation);
-    let result = commit(append.with_content(&1)).await.unwrap();
+    let result = commit(append.with_content(1)).await.unwrap();
 
-    for digest in [delete, delete.with_content(&1), append.with_content(&2)] {
+    for digest in [delete, delete.with_content(1), append.with_content(2)] {
         assert_refused(commit(digest).await);
         assert_refused(reject(digest).await);
     }
-    for digest in [append, append.with_content(&1)] {
+    for digest in [append, append.with_content(1)] {
         assert_eq!(commit(digest).await.unwrap(), result);
         assert_eq!(reject(digest).await.unwrap(), result);
     }

@@ -8,7 +8,7 @@ use pennon_core::{
     DeletedRow, Fragment, FragmentId, FragmentState, Intent, NewFragment, Result, RowId,
     TableState, Version, WriteIntent, ensure, error, limits::MAX_COMMIT_KEY_COUNT,
 };
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 
 use super::{
     ReleasedRows, TableSource, TranslatedCommit,
@@ -21,7 +21,7 @@ use super::{
 use crate::TableSchema;
 
 /// An Append, Delete or row-rewriting Update, with fragments in Lance's JSON form.
-#[derive(Debug, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct RowTransaction {
     pub read_version: Version,
@@ -37,6 +37,12 @@ pub struct RowTransaction {
 }
 
 impl RowTransaction {
+    /// Covers every field.
+    pub fn compute_hash(&self) -> u64 {
+        let json = serde_json::to_vec(self).expect("a transaction has no map with non-string keys");
+        xxhash_rust::xxh3::xxh3_64(&json)
+    }
+
     /// An append reads no row, so it can be checked against any version with its schema.
     pub fn is_append(&self) -> bool {
         !self.is_update && self.updated_fragments.is_empty() && self.removed_fragment_ids.is_empty()

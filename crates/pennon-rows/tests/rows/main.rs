@@ -1,4 +1,5 @@
 mod arbitrary;
 mod codec;
 mod conversion;
+mod hash;
 mod input;

@@ -8,6 +8,7 @@ mod client_stream;
 mod connections;
 mod listener;
 mod peer;
+mod repeats;
 pub mod rest;
 pub mod rpc;
 mod s3;

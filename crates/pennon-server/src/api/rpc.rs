@@ -18,6 +18,7 @@ use super::{
     Services, admin,
     auth::Principal,
     peer::handle_peer_method,
+    repeats::authorize_write,
     upload::{Uploads, write_upload},
 };
 use crate::{
@@ -169,14 +170,21 @@ impl RpcHandler {
         self.services.authorizer.authorize_table(principal, table_id, permission).await.map(drop)
     }
 
+    async fn check_write_permission(
+        &self,
+        client: &ClientState,
+        request: &WriteRequest,
+    ) -> Result<()> {
+        let Some(principal) = &client.principal else { return Ok(()) };
+        authorize_write(&self.services, principal, request).await
+    }
+
     async fn run_upload(&self, client: &ClientState, request: UploadRequest) -> Result<Body> {
         // Before the first await, because the connection's next request is the first chunk.
         let (_registration, rows) =
             client.uploads.register(request.upload_id, request.size_bytes)?;
         match &request.target {
-            UploadTarget::Write(write) => {
-                self.check_table_permission(client, write.table_id, Permission::Write).await?
-            }
+            UploadTarget::Write(write) => self.check_write_permission(client, write).await?,
             UploadTarget::CreateTable(create) => {
                 self.check_permission(client, &create.name.namespace, Permission::Write)?
             }
@@ -204,7 +212,7 @@ impl RpcHandler {
             }
             method::WRITE => {
                 let request: WriteRequest = decode_message(&body)?;
-                self.check_table_permission(client, request.table_id, Permission::Write).await?;
+                self.check_write_permission(client, &request).await?;
                 let write = async move {
                     write::write_rows(&services.writer, request, write::Destination::ThisNode).await
                 };

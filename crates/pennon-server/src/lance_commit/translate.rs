@@ -81,6 +81,7 @@ pub async fn commit_transaction(
     let commit = async move {
         let write = Transaction::new(&committer.cluster.catalog, transaction_id);
         write.set_operation("commit");
+        write.set_content(transaction.compute_hash());
         let attempt = || Box::pin(submit_transaction(&committer, table_id, &write, &transaction));
         let mut outcome = attempt().await;
         for _ in 1..MAX_APPEND_ATTEMPT_COUNT {

@@ -172,8 +172,6 @@ impl<'a> Write<'a> {
         rows: &RowSelector,
         memory: &mut WorkingMemory,
     ) -> Result<CommitResult> {
-        let row_count: u64 = fragments.iter().map(|new| u64::from(new.row_count)).sum();
-        self.transaction.set_content(&(rows, row_count));
         let (base_version, mut attempt_count) = (self.options.base_version, 0);
         loop {
             attempt_count += 1;

@@ -15,6 +15,8 @@ use pennon_proto::{
     catalog::Command,
     service::{CreateTableRequest, CreatedTable},
 };
+use pennon_rows::write_ipc_stream;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::{Transaction, Writer, input::Input, staging::FileStager};
 use crate::pages::Schemas;
@@ -31,7 +33,7 @@ pub async fn create_table(
 ) -> Result<CreatedTable> {
     let transaction = Transaction::new(&writer.cluster.catalog, request.transaction_id);
     let input = Input::from_buffer(request.data.clone());
-    create_table_from_input(writer, &transaction, request, false, None, input).await
+    create_table_from_input(writer, &transaction, request, None, None, input).await
 }
 
 /// As [`create_table`], with the Arrow IPC stream `chunks` instead of `request.data`. Call it on the
@@ -39,33 +41,33 @@ pub async fn create_table(
 pub async fn create_table_from_stream<E: Display>(
     writer: &Arc<Writer>,
     transaction: &Transaction,
-    mut request: CreateTableRequest,
+    request: CreateTableRequest,
     overwrite: Option<Overwrite>,
     expected_table_id: Option<TableId>,
     chunks: impl Stream<Item = Result<Bytes, E>> + Send + 'static,
 ) -> Result<CreatedTable> {
     let input = transaction.keep_alive(writer.open_input(chunks)).await?;
-    let is_overwrite = overwrite.is_some();
-    let old_primary_key = overwrite.and_then(|overwrite| overwrite.old_primary_key);
-    if let (None, Some(key)) = (&request.primary_key, old_primary_key) {
-        let schema = input.decode_schema()?;
-        let declared_key = pennon_lance::build_definition(&schema, None)?.primary_key;
-        request.primary_key = declared_key.or(schema.index_of(&key).is_ok().then_some(key));
-    }
-    create_table_from_input(writer, transaction, request, is_overwrite, expected_table_id, input)
-        .await
+    create_table_from_input(writer, transaction, request, overwrite, expected_table_id, input).await
 }
 
 async fn create_table_from_input(
     writer: &Arc<Writer>,
     transaction: &Transaction,
     request: CreateTableRequest,
-    is_overwrite: bool,
+    overwrite: Option<Overwrite>,
     expected_table_id: Option<TableId>,
     mut input: Input,
 ) -> Result<CreatedTable> {
-    let CreateTableRequest { name, transaction_id, primary_key, retention_s, .. } = request;
+    let CreateTableRequest { name, transaction_id, mut primary_key, retention_s, .. } = request;
     let schema = &*input.decode_schema()?;
+    // An inherited key is not hashed, because the old table may have changed before a repeat.
+    let key_hash = primary_key.as_ref().map_or(0, |key| xxh3_64(key.as_bytes()));
+    let parameter_hash = xxh3_64_with_seed(&write_ipc_stream(schema, &[])?, key_hash);
+    let is_overwrite = overwrite.is_some();
+    if let (None, Some(key)) = (&primary_key, overwrite.and_then(|it| it.old_primary_key)) {
+        let declared_key = pennon_lance::build_definition(schema, None)?.primary_key;
+        primary_key = declared_key.or(schema.index_of(&key).is_ok().then_some(key));
+    }
     let definition = Arc::new(pennon_lance::build_definition(schema, primary_key.as_deref())?);
     let (schemas, schema_hash) = (Arc::new(Schemas::new(&definition)?), definition.schema_hash);
 
@@ -82,12 +84,14 @@ async fn create_table_from_input(
     let table_id = execute_step(transaction_id.get_staging_id(), command).await?.id;
     transaction.set_operation("create");
     let commit = async {
+        input.receive_segment().await?;
+        input.start_hashing(writer, transaction, parameter_hash).await?;
+        transaction.skip_landed_input(&mut input).await?;
         let build_exists_error = || error!(AlreadyExists, "table {name} already exists");
         let info = writer.cluster.get_table_info(table_id).await?;
         if info.is_created {
             return Err(build_exists_error());
         }
-        input.receive_segment().await?;
         let is_single_segment = input.get_only_segment().is_some();
         let stager = FileStager { writer, info: &info, schemas: &schemas, is_single_segment };
         let (staged, _memory) = stager.stage_input(&mut input, false).await?;

@@ -73,7 +73,7 @@ impl Write<'_> {
     ) -> Result<CommitResult> {
         let keys = stager.read_keys(segments, memory).await?;
         let (claim, key_size) = (self.lock_keys(&keys, &[]).await?, KeyListSize::measure(&keys));
-        self.transaction.set_content(&(&RowSelector::Keys(keys), key_size.key_count as u64));
+        drop(keys);
         let mut merged: Vec<Option<MergedSegment>> = segments.iter().map(|_| None).collect();
         let (mut attempt_count, mut validated_at) = (0, Instant::now());
         loop {

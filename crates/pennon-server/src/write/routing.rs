@@ -7,6 +7,7 @@ use futures::{FutureExt, Stream};
 use pennon_core::{CommitResult, Result, error};
 use pennon_proto::service::{RowSelector, WriteOperation, WriteRequest};
 use pennon_transport::{decode_message, encode_message};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::{
     Transaction, WriteMode, WriteOptions, Writer,
@@ -55,10 +56,16 @@ pub async fn write_rows(
             let operation = WriteMode::split_operation(request.operation);
             transaction
                 .set_operation(operation.as_ref().map_or("delete", |(mode, _)| mode.get_name()));
-            let write = Write::start(&writer, &transaction, options).await?;
             match operation {
-                Ok((mode, data)) => write.insert_rows(mode, Input::from_buffer(data)).boxed().await,
-                Err(rows) => write.delete_rows(rows).boxed().await,
+                Ok((mode, data)) => {
+                    write_input(&writer, &transaction, options, mode, Input::from_buffer(data))
+                        .await
+                }
+                Err(rows) => {
+                    transaction.set_content(hash_selector(&rows, hash_options(options)));
+                    let write = Write::start(&writer, &transaction, options).await?;
+                    write.delete_rows(rows).boxed().await
+                }
             }
         };
         transaction.run(options.table_id, write).await
@@ -92,10 +99,37 @@ pub async fn write_stream<E: Display>(
     {
         return outcome;
     }
-    let write = async {
-        Write::start(writer, transaction, options).await?.insert_rows(mode, input).boxed().await
-    };
+    let write = write_input(writer, transaction, options, mode, input);
     transaction.run(table_id, transaction.keep_alive(write)).await
+}
+
+async fn write_input(
+    writer: &Arc<Writer>,
+    transaction: &Transaction,
+    options: WriteOptions,
+    mode: WriteMode,
+    mut input: Input,
+) -> Result<CommitResult> {
+    input.start_hashing(writer, transaction, hash_options(options)).await?;
+    transaction.skip_landed_input(&mut input).boxed().await?;
+    Write::start(writer, transaction, options).await?.insert_rows(mode, input).boxed().await
+}
+
+/// The writer id is left out: it only orders writes, and a repeat may come from another client.
+fn hash_options(options: WriteOptions) -> u64 {
+    options.base_version.map_or(0, |version| xxh3_64(&version.0.to_le_bytes()))
+}
+
+/// The order of the rows does not matter to a delete.
+fn hash_selector(rows: &RowSelector, seed: u64) -> u64 {
+    match rows {
+        RowSelector::Keys(keys) => {
+            keys.iter().map(|key| xxh3_64_with_seed(key, seed)).fold(seed, u64::wrapping_add)
+        }
+        RowSelector::RowIds(row_ids) => (row_ids.iter())
+            .map(|row_id| xxh3_64_with_seed(&row_id.0.to_le_bytes(), !seed))
+            .fold(seed, u64::wrapping_add),
+    }
 }
 
 async fn forward_segment(

@@ -8,29 +8,42 @@
 
 use std::{
     pin::pin,
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
 use parking_lot::Mutex;
 use pennon_catalog_client::CatalogClient;
 use pennon_core::{
-    CommitResult, Error, ErrorKind, RequestDigest, Result, TableId, TransactionId, error,
+    CommitResult, Error, ErrorKind, RequestDigest, Result, TableId, TransactionId, ensure, error,
 };
-use serde::Serialize;
 
+use super::input::Input;
 use crate::runtime::catch_panic;
 
 /// An id is renewed at this fraction of its lifetime, as a divisor. The rest covers an election.
 const RENEWAL_AGE_DIVISOR: u64 = 3;
 const RENEWAL_RETRY_DELAY: Duration = Duration::from_millis(250);
 
+/// What is known of a request so far. Its input completes it when the last rows arrive.
+#[derive(Clone, Default)]
+pub(super) struct SharedDigest(Arc<Mutex<RequestDigest>>);
+
+impl SharedDigest {
+    pub fn set_content(&self, content_hash: u64) {
+        let mut digest = self.0.lock();
+        *digest = digest.with_content(content_hash);
+    }
+}
+
 /// One node's attempt of a write.
 pub struct Transaction {
     catalog: CatalogClient,
     id: TransactionId,
-    /// What is known of the request so far.
-    digest: Mutex<RequestDigest>,
+    digest: SharedDigest,
     may_have_landed: AtomicBool,
 }
 
@@ -46,17 +59,33 @@ impl Transaction {
 
     /// The catalog then refuses the write if its id was used for another operation.
     pub(crate) fn set_operation(&self, operation: &str) {
-        *self.digest.lock() = RequestDigest::from_operation(operation);
+        *self.digest.0.lock() = RequestDigest::from_operation(operation);
     }
 
     /// The catalog then refuses the write if its id was used for other content.
-    pub(crate) fn set_content(&self, content: &impl Serialize) {
-        let digest = self.get_digest().with_content(content);
-        *self.digest.lock() = digest;
+    pub(crate) fn set_content(&self, content_hash: u64) {
+        self.digest.set_content(content_hash);
+    }
+
+    pub(super) fn share_digest(&self) -> SharedDigest {
+        self.digest.clone()
     }
 
     pub(crate) fn get_digest(&self) -> RequestDigest {
-        *self.digest.lock()
+        *self.digest.0.lock()
+    }
+
+    /// Fails if `input` is still arriving and the id has already landed, after it has hashed the
+    /// rest. [`Self::run`] then returns the first outcome, or refuses other rows. Without this, a
+    /// repeat would be rejected by the effect of its first attempt before its content is known.
+    pub(super) async fn skip_landed_input(&self, input: &mut Input) -> Result<()> {
+        if input.get_only_segment().is_some() || self.catalog.find_commit(self.id).await?.is_none()
+        {
+            return Ok(());
+        }
+        self.may_have_landed.store(true, Relaxed);
+        input.discard_segments().await?;
+        Err(error!(InvalidInput, "transaction id {} was already used", self.id))
     }
 
     /// Makes a request that may commit the write.
@@ -124,7 +153,18 @@ impl Transaction {
         if error.kind == ErrorKind::Conflict {
             metrics::counter!("pennon_write_conflicts_total").increment(1);
         }
-        self.catalog.reject_with_digest(self.id, table_id, self.get_digest(), error).await
+        let digest = self.get_digest();
+        let result =
+            self.catalog.reject_with_digest(self.id, table_id, digest, error.clone()).await?;
+        // A request whose rows were not all read may carry other rows than the one that landed.
+        ensure!(
+            digest.has_content(),
+            OutcomeUnknown,
+            "transaction {} has landed as version {}, but this request failed before its rows could be compared: {error}",
+            self.id,
+            result.version
+        );
+        Ok(result)
     }
 }
 

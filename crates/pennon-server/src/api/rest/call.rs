@@ -194,15 +194,18 @@ impl Call {
 
     /// The caller's idempotency key, or else a new id.
     pub fn get_transaction_id(&self) -> Result<TransactionId> {
-        let Some(id) = self.get_parameter::<uuid::Uuid>("transaction_id")? else {
-            return Ok(self.services.cluster.catalog.new_transaction_id());
-        };
+        let catalog = &self.services.cluster.catalog;
+        Ok(self.parse_transaction_id()?.unwrap_or_else(|| catalog.new_transaction_id()))
+    }
+
+    pub fn parse_transaction_id(&self) -> Result<Option<TransactionId>> {
+        let Some(id) = self.get_parameter::<uuid::Uuid>("transaction_id")? else { return Ok(None) };
         ensure!(
             id.get_version_num() == 7,
             InvalidInput,
             "transaction_id {id} is not a version 7 UUID; POST /v1/transaction-id returns one"
         );
-        Ok(TransactionId(id))
+        Ok(Some(TransactionId(id)))
     }
 
     /// The `limit` parameter, or else the same field of the body.

@@ -13,6 +13,7 @@ mod rows;
 mod tables;
 mod tags;
 mod versions;
+mod write_target;
 
 use std::{sync::Arc, time::Instant};
 

@@ -10,8 +10,8 @@ use axum::{
 };
 use bytes::Bytes;
 use pennon_core::{
-    CommitResult, Error, ErrorKind, KeyList, Permission, Result, RowId, TableInfo, TableName,
-    TableState, TransactionId, Version, ensure, error,
+    CommitResult, Error, ErrorKind, KeyList, Permission, Result, RowId, TableId, TableInfo,
+    TableName, TableState, TransactionId, Version, ensure, error,
 };
 use pennon_lance::namespace_models::{
     CreateTableResponse, InsertIntoTableResponse, MergeInsertIntoTableResponse,
@@ -29,11 +29,13 @@ use super::{
     json::JsonCall,
     parameters::TABLE_ID_HEADER,
     tables::{get_properties, vend_credentials},
-    versions::{get_table_state, read_table_state},
+    versions::{get_schemas, read_table_state},
+    write_target::{resolve_and_parse_write, resolve_write_target},
 };
 use crate::{
     api::s3::format_table_uri,
     lance_commit,
+    pages::Schemas,
     write::{self, Destination, Overwrite, Transaction, WriteMode, WriteOptions},
 };
 
@@ -147,8 +149,9 @@ pub(super) async fn insert_rows(
         )
         .into());
     }
-    let info = call.resolve_written_table(has_base_version(&call)).await?;
-    let (transaction_id, result) = write_body(&call, &info, WriteMode::Append, body).await?;
+    let table_id =
+        resolve_write_target(&call, call.parse_transaction_id()?, has_base_version(&call)).await?;
+    let (transaction_id, result) = write_body(&call, table_id, WriteMode::Append, body).await?;
     Ok(Json(InsertIntoTableResponse {
         transaction_id: Some(transaction_id.to_string()),
         num_inserted_rows: Some(result.row_ids.get_row_count().into()),
@@ -161,12 +164,13 @@ pub(super) async fn merge_rows(
     call: Call,
     body: Body,
 ) -> ApiResult<Json<MergeInsertIntoTableResponse>> {
-    let info = call.resolve_written_table(has_base_version(&call)).await?;
-    let head = get_table_state(&call, &info, None).await?;
-    let mode = parse_merge_mode(&call, head.definition.primary_key.as_deref())?;
-    let (transaction_id, result) = write_body(&call, &info, mode, body).await?;
+    let (table_id, mode) = resolve_and_parse_write(&call, has_base_version(&call), |schemas| {
+        parse_merge_mode(&call, schemas.definition.primary_key.as_deref())
+    })
+    .await?;
+    let (transaction_id, result) = write_body(&call, table_id, mode, body).await?;
     // The commit has landed, so a failure to count its rows is not an error.
-    let delta = call.services.tables.get_delta(info.id, result.version).await.ok().flatten();
+    let delta = call.services.tables.get_delta(table_id, result.version).await.ok().flatten();
     let updated_row_count = delta.map(|delta| delta.change.deleted_rows.len() as i64);
     Ok(Json(MergeInsertIntoTableResponse {
         transaction_id: Some(transaction_id.to_string()),
@@ -205,9 +209,9 @@ fn has_base_version(call: &Call) -> bool {
     call.iter_parameter_values("base_version").next().is_some()
 }
 
-fn build_write_options(call: &Call, info: &TableInfo) -> Result<WriteOptions> {
+fn build_write_options(call: &Call, table_id: TableId) -> Result<WriteOptions> {
     Ok(WriteOptions {
-        table_id: info.id,
+        table_id,
         writer_id: call.get_parameter("writer_id")?.unwrap_or_else(rand::random),
         base_version: call.get_parameter("base_version")?.map(Version),
     })
@@ -215,11 +219,11 @@ fn build_write_options(call: &Call, info: &TableInfo) -> Result<WriteOptions> {
 
 async fn write_body(
     call: &Call,
-    info: &TableInfo,
+    table_id: TableId,
     mode: WriteMode,
     body: Body,
 ) -> Result<(TransactionId, CommitResult)> {
-    let options = build_write_options(call, info)?;
+    let options = build_write_options(call, table_id)?;
     let transaction = Transaction::new(&call.services.cluster.catalog, call.get_transaction_id()?);
     // A client that does not declare a length is likely to stream many rows.
     let destination = if body.size_hint().upper().is_some() {
@@ -250,14 +254,8 @@ fn add_retry_hint(error: Error, transaction_id: TransactionId) -> Error {
     }
 }
 
-/// Converts `keys` to the type of the primary key at `version`, or at the head.
-async fn build_row_selector(
-    call: &Call,
-    info: &TableInfo,
-    version: Option<Version>,
-    row_ids: Option<Vec<RowId>>,
-    keys: Option<&[Value]>,
-) -> Result<RowSelector> {
+/// Keys still need [`convert_keys`].
+fn parse_row_selector(row_ids: Option<Vec<RowId>>, keys: Option<&[Value]>) -> Result<RowSelector> {
     let values = match (row_ids, keys) {
         (Some(row_ids), None) => return Ok(RowSelector::RowIds(row_ids)),
         (None, Some(values)) => values,
@@ -276,13 +274,15 @@ async fn build_row_selector(
             }
         }
     }
-    let state = get_table_state(call, info, version).await?;
-    let schemas = call.services.tables.open_table(info.id).await?.get_schema(&state.definition)?;
+    Ok(RowSelector::Keys(keys))
+}
+
+fn convert_keys(call: &Call, keys: &KeyList, schemas: &Schemas) -> Result<RowSelector> {
     let key_field = schemas.lance.get_primary_key_field();
     let key_field = key_field.ok_or_else(|| {
-        error!(InvalidInput, "table {} has no primary key; give row_ids", info.name)
+        error!(InvalidInput, "table {} has no primary key; give row_ids", call.get_table_name())
     })?;
-    pennon_rows::convert_json_keys(&keys, key_field).map(RowSelector::Keys)
+    pennon_rows::convert_json_keys(keys, key_field).map(RowSelector::Keys)
 }
 
 #[derive(Deserialize)]
@@ -295,12 +295,19 @@ pub(super) struct DeleteRowsRequest {
 pub(super) async fn delete_rows(
     JsonCall(mut call, request): JsonCall<DeleteRowsRequest>,
 ) -> ApiResult<Json<Value>> {
-    let depends_on_read = has_base_version(&call) || request.row_ids.is_some();
-    let info = call.resolve_written_table(depends_on_read).await?;
-    let rows =
-        build_row_selector(&call, &info, None, request.row_ids, request.keys.as_deref()).await?;
+    let rows = parse_row_selector(request.row_ids, request.keys.as_deref())?;
     drop(request.keys);
-    let (operation, options) = (WriteOperation::Delete(rows), build_write_options(&call, &info)?);
+    let (table_id, rows) = match rows {
+        RowSelector::Keys(keys) => {
+            resolve_and_parse_write(&call, has_base_version(&call), |schemas| {
+                convert_keys(&call, &keys, schemas)
+            })
+            .await?
+        }
+        rows => (resolve_write_target(&call, call.parse_transaction_id()?, true).await?, rows),
+    };
+    let (operation, options) =
+        (WriteOperation::Delete(rows), build_write_options(&call, table_id)?);
     call.body_reservation = None;
     let (writer, transaction_id) = (call.services.writer.clone(), call.get_transaction_id()?);
     let request = options.build_request(transaction_id, operation);
@@ -321,12 +328,12 @@ pub(super) async fn commit_transaction(
     JsonCall(mut call, request): JsonCall<CommitTransactionRequest>,
 ) -> ApiResult<Json<Value>> {
     call.body_reservation = None;
-    // The transaction has a read version, and the fragment ids of that version.
-    let info = call.resolve_written_table(true).await?;
     let transaction_id = request.transaction_id.map_or_else(|| call.get_transaction_id(), Ok)?;
+    // The transaction has a read version, and the fragment ids of that version.
+    let table_id = resolve_write_target(&call, Some(transaction_id), true).await?;
     let result = lance_commit::commit_transaction(
         &call.services.committer,
-        info.id,
+        table_id,
         transaction_id,
         request.transaction,
     )
@@ -362,8 +369,10 @@ async fn take_from_table(
     request: &TakeRequest,
     info: Arc<TableInfo>,
 ) -> Result<Response> {
-    let (row_ids, keys) = (request.row_ids.clone(), request.keys.as_deref());
-    let rows = build_row_selector(call, &info, request.version, row_ids, keys).await?;
+    let mut rows = parse_row_selector(request.row_ids.clone(), request.keys.as_deref())?;
+    if let RowSelector::Keys(keys) = &rows {
+        rows = convert_keys(call, keys, &*get_schemas(call, &info, request.version).await?)?;
+    }
     let version = request.version.map_or(VersionSelector::Latest, VersionSelector::Pinned);
     let request = FetchRequest {
         table_id: info.id,

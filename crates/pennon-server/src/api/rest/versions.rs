@@ -15,6 +15,7 @@ use super::{
 use crate::{
     lance_commit::{StagedManifest, commit_staged_manifests, reserve_commit_lock_for_retry},
     lance_files::{ObjectPath, get_manifest_key, parse_staging_node_id},
+    pages::Schemas,
 };
 
 const MAX_BATCH_TABLE_COUNT: usize = 1000;
@@ -47,6 +48,16 @@ pub(super) async fn read_table_state(
         get_table_state(call, &info, version).await.map(|state| (info, state))
     };
     call.read_table(read).await
+}
+
+/// The schemas at `version`, or at the head.
+pub(super) async fn get_schemas(
+    call: &Call,
+    info: &TableInfo,
+    version: Option<Version>,
+) -> Result<Arc<Schemas>> {
+    let state = get_table_state(call, info, version).await?;
+    call.services.tables.open_table(info.id).await?.get_schema(&state.definition)
 }
 
 /// It has no size, which would cost a manifest for each listed version: clients send HEAD.

@@ -3,6 +3,7 @@
 //! A stream is received into temporary files. Memory is reserved for a segment only once all of it
 //! has arrived, so a slow or stalled client holds none of it and delays nobody.
 
+mod hashing;
 mod rows;
 mod segments;
 mod spool;
@@ -17,12 +18,16 @@ use futures::{Stream, StreamExt, TryStreamExt, stream};
 use pennon_core::{Result, ensure, error};
 use pennon_rows::{IpcStreamDecoder, read_ipc_stream};
 
-use self::segments::{END_OF_STREAM, SegmentReader};
+use self::{
+    hashing::InputHasher,
+    segments::{END_OF_STREAM, SegmentReader},
+};
 pub use self::{
     rows::RowReader,
     segments::SegmentLimits,
     spool::{Spool, SpoolDirectory},
 };
+use super::{Transaction, Writer};
 
 /// A complete Arrow IPC stream.
 pub enum Segment {
@@ -58,6 +63,8 @@ pub struct Input {
     segments: Vec<Segment>,
     /// `None` once the last segment has arrived.
     reader: Option<SegmentReader>,
+    /// `None` before [`Self::start_hashing`] and after the last segment.
+    hasher: Option<InputHasher>,
     max_total_bytes: u64,
     is_consumed: bool,
 }
@@ -65,7 +72,14 @@ pub struct Input {
 impl Input {
     pub fn from_buffer(data: Bytes) -> Self {
         let segments = vec![Segment::Buffered(data.clone())];
-        Self { prefix: data, segments, reader: None, max_total_bytes: u64::MAX, is_consumed: false }
+        Self {
+            prefix: data,
+            segments,
+            reader: None,
+            hasher: None,
+            max_total_bytes: u64::MAX,
+            is_consumed: false,
+        }
     }
 
     /// Returns once the schema has arrived.
@@ -82,6 +96,7 @@ impl Input {
             prefix,
             segments: Vec::new(),
             reader: Some(reader),
+            hasher: None,
             max_total_bytes,
             is_consumed: false,
         })
@@ -105,9 +120,40 @@ impl Input {
     /// Returns false if the last segment had already arrived.
     pub async fn receive_segment(&mut self) -> Result<bool> {
         let Some(reader) = &mut self.reader else { return Ok(false) };
+        let first_index = self.segments.len();
         self.segments.extend(reader.receive_segment().await?.map(Segment::Spooled));
         self.reader.take_if(|reader| reader.is_finished());
-        Ok(true)
+        self.hash_segments(first_index).await.map(|()| true)
+    }
+
+    /// Once the last segment has arrived, the content of `transaction` is the hash of the rows,
+    /// seeded with `parameter_hash`. Call it before [`Self::take_segments`].
+    pub async fn start_hashing(
+        &mut self,
+        writer: &Arc<Writer>,
+        transaction: &Transaction,
+        parameter_hash: u64,
+    ) -> Result<()> {
+        let (writer, digest) = (writer.clone(), transaction.share_digest());
+        self.hasher = Some(InputHasher { writer, digest, hash: parameter_hash });
+        self.hash_segments(0).await
+    }
+
+    async fn hash_segments(&mut self, first_index: usize) -> Result<()> {
+        let is_only_segment = self.get_only_segment().is_some() && !self.is_consumed;
+        let Some(hasher) = &mut self.hasher else { return Ok(()) };
+        for segment in &self.segments[first_index..] {
+            hasher.add_segment(segment, is_only_segment).await?;
+        }
+        if let Some(hasher) = self.hasher.take_if(|_| self.reader.is_none()) {
+            hasher.finish();
+        }
+        Ok(())
+    }
+
+    /// Receives the remaining segments only to hash them.
+    pub async fn discard_segments(&mut self) -> Result<()> {
+        self.take_segments().try_for_each(|_| std::future::ready(Ok(()))).await
     }
 
     /// Keeps the whole input, for a write that reads it more than once.

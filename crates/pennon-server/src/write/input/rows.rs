@@ -2,7 +2,10 @@
 
 use std::collections::VecDeque;
 
-use arrow::{array::RecordBatch, datatypes::Schema};
+use arrow::{
+    array::RecordBatch,
+    datatypes::{Schema, SchemaRef},
+};
 use bytes::Bytes;
 use pennon_core::Result;
 use pennon_rows::{IpcStreamDecoder, count_rows_within};
@@ -41,18 +44,30 @@ impl RowReader {
         max_row_count: usize,
         memory: &mut WorkingMemory,
     ) -> Result<Option<RecordBatch>> {
-        while self.batches.is_empty() && !self.messages.is_empty() {
-            self.decode_messages(memory)?;
-        }
-        let Some(batch) = self.batches.front() else { return self.decoder.finish().map(|_| None) };
+        let Some(batch) = self.peek_batch(memory)? else { return Ok(None) };
         let batch = batch.slice(0, batch.num_rows().min(max_row_count));
         Ok(Some(batch.slice(0, count_rows_within(&batch, schema, max_bytes))))
+    }
+
+    /// The schema of the next rows, or `None` after the last.
+    pub fn peek_schema(&mut self, memory: &mut WorkingMemory) -> Result<Option<SchemaRef>> {
+        Ok(self.peek_batch(memory)?.map(RecordBatch::schema))
     }
 
     pub fn skip_rows(&mut self, row_count: usize) {
         if let Some(batch) = self.batches.pop_front().filter(|it| it.num_rows() > row_count) {
             self.batches.push_front(batch.slice(row_count, batch.num_rows() - row_count));
         }
+    }
+
+    fn peek_batch(&mut self, memory: &mut WorkingMemory) -> Result<Option<&RecordBatch>> {
+        while self.batches.is_empty() && !self.messages.is_empty() {
+            self.decode_messages(memory)?;
+        }
+        if self.batches.is_empty() {
+            self.decoder.finish()?;
+        }
+        Ok(self.batches.front())
     }
 
     fn decode_messages(&mut self, memory: &mut WorkingMemory) -> Result<()> {

@@ -1,0 +1,49 @@
+//! Admits the repeat of a write whose table has been dropped, replaced or renamed since it landed.
+//!
+//! The repeat then runs as an ordinary write to that table. It cannot land again, and the catalog
+//! gives it the first outcome only if its digest matches.
+
+use std::{fmt::Display, sync::Arc};
+
+use pennon_core::{Error, ErrorKind, Permission, Result, TableDefinition, TableName, error};
+use pennon_proto::{catalog::LandedCommit, service::WriteRequest};
+
+use super::{Services, auth::Principal};
+
+/// Checks the permission of a write that names its table by id.
+pub async fn authorize_write(
+    services: &Services,
+    principal: &Principal,
+    &WriteRequest { table_id, transaction_id, .. }: &WriteRequest,
+) -> Result<()> {
+    match services.authorizer.authorize_table(principal, table_id, Permission::Write).await {
+        Err(error) if error.kind == ErrorKind::TableNotFound => {
+            let commit = services.cluster.catalog.find_commit(transaction_id).await?;
+            let commit = commit.filter(|commit| commit.table_id == table_id).ok_or(error)?;
+            authorize_repeat(services, principal, commit).map(drop)
+        }
+        result => result.map(drop),
+    }
+}
+
+/// Returns the last name and definition of the table of `commit`.
+pub fn authorize_repeat(
+    services: &Services,
+    principal: &Principal,
+    commit: LandedCommit,
+) -> Result<(TableName, Arc<TableDefinition>)> {
+    let is_writable = |name: &TableName| {
+        services.authorizer.check_namespace(principal, &name.namespace, Permission::Write).is_ok()
+    };
+    commit.table.filter(|(name, _)| is_writable(name)).ok_or_else(|| {
+        build_unmatched_error("its table was deregistered, or the API key may not write to it")
+    })
+}
+
+/// Any definite error would tell the client that its write never lands.
+pub fn build_unmatched_error(cause: impl Display) -> Error {
+    error!(
+        OutcomeUnknown,
+        "a write with this transaction id has landed, and cannot be matched with this request: {cause}"
+    )
+}

@@ -1,0 +1,76 @@
+//! The table of a write: the one that has the name, or the one on which its first attempt landed.
+
+use std::sync::Arc;
+
+use pennon_core::{Error, ErrorKind, Result, TableDefinition, TableId, TableInfo, TransactionId};
+
+use super::{call::Call, versions::get_schemas};
+use crate::{
+    api::repeats::{authorize_repeat, build_unmatched_error},
+    pages::Schemas,
+};
+
+/// `transaction_id` is the client's. See [`Call::resolve_written_table`] for `depends_on_read`.
+pub(super) async fn resolve_write_target(
+    call: &Call,
+    transaction_id: Option<TransactionId>,
+    depends_on_read: bool,
+) -> Result<TableId> {
+    let info = call.resolve_written_table(depends_on_read).await;
+    match find_landed_table(call, transaction_id, info.as_deref()).await? {
+        Some((table_id, _)) => Ok(table_id),
+        None => Ok(info?.id),
+    }
+}
+
+/// As [`resolve_write_target`], for a request that `parse` interprets with the table's schema.
+pub(super) async fn resolve_and_parse_write<T>(
+    call: &Call,
+    depends_on_read: bool,
+    parse: impl Fn(&Schemas) -> Result<T>,
+) -> Result<(TableId, T)> {
+    let resolve = async {
+        let info = call.resolve_written_table(depends_on_read).await?;
+        let request = parse(&*get_schemas(call, &info, None).await?)?;
+        Result::Ok((info, request))
+    };
+    let resolved = resolve.await;
+    let info = resolved.as_ref().map(|(info, _)| &**info);
+    match find_landed_table(call, call.parse_transaction_id()?, info).await? {
+        Some((table_id, definition)) => {
+            Ok((table_id, parse(&Schemas::new(&definition)?).map_err(build_unmatched_error)?))
+        }
+        None => resolved.map(|(info, request)| (info.id, request)),
+    }
+}
+
+/// Asks the catalog only if the request is about to be refused, or if its name may have meant
+/// another table during an earlier attempt.
+async fn find_landed_table(
+    call: &Call,
+    transaction_id: Option<TransactionId>,
+    resolved_info: Result<&TableInfo, &Error>,
+) -> Result<Option<(TableId, Arc<TableDefinition>)>> {
+    let catalog = &call.services.cluster.catalog;
+    let is_decided = match resolved_info {
+        Ok(info) => {
+            call.expected_table_id.is_some()
+                || catalog.read_metadata(|it| it.is_name_unambiguous(&info.name, info.id))
+        }
+        Err(error) => error.kind.is_transient() || error.kind == ErrorKind::PermissionDenied,
+    };
+    let Some(transaction_id) = transaction_id.filter(|_| !is_decided) else { return Ok(None) };
+    let Some(commit) = catalog.find_commit(transaction_id).await? else { return Ok(None) };
+    let table_id = commit.table_id;
+    if call.expected_table_id.is_some_and(|expected_id| expected_id != table_id) {
+        return Ok(None);
+    }
+    let (name, definition) = authorize_repeat(&call.services, &call.principal, commit)?;
+    if call.expected_table_id.is_none() && name != call.get_table_name() {
+        // The table was renamed, or else the id is reused for the same rows in another table.
+        return Err(build_unmatched_error(format_args!(
+            "its table is named {name}; if that is the table of this request, add table_id={table_id}"
+        )));
+    }
+    Ok(Some((table_id, definition)))
+}

@@ -1,0 +1,130 @@
+"""A repeat of a landed write gets its outcome, and any other request with its id is refused."""
+
+from collections.abc import Iterator
+from typing import Any
+
+import pyarrow as pa
+import pytest
+from cluster import ApiError, Cluster, RemoteTable, encode_ipc
+
+import pennon
+
+UPDATE = {"on": "id", "when_matched_update_all": "true"}
+UPSERT = UPDATE | {"when_not_matched_insert_all": "true"}
+# More than one segment of a streamed write, and more than one request of a native client.
+LARGE_ROW_COUNT = 10_000
+ROW_COUNTS = [3, LARGE_ROW_COUNT]
+
+
+def build_rows(row_count: int, last_text: str = "first", first_id: int = 1) -> pa.Table:
+    texts = ["x" * 4000] * (row_count - 1) + [last_text]
+    rows = pa.table({"id": range(first_id, first_id + row_count), "text": texts})
+    return pa.Table.from_batches(rows.to_batches(max_chunksize=1000))
+
+
+def stream_in_other_batches(rows: pa.Table) -> Iterator[bytes]:
+    yield encode_ipc(pa.Table.from_batches(rows.to_batches(max_chunksize=rows.num_rows // 30 + 1)))
+
+
+def create_transaction_id(cluster: Cluster) -> str:
+    return str(cluster.api.post("/v1/transaction-id")["transaction_id"])
+
+
+@pytest.mark.parametrize("row_count", ROW_COUNTS)
+@pytest.mark.parametrize(
+    "operation", ["create", "unkeyed_append", "append", "upsert", "partial_upsert", "update"]
+)
+def test_transaction_id_is_bound_to_every_value(
+    cluster: Cluster, table: RemoteTable, operation: str, row_count: int
+) -> None:
+    rows, query = build_rows(row_count), dict[str, Any]()
+    route = "create" if operation == "create" else "insert"
+    if operation in ("unkeyed_append", "append"):
+        key = {"primary_key": "id"} if operation == "append" else {}
+        table.create(rows.slice(0, 0), **key)
+    elif operation != "create":
+        route, query = "merge_insert", UPDATE if operation == "update" else UPSERT
+        stored = build_rows(row_count, "stored")
+        if operation == "partial_upsert":
+            stored = stored.append_column("count", stored["id"])
+        table.create(stored, primary_key="id")
+    query = query | {"transaction_id": create_transaction_id(cluster)}
+    version = table.post(route, rows, **query)["version"]
+
+    for api in cluster.get_node_apis():
+        writer = RemoteTable(api, table.name)
+        assert writer.post(route, stream_in_other_batches(rows), **query)["version"] == version
+        # The second has a column that the table refuses before it has read all rows.
+        for other_rows in [build_rows(row_count, "second"), rows.rename_columns(["id", "other"])]:
+            with pytest.raises(ApiError, match=r"400 .*already used"):
+                writer.post(route, other_rows, **query)
+    assert table.open_lance().count_rows("text = 'first'") == 1
+    assert table.open_lance().count_rows() == row_count
+
+
+def test_transaction_id_is_bound_to_the_parameters(cluster: Cluster, table: RemoteTable) -> None:
+    rows, query = build_rows(3), {"transaction_id": create_transaction_id(cluster)}
+    table.create(rows, primary_key="id", **query)
+    for other_rows, key in [
+        (rows, {}),
+        (rows.replace_schema_metadata({"a": "b"}), {"primary_key": "id"}),
+    ]:
+        with pytest.raises(ApiError, match=r"400 .*already used"):
+            table.create(other_rows, **key, **query)
+
+    query = {"transaction_id": create_transaction_id(cluster)}
+    reply = table.post("delete_rows", {"keys": [1, 2]}, **query)
+    assert table.post("delete_rows", {"keys": [2, 1]}, writer_id=7, **query) == reply
+    for body, options in [({"keys": [1, 3]}, {}), ({"keys": [1, 2]}, {"base_version": 1})]:
+        with pytest.raises(ApiError, match=r"400 .*already used"):
+            table.post("delete_rows", body, **options, **query)
+
+
+@pytest.mark.parametrize("change", ["drop", "overwrite", "rename"])
+def test_rest_repeat_returns_its_outcome_after_the_name_lost_its_table(
+    cluster: Cluster, table: RemoteTable, change: str
+) -> None:
+    table.create(build_rows(3), primary_key="id")
+    writes: list[tuple[str, Any, dict[str, Any]]] = [
+        ("insert", build_rows(3, first_id=10), {}),
+        ("insert", build_rows(LARGE_ROW_COUNT, first_id=100), {}),
+        ("merge_insert", build_rows(1, "second"), UPSERT | {"base_version": 1}),
+        ("delete_rows", {"keys": ["2"]}, {}),
+    ]
+    table_id, versions = table.get_id(), []
+    for route, body, query in writes:
+        query["transaction_id"] = create_transaction_id(cluster)
+        versions.append(table.post(route, body, **query)["version"])
+    if change == "overwrite":
+        table.create(pa.table({"other": [1]}), mode="overwrite")
+    else:
+        table.post(change, {"new_table_name": f"{table.name}_new"} if change == "rename" else None)
+
+    for (route, body, query), version in zip(writes, versions, strict=True):
+        assert table.post(route, body, table_id=table_id, **query)["version"] == version
+        if change == "rename":
+            with pytest.raises(ApiError, match=r"504 .*table_id"):
+                table.post(route, body, **query)
+        else:
+            assert table.post(route, body, **query)["version"] == version
+    with pytest.raises(ApiError, match=r"400 .*already used"):
+        table.post("insert", build_rows(3, "second", 10), table_id=table_id, **writes[0][2])
+    if change == "overwrite":
+        assert table.open_lance().to_table().to_pylist() == [{"other": 1}]
+
+
+@pytest.mark.parametrize("row_count", ROW_COUNTS)
+def test_native_repeat_returns_its_outcome_after_a_drop(
+    cluster: Cluster, unique_name: str, row_count: int
+) -> None:
+    database = pennon.connect(cluster.url, api_key=cluster.api_key)
+    rows, transaction_id = build_rows(row_count), database.create_transaction_id()
+    table = database.create_table(unique_name, rows.schema)
+    result = table.append(rows, transaction_id=transaction_id)
+    database.drop_table(unique_name)
+
+    assert table.append(rows, transaction_id=transaction_id) == result
+    with pytest.raises(pennon.InvalidInputError, match="already used"):
+        table.append(build_rows(row_count, "second"), transaction_id=transaction_id)
+    with pytest.raises(pennon.NotFoundError):
+        table.append(rows)
