@@ -81,3 +81,18 @@ rule at a time:
 | Sweeping after a restore | 0 | Leak |
 | Restoring dropped tables | 3 | Leak |
 | Refusing an export of a marked object | None in 100 | A unit test covers it |
+
+## Reused file names
+
+The caches identify a client's file by its table and name. Once a mark had expired, a client could commit
+new contents under a deleted name such as `part-0.lance`, and nodes kept the old pages.
+
+| Option | Result |
+|---|---|
+| Put the ETag in every cache key | Not built. The gateway gets only a name, so each read would need a HEAD or a mapping that is itself cached |
+| A tombstone object for each name | Not built. It adds a store request to each commit |
+| Keep every mark | Not built. The catalog would grow with each commit of a Lance client |
+| Keep a hash of each deleted name that is not in Lance's random form | Chosen. At most 65,536 for each table, and then new names need a UUID |
+
+A client that copies one of Lance's random names for other contents is not detected after the mark expires.
+Names that were deleted under format 2, or before a restore from the archive, are not recorded.

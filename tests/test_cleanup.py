@@ -6,10 +6,14 @@ import uuid
 from collections.abc import Iterator
 from pathlib import Path
 
+import lance
 import pyarrow as pa
 import pytest
+from botocore.exceptions import ClientError
 from bucket import PlainTable
-from cluster import Cluster, RemoteTable, erase_catalog, start_cluster, wait_until
+from cluster import GATEWAY_BUCKET, Cluster, RemoteTable, erase_catalog, start_cluster, wait_until
+from lance.file import LanceFileWriter
+from lance.fragment import DataFile, FragmentMetadata
 from release_fixture import FAST_STORE, run_command
 
 import pennon
@@ -152,6 +156,44 @@ def test_drop_deletes_registered_files_only_after_the_user_set_the_retention(
     assert list_paths(cluster, plain_table.location) == expected_paths
     if not is_retention_set:
         assert plain_table.write(rows, "append").count_rows() == 2 * len(rows)
+
+
+def test_file_name_cannot_be_reused_after_its_deletion(
+    cluster: Cluster, table: RemoteTable, tmp_path: Path, capfd: pytest.CaptureFixture[str]
+) -> None:
+    table.create(pa.table({"id": [0]}))
+    gateway, location = table.connect_gateway()
+
+    def append_file(name: str, value: int) -> None:
+        dataset, rows = table.open_lance(), pa.table({"id": [value]})
+        with LanceFileWriter(str(tmp_path / name), version=dataset.data_storage_version) as writer:
+            writer.write_batch(rows)
+        key = f"{location}/data/{name}"
+        gateway.put_object(Bucket=GATEWAY_BUCKET, Key=key, Body=(tmp_path / name).read_bytes())
+        fragment = FragmentMetadata(0, [DataFile.create(dataset, name)], rows.num_rows)
+        append = lance.LanceOperation.Append([fragment])
+        lance.LanceDataset.commit(dataset, append, read_version=dataset.version)
+
+    # A client's DELETE leaves the object to cleanup, so it does not make the name available.
+    target = {"Bucket": GATEWAY_BUCKET, "Key": f"{location}/data/uncommitted.lance"}
+    gateway.put_object(**target, Body=b"old")
+    gateway.delete_object(**target)
+    with pytest.raises(ClientError, match="cannot be overwritten"):
+        gateway.put_object(**target, Body=b"new")
+
+    append_file("part-0.lance", 1)
+    assert table.open_lance().to_table()["id"].to_pylist() == [0, 1]
+    table.write_lance(pa.table({"id": [0]}), "overwrite")
+    wait_until(
+        lambda: "data/part-0.lance" not in list_paths(cluster, location), "cleanup deletes the file"
+    )
+    wait_for_cleanup(cluster)
+    with pytest.raises(OSError, match="commit"):
+        append_file("part-0.lance", 2)
+    # Lance logs the cause of a refusal by the catalog, and omits it from the exception.
+    assert "cannot reuse a file name" in capfd.readouterr().err
+    append_file("part-1.lance", 2)
+    assert table.open_lance().to_table()["id"].to_pylist() == [0, 2]
 
 
 def test_deletion_that_fails_inside_a_200_is_repeated(cluster: Cluster) -> None:

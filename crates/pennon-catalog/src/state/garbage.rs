@@ -9,12 +9,13 @@ use std::collections::BTreeSet;
 use imbl::{OrdMap, Vector};
 use pennon_core::{
     Delta, FragmentId, Operation, Result, SharedObjectId, TableState, Version, error,
-    stored_format::added_in_version_2,
+    stored_format::{added_in_version_2, added_in_version_3},
 };
 use serde::{Deserialize, Serialize};
 
 use super::{
     BlockAddress, DeletionMarks,
+    deleted_names::DeletedNames,
     stored_object::{StoredObject, iter_fragment_objects, iter_index_objects, list_objects},
 };
 
@@ -150,6 +151,8 @@ pub(crate) struct Garbage {
     pub deferred: OrdMap<StoredObject, Deferral>,
     #[serde(deserialize_with = "added_in_version_2")]
     pub marks: DeletionMarks,
+    #[serde(deserialize_with = "added_in_version_3")]
+    pub(super) deleted_names: DeletedNames,
 }
 
 impl Garbage {

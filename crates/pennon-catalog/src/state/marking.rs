@@ -2,7 +2,9 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use pennon_core::{Delta, Operation, Result, TableId, Version, ensure};
+use pennon_core::{
+    Delta, Operation, Result, TableId, Version, ensure, stored_format::FormatVersion,
+};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -55,11 +57,18 @@ impl CatalogState {
     /// The objects of one table are consecutive. A shared object has no table.
     pub(super) fn confirm_deletions(&mut self, objects: &[(Option<TableId>, StoredObject)]) {
         let clock_ms = self.floors.clock_ms;
+        // A log of an earlier format may hold a commit that reuses a name.
+        let records_names = self.log_format_version >= FormatVersion::V3;
         for group in objects.chunk_by(|left, right| left.0 == right.0) {
             let marks = match group[0].0 {
                 None => &mut self.shared_object_marks,
                 Some(table_id) => match self.get_table_mut(table_id) {
-                    Ok(table) => &mut table.garbage.marks,
+                    Ok(table) => {
+                        for (_, object) in group.iter().filter(|_| records_names) {
+                            table.garbage.deleted_names.record_deletion(object);
+                        }
+                        &mut table.garbage.marks
+                    }
                     Err(_) => continue,
                 },
             };
@@ -73,6 +82,7 @@ impl CatalogState {
     /// Refuses a commit that names an object that cleanup has deleted or may delete.
     pub(super) fn check_deletion_marks(&self, table: &TableRecord, delta: &Delta) -> Result<()> {
         let change = &delta.change;
+        table.garbage.deleted_names.check_added_names(table.history.get_head(), change)?;
         ensure!(
             !(change.added_fragments.iter().any(has_unknown_deletion_file)
                 && table.garbage.marks.has_deletion_file()),
@@ -104,7 +114,7 @@ mod tests {
     use bytes::Bytes;
     use pennon_core::{
         Change, DataFile, ErrorKind, FileId, FileLocation, Fragment, FragmentId, FragmentState,
-        SharedObjectId, TableName, TransactionId, stored_format::FormatVersion,
+        SharedObjectId, TableName, TransactionId,
     };
 
     use super::*;
@@ -214,6 +224,42 @@ mod tests {
             set_clock(&mut state, 10 * DAY_MS);
             commit_file(&mut state, table_id, location).unwrap();
         }
+    }
+
+    fn delete_data_files(state: &mut CatalogState, table_id: TableId, names: &[String]) {
+        let build_object = |name| StoredObject::from_relative_key(&format!("data/{name}"));
+        let objects: Vec<_> =
+            names.iter().map(|name| (Some(table_id), build_object(name))).collect();
+        state.start_entry(FormatVersion::V3);
+        state.confirm_deletions(&objects);
+        for _ in 0..8 {
+            set_clock(state, state.floors.clock_ms + DAY_MS);
+        }
+        assert!(!state.tables[&table_id].garbage.marks.has_expired_marks(&state.floors));
+    }
+
+    fn commit_name(state: &mut CatalogState, table_id: TableId, name: &str) -> Result<()> {
+        commit_file(state, table_id, FileLocation::External { path: name.into() })
+    }
+
+    #[test]
+    fn deleted_name_is_refused_after_its_mark_expires() {
+        let (mut state, table_id) = create_state();
+        delete_data_files(&mut state, table_id, &["part-0.lance".into()]);
+        let error = commit_name(&mut state, table_id, "part-0.lance").unwrap_err();
+        assert!(error.message.contains("cannot reuse a file name"), "{error}");
+        commit_name(&mut state, table_id, "part-1.lance").unwrap();
+    }
+
+    #[test]
+    fn new_name_needs_a_uuid_once_the_deleted_names_exceed_their_limit() {
+        let (mut state, table_id) = create_state();
+        let names: Vec<_> = (0..70_000).map(|index| format!("part-{index}.lance")).collect();
+        delete_data_files(&mut state, table_id, &names);
+        let error = commit_name(&mut state, table_id, "part-69999.lance").unwrap_err();
+        assert_eq!(error.kind, ErrorKind::LimitExceeded);
+        let name = "part-0-0e1c5a52-6a51-4c0b-9d6e-1f6f4f1b2a3c.lance";
+        commit_name(&mut state, table_id, name).unwrap();
     }
 
     #[test]

@@ -6,6 +6,7 @@
 mod archive_index;
 mod commands;
 mod commits;
+mod deleted_names;
 mod deletion_marks;
 mod exports;
 mod garbage;

@@ -1,0 +1,98 @@
+//! The client-chosen file names that cleanup has deleted. No commit to the table may reuse one.
+//!
+//! Every cache identifies a client's file by its table and its name, and no deletion invalidates
+//! them. The gateway overwrites no object, so only cleanup can make a name available again.
+
+use std::{cell::LazyCell, collections::BTreeSet};
+
+use imbl::OrdSet;
+use pennon_core::{Change, Result, TableState, ensure};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{StoredObject, list_objects, stored_object::iter_added_objects};
+
+/// For each table. From this count on, a new name must contain a UUID.
+const MAX_NAME_COUNT: usize = 65_536;
+
+/// The hashes of the paths. A collision only refuses an unused name.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct DeletedNames(OrdSet<u64>);
+
+impl DeletedNames {
+    pub(super) fn record_deletion(&mut self, object: &StoredObject) {
+        if let Some(path) = find_chosen_path(object).filter(|_| !self.is_full()) {
+            self.0.insert(xxh3_64(path.as_bytes()));
+        }
+    }
+
+    pub(super) fn check_added_names(&self, head: &TableState, change: &Change) -> Result<()> {
+        let head_objects = LazyCell::new(|| list_objects(head).collect::<BTreeSet<_>>());
+        for object in iter_added_objects(change) {
+            let Some(path) = find_chosen_path(&object) else { continue };
+            ensure!(
+                !self.0.contains(&xxh3_64(path.as_bytes())),
+                Expired,
+                "cleanup has deleted {path}, and a table cannot reuse a file name; write the file under a new name"
+            );
+            ensure!(
+                !self.is_full() || contains_uuid(path) || head_objects.contains(&object),
+                LimitExceeded,
+                "cannot verify that the name {path} is unused: cleanup has deleted {MAX_NAME_COUNT} client-named files of the table; let Lance name the file, or include a random UUID in the name"
+            );
+        }
+        Ok(())
+    }
+
+    fn is_full(&self) -> bool {
+        self.0.len() >= MAX_NAME_COUNT
+    }
+}
+
+/// The path of a data file, deletion file or index, unless it has the form of Lance's random names.
+/// Lance lets its caller choose the UUID of an index.
+fn find_chosen_path(object: &StoredObject) -> Option<&str> {
+    let StoredObject::Path(path) = object else { return None };
+    let (directory, name) = path.split_once('/')?;
+    let stem = name.rsplit_once('.').map_or(name, |(stem, _)| stem);
+    let is_chosen = match directory {
+        // Lance writes 24 binary and 26 hexadecimal digits.
+        "data" => {
+            let is_digit =
+                |(index, digit): (usize, char)| digit.is_digit(if index < 24 { 2 } else { 16 });
+            stem.len() != 50 || !stem.char_indices().all(is_digit)
+        }
+        // Lance ends the name with a random `u64`.
+        "_deletions" => stem.rsplit('-').next()?.parse::<u32>().is_ok(),
+        _ => directory == "_indices",
+    };
+    is_chosen.then_some(path)
+}
+
+/// With or without hyphens.
+fn contains_uuid(path: &str) -> bool {
+    let digits = path.replace('-', "");
+    digits.split(|character: char| !character.is_ascii_hexdigit()).any(|run| run.len() >= 32)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_names_that_a_client_can_choose_are_recorded() {
+        for (path, expected_count) in [
+            ("data/part-0.lance", 1),
+            ("data/day=1/part-0.lance", 1),
+            ("_deletions/3-7-1.arrow", 1),
+            ("_indices/0e1c5a52-6a51-4c0b-9d6e-1f6f4f1b2a3c/index.idx", 1),
+            ("data/0110100101101001011010019f3c4b7a8d2e4f60a1b2c3d4e5.lance", 0),
+            ("_deletions/3-7-9182736455463728190.bin", 0),
+            ("_versions/7.manifest", 0),
+        ] {
+            let mut names = DeletedNames::default();
+            names.record_deletion(&StoredObject::from_relative_key(path));
+            assert_eq!(names.0.len(), expected_count, "{path}");
+        }
+    }
+}
