@@ -82,10 +82,13 @@ added after its writer was deployed.
 - Iterating over a Polars series truncates nanoseconds, so a delete hit another row. Keys now take the
   path of a column.
 - After a key column was altered from seconds to milliseconds, a client with the old schema deleted
-  another row. A fetch of such keys is now repeated if its reply has another unit, and a delete reads
-  the schema first. The key type in the write request would save that round trip; it was not built.
+  another row. A fetch of such keys is now repeated if its reply has another unit. A delete first read
+  the schema, which cost a round trip and left a race. It now sends the keys with their type, and the
+  node converts them. Refusing a mismatch instead was not built: the keys, converted again, would give
+  a repeat of the transaction id another digest.
 - pyarrow reads the `datetime` fields of a pandas timestamp, whose year is 1972 if the real one is
   out of range. The client now counts the ticks of timestamps and durations itself.
 - Integers among floats travel as float64, which the server rounds to float32. A union type would let
-  the server check them, but adds a kind of input for one case. The client checks them against its
-  cached schema, so a client that has not read the table since the column was narrowed still rounds.
+  the server check them, but adds a kind of input for one case. A check against the client's cached
+  schema still rounded after a column was narrowed. The client now names, in the field's metadata, the
+  narrowest float type that holds the integers, and the server compares it with the column's.

@@ -352,6 +352,62 @@ def test_stale_schema_does_not_change_the_unit_of_keys(
     assert table.take([0, 1])["n"].to_pylist() == [0]
 
 
+@pytest.mark.parametrize("source_type", [pa.date32(), pa.date64()])
+@pytest.mark.parametrize("key_type", [pa.date32(), pa.date64()])
+def test_delete_converts_date_keys(
+    database: pennon.Database, unique_name: str, source_type: pa.DataType, key_type: pa.DataType
+) -> None:
+    dates = pa.array([datetime.date(1969, 1, 1), NOON.date()], key_type)
+    table = database.create_table(unique_name, pa.table({"at": dates, "n": [0, 1]}), "at")
+    table.delete(dates[1:].cast(source_type).dictionary_encode())
+    assert table.get(dates)["n"].to_pylist() == [0]
+
+
+def test_repeat_of_a_delete_matches_after_the_unit_of_keys_changed(
+    database: pennon.Database, unique_name: str
+) -> None:
+    times = pa.array([1, 2, 1000], pa.timestamp("s"))
+    table = database.create_table(unique_name, pa.table({"at": times, "n": [0, 1, 2]}), "at")
+    transaction_id = database.create_transaction_id()
+    version = table.delete(times[2:], transaction_id=transaction_id).version
+    table.snapshot().to_lance().alter_columns({"path": "at", "data_type": pa.timestamp("ms")})
+    assert table.delete(times[2:], transaction_id=transaction_id).version == version
+    with pytest.raises(pennon.InvalidInputError, match="already used"):
+        table.delete(pa.array([1000], pa.timestamp("ms")), transaction_id=transaction_id)
+    assert table.get(times)["n"].to_pylist() == [0, 1]
+
+
+@pytest.mark.parametrize("path", ["v", "v[]", "v.x"])
+@pytest.mark.parametrize("convert_rows", [list, lambda rows: pd.DataFrame(rows, dtype=object)])
+def test_stale_schema_does_not_round_integers_among_floats(
+    database: pennon.Database, unique_name: str, path: str, convert_rows: Any
+) -> None:
+    def build_rows(*values: float) -> Any:
+        return convert_rows([{"v": {"v": x, "v[]": [x], "v.x": {"x": x}}[path]} for x in values])
+
+    table = database.create_table(unique_name, build_rows(0.5, 2**24 + 1))
+    assert "pennon:" not in table.snapshot().schema.to_string(truncate_metadata=False)
+    float32 = pa.float32()
+    data_type = {"v": float32, "v[]": pa.list_(float32), "v.x": pa.struct({"x": float32})}[path]
+    table.snapshot().to_lance().add_columns(pa.field("narrow", data_type))
+    table.snapshot().to_lance().drop_columns(["v"])
+    table.snapshot().to_lance().alter_columns({"path": "narrow", "name": "v"})
+    # Opening an old version caches its schema.
+    assert table.snapshot(1).schema.field("v").type != data_type
+    with pytest.raises(pennon.InvalidInputError, match=re.escape(f'"{path}" has an integer')):
+        table.append(build_rows(0.5, 2**24 + 1))
+    row_ids = table.append(build_rows(0.5, 2**24)).row_ids
+    assert table.take(row_ids)["v"].to_pylist() == list(pd.DataFrame(build_rows(0.5, 2**24))["v"])
+
+
+def test_integers_among_the_floats_of_a_map_are_not_rounded(
+    database: pennon.Database, unique_name: str
+) -> None:
+    schema = pa.schema({"v": pa.map_(pa.string(), pa.float32())})
+    with pytest.raises(pennon.InvalidInputError, match="has an integer"):
+        database.create_table(unique_name, [{"v": {"a": 0.5, "b": 2**24 + 1}}], schema=schema)
+
+
 def test_polars_objects_are_refused_as_a_column_and_exact_as_keys(
     database: pennon.Database, unique_name: str
 ) -> None:

@@ -105,8 +105,14 @@ def _list_values(values: Any, name: str) -> list[Any]:
     return list(values)
 
 
-def _get_column_types(schema: pa.Schema | None) -> dict[str, pa.DataType]:
-    return {field.name: field.type for field in schema or []}
+def _build_targets(
+    names: Iterable[str], schema: pa.Schema | None, keeps_omitted: bool
+) -> list[Target]:
+    types = {field.name: field.type for field in schema or []}
+    return [
+        Target(name, types.get(name), keeps_omitted, None if schema is None else {})
+        for name in names
+    ]
 
 
 def _convert_dicts(
@@ -114,16 +120,18 @@ def _convert_dicts(
 ) -> pa.Table:
     if not rows:
         return pa.Table.from_batches([], schema or pa.schema([]))
-    types, columns = _get_column_types(schema), {}
+    arrays, fields = [], []
     # Without a column, a table has no rows.
-    for name in list_names(rows, "") or list(types)[:1]:
+    names = list_names(rows, "") or [field.name for field in schema or []][:1]
+    for name, target in zip(names, _build_targets(names, schema, keeps_omitted), strict=True):
         if "." in name:
             raise InvalidInputError(f'the name of column "{name}" has a dot')
-        target = Target(name, types.get(name), keeps_omitted)
-        columns[name] = build_array([row.get(name) for row in rows], target)
+        arrays.append(build_array([row.get(name) for row in rows], target))
+        fields.append(target.build_field(name, arrays[-1]))
         if keeps_omitted and any(is_omitted := [name not in row for row in rows]):
-            columns[f"{name}.omitted"] = pa.array(is_omitted, pa.bool_())
-    return pa.table(columns)
+            arrays.append(pa.array(is_omitted, pa.bool_()))
+            fields.append(pa.field(f"{name}.omitted", pa.bool_()))
+    return pa.table(arrays, schema=pa.schema(fields))
 
 
 def _convert_polars_frame(frame: Any) -> pa.Table:
@@ -143,12 +151,12 @@ def _convert_pandas_frame(frame: Any, schema: pa.Schema | None, keeps_omitted: b
     if index_names:
         frame = frame.reset_index(index_names)
     list_names([frame.columns], "")
-    types = _get_column_types(schema)
-    arrays = [
-        _convert_pandas_series(series, Target(name, types.get(name), keeps_omitted))
-        for name, series in frame.items()
-    ]
-    return pa.table(arrays, list(frame.columns))
+    arrays, fields = [], []
+    targets = _build_targets(frame.columns, schema, keeps_omitted)
+    for (name, series), target in zip(frame.items(), targets, strict=True):
+        arrays.append(_convert_pandas_series(series, target))
+        fields.append(target.build_field(name, arrays[-1]))
+    return pa.table(arrays, schema=pa.schema(fields))
 
 
 def _convert_pandas_series(series: Any, target: Target) -> pa.Array | pa.ChunkedArray:

@@ -12,7 +12,7 @@ import re
 import struct
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from decimal import Decimal
 from functools import lru_cache
 from typing import Any
@@ -61,7 +61,7 @@ _UNIT_NS = {"s": 10**9, "ms": 10**6, "us": 10**3, "ns": 1}
 _MICROSECOND = datetime.timedelta(microseconds=1)
 _LOCAL_EPOCH = datetime.datetime(1970, 1, 1)
 _UTC_EPOCH = _LOCAL_EPOCH.replace(tzinfo=datetime.timezone.utc)
-_NARROW_FLOAT_FORMATS = {pa.float16(): "<e", pa.float32(): "<f"}
+_NARROW_FLOAT_FORMATS = {16: "<e", 32: "<f"}
 
 
 @lru_cache(maxsize=256)
@@ -96,10 +96,17 @@ class Target:
     """May be stale, or unknown. No value is converted to it."""
     needs_whole_structs: bool = False
     """Whether a dict may not omit a field, whose stored value a null would replace."""
+    metadata: dict[str, str] | None = None
+    """Receives the field metadata for the server's checks. None if the field defines a column."""
     depth: int = 1
 
     def build_child(self, suffix: str, table_type: pa.DataType | None, levels: int = 1) -> Target:
-        return Target(self.path + suffix, table_type, self.needs_whole_structs, self.depth + levels)
+        path, depth = self.path + suffix, self.depth + levels
+        metadata: dict[str, str] | None = None if self.metadata is None else {}
+        return replace(self, path=path, table_type=table_type, metadata=metadata, depth=depth)
+
+    def build_field(self, name: str, array: pa.Array | pa.ChunkedArray) -> pa.Field:
+        return pa.field(name, array.type, metadata=self.metadata or None)
 
     def get_storage_type(self) -> pa.DataType:
         table_type = pa.null() if self.table_type is None else self.table_type
@@ -123,8 +130,8 @@ def build_array(values: list[Any], target: Target) -> pa.Array:
             return _build_structs(values, target)
         if kinds == {"list"}:
             return _build_lists(values, target)
-        if kinds == {"int", "float"}:
-            _check_integers_fit(values, target.get_storage_type())
+        if kinds == {"int", "float"} and target.metadata is not None:
+            target.metadata[_native.MIN_FLOAT_BITS_METADATA] = str(_find_min_float_bits(values))
         if kinds in ({"int", "float"}, {"int", "Decimal"}):
             kinds.remove("int")
         if len(kinds) > 1:
@@ -173,14 +180,17 @@ def _to_float(value: Any) -> float:
     return float(value)
 
 
-def _check_integers_fit(values: list[Any], table_type: pa.DataType) -> None:
-    """Integers among floats are sent as floats, which the server rounds to a narrower type."""
-    if (float_format := _NARROW_FLOAT_FORMATS.get(table_type)) is None:
-        return
+def _find_min_float_bits(values: list[Any]) -> int:
+    """The width of the narrowest float type that holds each integer in `values`.
+
+    Integers among floats are sent as floats, which the server would round to a narrower type.
+    """
     integers = {int(v) for v in values if type(v) is not float and classify_value(v) == "int"}
-    for value in integers:
-        if struct.unpack(float_format, struct.pack(float_format, float(value)))[0] != value:
-            raise ValueError(f"the type {table_type} cannot hold the integer {value} exactly")
+    for bit_count, code in _NARROW_FLOAT_FORMATS.items():
+        with suppress(OverflowError):
+            if all(struct.unpack(code, struct.pack(code, float(v)))[0] == v for v in integers):
+                return bit_count
+    return 64
 
 
 def _to_decimal(value: Any) -> Decimal:
@@ -254,14 +264,13 @@ def _build_structs(values: list[Any], target: Target) -> pa.Array:
     table_type = target.get_storage_type()
     fields = table_type if pa.types.is_struct(table_type) else []
     types = {field.name: field.type for field in fields}
-    children = [
-        build_array(
-            [row.get(name) for row in rows], target.build_child(f".{name}", types.get(name))
-        )
-        for name in names
-    ]
+    children, child_fields = [], []
+    for name in names:
+        child = target.build_child(f".{name}", types.get(name))
+        children.append(build_array([row.get(name) for row in rows], child))
+        child_fields.append(child.build_field(name, children[-1]))
     mask = pa.array([value is None for value in values], pa.bool_())
-    return pa.StructArray.from_arrays(children, names, mask=mask)
+    return pa.StructArray.from_arrays(children, fields=child_fields, mask=mask)
 
 
 def _build_offsets(values: list[Any]) -> pa.Array:
@@ -275,15 +284,15 @@ def _build_offsets(values: list[Any]) -> pa.Array:
 
 def _build_lists(values: list[Any], target: Target) -> pa.Array:
     lists = [value for value in values if value is not None]
+    child = target.build_child("[]", getattr(target.get_storage_type(), "value_type", None))
     if _are_number_arrays(lists):
         import numpy
 
         elements = pa.array(numpy.concatenate(lists))
     else:
-        element_type = getattr(target.get_storage_type(), "value_type", None)
-        flat_values = list(itertools.chain.from_iterable(lists))
-        elements = build_array(flat_values, target.build_child("[]", element_type))
-    return pa.ListArray.from_arrays(_build_offsets(values), elements)
+        elements = build_array(list(itertools.chain.from_iterable(lists)), child)
+    list_type = pa.list_(child.build_field("item", elements))
+    return pa.ListArray.from_arrays(_build_offsets(values), elements, list_type)
 
 
 def _are_number_arrays(lists: list[Any]) -> bool:
@@ -299,10 +308,13 @@ def _build_maps(values: list[Any], target: Target) -> pa.Array:
     entries = [entry for entries in maps if entries is not None for entry in entries]
     if not all(isinstance(entry, (tuple, list)) and len(entry) == 2 for entry in entries):
         raise ValueError("a map must be a dict or a list of pairs")
-    keys, items = [key for key, _ in entries], [item for _, item in entries]
     table_type = target.get_storage_type()
-    return pa.MapArray.from_arrays(
-        _build_offsets(values),
-        build_array(keys, target.build_child("[].key", table_type.key_type, levels=2)),
-        build_array(items, target.build_child("[].value", table_type.item_type, levels=2)),
-    )
+    key_target = target.build_child("[].key", table_type.key_type, levels=2)
+    item_target = target.build_child("[].value", table_type.item_type, levels=2)
+    keys = build_array([key for key, _ in entries], key_target)
+    items = build_array([item for _, item in entries], item_target)
+    if keys.null_count > 0:
+        raise ValueError("a map key cannot be null")
+    key_field = key_target.build_field("key", keys).with_nullable(False)
+    map_type = pa.map_(key_field, item_target.build_field("value", items))
+    return pa.MapArray.from_arrays(_build_offsets(values), keys, items, map_type)

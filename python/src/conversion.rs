@@ -7,9 +7,11 @@ use arrow::{
     array::RecordBatch,
     datatypes::{Field, Schema},
 };
-use pennon_client::RowSelector;
+use pennon_client::{RowSelector, WriteOperation};
 use pennon_core::{KeyList, Result, RowId, error};
-use pennon_rows::{build_table_schema, conform_batch, count_rows_within, encode_keys};
+use pennon_rows::{
+    build_table_schema, conform_batch, count_rows_within, encode_keys, write_ipc_stream,
+};
 use pyo3::{
     prelude::*,
     types::{PyBool, PyList},
@@ -37,6 +39,16 @@ pub struct Keys {
 pub struct TickKeys(Vec<RecordBatch>);
 
 impl TickKeys {
+    /// Leaves the conversion to the server, which has the current key type.
+    pub fn build_delete(&self) -> Result<WriteOperation> {
+        let keys = encode_batches(&self.0, None)?;
+        let Some(batch) = self.0.first().filter(|_| !keys.is_empty()) else {
+            return Ok(WriteOperation::Delete(RowSelector::Keys(keys)));
+        };
+        let key_schema = write_ipc_stream(batch.schema_ref(), &[])?;
+        Ok(WriteOperation::DeleteTypedKeys { keys, key_schema })
+    }
+
     pub fn convert_for_schema(&self, schema: &Schema) -> Result<RowSelector> {
         let key_field = schema.fields().iter().find(|field| {
             field.metadata().get(PRIMARY_KEY_METADATA).is_some_and(|value| value == "true")

@@ -22,4 +22,7 @@ mod _native {
 
     #[pymodule_export]
     const MAX_TYPE_DEPTH: usize = pennon_rows::MAX_TYPE_DEPTH;
+
+    #[pymodule_export]
+    const MIN_FLOAT_BITS_METADATA: &str = pennon_rows::MIN_FLOAT_BITS_METADATA;
 }

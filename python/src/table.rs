@@ -2,7 +2,7 @@
 
 use parking_lot::Mutex;
 use pennon_client::{FetchedRows, WriteOperation, encode_rows, run_computation};
-use pennon_core::{ErrorKind, Result, TransactionId, Version, error};
+use pennon_core::{Result, TransactionId, Version, error};
 use pennon_proto::{catalog::VersionRange, service::VersionSelector};
 use pyo3::prelude::*;
 use serde_json::json;
@@ -87,17 +87,9 @@ impl Table {
         base_version: Option<u64>,
         transaction_id: Option<&str>,
     ) -> PyResult<Call> {
-        let (tick_keys, mut rows) = (get_tick_keys(rows), import_row_selector(rows)?);
-        let table = self.0.get_value()?.clone();
+        let (tick_keys, rows) = (get_tick_keys(rows), import_row_selector(rows)?);
         self.prepare_write(base_version, transaction_id, async move {
-            if let Some(keys) = tick_keys {
-                match table.open_snapshot(None).await {
-                    // The repeat of a delete still gets its outcome after a drop.
-                    Err(error) if error.kind == ErrorKind::TableNotFound => {}
-                    snapshot => rows = keys.convert_for_schema(snapshot?.get_schema())?,
-                }
-            }
-            Ok(WriteOperation::Delete(rows))
+            tick_keys.map_or(Ok(WriteOperation::Delete(rows)), |keys| keys.build_delete())
         })
     }
 

@@ -76,7 +76,7 @@ impl<'a> Request<'a> {
                 WriteOperation::Append(rows)
                 | WriteOperation::Upsert(rows)
                 | WriteOperation::Update(rows) => Some(rows),
-                WriteOperation::Delete(_) => None,
+                WriteOperation::Delete(_) | WriteOperation::DeleteTypedKeys { .. } => None,
             },
         };
         match (

@@ -75,6 +75,13 @@ pub enum WriteOperation {
     Delete(RowSelector),
     /// As `Upsert`, but a row whose key is absent is skipped.
     Update(Bytes),
+    /// As `Delete`, for keys whose encoding omits their unit. The node converts them to the key
+    /// type of the version that it resolves them at.
+    DeleteTypedKeys {
+        keys: KeyList,
+        /// An Arrow IPC stream with no rows, whose only field is the type of `keys`.
+        key_schema: Bytes,
+    },
 }
 
 /// Answered with a [`pennon_core::CommitResult`].

@@ -3,16 +3,23 @@
 use std::ops::RangeInclusive;
 
 use arrow::{
-    array::{Array, AsArray, RecordBatch, downcast_integer_array, make_array},
+    array::{Array, AsArray, Int64Array, RecordBatch, downcast_integer_array, make_array},
     compute::cast,
     datatypes::{DataType, Field, Schema},
 };
+use bytes::Bytes;
 use pennon_core::{
     KeyList, Result, decode_bytes_key, decode_integer_key, ensure, error, format_key,
     limits::MAX_KEY_BYTES,
 };
 
-use crate::{conform_batch, extension::check_extension, path::Path, types::get_value_type};
+use crate::{
+    conform_batch, describe_ipc_message, extension::check_extension, path::Path, read_ipc_stream,
+    types::get_value_type,
+};
+
+const MAX_KEY_SCHEMA_BYTES: usize = 64 << 10;
+const END_OF_STREAM_BYTES: usize = 8;
 
 /// Whether a column of this type can be a primary key.
 pub fn is_key_type(data_type: &DataType) -> bool {
@@ -58,6 +65,40 @@ pub fn convert_keys(array: &dyn Array, field: &Field, key_field: &Field) -> Resu
         .map_err(|cause| error!(InvalidInput, "cannot read keys of type {source}: {cause}"))?;
     let schema = Schema::new(vec![Field::new(name, get_value_type(target).clone(), false)]);
     encode_keys(conform_batch(&batch, &schema)?.column(0))
+}
+
+/// As [`convert_keys`], for encoded `keys` whose type is the only field of the Arrow IPC stream
+/// `key_schema`.
+pub fn convert_typed_keys(
+    keys: &KeyList,
+    key_schema: &Bytes,
+    key_field: &Field,
+) -> Result<KeyList> {
+    let size_bytes = key_schema.len();
+    ensure!(
+        size_bytes <= MAX_KEY_SCHEMA_BYTES,
+        LimitExceeded,
+        "key_schema has {size_bytes} bytes, and the limit is {MAX_KEY_SCHEMA_BYTES}"
+    );
+    // A compressed batch would be decoded outside the memory budget.
+    ensure!(
+        size_bytes <= describe_ipc_message(key_schema)?.0.saturating_add(END_OF_STREAM_BYTES),
+        InvalidInput,
+        "key_schema must have no message after its schema"
+    );
+    let (schema, _) = read_ipc_stream(key_schema.clone())?;
+    let [field] = &schema.fields()[..] else {
+        return Err(error!(InvalidInput, "key_schema must have exactly one field"));
+    };
+    let (source, path) = (get_value_type(field.data_type()), Path::new(key_field));
+    if !source.is_temporal() && !get_value_type(key_field.data_type()).is_temporal() {
+        return check_extension(field, key_field, &path).map(|()| keys.clone());
+    }
+    check_keys(keys, field)?;
+    let decode_ticks = |key| i64::try_from(decode_integer_key(key)?).ok();
+    let ticks: Option<Vec<i64>> = keys.iter().map(decode_ticks).collect();
+    let ticks = ticks.ok_or_else(|| path.build_type_error(source, key_field.data_type()))?;
+    convert_keys(&path.add_context(cast(&Int64Array::from(ticks), source))?, field, key_field)
 }
 
 /// Converts keys that were JSON integers and strings to the type of `key_field`. A decimal string

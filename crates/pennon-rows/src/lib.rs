@@ -37,9 +37,12 @@ pub use ipc::{
     IpcMessageKind, IpcStreamDecoder, build_stream_error, describe_ipc_message,
     measure_ipc_messages, read_ipc_stream, write_ipc_stream,
 };
-pub use keys::{check_keys, convert_json_keys, convert_keys, encode_keys, is_key_type};
+pub use keys::{
+    check_keys, convert_json_keys, convert_keys, convert_typed_keys, encode_keys, is_key_type,
+};
 pub use measure::{MAX_DECODED_BYTES, count_rows_within, measure_rows};
 pub use omitted::{PartialBatch, check_no_omitted_fields, conform_batch};
 pub use schema::{
     MAX_FIELD_COUNT, MAX_TYPE_DEPTH, build_table_schema, check_schema_size, widen_dictionaries,
 };
+pub use types::MIN_FLOAT_BITS_METADATA;

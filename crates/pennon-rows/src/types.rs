@@ -5,6 +5,10 @@ use pennon_core::Result;
 
 use crate::{extension::check_extension, path::Path};
 
+/// Field metadata of floats, some of which were given as integers and so must not be rounded. The
+/// value is the width in bits of the narrowest float type that holds each of those integers.
+pub const MIN_FLOAT_BITS_METADATA: &str = "pennon:min-float-bits";
+
 /// The type without its dictionary or run-end encoding.
 pub(crate) fn get_value_type(data_type: &DataType) -> &DataType {
     match data_type {
@@ -55,6 +59,7 @@ fn check_convertible(
 ) -> Result<()> {
     use DataType::*;
     check_extension(source, target, path)?;
+    check_float_width(source, get_value_type(target.data_type()), path)?;
     if let RunEndEncoded(_, values) = source.data_type() {
         return check_convertible(values, target, omitted, path);
     }
@@ -79,6 +84,16 @@ fn check_convertible(
         _ if is_convertible_scalar(source_values, target_values) => Ok(()),
         _ => Err(path.build_type_error(source, target)),
     }
+}
+
+fn check_float_width(source: &Field, target: &DataType, path: &Path) -> Result<()> {
+    let min_bits = source.metadata().get(MIN_FLOAT_BITS_METADATA).and_then(|it| it.parse().ok());
+    if target.is_floating() && target.primitive_width().map(|bytes| 8 * bytes) < min_bits {
+        return Err(path.build_error(format_args!(
+            "has an integer among its floats, which {target} cannot hold exactly"
+        )));
+    }
+    Ok(())
 }
 
 fn check_fields(

@@ -6,13 +6,14 @@ use std::{
 };
 
 use arrow::datatypes::Field;
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use pennon_core::{
     CommitRequest, CommitResult, DeletedRow, Error, ErrorKind, Intent, KeyList, NewFragment,
     Result, RowId, Version, WriteIntent, ensure, error, format_key,
 };
 use pennon_proto::service::{FetchRequest, RowSelector, VersionSelector};
-use pennon_rows::{check_keys, encode_keys};
+use pennon_rows::{check_keys, convert_typed_keys, encode_keys};
 
 use super::{
     Transaction, WriteOptions, Writer,
@@ -66,14 +67,18 @@ impl<'a> Write<'a> {
         Ok(Self { writer, table, options, transaction, may_omit_columns: false })
     }
 
-    pub async fn delete_rows(&self, mut rows: RowSelector) -> Result<CommitResult> {
+    /// Without `key_schema`, keys are in the table's type.
+    pub async fn delete_rows(
+        &self,
+        mut rows: RowSelector,
+        mut key_schema: Option<Bytes>,
+    ) -> Result<CommitResult> {
         // A row that a lagging node does not know yet would otherwise count as absent.
         self.pass_read_barrier().await?;
         let schemas = self.get_head_schemas()?;
         let key_size = match &mut rows {
             RowSelector::Keys(keys) => {
                 check_key_count(keys.len())?;
-                check_keys(keys, get_key_field(&schemas, "a delete by key")?)?;
                 KeyListSize::measure(keys)
             }
             RowSelector::RowIds(row_ids) => {
@@ -95,6 +100,12 @@ impl<'a> Write<'a> {
             memory.require_commit(key_size.estimate_commit_bytes(0))?;
             let claim = match &mut rows {
                 RowSelector::Keys(keys) => {
+                    let key_field = get_key_field(&schemas, "a delete by key")?;
+                    // The step may run again, and must not convert the keys twice.
+                    if let Some(key_schema) = key_schema.take() {
+                        *keys = convert_typed_keys(keys, &key_schema, key_field)?;
+                    }
+                    check_keys(keys, key_field)?;
                     *keys = remove_repeated_keys(keys);
                     self.lock_keys(keys, &[]).await?
                 }
@@ -255,7 +266,7 @@ impl<'a> Write<'a> {
                 write.resolved_version = version;
             }
             // The keys were encoded for `schemas`. The leader sees only later changes to the key.
-            if self.get_head_schemas()?.definition.primary_key != schemas.definition.primary_key {
+            if has_key_changed(schemas, &*self.get_head_schemas()?, effect) {
                 return Err(error!(
                     Unavailable,
                     "the table's primary key changed during the write"
@@ -348,6 +359,17 @@ impl<'a> Write<'a> {
             tokio::time::sleep(FETCH_RETRY_DELAY).await
         }
     }
+}
+
+/// A new key type changes the unit of encoded keys. The leader compares the schemas only for a
+/// write with files, which a delete does not have.
+fn has_key_changed(old: &Schemas, new: &Schemas, effect: Effect) -> bool {
+    let [old_type, new_type] = [old, new].map(|schemas| {
+        let field = schemas.lance.get_primary_key_field();
+        field.map(|field| (field.data_type(), field.extension_type_metadata()))
+    });
+    old.definition.primary_key != new.definition.primary_key
+        || (effect == Effect::Delete && old_type != new_type)
 }
 
 /// Whether a write with a newer base version can succeed.

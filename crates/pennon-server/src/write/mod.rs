@@ -36,13 +36,19 @@ pub enum WriteMode {
 }
 
 impl WriteMode {
-    /// The mode and the Arrow IPC stream of `operation`, or else the rows that it deletes.
-    pub fn split_operation(operation: WriteOperation) -> Result<(Self, Bytes), RowSelector> {
+    /// The mode and the Arrow IPC stream of `operation`, or else the rows that it deletes and the
+    /// schema of their keys.
+    pub fn split_operation(
+        operation: WriteOperation,
+    ) -> Result<(Self, Bytes), (RowSelector, Option<Bytes>)> {
         match operation {
             WriteOperation::Append(data) => Ok((Self::Append, data)),
             WriteOperation::Upsert(data) => Ok((Self::Upsert, data)),
             WriteOperation::Update(data) => Ok((Self::Update, data)),
-            WriteOperation::Delete(rows) => Err(rows),
+            WriteOperation::Delete(rows) => Err((rows, None)),
+            WriteOperation::DeleteTypedKeys { keys, key_schema } => {
+                Err((RowSelector::Keys(keys), Some(key_schema)))
+            }
         }
     }
 

@@ -40,7 +40,8 @@ pub async fn write_rows(
         WriteOperation::Append(data)
         | WriteOperation::Upsert(data)
         | WriteOperation::Update(data) => data.len() <= MAX_INLINE_BYTES,
-        WriteOperation::Delete(RowSelector::Keys(keys)) => keys.len() <= MAX_INLINE_ROW_COUNT,
+        WriteOperation::Delete(RowSelector::Keys(keys))
+        | WriteOperation::DeleteTypedKeys { keys, .. } => keys.len() <= MAX_INLINE_ROW_COUNT,
         WriteOperation::Delete(RowSelector::RowIds(ids)) => ids.len() <= MAX_INLINE_ROW_COUNT,
     };
     let (background, writer) = (&writer.runtime.background, writer.clone());
@@ -61,10 +62,11 @@ pub async fn write_rows(
                     write_input(&writer, &transaction, options, mode, Input::from_buffer(data))
                         .await
                 }
-                Err(rows) => {
-                    transaction.set_content(hash_selector(&rows, hash_options(options)));
+                Err((rows, key_schema)) => {
+                    let seed = hash_options(options) ^ key_schema.as_deref().map_or(0, xxh3_64);
+                    transaction.set_content(hash_selector(&rows, seed));
                     let write = Write::start(&writer, &transaction, options).await?;
-                    write.delete_rows(rows).boxed().await
+                    write.delete_rows(rows, key_schema).boxed().await
                 }
             }
         };
