@@ -205,6 +205,12 @@ impl PageCache {
         self.ram.contains_extent(key) || self.is_on_disk(key)
     }
 
+    /// Changes the eviction class of a cached extent, as when a second copy becomes the primary.
+    pub fn set_admission(&self, key: ExtentKey, admission: Admission) {
+        self.ram.set_admission(key, admission);
+        self.disk.iter().for_each(|disk| disk.set_admission(key, admission));
+    }
+
     /// Marks the extent to be evicted before any other.
     pub fn demote(&self, key: ExtentKey) {
         self.ram.demote_extent(key);

@@ -31,8 +31,8 @@ pub(crate) enum Queue {
 impl From<Admission> for Queue {
     fn from(admission: Admission) -> Self {
         match admission {
-            Admission::Normal => Self::Probation,
-            Admission::Scan => Self::Scan,
+            Admission::Normal | Admission::Bulk => Self::Probation,
+            Admission::Scan | Admission::SecondCopy => Self::Scan,
         }
     }
 }

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug)]
 pub struct CacheConfig {
@@ -37,11 +38,17 @@ pub enum Lookup {
     Miss,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// The eviction class of an extent. A full tier evicts the classes in this order, after the
+/// extents that were removed or demoted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Admission {
-    Normal,
     /// Probably read once. Such extents displace each other rather than the working set.
     Scan,
+    /// Another node holds the primary copy.
+    SecondCopy,
+    /// The primary copy of a bulk load. It becomes `Normal` once it is read.
+    Bulk,
+    Normal,
 }
 
 /// Sizes now, and counts since the cache was opened.

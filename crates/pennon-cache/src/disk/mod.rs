@@ -27,7 +27,7 @@ use self::reader::{PageRead, Reader};
 use self::writer::{BATCH_PAGE_COUNT, Command, SPARE_REGION_COUNT, Writer};
 use crate::policy::{Queue, USABLE_SHARE};
 use crate::threads::ThreadSupervisor;
-use crate::{CacheConfig, CacheStatistics, Extent, ExtentKey};
+use crate::{Admission, CacheConfig, CacheStatistics, Extent, ExtentKey};
 
 const FILE_NAME: &str = "pages";
 const MIN_REGION_BYTES: u64 = 4 << 20;
@@ -205,6 +205,11 @@ impl DiskTier {
 
     pub fn remove_extent(&self, key: ExtentKey) {
         self.shared.index.update_entry(key, |_| None);
+    }
+
+    pub fn set_admission(&self, key: ExtentKey, admission: Admission) {
+        let hit_count = (admission == Admission::Normal).into();
+        self.shared.index.read_entry(key, |entry| entry.hit_count.store(hit_count, Relaxed));
     }
 
     pub fn demote_extent(&self, key: ExtentKey) {

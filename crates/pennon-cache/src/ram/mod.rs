@@ -20,7 +20,7 @@ use self::segment::{Entry, Segment, SegmentPool, compute_entry_bytes};
 use crate::disk::DiskTier;
 use crate::policy::{EntryUsage, Queue, USABLE_SHARE};
 use crate::threads::ThreadSupervisor;
-use crate::{CacheStatistics, Extent, ExtentKey};
+use crate::{Admission, CacheStatistics, Extent, ExtentKey};
 
 /// The index has one slot, and the ghost table one fingerprint, for this many bytes of budget.
 const BYTES_PER_SLOT: usize = 1024;
@@ -210,6 +210,13 @@ impl RamTier {
         let mut log = self.log.lock();
         if let Some(entry) = self.index.find_entry(EntryId::for_extent(key)) {
             log.remove_entry(&entry);
+        }
+    }
+
+    /// An entry with a hit survives the eviction of its segment.
+    pub fn set_admission(&self, key: ExtentKey, admission: Admission) {
+        if let Some(entry) = self.index.find_entry(EntryId::for_extent(key)) {
+            entry.get_header().hit_count.store((admission == Admission::Normal).into(), Relaxed);
         }
     }
 

@@ -133,8 +133,8 @@ impl PageStore {
             return self.insert_extents(extents, admission).await;
         }
         let method = match admission {
-            Admission::Normal => method::INSERT_EXTENTS,
-            Admission::Scan => method::INSERT_SPARE_EXTENTS,
+            Admission::Normal | Admission::Bulk => method::INSERT_EXTENTS,
+            Admission::Scan | Admission::SecondCopy => method::INSERT_SPARE_EXTENTS,
         };
         for chunk in extents.chunks(MAX_FILL_EXTENT_COUNT) {
             let send = async {
