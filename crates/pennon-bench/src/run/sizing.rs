@@ -19,10 +19,11 @@ const MAX_WORKER_UTILIZATION: f64 = 0.67;
 /// Fetches that wait for a new leader are answered in one burst, during which the next ones must
 /// still start on time.
 const LEADER_FAULT_WORKER_UTILIZATION: f64 = 0.1;
-/// The share of the RAM budget that is set aside for each catalog node: a constant, and an amount
-/// for each commit that is still retained.
-const CATALOG_BASE_BYTES: f64 = 96e6;
-const CATALOG_BYTES_PER_COMMIT: f64 = 2500.0;
+/// The share of the RAM budget that is reserved for each catalog node: a constant, and measured
+/// amounts for each table and each retained commit. The run still checks the total budget.
+const CATALOG_BASE_BYTES: f64 = 48e6;
+const CATALOG_BYTES_PER_TABLE: f64 = 8000.0;
+const CATALOG_BYTES_PER_COMMIT: f64 = 960.0;
 const CATALOG_HISTORY_S: f64 = 150.0;
 const EXECUTABLE_BYTES: f64 = 64e6;
 
@@ -42,7 +43,9 @@ pub fn count_servers(workload: &Workload) -> usize {
 
 pub fn derive_local_settings(workload: &Workload, catalog_node_count: usize) -> LocalSettings {
     let retained_commit_count = workload.write.rate * workload.get_end_s().min(CATALOG_HISTORY_S);
-    let catalog_bytes = CATALOG_BASE_BYTES + CATALOG_BYTES_PER_COMMIT * retained_commit_count;
+    let catalog_bytes = CATALOG_BASE_BYTES
+        + CATALOG_BYTES_PER_TABLE * f64::from(workload.data.tables)
+        + CATALOG_BYTES_PER_COMMIT * retained_commit_count;
     let reserved_bytes = (catalog_node_count as f64 * catalog_bytes + EXECUTABLE_BYTES) as u64;
     let (budget_bytes, store) = (workload.get_ram_budget_bytes(), &workload.store);
     LocalSettings {
