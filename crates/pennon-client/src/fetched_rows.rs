@@ -32,6 +32,11 @@ pub struct FetchedRows {
 }
 
 impl FetchedRows {
+    /// Whether the fetch waited for a page that was in neither tier of the node's cache.
+    pub fn is_miss(&self) -> bool {
+        self.reply.is_miss
+    }
+
     pub fn get_version(&self) -> Version {
         self.reply.header.version
     }

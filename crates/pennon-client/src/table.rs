@@ -224,5 +224,7 @@ fn merge_replies(replies: &[(FetchReply, NodeId)], reply_indices: &[usize]) -> R
             None => encoder.push_absent(),
         }
     }
-    FetchReply::decode(encoder.finish().into_bytes())
+    let mut reply = FetchReply::decode(encoder.finish().into_bytes())?;
+    reply.is_miss = replies.iter().any(|(reply, _)| reply.is_miss);
+    Ok(reply)
 }

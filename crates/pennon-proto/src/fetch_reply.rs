@@ -2,7 +2,8 @@
 //!
 //! The layout, little-endian: the version, schema hash and placement epoch (8 bytes each); the
 //! size of the schema and the number of entries (4 bytes each); the schema; one entry for each
-//! requested row, with its row id (8 bytes) and size (4 bytes); and the rows.
+//! requested row, with its row id (8 bytes) and size (4 bytes); and the rows. The highest bit of
+//! the epoch is the miss flag.
 
 use std::cell::Cell;
 
@@ -13,6 +14,9 @@ use pennon_transport::Body;
 
 const HEADER_BYTES: usize = 32;
 const ENTRY_BYTES: usize = 12;
+/// The byte of the header that holds the miss flag, and its bit.
+const MISS_FLAG_OFFSET: usize = 23;
+const MISS_FLAG_MASK: u8 = 0x80;
 /// The size in the entry of an absent row.
 const ABSENT: u32 = u32::MAX;
 /// Copying a smaller part costs less than its slot in a vectored write.
@@ -123,9 +127,23 @@ impl FetchReplyEncoder {
     }
 }
 
+/// Sets or clears [`FetchReply::is_miss`] in an encoded reply. A client of protocol version 1 would
+/// take the flag for a placement epoch.
+pub fn set_miss_flag(body: &mut Body, is_miss: bool) {
+    let Some(first_part) = body.parts.first_mut() else { return };
+    if first_part.get(MISS_FLAG_OFFSET).is_some_and(|byte| (byte & MISS_FLAG_MASK != 0) != is_miss)
+    {
+        let mut prefix = first_part.split_to(MISS_FLAG_OFFSET + 1).to_vec();
+        prefix[MISS_FLAG_OFFSET] ^= MISS_FLAG_MASK;
+        body.parts.insert(0, prefix.into());
+    }
+}
+
 #[derive(Clone, Debug)]
 pub struct FetchReply {
     pub header: FetchHeader,
+    /// Whether the fetch waited for a page that was in neither tier of the node's cache.
+    pub is_miss: bool,
     /// The entries, then the rows.
     bytes: Bytes,
     entry_count: usize,
@@ -138,8 +156,9 @@ impl FetchReply {
         if size < HEADER_BYTES {
             return Err(build_error());
         }
+        let is_miss = bytes[MISS_FLAG_OFFSET] & MISS_FLAG_MASK != 0;
         let (version, schema_hash) = (Version(bytes.get_u64_le()), bytes.get_u64_le());
-        let placement_epoch = bytes.get_u64_le();
+        let placement_epoch = bytes.get_u64_le() & (u64::MAX >> 1);
         let (schema_size, entry_count) = (bytes.get_u32_le() as usize, bytes.get_u32_le() as usize);
         let row_size = bytes.len().checked_sub(schema_size + entry_count * ENTRY_BYTES);
         let row_size = row_size.ok_or_else(build_error)?;
@@ -147,7 +166,7 @@ impl FetchReply {
         let schema = (schema_size > 0).then(|| Bytes::copy_from_slice(&bytes[..schema_size]));
         bytes.advance(schema_size);
         let header = FetchHeader { version, schema_hash, schema, placement_epoch };
-        let reply = Self { header, bytes, entry_count };
+        let reply = Self { header, is_miss, bytes, entry_count };
         let expected_size: usize = reply.iter_entries().flatten().map(|(_, size)| size).sum();
         ensure!(
             row_size == expected_size,
@@ -266,6 +285,7 @@ mod tests {
         fn reply_round_trips_and_any_truncation_is_refused(
             rows in vec(option::of((any::<u64>(), vec(vec(any::<u8>(), 0..400), 0..3))), 0..8),
             schema in option::of(vec(any::<u8>(), 1..20)),
+            is_miss in any::<bool>(),
             truncated_size in any::<prop::sample::Index>(),
         ) {
             let schema = schema.map(Bytes::from);
@@ -277,11 +297,15 @@ mod tests {
                     None => encoder.push_absent(),
                 }
             }
-            let body = encoder.finish();
+            let mut body = encoder.finish();
+            set_miss_flag(&mut body, is_miss);
             let pieces: Vec<_> = FetchReplySplitter::new(body.parts.clone().into(), 500, 3).unwrap().map(Result::unwrap).collect();
             let bytes = body.into_bytes();
             let reply = FetchReply::decode(bytes.clone()).unwrap();
-            prop_assert_eq!(&reply.header, &header);
+            prop_assert_eq!((&reply.header, reply.is_miss), (&header, is_miss));
+            let mut body = Body::from(bytes.clone());
+            set_miss_flag(&mut body, false);
+            prop_assert_eq!(&body.into_bytes()[16..24], 9u64.to_le_bytes());
             prop_assert_eq!(&pieces[0].header, &header);
             prop_assert!(pieces.iter().all(|piece| piece.get_entry_count() <= 3));
             prop_assert!(pieces.iter().flat_map(FetchReply::iter_rows).eq(reply.iter_rows()));

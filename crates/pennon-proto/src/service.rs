@@ -7,7 +7,9 @@ use pennon_core::{
 };
 use serde::{Deserialize, Serialize};
 
-pub use crate::fetch_reply::{FetchHeader, FetchReply, FetchReplyEncoder, FetchReplySplitter};
+pub use crate::fetch_reply::{
+    FetchHeader, FetchReply, FetchReplyEncoder, FetchReplySplitter, set_miss_flag,
+};
 
 /// The methods that a cache node serves to clients. Every body but [`FetchReply`] is postcard.
 pub mod method {

@@ -7,6 +7,7 @@ use pennon_core::{Error, Permission, Result, TableId, error};
 use pennon_proto::service::{
     CreateTableRequest, DescribeTableRequest, FetchRequest, PrefetchRequest, RoutingMap,
     RoutingMapRequest, TableSelector, UploadRequest, UploadTarget, WriteRequest, method,
+    set_miss_flag,
 };
 use pennon_transport::{
     Body, ClientIdentity, Handler, RemoteIdentity, ServerOptions, decode_message, encode_message,
@@ -137,7 +138,11 @@ impl Handler for RpcHandler {
             Box::pin(self.check_table_permission(client, request.table_id, Permission::Read))
                 .await?;
         }
-        self.services.fetcher.answer_fetch(&request, origin).await
+        let mut reply = self.services.fetcher.answer_fetch(&request, origin).await?;
+        if client.is_outdated {
+            set_miss_flag(&mut reply, false);
+        }
+        Ok(reply)
     }
 }
 

@@ -5,13 +5,16 @@
 use bytes::Bytes;
 use pennon_cache::Admission;
 use pennon_core::{Result, RowId, Version};
-use pennon_proto::service::FetchRequest;
+use pennon_proto::service::{FetchRequest, set_miss_flag};
 use pennon_transport::Body;
 
 use super::{
     FetchOrigin, Fetcher, ReplySchemas, forward::fetch_from_other_shards, reply::ProjectedRows,
 };
-use crate::pages::{LoadOptions, RowBuffer, RowReference, RowSource, measure_chunk};
+use crate::{
+    pages::{LoadOptions, RowBuffer, RowReference, RowSource, measure_chunk},
+    runtime::MemoryClass,
+};
 
 /// The misses of a fetch of this many rows are cached as a scan's.
 const MIN_SCAN_ROW_COUNT: usize = 128;
@@ -36,7 +39,12 @@ pub async fn collect_reply(
     let schemas =
         ReplySchemas::new(request, &source.schemas, source.schemas.definition.schema_hash);
     let projection = request.columns.as_ref().map(|columns| source.schemas.get_projection(columns));
-    let mut buffer = RowBuffer::new(&runtime.memory, references.len(), projection.transpose()?);
+    let mut buffer = RowBuffer::new(
+        &runtime.memory,
+        MemoryClass::Reply,
+        references.len(),
+        projection.transpose()?,
+    );
     let (chunk_row_count, chunk_bytes) = measure_chunk(references);
     if chunk_row_count == references.len() {
         buffer.reserve_bytes(chunk_bytes).await?;
@@ -55,7 +63,8 @@ pub async fn collect_reply(
     } else {
         Box::pin(pages.copy_cached_rows(references, &mut buffer, Admission::Normal)).await?;
     }
-    if !buffer.list_missing_positions().is_empty() {
+    let is_miss = !buffer.list_missing_positions().is_empty();
+    if is_miss {
         metrics::counter!("pennon_fetch_misses_total").increment(1);
         if origin != FetchOrigin::Shard {
             let row_ids: Vec<_> = row_ids.iter().flatten().copied().collect();
@@ -74,5 +83,6 @@ pub async fn collect_reply(
     let mut body = fetcher.encode_reply(request, &schemas, version, row_ids.into_iter(), rows)?;
     let last_part = body.parts.pop().unwrap_or_default();
     body.parts.push(reservation.attach(last_part));
+    set_miss_flag(&mut body, is_miss);
     Ok(body)
 }

@@ -12,6 +12,7 @@ use super::{
     FragmentPages, PageStore, RecordAddress, RowBuffer, Schemas,
     row_extent::{RowExtent, estimate_row_bytes},
 };
+use crate::runtime::MemoryClass;
 
 /// The extents that one call loads at a time.
 const LOAD_CONCURRENCY: usize = 32;
@@ -92,7 +93,11 @@ impl PageStore {
         references: &[RowReference],
         options: LoadOptions,
     ) -> Result<Vec<Bytes>> {
-        let mut buffer = RowBuffer::new(&self.runtime.memory, references.len(), None);
+        let class = match options.priority {
+            Priority::Demand => MemoryClass::Reply,
+            Priority::Prefetch | Priority::Maintenance => MemoryClass::MergeRows,
+        };
+        let mut buffer = RowBuffer::new(&self.runtime.memory, class, references.len(), None);
         self.copy_cached_rows(references, &mut buffer, options.admission).await?;
         self.load_missing_rows(source, references, &mut buffer, options).await?;
         let (mut rows, reservation) = buffer.finish();

@@ -50,8 +50,12 @@ const RELEASE_DIVISOR: u64 = 64;
 pub enum MemoryClass {
     /// A message of the binary transport that is being received or handled.
     Message,
-    /// The body, decoded rows, keys and files of a write, a compaction or an export.
+    /// The body, decoded rows, keys and files of a write or an export.
     Request,
+    /// The chunks and the output buffer of a compaction.
+    Merge,
+    /// Rows that a compaction or another background job is collecting.
+    MergeRows,
     /// File ranges that the gateway streams.
     Scan,
     /// Rows that are being collected or sent.
@@ -68,6 +72,8 @@ pub enum MemoryClass {
 enum PoolId {
     Messages,
     Requests,
+    Merges,
+    MergeRows,
     Scans,
     Replies,
     PeerLoads,
@@ -79,18 +85,20 @@ enum PoolId {
 
 /// The name of each pool in the metrics, and its maximum in shares of the usable memory. The
 /// tracked memory has no maximum: what exceeds its shares is taken from [`PoolId::Large`].
-const POOLS: [(&str, u64); 8] = [
-    ("messages", 2),
-    ("requests", 2),
-    ("scans", 1),
-    ("replies", 2),
+const POOLS: [(&str, u64); 10] = [
+    ("messages", 4),
+    ("requests", 4),
+    ("merges", 5),
+    ("merge_rows", 1),
+    ("scans", 2),
+    ("replies", 4),
     ("peer_loads", 2),
-    ("loads", 3),
-    ("large", 14),
-    ("tracked", 3),
+    ("loads", 5),
+    ("large", 28),
+    ("tracked", 6),
 ];
 /// The shares that no pool has are the cache's minimum.
-const SHARE_COUNT: u64 = 32;
+const SHARE_COUNT: u64 = 64;
 
 struct Pool {
     max_bytes: usize,
@@ -319,6 +327,8 @@ impl MemoryBudget {
             MemoryClass::Message => PoolId::Messages,
             MemoryClass::Request => PoolId::Requests,
             MemoryClass::Reply => PoolId::Replies,
+            MemoryClass::MergeRows => PoolId::MergeRows,
+            MemoryClass::Merge => return PoolId::Merges,
             MemoryClass::Scan => return PoolId::Scans,
             MemoryClass::PeerLoad => return PoolId::PeerLoads,
             MemoryClass::Load => return PoolId::Loads,
