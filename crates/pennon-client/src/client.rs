@@ -39,6 +39,14 @@ pub struct CreateTableOptions {
     pub retention_s: Option<u64>,
 }
 
+/// The fetch attempts beyond the first, other than failovers, since the client connected.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ExtraAttemptCounts {
+    pub hedge_count: u64,
+    /// Attempts after `Overloaded`.
+    pub retry_count: u64,
+}
+
 /// Cheap to clone. Clones share connections and the routing map.
 ///
 /// A table's identifier is its namespace components and its name, joined by `$`.
@@ -67,6 +75,15 @@ impl Client {
     pub fn get_fetch_counts(&self) -> BTreeMap<NodeId, u64> {
         let nodes = self.router.nodes.load();
         nodes.values().map(|node| (node.id, node.fetch_count.load(Relaxed))).collect()
+    }
+
+    pub fn count_extra_attempts(&self) -> ExtraAttemptCounts {
+        let state = &self.router.retry_state;
+        let hedge_policies = [&state.pinned_hedging, &state.latest_hedging];
+        ExtraAttemptCounts {
+            hedge_count: hedge_policies.iter().map(|it| it.budget.get_attempt_count()).sum(),
+            retry_count: state.retry_budget.get_attempt_count(),
+        }
     }
 
     /// The URL of a node that answers, for the REST API and the S3 gateway. It prefers

@@ -24,7 +24,14 @@ impl IndexPool {
     }
 
     pub async fn acquire_index(&self) -> IndexGuard<'_> {
-        let _permit = self.permits.acquire().await.expect("the semaphore is never closed");
+        self.lend_index(self.permits.acquire().await.expect("the semaphore is never closed"))
+    }
+
+    pub fn try_acquire_index(&self) -> Option<IndexGuard<'_>> {
+        self.permits.try_acquire().ok().map(|permit| self.lend_index(permit))
+    }
+
+    fn lend_index<'a>(&'a self, _permit: SemaphorePermit<'a>) -> IndexGuard<'a> {
         let index = self.idle_indexes.lock().pop_front().expect("each permit has an idle index");
         IndexGuard { index, pool: self, _permit }
     }

@@ -14,7 +14,7 @@ use pennon_core::{ErrorKind, NodeId, Result};
 use pennon_proto::service::{CacheNodeStatus, method};
 use pennon_transport::{Channel, Connection, Connector, Credential};
 
-use crate::{ClientOptions, index_pool::IndexPool, upload::Upload};
+use crate::{ClientOptions, index_pool::IndexPool, upload::Upload, write_window::WriteWindow};
 
 /// A node that answers neither a ping nor anything else for this long is avoided.
 const PING_TIMEOUT: Duration = Duration::from_millis(300);
@@ -22,6 +22,8 @@ const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// Low enough that opening thousands of connections does not delay the node's requests.
 const CONNECT_CONCURRENCY: usize = 8;
+/// Between two connections to a node that has returned. All clients see its return at once.
+const RECONNECT_INTERVAL: Duration = Duration::from_millis(1);
 /// The most reads that share one write.
 pub const MAX_READ_BATCH_SIZE: usize = 8;
 
@@ -43,7 +45,10 @@ pub(crate) struct Node {
     read_channels: Vec<Channel>,
     /// The read channels that carry no request. `None` if reads are pipelined.
     idle_channels: Option<IndexPool>,
+    /// Reads use this many of `read_channels`. It is lower only while they are being reopened.
+    usable_channel_count: AtomicUsize,
     write_channel: Channel,
+    pub write_window: WriteWindow,
     channel_index: AtomicUsize,
     in_flight_count: AtomicUsize,
     pub fetch_count: AtomicU64,
@@ -71,7 +76,9 @@ impl Node {
             url: status.url.clone(),
             read_channels: std::iter::repeat_with(build_channel).take(connection_count).collect(),
             idle_channels: (!options.pipelines_reads).then(|| IndexPool::new(connection_count)),
+            usable_channel_count: connection_count.into(),
             write_channel: build_channel(),
+            write_window: WriteWindow::default(),
             channel_index: 0.into(),
             in_flight_count: 0.into(),
             fetch_count: 0.into(),
@@ -107,6 +114,24 @@ impl Node {
             .buffer_unordered(CONNECT_CONCURRENCY)
             .try_for_each(|_| async { Ok(()) })
             .await
+    }
+
+    /// Opens the read connections one at a time. Meanwhile reads use only those that are open.
+    async fn reopen_connections(self: Arc<Self>) {
+        let mut withheld_indexes = Vec::new();
+        if let Some(pool) = &self.idle_channels {
+            withheld_indexes.extend(std::iter::from_fn(|| pool.try_acquire_index()));
+        }
+        for (index, channel) in self.read_channels.iter().enumerate() {
+            // The rest are opened by the first request that uses them.
+            if channel.get_connection().await.is_err() {
+                break;
+            }
+            self.usable_channel_count.store(index + 1, Relaxed);
+            withheld_indexes.retain(|guard| guard.index != index);
+            tokio::time::sleep(RECONNECT_INTERVAL).await;
+        }
+        self.usable_channel_count.store(self.read_channels.len(), Relaxed);
     }
 
     /// Makes one attempt, with no timeout.
@@ -156,7 +181,8 @@ impl Node {
     }
 
     fn get_current_channel(&self) -> &Channel {
-        &self.read_channels[self.channel_index.load(Relaxed) % self.read_channels.len()]
+        let usable_count = self.usable_channel_count.load(Relaxed);
+        &self.read_channels[self.channel_index.load(Relaxed) % usable_count]
     }
 
     fn has_open_batch(&self) -> bool {
@@ -181,7 +207,7 @@ impl Node {
         }
     }
 
-    async fn ping(&self, timeout: Duration) -> Result<()> {
+    async fn ping(self: &Arc<Self>, timeout: Duration) -> Result<()> {
         self.has_answered.store(false, Relaxed);
         match self.read_channels[0].call(method::PING, Bytes::new(), timeout).await {
             // The ping is queued behind other requests. Failing over would add to the overload.
@@ -193,8 +219,7 @@ impl Node {
             result => drop(result?),
         }
         if self.is_down.load(Relaxed) && self.keeps_connections_open.load(Relaxed) {
-            // A connection that fails to open now is opened by the first request that uses it.
-            let _ = self.open_connections().await;
+            tokio::spawn(self.clone().reopen_connections());
         }
         Ok(())
     }

@@ -22,11 +22,13 @@ use pennon_proto::service::method;
 use pennon_transport::{decode_message, encode_message};
 use serde::{Serialize, de::DeserializeOwned};
 use smallvec::SmallVec;
-use tokio::time::{Instant, Sleep, sleep_until};
+use tokio::time::{Instant, Sleep, sleep_until, timeout_at};
 
 use crate::{
+    hedging::{AttemptBudget, HedgePolicy},
     node::{Node, Payload, Traffic},
     router::Router,
+    write_window::WriteSlot,
 };
 
 /// How often a waiting request checks that its nodes still answer.
@@ -37,42 +39,24 @@ const MAX_WRITE_CHECK_DELAY: Duration = Duration::from_secs(2);
 /// The delay as a multiple of the mean write latency. With a fixed delay, slow writes cause pings
 /// and failovers that slow them further. See journal/scale.md.
 const WRITE_CHECK_LATENCY_FACTOR: u64 = 3;
-/// After this long a read other than a fetch also goes to another node.
-const METADATA_HEDGE_DELAY: Duration = Duration::from_millis(400);
-const MIN_HEDGE_DELAY: Duration = Duration::from_millis(6);
-/// The hedge delay, as a multiple of the mean fetch latency.
-const HEDGE_LATENCY_FACTOR: u64 = 2;
+/// After this long a read also goes to another node, even if that node must read the store for it.
+const UNCACHED_HEDGE_DELAY: Duration = Duration::from_millis(400);
 const MAX_CONCURRENT_ATTEMPT_COUNT: usize = 3;
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(10);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(250);
-/// Fetches that earn one hedge, or one retry after `Overloaded`.
-const RETRY_COST: u64 = 20;
-const MAX_RETRY_DEBT: u64 = 200 * RETRY_COST;
 
-/// Bounds the load that hedges and retries add to a cluster that is slow because it is overloaded.
+/// What a client has learned from the answers to its requests.
 #[derive(Default)]
 pub(crate) struct RetryState {
-    retry_debt: AtomicU64,
-    mean_fetch_latency_ns: AtomicU64,
+    /// Also covers session reads, which need no read barrier either.
+    pub pinned_hedging: HedgePolicy,
+    pub latest_hedging: HedgePolicy,
+    /// For fetches that a node has refused with `Overloaded`.
+    pub retry_budget: AttemptBudget,
     mean_write_latency_us: AtomicU64,
 }
 
 impl RetryState {
-    /// A concurrent update may be lost, which only makes the estimates less exact.
-    fn record_fetch(&self, latency: Duration) {
-        let latency_ns = latency.min(HEALTH_CHECK_INTERVAL).as_nanos() as u64;
-        let mean_ns = self.mean_fetch_latency_ns.load(Relaxed);
-        self.mean_fetch_latency_ns.store((511 * mean_ns + latency_ns) / 512, Relaxed);
-        if let Some(debt) = self.retry_debt.load(Relaxed).checked_sub(1) {
-            self.retry_debt.store(debt, Relaxed);
-        }
-    }
-
-    fn get_hedge_delay(&self) -> Duration {
-        let delay_ns = HEDGE_LATENCY_FACTOR * self.mean_fetch_latency_ns.load(Relaxed);
-        Duration::from_nanos(delay_ns).clamp(MIN_HEDGE_DELAY, HEALTH_CHECK_INTERVAL)
-    }
-
     fn record_write(&self, latency: Duration) {
         let latency_us = latency.min(MAX_WRITE_CHECK_DELAY).as_micros() as u64;
         let mean_us = self.mean_write_latency_us.load(Relaxed);
@@ -82,11 +66,6 @@ impl RetryState {
     fn get_write_check_delay(&self) -> Duration {
         let delay_us = WRITE_CHECK_LATENCY_FACTOR * self.mean_write_latency_us.load(Relaxed);
         Duration::from_micros(delay_us).clamp(MIN_WRITE_CHECK_DELAY, MAX_WRITE_CHECK_DELAY)
-    }
-
-    fn try_spend_retry(&self) -> bool {
-        let add_cost = |debt| (debt < MAX_RETRY_DEBT).then_some(debt + RETRY_COST);
-        self.retry_debt.try_update(Relaxed, Relaxed, add_cost).is_ok()
     }
 }
 
@@ -100,11 +79,15 @@ pub(crate) struct Request<'a> {
     /// down, all clients make the same node load it.
     pub affinity: u64,
     pub timeout: Duration,
+    /// `None` unless the request is a fetch.
+    pub hedging: Option<&'a HedgePolicy>,
 }
 
 struct Attempt {
     node: Arc<Node>,
     reply: BoxFuture<'static, Result<Bytes>>,
+    started_at: Instant,
+    is_cached_hedge: bool,
 }
 
 #[derive(Default)]
@@ -114,6 +97,7 @@ struct Attempts {
     tried_node_ids: SmallVec<[NodeId; 4]>,
     last_error: Option<Error>,
     is_outcome_unknown: bool,
+    has_hedged: bool,
 }
 
 impl<'a> Request<'a> {
@@ -127,6 +111,7 @@ impl<'a> Request<'a> {
             replicas: &[],
             affinity,
             timeout,
+            hedging: None,
         })
     }
 
@@ -149,34 +134,56 @@ impl<'a> Request<'a> {
 
     /// Returns the reply and the node that sent it.
     pub async fn send(self) -> Result<(Bytes, NodeId)> {
-        let started_at = Instant::now();
+        let mut started_at = Instant::now();
         let mut deadline = started_at + self.timeout;
         let mut attempts = Attempts::default();
         let mut retry_delay = MIN_RETRY_DELAY;
-        self.start_attempt(&mut attempts, self.select_node(&[]));
+        let mut first_node = self.select_node(&[]);
+        let window_node = first_node.as_ref().filter(|_| self.traffic == Traffic::Write).cloned();
+        let mut write_slot = None;
+        if let Some(node) = &window_node {
+            write_slot = Some(self.wait_for_write_slot(node, &mut attempts, deadline).await?);
+            // The node may have failed during the wait.
+            (started_at, first_node) = (Instant::now(), self.select_node(&[]));
+        }
+        self.start_attempt(&mut attempts, first_node, false);
         let mut timer = pin!(sleep_until(deadline.min(started_at + self.get_first_check_delay())));
         loop {
-            let Some((node, reply)) = attempts.wait_for_reply(timer.as_mut()).await else {
-                let now = Instant::now();
+            let Some((attempt, reply)) = attempts.wait_for_reply(timer.as_mut()).await else {
                 if let Payload::Upload(upload) = &self.payload {
                     deadline = deadline.max(upload.get_progress_time() + self.timeout);
                 }
+                // A write keeps its slot during the retry delay, which paces the retries. It then
+                // queues again, so that a write that is always refused does not block the others.
+                if let Some(node) = window_node.as_ref().filter(|_| attempts.pending.is_empty()) {
+                    drop(write_slot.take());
+                    write_slot =
+                        Some(self.wait_for_write_slot(node, &mut attempts, deadline).await?);
+                }
+                let now = Instant::now();
                 if now >= deadline {
-                    return Err(self.build_timeout_error(attempts));
+                    return Err(self.build_timeout_error(&attempts));
                 }
                 self.check_attempts(&mut attempts, now - started_at);
                 timer.as_mut().reset(deadline.min(now + self.get_check_interval()));
                 continue;
             };
+            match (&write_slot, &reply) {
+                (Some(slot), Ok(_)) => slot.record_answer(),
+                (Some(slot), Err(error)) if error.kind == ErrorKind::Overloaded => {
+                    slot.record_overload();
+                }
+                _ => {}
+            }
             let error = match reply {
                 Ok(reply) => {
-                    if self.has_method(method::FETCH) {
-                        node.fetch_count.fetch_add(1, Relaxed);
-                        self.router.retry_state.record_fetch(started_at.elapsed());
-                    } else if self.has_method(method::WRITE) {
-                        self.router.retry_state.record_write(started_at.elapsed());
-                    }
-                    return Ok((reply, node.id));
+                    self.record_answer(&attempt);
+                    return Ok((reply, attempt.node.id));
+                }
+                // The pending attempt decides. An older node does not even know the method.
+                Err(_) if attempt.is_cached_hedge => {
+                    attempts.tried_node_ids.retain(|node_id| *node_id != attempt.node.id);
+                    continue;
                 }
                 Err(error) if error.kind.is_transient() => error,
                 Err(error) if self.may_have_landed(&attempts) => {
@@ -192,11 +199,32 @@ impl<'a> Request<'a> {
         }
     }
 
+    async fn wait_for_write_slot<'n>(
+        &self,
+        node: &'n Node,
+        attempts: &mut Attempts,
+        deadline: Instant,
+    ) -> Result<WriteSlot<'n>> {
+        let slot = Box::pin(timeout_at(deadline, node.write_window.acquire_slot())).await;
+        slot.map_err(|_| self.build_timeout_error(attempts))
+    }
+
+    fn record_answer(&self, attempt: &Attempt) {
+        let (state, latency) = (&self.router.retry_state, attempt.started_at.elapsed());
+        if let Some(hedging) = self.hedging {
+            attempt.node.fetch_count.fetch_add(1, Relaxed);
+            hedging.record_answer(latency, attempt.is_cached_hedge);
+            state.retry_budget.record_answer();
+        } else if self.has_method(method::WRITE) {
+            state.record_write(latency);
+        }
+    }
+
     fn get_first_check_delay(&self) -> Duration {
-        match self.traffic {
-            Traffic::Write => self.router.retry_state.get_write_check_delay(),
-            Traffic::Read if self.is_hedged() => self.router.retry_state.get_hedge_delay(),
-            Traffic::Read => HEALTH_CHECK_INTERVAL,
+        match (self.traffic, self.get_enabled_hedging()) {
+            (Traffic::Write, _) => self.router.retry_state.get_write_check_delay(),
+            (Traffic::Read, Some(hedging)) => hedging.get_hedge_delay(),
+            (Traffic::Read, None) => HEALTH_CHECK_INTERVAL,
         }
     }
 
@@ -211,8 +239,8 @@ impl<'a> Request<'a> {
         matches!(self.payload, Payload::Message { method, .. } if method == expected_method)
     }
 
-    fn is_hedged(&self) -> bool {
-        self.has_method(method::FETCH) && self.router.options.hedges_fetches
+    fn get_enabled_hedging(&self) -> Option<&HedgePolicy> {
+        self.hedging.filter(|_| self.router.options.hedges_fetches)
     }
 
     fn is_healthy_replica(&self, node: &Node) -> bool {
@@ -239,12 +267,20 @@ impl<'a> Request<'a> {
         replica.or_else(|| nodes.values().filter(is_eligible).max_by_key(get_rank)).cloned()
     }
 
-    fn start_attempt(&self, attempts: &mut Attempts, node: Option<Arc<Node>>) -> bool {
+    fn start_attempt(
+        &self,
+        attempts: &mut Attempts,
+        node: Option<Arc<Node>>,
+        is_cached_hedge: bool,
+    ) -> bool {
         let Some(node) = node else { return false };
-        let (traffic, payload, callee) = (self.traffic, self.payload.clone(), node.clone());
+        let (traffic, mut payload, callee) = (self.traffic, self.payload.clone(), node.clone());
+        if is_cached_hedge && let Payload::Message { method, .. } = &mut payload {
+            (*method, attempts.has_hedged) = (method::FETCH_CACHED, true);
+        }
         let reply = async move { callee.call(traffic, payload).await }.boxed();
         attempts.tried_node_ids.push(node.id);
-        attempts.pending.push(Attempt { node, reply });
+        attempts.pending.push(Attempt { node, reply, started_at: Instant::now(), is_cached_hedge });
         true
     }
 
@@ -258,13 +294,15 @@ impl<'a> Request<'a> {
         if is_failover {
             self.router.start_refresh();
         }
+        let may_load = elapsed >= UNCACHED_HEDGE_DELAY;
         let is_hedge = || {
             if self.traffic == Traffic::Write || !self.is_healthy_replica(&node) {
                 false
             } else if self.has_method(method::FETCH) {
-                self.is_hedged() && self.router.retry_state.try_spend_retry()
+                (may_load || !attempts.has_hedged)
+                    && self.get_enabled_hedging().is_some_and(|it| it.budget.try_spend_attempt())
             } else {
-                elapsed >= METADATA_HEDGE_DELAY && !self.has_method(method::PREFETCH)
+                may_load && !self.has_method(method::PREFETCH)
             }
         };
         if is_failover && !has_room && node.is_healthy() {
@@ -273,13 +311,18 @@ impl<'a> Request<'a> {
         } else if !has_room || !(is_failover || is_hedge()) {
             return;
         }
-        self.start_attempt(attempts, Some(node));
+        self.start_attempt(attempts, Some(node), !is_failover && !may_load);
     }
 
     /// Returns false if no attempt is pending afterwards, so that the next must follow a delay.
     fn handle_transient_error(&self, attempts: &mut Attempts, error: Error) -> Result<bool> {
         let is_overloaded = error.kind == ErrorKind::Overloaded;
         attempts.is_outcome_unknown |= error.kind == ErrorKind::OutcomeUnknown;
+        // A hedge that may not load rows cannot replace the attempt that failed.
+        if let Some(index) = attempts.pending.iter().position(|attempt| attempt.is_cached_hedge) {
+            let hedge = attempts.pending.remove(index);
+            attempts.tried_node_ids.retain(|node_id| *node_id != hedge.node.id);
+        }
         let error = attempts.last_error.insert(error);
         if !is_overloaded {
             self.router.start_refresh();
@@ -288,7 +331,7 @@ impl<'a> Request<'a> {
             return Ok(true);
         }
         let is_fetch = self.has_method(method::FETCH);
-        if is_overloaded && is_fetch && !self.router.retry_state.try_spend_retry() {
+        if is_overloaded && is_fetch && !self.router.retry_state.retry_budget.try_spend_attempt() {
             return Err(error.clone());
         }
         // Load is not shed to a node that would first have to load the table.
@@ -300,7 +343,7 @@ impl<'a> Request<'a> {
             }
         };
         let node = self.select_node(&attempts.tried_node_ids).filter(is_acceptable);
-        Ok(self.start_attempt(attempts, node))
+        Ok(self.start_attempt(attempts, node, false))
     }
 
     fn may_have_landed(&self, attempts: &Attempts) -> bool {
@@ -308,13 +351,14 @@ impl<'a> Request<'a> {
             && (attempts.is_outcome_unknown || !attempts.pending.is_empty())
     }
 
-    fn build_timeout_error(&self, attempts: Attempts) -> Error {
-        let kind = if self.may_have_landed(&attempts) {
+    fn build_timeout_error(&self, attempts: &Attempts) -> Error {
+        let kind = if self.may_have_landed(attempts) {
             ErrorKind::OutcomeUnknown
         } else {
             ErrorKind::Unavailable
         };
-        let cause = attempts.last_error.map(|error| format!("; the last error was: {error}"));
+        let cause =
+            attempts.last_error.as_ref().map(|error| format!("; the last error was: {error}"));
         Error::new(
             kind,
             format!("no answer within {:?}{}", self.timeout, cause.unwrap_or_default()),
@@ -341,11 +385,11 @@ impl Attempts {
     async fn wait_for_reply(
         &mut self,
         mut timer: Pin<&mut Sleep>,
-    ) -> Option<(Arc<Node>, Result<Bytes>)> {
+    ) -> Option<(Attempt, Result<Bytes>)> {
         poll_fn(|context| {
             for (index, attempt) in self.pending.iter_mut().enumerate() {
                 if let Poll::Ready(reply) = attempt.reply.poll_unpin(context) {
-                    return Poll::Ready(Some((self.pending.remove(index).node, reply)));
+                    return Poll::Ready(Some((self.pending.remove(index), reply)));
                 }
             }
             timer.poll_unpin(context).map(|()| None)

@@ -166,8 +166,12 @@ impl Table {
     ) -> Result<(FetchReply, NodeId)> {
         let router = &self.client.router;
         let request = Request::new_read(router, method::FETCH, message)?;
+        let hedging = Some(match message.version {
+            VersionSelector::Latest => &router.retry_state.latest_hedging,
+            _ => &router.retry_state.pinned_hedging,
+        });
         let (reply, node_id) =
-            Request { replicas, affinity: self.get_id().0, ..request }.send().await?;
+            Request { replicas, affinity: self.get_id().0, hedging, ..request }.send().await?;
         let reply = FetchReply::decode(reply)?;
         router.observe_epoch(reply.header.placement_epoch);
         Ok((reply, node_id))

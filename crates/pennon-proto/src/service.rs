@@ -37,6 +37,8 @@ pub mod method {
     /// The upload id and a byte count, to an empty body, once the node has consumed that many bytes
     /// and is ready for more. A chunk that is sent earlier waits in the node's memory.
     pub const WAIT_FOR_UPLOAD: u8 = 10;
+    /// As [`FETCH`], but a miss is refused, so that a hedge does not repeat a load from the store.
+    pub const FETCH_CACHED: u8 = 11;
 }
 
 /// The version that a read pins.

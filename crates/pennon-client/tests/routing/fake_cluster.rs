@@ -33,6 +33,8 @@ pub enum Fault {
     Paused,
     /// Answers everything but fetches and writes.
     Slow,
+    /// Refuses the fetches that may not load rows.
+    Cold,
     Refusing(ErrorKind),
 }
 
@@ -44,6 +46,7 @@ pub struct State {
     pub fetches: Vec<(u64, FetchRequest)>,
     pub writes: Vec<(u64, TransactionId)>,
     pub connection_count: usize,
+    pub refused_hedge_count: usize,
 }
 
 pub struct FakeCluster {
@@ -190,8 +193,16 @@ impl Handler for FakeNode {
     }
 
     async fn handle(&self, _: &(), method: u8, body: Bytes) -> Result<Body> {
-        let reply = self.answer_request(method, &body);
         let fault = self.state.lock().faults.get(&self.id).copied();
+        let method = match (method, fault) {
+            (method::FETCH_CACHED, Some(Fault::Cold)) => {
+                self.state.lock().refused_hedge_count += 1;
+                return Err(Error::new(ErrorKind::Overloaded, "refused by the test"));
+            }
+            (method::FETCH_CACHED, _) => method::FETCH,
+            _ => method,
+        };
+        let reply = self.answer_request(method, &body);
         match (fault, matches!(method, method::FETCH | method::WRITE)) {
             (Some(Fault::Paused), _) | (Some(Fault::Slow), true) => std::future::pending().await,
             (Some(Fault::Refusing(kind)), true) => Err(Error::new(kind, "refused by the test")),

@@ -106,6 +106,44 @@ async fn overload_is_reported_after_few_retries_and_spares_other_nodes() {
 }
 
 #[tokio::test]
+async fn refused_writes_queue_in_the_client_and_land_after_the_overload() {
+    let cluster = FakeCluster::start(&[&[1]]);
+    let table = cluster.open_table(|options| options.write_timeout = Duration::from_secs(2)).await;
+    cluster.set_fault(1, Fault::Refusing(ErrorKind::Overloaded));
+    delete_row(&table).await.unwrap_err();
+    cluster.state.lock().writes.clear();
+    futures::future::join_all((0..1000).map(|_| delete_row(&table))).await;
+    let attempt_count = cluster.state.lock().writes.len();
+    assert!((1..1000).contains(&attempt_count), "{attempt_count} attempts");
+    cluster.state.lock().faults.clear();
+    futures::future::try_join_all((0..100).map(|_| delete_row(&table))).await.unwrap();
+}
+
+#[tokio::test]
+async fn hedges_continue_past_the_budget_while_one_replica_stalls() {
+    let cluster = FakeCluster::start(&[&[1, 2]]);
+    let table = cluster.open_table(|_| {}).await;
+    cluster.set_fault(1, Fault::Slow);
+    while table.get_client().count_extra_attempts().hedge_count < 600 {
+        let fetches = (0..8).map(|_| fetch_rows(&table, &[1]));
+        futures::future::try_join_all(fetches).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn only_a_late_hedge_makes_the_other_replica_load_rows() {
+    let cluster = FakeCluster::start(&[&[1, 2]]);
+    let table = cluster.open_table(|_| {}).await;
+    cluster.set_fault(1, Fault::Slow);
+    cluster.set_fault(2, Fault::Cold);
+    let fetches = futures::future::try_join_all((0..40).map(|_| fetch_rows(&table, &[1])));
+    assert!(fetches.await.unwrap().iter().all(|rows| rows.node_id == NodeId(2)));
+    let state = cluster.state.lock();
+    let slow_count = state.fetches.iter().filter(|(node_id, _)| *node_id == 1).count();
+    assert!((1..=slow_count).contains(&state.refused_hedge_count), "{slow_count} slow fetches");
+}
+
+#[tokio::test]
 async fn write_moves_from_a_paused_primary_under_one_transaction_id() {
     let cluster = FakeCluster::start(&[&[1, 2]]);
     let table = cluster.open_table(|_| {}).await;

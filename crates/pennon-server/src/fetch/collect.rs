@@ -4,7 +4,7 @@
 
 use bytes::Bytes;
 use pennon_cache::Admission;
-use pennon_core::{Result, RowId, Version};
+use pennon_core::{Result, RowId, Version, ensure};
 use pennon_proto::service::{FetchRequest, set_miss_flag};
 use pennon_transport::Body;
 
@@ -65,6 +65,7 @@ pub async fn collect_reply(
     }
     let is_miss = !buffer.list_missing_positions().is_empty();
     if is_miss {
+        ensure!(origin != FetchOrigin::Hedge, Overloaded, "a hedged fetch does not load rows");
         metrics::counter!("pennon_fetch_misses_total").increment(1);
         if origin != FetchOrigin::Shard {
             let row_ids: Vec<_> = row_ids.iter().flatten().copied().collect();

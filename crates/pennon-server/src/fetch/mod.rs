@@ -45,6 +45,8 @@ const MAX_COPIED_BYTES: usize = 192 << 10;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FetchOrigin {
     Client,
+    /// A client that has also sent the fetch to another node, which loads any missing rows.
+    Hedge,
     /// A node that is not a warm replica of the table.
     Peer,
     /// A replica of another shard of the table.
