@@ -19,7 +19,7 @@ use crate::{
 };
 
 /// The first message of a worker. Its second is a [`Challenge`].
-pub const PROTOCOL_NAME: &str = "pennon bench worker 2";
+pub const PROTOCOL_NAME: &str = "pennon bench worker 3";
 const MAX_MESSAGE_BYTES: usize = 256 << 20;
 
 /// The servers that answer fetches.

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{check::Violations, latency::Latencies, workload::Workload};
+use crate::{check::Violations, deployment::ThreadTimes, latency::Latencies, workload::Workload};
 
 const MAX_ERROR_KIND_COUNT: usize = 16;
 
@@ -110,6 +110,9 @@ pub struct FetchStatistics {
     pub start_delays: Latencies,
     /// Of pinned fetches, recovery windows included.
     pub pinned_latencies: Latencies,
+    /// Of answered fetches, recovery windows included. A miss waited for a peer or the store.
+    pub hit_latencies: Latencies,
+    pub miss_latencies: Latencies,
     pub row_count: u64,
     pub absent_row_count: u64,
     pub byte_count: u64,
@@ -119,8 +122,9 @@ pub struct FetchStatistics {
     pub non_linearizable_count: u64,
     pub scan_failure_count: u64,
     pub connection_count: u64,
-    pub cpu_s: f64,
-    pub run_queue_s: f64,
+    pub hedge_count: u64,
+    pub retry_count: u64,
+    pub thread_times: ThreadTimes,
     /// The width of the bounds on the coordinator's clock at the end.
     pub clock_uncertainty_s: f64,
     pub violations: Violations,
@@ -131,6 +135,8 @@ impl FetchStatistics {
         self.timeline.merge_from(other.timeline);
         self.start_delays.merge_from(&other.start_delays);
         self.pinned_latencies.merge_from(&other.pinned_latencies);
+        self.hit_latencies.merge_from(&other.hit_latencies);
+        self.miss_latencies.merge_from(&other.miss_latencies);
         self.row_count += other.row_count;
         self.absent_row_count += other.absent_row_count;
         self.byte_count += other.byte_count;
@@ -138,8 +144,9 @@ impl FetchStatistics {
         self.non_linearizable_count += other.non_linearizable_count;
         self.scan_failure_count += other.scan_failure_count;
         self.connection_count += other.connection_count;
-        self.cpu_s += other.cpu_s;
-        self.run_queue_s += other.run_queue_s;
+        self.hedge_count += other.hedge_count;
+        self.retry_count += other.retry_count;
+        self.thread_times += other.thread_times;
         self.clock_uncertainty_s = self.clock_uncertainty_s.max(other.clock_uncertainty_s);
         self.violations.merge_from(other.violations);
     }

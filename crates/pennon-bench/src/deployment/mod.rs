@@ -2,15 +2,15 @@
 
 mod local;
 mod process_usage;
-
 mod sampler;
+mod threads;
 
 pub use local::{ClusterArguments, LocalDeployment, LocalSettings};
 pub use process_usage::{
     count_own_sockets, describe_hardware, get_core_count, raise_own_priority, read_own_cpu_s,
-    read_own_run_queue_s,
 };
 pub use sampler::{NodeRole, Sample, Sampler};
+pub use threads::ThreadTimes;
 
 use crate::{peers::PeerServers, protocol::Target, service::Endpoint};
 

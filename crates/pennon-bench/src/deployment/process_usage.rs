@@ -22,12 +22,6 @@ pub fn read_own_cpu_s() -> f64 {
     read_cpu_s(std::process::id()).unwrap_or(0.0)
 }
 
-/// The time for which this process's main thread was ready to run but had no core.
-pub fn read_own_run_queue_s() -> f64 {
-    let text = fs::read_to_string("/proc/self/schedstat").unwrap_or_default();
-    text.split_whitespace().nth(1).and_then(|field| field.parse::<f64>().ok()).unwrap_or(0.0) / 1e9
-}
-
 /// The sums over all cores of the machine.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct MachineTimes {

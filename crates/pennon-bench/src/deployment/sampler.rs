@@ -19,6 +19,7 @@ use super::{
         DirectoryUsage, MachineTimes, measure_directory, read_cpu_s, read_machine_times,
         read_resident_memory,
     },
+    threads::{ThreadMeter, ThreadTimes},
 };
 use crate::clock::get_monotonic_s;
 
@@ -56,6 +57,8 @@ pub struct Sample {
     pub shared_ram_bytes: u64,
     /// Of the coordinator's machine.
     pub machine: MachineTimes,
+    /// Of the local servers and the coordinator, by class.
+    pub threads: BTreeMap<String, ThreadTimes>,
     pub store: Option<Counters>,
     pub backlog: Option<Backlog>,
     pub leader: Option<(NodeId, u64)>,
@@ -92,6 +95,7 @@ pub struct Sampler {
     client: Option<Client>,
     http_client: reqwest::Client,
     cpu_counters: Mutex<BTreeMap<String, CpuCounter>>,
+    thread_meter: Mutex<ThreadMeter>,
     directory_usages: Mutex<BTreeMap<String, DirectoryUsage>>,
     pub samples: Mutex<Vec<Sample>>,
 }
@@ -122,6 +126,7 @@ impl Sampler {
             client,
             http_client: build_http_client()?,
             cpu_counters: Mutex::default(),
+            thread_meter: Mutex::default(),
             directory_usages: Mutex::default(),
             samples: Mutex::default(),
         })
@@ -198,12 +203,18 @@ impl Sampler {
 
     /// Call it also just before killing a node, so that none of its CPU time is lost.
     pub fn sample_processes(&self) -> Sample {
+        let processes = self.list_processes();
+        let roles = processes
+            .iter()
+            .map(|process| (process.label.split('-').next().unwrap_or_default(), process.pid));
+        let roles = roles.chain([("coordinator", std::process::id())]);
         let mut sample = Sample {
             monotonic_s: get_monotonic_s(),
             machine: read_machine_times().unwrap_or_default(),
+            threads: self.thread_meter.lock().update_totals(roles),
             ..Sample::default()
         };
-        for Process { label, role, pid, .. } in self.list_processes() {
+        for Process { label, role, pid, .. } in processes {
             let memory = read_resident_memory(pid);
             let directory = self.directory_usages.lock().get(&label).copied().unwrap_or_default();
             sample.shared_ram_bytes = sample.shared_ram_bytes.max(memory.file_bytes);

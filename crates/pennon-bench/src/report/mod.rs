@@ -2,6 +2,7 @@
 
 mod chart;
 mod criteria;
+mod overview;
 mod series;
 mod text;
 
@@ -110,7 +111,13 @@ pub struct FetchReport {
     pub connection_count: u64,
     /// Recovery windows included.
     pub pinned_latency: LatencySummary,
+    /// Of answered fetches, recovery windows included.
+    pub hit_latency: LatencySummary,
+    pub miss_latency: LatencySummary,
     pub start_delay: LatencySummary,
+    pub hedge_count: u64,
+    /// Attempts after `Overloaded`.
+    pub retry_count: u64,
     pub scan_failure_count: u64,
     /// In all phases.
     pub latest_count: u64,
@@ -149,6 +156,8 @@ pub struct ResourceReport {
     /// All processes of the coordinator's machine, and the time that its hypervisor took.
     pub machine_cores: f64,
     pub stolen_cores: f64,
+    /// The classes of local threads, the busiest first.
+    pub threads: Vec<ThreadReport>,
     pub peak_ram_bytes: Option<u64>,
     /// Each node's share at the time of the peak.
     pub node_ram_bytes: BTreeMap<String, u64>,
@@ -158,6 +167,15 @@ pub struct ResourceReport {
     pub peak_catalog_disk_bytes: Option<u64>,
     /// At the start and at the end of the measured period.
     pub fragment_counts: [Option<u64>; 2],
+}
+
+#[derive(Serialize)]
+pub struct ThreadReport {
+    pub class: String,
+    pub cores: f64,
+    /// The mean number of threads that were ready to run but had no core.
+    pub waiting_count: f64,
+    pub wakes_per_s: f64,
 }
 
 #[derive(Serialize)]
@@ -213,7 +231,11 @@ impl FetchReport {
                 / statistics.row_count.max(1) as f64,
             connection_count: statistics.connection_count,
             pinned_latency: statistics.pinned_latencies.summarize_latencies(),
+            hit_latency: statistics.hit_latencies.summarize_latencies(),
+            miss_latency: statistics.miss_latencies.summarize_latencies(),
             start_delay: statistics.start_delays.summarize_latencies(),
+            hedge_count: statistics.hedge_count,
+            retry_count: statistics.retry_count,
             scan_failure_count: statistics.scan_failure_count,
             latest_count: statistics.latest_count,
             non_linearizable_count: statistics.non_linearizable_count,
@@ -248,6 +270,24 @@ impl CommitReport {
     }
 }
 
+impl ThreadReport {
+    fn list_classes(measurements: &Measurements, duration_s: f64) -> Vec<Self> {
+        let [start, end] = &measurements.period_samples;
+        let classes = end.threads.iter().map(|(class, end_times)| {
+            (class.as_str(), *end_times - start.threads.get(class).copied().unwrap_or_default())
+        });
+        let classes = classes.chain([("workers", measurements.fetches.thread_times)]);
+        let mut reports = Vec::from_iter(classes.map(|(class, times)| Self {
+            class: class.to_owned(),
+            cores: times.cpu_s / duration_s,
+            waiting_count: times.run_queue_s / duration_s,
+            wakes_per_s: times.wake_count / duration_s,
+        }));
+        reports.sort_by(|first, second| second.cores.total_cmp(&first.cores));
+        reports
+    }
+}
+
 impl ResourceReport {
     fn new(workload: &Workload, measurements: &Measurements, fetch_count: u64) -> Self {
         let ([start, end], duration_s) = (&measurements.period_samples, workload.duration_s);
@@ -258,6 +298,7 @@ impl ResourceReport {
             samples().filter(is_measured).map(|sample| sample.sum_disk_bytes(role)).max()
         };
         let ram_peak = samples().max_by_key(|sample| sample.sum_ram_bytes()).unwrap_or(end);
+        let worker_times = measurements.fetches.thread_times;
         let node_cores = start.nodes.iter().zip(end.nodes.values());
         Self {
             service_cores: (end.sum_service_cpu_s() - start.sum_service_cpu_s()) / duration_s,
@@ -267,12 +308,13 @@ impl ResourceReport {
                 })
                 .collect(),
             leader_id: end.leader.map(|(leader_id, _)| leader_id.0),
-            client_cpu_us_per_fetch: measurements.fetches.cpu_s * 1e6 / fetch_count as f64,
-            worker_cores: measurements.fetches.cpu_s / duration_s,
+            client_cpu_us_per_fetch: worker_times.cpu_s * 1e6 / fetch_count as f64,
+            worker_cores: worker_times.cpu_s / duration_s,
             coordinator_cores: measurements.coordinator_cpu_s / duration_s,
-            waiting_worker_count: measurements.fetches.run_queue_s / duration_s,
+            waiting_worker_count: worker_times.run_queue_s / duration_s,
             machine_cores: (end.machine.busy_s - start.machine.busy_s) / duration_s,
             stolen_cores: (end.machine.stolen_s - start.machine.stolen_s) / duration_s,
+            threads: ThreadReport::list_classes(measurements, duration_s),
             peak_ram_bytes: Some(ram_peak.sum_ram_bytes()).filter(|size_bytes| *size_bytes > 0),
             node_ram_bytes: ram_peak
                 .nodes
@@ -405,6 +447,28 @@ mod tests {
         assert!(summarize_run(29.0, 6.0, 0).starts_with("FAIL"));
         assert!(summarize_run(31.0, 6.0, 1).starts_with("FAIL"));
         assert!(summarize_run(31.0, 1.0, 0).starts_with("PASS"));
+    }
+
+    #[test]
+    fn overview_of_a_long_run_that_misses_every_latency_fits_the_last_2000_characters() {
+        let workload = Workload { duration_s: 1800.0, ..Workload::default() };
+        let mut measurements = Measurements::default();
+        measurements.commits.timeline = Timeline::new(&workload);
+        measurements.fetches.timeline = Timeline::new(&workload);
+        for second in &mut measurements.fetches.timeline.seconds {
+            (0..100).for_each(|_| second.counted.record_latency(0.9));
+        }
+        for index in 0..50 {
+            let times =
+                crate::deployment::ThreadTimes { cpu_s: 2e4, run_queue_s: 2e4, wake_count: 1e8 };
+            measurements.period_samples[1]
+                .threads
+                .insert(format!("cache/background{index}"), times);
+        }
+        let text =
+            Report::new("w".into(), ReadOptions::default(), &workload, measurements).to_string();
+        let overview = &text[text.find("overview").unwrap()..];
+        assert!(overview.len() < 1700, "{overview}");
     }
 
     #[test]

@@ -2,7 +2,7 @@
 
 use std::fmt::{Display, Formatter, Result};
 
-use super::{Report, RequestReport, Topology, criteria::format_number};
+use super::{Report, RequestReport, Topology};
 
 impl Display for Topology {
     fn fmt(&self, formatter: &mut Formatter<'_>) -> Result {
@@ -27,12 +27,12 @@ impl Display for RequestReport {
     }
 }
 
-fn format_megabytes(byte_count: impl Into<Option<u64>>) -> String {
+pub(super) fn format_megabytes(byte_count: impl Into<Option<u64>>) -> String {
     let format_count = |count| format!("{:.0} MB", count as f64 / 1e6);
     byte_count.into().map_or("not checked".to_owned(), format_count)
 }
 
-fn format_optional(value: Option<impl Display>) -> String {
+pub(super) fn format_optional(value: Option<impl Display>) -> String {
     value.map_or("-".to_owned(), |value| value.to_string())
 }
 
@@ -76,13 +76,9 @@ impl Report {
             fetches.connection_count
         )?;
         fetches.requests.fmt(formatter)?;
-        let windows: Vec<_> = fetches
-            .window_p99_ms
-            .iter()
-            .map(|p99_ms| format_optional(p99_ms.map(format_number)))
-            .collect();
-        writeln!(formatter, "  p99 by 10 s {}", windows.join(" "))?;
         writeln!(formatter, "  all pinned  {}", fetches.pinned_latency)?;
+        writeln!(formatter, "  all hits    {}", fetches.hit_latency)?;
+        writeln!(formatter, "  all misses  {}", fetches.miss_latency)?;
         writeln!(formatter, "  start delay {}", fetches.start_delay)?;
         writeln!(
             formatter,
@@ -122,20 +118,6 @@ impl Report {
 
     fn write_resources(&self, formatter: &mut Formatter<'_>) -> Result {
         let resources = &self.resources;
-        writeln!(
-            formatter,
-            "CPU           service {:.2} cores, workers {:.2} cores ({:.1} us a fetch), coordinator {:.2} cores; leader {}",
-            resources.service_cores,
-            resources.worker_cores,
-            resources.client_cpu_us_per_fetch,
-            resources.coordinator_cores,
-            format_optional(resources.leader_id)
-        )?;
-        writeln!(
-            formatter,
-            "  machine     {:.2} cores busy, {:.2} stolen by the hypervisor, {:.2} workers waiting for a core",
-            resources.machine_cores, resources.stolen_cores, resources.waiting_worker_count
-        )?;
         writeln!(
             formatter,
             "peak          RAM {} of {}, cache disk {} of {}, catalog disk {}",
@@ -187,6 +169,7 @@ impl Display for Report {
         for failure in self.failures.iter().filter(|failure| failure.contains('\n')) {
             writeln!(formatter, "{failure}")?;
         }
+        self.write_overview(formatter)?;
         formatter.write_str(&self.format_summary())
     }
 }

@@ -1,7 +1,7 @@
 //! Sends one fetch to Pennon or to a peer, and returns its rows undecoded.
 
 use anyhow::Result;
-use pennon_client::{ClientOptions, FetchedRows, Table};
+use pennon_client::{ClientOptions, ExtraAttemptCounts, FetchedRows, Table};
 use pennon_core::{RowId, Version, error};
 use pennon_proto::service::{RowSelector, VersionSelector};
 
@@ -78,6 +78,13 @@ impl Reader {
             (generator.workload.data.rows_per_fragment, first_row_ids.collect())
         });
         Ok(Self::Pennon { tables: handles, row_id_map })
+    }
+
+    pub fn count_extra_attempts(&self) -> ExtraAttemptCounts {
+        match self {
+            Self::Pennon { tables, .. } => tables[0].get_client().count_extra_attempts(),
+            Self::Peer(_) => ExtraAttemptCounts::default(),
+        }
     }
 
     pub async fn fetch_rows(

@@ -16,7 +16,7 @@ use super::reader::{Answer, FETCH_TIMEOUT_S, Reader};
 use crate::{
     check::{AnsweredFetch, FetchChecker, Freshness, Rule, TableModel},
     clock::{ClockOffset, PreciseTimer, RunClock, get_monotonic_s, sleep_for},
-    deployment::{count_own_sockets, raise_own_priority, read_own_cpu_s, read_own_run_queue_s},
+    deployment::{ThreadTimes, count_own_sockets, raise_own_priority},
     generator::{Arrival, Arrivals, Generator, SCAN_FETCH_ROW_COUNT, Stream},
     protocol::{LoadedTable, ToCoordinator, ToWorker, WorkerSetup},
     service::retry_transient,
@@ -190,12 +190,15 @@ impl Traffic {
 
     async fn measure_period(self: Rc<Self>) {
         self.clock.sleep_until(self.generator.workload.warmup_s).await;
-        let (start_cpu_s, start_run_queue_s) = (read_own_cpu_s(), read_own_run_queue_s());
+        let (start_times, start_counts) =
+            (ThreadTimes::read_own(), self.reader.count_extra_attempts());
         let socket_count = spawn_blocking(count_own_sockets).await.unwrap_or(0);
         self.clock.sleep_until(self.generator.workload.get_end_s()).await;
         let statistics = &mut self.state.borrow_mut().statistics;
-        statistics.cpu_s = read_own_cpu_s() - start_cpu_s;
-        statistics.run_queue_s = read_own_run_queue_s() - start_run_queue_s;
+        statistics.thread_times = ThreadTimes::read_own() - start_times;
+        let end_counts = self.reader.count_extra_attempts();
+        statistics.hedge_count = end_counts.hedge_count - start_counts.hedge_count;
+        statistics.retry_count = end_counts.retry_count - start_counts.retry_count;
         statistics.connection_count = socket_count.saturating_sub(self.other_socket_count);
     }
 
@@ -376,7 +379,13 @@ impl Traffic {
         if let Answer::Pennon(fetched_rows) = &answer {
             *state.node_fetch_counts.entry(fetched_rows.node_id).or_default() += 1;
         }
-        if scheduled_s.is_some_and(|scheduled_s| scheduled_s >= self.generator.workload.warmup_s) {
+        if let Some(timing) = timing.filter(|it| it.scheduled_s >= self.generator.workload.warmup_s)
+        {
+            let latencies = match &answer {
+                Answer::Pennon(rows) if rows.is_miss() => &mut state.statistics.miss_latencies,
+                _ => &mut state.statistics.hit_latencies,
+            };
+            latencies.record_latency(timing.finished_s - timing.scheduled_s);
             state.statistics.row_count += rows.len() as u64;
             state.statistics.absent_row_count +=
                 rows.iter().filter(|row| row.is_none()).count() as u64;
