@@ -29,7 +29,7 @@ use tokio::{
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    CatalogClientConfig, FeedSink,
+    CatalogClientConfig, FeedSink, commit_groups,
     discovery::Discovery,
     replica::Replica,
     session::{RETRY_DELAY, Session, SessionManager},
@@ -245,8 +245,9 @@ impl CatalogClient {
         &self,
         requests: Vec<CommitRequest>,
     ) -> Result<Vec<CommitResult>> {
-        let operation = CommitOperation::Commit(requests, RequestDigest::default());
-        self.shared.call(method::COMMIT, &operation, self.shared.request_timeout).await
+        self.shared
+            .decide_operation(CommitOperation::Commit(requests, RequestDigest::default()))
+            .await
     }
 
     /// Returns the earlier outcome of the transaction, or else records `error` as its outcome.
@@ -273,9 +274,7 @@ impl CatalogClient {
     /// Keeps the id and its outcome for another transaction lifetime. Fails with `Expired` if the
     /// id is already too old.
     pub async fn renew_transaction(&self, transaction_id: TransactionId) -> Result<()> {
-        let (operation, timeout) =
-            (CommitOperation::Renew(transaction_id), self.shared.request_timeout);
-        self.shared.call::<Vec<CommitResult>>(method::COMMIT, operation, timeout).await.map(drop)
+        self.shared.decide_operation(CommitOperation::Renew(transaction_id)).await.map(drop)
     }
 
     /// Linearizable. `None` if the transaction has not landed, or its outcome is forgotten.
@@ -395,8 +394,7 @@ impl CatalogClient {
     }
 
     async fn decide_one(&self, operation: CommitOperation) -> Result<CommitResult> {
-        let mut results: Vec<CommitResult> =
-            self.shared.call(method::COMMIT, operation, self.shared.request_timeout).await?;
+        let mut results = self.shared.decide_operation(operation).await?;
         results.pop().ok_or_else(|| error!(Internal, "the catalog returned no commit result"))
     }
 }
@@ -435,6 +433,17 @@ impl Shared {
         Ok(())
     }
 
+    async fn decide_operation(&self, operation: CommitOperation) -> Result<Vec<CommitResult>> {
+        let body = encode_message(&operation)?.into_bytes();
+        // A commit of millions of rows is twice as large as its encoding.
+        drop(operation);
+        let send_operation = |session| async {
+            let _permit = self.request_permits.acquire().await;
+            commit_groups::send_operation(session, body.clone()).await
+        };
+        self.retry_on_leader(self.request_timeout, send_operation).await
+    }
+
     async fn call<T: DeserializeOwned>(
         &self,
         method: u8,
@@ -442,7 +451,6 @@ impl Shared {
         call_timeout: Duration,
     ) -> Result<T> {
         let body = encode_message(&request)?;
-        // A commit of millions of rows is twice as large as its encoding.
         drop(request);
         let send_request = |session: Arc<Session>| {
             let body = body.clone();

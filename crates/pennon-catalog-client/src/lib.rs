@@ -1,6 +1,7 @@
 //! The connection of a cache node to the catalog: commits, change feed and read barrier.
 
 mod client;
+mod commit_groups;
 mod config;
 mod discovery;
 mod placement_log;

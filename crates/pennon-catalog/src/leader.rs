@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use futures::future::join_all;
 use pennon_core::{
     CommitResult, Intent, LeaseId, RequestDigest, Result, TransactionId, ensure, error,
 };
@@ -80,10 +81,11 @@ impl Leader {
         let replica = &self.context.replica;
         match method {
             method::COMMIT if body.len() > MAX_INLINE_BYTES => {
-                run_detached(self.decide_large_commit(body)).await
+                run_detached(self.decide_large_commits(body)).await
             }
             method::COMMIT => {
-                encode_message(&self.decide_commit(decode_message(&body)?, None).await?)
+                let operations: Vec<CommitOperation> = decode_message(&body)?;
+                self.decide_commits(operations.into_iter().map(|operation| (operation, None))).await
             }
             method::READ_BARRIER => {
                 encode_message(&self.pass_read_barrier(decode_message(&body)?).await?)
@@ -229,16 +231,28 @@ impl Leader {
         Ok(CommandResult::Done)
     }
 
-    async fn decide_large_commit(self: Arc<Self>, body: Bytes) -> Result<Body> {
+    async fn decide_large_commits(self: Arc<Self>, body: Bytes) -> Result<Body> {
         let leader = self.clone();
         let prepare = move || {
-            let operation = decode_message(&body)?;
-            let state = leader.context.replica.clone_state();
-            let now_ms = leader.clock.get_commit_time_ms(&state);
-            Result::Ok((PreparedCommit::prepare(&operation, state, now_ms), operation))
+            let operations: Vec<CommitOperation> = decode_message(&body)?;
+            let prepare_commit = |operation| {
+                let state = leader.context.replica.clone_state();
+                let now_ms = leader.clock.get_commit_time_ms(&state);
+                let prepared = PreparedCommit::prepare(&operation, state, now_ms);
+                (operation, prepared)
+            };
+            Result::Ok(Vec::from_iter(operations.into_iter().map(prepare_commit)))
         };
-        let (prepared, operation) = self.context.run_blocking(prepare).await??;
-        encode_message(&self.decide_commit(operation, prepared).await?)
+        self.decide_commits(self.context.run_blocking(prepare).await??.into_iter()).await
+    }
+
+    /// Each operation has its own outcome.
+    async fn decide_commits(
+        &self,
+        operations: impl Iterator<Item = (CommitOperation, Option<PreparedCommit>)>,
+    ) -> Result<Body> {
+        let decide_commit = |(operation, prepared)| self.decide_commit(operation, prepared);
+        encode_message(&join_all(operations.map(decide_commit)).await)
     }
 
     async fn decide_commit(

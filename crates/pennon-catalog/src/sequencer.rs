@@ -26,9 +26,10 @@ use crate::{
 const MAX_QUEUED_REQUEST_COUNT: usize = 65_536;
 /// Requests that arrive while this many entries are in flight share the next entry and its fsync.
 const MAX_IN_FLIGHT_ENTRY_COUNT: usize = 4;
-/// An entry costs each voter far more than a record does. Tokio rounds the wait up to its next
-/// millisecond, so a busy leader proposes about 500 entries a second.
-const MIN_ENTRY_INTERVAL: Duration = Duration::from_micros(1400);
+/// An entry costs each voter far more than a record does, so the next entry waits this long for each
+/// request of the last. Tokio rounds the wait up to its next millisecond.
+const ENTRY_INTERVAL_PER_REQUEST: Duration = Duration::from_micros(1400);
+const MAX_ENTRY_INTERVAL: Duration = Duration::from_millis(4);
 const MAX_ENTRY_REQUEST_COUNT: usize = 1024;
 /// An entry takes no further record beyond this size.
 const TARGET_ENTRY_BYTES: usize = 1 << 20;
@@ -267,7 +268,8 @@ impl RequestQueue {
                     continue;
                 },
             }
-            earliest_entry_time = Instant::now() + MIN_ENTRY_INTERVAL;
+            let entry_interval = ENTRY_INTERVAL_PER_REQUEST * requests.len().max(1) as u32;
+            earliest_entry_time = Instant::now() + entry_interval.min(MAX_ENTRY_INTERVAL);
             pipeline.decide_requests(requests, &clock);
         }
     }

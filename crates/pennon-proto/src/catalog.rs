@@ -22,7 +22,7 @@ pub use shared_rounds::SharedRounds;
 pub mod method {
     /// Any node. `()` to `LeaderReply`.
     pub const FIND_LEADER: u8 = 128;
-    /// `CommitOperation` to `Vec<CommitResult>`.
+    /// `Vec<CommitOperation>` to a `Result<Vec<CommitResult>>` for each. They are independent.
     pub const COMMIT: u8 = 129;
     /// `(TransactionId, Command)` to `CommandResult`.
     pub const EXECUTE: u8 = 130;

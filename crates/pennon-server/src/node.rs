@@ -168,7 +168,7 @@ impl Node {
             Box::new(move |table_id| {
                 export::fence_new_table(fencing_exporter.clone(), table_id).boxed()
             }),
-        );
+        )?;
         let files = Arc::new(GeneratedFiles {
             cluster: cluster.clone(),
             runtime: runtime.clone(),

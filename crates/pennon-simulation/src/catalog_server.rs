@@ -138,7 +138,9 @@ impl Handler for FrontEnd {
             return encode_message(&BarrierReply { event_count: 0, min_interval_us: 0 });
         }
         if method == method::COMMIT && is_planted(PlantedBug::SkipDeduplication) {
-            body = disguise_repeat(&body)?;
+            let mut operations: Vec<CommitOperation> = decode_message(&body)?;
+            operations.iter_mut().for_each(disguise_repeat);
+            body = encode_message(&operations)?.into_bytes();
         }
         let refusal_rate = NETWORK.lock().faults.loss / 4.0;
         ensure!(!random_bool(refusal_rate), Overloaded, "the request was refused");
@@ -170,17 +172,16 @@ fn is_membership_change(method: u8, body: &[u8]) -> bool {
 }
 
 /// Gives each later request of a transaction a new id for the same writes.
-fn disguise_repeat(body: &Bytes) -> Result<Bytes> {
+fn disguise_repeat(operation: &mut CommitOperation) {
     static SEEN_IDS: Mutex<BTreeSet<TransactionId>> = Mutex::new(BTreeSet::new());
-    let mut operation = decode_message(body)?;
-    let parts = match &mut operation {
+    let parts = match operation {
         CommitOperation::Commit(requests, _) => {
             requests.iter_mut().map(|it| (&mut it.transaction_id, it.table_id)).collect()
         }
         CommitOperation::Reject { transaction_id, table_id, .. } => {
             vec![(transaction_id, *table_id)]
         }
-        CommitOperation::Renew(_) => return Ok(body.clone()),
+        CommitOperation::Renew(_) => return,
     };
     let original_id = *parts[0].0;
     if !SEEN_IDS.lock().insert(original_id) {
@@ -191,5 +192,4 @@ fn disguise_repeat(body: &Bytes) -> Result<Bytes> {
             *transaction_id = new_id;
         }
     }
-    Ok(encode_message(&operation)?.into_bytes())
 }

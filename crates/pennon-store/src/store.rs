@@ -50,6 +50,8 @@ pub struct StoreStatistics {
 pub struct Store {
     pub(crate) config: StoreConfig,
     pub(crate) backend: Arc<dyn ObjectStore>,
+    /// Has its own connections, so that the thread of the shared uploads drives them all.
+    pub(crate) shared_upload_backend: Arc<dyn ObjectStore>,
     pub(crate) multipart_backend: Option<Arc<dyn MultipartStore>>,
     /// Sends `If-None-Match: *` with every request: object_store has no conditional completion.
     pub(crate) conditional_backend: Option<Arc<dyn MultipartStore>>,
@@ -65,6 +67,7 @@ impl Store {
         condition.insert("if-none-match", HeaderValue::from_static("*"));
         Ok(Self {
             conditional_backend: Some(Arc::new(config.build_client(condition)?)),
+            shared_upload_backend: Arc::new(config.build_client(HeaderMap::new())?),
             multipart_backend: Some(client.clone()),
             bucket_client: Some(BucketClient::new(&config, &client)?),
             ..Self::from_backend(client, config)
@@ -86,6 +89,7 @@ impl Store {
         let (reads, writes) = (Executor::new(&config, "read"), Executor::new(&config, "write"));
         Self {
             config,
+            shared_upload_backend: backend.clone(),
             backend,
             multipart_backend: None,
             conditional_backend: None,
@@ -173,12 +177,14 @@ impl Store {
         priority: Priority,
         permit: Option<Permit>,
     ) -> Result<()> {
+        // Only the shared uploads bring their own permits.
+        let backend = if permit.is_some() { &self.shared_upload_backend } else { &self.backend };
         let path = parse_key(key)?;
         let (body_size, is_hedgeable) =
             (BodySize::new(payload.content_length() as u64), mode == PutMode::Overwrite);
         let send = || {
             let (backend, path, payload, mode) =
-                (self.backend.clone(), path.clone(), payload.clone(), mode.clone());
+                (backend.clone(), path.clone(), payload.clone(), mode.clone());
             async move { backend.put_opts(&path, payload, mode.into()).await.map(drop) }
         };
         let request = Request { description: ("PUT", key), priority, body_size, is_hedgeable };

@@ -3,13 +3,13 @@
 use std::{sync::Arc, time::Instant};
 
 use bytes::Bytes;
-use pennon_cache::{Admission, ExtentKey};
+use pennon_cache::ExtentKey;
 use pennon_core::{Result, error};
 use pennon_transport::{Body, decode_message, encode_message};
 
 use super::Services;
 use crate::{
-    cluster::peers::{self, decode_extents, encode_extents},
+    cluster::peers::{self, encode_extents},
     lance_commit,
     pages::LoadRowExtentRequest,
     write,
@@ -26,12 +26,7 @@ pub async fn handle_peer_method(services: &Arc<Services>, method: u8, body: Byte
             }
             encode_extents(&extents)
         }
-        INSERT_EXTENTS | INSERT_SPARE_EXTENTS => {
-            let admission =
-                if method == INSERT_EXTENTS { Admission::Normal } else { Admission::Scan };
-            services.pages.insert_extents(&decode_extents(body)?, admission).await;
-            Ok(Body::default())
-        }
+        INSERT_EXTENTS => services.pages.serve_fill(body).await.map(|()| Body::default()),
         LOAD_ROW_EXTENT => {
             let request: LoadRowExtentRequest = decode_message(&body)?;
             let table = services.tables.open_table(request.table_id).await?;
@@ -48,11 +43,8 @@ pub async fn handle_peer_method(services: &Arc<Services>, method: u8, body: Byte
             encode_message(&table.is_some_and(|table| table.has_used_keys()))
         }
         FORWARD_WRITE => {
-            let (writer, request) = (services.writer.clone(), decode_message(&body)?);
-            let write = async move {
-                write::write_rows(&writer, request, write::Destination::ThisNode).await
-            };
-            encode_message(&pennon_transport::run_detached(write).await?)
+            let (request, destination) = (decode_message(&body)?, write::Destination::ThisNode);
+            encode_message(&write::write_rows(&services.writer, request, destination).await?)
         }
         LANCE_COMMIT => lance_commit::handle_peer_request(&services.committer, body).await,
         _ => Err(error!(Unsupported, "method {method} is not served by a cache node")),

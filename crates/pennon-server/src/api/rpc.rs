@@ -218,11 +218,11 @@ impl RpcHandler {
             }
             method::WRITE => {
                 let request: WriteRequest = decode_message(&body)?;
+                // It may be a slice of a much larger read buffer.
+                drop(body);
                 self.check_write_permission(client, &request).await?;
-                let write = async move {
-                    write::write_rows(&services.writer, request, write::Destination::ThisNode).await
-                };
-                encode_message(&self.run_detached(write).await?)
+                let destination = write::Destination::ThisNode;
+                encode_message(&write::write_rows(&services.writer, request, destination).await?)
             }
             method::CREATE_TABLE => {
                 let request: CreateTableRequest = decode_message(&body)?;

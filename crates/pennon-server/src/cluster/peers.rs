@@ -18,10 +18,8 @@ use crate::CacheConfig;
 pub mod method {
     /// A list of extent keys to the extents that the node has cached. It never waits for a load.
     pub const GET_EXTENTS: u8 = 64;
-    /// Extents to an empty body.
+    /// The options of their insertion and extents, to an empty body.
     pub const INSERT_EXTENTS: u8 = 65;
-    /// As `INSERT_EXTENTS`, for second copies that the node evicts first unless they are read.
-    pub const INSERT_SPARE_EXTENTS: u8 = 79;
     pub const LOAD_ROW_EXTENT: u8 = 66;
     pub const LOAD_BYTE_EXTENT: u8 = 67;
     /// A fetch, which the node refuses unless it is a warm replica.

@@ -5,66 +5,99 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures::future::join_all;
 use pennon_cache::{Admission, Extent, ExtentKey};
-use pennon_core::{DataFile, NodeId, TableId};
+use pennon_core::{DataFile, NodeId, Result, TableId, error};
 use pennon_rows::EncodedRows;
+use pennon_transport::encode_message;
+use serde::{Deserialize, Serialize};
 
 use super::{FragmentPages, PageLayout, PageStore, StoredFile, row_extent::RowExtent};
-use crate::cluster::peers::{encode_extents, method};
+use crate::cluster::peers::{decode_extents, encode_extents, method};
 
 /// A replica that misses a fill copies the pages from a peer when it sees the commit.
 const FILL_TIMEOUT: Duration = Duration::from_millis(500);
 const MIN_BULK_BYTES: usize = 256 << 10;
 const MAX_FILL_EXTENT_COUNT: usize = 4;
 
-impl PageStore {
-    /// Caches `rows`, which start at `first_offset` of a new fragment with `files` and `row_count`
-    /// rows, on the table's replicas, or on this node if it has none. Only whole extents are cached, so
-    /// split a fragment at multiples of [`super::get_rows_per_extent`]. It is best effort, and a
-    /// paused replica delays it by `FILL_TIMEOUT`.
-    pub async fn fill_row_pages(
-        self: &Arc<Self>,
-        table_id: TableId,
-        schema_hash: u64,
-        files: &[DataFile],
-        row_count: u32,
-        first_offset: u32,
-        rows: EncodedRows,
-    ) {
+/// How a peer inserts the extents of one message.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct InsertOptions {
+    admission: Admission,
+    /// Whether it waits for room, instead of dropping an extent.
+    has_backpressure: bool,
+}
+
+/// The row pages of a new fragment.
+pub struct RowFill {
+    table_id: TableId,
+    extents: Vec<(ExtentKey, Extent)>,
+    is_bulk: bool,
+}
+
+impl RowFill {
+    /// `rows` are all rows of the fragment with `files`.
+    pub fn new(table_id: TableId, schema_hash: u64, files: &[DataFile], rows: EncodedRows) -> Self {
+        let row_count = rows.get_row_count() as u32;
         let layout = PageLayout::new(table_id, schema_hash, files, row_count);
-        let get_record_offsets = |offsets: &Range<u32>| {
-            let start = offsets.start.checked_sub(first_offset)? as usize;
-            rows.offsets.get(start..=start + offsets.len())
-        };
+        let get_record_offsets =
+            |offsets: &Range<u32>| &rows.offsets[offsets.start as usize..=offsets.end as usize];
         let measure_bytes = |offsets: &Range<u32>| {
-            get_record_offsets(offsets)
-                .map_or(0, |bounds| (bounds[offsets.len()] - bounds[0]) as usize)
+            (rows.offsets[offsets.end as usize] - rows.offsets[offsets.start as usize]) as usize
         };
         let list_parts = |extent_index| {
             let offsets = layout.get_extent_offsets(extent_index, row_count);
             RowExtent::new(layout.get_extent_key(extent_index), offsets).list_parts(&measure_bytes)
         };
         let build_extent = |part: RowExtent| {
-            let record_offsets = get_record_offsets(&part.offsets)?.to_vec();
-            Some((part.get_key(), Extent::new(rows.data.clone(), record_offsets)))
+            let record_offsets = get_record_offsets(&part.offsets).to_vec();
+            (part.get_key(), Extent::new(rows.data.clone(), record_offsets))
         };
-        let end_offset = row_count.min(first_offset + rows.get_row_count() as u32);
-        let extent_indexes =
-            layout.get_extent_index(first_offset)..layout.count_extents(end_offset);
-        let extents: Vec<_> =
-            extent_indexes.flat_map(list_parts).filter_map(build_extent).collect();
+        let parts = (0..layout.count_extents(row_count)).flat_map(list_parts);
+        let extents = parts.map(build_extent).collect();
+        Self { table_id, extents, is_bulk: rows.data.len() >= MIN_BULK_BYTES }
+    }
+}
+
+impl PageStore {
+    /// Caches `fill` on the table's replicas, or on this node if it has none, while `upload` runs.
+    /// It is best effort, and a paused replica delays it by `FILL_TIMEOUT`.
+    pub async fn fill_row_pages<T>(
+        self: &Arc<Self>,
+        RowFill { table_id, extents, is_bulk }: RowFill,
+        is_append: bool,
+        upload: impl Future<Output = T>,
+    ) -> T {
         let mut node_ids = self.cluster.list_replicas(table_id, None);
         if node_ids.is_empty() {
             node_ids.push(self.cluster.info.id);
         }
-        // A bulk load fills the caches faster than placement drops second copies. Those must be
-        // evicted before any primary's copy.
-        let (is_bulk, extents) = (rows.data.len() >= MIN_BULK_BYTES, &extents);
-        let send_extents = |(position, node_id)| {
-            let admission =
-                if is_bulk && position > 0 { Admission::Scan } else { Admission::Normal };
-            self.send_extents(node_id, extents, admission)
-        };
-        join_all(node_ids.into_iter().enumerate().map(send_extents)).await;
+        let destinations = node_ids.into_iter().enumerate().map(|(position, node_id)| {
+            let admission = match position {
+                0 if is_bulk && is_append => Admission::Bulk,
+                0 => Admission::Normal,
+                _ => Admission::SecondCopy,
+            };
+            (node_id, InsertOptions { admission, has_backpressure: is_bulk })
+        });
+        if is_bulk {
+            let fills = destinations.map(|(id, options)| self.send_extents(id, &extents, options));
+            return tokio::join!(upload, join_all(fills)).0;
+        }
+        let mut groups = Vec::new();
+        for (node_id, options) in destinations {
+            if node_id == self.cluster.info.id {
+                self.insert_extents(&extents, options).await;
+                continue;
+            }
+            let pages = self.clone();
+            let send = move |extents: Vec<_>| async move {
+                pages.send_message(node_id, &extents, options).await;
+            };
+            groups.push(self.fill_groups.add_extents((node_id, options.admission), &extents, send));
+        }
+        drop(extents);
+        let output = upload.await;
+        join_all(groups.iter().map(|group| group.wait_until_finished())).await;
+        output
     }
 
     /// Caches one extent on this node. `records` has one row for each of its offsets.
@@ -99,26 +132,25 @@ impl PageStore {
         for (key, extent) in file.build_extents(&data) {
             extents_by_owner.entry(self.find_extent_owner(key)).or_default().push((key, extent));
         }
-        join_all(
-            extents_by_owner
-                .iter()
-                .map(|(owner, extents)| self.send_extents(*owner, extents, Admission::Normal)),
-        )
-        .await;
+        let has_backpressure = data.len() >= MIN_BULK_BYTES;
+        let options = InsertOptions { admission: Admission::Normal, has_backpressure };
+        let owners = extents_by_owner.iter();
+        join_all(owners.map(|(owner, extents)| self.send_extents(*owner, extents, options))).await;
     }
 
     /// Answers [`method::INSERT_EXTENTS`].
-    pub(crate) async fn insert_extents(
-        &self,
-        extents: &[(ExtentKey, Extent)],
-        admission: Admission,
-    ) {
-        for (key, extent) in extents {
-            match extent.get_data().len() {
-                ..MIN_BULK_BYTES if extents.len() == 1 => {
-                    self.cache.insert(*key, extent.clone(), admission)
-                }
-                _ => self.cache.insert_with_backpressure(*key, extent.clone(), admission).await,
+    pub(crate) async fn serve_fill(&self, body: Bytes) -> Result<()> {
+        let (options, extents) = postcard::take_from_bytes(&body)
+            .map_err(|cause| error!(InvalidInput, "malformed options of a fill: {cause}"))?;
+        self.insert_extents(&decode_extents(body.slice_ref(extents))?, options).await;
+        Ok(())
+    }
+
+    async fn insert_extents(&self, extents: &[(ExtentKey, Extent)], options: InsertOptions) {
+        for (key, extent) in extents.iter().cloned() {
+            match options.has_backpressure {
+                true => self.cache.insert_with_backpressure(key, extent, options.admission).await,
+                false => self.cache.insert(key, extent, options.admission),
             }
         }
     }
@@ -127,23 +159,33 @@ impl PageStore {
         &self,
         node_id: NodeId,
         extents: &[(ExtentKey, Extent)],
-        admission: Admission,
+        options: InsertOptions,
     ) {
         if node_id == self.cluster.info.id {
-            return self.insert_extents(extents, admission).await;
+            return self.insert_extents(extents, options).await;
         }
-        let method = match admission {
-            Admission::Normal | Admission::Bulk => method::INSERT_EXTENTS,
-            Admission::Scan | Admission::SecondCopy => method::INSERT_SPARE_EXTENTS,
-        };
         for chunk in extents.chunks(MAX_FILL_EXTENT_COUNT) {
-            let send = async {
-                self.cluster.peers.call(node_id, method, encode_extents(chunk)?, FILL_TIMEOUT).await
-            };
-            if let Err(error) = send.await {
-                metrics::counter!("pennon_failed_fills_total").increment(1);
-                return tracing::debug!(%node_id, %error, "cannot fill a replica");
+            if !self.send_message(node_id, chunk, options).await {
+                return;
             }
         }
+    }
+
+    /// Returns whether the peer has answered.
+    async fn send_message(
+        &self,
+        node_id: NodeId,
+        extents: &[(ExtentKey, Extent)],
+        options: InsertOptions,
+    ) -> bool {
+        let send = async {
+            let mut body = encode_message(&options)?;
+            body.parts.extend(encode_extents(extents)?.parts);
+            self.cluster.peers.call(node_id, method::INSERT_EXTENTS, body, FILL_TIMEOUT).await
+        };
+        let Err(error) = send.await else { return true };
+        metrics::counter!("pennon_failed_fills_total").increment(1);
+        tracing::debug!(%node_id, %error, "cannot fill a replica");
+        false
     }
 }

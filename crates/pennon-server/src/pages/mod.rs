@@ -4,6 +4,7 @@
 mod byte_pages;
 mod extent_load;
 mod fill;
+mod fill_groups;
 mod key_pages;
 mod read_ahead;
 mod row_buffer;
@@ -26,6 +27,7 @@ use tokio::sync::Semaphore;
 pub use self::{
     byte_pages::{BYTE_EXTENT_BYTES, StoredFile},
     extent_load::LoadRowExtentRequest,
+    fill::RowFill,
     key_pages::convert_to_extent,
     row_buffer::RowBuffer,
     row_pages::{LoadOptions, RowReference, RowSource, measure_chunk},
@@ -38,6 +40,7 @@ pub struct PageStore {
     runtime: Arc<NodeRuntime>,
     store: Arc<Store>,
     pub cache: Arc<PageCache>,
+    fill_groups: fill_groups::FillGroups,
 
     prefetch_tasks: Arc<Semaphore>,
 }
@@ -50,6 +53,7 @@ impl PageStore {
         cache: Arc<PageCache>,
     ) -> Arc<Self> {
         let prefetch_tasks = Arc::new(Semaphore::new(read_ahead::MAX_TASK_COUNT));
-        Arc::new(Self { cluster, runtime, store, cache, prefetch_tasks })
+        let fill_groups = Default::default();
+        Arc::new(Self { cluster, runtime, store, cache, fill_groups, prefetch_tasks })
     }
 }

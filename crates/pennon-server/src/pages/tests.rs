@@ -57,7 +57,8 @@ async fn filled_rows_that_are_split_need_no_store_read() {
     let rows = node.source.schemas.codec.encode_batch(&read.await.unwrap()).unwrap();
     let (schema_hash, files) =
         (node.source.schemas.definition.schema_hash, &node.fragment_pages.fragment.files);
-    node.pages.fill_row_pages(TABLE_ID, schema_hash, files, 256, 0, rows).await;
+    let fill = super::RowFill::new(TABLE_ID, schema_hash, files, rows);
+    node.pages.fill_row_pages(fill, false, async {}).await;
     check_offsets(&node, &texts, 0..256).await.unwrap();
     assert_eq!(node.count_store_reads(), 0);
 }

@@ -32,7 +32,7 @@ pub async fn create_table(
     request: CreateTableRequest,
 ) -> Result<CreatedTable> {
     let transaction = Transaction::new(&writer.cluster.catalog, request.transaction_id);
-    let input = Input::from_buffer(request.data.clone());
+    let input = Input::from_buffer(request.data.clone(), &writer.runtime.memory);
     create_table_from_input(writer, &transaction, request, None, None, input).await
 }
 
@@ -93,7 +93,13 @@ async fn create_table_from_input(
             return Err(build_exists_error());
         }
         let is_single_segment = input.get_only_segment().is_some();
-        let stager = FileStager { writer, info: &info, schemas: &schemas, is_single_segment };
+        let stager = FileStager {
+            writer,
+            info: &info,
+            schemas: &schemas,
+            is_single_segment,
+            is_append: true,
+        };
         let (staged, _memory) = stager.stage_input(&mut input, false).await?;
         let (fragments, written_keys) = (staged.fragments, staged.keys);
         let write = WriteIntent { fragments, written_keys, ..WriteIntent::default() };

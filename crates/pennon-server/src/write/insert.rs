@@ -62,9 +62,10 @@ impl Write<'_> {
     ) -> Result<CommitResult> {
         let info = self.writer.cluster.get_table_info(self.options.table_id).await?;
         let is_single_segment = input.get_only_segment().is_some();
-        let stager = FileStager { writer: self.writer, info: &info, schemas, is_single_segment };
-        let effect = if mode == WriteMode::Append { Effect::Refuse } else { Effect::Replace };
-        if mode != WriteMode::Append {
+        let (writer, is_append) = (self.writer, mode == WriteMode::Append);
+        let stager = FileStager { writer, info: &info, schemas, is_single_segment, is_append };
+        let effect = if is_append { Effect::Refuse } else { Effect::Replace };
+        if !is_append {
             get_key_field(schemas, "an upsert or update")?;
             check_no_omitted_fields(&*input.decode_schema()?, schemas.lance.get_arrow_schema())?;
             if mode == WriteMode::Update || self.may_omit_columns {

@@ -15,6 +15,7 @@ mod routing;
 mod staging;
 mod state;
 mod stored_keys;
+mod threads;
 mod transaction;
 
 use bytes::Bytes;

@@ -31,6 +31,7 @@ pub enum Destination {
     Primary,
 }
 
+/// Runs the write on its own task, which continues if the returned future is dropped.
 pub async fn write_rows(
     writer: &Arc<Writer>,
     request: WriteRequest,
@@ -44,7 +45,8 @@ pub async fn write_rows(
         | WriteOperation::DeleteTypedKeys { keys, .. } => keys.len() <= MAX_INLINE_ROW_COUNT,
         WriteOperation::Delete(RowSelector::RowIds(ids)) => ids.len() <= MAX_INLINE_ROW_COUNT,
     };
-    let (background, writer) = (&writer.runtime.background, writer.clone());
+    let (background, threads) = (&writer.runtime.background, &writer.threads);
+    let writer = writer.clone();
     let run = async move {
         let transaction = Transaction::new(&writer.cluster.catalog, request.transaction_id);
         let options = WriteOptions::from_request(&request);
@@ -59,8 +61,8 @@ pub async fn write_rows(
                 .set_operation(operation.as_ref().map_or("delete", |(mode, _)| mode.get_name()));
             match operation {
                 Ok((mode, data)) => {
-                    write_input(&writer, &transaction, options, mode, Input::from_buffer(data))
-                        .await
+                    let input = Input::from_buffer(data, &writer.runtime.memory);
+                    write_input(&writer, &transaction, options, mode, input).await
                 }
                 Err((rows, key_schema)) => {
                     let seed = hash_options(options) ^ key_schema.as_deref().map_or(0, xxh3_64);
@@ -72,7 +74,9 @@ pub async fn write_rows(
         };
         transaction.run(options.table_id, write).await
     };
-    if is_inline { run.await } else { background.run(run).await }
+    // Each move of a future copies all of it.
+    let run = run.boxed();
+    if is_inline { threads.run_write(run).await } else { background.run(run).await }
 }
 
 /// Commits the Arrow IPC stream `chunks`, of any size and at any rate, as one version. Call it on

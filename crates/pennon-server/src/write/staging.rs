@@ -16,7 +16,7 @@ use super::{
     keys::{KeyListSize, check_distinct_keys},
     memory::{WorkingMemory, run_step},
 };
-use crate::pages::{Schemas, StoredFile};
+use crate::pages::{RowFill, Schemas, StoredFile};
 
 const MAX_FILE_ROW_COUNT: usize = 1 << 20;
 /// Rows are converted in slices of this fraction of a file, as a divisor.
@@ -46,6 +46,8 @@ pub struct FileStager<'a> {
     /// Whether the commit follows the first segment, so that its last file may be in a shared
     /// object. The catalog refuses a shared object that is minutes old.
     pub is_single_segment: bool,
+    /// Whether all rows are new. Many new rows are a bulk load, which nobody may read soon.
+    pub is_append: bool,
 }
 
 impl<'a> FileStager<'a> {
@@ -188,9 +190,8 @@ impl<'a> FileStager<'a> {
         };
         // The keys of row pages do not depend on the file's location.
         let (schema_hash, files) = (schemas.definition.schema_hash, std::slice::from_ref(&file));
-        let fill = writer.pages.fill_row_pages(info.id, schema_hash, files, row_count, 0, rows);
-        let (location, ()) = tokio::join!(upload, fill);
-        file.location = location?;
+        let fill = RowFill::new(info.id, schema_hash, files, rows);
+        file.location = writer.pages.fill_row_pages(fill, self.is_append, upload).await?;
         if writer.tables.read_table(info.id, |table| table.has_gateway_readers()) == Some(true) {
             let stored_file = StoredFile::for_data_file(info, &file);
             writer.pages.fill_stored_file(&stored_file, data).await;

@@ -19,6 +19,7 @@ use super::{
     arbiter::KeyArbiter,
     input::{Input, SegmentLimits, SpoolDirectory},
     memory::WorkingMemory,
+    threads::CommitThreads,
 };
 use crate::{
     CacheConfig,
@@ -61,6 +62,7 @@ pub struct Writer {
     pub(super) pages: Arc<PageStore>,
     pub(super) tables: Arc<TableRegistry>,
     pub(super) fetcher: Arc<Fetcher>,
+    pub(super) threads: CommitThreads,
     pub(super) shared_uploader: SharedUploader,
     pub(super) spools: Arc<SpoolDirectory>,
     /// A large write is split into files of at most this many bytes of rows.
@@ -79,15 +81,21 @@ impl Writer {
         tables: Arc<TableRegistry>,
         fetcher: Arc<Fetcher>,
         fence_new_table: FenceNewTable,
-    ) -> Arc<Self> {
+    ) -> Result<Arc<Self>> {
         let max_request_bytes = runtime.memory.get_max_bytes(MemoryClass::Request);
         let spool_path = match config.data_dir.as_os_str().is_empty() {
             true => std::env::temp_dir(),
             false => config.data_dir.clone(),
         };
-        Arc::new(Self {
+        let threads = CommitThreads::start()?;
+        let shared_uploader = {
+            let _context = threads.get_first_handle().enter();
+            SharedUploader::new(store.clone())
+        };
+        Ok(Arc::new(Self {
             fence_new_table,
-            shared_uploader: SharedUploader::new(store.clone()),
+            threads,
+            shared_uploader,
             spools: SpoolDirectory::new(
                 spool_path,
                 config.upload_spool_bytes,
@@ -101,7 +109,7 @@ impl Writer {
             pages,
             tables,
             fetcher,
-        })
+        }))
     }
 
     /// Gives this node its share of the cluster's uploads, and forgets the tables that were closed.

@@ -311,8 +311,7 @@ pub(super) async fn delete_rows(
     call.body_reservation = None;
     let (writer, transaction_id) = (call.services.writer.clone(), call.get_transaction_id()?);
     let request = options.build_request(transaction_id, operation);
-    let write = async move { write::write_rows(&writer, request, Destination::Primary).await };
-    let result = call.services.runtime.background.run(write).await;
+    let result = write::write_rows(&writer, request, Destination::Primary).await;
     let result = result.map_err(|error| add_retry_hint(error, transaction_id))?;
     Ok(Json(json!({"version": result.version, "transaction_id": transaction_id})))
 }

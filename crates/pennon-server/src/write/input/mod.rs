@@ -20,6 +20,7 @@ use pennon_rows::{IpcStreamDecoder, read_ipc_stream};
 
 use self::{
     hashing::InputHasher,
+    rows::DecodedRows,
     segments::{END_OF_STREAM, SegmentReader},
 };
 pub use self::{
@@ -28,30 +29,35 @@ pub use self::{
     spool::{Spool, SpoolDirectory},
 };
 use super::{Transaction, Writer};
+use crate::runtime::MemoryBudget;
 
 /// A complete Arrow IPC stream.
 pub enum Segment {
-    /// The caller has reserved its memory.
-    Buffered(Bytes),
+    /// The caller has reserved the memory of the stream. A small one is decoded only once.
+    Buffered(Bytes, Option<DecodedRows>),
     Spooled(Spool),
 }
 
 impl Segment {
     pub fn get_size_bytes(&self) -> usize {
         match self {
-            Self::Buffered(data) => data.len(),
+            Self::Buffered(data, _) => data.len(),
             Self::Spooled(spool) => spool.get_size_bytes(),
         }
     }
 
     /// The memory that [`Self::load`] allocates.
     pub fn get_load_bytes(&self) -> usize {
-        if matches!(self, Self::Buffered(_)) { 0 } else { self.get_size_bytes() }
+        if matches!(self, Self::Buffered(..)) { 0 } else { self.get_size_bytes() }
+    }
+
+    fn get_decoded_rows(&self) -> Option<&DecodedRows> {
+        if let Self::Buffered(_, rows) = self { rows.as_ref() } else { None }
     }
 
     pub async fn load(&self) -> Result<Bytes> {
         match self {
-            Self::Buffered(data) => Ok(data.clone()),
+            Self::Buffered(data, _) => Ok(data.clone()),
             Self::Spooled(spool) => spool.read_all().await,
         }
     }
@@ -70,8 +76,8 @@ pub struct Input {
 }
 
 impl Input {
-    pub fn from_buffer(data: Bytes) -> Self {
-        let segments = vec![Segment::Buffered(data.clone())];
+    pub fn from_buffer(data: Bytes, budget: &Arc<MemoryBudget>) -> Self {
+        let segments = vec![Segment::Buffered(data.clone(), DecodedRows::decode(&data, budget))];
         Self {
             prefix: data,
             segments,
@@ -103,6 +109,9 @@ impl Input {
     }
 
     pub fn decode_schema(&self) -> Result<SchemaRef> {
+        if let Some(rows) = self.segments.first().and_then(Segment::get_decoded_rows) {
+            return Ok(rows.schema.clone());
+        }
         let size_bytes = IpcStreamDecoder::measure_message(&self.prefix)?.min(self.prefix.len());
         Ok(read_ipc_stream([&self.prefix[..size_bytes], END_OF_STREAM].concat().into())?.0)
     }

@@ -138,7 +138,7 @@ async fn compressed_rows_count_by_their_decoded_size_one_batch_at_a_time() {
     let row_count = budget.get_max_bytes(MemoryClass::Request) / 1000;
     let options = IpcWriteOptions::default().try_with_compression(Some(CompressionType::ZSTD));
     let encode = |batches: &[_]| {
-        Segment::Buffered(encode_batches(batches, options.as_ref().unwrap().clone()))
+        Segment::Buffered(encode_batches(batches, options.as_ref().unwrap().clone()), None)
     };
 
     let error = read_batches(&encode(&[build_text_batch(row_count)]), &budget).await.unwrap_err();
