@@ -369,6 +369,11 @@ impl CatalogClient {
         *self.shared.sessions.load_report.lock() = Some(Arc::new(report));
     }
 
+    /// The argument of the last [`Self::report_load`].
+    pub fn get_load_report(&self) -> Arc<LoadReport> {
+        self.shared.sessions.load_report.lock().clone().unwrap_or_default()
+    }
+
     /// The leader's view, or that of any node if there is no leader.
     pub async fn get_status(&self) -> Result<CatalogStatus> {
         if let Some(session) = self.shared.sessions.get_session() {

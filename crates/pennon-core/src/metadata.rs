@@ -101,6 +101,14 @@ impl TablePlacement {
             % self.shards.len().max(1)
     }
 
+    /// Whether the copy of a shard on `node_id` is only needed once its primary fails. The copies
+    /// of a shard with more than two replicas are needed for its load.
+    pub fn is_second_copy(&self, shard_index: usize, node_id: NodeId) -> bool {
+        self.shards.get(shard_index).is_some_and(|replicas| {
+            replicas.len() <= 2 && replicas.first().is_some_and(|primary| *primary != node_id)
+        })
+    }
+
     pub fn get_primary(&self) -> Option<NodeId> {
         self.shards.first()?.first().copied()
     }

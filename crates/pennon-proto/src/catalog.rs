@@ -210,12 +210,16 @@ pub struct TableLoad {
     pub table_id: TableId,
     pub fetches_per_s: f32,
     pub cached_bytes: u64,
+    /// The shards that the node serves or warms.
+    pub placed_shard_count: u32,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct LoadReport {
     /// The bytes of row pages that the node can hold: its disk budget, or else its RAM budget.
     pub capacity_bytes: u64,
+    /// The bytes of all pages in that tier.
+    pub live_bytes: u64,
     pub tables: Vec<TableLoad>,
     /// The shards for which the node is in `warming_nodes` and that it has finished loading.
     pub warmed_shards: Vec<(TableId, u32)>,

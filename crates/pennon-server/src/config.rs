@@ -51,6 +51,8 @@ pub struct CacheConfig {
     pub max_connection_count: usize,
     /// How long a replaced version stays in memory. Older ones are read from the catalog.
     pub history_s: u64,
+    /// The longest that `/ready` waits for a starting node to warm its tables.
+    pub warming_timeout_s: u64,
     /// How long a stopping node serves while its tables move to other nodes.
     pub drain_timeout_s: u64,
     /// How long the credentials that `describe` issues for the S3 gateway are valid.
@@ -87,6 +89,7 @@ impl Default for CacheConfig {
             rpc_poll_interval_us: 500,
             max_connection_count: 65_536,
             history_s: 125,
+            warming_timeout_s: 60,
             drain_timeout_s: 0,
             gateway_credential_lifetime_s: 3600,
             export_interval_s: 300,

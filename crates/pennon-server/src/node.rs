@@ -20,7 +20,7 @@ use crate::{
     jobs::{
         compaction::{self, Compactor},
         export::{self, Exporter},
-        placement::{self, Placer, drain_tables, join_cluster},
+        placement::{self, Placer, drain_tables, join_cluster, wait_until_warm},
         prefetch::{Prefetcher, warm_commit},
         register::Registrar,
     },
@@ -74,13 +74,14 @@ async fn run_node(
         let join = join_cluster(cluster, config.drain_timeout_s);
         if shutdown.run_until_cancelled(join).await.is_some() {
             node.start_jobs(&mut tasks);
-            services.readiness.set_ready(true);
             tracing::info!(
                 url = cluster.info.url,
                 rpc_address = cluster.info.rpc_address,
                 "serving"
             );
             on_ready(services);
+            let warming = wait_until_warm(&node.placer, config.warming_timeout_s);
+            services.readiness.set_ready(shutdown.run_until_cancelled(warming).await.is_some());
             shutdown.cancelled().await;
             services.readiness.set_ready(false);
             drain_tables(cluster, config.drain_timeout_s).await;
@@ -202,6 +203,7 @@ impl Node {
             runtime: runtime.clone(),
             pages: pages.clone(),
             tables: tables.clone(),
+            is_warm: Default::default(),
         });
         let prefetcher = Prefetcher::new(
             cluster.clone(),

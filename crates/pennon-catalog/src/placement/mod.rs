@@ -1,5 +1,6 @@
 //! Placement: which cache nodes hold which tables.
 
+mod capacity;
 mod monitor;
 mod planner;
 #[cfg(test)]

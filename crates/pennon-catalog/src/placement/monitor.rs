@@ -14,7 +14,10 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use super::planner::{Departures, NodeInput, NodeState, TableInput, plan_placements};
+use super::{
+    capacity::compute_table_capacity,
+    planner::{Departures, NodeInput, NodeState, TableInput, plan_placements},
+};
 use crate::{
     clock::LeaderClock,
     context::Context,
@@ -33,6 +36,8 @@ const ELECTION_GRACE: Duration = Duration::from_secs(1);
 const LOAD_COLLECTION_DURATION: Duration = Duration::from_secs(2);
 /// The weight of the newest second in a table's smoothed fetch rate.
 const LOAD_SMOOTHING_WEIGHT: f64 = 0.2;
+/// The same for a node's capacity, which dips with each burst of requests or merges.
+const CAPACITY_SMOOTHING_WEIGHT: f64 = 0.2;
 /// A process keeps its node id against another one until its connection closes, or until it has
 /// been silent for this long.
 const ID_RELEASE_DELAY: Duration = Duration::from_millis(1000);
@@ -147,6 +152,7 @@ impl NodeMonitor {
             listening_since: started_at + ELECTION_GRACE,
             planned_at: started_at,
             table_loads: BTreeMap::new(),
+            node_capacities: BTreeMap::new(),
             departures: Departures::new(),
             known_node_ids: BTreeSet::new(),
         };
@@ -182,6 +188,8 @@ struct Controller {
     planned_at: Instant,
     /// Smoothed fetches a second.
     table_loads: BTreeMap<TableId, f64>,
+    /// Smoothed table bytes.
+    node_capacities: BTreeMap<NodeId, f64>,
     departures: Departures,
     /// The cache nodes in the metadata at the last check.
     known_node_ids: BTreeSet<NodeId>,
@@ -255,6 +263,9 @@ impl Controller {
             || fresh_reports().any(is_warmed)
         {
             changes.iter().for_each(|change| change.clone().apply_to(&mut metadata));
+            let tables =
+                self.describe_tables(&context.replica.clone_state(), fresh_reports(), is_periodic);
+            self.update_capacities(&reports, &tables, is_periodic);
             let build_node = |info: &CacheNodeInfo| {
                 let report = reports.get(&info.id);
                 let silence = report.map_or(self.started_at, |report| report.received_at).elapsed();
@@ -271,7 +282,7 @@ impl Controller {
                 NodeInput {
                     id: info.id,
                     state,
-                    capacity_bytes: report.map_or(0, |report| report.load.capacity_bytes),
+                    capacity_bytes: self.node_capacities.get(&info.id).map_or(0, |it| *it as u64),
                     has_restarted: restarted_nodes.contains(&info.id),
                     warmed_shards: report
                         .iter()
@@ -281,8 +292,6 @@ impl Controller {
                 }
             };
             let nodes: Vec<_> = metadata.cache_nodes.values().map(build_node).collect();
-            let tables =
-                self.describe_tables(&context.replica.clone_state(), fresh_reports(), is_periodic);
             let is_rebalancing = is_periodic && !self.is_collecting_load();
             let placements =
                 plan_placements(&nodes, &tables, &mut self.departures, is_rebalancing).into_iter();
@@ -301,6 +310,30 @@ impl Controller {
 
     fn is_collecting_load(&self) -> bool {
         self.started_at.elapsed() < ELECTION_GRACE + LOAD_COLLECTION_DURATION
+    }
+
+    /// `tables` is sorted by id.
+    fn update_capacities(
+        &mut self,
+        reports: &BTreeMap<NodeId, NodeReport>,
+        tables: &[TableInput],
+        is_periodic: bool,
+    ) {
+        let get_shard_bytes = |table_id| {
+            tables.binary_search_by_key(&table_id, |table| table.id).map_or(0, |index| {
+                tables[index].size_bytes / tables[index].placement.shards.len().max(1) as u64
+            })
+        };
+        self.node_capacities.retain(|node_id, _| reports.contains_key(node_id));
+        for (&node_id, report) in reports {
+            if report.load.capacity_bytes > 0
+                && (is_periodic || !self.node_capacities.contains_key(&node_id))
+            {
+                let current_bytes = compute_table_capacity(&report.load, get_shard_bytes);
+                let capacity_bytes = self.node_capacities.entry(node_id).or_insert(current_bytes);
+                *capacity_bytes += CAPACITY_SMOOTHING_WEIGHT * (current_bytes - *capacity_bytes);
+            }
+        }
     }
 
     fn describe_tables<'r>(

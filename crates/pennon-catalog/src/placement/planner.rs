@@ -12,9 +12,15 @@ use pennon_core::{NodeId, TableId, TablePlacement};
 
 use crate::state::get_primary_rank;
 
-/// Further copies are added up to this share of the capacity, and kept up to the second share.
-const ADD_UTILIZATION: f64 = 0.90;
-const KEEP_UTILIZATION: f64 = 0.96;
+/// Further copies are added up to this share of the capacity, and kept up to the second share. The
+/// capacity is net of all overheads, so the margins only prevent oscillation.
+const ADD_UTILIZATION: f64 = 0.94;
+const KEEP_UTILIZATION: f64 = 0.98;
+/// The copies that hot shards need may take this share of the capacity even if first copies fill it.
+const HOT_CAPACITY_SHARE: f64 = 0.05;
+/// Above this utilization, a node sheds shards once it exceeds the mean by `FULL_BYTES_TOLERANCE`.
+const FULL_UTILIZATION: f64 = 0.88;
+const FULL_BYTES_TOLERANCE: f64 = 0.02;
 /// A replica of a hot shard should carry at most this share of a node's mean load. The shard keeps
 /// its copies until its load has halved.
 const HOT_LOAD_SHARE: f64 = 0.5;
@@ -47,7 +53,7 @@ pub(super) enum NodeState {
 pub(super) struct NodeInput {
     pub id: NodeId,
     pub state: NodeState,
-    /// 0 if the node has not reported it.
+    /// The table bytes that the node can hold, or 0 if it has not reported.
     pub capacity_bytes: u64,
     pub has_restarted: bool,
     pub warmed_shards: BTreeSet<(TableId, u32)>,
@@ -78,6 +84,8 @@ struct Shard {
     /// The nodes that will hold the shard once warming has finished.
     planned: Vec<usize>,
     desired_count: usize,
+    /// The copies that the shard gets for its load, whether or not their nodes have room.
+    min_count: usize,
 }
 
 impl Shard {
@@ -258,7 +266,7 @@ impl<'a> Planner<'a> {
         // An existing copy ranks higher and has a higher limit, so that choices do not oscillate.
         let mut candidates = Vec::new();
         for (index, shard) in shards.iter_mut().enumerate() {
-            shard.desired_count = 1;
+            (shard.desired_count, shard.min_count) = (1, 1);
             let existing_count =
                 shard.planned.len().max(shard.replicas.len().saturating_sub(shard.promoted.len()));
             for copy_count in 2..=member_count {
@@ -277,12 +285,18 @@ impl<'a> Planner<'a> {
             }
         }
         candidates.sort_by(|left, right| right.0.cmp(&left.0).then(right.1.total_cmp(&left.1)));
-        for (_, _, index, exists) in candidates {
+        let mut hot_bytes = 0.0;
+        for (is_needed_for_load, _, index, exists) in candidates {
+            let shard = &mut shards[index];
             let limit = capacity * if exists { KEEP_UTILIZATION } else { ADD_UTILIZATION };
-            if used_bytes + shards[index].bytes <= limit {
-                used_bytes += shards[index].bytes;
-                shards[index].desired_count += 1;
+            if is_needed_for_load && hot_bytes + shard.bytes <= limit * HOT_CAPACITY_SHARE {
+                hot_bytes += shard.bytes;
+                shard.min_count += 1;
+            } else if used_bytes + shard.bytes > limit {
+                continue;
             }
+            used_bytes += shard.bytes;
+            shard.desired_count += 1;
         }
         self.mean_utilization = (used_bytes / capacity).max(f64::MIN_POSITIVE);
     }
@@ -331,7 +345,7 @@ impl<'a> Planner<'a> {
             && shard.planned.len() < shard.desired_count
             && let Some(node) = self.choose_node(shard, |account| {
                 account.warming_count < MAX_WARMING_SHARDS_PER_NODE
-                    && (shard.planned.is_empty() || account.has_room_for(shard))
+                    && (shard.planned.len() < shard.min_count || account.has_room_for(shard))
             })
         {
             self.start_warming(shard, node);
@@ -471,9 +485,11 @@ impl<'a> Planner<'a> {
     fn is_balanced(&self, node: usize) -> bool {
         let account = &self.accounts[node];
         let (load_share, bytes_share) = self.get_shares(account);
+        let max_utilization =
+            (self.mean_utilization + FULL_BYTES_TOLERANCE).clamp(FULL_UTILIZATION, 1.0);
         load_share <= 1.0 + LOAD_TOLERANCE
             && (bytes_share - 1.0).abs() <= BYTES_TOLERANCE
-            && account.bytes <= account.capacity
+            && account.bytes <= account.capacity * max_utilization
     }
 }
 

@@ -136,6 +136,25 @@ fn small_budget_gives_second_copies_to_the_hottest_bytes() {
 }
 
 #[test]
+fn full_cluster_adds_only_the_copies_that_hot_tables_need() {
+    let mut model = Model::new(4, 0.7, 2400, 100.0);
+    assert!(model.count_copies().iter().all(|count| *count == 1));
+    model.tables[1000].fetches_per_s = 50_000.0;
+    model.converge();
+    let copy_counts = model.count_copies();
+    assert_eq!((copy_counts[1000], copy_counts.iter().sum()), (4, 2403));
+}
+
+#[test]
+fn every_table_has_two_copies_with_a_tenth_of_the_capacity_to_spare() {
+    for node_count in [3, 4, 16] {
+        let model = Model::new(node_count, 2.2, 2400, 1000.0 * node_count as f64);
+        assert!(model.count_copies().iter().all(|count| *count == 2), "{node_count} nodes");
+        model.assert_within_capacity();
+    }
+}
+
+#[test]
 fn table_that_is_too_large_for_a_node_is_split() {
     let model = Model::new(16, 3.0, 2, 1000.0);
     assert!(model.tables[0].placement.shards.len() >= 8);

@@ -54,7 +54,7 @@ pub struct Services {
     pub readiness: Readiness,
 }
 
-/// True from the first read barrier until the node starts to stop.
+/// True from the end of the first warming until the node starts to stop.
 #[derive(Default)]
 pub struct Readiness(AtomicBool);
 

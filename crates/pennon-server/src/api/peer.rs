@@ -42,6 +42,7 @@ pub async fn handle_peer_method(services: &Arc<Services>, method: u8, body: Byte
             let table = services.tables.get_table(decode_message(&body)?);
             encode_message(&table.is_some_and(|table| table.has_used_keys()))
         }
+        GET_LOAD_REPORT => encode_message(&*services.cluster.catalog.get_load_report()),
         FORWARD_WRITE => {
             let (request, destination) = (decode_message(&body)?, write::Destination::ThisNode);
             encode_message(&write::write_rows(&services.writer, request, destination).await?)

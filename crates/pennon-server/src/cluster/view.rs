@@ -80,6 +80,21 @@ impl ClusterView {
         })
     }
 
+    /// Whether `node_id` holds the shard of `row_id`, or shard 0, only for a failure of its primary.
+    pub fn is_second_copy(
+        &self,
+        table_id: TableId,
+        row_id: Option<RowId>,
+        node_id: NodeId,
+    ) -> bool {
+        self.catalog.read_metadata(|metadata| {
+            metadata.placements.get(&table_id).is_some_and(|placement| {
+                let shard_index = row_id.map_or(0, |row_id| placement.get_shard_index(row_id));
+                placement.is_second_copy(shard_index, node_id)
+            })
+        })
+    }
+
     /// The node that takes the table's writes. This node stands in for an unreachable primary.
     pub fn find_primary(&self, table_id: TableId) -> NodeId {
         let primary = self.catalog.read_metadata(|metadata| {

@@ -6,6 +6,7 @@ use pennon_core::{Result, error};
 use pennon_proto::catalog::Command;
 use tokio::time::{sleep, timeout};
 
+use super::Placer;
 use crate::cluster::ClusterView;
 
 const CATALOG_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -32,6 +33,16 @@ async fn try_join_cluster(cluster: &ClusterView, drain_timeout_s: u64) -> Result
         cluster.catalog.execute(Command::SetDraining { node_id, is_draining: false }).await?;
     }
     Ok(())
+}
+
+/// Returns once the node holds what its disk and its peers can give it, or after `warming_timeout_s`.
+pub async fn wait_until_warm(placer: &Placer, warming_timeout_s: u64) {
+    let mut is_warm = placer.is_warm.subscribe();
+    let warming = is_warm.wait_for(|is_warm| *is_warm);
+    match timeout(Duration::from_secs(warming_timeout_s), warming).await {
+        Ok(_) => tracing::info!("the node is warm"),
+        Err(_) => tracing::warn!(warming_timeout_s, "reporting ready before all tables are warm"),
+    }
 }
 
 /// Serves until other nodes have warmed this node's tables, or until `drain_timeout_s`.

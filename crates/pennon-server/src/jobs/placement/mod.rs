@@ -4,6 +4,7 @@
 //! Placement affects only speed. A node that is not a warm replica forwards a fetch to one that
 //! is, and answers it itself if there is none.
 
+mod extents;
 mod membership;
 #[cfg(test)]
 mod tests;
@@ -11,27 +12,37 @@ mod warming;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::{Arc, atomic::Ordering},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
     time::{Duration, Instant},
 };
 
-use pennon_core::{ClusterMetadata, NodeId, Result, TableId};
+use pennon_core::{ClusterMetadata, NodeId, Result, TableId, TablePlacement};
 use pennon_proto::catalog::{LoadReport, TableLoad};
 use tokio::{
+    sync::{OwnedSemaphorePermit, watch},
     task::{AbortHandle, JoinSet},
-    time::{MissedTickBehavior, interval, sleep},
+    time::{MissedTickBehavior, interval, sleep_until},
 };
 
-pub use self::membership::{drain_tables, join_cluster};
-use self::warming::WarmingPermits;
-use crate::{
-    cluster::ClusterView, pages::PageStore, pages::iter_extent_keys, runtime::NodeRuntime,
-    tables::TableRegistry,
+pub use self::membership::{drain_tables, join_cluster, wait_until_warm};
+use self::{
+    extents::{iter_shard_extents, remove_other_shards, select_admission},
+    warming::{WarmingPermits, measure_priorities},
 };
+use crate::{cluster::ClusterView, pages::PageStore, runtime::NodeRuntime, tables::TableRegistry};
 
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 /// Bounds the CPU time of following a burst of metadata changes.
 const MIN_UPDATE_INTERVAL: Duration = Duration::from_millis(50);
+/// Each report of warmed shards causes a placement change, after which clients refresh their routing.
+const MIN_WARMED_REPORT_INTERVAL: Duration = Duration::from_millis(250);
+/// Fewer tables than this are warmed in any order.
+const MIN_PRIORITIZED_TABLE_COUNT: usize = 4;
+/// The planner assigns a missing second copy to a node within this time.
+const ASSIGNMENT_DELAY: Duration = Duration::from_millis(2500);
 /// A table that is not placed here is unsubscribed after this long without use.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -47,6 +58,8 @@ pub struct Placer {
     pub runtime: Arc<NodeRuntime>,
     pub pages: Arc<PageStore>,
     pub tables: Arc<TableRegistry>,
+    /// Set once, when the node first holds all that its disk and its peers can give it.
+    pub is_warm: watch::Sender<bool>,
 }
 
 /// The shards that `node_id` serves or warms.
@@ -66,8 +79,14 @@ fn list_placed_tables(
 
 #[derive(Default)]
 struct PlacedTable {
+    shards: ShardIndexes,
     warmed_shards: ShardIndexes,
+    second_copy_shards: ShardIndexes,
+    /// Whether `second_copy_shards` has changed since the pages got their eviction class.
+    has_stale_classes: bool,
     warming_task: Option<AbortHandle>,
+    /// See [`warming::warm_table`].
+    needs_store: Arc<AtomicBool>,
 }
 
 /// What the previous report saw of an open table.
@@ -79,35 +98,58 @@ struct TableUsage {
 struct PlacementFollower {
     placer: Arc<Placer>,
     placed_tables: BTreeMap<TableId, PlacedTable>,
+    /// The tables that wait for a warming task, the next one last.
+    warming_queue: Vec<TableId>,
     warming_tasks: JoinSet<(TableId, Result<ShardIndexes>)>,
     warming_permits: Arc<WarmingPermits>,
     usages: BTreeMap<TableId, TableUsage>,
     table_loads: Vec<TableLoad>,
     measured_at: Instant,
+    reported_at: Instant,
+    has_unreported_shards: bool,
     /// `None` while some placed table may be neither warm nor warming.
     followed_epoch: Option<u64>,
+    /// The tables that were placed on this node when it started.
+    initial_table_ids: BTreeSet<TableId>,
+    /// When the node was last seen to be not yet warm.
+    pending_at: Instant,
 }
 
 pub async fn run(placer: Arc<Placer>) {
     let mut metadata = placer.cluster.catalog.watch_metadata();
+    let initial_tables = list_placed_tables(&metadata.borrow(), placer.cluster.info.id);
     let mut follower = PlacementFollower {
         placer,
         placed_tables: BTreeMap::new(),
+        warming_queue: Vec::new(),
         warming_tasks: JoinSet::new(),
         warming_permits: Arc::default(),
         usages: BTreeMap::new(),
         table_loads: Vec::new(),
         measured_at: Instant::now(),
+        reported_at: Instant::now(),
+        has_unreported_shards: false,
         followed_epoch: None,
+        initial_table_ids: initial_tables.into_keys().collect(),
+        pending_at: Instant::now(),
     };
     let mut report_timer = interval(REPORT_INTERVAL);
     report_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
-        let mut is_report_due = true;
+        let warmed_report_at = follower.reported_at + MIN_WARMED_REPORT_INTERVAL;
+        let mut is_report_due = false;
         tokio::select! {
-            _ = report_timer.tick() => follower.measure_tables(),
-            Ok(()) = metadata.changed() => is_report_due = false,
+            biased;
+            _ = report_timer.tick() => {
+                follower.measure_tables();
+                is_report_due = true;
+            }
+            () = sleep_until(warmed_report_at.into()), if follower.has_unreported_shards => {
+                is_report_due = true;
+            }
+            Ok(()) = metadata.changed() => {}
             Some(Ok(result)) = follower.warming_tasks.join_next() => follower.finish_warming(result),
+            () = std::future::ready(()), if !follower.warming_queue.is_empty() => {}
         }
         while let Some(result) = follower.warming_tasks.try_join_next() {
             result.into_iter().for_each(|result| follower.finish_warming(result));
@@ -116,17 +158,18 @@ pub async fn run(placer: Arc<Placer>) {
         if follower.followed_epoch.replace(current_metadata.placement_epoch)
             != Some(current_metadata.placement_epoch)
         {
-            follower.follow_placement(&current_metadata);
+            follower.follow_placement(&current_metadata).await;
         }
         if is_report_due {
             follower.report_load(&current_metadata);
         }
-        sleep(MIN_UPDATE_INTERVAL).await;
+        follower.check_warmth(&current_metadata);
+        follower.start_warming_until(Instant::now() + MIN_UPDATE_INTERVAL).await;
     }
 }
 
 impl PlacementFollower {
-    fn follow_placement(&mut self, metadata: &ClusterMetadata) {
+    async fn follow_placement(&mut self, metadata: &ClusterMetadata) {
         let placer = &self.placer;
         let expected_tables = list_placed_tables(metadata, placer.cluster.info.id);
         let is_removed = |table_id: &TableId, _: &mut _| !expected_tables.contains_key(table_id);
@@ -134,33 +177,105 @@ impl PlacementFollower {
             placed_table.warming_task.inspect(AbortHandle::abort);
             if let Some(table) = placer.tables.get_table(table_id) {
                 table.is_warm.store(false, Ordering::Relaxed);
-                iter_extent_keys(&table.get_head()).for_each(|key| placer.pages.cache.remove(key));
+                let (placement, shards) = Default::default();
+                remove_other_shards(&placer.pages.cache, &table.get_head(), &placement, &shards);
             }
         }
+        let mut new_table_ids = BTreeSet::new();
         for (table_id, shards) in expected_tables {
             let placed_table = self.placed_tables.entry(table_id).or_default();
-            placed_table.warmed_shards.retain(|shard| shards.contains(shard));
+            placed_table.update_role(placer, table_id, &metadata.placements[&table_id], shards);
             let is_warm =
                 placer.tables.read_table(table_id, |table| table.is_warm.load(Ordering::Relaxed));
             let is_idle = placed_table.warming_task.as_ref().is_none_or(AbortHandle::is_finished);
-            if is_idle && (is_warm != Some(true) || placed_table.warmed_shards != shards) {
-                let (placer, permits) = (placer.clone(), self.warming_permits.clone());
-                placed_table.warming_task = Some(self.warming_tasks.spawn(async move {
-                    let warm = warming::warm_table(&placer, table_id, &shards, &permits);
-                    let result = placer.runtime.failures.run_table_job("warming", table_id, warm);
-                    (table_id, result.await.map(|()| shards))
-                }));
+            if is_idle
+                && (is_warm != Some(true) || placed_table.warmed_shards != placed_table.shards)
+            {
+                new_table_ids.insert(table_id);
+            }
+        }
+        self.warming_queue.retain(|table_id| new_table_ids.remove(table_id));
+        self.warming_queue.extend(self.sort_by_priority(metadata, new_table_ids).await);
+    }
+
+    /// The table to warm first comes last.
+    async fn sort_by_priority(
+        &self,
+        metadata: &ClusterMetadata,
+        table_ids: BTreeSet<TableId>,
+    ) -> Vec<TableId> {
+        let mut table_ids: Vec<_> = table_ids.into_iter().rev().collect();
+        if table_ids.len() >= MIN_PRIORITIZED_TABLE_COUNT {
+            let shards = table_ids.iter().flat_map(|id| &metadata.placements[id].shards);
+            let mut node_ids: BTreeSet<_> = shards.flatten().copied().collect();
+            node_ids.retain(|id| {
+                *id != self.placer.cluster.info.id && !metadata.unreachable_nodes.contains(id)
+            });
+            let priorities = measure_priorities(&self.placer, node_ids).await;
+            let get_priority = |table_id| priorities.get(&table_id).copied().unwrap_or(0.0);
+            table_ids.sort_by(|left, right| get_priority(*left).total_cmp(&get_priority(*right)));
+        }
+        table_ids
+    }
+
+    /// Returns at `deadline`. Each queued table starts when it gets a permit to subscribe.
+    async fn start_warming_until(&mut self, deadline: Instant) {
+        loop {
+            let subscriptions = self.warming_permits.subscriptions.clone();
+            tokio::select! {
+                biased;
+                () = sleep_until(deadline.into()) => return,
+                Ok(permit) = subscriptions.acquire_owned(), if !self.warming_queue.is_empty() => {
+                    self.start_next_warming(permit);
+                }
             }
         }
     }
 
+    fn start_next_warming(&mut self, permit: OwnedSemaphorePermit) {
+        let Some(table_id) = self.warming_queue.pop() else { return };
+        let Some(placed_table) = self.placed_tables.get_mut(&table_id) else { return };
+        let (placer, permits) = (self.placer.clone(), self.warming_permits.clone());
+        let (shards, needs_store) = (placed_table.shards.clone(), placed_table.needs_store.clone());
+        placed_table.warming_task = Some(self.warming_tasks.spawn(async move {
+            let warm =
+                warming::warm_table(&placer, table_id, &shards, permit, &permits, &needs_store);
+            let result = placer.runtime.failures.run_table_job("warming", table_id, warm);
+            (table_id, result.await.map(|()| shards))
+        }));
+    }
+
     fn finish_warming(&mut self, (table_id, result): (TableId, Result<ShardIndexes>)) {
         self.followed_epoch = None;
-        match (self.placed_tables.get_mut(&table_id), result) {
-            (Some(placed_table), Ok(shards)) => {
-                *placed_table = PlacedTable { warmed_shards: shards, warming_task: None };
-            }
-            (None, _) | (_, Err(_)) => {}
+        if let (Some(placed_table), Ok(shards)) = (self.placed_tables.get_mut(&table_id), result) {
+            (placed_table.warmed_shards, placed_table.warming_task) = (shards, None);
+            self.has_unreported_shards = true;
+        }
+    }
+
+    /// Sets [`Placer::is_warm`] once the node serves the tables that it started with, and those that
+    /// it has been given to warm since.
+    fn check_warmth(&mut self, metadata: &ClusterMetadata) {
+        if *self.placer.is_warm.borrow() {
+            return;
+        }
+        let node_id = self.placer.cluster.info.id;
+        let is_pending = |(table_id, table): (&TableId, &PlacedTable)| {
+            let is_warming = metadata.placements.get(table_id).is_some_and(|placement| {
+                placement.warming_nodes.iter().any(|entry| entry.1 == node_id)
+            });
+            let is_cold =
+                self.initial_table_ids.contains(table_id) && table.warmed_shards != table.shards;
+            (is_warming || is_cold) && !table.needs_store.load(Ordering::Relaxed)
+        };
+        if self.placed_tables.iter().any(is_pending) {
+            self.pending_at = Instant::now();
+            return;
+        }
+        let mut shards = metadata.placements.values().flat_map(|placement| &placement.shards);
+        let may_get_copy = shards.any(|replicas| matches!(replicas[..], [id] if id != node_id));
+        if !may_get_copy || self.pending_at.elapsed() >= ASSIGNMENT_DELAY {
+            self.placer.is_warm.send_replace(true);
         }
     }
 
@@ -202,6 +317,7 @@ impl PlacementFollower {
                 table_id,
                 fetches_per_s: (fetch_count + refused_count) as f32 / elapsed_s,
                 cached_bytes: table.cached_bytes.load(Ordering::Relaxed),
+                placed_shard_count: 0,
             });
         }
         let fetches_per_s: f32 = self.table_loads.iter().map(|load| load.fetches_per_s).sum();
@@ -216,7 +332,12 @@ impl PlacementFollower {
         }
     }
 
-    fn report_load(&self, metadata: &ClusterMetadata) {
+    fn report_load(&mut self, metadata: &ClusterMetadata) {
+        (self.reported_at, self.has_unreported_shards) = (Instant::now(), false);
+        for load in &mut self.table_loads {
+            let placed_table = self.placed_tables.get(&load.table_id);
+            load.placed_shard_count = placed_table.map_or(0, |table| table.shards.len() as u32);
+        }
         let placer = &self.placer;
         let mut warmed_shards = Vec::new();
         for (&table_id, placed_table) in &self.placed_tables {
@@ -234,10 +355,51 @@ impl PlacementFollower {
         failures.remove_stale_failures(|table_id| metadata.tables.contains_key(&table_id));
         metrics::gauge!("pennon_failing_jobs").set(failures.list_failures().len() as f64);
         let statistics = placer.pages.cache.get_statistics();
+        let (capacity_bytes, live_bytes) =
+            (statistics.disk_capacity_bytes, statistics.disk_live_bytes)
+                .max((statistics.memory_capacity_bytes, statistics.memory_live_bytes));
         placer.cluster.catalog.report_load(LoadReport {
-            capacity_bytes: statistics.disk_capacity_bytes.max(statistics.memory_capacity_bytes),
+            capacity_bytes,
+            live_bytes,
             tables: self.table_loads.clone(),
             warmed_shards,
         });
+    }
+}
+
+impl PlacedTable {
+    /// Frees the pages of the shards that have left, and changes the eviction class of those whose
+    /// copy here has become, or has ceased to be, a second copy.
+    fn update_role(
+        &mut self,
+        placer: &Placer,
+        table_id: TableId,
+        placement: &TablePlacement,
+        shards: ShardIndexes,
+    ) {
+        let is_second_copy =
+            |shard: &u32| placement.is_second_copy(*shard as usize, placer.cluster.info.id);
+        let has_lost_shard = !self.shards.is_subset(&shards);
+        self.warmed_shards.retain(|shard| shards.contains(shard));
+        let second_copy_shards = shards.iter().copied().filter(is_second_copy).collect();
+        self.has_stale_classes |= second_copy_shards != self.second_copy_shards;
+        (self.shards, self.second_copy_shards) = (shards, second_copy_shards);
+        // A warming task inserts pages with the class that they had when its pass began.
+        let is_classifying = self.has_stale_classes && self.warmed_shards == self.shards;
+        if !has_lost_shard && !is_classifying {
+            return;
+        }
+        let Some(table) = placer.tables.get_table(table_id) else { return };
+        let (cache, head) = (&placer.pages.cache, table.get_head());
+        if has_lost_shard {
+            remove_other_shards(cache, &head, placement, &self.shards);
+        }
+        if is_classifying {
+            for extent in iter_shard_extents(&head, placement, &self.shards) {
+                let admission = select_admission(is_second_copy(&extent.shard_index));
+                cache.set_admission(extent.key, admission);
+            }
+            self.has_stale_classes = false;
+        }
     }
 }

@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use pennon_core::TablePlacement;
+use tokio::time::sleep;
 
 use super::*;
 use crate::{pages::LoadOptions, test_node::*};
@@ -26,6 +26,7 @@ async fn table_is_warm_while_it_is_placed_and_its_pages_go_when_it_moves() {
         runtime: runtime.clone(),
         pages: pages.clone(),
         tables: tables.clone(),
+        is_warm: Default::default(),
     };
     let (table, key) =
         (tables.get_table(TABLE_ID).unwrap(), fragment_pages.layout.get_extent_key(0));

@@ -1,71 +1,99 @@
 //! Copies a table's cached row pages from its other replicas before this node serves it.
+//!
+//! Tables pass two queues in the order in which they were started: one to subscribe, and one to
+//! copy. A table keeps its turn until it is complete, so it serves as early as it can, and one with
+//! nothing to copy waits for no other's copy.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::{Arc, atomic::Ordering},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
     time::Duration,
 };
 
-use pennon_cache::{Admission, Extent, ExtentKey};
-use pennon_core::{NodeId, Result, TableId, TableState, Version};
+use bytes::Bytes;
+use futures::future::join_all;
+use pennon_cache::{Extent, ExtentKey};
+use pennon_core::{NodeId, Result, TableId, TablePlacement, TableState, Version};
+use pennon_proto::catalog::LoadReport;
 use pennon_transport::{decode_message, encode_message};
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::Placer;
-use crate::{cluster::peers::method, pages::FragmentPages, tables::Table};
+use super::{
+    Placer, ShardIndexes,
+    extents::{ShardExtent, iter_shard_extents, select_admission},
+};
+use crate::{cluster::peers::method, tables::Table};
 
-/// A request to a peer asks for at least this much, and occupies one of its RPC threads meanwhile.
+/// A request to a peer asks for at least this much.
 const BATCH_BYTES: u64 = Extent::TARGET_BYTES as u64 / 2;
 /// The batch size of a table with `HOT_COPY_COUNT` copies or more. Its replicas may be overloaded
 /// until the new copies serve, and each request then waits in their queue. See journal/scale.md.
 const HOT_BATCH_BYTES: u64 = 8 * BATCH_BYTES;
 const HOT_COPY_COUNT: usize = 4;
 const PEER_TIMEOUT: Duration = Duration::from_secs(2);
+/// Without a peer's report, its tables are warmed last.
+const LOAD_REPORT_TIMEOUT: Duration = Duration::from_millis(250);
 /// A compaction during one pass makes new extents, which the next pass copies.
 const MAX_PASS_COUNT: usize = 3;
+/// Subscribing to a table and building its indexes cost as much as copying this many bytes.
+const TABLE_OVERHEAD_BYTES: f32 = 1e6;
 
-/// Extent keys with their estimated sizes, by the nodes that may hold them.
-type MissingExtents = BTreeMap<Vec<NodeId>, Vec<(ExtentKey, u64)>>;
+/// Extents by the nodes that may hold them.
+type MissingExtents = BTreeMap<Vec<NodeId>, Vec<ShardExtent>>;
 
 /// A node that restarts warms thousands of tables. These bounds keep that from delaying the
 /// catalog's read barriers and the peers' fetches.
 pub struct WarmingPermits {
-    subscriptions: Semaphore,
+    pub subscriptions: Arc<Semaphore>,
     copies: Semaphore,
 }
 
 impl Default for WarmingPermits {
     fn default() -> Self {
-        Self { subscriptions: Semaphore::new(4), copies: Semaphore::new(2) }
+        Self { subscriptions: Arc::new(Semaphore::new(4)), copies: Semaphore::new(2) }
     }
 }
 
+/// The fetches a second that each byte of a table gets on `node_ids`. Warming the highest first
+/// takes the most load off those nodes in the least time.
+pub async fn measure_priorities(
+    placer: &Placer,
+    node_ids: BTreeSet<NodeId>,
+) -> BTreeMap<TableId, f32> {
+    let fetch_report = async |node_id| {
+        let peers = &placer.cluster.peers;
+        let call = peers.call(node_id, method::GET_LOAD_REPORT, Bytes::new(), LOAD_REPORT_TIMEOUT);
+        decode_message::<LoadReport>(&call.await?)
+    };
+    let reports = join_all(node_ids.into_iter().map(fetch_report)).await;
+    let mut priorities = BTreeMap::new();
+    for table in reports.into_iter().flatten().flat_map(|report| report.tables) {
+        *priorities.entry(table.table_id).or_default() +=
+            table.fetches_per_s / (table.cached_bytes as f32 + TABLE_OVERHEAD_BYTES);
+    }
+    priorities
+}
+
+/// Sets `needs_store` if all that remains is a key index over rows that no peer has cached.
 pub async fn warm_table(
     placer: &Arc<Placer>,
     table_id: TableId,
-    shards: &BTreeSet<u32>,
+    shards: &ShardIndexes,
+    subscription_permit: OwnedSemaphorePermit,
     permits: &WarmingPermits,
+    needs_store: &AtomicBool,
 ) -> Result<()> {
-    let table = {
-        let _permit = permits.subscriptions.acquire().await;
-        placer.tables.open_table(table_id).await?
-    };
+    let table = placer.tables.open_table(table_id).await?;
+    drop(subscription_permit);
     if table.get_version() >= Version::FIRST {
         table.wait_for_index(table.get_version()).await?;
-        for _ in 0..MAX_PASS_COUNT {
-            if list_missing_extents(placer, &table.get_head(), shards).is_empty() {
-                break;
-            }
-            let _permit = permits.copies.acquire().await;
-            let is_hot = placer.cluster.list_replicas(table_id, None).len() >= HOT_COPY_COUNT;
-            let min_batch_bytes = if is_hot { HOT_BATCH_BYTES } else { BATCH_BYTES };
-            let missing_extents = list_missing_extents(placer, &table.get_head(), shards);
-            if copy_extents(placer, missing_extents, min_batch_bytes).await == 0 {
-                break;
-            }
-        }
+        let is_complete = copy_table(placer, &table, shards, permits).await;
         if is_key_index_used(placer, &table).await {
+            needs_store.store(!is_complete, Ordering::Relaxed);
             placer.tables.prepare_keys(&table).await?;
         }
     }
@@ -73,97 +101,107 @@ pub async fn warm_table(
     Ok(())
 }
 
+/// Returns whether this node now has every row page of `shards`.
+async fn copy_table(
+    placer: &Placer,
+    table: &Table,
+    shards: &ShardIndexes,
+    permits: &WarmingPermits,
+) -> bool {
+    let list_missing = || {
+        let metadata = placer.cluster.catalog.get_metadata();
+        let placement = metadata.placements.get(&table.get_id())?.clone();
+        let extents = list_missing_extents(placer, &table.get_head(), &placement, shards);
+        (!extents.is_empty()).then_some((placement, extents))
+    };
+    match list_missing() {
+        None => return true,
+        Some((_, extents)) if extents.keys().all(Vec::is_empty) => return false,
+        Some(_) => {}
+    }
+    let _permit = permits.copies.acquire().await;
+    for _ in 0..MAX_PASS_COUNT {
+        let Some((placement, extents)) = list_missing() else { return true };
+        let is_hot = placer.cluster.list_replicas(table.get_id(), None).len() >= HOT_COPY_COUNT;
+        let min_batch_bytes = if is_hot { HOT_BATCH_BYTES } else { BATCH_BYTES };
+        if !copy_extents(placer, &placement, extents, min_batch_bytes).await {
+            break;
+        }
+    }
+    false
+}
+
 fn list_missing_extents(
     placer: &Placer,
     state: &TableState,
-    shards: &BTreeSet<u32>,
+    placement: &TablePlacement,
+    shards: &ShardIndexes,
 ) -> MissingExtents {
+    let (own_id, metadata) = (placer.cluster.info.id, placer.cluster.catalog.get_metadata());
+    let list_holders = |shard_index: &u32| {
+        // After a split, the replicas of other shards may hold the extent.
+        let mut node_ids: Vec<_> = placement.shards.iter().flatten().copied().collect();
+        node_ids.retain(|id| *id != own_id && !metadata.unreachable_nodes.contains(id));
+        node_ids.sort_by_key(|id| {
+            let replicas = placement.shards.get(*shard_index as usize);
+            // Nodes that warm the same table start with different replicas.
+            let rank = xxh3_64_with_seed(&id.0.to_le_bytes(), own_id.0);
+            (!replicas.is_some_and(|replicas| replicas.contains(id)), rank)
+        });
+        node_ids.dedup();
+        (*shard_index, node_ids)
+    };
+    let holders: BTreeMap<u32, Vec<NodeId>> = shards.iter().map(list_holders).collect();
     let mut missing_extents = MissingExtents::new();
-    let placement = placer
-        .cluster
-        .catalog
-        .read_metadata(|metadata| metadata.placements.get(&state.table_id).cloned());
-    let Some(placement) = placement else { return missing_extents };
-    let mut holders: Vec<_> = placement
-        .shards
-        .iter()
-        .flatten()
-        .copied()
-        .filter(|id| *id != placer.cluster.info.id)
-        .collect();
-    placer
-        .cluster
-        .catalog
-        .read_metadata(|metadata| holders.retain(|id| !metadata.unreachable_nodes.contains(id)));
-    for fragment in state.fragments.values().map(|fragment_state| &fragment_state.fragment) {
-        let pages =
-            FragmentPages::new(state.table_id, state.definition.schema_hash, fragment.clone());
-        let extent_bytes = fragment.get_size_bytes() / u64::from(pages.count_extents().max(1));
-        for (extent_index, key) in (0..).zip(pages.iter_extent_keys()) {
-            let offsets = pages.get_extent_offsets(extent_index);
-            let mut row_ids = [offsets.start, offsets.end - 1]
-                .into_iter()
-                .filter_map(|offset| fragment.row_ids.get_row_id(offset));
-            let shard_index =
-                row_ids.find_map(|row_id| shards.get(&(placement.get_shard_index(row_id) as u32)));
-            if let Some(&shard_index) = shard_index
-                && !placer.pages.cache.contains(key)
-            {
-                // After a split, the replicas of other shards may hold the extent.
-                let mut node_ids = holders.clone();
-                node_ids.sort_by_key(|id| {
-                    // Nodes that warm the same table start with different replicas.
-                    let rank = xxh3_64_with_seed(&id.0.to_le_bytes(), placer.cluster.info.id.0);
-                    (!placement.shards[shard_index as usize].contains(id), rank)
-                });
-                node_ids.dedup();
-                missing_extents.entry(node_ids).or_default().push((key, extent_bytes));
-            }
+    for extent in iter_shard_extents(state, placement, shards) {
+        if !placer.pages.cache.contains(extent.key) {
+            missing_extents.entry(holders[&extent.shard_index].clone()).or_default().push(extent);
         }
     }
     missing_extents
 }
 
-/// Returns the number of extents that it copied.
+/// Returns whether another pass may find more: an extent was copied, or a peer did not answer.
 async fn copy_extents(
     placer: &Placer,
+    placement: &TablePlacement,
     missing_extents: MissingExtents,
     min_batch_bytes: u64,
-) -> usize {
-    let mut copied_count = 0;
+) -> bool {
+    let (cluster, mut may_find_more) = (&placer.cluster, false);
     for (mut node_ids, extents) in missing_extents {
         let mut extents = extents.into_iter().peekable();
         while extents.peek().is_some() {
-            let (mut keys, mut batch_bytes) = (Vec::new(), 0);
-            while let Some((key, size_bytes)) = extents.next_if(|_| batch_bytes < min_batch_bytes) {
-                keys.push(key);
-                batch_bytes += size_bytes;
+            let (mut shard_indexes, mut batch_bytes) = (BTreeMap::<ExtentKey, u32>::new(), 0);
+            while let Some(extent) = extents.next_if(|_| batch_bytes < min_batch_bytes) {
+                shard_indexes.insert(extent.key, extent.shard_index);
+                batch_bytes += extent.estimated_bytes;
             }
             for node_id in node_ids.clone() {
-                let Ok(copies) =
-                    placer.cluster.peers.get_extents(node_id, &keys, PEER_TIMEOUT).await
+                let keys: Vec<_> = shard_indexes.keys().copied().collect();
+                let Ok(copies) = cluster.peers.get_extents(node_id, &keys, PEER_TIMEOUT).await
                 else {
                     node_ids.retain(|id| *id != node_id);
+                    may_find_more = true;
                     continue;
                 };
                 for (key, extent) in copies {
+                    let Some(shard_index) = shard_indexes.remove(&key) else { continue };
                     metrics::counter!("pennon_warmed_bytes_total")
                         .increment(extent.get_data().len() as u64);
-                    placer
-                        .pages
-                        .cache
-                        .insert_with_backpressure(key, extent, Admission::Normal)
-                        .await;
-                    keys.retain(|missing_key| *missing_key != key);
-                    copied_count += 1;
+                    let admission = select_admission(
+                        placement.is_second_copy(shard_index as usize, cluster.info.id),
+                    );
+                    placer.pages.cache.insert_with_backpressure(key, extent, admission).await;
+                    may_find_more = true;
                 }
-                if keys.is_empty() {
+                if shard_indexes.is_empty() {
                     break;
                 }
             }
         }
     }
-    copied_count
+    may_find_more
 }
 
 /// Whether another replica has a key index, and this node should build one before it serves.
