@@ -1,12 +1,12 @@
 """A transaction id belongs to one request, and a create or an overwrite is one step."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 
 import pyarrow as pa
 import pytest
 from botocore.exceptions import ClientError
-from cluster import GATEWAY_BUCKET, ApiError, Cluster, RemoteTable, wait_until
+from cluster import GATEWAY_BUCKET, ApiError, Cluster, RemoteTable, encode_ipc, wait_until
 from rows import KEYED_SCHEMA, make_rows, scan_keys
 
 import pennon
@@ -150,6 +150,26 @@ def test_name_always_has_a_table_during_overwrites(cluster: Cluster, table: Remo
     table.insert(make_rows([9]))
     overwrite(3)
     assert scan_keys(table) == [3, 9]
+
+
+def test_write_that_a_drop_rejected_is_no_conflict_after_an_undrop(
+    cluster: Cluster, table: RemoteTable
+) -> None:
+    rows = pa.table({"value": [bytes(1 << 20)] * 32})
+    table.create(rows.slice(0, 1))
+    body, transaction_id = encode_ipc(rows), new_transaction_id(cluster)
+
+    def drop_during_upload() -> Iterator[bytes]:
+        # This is more than the sockets buffer, so the node has found the table by now.
+        yield body[:-100]
+        table.post("drop")
+        yield body[-100:]
+
+    with pytest.raises(ApiError, match="TableNotFound"):
+        table.post("insert", drop_during_upload(), transaction_id=transaction_id)
+    pennon.connect(cluster.url, api_key=cluster.api_key).undrop_table(table.name)
+    with pytest.raises(ApiError, match="TableNotFound"):
+        table.post("insert", body, transaction_id=transaction_id)
 
 
 def test_requests_by_name_follow_concurrent_overwrites(

@@ -180,7 +180,8 @@ impl TableHistory {
     }
 
     /// Fails with `Conflict`, naming the newest winner, if a commit after `base_version` wrote one
-    /// of `keys` or `row_ids`, and with `Expired` if such a commit may have been truncated.
+    /// of `keys` or `row_ids`, and with `Expired` if such a commit may have been truncated. A winner
+    /// of a key is preferred, since a row's later commits may be under a key that is not in `keys`.
     pub fn check_conflicts(
         &self,
         base_version: Version,
@@ -198,12 +199,20 @@ impl TableHistory {
                 self.deltas.iter_candidates(base_version, self.head.version, hashes.as_deref());
             entries.filter(|entry| entry.signature.intersects(&signature)).map(Entry::get_delta)
         };
-        let mut write_set = None;
+        let (mut write_set, mut row_result) = (None, Ok(()));
         for delta in iter_candidates() {
-            write_set
+            let result = write_set
                 .get_or_insert_with(|| WriteSet::new(keys, row_ids, iter_candidates()))
-                .check_against(&delta, base_version)?;
+                .check_against(&delta, base_version);
+            let conflict = result.as_ref().err().and_then(|error| error.conflict.as_ref());
+            let is_row_conflict =
+                conflict.is_some_and(|it| it.key.is_none() && it.row_id.is_some());
+            match is_row_conflict && !keys.is_empty() {
+                true => row_result = row_result.and(result),
+                false => result?,
+            }
         }
+        row_result?;
         ensure!(
             base_version >= self.conflict_floor,
             Expired,

@@ -373,4 +373,6 @@ fn conflict_check_of_a_large_write_finds_the_newest_winner() {
     assert_eq!(find_winner(4, 1), None);
     assert_eq!(find_winner(2, 1), Some(Version(4)));
     assert_eq!(find_winner(4, 0), Some(Version(5)));
+    // Version 5 wrote row 0 under key 1, which the write does not name.
+    assert_eq!(find_winner(2, 0), Some(Version(4)));
 }

@@ -264,7 +264,7 @@ impl Call {
             }
             None => {
                 if self.expected_table_id.is_none() {
-                    self.resolved_name.record_name(&self.services, name);
+                    self.resolved_name.record_name(&self.services, name, info.id);
                 }
                 Ok(info)
             }

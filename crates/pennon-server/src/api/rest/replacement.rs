@@ -9,18 +9,18 @@ use axum::{
     middleware::Next,
     response::{IntoResponse, Response},
 };
-use pennon_core::{Conflict, Error, ErrorKind, TableName, Version};
+use pennon_core::{Conflict, Error, ErrorKind, TableId, TableName, Version};
 
 use super::error::ApiError;
 use crate::{api::Services, cluster::ClusterView};
 
 /// The name by which an authorized request found its table, if it gave no table id.
 #[derive(Clone, Default)]
-pub(super) struct ResolvedName(Arc<OnceLock<(Arc<ClusterView>, TableName)>>);
+pub(super) struct ResolvedName(Arc<OnceLock<(Arc<ClusterView>, TableName, TableId)>>);
 
 impl ResolvedName {
-    pub fn record_name(&self, services: &Services, name: &TableName) {
-        self.0.get_or_init(|| (services.cluster.clone(), name.clone()));
+    pub fn record_name(&self, services: &Services, name: &TableName, table_id: TableId) {
+        self.0.get_or_init(|| (services.cluster.clone(), name.clone(), table_id));
     }
 }
 
@@ -29,11 +29,12 @@ pub(super) async fn report_replaced_table(mut request: Request, next: Next) -> R
     request.extensions_mut().insert(resolved_name.clone());
     let response = next.run(request).await;
     let is_not_found = response.extensions().get() == Some(&ErrorKind::TableNotFound);
-    let Some((cluster, name)) = resolved_name.0.get().filter(|_| is_not_found) else {
+    let Some((cluster, name, table_id)) = resolved_name.0.get().filter(|_| is_not_found) else {
         return response;
     };
     let error = match cluster.resolve_table(name).await {
-        Ok(info) if info.is_created => {
+        // The same id means that the table was dropped and undropped.
+        Ok(info) if info.is_created && info.id != *table_id => {
             let conflict = Conflict { winning_version: Version::FIRST, key: None, row_id: None };
             let message = format!("table {name} was replaced during the request");
             Error::from_conflict(conflict, message)
