@@ -58,12 +58,6 @@ impl PageLayout {
         Self::new(table_id, schema_hash, &fragment.files, fragment.physical_row_count)
     }
 
-    /// The layout of the rows that old versions still read after the fragment's pages were
-    /// dropped: one extent for each row.
-    pub fn get_retained_layout(self) -> Self {
-        Self { first_key: self.first_key.map(|word| !word), extent_bits: 0 }
-    }
-
     #[inline]
     pub fn get_extent_key(self, extent_index: u32) -> ExtentKey {
         let first_key = u128::from(self.first_key[0]) << 64 | u128::from(self.first_key[1]);

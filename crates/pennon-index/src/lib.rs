@@ -27,6 +27,6 @@ pub use key_probe::{KeyHit, KeyPageReader, ProbePlan};
 pub use key_run::{KeyRun, MAX_RUN_ROW_COUNT, Records};
 pub use layout::{FragmentPages, PageLayout, RecordAddress, get_rows_per_extent, iter_extent_keys};
 pub use location_map::Location;
-pub use locator::{FRAGMENT_BYTES, LocatedRows, ReleasedFragment, RowLocator};
-pub use row_index::{IndexGap, KeyLoad, RowIndex, have_same_rows};
+pub use locator::{FRAGMENT_BYTES, LocatedRows, RowLocator};
+pub use row_index::{IndexGap, KeyLoad, RetiredFragment, RowIndex, have_same_rows};
 pub use snapshot::{SnapshotRows, locate_snapshot_keys, locate_snapshot_row_ids};

@@ -5,7 +5,11 @@
 //! undo entry: its rows stay at their old locations until [`RowLocator::move_rows`] switches them
 //! to pages that exist, and both locations are correct meanwhile.
 
-use std::{collections::VecDeque, ops::Range, sync::Arc};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    ops::Range,
+    sync::Arc,
+};
 
 use foldhash::HashMap;
 use pennon_core::{
@@ -26,10 +30,14 @@ pub type LocatedRows = SmallVec<[Option<(RowId, Location)>; 16]>;
 /// An estimate of the memory of a fragment with one file and one run of row ids.
 pub const FRAGMENT_BYTES: usize = 512;
 
+/// A fragment is prunable once this share of its rows has expired, as a divisor.
+const PRUNING_DIVISOR: u32 = 6;
+/// Compaction soon replaces a smaller fragment.
+const MIN_PRUNED_FRAGMENT_BYTES: u64 = 64 << 10;
+
 /// A fragment that the head or the undo log refers to.
 #[repr(align(64))]
 struct Slot {
-    /// Where a fetch looks first: the fragment's pages, or its retained rows once it is retired.
     layout: PageLayout,
     /// The rows that have this slot at the head, plus one until the compaction that made the
     /// fragment is finished.
@@ -40,23 +48,21 @@ struct Slot {
     successor: Option<u32>,
     /// Whether the undo log has ever referred to the slot.
     has_replaced_rows: bool,
-    /// The rows that stayed cached when the fragment was retired, behind a thin pointer.
-    retained_offsets: Option<Box<Box<[u32]>>>,
+    /// The rows that have left the undo log since the fragment was last taken for pruning.
+    expired_row_count: u32,
 }
 
 impl Slot {
+    fn get_pages(&self) -> FragmentPages {
+        FragmentPages { fragment: self.fragment.clone(), layout: self.layout }
+    }
+
     fn is_freed_on_retirement(&self) -> bool {
         self.successor.is_some() && !self.has_replaced_rows
     }
 }
 
 const _: () = assert!(size_of::<Option<Slot>>() == 64, "a slot must fill one cache line");
-
-/// The cached pages of a fragment that no retained version reads.
-pub struct ReleasedFragment {
-    pub pages: FragmentPages,
-    pub retained_offsets: Option<Box<[u32]>>,
-}
 
 pub struct RowLocator {
     table_id: TableId,
@@ -72,6 +78,7 @@ pub struct RowLocator {
     slots_by_fragment: HashMap<FragmentId, u32>,
     /// Slots that only the undo log refers to, after the first version that does not need them.
     unreferenced_slots: VecDeque<(Version, u32)>,
+    prunable_fragment_ids: BTreeSet<FragmentId>,
     live_row_count: u64,
 }
 
@@ -88,6 +95,7 @@ impl RowLocator {
             free_slots: Vec::new(),
             slots_by_fragment: HashMap::default(),
             unreferenced_slots: VecDeque::new(),
+            prunable_fragment_ids: BTreeSet::new(),
             live_row_count: 0,
         };
         state.fragments.values().for_each(|fragment| locator.add_fragment(fragment, 0));
@@ -283,47 +291,62 @@ impl RowLocator {
         Some(&self.get_slot(*self.slots_by_fragment.get(&fragment_id)?).fragment)
     }
 
-    /// Those of a fragment's `offsets` that only older versions read.
-    pub fn list_replaced_offsets(&self, fragment: &Fragment, offsets: Range<u32>) -> Vec<u32> {
+    pub(crate) fn find_pages(&self, fragment_id: FragmentId) -> Option<FragmentPages> {
+        Some(self.get_slot(*self.slots_by_fragment.get(&fragment_id)?).get_pages())
+    }
+
+    /// Those of a fragment's `offsets` that a retained version reads.
+    pub fn list_read_offsets(&self, fragment: &Fragment, offsets: Range<u32>) -> Vec<u32> {
         let Some(&slot) = self.slots_by_fragment.get(&fragment.id) else { return Vec::new() };
-        let is_replaced = |&offset: &u32| {
+        let is_read = |&offset: &u32| {
             fragment.row_ids.get_row_id(offset).is_some_and(|row_id| {
-                let location = Some(Location { slot, offset });
-                self.undo_log.get_changes(&row_id).iter().any(|change| change.1 == location)
+                self.iter_locations(row_id, Version(0)).any(|it| it == Location { slot, offset })
             })
         };
-        offsets.filter(is_replaced).collect()
+        offsets.filter(is_read).collect()
     }
 
-    /// Directs reads of a compacted source to its retained rows, so that its pages can be dropped.
-    /// Returns true if no version reads the source, which is then forgotten at once.
-    pub fn retire_fragment(&mut self, fragment_id: FragmentId, retained_offsets: Vec<u32>) -> bool {
+    /// Forgets a compacted source at once if no version reads it, and then returns true.
+    pub(crate) fn retire_fragment(&mut self, fragment_id: FragmentId) -> bool {
         let Some(&index) = self.slots_by_fragment.get(&fragment_id) else { return false };
-        let slot = self.get_slot_mut(index);
-        if slot.reference_count == 0 && slot.is_freed_on_retirement() {
+        let slot = self.get_slot(index);
+        let is_freed = slot.reference_count == 0 && slot.is_freed_on_retirement();
+        if is_freed {
             self.free_slot(index);
-            return true;
         }
-        if slot.retained_offsets.replace(Box::new(retained_offsets.into())).is_none() {
-            slot.layout = slot.layout.get_retained_layout();
-        }
-        false
+        is_freed
     }
 
-    /// Forgets the versions before `oldest_version`, and the fragments that only they read.
-    pub fn truncate_before(&mut self, oldest_version: Version) -> Vec<ReleasedFragment> {
+    pub fn has_prunable_fragment(&self) -> bool {
+        !self.prunable_fragment_ids.is_empty()
+    }
+
+    pub(crate) fn take_prunable_fragment(&mut self) -> Option<FragmentPages> {
+        let index = self.slots_by_fragment[&self.prunable_fragment_ids.pop_first()?];
+        self.get_slot_mut(index).expired_row_count = 0;
+        Some(self.get_slot(index).get_pages())
+    }
+
+    /// Forgets the versions before `oldest_version`, and returns the fragments that only they read.
+    pub fn truncate_before(&mut self, oldest_version: Version) -> Vec<FragmentPages> {
         let oldest_version = oldest_version.clamp(self.get_oldest_version(), self.version);
         self.row_id_limits.drain(..(oldest_version.0 - self.get_oldest_version().0) as usize);
-        self.undo_log.truncate_before(oldest_version);
+        self.undo_log.truncate_before(oldest_version, |location| {
+            let Some(slot) = location.and_then(|it| self.slots[it.slot as usize].as_mut()) else {
+                return;
+            };
+            slot.expired_row_count += 1;
+            if slot.expired_row_count >= slot.fragment.physical_row_count / PRUNING_DIVISOR
+                && slot.fragment.get_size_bytes() >= MIN_PRUNED_FRAGMENT_BYTES
+            {
+                self.prunable_fragment_ids.insert(slot.fragment.id);
+            }
+        });
         let mut released_fragments = Vec::new();
         while let Some((_, index)) =
             self.unreferenced_slots.pop_front_if(|entry| entry.0 <= oldest_version)
         {
-            let slot = self.free_slot(index);
-            released_fragments.push(ReleasedFragment {
-                pages: FragmentPages::new(self.table_id, self.schema_hash, slot.fragment),
-                retained_offsets: slot.retained_offsets.map(|offsets| *offsets),
-            });
+            released_fragments.push(self.free_slot(index).get_pages());
         }
         if self.row_id_limits.len() < self.row_id_limits.capacity() / 4 {
             self.row_id_limits.shrink_to_fit();
@@ -376,7 +399,7 @@ impl RowLocator {
             created_version: self.version,
             successor: None,
             has_replaced_rows: false,
-            retained_offsets: None,
+            expired_row_count: 0,
         });
         self.slots_by_fragment.insert(fragment.id, index);
         index
@@ -385,6 +408,7 @@ impl RowLocator {
     fn free_slot(&mut self, index: u32) -> Slot {
         let slot = self.slots[index as usize].take().expect("a slot is released once");
         self.slots_by_fragment.remove(&slot.fragment.id);
+        self.prunable_fragment_ids.remove(&slot.fragment.id);
         self.free_slots.push(index);
         slot
     }

@@ -9,7 +9,7 @@ use pennon_core::{
 use smallvec::SmallVec;
 
 use crate::{
-    KeyDigest, KeyLookup, LocatedRows, PagedFragment, ReleasedFragment, RowLocator,
+    FragmentPages, KeyDigest, KeyLookup, LocatedRows, PagedFragment, RowLocator,
     key_index::{KeyIndex, count_live_rows, merge_hits},
 };
 
@@ -30,6 +30,14 @@ pub enum IndexGap {
 pub struct KeyLoad {
     pub fragment: Arc<Fragment>,
     oldest_version: Version,
+}
+
+/// A source of a finished compaction.
+pub struct RetiredFragment {
+    pub pages: FragmentPages,
+    /// Whether no version reads it, so that the index has forgotten it.
+    pub is_released: bool,
+    pub was_paged: bool,
 }
 
 pub struct RowIndex {
@@ -100,10 +108,10 @@ impl RowIndex {
     }
 
     /// Forgets the versions before `oldest_version`, and the fragments that only they read.
-    pub fn truncate_before(&mut self, oldest_version: Version) -> Vec<ReleasedFragment> {
+    pub fn truncate_before(&mut self, oldest_version: Version) -> Vec<FragmentPages> {
         let fragments = self.locator.truncate_before(oldest_version);
         if let Some(keys) = &mut self.keys {
-            fragments.iter().for_each(|old| keys.remove_paged_fragment(old.pages.fragment.id));
+            fragments.iter().for_each(|old| keys.remove_paged_fragment(old.fragment.id));
             keys.truncate(&self.locator);
         }
         fragments
@@ -218,14 +226,27 @@ impl RowIndex {
         self.keys.iter_mut().for_each(|keys| keys.update_end_versions(&self.locator));
     }
 
-    /// Directs reads of a compacted source to its retained rows, so that its pages can be dropped.
-    /// Returns true if no version reads the source.
-    pub fn retire_fragment(&mut self, fragment_id: FragmentId, retained_offsets: Vec<u32>) -> bool {
-        let is_freed = self.locator.retire_fragment(fragment_id, retained_offsets);
-        if let Some(keys) = self.keys.as_mut().filter(|_| is_freed) {
+    /// Call it for each source of a finished compaction. `None` if the index has released it.
+    pub fn retire_fragment(&mut self, fragment_id: FragmentId) -> Option<RetiredFragment> {
+        let (pages, was_paged) =
+            (self.locator.find_pages(fragment_id)?, self.is_paged(fragment_id));
+        let is_released = self.locator.retire_fragment(fragment_id);
+        if let Some(keys) = self.keys.as_mut().filter(|_| is_released) {
             keys.remove_paged_fragment(fragment_id);
         }
-        is_freed
+        Some(RetiredFragment { pages, is_released, was_paged })
+    }
+
+    /// A fragment in which many rows have expired since it was last returned. One that is still
+    /// waiting for [`Self::move_rows`] is dropped, because the locator does not list its rows yet.
+    pub fn take_prunable_fragment(&mut self) -> Option<FragmentPages> {
+        self.locator.take_prunable_fragment().filter(|pages| !self.is_pending(pages.fragment.id))
+    }
+
+    /// Whether the fragment is the output of a pending compaction.
+    pub fn is_pending(&self, fragment_id: FragmentId) -> bool {
+        (self.pending_compactions.iter().flat_map(|delta| &delta.change.added_fragments))
+            .any(|state| state.fragment.id == fragment_id)
     }
 
     /// Moves the rows of all pending compactions, whether or not their pages exist.
@@ -236,7 +257,7 @@ impl RowIndex {
             }
             self.finish_compaction();
             for &fragment_id in &delta.change.removed_fragment_ids {
-                self.retire_fragment(fragment_id, Vec::new());
+                self.retire_fragment(fragment_id);
             }
         }
     }
@@ -295,12 +316,8 @@ impl RowIndex {
     /// The paged fragments of the head that no more rows will move to.
     pub fn list_key_loads(&self) -> Vec<KeyLoad> {
         let Some(keys) = &self.keys else { return Vec::new() };
-        let is_pending = |fragment_id| {
-            (self.pending_compactions.iter().flat_map(|delta| &delta.change.added_fragments))
-                .any(|state| state.fragment.id == fragment_id)
-        };
         (self.iter_paged_fragments())
-            .filter(|paged| paged.is_live() && !is_pending(paged.fragment.id))
+            .filter(|paged| paged.is_live() && !self.is_pending(paged.fragment.id))
             .map(|paged| KeyLoad {
                 fragment: paged.fragment.clone(),
                 oldest_version: keys.oldest_version,

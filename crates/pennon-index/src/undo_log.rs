@@ -49,12 +49,13 @@ impl<K: Copy + Eq + Hash, V: Copy> UndoLog<K, V> {
         self.changes.len()
     }
 
-    /// Forgets the values that only versions before `oldest_version` had.
-    pub fn truncate_before(&mut self, oldest_version: Version) {
+    /// Forgets the values that only versions before `oldest_version` had, and passes each to `expire`.
+    pub fn truncate_before(&mut self, oldest_version: Version, mut expire: impl FnMut(V)) {
         while let Some((_, key)) = self.expiry_queue.pop_front_if(|entry| entry.0 <= oldest_version)
         {
             if let Some(changes) = self.changes.get_mut(&key) {
-                changes.retain(|change| change.0 > oldest_version);
+                let expired_count = changes.partition_point(|change| change.0 <= oldest_version);
+                changes.drain(..expired_count).for_each(|change| expire(change.1));
                 if changes.is_empty() {
                     self.changes.remove(&key);
                 }

@@ -33,6 +33,7 @@ pub use key_column::find_key_column;
 pub use lance_namespace::{
     ErrorCode as NamespaceErrorCode, models as namespace_models, schema::arrow_schema_to_json,
 };
+pub use lineage::has_long_lineage;
 pub use manifest::{
     DECODED_MANIFEST_FACTOR, estimate_manifest_memory_bytes, generate_manifest,
     generate_read_only_manifest, is_generated_manifest, is_read_only_manifest,

@@ -24,6 +24,12 @@ use crate::{definition::decode_definition, error::Context};
 /// The most runs, over both sequences, that stay in the manifest: about 3.5 KB.
 const MAX_INLINE_RUN_COUNT: usize = 256;
 
+/// Whether the lineage of `fragment` belongs in its file rather than in manifests.
+pub fn has_long_lineage(fragment: &Fragment) -> bool {
+    let sequences = [&fragment.lineage.created_at, &fragment.lineage.last_updated_at];
+    sequences.iter().flat_map(|sequence| sequence.iter_runs()).nth(MAX_INLINE_RUN_COUNT).is_some()
+}
+
 /// The creation and last update version of each row that has not been written yet.
 pub(crate) struct SpilledLineage([UInt64Array; 2]);
 
@@ -33,13 +39,13 @@ impl SpilledLineage {
         definition: &TableDefinition,
         fragment: &mut Fragment,
     ) -> Result<Option<Self>> {
+        if !has_long_lineage(fragment) {
+            return Ok(None);
+        }
         let sequences = [&fragment.lineage.created_at, &fragment.lineage.last_updated_at];
-        let mut runs = sequences.iter().flat_map(|sequence| sequence.iter_runs());
         let config = decode_definition(definition)?.config;
         let setting = config.get(SPILL_ROW_LINEAGE_CONFIG_KEY);
-        if runs.nth(MAX_INLINE_RUN_COUNT).is_none()
-            || setting.is_some_and(|value| value.eq_ignore_ascii_case("false"))
-        {
+        if setting.is_some_and(|value| value.eq_ignore_ascii_case("false")) {
             return Ok(None);
         }
         let message = DataFragment {

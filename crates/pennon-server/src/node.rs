@@ -188,6 +188,7 @@ impl Node {
             cluster: cluster.clone(),
             runtime: runtime.clone(),
             store: store.clone(),
+            pages: pages.clone(),
             tables: tables.clone(),
             writer: writer.clone(),
             cache_bytes: config.memory_bytes.max(config.disk_bytes),
@@ -249,6 +250,8 @@ impl Node {
         };
         let (tables, writer, placer) = (tables.clone(), writer.clone(), self.placer.clone());
         let (compactor, exporter) = (self.compactor.clone(), self.exporter.clone());
+        let pruned_tables = tables.clone();
+        start_job("pruning", Box::new(move || pruned_tables.clone().run_pruning().boxed()));
         start_job("history", Box::new(move || tables.clone().run_maintenance(history).boxed()));
         start_job("writer", Box::new(move || writer.clone().run_maintenance().boxed()));
         start_job("placement", Box::new(move || placement::run(placer.clone()).boxed()));

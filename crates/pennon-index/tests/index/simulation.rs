@@ -131,7 +131,7 @@ impl Simulation {
         if is_finished {
             self.index.finish_compaction();
             for &fragment_id in &delta.change.removed_fragment_ids {
-                self.index.retire_fragment(fragment_id, Vec::new());
+                self.index.retire_fragment(fragment_id);
             }
         }
     }

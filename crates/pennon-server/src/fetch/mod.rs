@@ -202,7 +202,9 @@ impl Fetcher {
         drop(index);
         let encode_reply = |rows: &[&[u8]]| {
             let row_ids = located_rows.iter().map(|row| row.map(|row| row.0));
-            (rows.iter().map(|row| row.len()).sum::<usize>() <= MAX_COPIED_BYTES)
+            // A pruned row is an empty record.
+            (rows.iter().all(|row| !row.is_empty())
+                && rows.iter().map(|row| row.len()).sum::<usize>() <= MAX_COPIED_BYTES)
                 .then(|| self.encode_reply(request, &schemas, version, row_ids, rows.iter()))
         };
         let reply = self.pages.cache.borrow_records(&addresses, encode_reply)??;

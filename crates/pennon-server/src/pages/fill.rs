@@ -105,7 +105,8 @@ impl PageStore {
         &self,
         pages: &FragmentPages,
         extent_index: u32,
-        records: &[Bytes],
+        records: Vec<Bytes>,
+        admission: Admission,
     ) {
         let extent = RowExtent::from_index(pages, extent_index);
         let get_records = |offsets: &Range<u32>| {
@@ -113,9 +114,13 @@ impl PageStore {
         };
         let measure_bytes =
             |offsets: &Range<u32>| get_records(offsets).iter().map(Bytes::len).sum();
-        for part in extent.list_parts(&measure_bytes) {
-            let rows = Extent::from_records(get_records(&part.offsets));
-            self.cache.insert_with_backpressure(part.get_key(), rows, Admission::Normal).await;
+        let copy_part =
+            |part: RowExtent| (part.get_key(), Extent::from_records(get_records(&part.offsets)));
+        let parts: Vec<_> = extent.list_parts(&measure_bytes).into_iter().map(copy_part).collect();
+        // The records may keep segments of the cache from the reuse that an insert waits for.
+        drop(records);
+        for (key, rows) in parts {
+            self.cache.insert_with_backpressure(key, rows, admission).await;
         }
     }
 

@@ -9,7 +9,7 @@ use pennon_index::{KeyDigest, KeyRun, Records};
 use pennon_rows::encode_keys;
 use pennon_store::Priority;
 
-use super::{LoadOptions, PageStore, RowSource};
+use super::{LoadOptions, PageStore, RowSource, UNCOMMITTED_ROW};
 use crate::runtime::MemoryClass;
 
 /// The rows of one read of the cache.
@@ -42,10 +42,12 @@ impl RowSource {
         column.ok_or_else(|| error!(Internal, "table {} has no primary key", self.table_id))
     }
 
-    /// The keys of `rows`, which are at `offsets`.
-    fn extract_keys(&self, rows: &[impl AsRef<[u8]>], offsets: Range<u32>) -> Result<KeyEntries> {
-        // A row that was deleted before its fragment was committed is cached as an empty record.
-        let rows = rows.iter().map(AsRef::as_ref).zip(offsets).filter(|row| !row.0.is_empty());
+    /// The keys of `rows`, which are at `offsets`. `None` if one of them was pruned.
+    fn extract_keys(&self, rows: &[&[u8]], offsets: Range<u32>) -> Result<Option<KeyEntries>> {
+        if rows.iter().any(|row| row.is_empty()) {
+            return Ok(None);
+        }
+        let rows = rows.iter().copied().zip(offsets).filter(|row| row.0 != UNCOMMITTED_ROW);
         let keys = self.schemas.with_projection(self.get_key_column()?, |projection| {
             let get_key = |(row, _): (_, u32)| {
                 let row: &[u8] = row;
@@ -54,7 +56,7 @@ impl RowSource {
             let key_rows = rows.clone().map(get_key).collect::<Result<Vec<_>>>()?;
             encode_keys(projection.get_codec().decode_rows(&key_rows)?.column(0))
         })?;
-        Ok(digest_keys(&keys, rows.map(|row| row.1)))
+        Ok(Some(digest_keys(&keys, rows.map(|row| row.1))))
     }
 }
 
@@ -104,10 +106,10 @@ impl PageStore {
                 offsets.clone().map(|offset| layout.get_record_address(offset)).collect();
             let extract_keys = |rows: &[&[u8]]| source.extract_keys(rows, offsets.clone());
             // A concurrent change to the cache can fail one attempt.
-            match (0..2).find_map(|_| self.cache.borrow_records(&addresses, extract_keys)) {
-                Some(chunk_keys) => keys.extend(chunk_keys?),
-                None => return Ok(None),
-            }
+            let chunk_keys =
+                (0..2).find_map(|_| self.cache.borrow_records(&addresses, extract_keys));
+            let Some(chunk_keys) = chunk_keys.transpose()?.flatten() else { return Ok(None) };
+            keys.extend(chunk_keys);
         }
         Ok(Some(keys))
     }
@@ -164,7 +166,9 @@ impl PageStore {
                 return Ok(None);
             }
             let rows: Vec<_> = extent.iter_records().collect();
-            keys.extend(source.extract_keys(&rows, pages.get_extent_offsets(extent_index))?);
+            let offsets = pages.get_extent_offsets(extent_index);
+            let Some(extent_keys) = source.extract_keys(&rows, offsets)? else { return Ok(None) };
+            keys.extend(extent_keys);
         }
         Ok(Some(keys))
     }

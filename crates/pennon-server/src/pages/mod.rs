@@ -18,9 +18,7 @@ mod tests;
 use std::sync::Arc;
 
 use pennon_cache::PageCache;
-pub use pennon_index::{
-    FragmentPages, PageLayout, RecordAddress, get_rows_per_extent, iter_extent_keys,
-};
+pub use pennon_index::{FragmentPages, PageLayout, RecordAddress, iter_extent_keys};
 use pennon_store::Store;
 use tokio::sync::Semaphore;
 
@@ -30,6 +28,7 @@ pub use self::{
     fill::RowFill,
     key_pages::convert_to_extent,
     row_buffer::RowBuffer,
+    row_extent::{UNCOMMITTED_ROW, estimate_row_bytes},
     row_pages::{LoadOptions, RowReference, RowSource, measure_chunk},
     schemas::{SchemaCache, Schemas},
 };

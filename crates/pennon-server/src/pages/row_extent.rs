@@ -1,7 +1,8 @@
 //! Names the rows of one extent, and splits an extent that is too large.
 //!
 //! An extent's rows are chosen by their size in the file. If they decode to far more, the extent is
-//! cached as a marker with no record, and its rows are in smaller extents with derived keys.
+//! cached as a marker with no record, and its rows are in smaller extents with derived keys. A row
+//! that was pruned from its extent is loaded with such a part too.
 
 use std::{ops::Range, sync::Arc};
 
@@ -15,6 +16,9 @@ use super::FragmentPages;
 /// A larger extent of several rows is split.
 const MAX_EXTENT_BYTES: usize = 4 * Extent::TARGET_BYTES;
 const PART_COUNT: usize = 16;
+/// The record of a row that was deleted before its fragment was committed, which no version reads.
+/// It is not a valid row, and differs from the empty record of a pruned row.
+pub const UNCOMMITTED_ROW: &[u8] = &[0xFF];
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RowExtent {

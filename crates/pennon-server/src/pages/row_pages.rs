@@ -4,15 +4,14 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
-use pennon_cache::{Admission, Extent, ExtentKey};
-use pennon_core::{Fragment, Result, TableId, error};
+use pennon_cache::{Admission, ExtentKey};
+use pennon_core::{Fragment, Result, TableId, ensure};
 use pennon_store::Priority;
 
 use super::{
     FragmentPages, PageStore, RecordAddress, RowBuffer, Schemas,
     row_extent::{RowExtent, estimate_row_bytes},
 };
-use crate::runtime::MemoryClass;
 
 /// The extents that one call loads at a time.
 const LOAD_CONCURRENCY: usize = 32;
@@ -85,28 +84,6 @@ pub fn measure_chunk(references: &[RowReference]) -> (usize, usize) {
 }
 
 impl PageStore {
-    /// Reads rows from RAM, the disk, a peer or the store. Their memory is reserved until the first
-    /// row is dropped. It fails with `LimitExceeded` if they are larger than a fetch's reply may be.
-    pub(crate) async fn load_rows(
-        self: &Arc<Self>,
-        source: &RowSource,
-        references: &[RowReference],
-        options: LoadOptions,
-    ) -> Result<Vec<Bytes>> {
-        let class = match options.priority {
-            Priority::Demand => MemoryClass::Reply,
-            Priority::Prefetch | Priority::Maintenance => MemoryClass::MergeRows,
-        };
-        let mut buffer = RowBuffer::new(&self.runtime.memory, class, references.len(), None);
-        self.copy_cached_rows(references, &mut buffer, options.admission).await?;
-        self.load_missing_rows(source, references, &mut buffer, options).await?;
-        let (mut rows, reservation) = buffer.finish();
-        if let Some(row) = rows.first_mut() {
-            *row = reservation.attach(std::mem::take(row));
-        }
-        Ok(rows)
-    }
-
     /// Stores the rows that are in RAM or on the disk.
     pub(crate) async fn copy_cached_rows(
         &self,
@@ -133,7 +110,10 @@ impl PageStore {
         admission: Admission,
     ) -> Vec<Option<Bytes>> {
         let addresses: Vec<_> = references.iter().map(|reference| reference.address).collect();
-        self.cache.read_admitted_records(&addresses, admission).await
+        let mut rows = self.cache.read_admitted_records(&addresses, admission).await;
+        // A pruned row is an empty record.
+        rows.iter_mut().for_each(|row| drop(row.take_if(|row| row.is_empty())));
+        rows
     }
 
     /// Stores the rows that `buffer` lacks, from a peer or the store.
@@ -166,53 +146,37 @@ impl PageStore {
             while loads.len() < LOAD_CONCURRENCY
                 && let Some(rows) = queue.pop()
             {
-                loads.push(self.load_missing_extent(source, references, rows, options));
+                loads.push(async move {
+                    let load = self.load_extent(source, &rows.pages, rows.extent.clone(), options);
+                    load.await.map(|extent| (rows, extent))
+                });
             }
             let Some(load) = loads.next().await else { return Ok(()) };
-            let (MissingRows { pages, extent, mut positions }, rows) = load?;
-            if rows.get_record_count() == 0 && extent.offsets.len() > 1 {
-                let get_part = |position: &usize| extent.get_part(references[*position].offset);
-                positions.sort_unstable_by_key(|position| references[*position].offset);
-                let parts = positions
-                    .chunk_by(|left, right| get_part(left).offsets == get_part(right).offsets);
-                queue.extend(parts.map(|positions| MissingRows {
-                    pages: pages.clone(),
-                    extent: get_part(&positions[0]),
-                    positions: positions.to_vec(),
-                }));
-                continue;
-            }
+            let (MissingRows { pages, extent, positions }, rows) = load?;
+            let mut absent_positions = Vec::new();
             for position in positions {
-                let offset = references[position].offset;
-                let row = rows.get_record(offset - extent.offsets.start).ok_or_else(|| {
-                    error!(Internal, "fragment {} has no row {offset}", pages.fragment.id)
-                })?;
-                buffer.store_row(position, &row)?;
+                match rows.get_record(references[position].offset - extent.offsets.start) {
+                    Some(row) if !row.is_empty() => buffer.store_row(position, &row)?,
+                    _ => absent_positions.push(position),
+                }
             }
+            // The extent is split or pruned.
+            let fragment_id = pages.fragment.id;
+            ensure!(
+                absent_positions.is_empty() || extent.offsets.len() > 1,
+                Internal,
+                "fragment {fragment_id} has no row {}",
+                extent.offsets.start
+            );
+            let get_part = |position: &usize| extent.get_part(references[*position].offset);
+            absent_positions.sort_unstable_by_key(|position| references[*position].offset);
+            let parts = absent_positions
+                .chunk_by(|left, right| get_part(left).offsets == get_part(right).offsets);
+            queue.extend(parts.map(|positions| MissingRows {
+                pages: pages.clone(),
+                extent: get_part(&positions[0]),
+                positions: positions.to_vec(),
+            }));
         }
-    }
-
-    /// Also returns which extent it loaded: a row that only old versions read may have its own.
-    async fn load_missing_extent(
-        self: &Arc<Self>,
-        source: &RowSource,
-        references: &[RowReference],
-        missing_rows: MissingRows,
-        options: LoadOptions,
-    ) -> Result<(MissingRows, Extent)> {
-        let MissingRows { pages, extent, positions } = &missing_rows;
-        let RowReference { address: (row_key, _), offset, .. } = references[positions[0]];
-        let extent_index = pages.layout.get_extent_index(offset);
-        let fragment_key = pages.layout.get_extent_key(extent_index);
-        if row_key != fragment_key && !self.cache.contains(fragment_key) {
-            let replicas = self.list_extent_replicas(source.table_id, pages, extent_index);
-            if let Some(rows) = self.cluster.peers.find_extent(&replicas, row_key).await {
-                self.cache.insert(row_key, rows.clone(), options.admission);
-                let extent = RowExtent::new(row_key, offset..offset + 1);
-                return Ok((MissingRows { extent, ..missing_rows }, rows));
-            }
-        }
-        let rows = self.load_extent(source, pages, extent.clone(), options).await?;
-        Ok((missing_rows, rows))
     }
 }

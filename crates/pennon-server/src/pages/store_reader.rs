@@ -45,7 +45,7 @@ impl PageStore {
     }
 
     /// The leading rows of `offsets` that decode to `max_bytes` or less, and at least one.
-    pub(super) async fn read_prefix_from_store(
+    pub(crate) async fn read_prefix_from_store(
         self: &Arc<Self>,
         source: &RowSource,
         fragment: &Fragment,

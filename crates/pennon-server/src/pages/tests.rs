@@ -4,12 +4,17 @@ use futures::future::try_join_all;
 use pennon_core::{ErrorKind, Result};
 use pennon_store::Priority;
 
-use super::{BYTE_EXTENT_BYTES, LoadOptions, StoredFile};
+use super::{BYTE_EXTENT_BYTES, LoadOptions, RowBuffer, StoredFile};
 use crate::{runtime::MemoryClass, test_node::*};
 
 async fn check_offsets(node: &TestNode, texts: &[String], offsets: Range<u32>) -> Result<()> {
     let references = node.source.reference_rows(&node.fragment_pages.fragment, offsets.clone());
-    let rows = node.pages.load_rows(&node.source, &references, LoadOptions::SCAN).await?;
+    let options = LoadOptions::SCAN;
+    let mut buffer =
+        RowBuffer::new(&node.runtime.memory, MemoryClass::Reply, references.len(), None);
+    node.pages.copy_cached_rows(&references, &mut buffer, options.admission).await?;
+    node.pages.load_missing_rows(&node.source, &references, &mut buffer, options).await?;
+    let (rows, _reservation) = buffer.finish();
     check_rows(&node.source.schemas.codec.decode_rows(&rows)?, texts, offsets.map(i64::from));
     Ok(())
 }

@@ -1,117 +1,181 @@
 //! Follows a compaction in the cache, with no miss and no lasting second copy.
 //!
 //! Each replica builds the new fragment's extents from the rows that it has cached, and its key
-//! runs from those, and then switches the locator to them. It keeps the rows of the sources that
-//! older versions still read, and drops the sources' pages.
+//! runs from those, and then switches the locator to them. It prunes the sources' extents to the
+//! rows that older versions still read.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use bytes::Bytes;
-use pennon_cache::{Admission, Extent, ExtentKey};
-use pennon_core::{Delta, Fragment, FragmentId, FragmentState, Result, TableId, Version};
-use pennon_index::{ReleasedFragment, RowIndex};
+use pennon_cache::Admission;
+use pennon_core::{Delta, Fragment, FragmentId, FragmentState, Result, Version};
+use pennon_index::RowIndex;
+use pennon_store::Priority;
 
-use super::{SharedRowIndex, key_residency::MIN_CACHED_RUN_ROW_COUNT};
-use crate::pages::{FragmentPages, LoadOptions, PageStore, RowSource};
+use super::{SharedRowIndex, Table, TableRegistry, key_residency::MIN_CACHED_RUN_ROW_COUNT};
+use crate::pages::{FragmentPages, LoadOptions, RowSource, UNCOMMITTED_ROW};
 
 /// A fetch that located a row just before the switch reads the old page within this time.
 const REMOVAL_DELAY: Duration = Duration::from_millis(500);
-/// The offsets of one scan of the undo log under the index's lock.
-const SCAN_ROW_COUNT: u32 = 1024;
+/// The sources that are retired under one acquisition of the index's lock.
+const RETIREMENT_BATCH_SIZE: usize = 64;
 
-/// Returns once the index has no pending compaction.
-pub async fn process_compactions(
-    page_store: Arc<PageStore>,
-    table_id: TableId,
-    index: Arc<SharedRowIndex>,
-    has_used_keys: bool,
-) {
-    let _compaction_guard = index.compaction_lock.lock().await;
-    let Ok(source) = index.get_row_source(table_id) else {
-        return index.write(RowIndex::skip_pending_compactions).await;
-    };
-    let mover = PageMover { page_store: &page_store, index: &index, source, has_used_keys };
-    while let Some(delta) = index.read(|index| index.get_pending_compaction().cloned()).await {
-        mover.process_compaction(&delta).await;
+impl TableRegistry {
+    /// Returns once `index` has no pending compaction.
+    pub(super) async fn process_compactions(
+        self: Arc<Self>,
+        table: Arc<Table>,
+        index: Arc<SharedRowIndex>,
+    ) {
+        let _compaction_guard = index.compaction_lock.lock().await;
+        let Ok(source) = index.get_row_source(table.get_id()) else {
+            return index.write(RowIndex::skip_pending_compactions).await;
+        };
+        let mover = PageMover { registry: self.clone(), table, index: index.clone(), source };
+        while let Some(delta) = index.read(|index| index.get_pending_compaction().cloned()).await {
+            mover.process_compaction(&delta).await;
+        }
+    }
+
+    /// Returns once the pages of the compactions that the table's index has applied are built.
+    pub(crate) async fn wait_for_compacted_pages(self: &Arc<Self>, table: &Arc<Table>) {
+        if let Some(index) = table.head_index.load_full()
+            && index.read(|index| index.get_pending_compaction().is_some()).await
+        {
+            // The task continues if the caller is cancelled.
+            let task = self.clone().process_compactions(table.clone(), index);
+            self.runtime.background.run(futures::FutureExt::map(task, Ok)).await.ok();
+        }
     }
 }
 
-/// Drops the pages of fragments that no version in memory has.
-pub fn remove_released_pages(
-    page_store: &PageStore,
-    source: &RowSource,
-    fragments: Vec<ReleasedFragment>,
-) {
-    for ReleasedFragment { pages, retained_offsets } in fragments {
-        let layout = pages.layout.get_retained_layout();
-        let retained_keys =
-            retained_offsets.iter().flatten().map(|&offset| layout.get_extent_key(offset));
-        pages.iter_extent_keys().chain(retained_keys).for_each(|key| page_store.cache.remove(key));
-        demote_key_runs(page_store, source, &pages.fragment);
-    }
+/// Rewrites the cached pages of one index's fragments.
+#[derive(Clone)]
+pub(super) struct PageMover {
+    pub registry: Arc<TableRegistry>,
+    pub table: Arc<Table>,
+    pub index: Arc<SharedRowIndex>,
+    pub source: RowSource,
 }
 
-/// Older versions can use the runs for as long as the cache has room for them.
-fn demote_key_runs(page_store: &PageStore, source: &RowSource, fragment: &Arc<Fragment>) {
-    source.list_key_runs(fragment).iter().for_each(|run| page_store.cache.demote(run.extent_key));
-}
-
-struct PageMover<'a> {
-    page_store: &'a Arc<PageStore>,
-    index: &'a SharedRowIndex,
-    source: RowSource,
-    has_used_keys: bool,
-}
-
-impl PageMover<'_> {
+impl PageMover {
     async fn process_compaction(&self, delta: &Delta) {
         for state in &delta.change.added_fragments {
             let pages = self.source.get_pages(&state.fragment);
             for extent_index in 0..pages.count_extents() {
+                if extent_index > 0 {
+                    tokio::task::yield_now().await;
+                }
                 self.build_extent(state, &pages, extent_index, delta.version).await;
-                tokio::task::yield_now().await;
             }
-            if let Err(error) = self.build_key_runs(&state.fragment).await {
+            if let Err(error) = self.build_key_runs(&state.fragment, MIN_CACHED_RUN_ROW_COUNT).await
+            {
                 tracing::debug!(%error, "cannot build the key runs of a compacted fragment");
             }
             for extent_index in 0..pages.count_extents() {
+                if extent_index > 0 {
+                    tokio::task::yield_now().await;
+                }
                 let offsets = pages.get_extent_offsets(extent_index);
                 self.index.write(|index| index.move_rows(&state.fragment, offsets)).await;
-                tokio::task::yield_now().await;
             }
         }
         self.index.write(RowIndex::finish_compaction).await;
-        let mut obsolete_keys = Vec::new();
-        for &fragment_id in &delta.change.removed_fragment_ids {
-            self.retire_fragment(fragment_id, &mut obsolete_keys).await;
-        }
-        obsolete_keys.iter().for_each(|&key| self.page_store.cache.demote(key));
-        let cache = self.page_store.cache.clone();
+        let (unread_sources, read_sources) =
+            self.retire_fragments(&delta.change.removed_fragment_ids).await;
+        let cache = &self.registry.pages.cache;
+        let obsolete_keys: Vec<_> =
+            unread_sources.iter().flat_map(FragmentPages::iter_extent_keys).collect();
+        obsolete_keys.iter().for_each(|&key| cache.demote(key));
+        let mover = self.clone();
         tokio::spawn(async move {
             tokio::time::sleep(REMOVAL_DELAY).await;
-            obsolete_keys.into_iter().for_each(|key| cache.remove(key));
+            obsolete_keys.into_iter().for_each(|key| mover.registry.pages.cache.remove(key));
+            for pages in read_sources {
+                mover.prune_source(&pages).await;
+            }
         });
     }
 
-    /// No lookup then waits for a run. Those of a resident fragment are not worth a store read.
-    async fn build_key_runs(&self, fragment: &Arc<Fragment>) -> Result<()> {
+    /// Returns the sources that no version reads, and the others.
+    async fn retire_fragments(
+        &self,
+        fragment_ids: &[FragmentId],
+    ) -> (Vec<FragmentPages>, Vec<FragmentPages>) {
+        let (mut unread_sources, mut read_sources) = (Vec::new(), Vec::new());
+        for fragment_ids in fragment_ids.chunks(RETIREMENT_BATCH_SIZE) {
+            let retire_fragments = |index: &mut RowIndex| {
+                fragment_ids.iter().filter_map(|&id| index.retire_fragment(id)).collect::<Vec<_>>()
+            };
+            for retired in self.index.write(retire_fragments).await {
+                if retired.is_released {
+                    self.demote_key_runs(&retired.pages.fragment, retired.was_paged);
+                    unread_sources.push(retired.pages);
+                } else {
+                    read_sources.push(retired.pages);
+                }
+            }
+        }
+        (unread_sources, read_sources)
+    }
+
+    /// Older versions can use the runs for as long as the cache has room for them. A small fragment
+    /// whose keys were resident rarely has any.
+    pub fn demote_key_runs(&self, fragment: &Arc<Fragment>, was_paged: bool) {
+        if was_paged || fragment.physical_row_count >= MIN_CACHED_RUN_ROW_COUNT {
+            let runs = self.source.list_key_runs(fragment);
+            runs.iter().for_each(|run| self.registry.pages.cache.demote(run.extent_key));
+        }
+    }
+
+    /// No lookup then waits for a run. Those of a resident fragment are not worth a store read, and
+    /// are built only from `min_resident_row_count` rows on.
+    pub async fn build_key_runs(
+        &self,
+        fragment: &Arc<Fragment>,
+        min_resident_row_count: u32,
+    ) -> Result<()> {
+        let page_store = &self.registry.pages;
         let is_paged = self.index.read(|index| index.is_paged(fragment.id)).await;
-        let is_large = fragment.physical_row_count >= MIN_CACHED_RUN_ROW_COUNT;
-        if !(self.has_used_keys && (is_paged || is_large)) {
+        let is_large = fragment.physical_row_count >= min_resident_row_count;
+        if !(self.table.has_used_keys() && (is_paged || is_large)) {
             return Ok(());
         }
         for run in self.source.list_key_runs(fragment) {
             if is_paged {
-                self.page_store.load_key_run(&self.source, &run, LoadOptions::PREFETCH).await?;
-            } else if let Some(keys) = self.page_store.read_keys_in_memory(&self.source, &run)? {
-                self.page_store.insert_key_run(&run, keys.into_iter()).await;
+                page_store.load_key_run(&self.source, &run, LoadOptions::PREFETCH).await?;
+            } else if !page_store.cache.contains(run.extent_key)
+                && let Some(keys) = page_store.read_keys_in_memory(&self.source, &run)?
+            {
+                page_store.insert_key_run(&run, keys.into_iter()).await;
             }
             tokio::task::yield_now().await;
         }
         Ok(())
     }
 
-    /// Caches one extent of the new fragment, unless none of its rows is cached.
+    /// The eviction class of an extent that this node writes. `is_read` says whether fetches are
+    /// expected to read it.
+    pub fn select_admission(
+        &self,
+        pages: &FragmentPages,
+        extent_index: u32,
+        is_read: bool,
+    ) -> Admission {
+        let TableRegistry { pages: page_store, cluster, .. } = &*self.registry;
+        let replicas = page_store.list_extent_replicas(self.source.table_id, pages, extent_index);
+        match replicas.first() {
+            Some(primary) if *primary != cluster.info.id => Admission::SecondCopy,
+            _ if is_read => Admission::Normal,
+            _ => Admission::Bulk,
+        }
+    }
+
+    /// Caches one extent of the new fragment if all its rows are cached. If only some are, it loads
+    /// the extent for a table that is being fetched.
     async fn build_extent(
         &self,
         state: &FragmentState,
@@ -119,74 +183,46 @@ impl PageMover<'_> {
         extent_index: u32,
         version: Version,
     ) {
-        let (cache, key) = (&self.page_store.cache, pages.layout.get_extent_key(extent_index));
-        if cache.contains(key) {
+        let page_store = &self.registry.pages;
+        if page_store.cache.contains(pages.layout.get_extent_key(extent_index)) {
             return;
         }
         let offsets = pages.get_extent_offsets(extent_index);
+        let live_offsets = offsets.clone().filter(|&offset| !state.is_deleted(offset));
+        let row_ids: Vec<_> =
+            live_offsets.map(|offset| state.fragment.row_ids.get_row_id(offset)).collect();
         let locate_rows = |index: &RowIndex| {
-            let locate_row = |offset| {
-                let location = index
-                    .get_locator()
-                    .locate_row(state.fragment.row_ids.get_row_id(offset)?, version)?;
-                Some(index.get_locator().get_record_address(location))
+            let locator = index.get_locator();
+            let locate_row = |row_id: &Option<_>| {
+                Some(locator.get_record_address(locator.locate_row((*row_id)?, version)?))
             };
-            let live_offsets = offsets.clone().filter(|&offset| !state.is_deleted(offset));
-            index.is_covering(version, false).then(|| live_offsets.map(locate_row).collect())?
+            index.is_covering(version, false).then(|| row_ids.iter().map(locate_row).collect())?
         };
         let Some(addresses): Option<Vec<_>> = self.index.read(locate_rows).await else { return };
-        let rows = cache.read_admitted_records(&addresses, Admission::Scan).await;
-        if rows.iter().all(Option::is_some) {
-            // No version reads a row that was deleted before its fragment was committed.
+        let rows = page_store.cache.read_admitted_records(&addresses, Admission::Scan).await;
+        let rows: Vec<_> = rows.into_iter().flatten().filter(|row| !row.is_empty()).collect();
+        let is_fetched = self.table.fetch_count.load(Relaxed) > 0;
+        let admission = self.select_admission(pages, extent_index, is_fetched);
+        if rows.len() == addresses.len() {
             let mut rows = rows.into_iter();
-            let get_record = |offset| if state.is_deleted(offset) { None } else { rows.next()? };
-            let records: Vec<Bytes> =
-                offsets.map(get_record).map(Option::unwrap_or_default).collect();
-            self.page_store.insert_row_extent(pages, extent_index, &records).await;
+            let get_record = |offset| match state.is_deleted(offset) {
+                true => Bytes::from_static(UNCOMMITTED_ROW),
+                false => rows.next().expect("each live offset has a row"),
+            };
+            let records = offsets.map(get_record).collect();
+            page_store.insert_row_extent(pages, extent_index, records, admission).await;
             metrics::counter!("pennon_rebuilt_extents_total").increment(1);
-        } else if rows.into_iter().any(|row| row.is_some()) {
-            let load = self.page_store.load_row_extent(
-                &self.source,
-                pages,
-                extent_index,
-                LoadOptions::PREFETCH,
-            );
-            if let Err(error) = load.await {
+        } else if !rows.is_empty()
+            && self.table.is_warm.load(Relaxed)
+            && self.table.is_recently_fetched()
+        {
+            drop(rows);
+            let options = LoadOptions { priority: Priority::Prefetch, admission };
+            if let Err(error) =
+                page_store.load_row_extent(&self.source, pages, extent_index, options).await
+            {
                 tracing::debug!(%error, "cannot load an extent of a compacted fragment");
             }
         }
-    }
-
-    /// Adds the keys of the source's pages to `obsolete_keys`.
-    async fn retire_fragment(&self, fragment_id: FragmentId, obsolete_keys: &mut Vec<ExtentKey>) {
-        let find_fragment =
-            |index: &RowIndex| index.get_locator().find_fragment(fragment_id).cloned();
-        let Some(fragment) = self.index.read(find_fragment).await else { return };
-        let (cache, pages) = (&self.page_store.cache, self.source.get_pages(&fragment));
-        let retained_layout = pages.layout.get_retained_layout();
-        let mut retained_offsets = Vec::new();
-        for start in (0..fragment.physical_row_count).step_by(SCAN_ROW_COUNT as usize) {
-            let offsets =
-                start..fragment.physical_row_count.min(start.saturating_add(SCAN_ROW_COUNT));
-            let offsets = self
-                .index
-                .read(|index| index.get_locator().list_replaced_offsets(&fragment, offsets))
-                .await;
-            let addresses: Vec<_> =
-                offsets.iter().map(|&offset| pages.layout.get_record_address(offset)).collect();
-            for (&offset, row) in
-                offsets.iter().zip(cache.read_admitted_records(&addresses, Admission::Scan).await)
-            {
-                if let Some(row) = row {
-                    let extent = Extent::new(row.clone(), vec![0, row.len() as u32]);
-                    cache.insert(retained_layout.get_extent_key(offset), extent, Admission::Normal);
-                }
-            }
-            retained_offsets.extend(offsets);
-        }
-        if self.index.write(|index| index.retire_fragment(fragment_id, retained_offsets)).await {
-            demote_key_runs(self.page_store, &self.source, &fragment);
-        }
-        obsolete_keys.extend(pages.iter_extent_keys());
     }
 }

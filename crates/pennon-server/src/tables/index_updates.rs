@@ -9,9 +9,7 @@ use std::sync::{Arc, atomic::Ordering::Relaxed};
 use pennon_core::{Delta, Operation, Result, TableHistory, TableState, Version};
 use pennon_index::{MAX_INLINE_KEY_COUNT, RowIndex};
 
-use super::{
-    SharedRowIndex, Table, TableRegistry, compacted_pages::process_compactions, table::HistoryState,
-};
+use super::{SharedRowIndex, Table, TableRegistry, table::HistoryState};
 
 impl Table {
     /// Replaces the history, at the start of a subscription or after the node fell behind.
@@ -119,8 +117,7 @@ impl Table {
         delta: &Delta,
     ) {
         if delta.operation == Operation::Compaction {
-            let (pages, index) = (registry.pages.clone(), index.clone());
-            let task = process_compactions(pages, self.get_id(), index, self.has_used_keys());
+            let task = registry.clone().process_compactions(self.clone(), index.clone());
             registry.spawn_table_task("compacted pages", self, task);
         }
     }

@@ -10,7 +10,6 @@ use pennon_cache::CacheStatistics;
 
 use super::{
     Table, TableRegistry,
-    compacted_pages::remove_released_pages,
     history_budget::{HistoryBudget, MemoryUsage},
 };
 use crate::pages::FragmentPages;
@@ -18,8 +17,28 @@ use crate::pages::FragmentPages;
 const INTERVAL: Duration = Duration::from_secs(1);
 /// A table's cached bytes are measured in one of this many rounds.
 const MEASUREMENT_ROUND_COUNT: u64 = 8;
+/// Expired rows stay cached, for reads of old versions, while the cache is below this utilization.
+const MIN_PRUNING_UTILIZATION: f64 = 0.7;
 
 impl TableRegistry {
+    /// It is a job of its own, because it waits for the disk.
+    pub async fn run_pruning(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(INTERVAL).await;
+            let statistics = self.pages.cache.get_statistics();
+            let (live_bytes, capacity_bytes) = match statistics.disk_capacity_bytes {
+                0 => (statistics.memory_live_bytes, statistics.memory_capacity_bytes),
+                capacity_bytes => (statistics.disk_live_bytes, capacity_bytes),
+            };
+            if live_bytes as f64 >= MIN_PRUNING_UTILIZATION * capacity_bytes as f64 {
+                for table in self.list_open_tables() {
+                    self.prune_expired_rows(&table).await;
+                    tokio::task::coop::consume_budget().await;
+                }
+            }
+        }
+    }
+
     /// `retention` is how long a replaced version stays in memory, if there is room.
     pub async fn run_maintenance(self: Arc<Self>, retention: Duration) {
         let mut budget =
@@ -32,11 +51,8 @@ impl TableRegistry {
             for table in &tables {
                 let maintain_table = async {
                     let fragments = table.truncate_history(now_ms, limits).await;
-                    if let Some(index) = &*table.head_index.load()
-                        && let Ok(source) = index.get_row_source(table.get_id())
-                    {
-                        remove_released_pages(&self.pages, &source, fragments);
-                    }
+                    self.remove_released_pages(table, fragments);
+                    table.is_recently_fetched();
                     resident_keys.push((table, self.check_keys(table).await));
                     usage += table.measure_memory().await;
                     if round.wrapping_add(table.get_id().0).is_multiple_of(MEASUREMENT_ROUND_COUNT)

@@ -7,11 +7,13 @@ mod key_directories;
 mod key_residency;
 mod lookup;
 mod maintenance;
+mod pruning;
 mod registry;
-mod rows;
 mod shared_index;
 mod snapshots;
 mod table;
+#[cfg(test)]
+mod tests;
 mod versions;
 
 pub(crate) use lookup::ReferencedRows;

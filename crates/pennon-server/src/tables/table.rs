@@ -14,7 +14,7 @@ use arc_swap::ArcSwapOption;
 use parking_lot::Mutex;
 use pennon_cache::prefetch_line;
 use pennon_core::{Error, Result, TableDefinition, TableHistory, TableId, TableState, Version};
-use pennon_index::{FRAGMENT_BYTES, ReleasedFragment, have_same_rows};
+use pennon_index::{FRAGMENT_BYTES, FragmentPages, have_same_rows};
 use tokio::sync::Notify;
 
 use super::{
@@ -27,6 +27,8 @@ use crate::pages::{SchemaCache, Schemas};
 
 /// How long after a read by a Lance client a table's new files are cached as byte pages.
 const GATEWAY_READER_LIFETIME: Duration = Duration::from_secs(600);
+/// How long after a fetch a table's partly cached extents are worth a load.
+const FETCH_ACTIVITY_LIFETIME: Duration = Duration::from_secs(30);
 const MAX_SCHEMA_COUNT: usize = 4;
 const MAX_OLD_INDEX_COUNT: usize = 16;
 /// The nodes of the lists and maps of a table's states, however few entries they have.
@@ -67,6 +69,8 @@ pub struct Table {
     pub(crate) gateway_read_at: Mutex<Option<Instant>>,
     /// When this node last told the replicas of such a read.
     pub(crate) gateway_reported_at: Mutex<Option<Instant>>,
+    /// `fetch_count`, and when it was last seen to change.
+    last_fetch: Mutex<(u64, Instant)>,
     /// Whether the table was opened since the flag was last cleared.
     pub(crate) was_opened: AtomicBool,
     /// The size of the head's files times the share of their row pages that this node holds.
@@ -92,6 +96,7 @@ impl Table {
             changed: Notify::new(),
             gateway_read_at: Mutex::default(),
             gateway_reported_at: Mutex::default(),
+            last_fetch: Mutex::new((0, Instant::now())),
             was_opened: AtomicBool::new(true),
             cached_bytes: AtomicU64::new(0),
         }
@@ -121,6 +126,16 @@ impl Table {
         self.gateway_read_at
             .lock()
             .is_some_and(|read_at| read_at.elapsed() < GATEWAY_READER_LIFETIME)
+    }
+
+    /// It dates a fetch by the first call after it, so call it about once a second.
+    pub(super) fn is_recently_fetched(&self) -> bool {
+        let (fetch_count, mut last_fetch) =
+            (self.fetch_count.load(Ordering::Relaxed), self.last_fetch.lock());
+        if last_fetch.0 != fetch_count {
+            *last_fetch = (fetch_count, Instant::now());
+        }
+        fetch_count > 0 && last_fetch.1.elapsed() < FETCH_ACTIVITY_LIFETIME
     }
 
     pub fn get_history(&self) -> TableHistory {
@@ -200,7 +215,7 @@ impl Table {
         &self,
         now_ms: u64,
         limits: HistoryLimits,
-    ) -> Vec<ReleasedFragment> {
+    ) -> Vec<FragmentPages> {
         /// Bounds how long the change feed and the fetches wait for a lock.
         const MAX_STEP_VERSION_COUNT: u64 = 128;
         let HistoryLimits { retention, max_large_delta_bytes } = limits;

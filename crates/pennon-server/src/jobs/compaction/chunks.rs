@@ -1,33 +1,35 @@
 //! Reads the rows of a merge in chunks of bounded decoded size. A file's size says little about that
 //! size, since rows may be compressed a thousandfold.
 
-use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
-use pennon_core::{ErrorKind, FragmentState, Result, RowId, TableState, Version};
-use pennon_store::Priority;
+use pennon_cache::Admission;
+use pennon_core::{FragmentState, Result, RowId, TableState, Version};
 
-use super::Compactor;
+use super::{Compactor, store_rows::StoreRows};
 use crate::{
+    pages::{PageLayout, RowSource},
     runtime::{MemoryClass, Reservation},
     tables::Table,
 };
 
 /// The rows that are decoded and encoded at a time.
-const CHUNK_BYTES: usize = 2 << 20;
+pub const CHUNK_BYTES: usize = 2 << 20;
 /// A chunk is held as rows, as Arrow arrays and as encoded pages.
 const CHUNK_COPY_COUNT: usize = 3;
-const FIRST_CHUNK_ROW_COUNT: usize = 16;
+/// The reads of a merge grow from this size, as long as their rows are small.
+const FIRST_READ_ROW_COUNT: usize = 16;
 const MAX_CHUNK_ROW_COUNT: usize = 8192;
-const CHUNK_GROWTH_FACTOR: usize = 8;
+const READ_GROWTH_FACTOR: usize = 8;
 /// The pages that the encoder has not flushed, and the parts of the upload that are in flight.
 const MAX_OUTPUT_BUFFER_BYTES: usize = 56 << 20;
 /// A [`SourceRow`], and its row id and lineage in the output.
 const ROW_METADATA_BYTES: usize = 64;
-/// The sources that are read at a time. It matters only when their rows are not in RAM.
-const READ_CONCURRENCY: usize = 32;
+/// One merge holds at most this share of the pool, as a divisor, so that the large ones leave room
+/// for the merges of small commits.
+const POOL_DIVISOR: usize = 3;
 
 pub struct SourceRow {
     pub row_id: RowId,
@@ -40,12 +42,15 @@ pub struct SourceRow {
 /// Holds the memory of one merge.
 pub struct ChunkReader<'a> {
     compactor: &'a Compactor,
-    table: &'a Table,
-    state: &'a TableState,
-    sources: &'a [FragmentState],
+    table: &'a Arc<Table>,
+    source: RowSource,
+    /// By source.
+    layouts: Vec<PageLayout>,
+    store_rows: StoreRows<'a>,
     memory: Reservation,
     row_count: usize,
-    chunk_row_count: usize,
+    read_row_count: usize,
+    estimated_bytes: usize,
     decoded_bytes: usize,
 }
 
@@ -53,22 +58,28 @@ impl<'a> ChunkReader<'a> {
     /// Waits for the memory of a merge whose rows are as large as `estimated_bytes` says.
     pub async fn open(
         compactor: &'a Compactor,
-        table: &'a Table,
-        state: &'a TableState,
+        table: &'a Arc<Table>,
+        state: &TableState,
         sources: &'a [FragmentState],
         estimated_bytes: usize,
     ) -> Result<Self> {
+        let source =
+            RowSource { table_id: table.get_id(), schemas: table.get_schema(&state.definition)? };
+        let max_bytes = compactor.runtime.memory.get_max_bytes(MemoryClass::Merge) / POOL_DIVISOR;
         let mut reader = Self {
             compactor,
             table,
-            state,
-            sources,
-            memory: compactor.runtime.memory.create_empty_reservation(MemoryClass::Request),
+            layouts: sources.iter().map(|state| source.get_pages(&state.fragment).layout).collect(),
+            store_rows: StoreRows::new(&compactor.pages, source.clone(), sources, max_bytes / 2),
+            source,
+            memory: compactor.runtime.memory.create_empty_reservation(MemoryClass::Merge),
             row_count: sources.iter().map(|source| source.get_live_row_count() as usize).sum(),
-            chunk_row_count: FIRST_CHUNK_ROW_COUNT,
+            read_row_count: FIRST_READ_ROW_COUNT,
+            estimated_bytes,
             decoded_bytes: 0,
         };
-        reader.reserve_memory(estimated_bytes, estimated_bytes.min(CHUNK_BYTES)).await?;
+        let size_bytes = reader.compute_required_bytes(estimated_bytes.min(CHUNK_BYTES));
+        reader.memory.resize(size_bytes).await?;
         Ok(reader)
     }
 
@@ -77,69 +88,77 @@ impl<'a> ChunkReader<'a> {
         if rows.is_empty() {
             return Ok(None);
         }
-        let mut values = loop {
-            let chunk = &rows[..self.chunk_row_count.min(rows.len())];
-            match self.read_rows(chunk).await {
-                Err(error) if error.kind == ErrorKind::LimitExceeded && chunk.len() > 1 => {
-                    self.chunk_row_count = chunk.len().div_ceil(CHUNK_GROWTH_FACTOR);
-                }
-                values => break values?,
-            }
-        };
-        let codec = &self.table.get_schema(&self.state.definition)?.codec;
-        let (row_count, size_bytes) = codec.measure_leading_rows(&values, CHUNK_BYTES);
-        values.truncate(row_count);
-        *rows = &rows[row_count..];
-        let max_row_count = MAX_CHUNK_ROW_COUNT.min(CHUNK_GROWTH_FACTOR * self.chunk_row_count);
-        self.chunk_row_count =
-            (CHUNK_BYTES * row_count / size_bytes.max(1)).clamp(1, max_row_count);
-        self.decoded_bytes += size_bytes;
-        self.reserve_memory(self.decoded_bytes, size_bytes).await?;
-        codec.decode_rows(&values).map(Some)
+        let (mut values, mut chunk_bytes) = (Vec::new(), 0);
+        while chunk_bytes < CHUNK_BYTES / 2
+            && values.len() < MAX_CHUNK_ROW_COUNT
+            && !rows.is_empty()
+        {
+            let row_count = self.read_row_count.min(rows.len());
+            let read_values = self.read_leading_rows(&rows[..row_count], &mut values).await?;
+            let (row_count, size_bytes) = self
+                .source
+                .schemas
+                .codec
+                .measure_leading_rows(&read_values, CHUNK_BYTES - chunk_bytes);
+            values.extend(read_values.into_iter().take(row_count));
+            *rows = &rows[row_count..];
+            chunk_bytes += size_bytes;
+            let max_row_count = MAX_CHUNK_ROW_COUNT.min(READ_GROWTH_FACTOR * self.read_row_count);
+            self.read_row_count =
+                (CHUNK_BYTES / 2 * row_count).div_ceil(size_bytes.max(1)).clamp(1, max_row_count);
+        }
+        self.decoded_bytes += chunk_bytes;
+        let size_bytes = self.compute_required_bytes(chunk_bytes);
+        if size_bytes > self.memory.get_size_bytes() && self.memory.try_resize(size_bytes).is_err()
+        {
+            detach_rows(&mut values);
+            self.memory.resize(size_bytes).await?;
+        }
+        self.source.schemas.codec.decode_rows(&values).map(Some)
     }
 
-    async fn reserve_memory(&mut self, output_bytes: usize, chunk_bytes: usize) -> Result<()> {
-        // The other half is for the reads, and for writes.
-        let max_bytes = self.compactor.runtime.memory.get_max_bytes(MemoryClass::Request) / 2;
+    fn compute_required_bytes(&self, chunk_bytes: usize) -> usize {
         let size_bytes = self.row_count * ROW_METADATA_BYTES
-            + output_bytes.min(MAX_OUTPUT_BUFFER_BYTES)
-            + CHUNK_COPY_COUNT * chunk_bytes;
-        self.memory.resize(size_bytes.min(max_bytes).max(self.memory.get_size_bytes())).await
+            + self.decoded_bytes.max(self.estimated_bytes).min(MAX_OUTPUT_BUFFER_BYTES)
+            + CHUNK_COPY_COUNT * chunk_bytes
+            + self.store_rows.get_size_bytes();
+        let max_bytes = self.compactor.runtime.memory.get_max_bytes(MemoryClass::Merge);
+        size_bytes.min(max_bytes / POOL_DIVISOR)
     }
 
-    async fn read_rows(&self, rows: &[SourceRow]) -> Result<Vec<Bytes>> {
-        let mut positions_by_source = BTreeMap::<u32, Vec<usize>>::new();
-        for (position, row) in rows.iter().enumerate() {
-            positions_by_source.entry(row.source_index).or_default().push(position);
+    /// Returns at least the first of `rows`. Before it waits for the store, it detaches `held_values`.
+    async fn read_leading_rows(
+        &mut self,
+        rows: &[SourceRow],
+        held_values: &mut [Bytes],
+    ) -> Result<Vec<Bytes>> {
+        let mut values = self.read_cached_rows(rows).await;
+        if values.contains(&None) {
+            // The pages of a source that was just compacted may not be built yet.
+            drop(values);
+            detach_rows(held_values);
+            self.compactor.tables.wait_for_compacted_pages(self.table).await;
+            values = self.read_cached_rows(rows).await;
         }
-        let mut reads = stream::iter(positions_by_source)
-            .map(|(source_index, positions)| async move {
-                let fragment = &self.sources[source_index as usize].fragment;
-                let offsets: Vec<u32> =
-                    positions.iter().map(|&position| rows[position].offset).collect();
-                let values = self.compactor.tables.read_rows(
-                    self.table,
-                    &self.state.definition,
-                    fragment,
-                    &offsets,
-                    Priority::Maintenance,
-                );
-                values.await.map(|values| positions.into_iter().zip(values))
-            })
-            .buffer_unordered(READ_CONCURRENCY);
-        let (mut values, mut size_bytes) = (vec![Bytes::new(); rows.len()], 0);
-        while let Some(source_values) = reads.try_next().await? {
-            for (position, value) in source_values {
-                size_bytes += value.len();
-                values[position] = value;
-            }
-            pennon_core::ensure!(
-                size_bytes <= CHUNK_GROWTH_FACTOR * CHUNK_BYTES || rows.len() == 1,
-                LimitExceeded,
-                "a chunk of {} rows has over {size_bytes} bytes",
-                rows.len()
-            );
+        if values.contains(&None) {
+            values.iter_mut().flatten().for_each(|value| detach_rows(std::slice::from_mut(value)));
+            self.store_rows.read_missing_rows(rows, &mut values).await?;
         }
-        Ok(values)
+        Ok(values.into_iter().map_while(|value| value).collect())
     }
+
+    async fn read_cached_rows(&self, rows: &[SourceRow]) -> Vec<Option<Bytes>> {
+        let get_address = |row: &SourceRow| {
+            self.layouts[row.source_index as usize].get_record_address(row.offset)
+        };
+        let addresses: Vec<_> = rows.iter().map(get_address).collect();
+        let values = self.compactor.pages.cache.read_admitted_records(&addresses, Admission::Scan);
+        // A pruned row is an empty record.
+        values.await.into_iter().map(|value| value.filter(|value| !value.is_empty())).collect()
+    }
+}
+
+/// Copies `values`, which may keep segments of the cache from reuse.
+fn detach_rows(values: &mut [Bytes]) {
+    values.iter_mut().for_each(|value| *value = Bytes::copy_from_slice(value));
 }

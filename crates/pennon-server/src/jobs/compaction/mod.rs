@@ -4,20 +4,29 @@
 //! that landed meanwhile over to its output.
 
 mod chunks;
+mod cold_queue;
 mod planner;
 mod rewrite;
+mod store_rows;
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use foldhash::{HashMap, HashSet};
 use futures::{FutureExt, future};
-use pennon_core::{Error, FragmentId, FragmentState, Result, TableId, Version};
+use pennon_core::{Error, FragmentId, FragmentState, Result, TableId, TableState, Version};
 use pennon_store::Store;
 use tokio::{task::JoinSet, time::Instant};
 
-use self::planner::{CompactionPlan, plan_compaction};
+use self::{
+    cold_queue::{ColdQueue, Urgency, get_urgency},
+    planner::{CompactionPlan, Planner, create_planner},
+};
 use crate::{
     cluster::ClusterView,
+    pages::{FragmentPages, PageStore},
     runtime::{NodeRuntime, catch_panic},
     tables::Table,
     tables::TableRegistry,
@@ -36,18 +45,21 @@ const OUTPUT_DIVISOR: u64 = 32;
 const MIN_OUTPUT_LIMIT_BYTES: u64 = 8 << 20;
 const MAX_OUTPUT_LIMIT_BYTES: u64 = 128 << 20;
 /// Large merges have their own limit, so that they do not hold up the merges of small commits.
-const LARGE_MERGE_BYTES: u64 = 4 << 20;
+const LARGE_MERGE_BYTES: u64 = 8 << 20;
 const MAX_LARGE_MERGE_COUNT: usize = 2;
 const MAX_MERGE_COUNT: usize = 24;
 /// A table whose merges stall leaves the rest to the others.
 const MAX_TABLE_MERGE_COUNT: usize = 8;
 /// While Lance clients write to a table, a merge waits for this many sources.
 const MIN_DELAYED_SOURCE_COUNT: usize = 128;
+/// A source counts as cached if this many evenly spaced extents are.
+const SAMPLED_EXTENT_COUNT: u32 = 8;
 
 pub struct Compactor {
     pub cluster: Arc<ClusterView>,
     pub runtime: Arc<NodeRuntime>,
     pub store: Arc<Store>,
+    pub pages: Arc<PageStore>,
     pub tables: Arc<TableRegistry>,
     pub writer: Arc<Writer>,
     /// The size of the node's larger cache tier.
@@ -61,12 +73,40 @@ struct TableSchedule {
     full_fragments: HashMap<FragmentId, u32>,
     /// The newest version that had nothing to merge, and when that was found.
     planned_at: Option<(Version, Instant)>,
+    /// Since when the table has had a merge to do whose sources are not cached.
+    cold_since: Option<Instant>,
+    is_queued: bool,
     merge_count: usize,
     retry_at: Instant,
     retry_delay: Duration,
 }
 
 impl TableSchedule {
+    fn new(now: Instant) -> Self {
+        Self {
+            busy_ids: HashSet::default(),
+            full_fragments: HashMap::default(),
+            planned_at: None,
+            cold_since: None,
+            is_queued: false,
+            merge_count: 0,
+            retry_at: now,
+            retry_delay: RETRY_DELAY,
+        }
+    }
+
+    /// Plans among the fragments of `state` that are neither busy nor full.
+    fn create_planner<'a>(&mut self, state: &'a TableState, now_ms: u64) -> Planner<'a> {
+        self.full_fragments.retain(|id, live_row_count| {
+            state.fragments.get(id).is_some_and(|it| it.get_live_row_count() == *live_row_count)
+        });
+        let is_excluded = |state: &FragmentState| {
+            let fragment_id = &state.fragment.id;
+            self.busy_ids.contains(fragment_id) || self.full_fragments.contains_key(fragment_id)
+        };
+        create_planner(state, is_excluded, now_ms)
+    }
+
     fn record_failure(&mut self, error: &Error) {
         metrics::counter!("pennon_failed_compactions_total").increment(1);
         self.retry_at = Instant::now() + self.retry_delay;
@@ -80,6 +120,7 @@ struct FinishedMerge {
     table_id: TableId,
     source_ids: Vec<FragmentId>,
     is_large: bool,
+    is_paced: bool,
     /// A source that cannot be merged, if any.
     result: Result<Option<FragmentState>>,
 }
@@ -89,6 +130,7 @@ struct Scheduler {
     schedules: HashMap<TableId, TableSchedule>,
     merges: JoinSet<FinishedMerge>,
     large_merge_count: usize,
+    cold_queue: ColdQueue,
 }
 
 /// Runs until it is dropped.
@@ -98,6 +140,7 @@ pub async fn run(compactor: Arc<Compactor>) {
         schedules: HashMap::default(),
         merges: JoinSet::new(),
         large_merge_count: 0,
+        cold_queue: ColdQueue::new(Instant::now()),
     };
     loop {
         tokio::time::sleep(PLANNING_INTERVAL).await;
@@ -105,43 +148,67 @@ pub async fn run(compactor: Arc<Compactor>) {
     }
 }
 
+impl Compactor {
+    fn is_responsible(&self, table_id: TableId) -> bool {
+        self.cluster.catalog.read_metadata(|metadata| {
+            let primary =
+                metadata.placements.get(&table_id).and_then(|placement| placement.get_primary());
+            primary == Some(self.cluster.info.id)
+                && metadata.tables.get(&table_id).is_some_and(|info| !info.is_compaction_paused)
+        })
+    }
+
+    /// Whether a merge can read `source` without the store. The pages of a fragment that was just
+    /// compacted count before they are built.
+    fn is_cached(&self, table: &Table, state: &TableState, source: &FragmentState) -> bool {
+        let fragment = source.fragment.clone();
+        let pages = FragmentPages::new(state.table_id, state.definition.schema_hash, fragment);
+        let step = pages.count_extents().div_ceil(SAMPLED_EXTENT_COUNT).max(1);
+        // Pruning removes an extent that has no live row.
+        let is_readable = |extent_index| {
+            self.pages.cache.contains(pages.layout.get_extent_key(extent_index))
+                || pages.get_extent_offsets(extent_index).all(|offset| source.is_deleted(offset))
+        };
+        (0..pages.count_extents()).step_by(step as usize).all(is_readable)
+            || (table.head_index.load().as_ref())
+                .and_then(|index| Some(index.try_read()?.is_pending(source.fragment.id)))
+                == Some(true)
+    }
+}
+
 impl Scheduler {
     /// Visits every table once, so that a backlog on some tables does not starve the others.
     async fn plan_tables(&mut self) {
-        let tables = self.compactor.tables.list_open_tables();
-        let open_ids: HashSet<TableId> = tables.iter().map(|table| table.get_id()).collect();
-
-        self.schedules
-            .retain(|id, schedule| open_ids.contains(id) || !schedule.busy_ids.is_empty());
-        for table in tables {
-            while let Some(merge) = match self.merges.len() {
-                MAX_MERGE_COUNT.. => self.merges.join_next().await,
-                _ => self.merges.try_join_next(),
-            } {
-                self.finish_merge(merge.expect("a merge does not panic"));
+        let registry = self.compactor.tables.clone();
+        while let Some(merge) = self.merges.try_join_next() {
+            self.finish_merge(merge.expect("a merge does not panic"));
+        }
+        while let Some(table_id) = self.cold_queue.pop_table(Instant::now()) {
+            if let Some(schedule) = self.schedules.get_mut(&table_id) {
+                (schedule.is_queued, schedule.planned_at) = (false, None);
             }
-            let table_id = table.get_id();
-            if let Err(error) = catch_panic(future::lazy(|_| self.start_merge(table)).map(Ok)).await
-            {
-                self.schedules
-                    .entry(table_id)
-                    .and_modify(|schedule| schedule.record_failure(&error));
-                self.compactor.runtime.failures.record_failure("compaction", Some(table_id), error);
+            if let Some(table) = registry.get_table(table_id) {
+                self.plan_table(&table, true, Instant::now()).await;
             }
         }
+        let (tables, now) = (registry.list_open_tables(), Instant::now());
+        if self.schedules.len() > tables.len() {
+            self.schedules.retain(|id, schedule| {
+                registry.get_table(*id).is_some() || schedule.merge_count > 0
+            });
+        }
+        for table in &tables {
+            self.plan_table(table, false, now).await;
+        }
         metrics::gauge!("pennon_compactions_in_flight").set(self.merges.len() as f64);
+        metrics::gauge!("pennon_cold_compactions_queued")
+            .set(self.cold_queue.count_tables() as f64);
     }
 
-    fn start_merge(&mut self, table: Arc<Table>) {
-        let (compactor, table_id, now) = (&self.compactor, table.get_id(), Instant::now());
-        let schedule = self.schedules.entry(table_id).or_insert_with(|| TableSchedule {
-            busy_ids: HashSet::default(),
-            full_fragments: HashMap::default(),
-            planned_at: None,
-            merge_count: 0,
-            retry_at: now,
-            retry_delay: RETRY_DELAY,
-        });
+    /// With `is_dequeued`, one paced merge may start.
+    async fn plan_table(&mut self, table: &Arc<Table>, is_dequeued: bool, now: Instant) {
+        let table_id = table.get_id();
+        let schedule = self.schedules.entry(table_id).or_insert_with(|| TableSchedule::new(now));
         let is_unchanged = schedule.planned_at.is_some_and(|(version, planned_at)| {
             version == table.get_version() && now < planned_at + IDLE_PLANNING_INTERVAL
         });
@@ -149,73 +216,140 @@ impl Scheduler {
         {
             return;
         }
-        let is_responsible = compactor.cluster.catalog.read_metadata(|metadata| {
-            let primary =
-                metadata.placements.get(&table_id).and_then(|placement| placement.get_primary());
-            primary == Some(compactor.cluster.info.id)
-                && metadata.tables.get(&table_id).is_some_and(|info| !info.is_compaction_paused)
-        });
-        if !is_responsible {
+        if !self.compactor.is_responsible(table_id) {
             // The placement is checked again after the next commit, or after the idle interval.
             schedule.planned_at = Some((table.get_version(), now));
             return;
         }
-        let state = table.get_head();
-        let max_output_bytes = match self.large_merge_count {
-            MAX_LARGE_MERGE_COUNT.. => LARGE_MERGE_BYTES,
-            _ => (compactor.cache_bytes / OUTPUT_DIVISOR)
-                .clamp(MIN_OUTPUT_LIMIT_BYTES, MAX_OUTPUT_LIMIT_BYTES),
-        };
+        while let Some(merge) = match self.merges.len() {
+            MAX_MERGE_COUNT.. => self.merges.join_next().await,
+            _ => self.merges.try_join_next(),
+        } {
+            self.finish_merge(merge.expect("a merge does not panic"));
+        }
+        let start_merges = future::lazy(|_| self.start_merges(table, is_dequeued, now));
+        if let Err(error) = catch_panic(start_merges.map(Ok)).await {
+            self.get_schedule(table_id).record_failure(&error);
+            self.compactor.runtime.failures.record_failure("compaction", Some(table_id), error);
+        }
+        tokio::task::coop::consume_budget().await;
+    }
+
+    fn get_schedule(&mut self, table_id: TableId) -> &mut TableSchedule {
+        self.schedules.get_mut(&table_id).expect("a table that is planned has a schedule")
+    }
+
+    /// Starts as many merges as the limits allow, so that a table that has fallen behind catches up.
+    fn start_merges(&mut self, table: &Arc<Table>, mut is_dequeued: bool, now: Instant) {
+        let (compactor, table_id, state) =
+            (self.compactor.clone(), table.get_id(), table.get_head());
         let now_ms = compactor.cluster.catalog.new_transaction_id().get_timestamp_ms();
-        let is_admissible = |plan: &CompactionPlan| {
-            plan.estimated_bytes <= LARGE_MERGE_BYTES
-                || self.large_merge_count < MAX_LARGE_MERGE_COUNT
+        let mut planner = self.get_schedule(table_id).create_planner(&state, now_ms);
+        let is_cached = |source: &FragmentState| compactor.is_cached(table, &state, source);
+        let mut has_cold_merge = false;
+        while self.merges.len() < MAX_MERGE_COUNT
+            && self.get_schedule(table_id).merge_count < MAX_TABLE_MERGE_COUNT
+        {
+            let Some(plan) = self.take_admissible_plan(&mut planner, table, &state) else {
+                let schedule = self.get_schedule(table_id);
+                schedule.planned_at = Some((state.version, now));
+                schedule.cold_since = schedule.cold_since.filter(|_| has_cold_merge);
+                return;
+            };
+            if has_cold_merge || plan.sources.iter().all(is_cached) {
+                self.spawn_merge(table, &state, plan, false);
+                continue;
+            }
+            let schedule = self.schedules.get_mut(&table_id).expect("it was used above");
+            let urgency = match table.is_warm.load(Relaxed) {
+                true => get_urgency(&plan, now - *schedule.cold_since.get_or_insert(now)),
+                // The sources are being copied from a peer.
+                false => Urgency::Deferred,
+            };
+            match urgency {
+                Urgency::Immediate => self.spawn_merge(table, &state, plan, false),
+                Urgency::Paced if std::mem::take(&mut is_dequeued) => {
+                    self.cold_queue.record_start(&plan, now);
+                    self.spawn_merge(table, &state, plan, true);
+                }
+                Urgency::Paced | Urgency::Deferred => {
+                    if urgency == Urgency::Paced
+                        && !std::mem::replace(&mut schedule.is_queued, true)
+                    {
+                        self.cold_queue.push_table(table_id);
+                    }
+                    // The cached fragments merge without the others.
+                    has_cold_merge = true;
+                    planner = schedule.create_planner(&state, now_ms);
+                    planner.retain_fragments(is_cached);
+                }
+            }
+        }
+    }
+
+    fn take_admissible_plan(
+        &self,
+        planner: &mut Planner,
+        table: &Table,
+        state: &TableState,
+    ) -> Option<CompactionPlan> {
+        let admits_large_merge = self.large_merge_count < MAX_LARGE_MERGE_COUNT;
+        let max_output_bytes = match admits_large_merge {
+            true => (self.compactor.cache_bytes / OUTPUT_DIVISOR)
+                .clamp(MIN_OUTPUT_LIMIT_BYTES, MAX_OUTPUT_LIMIT_BYTES),
+            false => LARGE_MERGE_BYTES,
         };
-        schedule.full_fragments.retain(|id, live_row_count| {
-            state
-                .fragments
-                .get(id)
-                .is_some_and(|state| state.get_live_row_count() == *live_row_count)
-        });
-        let excluded_ids = schedule.busy_ids.iter().chain(schedule.full_fragments.keys());
-        let plan =
-            plan_compaction(&state, &excluded_ids.copied().collect(), max_output_bytes, now_ms)
-                .filter(is_admissible)
-                .filter(|plan| {
-                    plan.sources.len() >= MIN_DELAYED_SOURCE_COUNT
-                        || !compactor.writer.is_compaction_delayed(table_id)
-                })
-                .filter(|_| {
-                    let schemas = table.get_schema(&state.definition);
-                    !schemas.is_ok_and(|schemas| schemas.lance.has_legacy_format())
-                });
-        let Some(plan) = plan else {
-            schedule.planned_at = Some((state.version, now));
-            return;
-        };
+        // A large source that must wait does not hold up the small ones behind it.
+        std::iter::from_fn(|| planner.take_plan(max_output_bytes))
+            .find(|plan| admits_large_merge || plan.estimated_bytes <= LARGE_MERGE_BYTES)
+            .filter(|plan| {
+                plan.sources.len() >= MIN_DELAYED_SOURCE_COUNT
+                    || !self.compactor.writer.is_compaction_delayed(state.table_id)
+            })
+            .filter(|_| {
+                let schemas = table.get_schema(&state.definition);
+                !schemas.is_ok_and(|schemas| schemas.lance.has_legacy_format())
+            })
+    }
+
+    fn spawn_merge(
+        &mut self,
+        table: &Arc<Table>,
+        state: &TableState,
+        plan: CompactionPlan,
+        is_paced: bool,
+    ) {
+        let table_id = table.get_id();
         let source_ids: Vec<FragmentId> =
             plan.sources.iter().map(|source| source.fragment.id).collect();
+        let schedule = self.get_schedule(table_id);
         schedule.busy_ids.extend(&source_ids);
         schedule.merge_count += 1;
         let is_large = plan.estimated_bytes > LARGE_MERGE_BYTES;
         self.large_merge_count += usize::from(is_large);
-        let compactor = compactor.clone();
+        let (compactor, table, state) = (self.compactor.clone(), table.clone(), state.clone());
         self.merges.spawn(async move {
             let merge = rewrite::merge_fragments(&compactor, &table, &state, plan);
             let result =
                 compactor.runtime.failures.run_table_job("compaction", table_id, merge).await;
-            FinishedMerge { table_id, source_ids, is_large, result }
+            FinishedMerge { table_id, source_ids, is_large, is_paced, result }
         });
     }
 
     fn finish_merge(
         &mut self,
-        FinishedMerge { table_id, source_ids, is_large, result }: FinishedMerge,
+        FinishedMerge { table_id, source_ids, is_large, is_paced, result }: FinishedMerge,
     ) {
         self.large_merge_count -= usize::from(is_large);
+        if is_paced {
+            self.cold_queue.record_end();
+        }
         let Some(schedule) = self.schedules.get_mut(&table_id) else { return };
         for fragment_id in &source_ids {
             schedule.busy_ids.remove(fragment_id);
+        }
+        if schedule.busy_ids.is_empty() {
+            schedule.busy_ids.shrink_to_fit();
         }
         schedule.planned_at = None;
         schedule.merge_count -= 1;

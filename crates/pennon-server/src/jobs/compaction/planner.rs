@@ -2,8 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use foldhash::HashSet;
-use pennon_core::{FileLocation, FragmentId, FragmentState, TableState};
+use pennon_core::{FileLocation, FragmentState, TableState};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// A merge that nothing forces makes its largest source at least this many times larger, so a row
@@ -11,7 +10,7 @@ use xxhash_rust::xxh3::xxh3_64;
 const GROWTH_FACTOR: u64 = 8;
 /// A merge that nothing forces waits for this many sources, to share its store write, unless the
 /// output reaches `MIN_OUTPUT_BYTES`.
-const MIN_SOURCE_COUNT: usize = 32;
+pub const MIN_SOURCE_COUNT: usize = 32;
 const MIN_OUTPUT_BYTES: u64 = 4 << 20;
 const MAX_SOURCE_COUNT: usize = 4096;
 const MAX_OUTPUT_ROW_COUNT: u64 = 1 << 20;
@@ -33,25 +32,48 @@ const MIN_ADDRESS_INDEXED_ROW_COUNT: u32 = 1024;
 pub struct CompactionPlan {
     pub sources: Vec<FragmentState>,
     pub estimated_bytes: u64,
+    /// Whether a source has so many deleted rows that it must be rewritten.
+    pub reclaims_space: bool,
 }
 
 struct Candidate<'a> {
     state: &'a FragmentState,
     live_bytes: u64,
     is_shared: bool,
+    is_sparse: bool,
     is_forced: bool,
 }
 
-/// The next merge among the fragments that are not in `excluded_ids`.
-pub fn plan_compaction(
+impl Candidate<'_> {
+    fn is_required(&self) -> bool {
+        self.is_forced || self.is_shared || self.live_bytes < TINY_FRAGMENT_BYTES
+    }
+}
+
+/// The candidates of one table, in groups that may merge, each in the order of merging.
+#[derive(Default)]
+pub struct Planner<'a>(Vec<Vec<Candidate<'a>>>);
+
+impl Planner<'_> {
+    /// The next merge. Later ones do not have its sources.
+    pub fn take_plan(&mut self, max_output_bytes: u64) -> Option<CompactionPlan> {
+        self.0.iter_mut().find_map(|candidates| take_group_plan(candidates, max_output_bytes))
+    }
+
+    pub fn retain_fragments(&mut self, is_retained: impl Fn(&FragmentState) -> bool) {
+        self.0.iter_mut().for_each(|group| group.retain(|candidate| is_retained(candidate.state)));
+    }
+}
+
+/// Plans merges among the fragments that are not `is_excluded`.
+pub fn create_planner(
     table: &TableState,
-    excluded_ids: &HashSet<FragmentId>,
-    max_output_bytes: u64,
+    is_excluded: impl Fn(&FragmentState) -> bool,
     now_ms: u64,
-) -> Option<CompactionPlan> {
+) -> Planner<'_> {
     // Without stable row ids, a merge would change the ids that readers hold.
     if !table.definition.has_stable_row_ids {
-        return None;
+        return Planner::default();
     }
     let is_idle = now_ms.saturating_sub(table.timestamp_ms) >= IDLE_TIME_MS;
     let max_deleted_share = if is_idle { MAX_IDLE_DELETED_SHARE } else { MAX_DELETED_SHARE };
@@ -62,7 +84,7 @@ pub fn plan_compaction(
     let mut groups: BTreeMap<Vec<usize>, Vec<Candidate>> = BTreeMap::new();
     for (id, state) in &table.fragments {
         let fragment = &state.fragment;
-        if excluded_ids.contains(id) {
+        if is_excluded(state) {
             continue;
         }
         let live_row_count = state.get_live_row_count();
@@ -83,23 +105,29 @@ pub fn plan_compaction(
         let is_overdue = shared_file.is_some_and(|file| {
             now_ms.saturating_sub(file.id.get_timestamp_ms()) >= shared_file_age_ms
         });
+        let is_sparse = 1.0 - live_share >= max_deleted_share;
         groups.entry(row_id_indexes).or_default().push(Candidate {
             state,
             live_bytes: (fragment.get_size_bytes() as f64 * live_share) as u64,
             is_shared: shared_file.is_some(),
-            is_forced: is_overdue || 1.0 - live_share >= max_deleted_share,
+            is_sparse,
+            is_forced: is_overdue || is_sparse,
         });
     }
-    groups.into_values().find_map(|candidates| plan_group(candidates, max_output_bytes))
+    for candidates in groups.values_mut() {
+        // Small commits merge in their order, so that consecutive row ids stay together.
+        candidates.sort_by_key(|candidate| {
+            let size_bytes = if candidate.is_shared { 0 } else { candidate.live_bytes };
+            (!candidate.is_forced, !candidate.is_required(), size_bytes)
+        });
+    }
+    Planner(groups.into_values().collect())
 }
 
-fn plan_group(mut candidates: Vec<Candidate>, max_output_bytes: u64) -> Option<CompactionPlan> {
-    let is_required = |candidate: &Candidate| {
-        candidate.is_forced || candidate.is_shared || candidate.live_bytes < TINY_FRAGMENT_BYTES
-    };
-    candidates.sort_by_key(|candidate| {
-        (!candidate.is_forced, !is_required(candidate), candidate.live_bytes)
-    });
+fn take_group_plan(
+    candidates: &mut Vec<Candidate>,
+    max_output_bytes: u64,
+) -> Option<CompactionPlan> {
     // The longest prefix that fits the output and is worth writing.
     let mut best_prefix = None;
     let (mut total_bytes, mut total_row_count) = (0, 0);
@@ -112,15 +140,16 @@ fn plan_group(mut candidates: Vec<Candidate>, max_output_bytes: u64) -> Option<C
         let is_due = candidates[0].is_forced
             || index + 1 >= MIN_SOURCE_COUNT
             || total_bytes >= MIN_OUTPUT_BYTES;
-        if is_due && (is_required(candidate) || candidate.live_bytes * GROWTH_FACTOR <= total_bytes)
+        if is_due
+            && (candidate.is_required() || candidate.live_bytes * GROWTH_FACTOR <= total_bytes)
         {
             best_prefix = Some((index + 1, total_bytes));
         }
     }
     let (source_count, estimated_bytes) = best_prefix?;
-    let sources =
-        candidates[..source_count].iter().map(|candidate| candidate.state.clone()).collect();
-    Some(CompactionPlan { sources, estimated_bytes })
+    let reclaims_space = candidates[..source_count].iter().any(|candidate| candidate.is_sparse);
+    let sources = candidates.drain(..source_count).map(|it| it.state.clone()).collect();
+    Some(CompactionPlan { sources, estimated_bytes, reclaims_space })
 }
 
 #[cfg(test)]
@@ -166,7 +195,7 @@ mod tests {
     }
 
     fn plan_source_ids(table: &TableState, now_ms: u64) -> Vec<u32> {
-        let plan = plan_compaction(table, &HashSet::default(), 128 << 20, now_ms);
+        let plan = create_planner(table, |_| false, now_ms).take_plan(128 << 20);
         plan.iter().flat_map(|plan| &plan.sources).map(|state| state.fragment.id.0).collect()
     }
 

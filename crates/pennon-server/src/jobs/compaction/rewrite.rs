@@ -5,9 +5,9 @@ use std::{iter, sync::Arc};
 use bytes::Bytes;
 use pennon_core::{
     CommitRequest, CompactionIntent, DataFile, FileLocation, Fragment, FragmentId, FragmentState,
-    Intent, Lineage, Result, TableId, TableState, Version, VersionSequence, layout,
+    Intent, Lineage, Result, TableState, Version, VersionSequence, layout,
 };
-use pennon_lance::{DictionaryBudget, FileEncoder};
+use pennon_lance::{DictionaryBudget, FileEncoder, encode_file, has_long_lineage};
 use pennon_store::Priority;
 
 use super::{
@@ -41,7 +41,7 @@ pub async fn merge_fragments(
 
 async fn count_fitting_sources(
     compactor: &Arc<Compactor>,
-    table: &Table,
+    table: &Arc<Table>,
     state: &TableState,
     plan: &CompactionPlan,
 ) -> Result<usize> {
@@ -84,9 +84,9 @@ async fn commit_merge(
         },
         lance_metadata: Bytes::new(),
     };
-    let schema = &table.get_schema(&state.definition)?.lance;
-    let encoder = FileEncoder::for_fragment(schema, &state.definition, &mut fragment)?;
-    fragment.files.push(write_file(compactor, state.table_id, &mut reader, &rows, encoder).await?);
+    let file = write_file(compactor, table, state, &mut reader, &rows, &mut fragment).await?;
+    fragment.files.push(file);
+    drop(reader);
     let size_bytes = fragment.get_size_bytes();
     let intent = Intent::Compaction(CompactionIntent {
         read_version: state.version,
@@ -132,22 +132,36 @@ fn list_source_rows(plan: &CompactionPlan) -> Vec<SourceRow> {
 
 async fn write_file(
     compactor: &Compactor,
-    table_id: TableId,
+    table: &Table,
+    state: &TableState,
     reader: &mut ChunkReader<'_>,
     mut rows: &[SourceRow],
-    mut encoder: FileEncoder,
+    fragment: &mut Fragment,
 ) -> Result<DataFile> {
-    let info = compactor.cluster.get_table_info(table_id).await?;
+    let schema = &table.get_schema(&state.definition)?.lance;
+    let info = compactor.cluster.get_table_info(state.table_id).await?;
     let id = compactor.cluster.create_file_id();
     let key = layout::get_standalone_object_key(&info.location, id);
     let mut upload = compactor.store.start_upload(&key, Priority::Maintenance);
-    while let Some(batch) = reader.read_chunk(&mut rows).await? {
-        for data in encoder.write_batch(&batch).await? {
-            upload.write(data).await?;
+    let mut batch = reader.read_chunk(&mut rows).await?;
+    let (remaining_data, lance_metadata) = if rows.is_empty() && !has_long_lineage(fragment) {
+        // This encodes a small file on the calling thread.
+        let (data, lance_metadata) = encode_file(schema, batch.as_slice()).await?;
+        (vec![data], lance_metadata)
+    } else {
+        let mut encoder = FileEncoder::for_fragment(schema, &state.definition, fragment)?;
+        while let Some(chunk) = batch.take() {
+            let parts = encoder.write_batch(&chunk).await?;
+            drop(chunk);
+            for data in parts {
+                upload.write(data).await?;
+            }
+            tokio::task::yield_now().await;
+            batch = reader.read_chunk(&mut rows).await?;
         }
-        tokio::task::yield_now().await;
-    }
-    let (remaining_data, lance_metadata) = encoder.finish().await?;
+        encoder.finish().await?
+    };
+    drop(batch);
     for data in remaining_data {
         upload.write(data).await?;
     }

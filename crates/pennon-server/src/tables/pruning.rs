@@ -1,0 +1,113 @@
+//! Removes from cached extents the rows that no version in memory reads.
+//!
+//! A pruned extent keeps its key and its record indexes, and such a row becomes an empty record. No
+//! index changes, and peers and a restarted node can still use the extent. A read of an empty record
+//! is a miss. See journal/compaction.md.
+
+use std::{ops::Range, sync::Arc};
+
+use pennon_cache::Extent;
+use pennon_index::RowIndex;
+
+use super::{Table, TableRegistry, compacted_pages::PageMover};
+use crate::pages::FragmentPages;
+
+/// The offsets that are checked under one acquisition of the index's lock.
+const SCAN_ROW_COUNT: u32 = 256;
+/// An extent is rewritten only if that frees this share of its bytes, as a divisor.
+const MIN_FREED_DIVISOR: usize = 8;
+
+impl TableRegistry {
+    /// Drops the pages of fragments that no version in memory has.
+    pub(super) fn remove_released_pages(
+        self: &Arc<Self>,
+        table: &Arc<Table>,
+        fragments: Vec<FragmentPages>,
+    ) {
+        let Some(mover) = self.open_mover(table).filter(|_| !fragments.is_empty()) else { return };
+        for pages in fragments {
+            pages.iter_extent_keys().for_each(|key| self.pages.cache.remove(key));
+            mover.demote_key_runs(&pages.fragment, true);
+        }
+    }
+
+    /// Prunes the table's fragments in which many rows have expired since they were last pruned.
+    pub(super) async fn prune_expired_rows(self: &Arc<Self>, table: &Arc<Table>) {
+        let Some(mover) = self.open_mover(table) else { return };
+        while mover.index.read(|index| index.get_locator().has_prunable_fragment()).await
+            && let Some(pages) = mover.index.write(RowIndex::take_prunable_fragment).await
+        {
+            // The runs also serve older versions, so they cannot be built from pruned extents.
+            if let Err(error) = mover.build_key_runs(&pages.fragment, 0).await {
+                tracing::debug!(%error, "cannot build the key runs of a fragment before pruning it");
+            }
+            mover.prune_fragment(&pages, true).await;
+        }
+    }
+
+    fn open_mover(self: &Arc<Self>, table: &Arc<Table>) -> Option<PageMover> {
+        let index = table.head_index.load_full()?;
+        let source = index.get_row_source(table.get_id()).ok()?;
+        Some(PageMover { registry: self.clone(), table: table.clone(), index, source })
+    }
+}
+
+impl PageMover {
+    /// Keeps the replaced rows of a compacted source. Until a pin reads them, they are evicted before
+    /// the live rows.
+    pub async fn prune_source(&self, pages: &FragmentPages) {
+        self.prune_fragment(pages, false).await;
+    }
+
+    async fn prune_fragment(&self, pages: &FragmentPages, is_live: bool) {
+        let cache = &self.registry.pages.cache;
+        for extent_index in 0..pages.count_extents() {
+            tokio::task::coop::consume_budget().await;
+            let key = pages.layout.get_extent_key(extent_index);
+            if !cache.contains(key) {
+                continue;
+            }
+            let offsets = pages.get_extent_offsets(extent_index);
+            let read_offsets = self.list_read_offsets(pages, offsets.clone()).await;
+            if read_offsets.is_empty() {
+                cache.remove(key);
+                continue;
+            }
+            let admission = self.select_admission(pages, extent_index, is_live);
+            let unread_count = offsets.len() - read_offsets.len();
+            if unread_count * MIN_FREED_DIVISOR >= offsets.len()
+                && let Some(extent) = cache.get_extent(key).await
+                && let Some(extent) = prune_extent(extent, offsets, &read_offsets)
+            {
+                cache.insert_with_backpressure(key, extent, admission).await;
+                metrics::counter!("pennon_pruned_extents_total").increment(1);
+            } else if !is_live {
+                cache.set_admission(key, admission);
+            }
+        }
+    }
+
+    async fn list_read_offsets(&self, pages: &FragmentPages, offsets: Range<u32>) -> Vec<u32> {
+        let mut read_offsets = Vec::new();
+        for start in offsets.clone().step_by(SCAN_ROW_COUNT as usize) {
+            let offsets = start..offsets.end.min(start.saturating_add(SCAN_ROW_COUNT));
+            let list_offsets =
+                |index: &RowIndex| index.get_locator().list_read_offsets(&pages.fragment, offsets);
+            read_offsets.extend(self.index.read(list_offsets).await);
+        }
+        read_offsets
+    }
+}
+
+/// Copies the records at `read_offsets`, which is sorted. `None` if that frees too little, or if
+/// `extent` is split.
+fn prune_extent(extent: Extent, offsets: Range<u32>, read_offsets: &[u32]) -> Option<Extent> {
+    let mut read_offsets = read_offsets.iter().peekable();
+    let records: Vec<&[u8]> = (extent.iter_records().zip(offsets))
+        .map(|(record, offset)| read_offsets.next_if_eq(&&offset).map_or(&[][..], |_| record))
+        .collect();
+    let size_bytes = extent.get_data().len();
+    let freed_bytes = size_bytes - records.iter().map(|record| record.len()).sum::<usize>();
+    (freed_bytes > 0 && freed_bytes * MIN_FREED_DIVISOR >= size_bytes)
+        .then(|| Extent::from_records(&records))
+}
