@@ -140,23 +140,27 @@ impl PageCache {
     }
 
     /// Copies `extent` into the cache, replacing any with the same key. Never waits: if the disk's
-    /// write queue is full, the extent is kept in RAM only.
+    /// write queue is full, the extent is kept in RAM only, and if RAM has no room, not at all.
     pub fn insert(&self, key: ExtentKey, extent: Extent, admission: Admission) {
         let permit = self.disk.as_ref().and_then(|disk| disk.try_reserve_write(&extent));
         self.insert_reserved(key, extent, admission, permit);
     }
 
-    /// As [`Self::insert`], but waits for room in the disk's write queue. Use it for bulk loads,
-    /// compaction and warming.
+    /// As [`Self::insert`], but waits for room in the disk's write queue or, without a disk
+    /// tier, in RAM. Use it for commits, compaction and warming.
     pub async fn insert_with_backpressure(
         &self,
         key: ExtentKey,
         extent: Extent,
         admission: Admission,
     ) {
-        let permit =
-            OptionFuture::from(self.disk.as_ref().map(|disk| disk.reserve_write(&extent))).await;
-        self.insert_reserved(key, extent, admission, permit.flatten());
+        match &self.disk {
+            Some(disk) => {
+                let permit = disk.reserve_write(&extent).await;
+                self.insert_reserved(key, extent, admission, permit);
+            }
+            None => self.ram.insert_with_backpressure(key, &extent, admission.into()).await,
+        }
     }
 
     /// Reads a whole extent from either tier. This does not count as a use for eviction.
@@ -207,14 +211,12 @@ impl PageCache {
 
     /// Changes the eviction class of a cached extent, as when a second copy becomes the primary.
     pub fn set_admission(&self, key: ExtentKey, admission: Admission) {
-        self.ram.set_admission(key, admission);
-        self.disk.iter().for_each(|disk| disk.set_admission(key, admission));
+        self.set_queue(key, admission.into());
     }
 
     /// Marks the extent to be evicted before any other.
     pub fn demote(&self, key: ExtentKey) {
-        self.ram.demote_extent(key);
-        self.disk.iter().for_each(|disk| disk.demote_extent(key));
+        self.set_queue(key, Queue::Demoted);
     }
 
     /// Frees the extent's space. Its records may still be returned for a while.
@@ -244,6 +246,11 @@ impl PageCache {
             self.disk.as_ref().map(|disk| disk.get_statistics()).unwrap_or_default();
         self.ram.fill_statistics(&mut statistics);
         CacheStatistics { load_count: self.load_count.load(Relaxed), ..statistics }
+    }
+
+    fn set_queue(&self, key: ExtentKey, queue: Queue) {
+        self.ram.set_queue(key, queue, self.is_on_disk(key));
+        self.disk.iter().for_each(|disk| disk.set_queue(key, queue));
     }
 
     fn is_on_disk(&self, key: ExtentKey) -> bool {

@@ -1,11 +1,13 @@
 //! The page cache: RAM and disk tiers under one budget, and miss coalescing. It knows no tables.
 //!
-//! Both tiers are logs of large segments, which `policy` compacts or evicts. The RAM tier holds
-//! whole extents, and single records that were read from the disk. The disk tier holds extents.
+//! Both tiers put entries into the `holes` of large segments, and evict them in the order of
+//! `policy`. The RAM tier holds whole extents, and single records that were read from the disk. The
+//! disk tier holds extents.
 
 mod cache;
 mod disk;
 mod extent;
+mod holes;
 mod policy;
 mod ram;
 mod threads;

@@ -1,29 +1,29 @@
-//! Which segment of a tier is reclaimed next, and which of its entries survive.
+//! The order in which a tier evicts its entries.
 //!
-//! While the retained entries fit, segments are only compacted and nothing is lost. Otherwise the
-//! policy is S3-FIFO by segment: a new entry must be hit during probation to enter the main queue,
-//! so entries that are read once never displace those that are read again.
+//! Each entry is in one FIFO queue. The lowest queue that exceeds its share gives up its oldest
+//! entry, which moves to another queue instead if it was hit. The last two queues are S3-FIFO, so
+//! entries that are read once never displace those that are read again.
 
-use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
 use crate::Admission;
 
-/// Above this share of retained bytes, compaction would copy too much for the space it gains.
-const MAX_UTILIZATION: f64 = 0.93;
-/// The share of a tier that entries can fill without eviction, after segment tails.
-pub(crate) const USABLE_SHARE: f64 = 0.85;
-/// A segment this sparse is compacted whatever the utilization.
-const SPARSE_UTILIZATION: f64 = 0.5;
-const SCAN_SHARE: f64 = 0.05;
-const PROBATION_SHARE: f64 = 0.1;
-/// An eviction stops keeping entries at this share of the segment, so that it gains space.
-const MAX_SURVIVOR_SHARE: f64 = 0.75;
+const QUEUE_COUNT: usize = Queue::Main as usize + 1;
+/// A queue loses its share once this part of the capacity has been admitted to other queues only.
+const IDLE_DIVISOR: u64 = 16;
+const SEQUENCE_BITS: u32 = 56;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// In the order of eviction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Queue {
+    Demoted,
     Scan,
+    /// Hit while in `Scan`, possibly only by the scan that loaded it.
+    Scanned,
+    SecondCopy,
+    Bulk,
     Probation,
     Main,
 }
@@ -31,121 +31,140 @@ pub(crate) enum Queue {
 impl From<Admission> for Queue {
     fn from(admission: Admission) -> Self {
         match admission {
-            Admission::Normal | Admission::Bulk => Self::Probation,
-            Admission::Scan | Admission::SecondCopy => Self::Scan,
+            Admission::Scan => Self::Scan,
+            Admission::SecondCopy => Self::SecondCopy,
+            Admission::Bulk => Self::Bulk,
+            Admission::Normal => Self::Probation,
         }
     }
 }
 
-/// A segment that takes no more entries.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct SegmentUsage {
-    pub id: usize,
-    pub queue: Queue,
-    /// Increases with each segment that is opened.
-    pub sequence: u64,
-    pub filled_bytes: u64,
-    /// The entries that are neither removed nor demoted.
-    pub retained_bytes: u64,
-    /// A reader holds the segment, so reclaiming it would free nothing yet.
-    pub is_pinned: bool,
-}
-
-impl SegmentUsage {
-    fn get_utilization(&self) -> f64 {
-        self.retained_bytes as f64 / self.filled_bytes.max(1) as f64
-    }
-}
-
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Victim {
-    pub segment: SegmentUsage,
-    /// If false, every retained entry survives.
-    pub is_eviction: bool,
-}
-
-/// What the policy needs to know of an entry.
-pub(crate) struct EntryUsage {
-    pub size_bytes: u64,
-    pub hit_count: u8,
-    pub is_demoted: bool,
-}
-
-pub(crate) fn choose_victim(segments: impl Iterator<Item = SegmentUsage>) -> Option<Victim> {
-    let (mut queue_bytes, mut retained_bytes) = ([0.0; 3], 0.0);
-    let (mut oldest, mut sparsest) = ([None::<SegmentUsage>; 3], None::<SegmentUsage>);
-    for segment in segments {
-        queue_bytes[segment.queue as usize] += segment.filled_bytes as f64;
-        retained_bytes += segment.retained_bytes as f64;
-        if segment.is_pinned {
-            continue;
-        }
-        let oldest = &mut oldest[segment.queue as usize];
-        if oldest.is_none_or(|oldest| segment.sequence < oldest.sequence) {
-            *oldest = Some(segment);
-        }
-        if sparsest.is_none_or(|sparsest| segment.get_utilization() < sparsest.get_utilization()) {
-            sparsest = Some(segment);
-        }
-    }
-    let (sparsest, filled_bytes) = (sparsest?, queue_bytes.iter().sum::<f64>());
-    let max_utilization = if retained_bytes < MAX_UTILIZATION * filled_bytes {
-        MAX_UTILIZATION
-    } else {
-        SPARSE_UTILIZATION
+impl Queue {
+    const ALL: [Self; QUEUE_COUNT] = {
+        use Queue::*;
+        [Demoted, Scan, Scanned, SecondCopy, Bulk, Probation, Main]
     };
-    if sparsest.get_utilization() <= max_utilization {
-        return Some(Victim { segment: sparsest, is_eviction: false });
+
+    /// The percentage of the capacity that the queue keeps at the expense of higher queues, so
+    /// that its new entries have time to be read.
+    fn get_share_percent(self) -> u64 {
+        match self {
+            Self::Demoted | Self::SecondCopy | Self::Main => 0,
+            Self::Scan | Self::Scanned => 2,
+            Self::Bulk => 5,
+            Self::Probation => 10,
+        }
     }
-    let [scan, probation, main] = oldest;
-    let is_over_share =
-        |queue: Queue, share: f64| queue_bytes[queue as usize] > share * filled_bytes;
-    let normal = if is_over_share(Queue::Probation, PROBATION_SHARE) {
-        probation.or(main)
-    } else {
-        main.or(probation)
-    };
-    let scan = scan.filter(|scan| {
-        is_over_share(Queue::Scan, SCAN_SHARE)
-            || normal.is_none_or(|normal| scan.sequence < normal.sequence)
-    });
-    Some(Victim { segment: scan.or(normal)?, is_eviction: true })
+
+    /// Whether evicting an entry may cost a fetch a read from the store.
+    pub fn has_only_copies(self) -> bool {
+        self >= Self::Bulk
+    }
+
+    /// The next queue and hit count of this queue's oldest entry. `None` evicts it.
+    pub fn get_successor(self, hit_count: u8) -> Option<(Self, u8)> {
+        match self {
+            _ if hit_count == 0 => None,
+            Self::Demoted => None,
+            Self::Scan => Some((Self::Scanned, 0)),
+            Self::Scanned => Some((Self::Probation, 0)),
+            Self::SecondCopy => Some((Self::SecondCopy, hit_count / 2)),
+            Self::Bulk | Self::Probation | Self::Main => Some((Self::Main, hit_count / 2)),
+        }
+    }
+
+    /// Whether an entry of this queue must move for its class to be that of `target`.
+    pub fn differs_in_class(self, target: Self) -> bool {
+        self != target && (self, target) != (Self::Main, Self::Probation)
+    }
 }
 
-impl Victim {
-    /// Splits the segment's entries into those to copy and those to drop.
-    pub fn partition_entries<T>(&self, mut entries: Vec<(T, EntryUsage)>) -> (Vec<T>, Vec<T>) {
-        if self.is_eviction {
-            entries.sort_by_key(|(_, usage)| Reverse(usage.hit_count));
+/// An entry's queue, and its order within that queue.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Position(u64);
+
+impl Position {
+    pub fn get_queue(self) -> Queue {
+        Queue::ALL[(self.0 >> SEQUENCE_BITS) as usize]
+    }
+}
+
+/// `K` is what the tier needs to find an entry.
+pub(crate) struct EvictionQueues<K> {
+    entries: [BTreeMap<Position, K>; QUEUE_COUNT],
+    queue_bytes: [u64; QUEUE_COUNT],
+    next_sequence: u64,
+    /// The bytes of all entries that were ever admitted, and its value at each queue's last entry.
+    admitted_bytes: u64,
+    last_entry_admitted_bytes: [u64; QUEUE_COUNT],
+}
+
+impl<K: Copy> EvictionQueues<K> {
+    /// The memory for each entry: the nodes of a B-tree that is filled in order are half full.
+    pub const ENTRY_BYTES: usize = 2 * (size_of::<Position>() + size_of::<K>()) + 4;
+
+    pub fn new() -> Self {
+        Self {
+            entries: std::array::from_fn(|_| BTreeMap::new()),
+            queue_bytes: [0; QUEUE_COUNT],
+            next_sequence: 0,
+            admitted_bytes: 0,
+            last_entry_admitted_bytes: [0; QUEUE_COUNT],
         }
-        let mut remaining_bytes = self.segment.filled_bytes as f64 * MAX_SURVIVOR_SHARE;
-        let (mut survivors, mut dropped) = (Vec::new(), Vec::new());
-        for (entry, usage) in entries {
-            if !usage.is_demoted
-                && (!self.is_eviction || usage.hit_count > 0 && remaining_bytes > 0.0)
-            {
-                remaining_bytes -= usage.size_bytes as f64;
-                survivors.push(entry);
-            } else {
-                dropped.push(entry);
-            }
-        }
-        (survivors, dropped)
     }
 
-    pub fn get_survivor_queue(&self) -> Queue {
-        match (self.is_eviction, self.segment.queue) {
-            (false, queue) => queue,
-            (true, Queue::Scan) => Queue::Probation,
-            (true, _) => Queue::Main,
-        }
+    /// Returns the end of `queue`. `new_bytes` is 0 for an entry that the tier already holds.
+    pub fn create_position(&mut self, queue: Queue, new_bytes: u64) -> Position {
+        self.next_sequence += 1;
+        self.admitted_bytes += new_bytes;
+        self.last_entry_admitted_bytes[queue as usize] = self.admitted_bytes;
+        Position((queue as u64) << SEQUENCE_BITS | self.next_sequence)
     }
 
-    pub fn age_hit_count(&self, hit_count: u8) -> u8 {
-        match (self.is_eviction, self.segment.queue) {
-            (false, _) => hit_count,
-            (true, Queue::Scan) => 0,
-            (true, _) => hit_count / 2,
-        }
+    pub fn insert_entry(&mut self, position: Position, key: K, size_bytes: u64) {
+        let queue = position.get_queue() as usize;
+        assert!(self.entries[queue].insert(position, key).is_none());
+        self.queue_bytes[queue] += size_bytes;
+    }
+
+    pub fn remove_entry(&mut self, position: Position, size_bytes: u64) {
+        let queue = position.get_queue() as usize;
+        assert!(self.entries[queue].remove(&position).is_some());
+        self.queue_bytes[queue] -= size_bytes;
+    }
+
+    pub fn count_entries(&self) -> usize {
+        self.entries.iter().map(BTreeMap::len).sum()
+    }
+
+    pub fn get_total_bytes(&self) -> u64 {
+        self.sum_bytes(Queue::Demoted)
+    }
+
+    /// The bytes of `min_queue` and of the queues above it.
+    pub fn sum_bytes(&self, min_queue: Queue) -> u64 {
+        self.queue_bytes[min_queue as usize..].iter().sum()
+    }
+
+    /// The bytes of all entries but demoted ones and those of scans.
+    pub fn get_live_bytes(&self) -> u64 {
+        self.sum_bytes(Queue::SecondCopy)
+    }
+
+    pub fn get_admitted_bytes(&self) -> u64 {
+        self.admitted_bytes
+    }
+
+    /// The entry to evict or to move next.
+    pub fn find_victim(&self, capacity_bytes: u64) -> Option<(Position, K)> {
+        let exceeds_share = |queue: &Queue| {
+            let idle_bytes = self.admitted_bytes - self.last_entry_admitted_bytes[*queue as usize];
+            self.queue_bytes[*queue as usize] * 100 > capacity_bytes * queue.get_share_percent()
+                || idle_bytes > capacity_bytes / IDLE_DIVISOR && *queue < Queue::Probation
+        };
+        let mut queues = Queue::ALL.into_iter().filter(exceeds_share).chain(Queue::ALL);
+        let (position, key) =
+            queues.find_map(|queue| self.entries[queue as usize].first_key_value())?;
+        Some((*position, *key))
     }
 }

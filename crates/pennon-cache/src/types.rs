@@ -30,7 +30,7 @@ impl Default for CacheConfig {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Lookup {
-    /// The record refers to cache memory, and keeps several MiB of it from reuse until it is
+    /// The record refers to cache memory, and keeps up to 32 MiB of it from reuse until it is
     /// dropped. Copy a record that outlives the request.
     Hit(Bytes),
     /// [`crate::PageCache::read_records`] can read the record.
@@ -54,13 +54,16 @@ pub enum Admission {
 /// Sizes now, and counts since the cache was opened.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct CacheStatistics {
-    /// The bytes of extents and records in RAM.
+    /// The bytes of extents and records in RAM, except those that are demoted or from scans.
     pub memory_live_bytes: u64,
     /// All memory that the cache holds.
     pub memory_used_bytes: u64,
     /// The most that `memory_live_bytes` can reach without eviction, after the reservation.
     pub memory_capacity_bytes: u64,
     pub memory_eviction_count: u64,
+    /// The bytes that were moved to merge holes or to shrink the tier.
+    pub memory_copied_bytes: u64,
+    /// As `memory_live_bytes`, in whole pages.
     pub disk_live_bytes: u64,
     /// The most that `disk_live_bytes` can reach without eviction.
     pub disk_capacity_bytes: u64,
@@ -72,6 +75,8 @@ pub struct CacheStatistics {
     /// Read requests to the disk for those records.
     pub disk_read_count: u64,
     pub disk_written_bytes: u64,
+    /// The part of `disk_written_bytes` that was moved to merge holes.
+    pub disk_copied_bytes: u64,
     /// Failed reads and writes, and checksum mismatches.
     pub disk_error_count: u64,
     /// Extents that were kept in RAM only, because the disk was too slow or full.

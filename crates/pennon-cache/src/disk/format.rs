@@ -1,7 +1,7 @@
 //! The bytes of the cache file. Nothing here trusts them.
 //!
-//! The file is an array of regions. A region holds extents from its start, each a whole number of
-//! pages, and a table of them at its end. A page is a checksum, the position of the first record
+//! The file is an array of regions. A region holds extents, each a whole number of
+//! pages, and a table of them in its last 64th. A page is a checksum, the position of the first record
 //! that starts in it, and a payload. The payloads of an extent form a stream of records, each
 //! after its length.
 //!
@@ -24,12 +24,19 @@ const PAYLOAD_BYTES: usize = PAGE_BYTES - PAGE_HEADER_BYTES;
 const LENGTH_BYTES: usize = 4;
 
 const MAGIC: &[u8; 7] = b"PNNCACH";
-pub(super) const FORMAT_VERSION: u8 = 1;
+pub(super) const FORMAT_VERSION: u8 = 2;
 /// A region ends with its table's magic and format version, length and checksum.
 const FOOTER_BYTES: usize = 24;
-/// Bounds on the encoded sizes of a table's fixed part, and of an entry without its layout's words.
-pub(super) const TABLE_BASE_BYTES: usize = FOOTER_BYTES + 32;
-const TABLE_ENTRY_BYTES: usize = 19 + 10 + 5 + 5;
+/// A bound on the encoded size of a table's entry, without its layout's words.
+const TABLE_ENTRY_BYTES: usize = 19 + 10 + 5 + 5 + 2;
+/// Each page for extents pays for this many bytes of its region's table. The table's own pages pay
+/// for its fixed part.
+const TABLE_BYTES_PER_PAGE: usize = 64;
+
+/// The pages of a region that can hold extents.
+pub(super) fn count_extent_pages(region_page_count: u32) -> u32 {
+    region_page_count - region_page_count / (PAGE_BYTES / TABLE_BYTES_PER_PAGE) as u32
+}
 
 /// The page in which each record starts, in unary: record `i` starts in page `p` if the set bit
 /// number `i` is at position `i + p`. A last set bit gives the last page. That is one bit for each
@@ -63,8 +70,14 @@ impl Layout {
     }
 
     /// A bound on the bytes that the extent adds to its region's table.
-    pub fn get_table_bytes(&self) -> usize {
+    fn get_table_bytes(&self) -> usize {
         TABLE_ENTRY_BYTES + 10 * self.0.len()
+    }
+
+    /// The pages that the extent occupies. With tiny records they are more than it fills, so that
+    /// the region's table has room for its layout.
+    pub fn get_allocated_page_count(&self) -> u32 {
+        self.get_page_count().max(self.get_table_bytes().div_ceil(TABLE_BYTES_PER_PAGE) as u32)
     }
 
     pub fn get_record_count(&self) -> u32 {
@@ -200,13 +213,13 @@ pub(super) struct TableEntry {
     /// Counted from the start of the region.
     pub first_page: u32,
     pub layout: Layout,
+    pub queue: Queue,
+    pub hit_count: u8,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct RegionTable {
     pub region_page_count: u32,
-    pub sequence: u64,
-    pub queue: Queue,
     pub entries: Vec<TableEntry>,
 }
 
@@ -350,9 +363,9 @@ mod tests {
 
         #[test]
         fn changed_table_is_refused_or_stays_inside_its_region(records in generate_records(), position: Index, byte in 1..=255u8) {
-            let entry = TableEntry { key: u128::MAX, nonce: u64::MAX, first_page: 3, layout: encode_records(&records, 1).0 };
-            let max_bytes = TABLE_BASE_BYTES + entry.layout.get_table_bytes();
-            let table = RegionTable { region_page_count: 1024, sequence: u64::MAX, queue: Queue::Main, entries: vec![entry] };
+            let entry = TableEntry { key: u128::MAX, nonce: u64::MAX, first_page: 3, layout: encode_records(&records, 1).0, queue: Queue::Main, hit_count: u8::MAX };
+            let max_bytes = FOOTER_BYTES + 10 + entry.layout.get_table_bytes();
+            let table = RegionTable { region_page_count: 1024, entries: vec![entry] };
             let mut tail = table.encode();
             prop_assert!(tail.len() <= max_bytes);
             prop_assert_eq!(RegionTable::decode(&tail, 1024), Ok(table));

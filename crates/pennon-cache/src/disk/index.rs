@@ -1,20 +1,25 @@
-//! The disk tier's index in memory: about 200 bytes for an extent of 1 MiB.
+//! The disk tier's index in memory: about 250 bytes for an extent of 1 MiB.
 
 use std::collections::HashMap;
 use std::hash::BuildHasher;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64, Ordering::Relaxed};
 
 use foldhash::fast::RandomState;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 
-use super::format::Layout;
+use super::format::{Layout, PAGE_BYTES, count_extent_pages};
+use crate::holes::Holes;
+use crate::policy::{EvictionQueues, Position, Queue};
 use crate::{Extent, ExtentKey};
 
 /// Small shards keep the pause of a growing hash table short.
 const SHARD_COUNT: usize = 256;
-/// The allocator's rounding of a layout, and the key in its region's list with spare capacity.
-const STORED_OVERHEAD_BYTES: usize = 16 + 2 * size_of::<ExtentKey>();
+/// The allocator's rounding of a layout, the key in its region's list with spare capacity, and the
+/// key in its queue.
+const STORED_OVERHEAD_BYTES: usize =
+    16 + 2 * size_of::<ExtentKey>() + EvictionQueues::<ExtentKey>::ENTRY_BYTES;
 
 pub(super) enum Location {
     /// In the write queue.
@@ -30,12 +35,14 @@ pub(super) struct Entry {
     /// Seeds the checksums. It identifies one insert, wherever its pages are moved.
     pub nonce: u64,
     pub hit_count: AtomicU8,
-    pub is_demoted: bool,
+    /// It is in the queues only while the extent is stored.
+    pub position: Position,
 }
 
 impl Entry {
-    pub fn new(location: Location, nonce: u64) -> Self {
-        Self { location, nonce, hit_count: 0.into(), is_demoted: false }
+    fn get_allocated_pages(&self) -> Option<Range<u64>> {
+        let Location::Stored { first_page, layout } = &self.location else { return None };
+        Some(*first_page..first_page + u64::from(layout.get_allocated_page_count()))
     }
 
     pub fn get_first_page(&self) -> Option<u64> {
@@ -48,7 +55,7 @@ impl Entry {
 
 #[derive(Default)]
 pub(super) struct RegionUsage {
-    pub retained_page_count: AtomicU64,
+    pub used_page_count: AtomicU64,
     /// Whether the region's table on the disk is out of date.
     pub is_dirty: AtomicBool,
 }
@@ -60,7 +67,10 @@ pub(super) struct Index {
     hasher: RandomState,
     pub region_page_count: u32,
     pub regions: Box<[RegionUsage]>,
-    pub live_page_count: AtomicU64,
+    /// Both are locked after a shard, and neither while the other is held.
+    pub queues: Mutex<EvictionQueues<ExtentKey>>,
+    /// In pages. They are reused at once: a late reader fails its checksum.
+    pub holes: Mutex<Holes>,
     layout_bytes: AtomicU64,
 }
 
@@ -71,7 +81,8 @@ impl Index {
             hasher: RandomState::default(),
             region_page_count,
             regions: (0..region_count).map(|_| RegionUsage::default()).collect(),
-            live_page_count: 0.into(),
+            queues: Mutex::new(EvictionQueues::new()),
+            holes: Mutex::default(),
             layout_bytes: 0.into(),
         }
     }
@@ -80,23 +91,69 @@ impl Index {
         (page / u64::from(self.region_page_count)) as usize
     }
 
+    /// The pages of the region that can hold extents.
+    pub fn get_extent_pages(&self, region_id: usize) -> Range<u64> {
+        let first_page = region_id as u64 * u64::from(self.region_page_count);
+        first_page..first_page + u64::from(count_extent_pages(self.region_page_count))
+    }
+
+    /// Returns an entry at the end of `queue`.
+    pub fn create_entry(&self, location: Location, nonce: u64, queue: Queue) -> Entry {
+        let new_bytes = match &location {
+            Location::Queued(extent) => extent.get_data().len() as u64,
+            Location::Stored { .. } => 0,
+        };
+        let position = self.queues.lock().create_position(queue, new_bytes);
+        Entry { location, nonce, hit_count: 0.into(), position }
+    }
+
+    /// Moves the key's entry to the end of `queue`, unless it has that class.
+    pub fn set_queue(&self, key: ExtentKey, queue: Queue) {
+        if self.read_entry(key, |entry| entry.position.get_queue().differs_in_class(queue))
+            == Some(true)
+        {
+            let position = self.queues.lock().create_position(queue, 0);
+            self.update_entry(key, |entry| Some(Entry { position, ..entry? }));
+        }
+    }
+
+    /// Evicts the entry that the queues gave as their victim, or moves it if it was hit. Returns
+    /// whether it was evicted.
+    pub fn process_victim(&self, key: ExtentKey, position: Position) -> bool {
+        let mut is_evicted = false;
+        self.update_entry(key, |entry| match entry? {
+            entry if entry.position != position => Some(entry),
+            entry => {
+                let successor = position.get_queue().get_successor(entry.hit_count.load(Relaxed));
+                is_evicted = successor.is_none();
+                let (queue, hit_count) = successor?;
+                let position = self.queues.lock().create_position(queue, 0);
+                Some(Entry { position, hit_count: hit_count.into(), ..entry })
+            }
+        });
+        is_evicted
+    }
+
     pub fn read_entry<T>(&self, key: ExtentKey, read: impl FnOnce(&Entry) -> T) -> Option<T> {
         self.get_shard(key).read().get(&key).map(read)
     }
 
-    /// Atomically replaces the key's entry, or its absence, by what `update` returns.
+    /// Atomically replaces the key's entry, or its absence, by what `update` returns. Pages that
+    /// the entry no longer occupies become a hole.
     pub fn update_entry(
         &self,
         key: ExtentKey,
         update: impl FnOnce(Option<Entry>) -> Option<Entry>,
     ) {
         let mut shard = self.get_shard(key).write();
-        let old_entry =
-            shard.remove(&key).inspect(|entry| self.account_entry(entry, AtomicU64::fetch_sub));
+        let old_entry = shard.remove(&key).inspect(|entry| self.account_entry(key, entry, false));
+        let mut freed_pages = old_entry.as_ref().and_then(Entry::get_allocated_pages);
         if let Some(entry) = update(old_entry) {
-            self.account_entry(&entry, AtomicU64::fetch_add);
+            freed_pages.take_if(|pages| Some(pages.start) == entry.get_first_page());
+            self.account_entry(key, &entry, true);
             shard.insert(key, entry);
         }
+        freed_pages.into_iter().for_each(|pages| self.holes.lock().free_range(pages));
     }
 
     /// Removes the entry if it is still that of the insert `nonce`, at `first_page` or queued.
@@ -115,24 +172,26 @@ impl Index {
         let slot_count: usize =
             self.shards.iter().map(|shard| shard.read().capacity() * 8 / 7).sum();
         let table_bytes = slot_count * (size_of::<(ExtentKey, Entry)>() + 1);
-        (table_bytes + 128 * self.regions.len()) as u64 + self.layout_bytes.load(Relaxed)
+        let hole_bytes = self.holes.lock().count_holes() * Holes::HOLE_BYTES;
+        (table_bytes + hole_bytes + 128 * self.regions.len()) as u64
+            + self.layout_bytes.load(Relaxed)
     }
 
-    fn account_entry(
-        &self,
-        entry: &Entry,
-        apply: fn(&AtomicU64, u64, std::sync::atomic::Ordering) -> u64,
-    ) {
+    fn account_entry(&self, key: ExtentKey, entry: &Entry, is_added: bool) {
         let Location::Stored { first_page, layout } = &entry.location else { return };
-        let (region, page_count) =
-            (&self.regions[self.get_region_id(*first_page)], layout.get_page_count().into());
-        apply(&self.live_page_count, page_count, Relaxed);
-        apply(
-            &self.layout_bytes,
-            (layout.get_size_bytes() + STORED_OVERHEAD_BYTES) as u64,
-            Relaxed,
-        );
-        apply(&region.retained_page_count, if entry.is_demoted { 0 } else { page_count }, Relaxed);
+        let region = &self.regions[self.get_region_id(*first_page)];
+        let page_count = u64::from(layout.get_allocated_page_count());
+        let size_bytes = page_count * PAGE_BYTES as u64;
+        let apply = if is_added {
+            self.queues.lock().insert_entry(entry.position, key, size_bytes);
+            AtomicU64::fetch_add
+        } else {
+            self.queues.lock().remove_entry(entry.position, size_bytes);
+            AtomicU64::fetch_sub
+        };
+        let layout_bytes = (layout.get_size_bytes() + STORED_OVERHEAD_BYTES) as u64;
+        apply(&self.layout_bytes, layout_bytes, Relaxed);
+        apply(&region.used_page_count, page_count, Relaxed);
         region.is_dirty.store(true, Relaxed);
     }
 
@@ -144,7 +203,6 @@ impl Index {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::disk::format::PAGE_BYTES;
 
     fn get_resident_bytes() -> u64 {
         let status = std::fs::read_to_string("/proc/self/status").unwrap();
@@ -168,7 +226,8 @@ mod tests {
         for number in 0..extent_count {
             let (key, first_page) = (ExtentKey(number.into()), number * page_count);
             index.update_entry(key, |_| {
-                Some(Entry::new(Location::Stored { first_page, layout: layout.clone() }, number))
+                let location = Location::Stored { first_page, layout: layout.clone() };
+                Some(index.create_entry(location, number, Queue::Probation))
             });
             region_keys[index.get_region_id(first_page)].push(key);
         }

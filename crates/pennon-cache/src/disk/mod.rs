@@ -6,6 +6,7 @@
 mod device;
 mod format;
 mod index;
+mod pacer;
 mod pread;
 mod reader;
 mod recovery;
@@ -22,12 +23,12 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use self::device::{BufferPool, Device};
 use self::format::{PAGE_BYTES, RecordSpan, decode_records};
-use self::index::{Entry, Index, Location};
+use self::index::{Index, Location};
 use self::reader::{PageRead, Reader};
-use self::writer::{BATCH_PAGE_COUNT, Command, SPARE_REGION_COUNT, Writer};
-use crate::policy::{Queue, USABLE_SHARE};
+use self::writer::{BATCH_PAGE_COUNT, Command, Writer, compute_capacity_bytes};
+use crate::policy::Queue;
 use crate::threads::ThreadSupervisor;
-use crate::{Admission, CacheConfig, CacheStatistics, Extent, ExtentKey};
+use crate::{CacheConfig, CacheStatistics, Extent, ExtentKey};
 
 const FILE_NAME: &str = "pages";
 const MIN_REGION_BYTES: u64 = 4 << 20;
@@ -44,6 +45,7 @@ struct Counters {
     record_count: AtomicU64,
     read_count: AtomicU64,
     written_bytes: AtomicU64,
+    copied_bytes: AtomicU64,
     error_count: AtomicU64,
     skipped_write_count: AtomicU64,
 }
@@ -195,10 +197,9 @@ impl DiskTier {
         permit: OwnedSemaphorePermit,
     ) {
         let nonce = rand::random();
-        self.shared
-            .index
-            .update_entry(key, |_| Some(Entry::new(Location::Queued(Arc::new(extent)), nonce)));
-        if self.commands.send(Command::Write { key, nonce, queue, permit }).is_err() {
+        let entry = self.shared.index.create_entry(Location::Queued(extent.into()), nonce, queue);
+        self.shared.index.update_entry(key, |_| Some(entry));
+        if self.commands.send(Command::Write { key, nonce, permit }).is_err() {
             self.shared.index.remove_copy(key, nonce, None);
         }
     }
@@ -207,15 +208,13 @@ impl DiskTier {
         self.shared.index.update_entry(key, |_| None);
     }
 
-    pub fn set_admission(&self, key: ExtentKey, admission: Admission) {
-        let hit_count = (admission == Admission::Normal).into();
-        self.shared.index.read_entry(key, |entry| entry.hit_count.store(hit_count, Relaxed));
+    pub fn set_queue(&self, key: ExtentKey, queue: Queue) {
+        self.shared.index.set_queue(key, queue);
     }
 
-    pub fn demote_extent(&self, key: ExtentKey) {
-        self.shared
-            .index
-            .update_entry(key, |entry| entry.map(|entry| Entry { is_demoted: true, ..entry }));
+    /// Counts a hit that the RAM tier has served.
+    pub fn record_hit(&self, key: ExtentKey) {
+        self.shared.index.read_entry(key, |entry| entry.hit_count.fetch_max(1, Relaxed));
     }
 
     pub async fn flush_writes(&self) {
@@ -315,17 +314,17 @@ impl DiskTier {
 
     pub fn get_statistics(&self) -> CacheStatistics {
         let Shared { index, counters, .. } = &*self.shared;
-        let usable_page_count =
-            (index.regions.len() - SPARE_REGION_COUNT - 2) * index.region_page_count as usize;
+        let disk_live_bytes = index.queues.lock().get_live_bytes();
         CacheStatistics {
             memory_used_bytes: self.get_memory_bytes(),
-            disk_live_bytes: index.live_page_count.load(Relaxed) * PAGE_BYTES as u64,
-            disk_capacity_bytes: ((usable_page_count * PAGE_BYTES) as f64 * USABLE_SHARE) as u64,
+            disk_live_bytes,
+            disk_capacity_bytes: compute_capacity_bytes(index, index.regions.len()),
             disk_index_bytes: index.get_size_bytes(),
             disk_eviction_count: counters.eviction_count.load(Relaxed),
             disk_record_count: counters.record_count.load(Relaxed),
             disk_read_count: counters.read_count.load(Relaxed),
             disk_written_bytes: counters.written_bytes.load(Relaxed),
+            disk_copied_bytes: counters.copied_bytes.load(Relaxed),
             disk_error_count: counters.error_count.load(Relaxed),
             disk_skipped_write_count: counters.skipped_write_count.load(Relaxed),
             ..Default::default()

@@ -4,16 +4,16 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use super::Shared;
 use super::device::PageBuffer;
-use super::format::{FORMAT_VERSION, PAGE_BYTES, RegionTable, TableError};
+use super::format::{FORMAT_VERSION, PAGE_BYTES, RegionTable, TableEntry, TableError};
 use super::index::{Entry, Location};
-use super::writer::Region;
+use super::writer::RegionKeys;
 use crate::ExtentKey;
 
 const THREAD_COUNT: usize = 16;
 
 /// A region whose table is not valid is treated as empty: its contents can be loaded again.
-pub(super) fn recover_regions(shared: &Shared) -> Vec<Option<Region>> {
-    let mut regions: Vec<Option<Region>> = shared.index.regions.iter().map(|_| None).collect();
+pub(super) fn recover_regions(shared: &Shared) -> Vec<Option<RegionKeys>> {
+    let mut regions: Vec<Option<RegionKeys>> = shared.index.regions.iter().map(|_| None).collect();
     let chunk_size = regions.len().div_ceil(THREAD_COUNT);
     std::thread::scope(|scope| {
         for (chunk_index, chunk) in regions.chunks_mut(chunk_size).enumerate() {
@@ -27,7 +27,7 @@ pub(super) fn recover_regions(shared: &Shared) -> Vec<Option<Region>> {
     regions
 }
 
-fn recover_region(shared: &Shared, id: usize) -> Option<Region> {
+fn recover_region(shared: &Shared, id: usize) -> Option<RegionKeys> {
     let region_page_count = shared.index.region_page_count;
     let region_first_page = id as u64 * u64::from(region_page_count);
     let read_table = |page_count: usize| {
@@ -52,26 +52,17 @@ fn recover_region(shared: &Shared, id: usize) -> Option<Region> {
         }
         result => result.ok()?,
     };
-    let keys = table.entries.iter().map(|entry| ExtentKey(entry.key)).collect();
-    let end_page =
-        table.entries.iter().map(|entry| entry.first_page + entry.layout.get_page_count()).max()?;
-    for entry in table.entries {
-        let location = Location::Stored {
-            first_page: region_first_page + u64::from(entry.first_page),
-            layout: entry.layout,
-        };
-        shared
-            .index
-            .update_entry(ExtentKey(entry.key), |_| Some(Entry::new(location, entry.nonce)));
+    let (index, mut keys) = (&shared.index, Vec::new());
+    index.holes.lock().free_range(index.get_extent_pages(id));
+    for TableEntry { key, nonce, first_page, layout, queue, hit_count } in table.entries {
+        let first_page = region_first_page + u64::from(first_page);
+        let pages = first_page..first_page + u64::from(layout.get_allocated_page_count());
+        if index.holes.lock().take_range(pages) {
+            let entry = index.create_entry(Location::Stored { first_page, layout }, nonce, queue);
+            let entry = Entry { hit_count: hit_count.into(), ..entry };
+            index.update_entry(ExtentKey(key), |_| Some(entry));
+            keys.push(ExtentKey(key));
+        }
     }
-    // The rest of a region that was open counts as removed extents, so that compaction recovers it.
-    let filled_page_count =
-        if end_page < region_page_count / 4 * 3 { region_page_count } else { end_page };
-    Some(Region {
-        queue: table.queue,
-        sequence: table.sequence,
-        keys,
-        filled_page_count,
-        table_bytes: 0,
-    })
+    Some(keys)
 }

@@ -1,5 +1,8 @@
-//! The thread that writes the cache file: it appends extents, reclaims regions and saves tables.
+//! The thread that writes the cache file: it puts extents into holes, evicts, and saves tables.
+//! It copies a region only if no hole is large enough although the extents fit.
 
+use std::collections::{BTreeSet, HashSet};
+use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
@@ -8,20 +11,27 @@ use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use super::Shared;
 use super::device::PageBuffer;
-use super::format::{Layout, PAGE_BYTES, RegionTable, TABLE_BASE_BYTES, TableEntry, encode_extent};
-use super::index::Location;
+use super::format::{
+    Layout, PAGE_BYTES, RegionTable, TableEntry, count_extent_pages, encode_extent,
+};
+use super::index::{Index, Location};
+use super::pacer::Pacer;
 use crate::ExtentKey;
-use crate::policy::{EntryUsage, Queue, SegmentUsage, choose_victim};
+use crate::policy::Queue;
 
-/// The size of one write. Larger writes delay the reads behind them.
+/// The most pages that are encoded before they are written.
 pub(super) const BATCH_PAGE_COUNT: usize = 320;
-/// Free regions that only the survivors of a reclaimed region may use.
-pub(super) const SPARE_REGION_COUNT: usize = 2;
-/// An extent that finds no room after reclaiming this many regions is dropped.
-const MAX_RECLAIM_COUNT: usize = 64;
+/// Small extents start in a hole of this size if there is one, so that they share a write.
+const MIN_RUN_PAGE_COUNT: u64 = 32;
+/// The share of the regions that extents can fill with no eviction for lack of a large hole.
+const USABLE_SHARE: f64 = 0.92;
+/// A fuller region is copied only to save an only copy, and only within the copy credit.
+const SPARSE_UTILIZATION: f64 = 0.7;
+/// The credit grows by each new page, up to this many regions.
+const MAX_CREDIT_REGION_COUNT: u64 = 8;
 /// A crash loses the extents of at most about this time.
 const TABLE_SAVE_INTERVAL: Duration = Duration::from_secs(1);
-/// Bounds the tables that one interval rewrites because extents were removed.
+/// Bounds the tables that one interval rewrites because extents were removed or reclassified.
 const MAX_TABLE_SAVE_COUNT: usize = 32;
 const FULL_DISK_RETRY_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -30,21 +40,13 @@ pub(super) enum Command {
     Write {
         key: ExtentKey,
         nonce: u64,
-        queue: Queue,
         permit: OwnedSemaphorePermit,
     },
     Flush(oneshot::Sender<()>),
 }
 
-pub(super) struct Region {
-    pub queue: Queue,
-    pub sequence: u64,
-    /// Every key that was written here. The index says which still are.
-    pub keys: Vec<ExtentKey>,
-    pub filled_page_count: u32,
-    /// A bound on the size of the table.
-    pub table_bytes: usize,
-}
+/// The keys that were written to a region. The index says which still are there.
+pub(super) type RegionKeys = Vec<ExtentKey>;
 
 /// One copy of an extent: queued, or at `first_page`.
 struct Source {
@@ -52,48 +54,54 @@ struct Source {
     nonce: u64,
     first_page: Option<u64>,
     layout: Layout,
-    hit_count: u8,
+}
+
+/// One of the regions is the spare.
+pub(super) fn compute_capacity_bytes(index: &Index, region_count: usize) -> u64 {
+    let region_bytes = count_extent_pages(index.region_page_count) as usize * PAGE_BYTES;
+    ((region_count.saturating_sub(1) * region_bytes) as f64 * USABLE_SHARE) as u64
 }
 
 pub(super) struct Writer {
     shared: Arc<Shared>,
-    /// By region id. `None` is free or was never used.
-    regions: Vec<Option<Region>>,
-    /// Regions whose disk space is allocated.
-    free_region_ids: Vec<usize>,
-    /// Regions that may still be holes in the file.
+    /// By region id.
+    region_keys: Vec<RegionKeys>,
+    /// Regions whose disk space may not be allocated.
     unused_region_ids: Vec<usize>,
-    open_region_ids: [Option<usize>; 3],
-    next_sequence: u64,
+    /// An empty region that is no hole, so that any region can be copied.
+    spare_region_id: Option<usize>,
+    /// Regions with extents that their saved tables lack.
+    written_region_ids: BTreeSet<usize>,
     next_table_id: usize,
     allocation_failed_at: Option<Instant>,
+    copy_credit_page_count: u64,
+    pacer: Pacer,
     /// Consecutive pages of one region that are not yet written, from `batch_first_page`.
     batch: PageBuffer,
     batch_first_page: u64,
     batch_page_count: usize,
-    /// The extents in the batch, each with its new first page and its place in the write queue.
-    batch_extents: Vec<(Source, u64, Option<OwnedSemaphorePermit>)>,
+    /// The extents in the batch, each with its new pages and its share of the write queue.
+    batch_extents: Vec<(Source, Range<u64>, Option<OwnedSemaphorePermit>)>,
 }
 
 impl Writer {
-    pub fn new(shared: Arc<Shared>, regions: Vec<Option<Region>>) -> Self {
+    /// `regions` has `None` for each region without a valid table.
+    pub fn new(shared: Arc<Shared>, regions: Vec<Option<RegionKeys>>) -> Self {
+        let region_size = count_extent_pages(shared.index.region_page_count).into();
+        let empty_region = shared.index.holes.lock().allocate_range(region_size, 0);
         Self {
+            spare_region_id: empty_region.map(|pages| shared.index.get_region_id(pages.start)),
             shared,
-            free_region_ids: Vec::new(),
             unused_region_ids: (0..regions.len())
                 .rev()
                 .filter(|id| regions[*id].is_none())
                 .collect(),
-            open_region_ids: [None; 3],
-            next_sequence: regions
-                .iter()
-                .flatten()
-                .map(|region| region.sequence.saturating_add(1))
-                .max()
-                .unwrap_or(0),
+            region_keys: regions.into_iter().map(Option::unwrap_or_default).collect(),
+            written_region_ids: BTreeSet::new(),
             next_table_id: 0,
-            regions,
             allocation_failed_at: None,
+            copy_credit_page_count: 0,
+            pacer: Pacer::default(),
             batch: PageBuffer::new(BATCH_PAGE_COUNT),
             batch_first_page: 0,
             batch_page_count: 0,
@@ -110,8 +118,8 @@ impl Writer {
                 commands.recv_timeout(TABLE_SAVE_INTERVAL.saturating_sub(saved_at.elapsed()))
             });
             match command {
-                Ok(Command::Write { key, nonce, queue, permit }) => {
-                    self.write_queued_extent(key, nonce, queue, permit)
+                Ok(Command::Write { key, nonce, permit }) => {
+                    self.write_queued_extent(key, nonce, permit)
                 }
                 Ok(Command::Flush(reply)) => {
                     self.save_tables(usize::MAX);
@@ -127,164 +135,209 @@ impl Writer {
         }
     }
 
-    fn write_queued_extent(
-        &mut self,
-        key: ExtentKey,
-        nonce: u64,
-        queue: Queue,
-        permit: OwnedSemaphorePermit,
-    ) {
-        let extent = self.shared.index.read_entry(key, |entry| match &entry.location {
-            Location::Queued(extent) if entry.nonce == nonce => Some(extent.clone()),
+    fn write_queued_extent(&mut self, key: ExtentKey, nonce: u64, permit: OwnedSemaphorePermit) {
+        let queued = self.shared.index.read_entry(key, |entry| match &entry.location {
+            Location::Queued(extent) if entry.nonce == nonce => {
+                Some((extent.clone(), entry.position.get_queue()))
+            }
             _ => None,
         });
-        let Some(extent) = extent.flatten() else { return };
-        let source = Source {
-            key,
-            nonce,
-            first_page: None,
-            layout: Layout::new(extent.get_offsets()),
-            hit_count: 0,
-        };
-        if !self.make_room(queue, &source.layout) {
+        let Some((extent, queue)) = queued.flatten() else { return };
+        let source =
+            Source { key, nonce, first_page: None, layout: Layout::new(extent.get_offsets()) };
+        let page_count = source.layout.get_allocated_page_count().into();
+        let Some(pages) = self.make_room(queue, page_count) else {
             return self.drop_extent(&source);
-        }
-        self.append_extent(queue, source, Some(permit), |pages| {
-            encode_extent(&extent, key, nonce, pages);
+        };
+        let max_credit = MAX_CREDIT_REGION_COUNT * u64::from(self.shared.index.region_page_count);
+        self.copy_credit_page_count = max_credit.min(self.copy_credit_page_count + page_count);
+        self.append_extent(source, pages, Some(permit), |_, buffer| {
+            encode_extent(&extent, key, nonce, buffer);
             Ok(())
         });
     }
 
-    /// Reclaims regions until the extent fits without a spare region.
-    fn make_room(&mut self, queue: Queue, layout: &Layout) -> bool {
-        if !self.has_room(0, TABLE_BASE_BYTES, layout) {
+    /// Allocates pages for an extent of `queue`. It grows the file first, and then evicts or copies.
+    fn make_room(&mut self, queue: Queue, page_count: u64) -> Option<Range<u64>> {
+        let shared = self.shared.clone();
+        let (index, mut has_copied) = (&shared.index, false);
+        if page_count > count_extent_pages(index.region_page_count).into() {
+            return None;
+        }
+        loop {
+            if let Some(pages) = self.allocate_pages(page_count) {
+                return Some(pages);
+            } else if self.grow_file() {
+                continue;
+            }
+            let region_count = self.region_keys.len() - self.unused_region_ids.len();
+            let capacity_bytes = compute_capacity_bytes(index, region_count);
+            let queues = index.queues.lock();
+            let is_fitting = queues.get_total_bytes() <= capacity_bytes;
+            let (position, key) = queues.find_victim(capacity_bytes)?;
+            drop(queues);
+            let victim_queue = position.get_queue();
+            if is_fitting
+                && !has_copied
+                && victim_queue != Queue::Demoted
+                && let Some(id) = self.find_copy_source(page_count, victim_queue.has_only_copies())
+            {
+                has_copied = true;
+                self.copy_region(id);
+            } else if matches!(queue, Queue::Demoted | Queue::SecondCopy) && queue < victim_queue {
+                return None;
+            } else if index.process_victim(key, position) && victim_queue != Queue::Demoted {
+                shared.counters.eviction_count.fetch_add(1, Relaxed);
+            }
+        }
+    }
+
+    fn allocate_pages(&self, page_count: u64) -> Option<Range<u64>> {
+        let mut holes = self.shared.index.holes.lock();
+        let batch_end = self.batch_first_page + self.batch_page_count as u64;
+        let next_pages = batch_end..batch_end + page_count;
+        if page_count < MIN_RUN_PAGE_COUNT && holes.take_range(next_pages.clone()) {
+            return Some(next_pages);
+        }
+        let pages = holes.allocate_range(page_count, MIN_RUN_PAGE_COUNT);
+        pages.or_else(|| holes.allocate_range(page_count, 0))
+    }
+
+    /// Adds one region, if the budget and the disk allow. The first is the spare.
+    fn grow_file(&mut self) -> bool {
+        let Shared { index, device, .. } = &*self.shared;
+        let Some(&id) = self.unused_region_ids.last() else { return false };
+        if self.allocation_failed_at.is_some_and(|time| time.elapsed() < FULL_DISK_RETRY_INTERVAL) {
             return false;
         }
-        for _ in 0..MAX_RECLAIM_COUNT {
-            if self.find_open_region(queue, layout).is_some()
-                || self.allocate_free_regions(SPARE_REGION_COUNT + 1)
-            {
-                return true;
-            }
-            if !self.reclaim_region() {
-                break;
-            }
+        let pages = index.get_extent_pages(id);
+        if let Err(cause) = device.allocate_pages(pages.start, index.region_page_count) {
+            self.shared.report_error("allocate", &cause);
+            self.allocation_failed_at = Some(Instant::now());
+            return false;
         }
-        !self.free_region_ids.is_empty()
-    }
-
-    fn has_room(&self, filled_page_count: u32, table_bytes: usize, layout: &Layout) -> bool {
-        let table_page_count = (table_bytes + layout.get_table_bytes()).div_ceil(PAGE_BYTES);
-        (filled_page_count + layout.get_page_count()) as usize + table_page_count
-            <= self.shared.index.region_page_count as usize
-    }
-
-    fn find_open_region(&self, queue: Queue, layout: &Layout) -> Option<usize> {
-        let id = self.open_region_ids[queue as usize]?;
-        self.regions[id]
-            .as_ref()
-            .filter(|region| self.has_room(region.filled_page_count, region.table_bytes, layout))
-            .map(|_| id)
-    }
-
-    /// Grows the file until `free_count` regions are free, if the budget and the disk allow.
-    fn allocate_free_regions(&mut self, free_count: usize) -> bool {
-        while self.free_region_ids.len() < free_count
-            && self
-                .allocation_failed_at
-                .is_none_or(|failed_at| failed_at.elapsed() > FULL_DISK_RETRY_INTERVAL)
-            && let Some(&id) = self.unused_region_ids.last()
-        {
-            match self
-                .shared
-                .device
-                .allocate_pages(self.get_first_page(id), self.shared.index.region_page_count)
-            {
-                Ok(()) => self.free_region_ids.extend(self.unused_region_ids.pop()),
-                Err(cause) => {
-                    self.shared.report_error("allocate", &cause);
-                    self.allocation_failed_at = Some(Instant::now());
-                }
-            }
+        self.unused_region_ids.pop();
+        match self.spare_region_id {
+            Some(_) => index.holes.lock().free_range(pages),
+            None => self.spare_region_id = Some(id),
         }
-        self.free_region_ids.len() >= free_count
+        true
     }
 
-    fn open_region(&mut self, queue: Queue) -> Option<usize> {
-        let id = self.free_region_ids.pop()?;
-        self.regions[id] = Some(Region {
-            queue,
-            sequence: self.next_sequence,
-            keys: Vec::new(),
-            filled_page_count: 0,
-            table_bytes: TABLE_BASE_BYTES,
-        });
-        self.next_sequence = self.next_sequence.saturating_add(1);
-        if let Some(closed_id) = self.open_region_ids[queue as usize].replace(id) {
-            self.save_table(closed_id);
+    /// The sparsest region, if a copy of it yields a hole of `page_count` and is worth its writes.
+    fn find_copy_source(&self, page_count: u64, saves_only_copy: bool) -> Option<usize> {
+        let index = &self.shared.index;
+        let used_counts = index.regions.iter().map(|usage| usage.used_page_count.load(Relaxed));
+        let (used_count, id) = used_counts.zip(0..).filter(|(count, _)| *count > 0).min()?;
+        let total_count = u64::from(count_extent_pages(index.region_page_count));
+        let is_sparse = (used_count as f64) < SPARSE_UTILIZATION * total_count as f64;
+        let is_affordable = saves_only_copy && used_count <= self.copy_credit_page_count;
+        (used_count + page_count <= total_count && (is_sparse || is_affordable)).then_some(id)
+    }
+
+    /// Moves the region's extents into holes and into the spare region, and makes it the spare.
+    /// Without a spare, which a crash can cause, extents that fit no hole are evicted.
+    fn copy_region(&mut self, id: usize) {
+        self.write_batch();
+        let (shared, entries) = (self.shared.clone(), self.list_extents(id));
+        let (index, region_pages) = (&shared.index, shared.index.get_extent_pages(id));
+        let mut holes = index.holes.lock();
+        let own_holes = holes.take_holes(region_pages.clone());
+        if let Some(spare_id) = self.spare_region_id.take() {
+            holes.free_range(index.get_extent_pages(spare_id));
         }
-        Some(id)
+        let allocate_pages = |entry: &TableEntry| {
+            holes.allocate_range(entry.layout.get_allocated_page_count().into(), 0)
+        };
+        let destinations: Vec<_> = entries.iter().map(allocate_pages).collect();
+        own_holes.into_iter().for_each(|hole| holes.free_range(hole));
+        drop(holes);
+        for (entry, pages) in entries.into_iter().zip(destinations) {
+            let first_page = region_pages.start + u64::from(entry.first_page);
+            let TableEntry { key, nonce, layout, .. } = entry;
+            let source =
+                Source { key: ExtentKey(key), nonce, first_page: Some(first_page), layout };
+            let Some(pages) = pages else {
+                self.drop_extent(&source);
+                continue;
+            };
+            let page_count = pages.end - pages.start;
+            self.copy_credit_page_count = self.copy_credit_page_count.saturating_sub(page_count);
+            shared.counters.copied_bytes.fetch_add(page_count * PAGE_BYTES as u64, Relaxed);
+            // Checksums do not depend on the position, so pages are copied as they are.
+            self.append_extent(source, pages, None, |pacer, buffer| {
+                let read_count = &shared.counters.read_count;
+                pacer.transfer_chunks(first_page, buffer.len(), read_count, |page, bytes| {
+                    shared.device.read_pages(page, &mut buffer[bytes])
+                })
+            });
+        }
+        self.written_region_ids.insert(id);
+        self.save_tables(0);
+        self.spare_region_id = index.holes.lock().take_range(region_pages).then_some(id);
     }
 
     /// Adds the pages that `fill` produces to the batch, or drops the extent.
     fn append_extent(
         &mut self,
-        queue: Queue,
         source: Source,
+        pages: Range<u64>,
         permit: Option<OwnedSemaphorePermit>,
-        fill: impl FnOnce(&mut [u8]) -> std::io::Result<()>,
+        fill: impl FnOnce(&mut Pacer, &mut [u8]) -> std::io::Result<()>,
     ) {
-        let Some(id) =
-            self.find_open_region(queue, &source.layout).or_else(|| self.open_region(queue))
-        else {
-            return self.drop_extent(&source);
-        };
-        let (region_first_page, page_count) =
-            (self.get_first_page(id), source.layout.get_page_count() as usize);
-        let region = self.regions[id].as_mut().expect("an open region is in use");
-        let first_page = region_first_page + u64::from(region.filled_page_count);
-        region.filled_page_count += page_count as u32;
-        region.table_bytes += source.layout.get_table_bytes();
-        region.keys.push(source.key);
-        if first_page != self.batch_first_page + self.batch_page_count as u64
+        let page_count = source.layout.get_page_count() as usize;
+        if pages.start != self.batch_first_page + self.batch_page_count as u64
             || self.batch_page_count + page_count > BATCH_PAGE_COUNT
         {
             self.write_batch();
-            self.batch_first_page = first_page;
+            self.batch_first_page = pages.start;
         }
         if page_count * PAGE_BYTES > self.batch.len() {
             self.batch = PageBuffer::new(page_count);
         }
-        if let Err(cause) =
-            fill(&mut self.batch[self.batch_page_count * PAGE_BYTES..][..page_count * PAGE_BYTES])
-        {
+        let buffer =
+            &mut self.batch[self.batch_page_count * PAGE_BYTES..][..page_count * PAGE_BYTES];
+        if let Err(cause) = fill(&mut self.pacer, buffer) {
             self.shared.report_error("read", &cause);
+            self.shared.index.holes.lock().free_range(pages);
             return self.drop_extent(&source);
         }
         self.batch_page_count += page_count;
-        self.batch_extents.push((source, first_page, permit));
+        self.batch_extents.push((source, pages, permit));
     }
 
     /// Writes the batch, and only then points the index at it.
     fn write_batch(&mut self) {
-        let pages = &self.batch[..self.batch_page_count * PAGE_BYTES];
-        let result = self.shared.write_pages(self.batch_first_page, pages);
+        let (shared, batch) = (&*self.shared, &self.batch);
+        let result = self.pacer.transfer_chunks(
+            self.batch_first_page,
+            self.batch_page_count * PAGE_BYTES,
+            &shared.counters.read_count,
+            |page, bytes| shared.write_pages(page, &batch[bytes]),
+        );
         self.batch_first_page += std::mem::take(&mut self.batch_page_count) as u64;
         if self.batch.len() > BATCH_PAGE_COUNT * PAGE_BYTES {
             self.batch = PageBuffer::new(BATCH_PAGE_COUNT);
         }
-        for (source, first_page, _permit) in std::mem::take(&mut self.batch_extents) {
-            if result.is_err() {
-                self.drop_extent(&source);
-                continue;
+        for (source, pages, _permit) in std::mem::take(&mut self.batch_extents) {
+            let (key, first_page, mut is_stored) = (source.key, pages.start, false);
+            match result {
+                Ok(()) => shared.index.update_entry(key, |mut entry| {
+                    if let Some(entry) = entry.as_mut().filter(|it| it.nonce == source.nonce) {
+                        entry.location = Location::Stored { first_page, layout: source.layout };
+                        is_stored = true;
+                    }
+                    entry
+                }),
+                Err(_) => self.drop_extent(&source),
             }
-            self.shared.index.update_entry(source.key, |mut entry| {
-                if let Some(entry) = entry.as_mut().filter(|entry| entry.nonce == source.nonce) {
-                    entry.location = Location::Stored { first_page, layout: source.layout };
-                    entry.hit_count = source.hit_count.into();
-                }
-                entry
-            });
+            if is_stored {
+                let id = shared.index.get_region_id(first_page);
+                self.region_keys[id].push(key);
+                self.written_region_ids.insert(id);
+            } else {
+                shared.index.holes.lock().free_range(pages);
+            }
         }
     }
 
@@ -301,126 +354,56 @@ impl Writer {
         );
     }
 
-    /// Frees one region, after copying its survivors. Returns false if none can be reclaimed.
-    fn reclaim_region(&mut self) -> bool {
-        self.write_batch();
-        let shared = self.shared.clone();
-        let closed_regions = self
-            .regions
-            .iter()
-            .enumerate()
-            .filter(|(id, _)| !self.open_region_ids.contains(&Some(*id)));
-        let victim = choose_victim(closed_regions.filter_map(|(id, region)| {
-            let region = region.as_ref()?;
-            Some(SegmentUsage {
-                id,
-                is_pinned: false,
-                queue: region.queue,
-                sequence: region.sequence,
-                filled_bytes: u64::from(region.filled_page_count) * PAGE_BYTES as u64,
-                retained_bytes: shared.index.regions[id].retained_page_count.load(Relaxed)
-                    * PAGE_BYTES as u64,
-            })
-        }));
-        let Some(victim) = victim else { return false };
-        let (survivors, dropped) = victim.partition_entries(self.list_extents(victim.segment.id));
-        dropped.iter().for_each(|source| self.drop_extent(source));
-        for mut source in survivors {
-            let old_first_page = source.first_page.expect("a listed extent is stored");
-            source.hit_count = victim.age_hit_count(source.hit_count);
-            // Checksums do not depend on the position, so pages are copied as they are.
-            self.append_extent(victim.get_survivor_queue(), source, None, |pages| {
-                shared.device.read_pages(old_first_page, pages)
-            });
-        }
-        // The region has no extents now, so this frees it.
-        self.save_table(victim.segment.id);
-        true
-    }
-
-    fn list_extents(&mut self, id: usize) -> Vec<(Source, EntryUsage)> {
-        let (index, Some(region)) = (&self.shared.index, &mut self.regions[id]) else {
-            return Vec::new();
-        };
-        let mut listed_keys = std::collections::HashSet::new();
+    fn list_extents(&mut self, id: usize) -> Vec<TableEntry> {
+        let (index, mut listed_keys) = (&self.shared.index, HashSet::new());
         let describe_extent = |&key: &ExtentKey| {
             index.read_entry(key, |entry| match &entry.location {
                 Location::Stored { first_page, layout }
                     if index.get_region_id(*first_page) == id && listed_keys.insert(key) =>
                 {
-                    let (hit_count, size_bytes) = (
-                        entry.hit_count.load(Relaxed),
-                        u64::from(layout.get_page_count()) * PAGE_BYTES as u64,
-                    );
-                    let source = Source {
-                        key,
+                    Some(TableEntry {
+                        key: key.0,
                         nonce: entry.nonce,
-                        first_page: Some(*first_page),
+                        first_page: (first_page - index.get_extent_pages(id).start) as u32,
                         layout: layout.clone(),
-                        hit_count,
-                    };
-                    Some((
-                        source,
-                        EntryUsage { size_bytes, hit_count, is_demoted: entry.is_demoted },
-                    ))
+                        queue: entry.position.get_queue(),
+                        hit_count: entry.hit_count.load(Relaxed),
+                    })
                 }
                 _ => None,
             })?
         };
-        let extents: Vec<_> = region.keys.iter().filter_map(describe_extent).collect();
-        region.keys = extents.iter().map(|(source, _)| source.key).collect();
-        extents
+        let entries: Vec<_> = self.region_keys[id].iter().filter_map(describe_extent).collect();
+        self.region_keys[id] = entries.iter().map(|entry| ExtentKey(entry.key)).collect();
+        entries
     }
 
-    /// Saves the out-of-date tables of the open regions, and of `max_count` others in turn.
+    /// Saves the tables of the regions with new extents, and `max_count` other out-of-date ones in
+    /// turn.
     fn save_tables(&mut self, max_count: usize) {
         self.write_batch();
+        std::mem::take(&mut self.written_region_ids).into_iter().for_each(|id| self.save_table(id));
         let shared = self.shared.clone();
         let is_dirty = |id: &usize| shared.index.regions[*id].is_dirty.load(Relaxed);
-        let other_ids = (self.next_table_id..self.regions.len()).chain(0..self.next_table_id);
-        for id in self
-            .open_region_ids
-            .into_iter()
-            .flatten()
-            .filter(is_dirty)
-            .chain(other_ids.filter(is_dirty).take(max_count))
-        {
+        let ids = (self.next_table_id..self.region_keys.len()).chain(0..self.next_table_id);
+        for id in ids.filter(is_dirty).take(max_count) {
             self.save_table(id);
-            self.next_table_id = id;
+            self.next_table_id = id + 1;
         }
     }
 
-    /// Frees the region if it is closed and has no extents. Demoted extents are not saved.
+    /// Demoted extents are not saved.
     fn save_table(&mut self, id: usize) {
-        self.write_batch();
         self.shared.index.regions[id].is_dirty.store(false, Relaxed);
-        let (extents, region_page_count) =
+        let (mut entries, region_page_count) =
             (self.list_extents(id), self.shared.index.region_page_count);
-        let Some(Region { queue, sequence, .. }) = self.regions[id] else { return };
-        if extents.is_empty() && !self.open_region_ids.contains(&Some(id)) {
-            self.regions[id] = None;
-            self.free_region_ids.push(id);
-        }
-        let entries =
-            extents.into_iter().filter(|(_, usage)| !usage.is_demoted).filter_map(|(source, _)| {
-                let first_page = (source.first_page? - self.get_first_page(id)) as u32;
-                Some(TableEntry {
-                    key: source.key.0,
-                    nonce: source.nonce,
-                    first_page,
-                    layout: source.layout,
-                })
-            });
-        let table =
-            RegionTable { region_page_count, sequence, queue, entries: entries.collect() }.encode();
+        entries.retain(|entry| entry.queue != Queue::Demoted);
+        let table = RegionTable { region_page_count, entries }.encode();
         let page_count = table.len().div_ceil(PAGE_BYTES);
         let mut pages = PageBuffer::new(page_count);
         pages[page_count * PAGE_BYTES - table.len()..].copy_from_slice(&table);
+        let first_page = self.shared.index.get_extent_pages(id + 1).start - page_count as u64;
         // After a failure a restart finds the old table, whose pages are checked like any other.
-        let _ = self.shared.write_pages(self.get_first_page(id + 1) - page_count as u64, &pages);
-    }
-
-    fn get_first_page(&self, region_id: usize) -> u64 {
-        region_id as u64 * u64::from(self.shared.index.region_page_count)
+        let _ = self.shared.write_pages(first_page, &pages);
     }
 }

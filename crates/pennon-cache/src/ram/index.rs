@@ -194,6 +194,17 @@ impl IndexWriter {
         previous_slot
     }
 
+    /// Afterwards, each reader that may have seen a slot's earlier value shows in the reference
+    /// counts of these segments: an earlier table holds a reference of its own.
+    pub fn renew_segments(&mut self, ids: &[usize]) {
+        let mut segments = Vec::clone(&self.index.segments.load());
+        for &id in ids {
+            let slot = segments[id].as_mut().expect("a renewed segment is in the table");
+            slot.segment = Arc::new(Arc::clone(&slot.segment));
+        }
+        self.index.segments.store(Arc::new(segments));
+    }
+
     /// Does nothing, and returns false, if a slot refers to the segment.
     pub fn try_retire_segment(&mut self, id: usize) -> bool {
         let is_empty = self.slot_counts[id] == 0;
@@ -214,18 +225,21 @@ impl IndexWriter {
         let has_same_id = |slot: &&AtomicU64| {
             index.load_slot(slot, Some(get_tag(hash))).is_some_and(|other| other.get_id() == id)
         };
+        // A single record is also on the disk, and a small entry is the least to lose.
+        let get_value = |slot: &&AtomicU64| {
+            index.load_slot(slot, None).map(|other| {
+                let hit_count = other.get_header().hit_count.load(SeqCst);
+                (other.get_id().is_whole_extent(), hit_count, other.get_size_bytes())
+            })
+        };
         let slot = (bucket.iter().find(has_same_id))
             .or_else(|| bucket.iter().find(|slot| slot.load(SeqCst) == 0))
-            .unwrap_or_else(|| &bucket[rand::random_range(..BUCKET_SLOT_COUNT)]);
+            .or_else(|| bucket.iter().min_by_key(get_value))
+            .expect("a bucket has slots");
         let replaced = index.load_slot(slot, None);
         slot.store(encode_slot(hash, entry), SeqCst);
         self.slot_counts[entry.get_segment_id()] += 1;
         replaced.inspect(|replaced| self.slot_counts[replaced.get_segment_id()] -= 1)
-    }
-
-    /// Whether this copy of the entry is the one in the index.
-    pub fn contains_entry(&self, entry: &Entry) -> bool {
-        self.find_slot(entry).is_some()
     }
 
     pub fn remove_entry(&mut self, entry: &Entry) -> bool {

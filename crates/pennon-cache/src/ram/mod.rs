@@ -2,53 +2,55 @@
 //! resident memory equals the accounted memory whatever the sizes of the entries.
 
 mod index;
-mod log;
+mod reclaim;
 mod segment;
+mod space;
 
-use std::sync::atomic::{AtomicU16, AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, Weak, mpsc};
-use std::time::{Duration, Instant};
+use std::sync::atomic::{AtomicU16, AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, mpsc};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use pennon_core::{Result, error};
+use tokio::sync::Notify;
 
 use self::index::{Index, IndexWriter};
-use self::log::Log;
 pub(crate) use self::segment::EntryId;
-use self::segment::{Entry, Segment, SegmentPool, compute_entry_bytes};
+use self::segment::{CountedMapping, Reservation, Segment, compute_entry_bytes};
+use self::space::Space;
 use crate::disk::DiskTier;
-use crate::policy::{EntryUsage, Queue, USABLE_SHARE};
+use crate::policy::Queue;
 use crate::threads::ThreadSupervisor;
-use crate::{Admission, CacheStatistics, Extent, ExtentKey};
+use crate::{CacheStatistics, Extent, ExtentKey};
 
 /// The index has one slot, and the ghost table one fingerprint, for this many bytes of budget.
 const BYTES_PER_SLOT: usize = 1024;
 const BYTES_PER_GHOST: usize = 4096;
-/// The background thread keeps this many segments free, so that an insert rarely reclaims one.
-const FREE_SEGMENT_COUNT: usize = 2;
 /// However much is reserved, the tier keeps this many segments.
 const MIN_SEGMENT_COUNT: usize = 8;
-/// An insert that finds no room after reclaiming this many segments is dropped.
-const MAX_RECLAIM_COUNT: usize = 64;
-/// How long a reclaim waits for readers to release the segment of the previous one.
-const RELEASE_TIMEOUT: Duration = Duration::from_millis(100);
-/// A larger extent that is on the disk is never promoted whole: one hot record would keep it all.
+/// A waiting insert is dropped if it has found no room after this many runs of the reclaim thread.
+const MAX_RECLAIM_COUNT: u64 = 64;
+/// A larger extent that is on the disk only fills unused RAM: one hot record would keep it all.
 const MAX_PROMOTED_EXTENT_BYTES: usize = 16 << 10;
 /// The lookups whose cache misses overlap.
 const LOOKUP_BATCH_SIZE: usize = 16;
 
 pub(crate) struct RamTier {
     index: Arc<Index>,
-    log: Mutex<Log>,
-    pool: Arc<SegmentPool>,
+    space: Mutex<Space>,
+    segment_bytes: usize,
+    /// All segments, for as long as any reader holds them.
+    mapped_bytes: Arc<AtomicUsize>,
     /// Fingerprints of entries that left probation without a hit. One that returns skips it.
     ghosts: Box<[AtomicU16]>,
     disk: Option<Arc<DiskTier>>,
     memory_bytes: usize,
     reclaim_signal: mpsc::SyncSender<()>,
-    /// Held during a reclaim. It names the segment of the last one.
-    reclaim_lock: Mutex<Weak<Segment>>,
+    /// The largest entry for which an insert has found no room, until one as large has found some.
+    requested_bytes: AtomicUsize,
+    room_changed: Notify,
+    finished_reclaim_count: AtomicU64,
+    copied_bytes: AtomicU64,
     eviction_count: AtomicU64,
 }
 
@@ -58,10 +60,9 @@ impl RamTier {
         disk: Option<Arc<DiskTier>>,
         threads: &ThreadSupervisor,
     ) -> Result<Arc<Self>> {
-        let pool =
-            SegmentPool::new((memory_bytes / 192).next_power_of_two().clamp(128 << 10, 32 << 20));
+        let segment_bytes = (memory_bytes / 256).next_power_of_two().clamp(128 << 10, 32 << 20);
         // A segment of one entry has over a quarter of the standard size.
-        let segment_count = 4 * (memory_bytes / pool.segment_bytes + 2 * MIN_SEGMENT_COUNT);
+        let segment_count = 4 * (memory_bytes / segment_bytes + 2 * MIN_SEGMENT_COUNT);
         let index = IndexWriter::new((memory_bytes / BYTES_PER_SLOT).max(4096), segment_count)
             .ok_or_else(|| {
                 error!(InvalidInput, "cannot map the index for memory_bytes {memory_bytes}")
@@ -74,51 +75,44 @@ impl RamTier {
         };
         let tier = Arc::new(Self {
             index: index.index.clone(),
-            log: Mutex::new(Log::new(index, pool.clone(), segment_count)),
-            pool,
+            space: Mutex::new(Space::new(index, segment_bytes, segment_count)),
+            segment_bytes,
+            mapped_bytes: Arc::default(),
             ghosts: (0..=ghost_count).map(|_| AtomicU16::new(0)).collect(),
             disk,
             memory_bytes,
             reclaim_signal,
-            reclaim_lock: Mutex::default(),
+            requested_bytes: 0.into(),
+            room_changed: Notify::new(),
+            finished_reclaim_count: 0.into(),
+            copied_bytes: 0.into(),
             eviction_count: 0.into(),
         });
         tier.set_reserved_bytes(0);
         let weak_tier = Arc::downgrade(&tier);
-        let reclaim_segments = move || {
-            while let (Ok(()), Some(tier)) = (signals.recv(), weak_tier.upgrade()) {
-                while !tier.pool.prepare_free_segments(tier.get_free_segment_target())
-                    && tier.reclaim_segment()
-                {}
-            }
-        };
-        let thread = threads.spawn_thread("cache-reclaim", reclaim_segments);
+        let thread =
+            threads.spawn_thread("cache-reclaim", || reclaim::run_reclaims(weak_tier, signals));
         thread.map_err(|cause| error!(Internal, "cannot start the cache's thread: {cause}"))?;
         Ok(tier)
     }
 
-    fn get_free_segment_target(&self) -> usize {
-        // An idle cache holds no memory.
-        if self.pool.get_mapped_bytes() == 0 { 0 } else { FREE_SEGMENT_COUNT }
-    }
-
-    /// The memory outside segments. The log lists each entry in 16 bytes, which is budgeted for
-    /// entries of 4 KiB.
-    fn get_overhead_bytes(&self) -> usize {
-        self.index.get_size_bytes() + size_of_val(&*self.ghosts) + self.memory_bytes / 256
+    /// The memory outside segments.
+    fn get_overhead_bytes(&self, space: &Space) -> usize {
+        self.index.get_size_bytes() + size_of_val(&*self.ghosts) + space.get_bookkeeping_bytes()
     }
 
     pub fn set_reserved_bytes(&self, reserved_bytes: usize) {
-        // Survivors may exceed the limit by one segment, and a reader may hold their old one.
-        let unavailable_bytes =
-            reserved_bytes.saturating_add(self.get_overhead_bytes() + 2 * self.pool.segment_bytes);
-        let limit_bytes = self.memory_bytes.saturating_sub(unavailable_bytes);
-        self.pool.set_limit_bytes(limit_bytes.max(MIN_SEGMENT_COUNT * self.pool.segment_bytes));
+        let mut space = self.space.lock();
+        // An evacuation may exceed the limit by one segment, and the bookkeeping may grow.
+        let own_bytes = self.get_overhead_bytes(&space) + 2 * self.segment_bytes;
+        let limit_bytes =
+            self.memory_bytes.saturating_sub(reserved_bytes.saturating_add(own_bytes));
+        space.limit_bytes = limit_bytes.max(MIN_SEGMENT_COUNT * self.segment_bytes);
         let _ = self.reclaim_signal.try_send(());
     }
 
     pub fn is_within_limit(&self) -> bool {
-        self.pool.is_within_limit()
+        self.mapped_bytes.load(Relaxed) <= self.space.lock().limit_bytes + self.segment_bytes
     }
 
     pub fn get_record(&self, key: ExtentKey, index: u32) -> Option<Bytes> {
@@ -169,146 +163,141 @@ impl RamTier {
         self.index.find_entry(EntryId::for_extent(key)).is_some()
     }
 
-    /// `offsets` start at 0 and end at the length of `data`. An entry that is also on the disk is
-    /// skipped if there is no room, so that the caller does not wait for a reclaim.
+    /// Never waits or reclaims: without room, the entry is dropped. `offsets` start at 0 and end at
+    /// the length of `data`.
     pub fn insert_entry(
         &self,
         id: EntryId,
         offsets: &[u32],
         data: &[u8],
-        mut queue: Queue,
+        queue: Queue,
         is_on_disk: bool,
     ) {
-        let size_bytes = compute_entry_bytes(offsets.len(), data.len());
-        if size_bytes > self.pool.segment_bytes && size_bytes > self.pool.get_limit_bytes() / 4 {
-            return;
+        if !self.try_insert_entry(id, offsets, data, queue, is_on_disk) {
+            self.eviction_count.fetch_add(1, Relaxed);
         }
-        let (ghost, fingerprint) = self.find_ghost(id);
-        if queue == Queue::Probation && ghost.load(Relaxed) == fingerprint {
-            queue = Queue::Main;
-        }
-        for _ in 0..MAX_RECLAIM_COUNT {
-            let reserved = self.log.lock().reserve_entry(queue, size_bytes, false);
-            if let Some((reservation, is_new_segment)) = reserved {
-                let entry = reservation.write_entry(id, offsets, data, 0);
-                self.log.lock().publish_entry(entry, None);
-                if is_new_segment {
-                    let _ = self.reclaim_signal.try_send(());
-                }
+    }
+
+    /// Inserts an extent that no disk holds, once the reclaim thread has made room.
+    pub async fn insert_with_backpressure(&self, key: ExtentKey, extent: &Extent, queue: Queue) {
+        let (id, offsets, data) =
+            (EntryId::for_extent(key), extent.get_offsets(), extent.get_data());
+        let max_reclaim_count = self.finished_reclaim_count.load(Relaxed) + MAX_RECLAIM_COUNT;
+        while self.finished_reclaim_count.load(Relaxed) < max_reclaim_count {
+            let room_changed = self.room_changed.notified();
+            if self.try_insert_entry(id, offsets, data, queue, false) {
                 return;
             }
-            if is_on_disk {
-                let _ = self.reclaim_signal.try_send(());
-                return;
-            }
-            self.reclaim_segment();
+            room_changed.await;
         }
         self.eviction_count.fetch_add(1, Relaxed);
     }
 
+    /// Returns false if the entry belongs in RAM, and there is no room for it yet.
+    fn try_insert_entry(
+        &self,
+        id: EntryId,
+        offsets: &[u32],
+        data: &[u8],
+        queue: Queue,
+        is_on_disk: bool,
+    ) -> bool {
+        if is_on_disk && queue == Queue::SecondCopy {
+            return true;
+        }
+        let size_bytes = compute_entry_bytes(offsets.len(), data.len());
+        let is_duplicate = is_on_disk && is_large_extent(id, size_bytes);
+        let (ghost, fingerprint) = self.find_ghost(id);
+        let queue = match queue {
+            _ if is_duplicate => queue.min(Queue::SecondCopy),
+            Queue::Probation if ghost.load(Relaxed) == fingerprint => Queue::Main,
+            _ => queue,
+        };
+        let mut space = self.space.lock();
+        let is_full = space.queues.sum_bytes(Queue::Bulk) + self.segment_bytes as u64
+            > space.get_capacity_bytes();
+        if is_duplicate && is_full || size_bytes > self.segment_bytes.max(space.limit_bytes / 4) {
+            return true;
+        }
+        let Some(reservation) = self.reserve_entry(&mut space, size_bytes) else {
+            self.requested_bytes.fetch_max(size_bytes, Relaxed);
+            let _ = self.reclaim_signal.try_send(());
+            return false;
+        };
+        drop(space);
+        let entry = reservation.write_entry(id, offsets, data, 0);
+        let mut space = self.space.lock();
+        if space.publish_entry(&entry, queue) {
+            self.eviction_count.fetch_add(1, Relaxed);
+        }
+        if self.requested_bytes.load(Relaxed) <= size_bytes {
+            self.requested_bytes.store(0, Relaxed);
+        }
+        if space.is_reclaim_due(size_bytes) {
+            let _ = self.reclaim_signal.try_send(());
+        }
+        true
+    }
+
+    /// Maps a segment only if the reclaim thread has fallen behind, or for a very large entry.
+    fn reserve_entry(&self, space: &mut Space, size_bytes: usize) -> Option<Reservation> {
+        let is_shared = size_bytes <= space.get_max_shared_bytes();
+        if is_shared && let Some(reservation) = space.reserve_entry(size_bytes) {
+            return Some(reservation);
+        }
+        let segment_bytes = if is_shared { self.segment_bytes } else { size_bytes };
+        if self.mapped_bytes.load(Relaxed) + segment_bytes > space.limit_bytes {
+            return None;
+        }
+        let mapping = CountedMapping::new(segment_bytes, self.mapped_bytes.clone())?;
+        let segment = Segment::new(space.find_unused_segment_id()?, mapping);
+        if is_shared {
+            space.add_shared_segment(segment);
+            space.reserve_entry(size_bytes)
+        } else {
+            Some(space.add_dedicated_segment(segment, size_bytes))
+        }
+    }
+
     pub fn remove_extent(&self, key: ExtentKey) {
-        let mut log = self.log.lock();
-        if let Some(entry) = self.index.find_entry(EntryId::for_extent(key)) {
-            log.remove_entry(&entry);
-        }
+        let mut space = self.space.lock();
+        let entry = self.index.find_entry(EntryId::for_extent(key));
+        entry.iter().for_each(|entry| space.remove_entry(entry));
+        // The last reference to a dedicated segment unmaps it.
+        drop(space);
     }
 
-    /// An entry with a hit survives the eviction of its segment.
-    pub fn set_admission(&self, key: ExtentKey, admission: Admission) {
-        if let Some(entry) = self.index.find_entry(EntryId::for_extent(key)) {
-            entry.get_header().hit_count.store((admission == Admission::Normal).into(), Relaxed);
+    pub fn set_queue(&self, key: ExtentKey, mut queue: Queue, is_on_disk: bool) {
+        let Some(entry) = self.index.find_entry(EntryId::for_extent(key)) else { return };
+        if is_on_disk && is_large_extent(entry.get_id(), entry.get_size_bytes()) {
+            queue = queue.min(Queue::SecondCopy);
         }
-    }
-
-    pub fn demote_extent(&self, key: ExtentKey) {
-        let mut log = self.log.lock();
-        if let Some(entry) = self.index.find_entry(EntryId::for_extent(key)) {
-            log.demote_entry(&entry);
+        let mut space = self.space.lock();
+        // An evacuation may have moved the entry meanwhile.
+        if let Some(entry) = self.index.find_entry(entry.get_id())
+            && let Some(position) = space.find_position(&entry)
+            && position.get_queue().differs_in_class(queue)
+        {
+            space.requeue_entry(&entry, position, queue);
         }
     }
 
     pub fn fill_statistics(&self, statistics: &mut CacheStatistics) {
-        let spare_bytes = (FREE_SEGMENT_COUNT + 1) * self.pool.segment_bytes;
-        statistics.memory_live_bytes = self.log.lock().live_bytes;
+        let space = self.space.lock();
+        statistics.memory_live_bytes = space.queues.get_live_bytes();
         statistics.memory_used_bytes +=
-            (self.pool.get_mapped_bytes() + self.get_overhead_bytes()) as u64;
-        statistics.memory_capacity_bytes =
-            ((self.pool.get_limit_bytes() - spare_bytes) as f64 * USABLE_SHARE) as u64;
+            (self.mapped_bytes.load(Relaxed) + self.get_overhead_bytes(&space)) as u64;
+        statistics.memory_capacity_bytes = space.get_capacity_bytes();
         statistics.memory_eviction_count = self.eviction_count.load(Relaxed);
+        statistics.memory_copied_bytes = self.copied_bytes.load(Relaxed);
     }
 
     fn find_ghost(&self, id: EntryId) -> (&AtomicU16, u16) {
         let hash = self.index.compute_hash(id);
         (&self.ghosts[(hash >> 16) as usize % self.ghosts.len()], (hash as u16).max(1))
     }
+}
 
-    fn is_promotable(&self, entry: &Entry) -> bool {
-        let is_on_disk = |key| self.disk.as_ref().is_some_and(|disk| disk.contains_extent(key));
-        entry.get_size_bytes() <= MAX_PROMOTED_EXTENT_BYTES
-            || !entry.get_id().get_extent_key().is_some_and(is_on_disk)
-    }
-
-    /// Empties one segment, or waits for the thread that is doing so. Returns false if none can be reclaimed.
-    fn reclaim_segment(&self) -> bool {
-        // One thread reclaims at a time, so that copies exceed the limit by one segment.
-        let Some(mut last_segment) = self.reclaim_lock.try_lock() else {
-            drop(self.reclaim_lock.lock());
-            return true;
-        };
-        // A preempted reader may still hold the last segment. Reclaiming more meanwhile would evict
-        // and allocate without freeing anything. The caller then checks again whether it has room.
-        if last_segment.strong_count() > 0 {
-            let deadline = Instant::now() + RELEASE_TIMEOUT;
-            while last_segment.strong_count() > 0 && Instant::now() < deadline {
-                std::thread::sleep(Duration::from_micros(100));
-            }
-            *last_segment = Weak::new();
-            return true;
-        }
-        let Some((victim, entries, segment)) = self.log.lock().start_reclaim() else {
-            return false;
-        };
-        *last_segment = segment;
-        let describe_entry = |entry: Entry| {
-            let header = entry.get_header();
-            let usage = EntryUsage {
-                size_bytes: entry.get_size_bytes() as u64,
-                hit_count: if self.is_promotable(&entry) {
-                    header.hit_count.load(Relaxed)
-                } else {
-                    0
-                },
-                // Removed entries are demoted too.
-                is_demoted: header.is_demoted.load(Relaxed),
-            };
-            (entry, usage)
-        };
-        let (survivors, dropped) =
-            victim.partition_entries(entries.into_iter().map(describe_entry).collect());
-        for entry in &survivors {
-            let reserved = self.log.lock().reserve_entry(
-                victim.get_survivor_queue(),
-                entry.get_size_bytes(),
-                true,
-            );
-            if let Some((reservation, _)) = reserved {
-                let (offsets, data) = entry.get_contents();
-                let hit_count = victim.age_hit_count(entry.get_header().hit_count.load(Relaxed));
-                let copy = reservation.write_entry(entry.get_id(), offsets, data, hit_count);
-                self.log.lock().publish_entry(copy, Some(entry));
-            }
-        }
-        // A survivor is still in the index here only if it could not be copied.
-        for entry in dropped.iter().chain(&survivors) {
-            let is_demoted = entry.get_header().is_demoted.load(Relaxed);
-            if self.log.lock().remove_entry(entry) && !is_demoted {
-                self.eviction_count.fetch_add(1, Relaxed);
-                if victim.segment.queue == Queue::Probation && self.is_promotable(entry) {
-                    let (ghost, fingerprint) = self.find_ghost(entry.get_id());
-                    ghost.store(fingerprint, Relaxed);
-                }
-            }
-        }
-        true
-    }
+fn is_large_extent(id: EntryId, size_bytes: usize) -> bool {
+    id.is_whole_extent() && size_bytes > MAX_PROMOTED_EXTENT_BYTES
 }

@@ -1,8 +1,8 @@
 //! The memory of the RAM tier: mappings, the segments in them, and the entries in segments.
 //!
-//! Soundness: each range of a segment is reserved once, is written only through its
-//! [`Reservation`], and is immutable (atomics aside) from then until the segment is dropped. Every
-//! reader holds the segment's `Arc`.
+//! Soundness: a range of a segment is written only through its [`Reservation`], and is immutable
+//! (atomics aside) from then until `Space` has found it without readers. Every reader holds the
+//! segment's `Arc`.
 
 use std::marker::PhantomData;
 use std::ptr::NonNull;
@@ -10,7 +10,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
-use parking_lot::Mutex;
 
 use crate::prefetch_line;
 use crate::{Extent, ExtentKey};
@@ -21,7 +20,7 @@ const MAX_HIT_COUNT: u8 = 7;
 const MIN_PAGE_BYTES: usize = 4096;
 
 /// Zeroed anonymous memory, in huge pages where the kernel allows.
-pub(super) struct Mapping {
+struct Mapping {
     address: NonNull<u8>,
     size_bytes: usize,
 }
@@ -32,7 +31,7 @@ unsafe impl Send for Mapping {}
 unsafe impl Sync for Mapping {}
 
 impl Mapping {
-    fn new(size_bytes: usize, is_prefaulted: bool) -> Option<Self> {
+    fn new(size_bytes: usize) -> Option<Self> {
         let (protection, flags) =
             (libc::PROT_READ | libc::PROT_WRITE, libc::MAP_PRIVATE | libc::MAP_ANONYMOUS);
         // SAFETY: a new anonymous mapping aliases nothing, and stays zeroed.
@@ -42,12 +41,6 @@ impl Mapping {
                 return None;
             }
             libc::madvise(address, size_bytes, libc::MADV_HUGEPAGE);
-            if is_prefaulted {
-                // `MADV_POPULATE_WRITE` would block every `mmap` of the process meanwhile.
-                for offset in (0..size_bytes).step_by(MIN_PAGE_BYTES) {
-                    address.cast::<u8>().add(offset).write_volatile(0);
-                }
-            }
             Some(Self { address: NonNull::new(address.cast())?, size_bytes })
         }
     }
@@ -65,7 +58,7 @@ pub(super) struct AtomicWords(Mapping);
 
 impl AtomicWords {
     pub fn new(word_count: usize) -> Option<Self> {
-        Mapping::new(word_count * 8, false).map(Self)
+        Mapping::new(word_count * 8).map(Self)
     }
 
     pub fn as_slice(&self) -> &[AtomicU64] {
@@ -74,101 +67,31 @@ impl AtomicWords {
     }
 }
 
-#[derive(Default)]
-struct PoolState {
-    free_mappings: Vec<Mapping>,
-    /// Free mappings, and segments for as long as any reader holds them.
-    mapped_bytes: usize,
-    limit_bytes: usize,
+/// A mapping that counts in a total for as long as it exists.
+pub(super) struct CountedMapping {
+    mapping: Mapping,
+    total_bytes: Arc<AtomicUsize>,
 }
 
-/// Hands out segments within a limit on the mapped bytes.
-pub(super) struct SegmentPool {
-    pub segment_bytes: usize,
-    state: Mutex<PoolState>,
-}
-
-impl SegmentPool {
-    pub fn new(segment_bytes: usize) -> Arc<Self> {
-        Arc::new(Self { segment_bytes, state: Mutex::default() })
+impl CountedMapping {
+    pub fn new(size_bytes: usize, total_bytes: Arc<AtomicUsize>) -> Option<Self> {
+        let mapping = Mapping::new(size_bytes)?;
+        total_bytes.fetch_add(size_bytes, Relaxed);
+        Some(Self { mapping, total_bytes })
     }
 
-    pub fn set_limit_bytes(&self, limit_bytes: usize) {
-        self.state.lock().limit_bytes = limit_bytes;
-    }
-
-    pub fn get_limit_bytes(&self) -> usize {
-        self.state.lock().limit_bytes
-    }
-
-    pub fn get_mapped_bytes(&self) -> usize {
-        self.state.lock().mapped_bytes
-    }
-
-    /// Counts the free segments too, and allows for the one segment of a reclaim's survivors.
-    pub fn is_within_limit(&self) -> bool {
-        let state = self.state.lock();
-        state.mapped_bytes <= state.limit_bytes + self.segment_bytes
-    }
-
-    pub fn is_over_limit(&self) -> bool {
-        let state = self.state.lock();
-        state.mapped_bytes - state.free_mappings.len() * self.segment_bytes > state.limit_bytes
-    }
-
-    pub fn allocate_segment(
-        self: &Arc<Self>,
-        id: usize,
-        size_bytes: usize,
-        may_exceed_limit: bool,
-    ) -> Option<Arc<Segment>> {
-        let mut state = self.state.lock();
-        let free_mapping =
-            (size_bytes == self.segment_bytes).then(|| state.free_mappings.pop()).flatten();
-        let mapping = free_mapping.or_else(|| {
-            while state.mapped_bytes + size_bytes > state.limit_bytes {
-                match state.free_mappings.pop() {
-                    Some(mapping) => state.mapped_bytes -= mapping.size_bytes,
-                    None if may_exceed_limit => break,
-                    None => return None,
-                }
-            }
-            Mapping::new(size_bytes, false).inspect(|_| state.mapped_bytes += size_bytes)
-        })?;
-        let (address, pool) = (mapping.address.as_ptr() as usize, self.clone());
-        Some(Arc::new(Segment {
-            id,
-            address,
-            is_retired: false.into(),
-            filled_bytes: 0.into(),
-            mapping: Some(mapping),
-            pool,
-        }))
-    }
-
-    /// Maps or unmaps free segments so that `free_count` are ready and the limit holds. Returns
-    /// false if that needs segments that are in use.
-    pub fn prepare_free_segments(&self, free_count: usize) -> bool {
-        loop {
-            let mut state = self.state.lock();
-            if state.mapped_bytes > state.limit_bytes {
-                let Some(mapping) = state.free_mappings.pop() else { return false };
-                state.mapped_bytes -= mapping.size_bytes;
-                drop(state);
-            } else if state.free_mappings.len() >= free_count {
-                return true;
-            } else if state.mapped_bytes + self.segment_bytes > state.limit_bytes {
-                return false;
-            } else {
-                state.mapped_bytes += self.segment_bytes;
-                drop(state);
-                let Some(mapping) = Mapping::new(self.segment_bytes, true) else {
-                    self.state.lock().mapped_bytes -= self.segment_bytes;
-                    return false;
-                };
-                self.state.lock().free_mappings.push(mapping);
-            }
+    /// `MADV_POPULATE_WRITE` would block every `mmap` of the process meanwhile.
+    pub fn touch_pages(&mut self) {
+        for offset in (0..self.mapping.size_bytes).step_by(MIN_PAGE_BYTES) {
+            // SAFETY: the offset is inside the mapping, which is borrowed exclusively.
+            unsafe { self.mapping.address.add(offset).write_volatile(0) };
         }
+    }
+}
+
+impl Drop for CountedMapping {
+    fn drop(&mut self) {
+        self.total_bytes.fetch_sub(self.mapping.size_bytes, Relaxed);
     }
 }
 
@@ -178,36 +101,17 @@ pub(super) struct Segment {
     pub address: usize,
     /// Set when the index no longer refers to the segment, before its id is reused.
     pub is_retired: AtomicBool,
-    filled_bytes: AtomicUsize,
-    mapping: Option<Mapping>,
-    pool: Arc<SegmentPool>,
+    memory: CountedMapping,
 }
 
 impl Segment {
-    pub fn get_filled_bytes(&self) -> usize {
-        self.filled_bytes.load(Relaxed)
+    pub fn new(id: usize, memory: CountedMapping) -> Arc<Self> {
+        let address = memory.mapping.address.as_ptr() as usize;
+        Arc::new(Self { id, address, is_retired: false.into(), memory })
     }
 
-    pub fn reserve_entry(self: &Arc<Self>, size_bytes: usize) -> Option<Reservation> {
-        assert!(size_bytes.is_multiple_of(ENTRY_ALIGNMENT));
-        let capacity_bytes = self.mapping.as_ref()?.size_bytes;
-        let advance =
-            |filled: usize| filled.checked_add(size_bytes).filter(|end| *end <= capacity_bytes);
-        let offset = self.filled_bytes.fetch_update(Relaxed, Relaxed, advance).ok()?;
-        Some(Reservation { segment: self.clone(), offset, size_bytes })
-    }
-}
-
-impl Drop for Segment {
-    fn drop(&mut self) {
-        let Some(mapping) = self.mapping.take() else { return };
-        let mut state = self.pool.state.lock();
-        if mapping.size_bytes == self.pool.segment_bytes && state.mapped_bytes <= state.limit_bytes
-        {
-            state.free_mappings.push(mapping);
-        } else {
-            state.mapped_bytes -= mapping.size_bytes;
-        }
+    pub fn get_size_bytes(&self) -> usize {
+        self.memory.mapping.size_bytes
     }
 }
 
@@ -228,8 +132,12 @@ impl EntryId {
         Self { key, record_index: record_index.min(u32::MAX - 1) }
     }
 
-    pub fn get_extent_key(self) -> Option<ExtentKey> {
-        (self == Self::for_extent(self.key)).then_some(self.key)
+    pub fn get_key(self) -> ExtentKey {
+        self.key
+    }
+
+    pub fn is_whole_extent(self) -> bool {
+        self == Self::for_extent(self.key)
     }
 }
 
@@ -241,7 +149,6 @@ pub(super) struct Header {
     offset_count: u32,
     data_bytes: u32,
     pub hit_count: AtomicU8,
-    pub is_demoted: AtomicBool,
 }
 
 pub(super) fn compute_entry_bytes(offset_count: usize, data_bytes: usize) -> usize {
@@ -256,6 +163,14 @@ pub(super) struct Reservation {
 }
 
 impl Reservation {
+    /// # Safety
+    /// No reader and no other reservation may use the range.
+    pub unsafe fn new(segment: Arc<Segment>, offset: usize, size_bytes: usize) -> Self {
+        assert!(offset.is_multiple_of(ENTRY_ALIGNMENT));
+        assert!(offset + size_bytes <= segment.get_size_bytes());
+        Self { segment, offset, size_bytes }
+    }
+
     pub fn write_entry(self, id: EntryId, offsets: &[u32], data: &[u8], hit_count: u8) -> Entry {
         assert_eq!(compute_entry_bytes(offsets.len(), data.len()), self.size_bytes);
         let header = Header {
@@ -264,7 +179,6 @@ impl Reservation {
             offset_count: offsets.len().try_into().expect("an extent has under 2^32 records"),
             data_bytes: data.len().try_into().expect("an extent is under 4 GiB"),
             hit_count: hit_count.into(),
-            is_demoted: false.into(),
         };
         let entry = Entry { segment: self.segment, offset: self.offset };
         let header_address = entry.get_header_address();
@@ -282,7 +196,7 @@ impl Reservation {
     }
 }
 
-/// A completely written entry. It keeps its segment from reuse.
+/// A completely written entry. It keeps its segment's freed ranges from reuse.
 #[derive(Clone)]
 pub(super) struct Entry {
     segment: Arc<Segment>,

@@ -1,4 +1,5 @@
 mod disk;
+mod eviction;
 mod ram;
 
 use std::time::Duration;

@@ -1,11 +1,12 @@
 //! The RAM tier alone, and miss coalescing.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::join_all;
 use pennon_cache::Admission::{Normal, Scan};
-use pennon_cache::{CacheConfig, Extent, Lookup, PageCache};
+use pennon_cache::{Admission, CacheConfig, Extent, Lookup, PageCache};
 use pennon_core::{ErrorKind, error};
 use rand::random_range;
 use tokio::sync::oneshot;
@@ -14,6 +15,13 @@ use crate::{MIB, generate_extent, generate_record, get_key, is_in_ram, wait_unti
 
 async fn open_cache(memory_bytes: u64) -> Arc<PageCache> {
     PageCache::open(CacheConfig { memory_bytes, ..Default::default() }).await.unwrap()
+}
+
+async fn insert_extents(cache: &PageCache, numbers: Range<u64>, admission: Admission) {
+    for number in numbers {
+        let extent = generate_extent(number, 10);
+        cache.insert_with_backpressure(get_key(number), extent, admission).await;
+    }
 }
 
 #[tokio::test]
@@ -53,9 +61,11 @@ async fn nothing_is_evicted_while_live_extents_fit() {
     let cache = open_cache(64 * MIB).await;
     let mut numbers = Vec::new();
     for number in 0..10_000 {
-        cache.insert(get_key(number), generate_extent(number, random_range(1..20)), Normal);
+        let extent = generate_extent(number, random_range(1..20));
+        cache.insert_with_backpressure(get_key(number), extent, Normal).await;
         numbers.push(number);
-        while cache.get_statistics().memory_live_bytes
+        // The margin is for the next extent.
+        while cache.get_statistics().memory_live_bytes + MIB / 4
             > cache.get_statistics().memory_capacity_bytes
         {
             let key = get_key(numbers.swap_remove(random_range(..numbers.len())));
@@ -64,19 +74,19 @@ async fn nothing_is_evicted_while_live_extents_fit() {
         }
     }
     assert!(numbers.iter().all(|number| is_in_ram(&cache, *number, 0)));
-    assert!(cache.get_statistics().memory_live_bytes > 45 * MIB);
+    assert!(cache.get_statistics().memory_live_bytes > 55 * MIB);
+    println!("{:?}", cache.get_statistics());
 }
 
 #[tokio::test]
 async fn scans_do_not_evict_the_working_set() {
     for admission in [Scan, Normal] {
         let cache = open_cache(64 * MIB).await;
-        (0..600)
-            .for_each(|number| cache.insert(get_key(number), generate_extent(number, 10), Normal));
+        insert_extents(&cache, 0..600, Normal).await;
         // Only a scan that is not declared needs the working set to have been read.
         assert!(admission == Scan || (0..600).all(|number| is_in_ram(&cache, number, 0)));
         for number in 1000..8000 {
-            cache.insert(get_key(number), generate_extent(number, 10), admission);
+            insert_extents(&cache, number..number + 1, admission).await;
             assert!(admission == Normal || is_in_ram(&cache, number, 3));
         }
         let kept_count = (0..600).filter(|number| is_in_ram(&cache, *number, 0)).count();
@@ -90,24 +100,22 @@ async fn scans_do_not_evict_the_working_set() {
 #[tokio::test]
 async fn demoted_extents_are_evicted_first() {
     let cache = open_cache(64 * MIB).await;
-    (0..1000).for_each(|number| cache.insert(get_key(number), generate_extent(number, 10), Normal));
+    insert_extents(&cache, 0..1000, Normal).await;
     (500..1000).for_each(|number| cache.demote(get_key(number)));
     assert!(is_in_ram(&cache, 500, 0));
-    (1000..1500)
-        .for_each(|number| cache.insert(get_key(number), generate_extent(number, 10), Normal));
+    insert_extents(&cache, 1000..1500, Normal).await;
     assert!((0..500).chain(1000..1500).all(|number| is_in_ram(&cache, number, 0)));
 }
 
 #[tokio::test]
 async fn reservation_shrinks_the_cache_and_held_records_stay_valid() {
     let cache = open_cache(64 * MIB).await;
-    (0..1000).for_each(|number| cache.insert(get_key(number), generate_extent(number, 10), Normal));
+    insert_extents(&cache, 0..1000, Normal).await;
     let held_record = cache.get_record(get_key(0), 1);
     cache.remove(get_key(0));
     cache.set_reserved_bytes(48 * MIB);
     wait_until(|| cache.get_statistics().memory_used_bytes <= 16 * MIB).await;
-    (1000..3000)
-        .for_each(|number| cache.insert(get_key(number), generate_extent(number, 10), Normal));
+    insert_extents(&cache, 1000..3000, Normal).await;
     assert!(cache.get_statistics().memory_used_bytes <= 16 * MIB);
     assert!(is_in_ram(&cache, 2999, 0) && held_record == Lookup::Hit(generate_record(0, 1).into()));
 }

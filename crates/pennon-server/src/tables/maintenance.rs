@@ -101,6 +101,8 @@ fn record_cache_metrics(statistics: &CacheStatistics) {
         ("pennon_cache_disk_records_total", statistics.disk_record_count),
         ("pennon_cache_disk_reads_total", statistics.disk_read_count),
         ("pennon_cache_disk_written_bytes_total", statistics.disk_written_bytes),
+        ("pennon_cache_disk_copied_bytes_total", statistics.disk_copied_bytes),
+        ("pennon_cache_memory_copied_bytes_total", statistics.memory_copied_bytes),
         ("pennon_cache_disk_errors_total", statistics.disk_error_count),
         ("pennon_cache_disk_skipped_writes_total", statistics.disk_skipped_write_count),
     ] {
