@@ -199,6 +199,11 @@ impl PageCache {
             .map_err(|_| error!(Internal, "the loader of an extent panicked or was stopped"))?
     }
 
+    /// Whether [`Self::get_or_load`] would join a load.
+    pub fn is_loading(&self, key: ExtentKey) -> bool {
+        self.loads.lock().contains_key(&key)
+    }
+
     /// Whether so many reads wait for the disk that more would only add delay. Refuse new work.
     pub fn is_disk_overloaded(&self) -> bool {
         self.disk.as_ref().is_some_and(|disk| disk.is_overloaded())

@@ -35,7 +35,7 @@ use crate::{
 /// The size of the first read of a file's tail, and the largest gap that a merged read spans.
 const BLOCK_BYTES: usize = 64 << 10;
 /// A file of at most this size is read whole, in one round trip instead of up to four.
-const WHOLE_FILE_BYTES: u64 = 2 << 20;
+pub const WHOLE_FILE_BYTES: u64 = 4 << 20;
 const READ_CONCURRENCY: usize = 64;
 
 /// Reads the data files of one table.

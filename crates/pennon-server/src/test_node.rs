@@ -123,6 +123,17 @@ impl TestNode {
         self.cluster.catalog.replace_metadata(metadata);
     }
 
+    /// Returns once every row page of the table is cached.
+    pub async fn wait_until_cached(&self) {
+        let wait = async {
+            while !self.fragment_pages.iter_extent_keys().all(|key| self.pages.cache.contains(key))
+            {
+                tokio::task::yield_now().await;
+            }
+        };
+        tokio::time::timeout(std::time::Duration::from_secs(60), wait).await.unwrap();
+    }
+
     pub fn count_store_reads(&self) -> u64 {
         self.store.get_statistics().read_count
     }

@@ -30,7 +30,8 @@ pub async fn handle_peer_method(services: &Arc<Services>, method: u8, body: Byte
         LOAD_ROW_EXTENT => {
             let request: LoadRowExtentRequest = decode_message(&body)?;
             let table = services.tables.open_table(request.table_id).await?;
-            services.pages.serve_row_extent(&request, table.get_schema(&request.definition)?).await
+            let schemas = table.get_schema(&request.definition)?;
+            services.pages.serve_row_extent(&request, schemas, table.get_head()).await
         }
         LOAD_BYTE_EXTENT => services.pages.serve_byte_extent(&body).await,
         RECORD_GATEWAY_READER => {

@@ -43,14 +43,14 @@ pub async fn forward_fetch(
 }
 
 /// Stores the missing rows of shards that this node does not hold, without caching them. `row_ids`
-/// has one id for each position of `buffer`.
+/// has one id for each position of `buffer`. Returns whether another shard had a miss.
 pub async fn fetch_from_other_shards(
     fetcher: &Fetcher,
     source: &RowSource,
     version: Version,
     row_ids: &[RowId],
     buffer: &mut RowBuffer,
-) -> Result<()> {
+) -> Result<bool> {
     let mut positions_by_replicas = BTreeMap::<Vec<NodeId>, Vec<usize>>::new();
     for position in buffer.list_missing_positions() {
         let replicas = fetcher.cluster.list_replicas(source.table_id, Some(row_ids[position]));
@@ -78,11 +78,13 @@ pub async fn fetch_from_other_shards(
         }
     }
     let mut replies = stream::iter(fetches).buffer_unordered(SHARD_CONCURRENCY);
+    let mut is_miss = false;
     while let Some(reply) = replies.next().await {
         let Some((positions, reply)) = reply else { continue };
+        is_miss |= reply.is_miss;
         for (&position, row) in positions.iter().zip(reply.iter_rows()) {
             row.map_or(Ok(()), |(_, row)| buffer.store_row(position, row))?;
         }
     }
-    Ok(())
+    Ok(is_miss)
 }

@@ -1,40 +1,86 @@
-//! Bounds the fetches that wait, so that overload is refused quickly.
+//! Bounds the fetches that wait, so that overload is refused quickly. Misses have their own bound,
+//! so that they cannot cause the refusal of a hit.
 
+use parking_lot::Mutex;
 use pennon_core::{Error, ErrorKind, Result};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-/// One row may wait for this much of the node's memory.
+/// One row may wait for the disk or another node for this much of the node's memory.
 const BYTES_PER_WAITING_ROW: u64 = 64 << 10;
-const MIN_WAITING_ROW_COUNT: u64 = 4096;
-const MAX_WAITING_ROW_COUNT: u64 = 524_288;
+/// One row may wait for a load for this much. Such a fetch holds only addresses and its task.
+const BYTES_PER_MISSING_ROW: u64 = 16 << 10;
+const MIN_ROW_COUNT: u64 = 4096;
+const MAX_ROW_COUNT: u64 = 524_288;
+/// The task of a miss takes as much memory as the addresses of this many rows.
+const MIN_MISS_ROW_COUNT: usize = 8;
+
+struct RowLimit {
+    semaphore: Semaphore,
+    max_row_count: usize,
+}
+
+impl RowLimit {
+    fn new(row_count: u64) -> Self {
+        let max_row_count = row_count.clamp(MIN_ROW_COUNT, MAX_ROW_COUNT) as usize;
+        Self { semaphore: Semaphore::new(max_row_count), max_row_count }
+    }
+
+    fn try_acquire(&self, row_count: usize) -> Option<SemaphorePermit<'_>> {
+        self.semaphore.try_acquire_many(row_count.clamp(1, self.max_row_count / 2) as u32).ok()
+    }
+}
 
 pub struct FetchLimits {
-    waiting_rows: Semaphore,
-    max_waiting_row_count: usize,
+    waiting_rows: RowLimit,
+    missing_rows: RowLimit,
     refused_fetches: metrics::Counter,
+}
+
+/// The right of one fetch to wait.
+pub struct FetchPermit<'a> {
+    limits: &'a FetchLimits,
+    row_count: usize,
+    /// The permit of either limit, and whether it is that of a miss.
+    state: Mutex<(SemaphorePermit<'a>, bool)>,
 }
 
 impl FetchLimits {
     pub fn new(memory_bytes: u64) -> Self {
-        let max_waiting_row_count = (memory_bytes / BYTES_PER_WAITING_ROW)
-            .clamp(MIN_WAITING_ROW_COUNT, MAX_WAITING_ROW_COUNT)
-            as usize;
         Self {
-            waiting_rows: Semaphore::new(max_waiting_row_count),
-            max_waiting_row_count,
+            waiting_rows: RowLimit::new(memory_bytes / BYTES_PER_WAITING_ROW),
+            missing_rows: RowLimit::new(memory_bytes / BYTES_PER_MISSING_ROW),
             refused_fetches: metrics::counter!("pennon_refused_fetches_total"),
         }
     }
 
     /// For a fetch that cannot be answered from RAM.
-    pub fn acquire_waiting_rows(&self, row_count: usize) -> Result<SemaphorePermit<'_>> {
-        let permit_count = row_count.clamp(1, self.max_waiting_row_count / 2) as u32;
-        let permit = self.waiting_rows.try_acquire_many(permit_count);
-        permit.map_err(|_| self.refuse_fetch("too many fetches are waiting for data"))
+    pub fn acquire_permit(&self, row_count: usize) -> Result<FetchPermit<'_>> {
+        let permit = (self.waiting_rows.try_acquire(row_count))
+            .ok_or_else(|| self.refuse_fetch("too many fetches are waiting for data"))?;
+        Ok(FetchPermit { limits: self, row_count, state: Mutex::new((permit, false)) })
     }
 
     pub fn refuse_fetch(&self, reason: &str) -> Error {
         self.refused_fetches.increment(1);
         Error::new(ErrorKind::Overloaded, reason)
+    }
+}
+
+impl FetchPermit<'_> {
+    /// Call it before waiting for a load. It exchanges the permit for that of a miss.
+    pub fn record_miss(&self) -> Result<()> {
+        let (limits, mut state) = (self.limits, self.state.lock());
+        if !state.1 {
+            let permit = (limits.missing_rows.try_acquire(self.row_count.max(MIN_MISS_ROW_COUNT)))
+                .ok_or_else(|| {
+                    limits.refuse_fetch("too many fetches are waiting for the object store")
+                })?;
+            *state = (permit, true);
+        }
+        Ok(())
+    }
+
+    pub fn is_miss(&self) -> bool {
+        self.state.lock().1
     }
 }

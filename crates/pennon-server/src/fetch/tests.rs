@@ -1,11 +1,11 @@
 use std::sync::atomic::Ordering;
 
-use futures::FutureExt;
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use pennon_core::{ErrorKind, KeyList, RowId, Version, limits::MAX_FETCH_ROW_COUNT};
 use pennon_proto::service::{FetchRequest, RowSelector, VersionSelector};
 
 use super::FetchOrigin;
-use crate::test_node::*;
+use crate::{pages::LoadOptions, runtime::MemoryClass, test_node::*};
 
 fn build_request(rows: RowSelector) -> FetchRequest {
     let version = VersionSelector::Pinned(Version::FIRST);
@@ -64,4 +64,38 @@ async fn bad_fetch_is_refused_before_any_store_read() {
         assert_eq!(error.kind, expected_kind, "{error}");
     }
     assert_eq!(node.count_store_reads(), 0);
+}
+
+#[tokio::test]
+async fn first_miss_is_flagged_and_loads_a_small_table() {
+    let node = TestNode::start(&generate_texts(3000, 4000)).await;
+    let is_miss = async |row_id| {
+        let request = build_request(select_row_ids(row_id..row_id + 1));
+        node.fetcher.fetch(&request).await.unwrap().reply.is_miss
+    };
+    assert!(node.fragment_pages.count_extents() > 8 && is_miss(0).await);
+    node.wait_until_cached().await;
+    assert!(!is_miss(0).await && !is_miss(2999).await);
+}
+
+#[tokio::test]
+async fn stalled_misses_are_refused_and_take_nothing_from_a_hit() {
+    let texts = generate_texts(5000, 4000);
+    let node = TestNode::start(&texts).await;
+    let hit = build_request(select_row_ids(0..10));
+    node.pages
+        .load_row_extent(&node.source, &node.fragment_pages, 0, LoadOptions::SCAN)
+        .await
+        .unwrap();
+    let memory = &node.runtime.memory;
+    let _pool = memory.reserve(MemoryClass::Load, memory.get_max_bytes(MemoryClass::Load)).await;
+    node.fetcher.fetch(&hit).await.unwrap();
+    // Each has 19 cached rows. Together they have more than the memory for replies.
+    let miss = build_request(RowSelector::RowIds((0..19).chain([4999]).map(RowId).collect()));
+    let mut misses: FuturesUnordered<_> = (0..1000).map(|_| node.fetcher.fetch(&miss)).collect();
+    let error = misses.next().await.unwrap().err().unwrap();
+    assert!(error.message.contains("waiting for the object store"), "{error}");
+    assert!(!memory.is_contended(MemoryClass::Reply));
+    let fetched = node.fetcher.fetch(&hit).await.unwrap();
+    check_rows(&fetched.to_record_batch().unwrap(), &texts, 0..10);
 }

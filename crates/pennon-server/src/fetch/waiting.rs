@@ -7,10 +7,12 @@ use pennon_proto::service::{FetchRequest, RowSelector};
 use pennon_transport::Body;
 
 use super::{
-    FetchOrigin, Fetcher, check_request, collect::collect_reply, count_rows, forward::forward_fetch,
+    FetchOrigin, Fetcher, check_request, collect::collect_reply, count_rows,
+    forward::forward_fetch, limits::FetchPermit,
 };
 use crate::{
     cluster::peers::method,
+    pages::watch_for_miss,
     runtime::MemoryClass,
     tables::{ReferencedRows, Table},
 };
@@ -35,7 +37,7 @@ pub async fn answer_fetch(
     has_passed_barrier: bool,
 ) -> Result<Body> {
     let (table_id, row_count) = (request.table_id, count_rows(&request.rows));
-    let _permit = fetcher.limits.acquire_waiting_rows(row_count)?;
+    let permit = &fetcher.limits.acquire_permit(row_count)?;
     if fetcher.tables.read_table(table_id, |table| table.is_warm.load(Ordering::Relaxed))
         != Some(true)
     {
@@ -65,12 +67,13 @@ pub async fn answer_fetch(
         false => fetcher.tables.resolve_version(&table, request.version).await?,
     };
     let read = async {
-        let rows = fetcher.tables.reference_rows(&table, &request.rows, version).await?;
-        read_rows(fetcher, &table, request, origin, version, rows).await
+        let rows = fetcher.tables.reference_rows(&table, &request.rows, version);
+        let rows = watch_for_miss(rows, || permit.record_miss()).await?;
+        read_rows(fetcher, &table, request, origin, version, rows, permit).await
     };
     match read.await {
         Err(error) if error.kind == ErrorKind::NotFound => {
-            Box::pin(read_from_own_files(fetcher, &table, request, origin, version)).await
+            Box::pin(read_from_own_files(fetcher, &table, request, origin, version, permit)).await
         }
         result => result,
     }
@@ -85,11 +88,12 @@ async fn read_from_own_files(
     request: &FetchRequest,
     origin: FetchOrigin,
     version: Version,
+    permit: &FetchPermit<'_>,
 ) -> Result<Body> {
     let state = fetcher.cluster.catalog.get_table_state(table.get_id(), version).await?;
     let read = async {
         let rows = fetcher.tables.reference_state_rows(table, &request.rows, state).await?;
-        read_rows(fetcher, table, request, origin, version, rows).await
+        read_rows(fetcher, table, request, origin, version, rows, permit).await
     };
     match read.await {
         Err(error) if error.kind == ErrorKind::NotFound => {
@@ -111,11 +115,11 @@ async fn read_rows(
     request: &FetchRequest,
     origin: FetchOrigin,
     version: Version,
-    ReferencedRows { source, row_ids, references }: ReferencedRows,
+    rows: ReferencedRows,
+    permit: &FetchPermit<'_>,
 ) -> Result<Body> {
-    check_request(&source.schemas, request, references.len() < row_ids.len())?;
-    let body =
-        collect_reply(fetcher, request, origin, version, &source, row_ids, &references).await?;
+    check_request(&rows.source.schemas, request, rows.references.len() < rows.row_ids.len())?;
+    let body = collect_reply(fetcher, table, request, origin, version, rows, permit).await?;
     table.fetch_count.fetch_add(1, Ordering::Relaxed);
     Ok(body)
 }

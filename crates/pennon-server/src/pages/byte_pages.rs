@@ -232,8 +232,9 @@ impl PageStore {
                 let is_owner = owner == page_store.cluster.info.id;
                 let class = if is_owner { MemoryClass::Load } else { MemoryClass::PeerLoad };
                 let range = request.file.get_extent_range(extent_index);
-                let reservation =
-                    page_store.reserve_load(class, (range.end - range.start) as usize).await?;
+                let reservation = page_store
+                    .reserve_load(class, (range.end - range.start) as usize, Priority::Demand)
+                    .await?;
                 if !is_owner
                     && let Some(result) = page_store
                         .cluster

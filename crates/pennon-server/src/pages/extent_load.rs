@@ -3,11 +3,15 @@
 //! A node first asks the replicas for a cached copy, which they answer without waiting. Otherwise
 //! the primary of the extent's shard reads the store. A node refuses that request unless it is the
 //! primary in its own metadata, so nodes that disagree about the placement do not wait for each other.
+//!
+//! A caller waits for a load's memory before the load is shared. A load that nobody waits for
+//! therefore never starts, and a fetch never joins a load that is queued at a lower priority.
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use pennon_cache::{Admission, Extent};
-use pennon_core::{Fragment, NodeId, Result, TableDefinition, TableId, ensure};
+use pennon_core::{Fragment, NodeId, Result, TableDefinition, TableId, TableState, ensure};
+use pennon_lance::{FileSource, WHOLE_FILE_BYTES, read_fragment_prefix};
 use pennon_rows::measure_rows;
 use pennon_store::Priority;
 use pennon_transport::{Body, encode_message};
@@ -16,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     FragmentPages, LoadOptions, PageStore, RowSource, Schemas,
     row_extent::{RowExtent, build_split_marker, estimate_row_bytes},
+    small_fragment::SmallFragment,
 };
 use crate::{
     cluster::peers::{encode_extents, method},
@@ -26,6 +31,8 @@ use crate::{
 const READER_BYTES: usize = 128 << 10;
 /// The offsets and the row header of narrow rows can be larger than their values in the file.
 const ROW_OVERHEAD_BYTES: usize = 64;
+/// A smaller pool holds too few loads to give each a margin.
+const MIN_PLENTIFUL_BYTES: usize = 256 << 20;
 
 #[derive(Serialize, Deserialize)]
 pub struct LoadRowExtentRequest {
@@ -55,14 +62,28 @@ impl PageStore {
         extent: RowExtent,
         options: LoadOptions,
     ) -> Result<Extent> {
-        let key = extent.get_key();
-        let start_load = || {
-            let (page_store, source, pages) = (self.clone(), source.clone(), pages.clone());
-            let load = ExtentLoad { page_store, source, pages, extent, options };
-            // The cache drops the future, unstarted, if it finds the extent on its disk.
-            async move { load.page_store.runtime.clone().background.run(load.run()).await }
+        let (key, extent_index) =
+            (extent.get_key(), pages.layout.get_extent_index(extent.offsets.start));
+        let replicas = self.list_extent_replicas(source.table_id, pages, extent_index);
+        let first_row_id =
+            pages.fragment.row_ids.get_row_id(pages.get_extent_offsets(extent_index).start);
+        let is_second_copy = !self.is_primary(&replicas)
+            && self.cluster.is_second_copy(source.table_id, first_row_id, self.cluster.info.id);
+        let admission = match options.admission {
+            Admission::Normal if is_second_copy => Admission::SecondCopy,
+            admission => admission,
         };
-        self.cache.get_or_load(key, options.admission, start_load).await
+        let (page_store, source, pages) = (self.clone(), source.clone(), pages.clone());
+        let load = ExtentLoad { page_store, source, pages, extent, replicas, options };
+        let permit = match self.cache.is_loading(key) || self.cache.contains(key) {
+            true => None,
+            false => Some(load.acquire_permit().await?),
+        };
+        // The cache drops the future, unstarted, if it finds the extent on its disk.
+        let start_load = || async move {
+            load.page_store.runtime.clone().background.run(load.run(permit)).await
+        };
+        self.cache.get_or_load(key, admission, start_load).await
     }
 
     /// Answers [`method::LOAD_ROW_EXTENT`]. `schemas` are those of the request's definition.
@@ -70,6 +91,7 @@ impl PageStore {
         self: &Arc<Self>,
         request: &LoadRowExtentRequest,
         schemas: Arc<Schemas>,
+        head: TableState,
     ) -> Result<Body> {
         let LoadRowExtentRequest { table_id, fragment, extent, is_demand, .. } = request;
         let source = RowSource { table_id: *table_id, schemas };
@@ -79,6 +101,9 @@ impl PageStore {
         let is_primary = replicas.first() == Some(&self.cluster.info.id);
         ensure!(is_primary, Unavailable, "this node is not the primary");
         let options = if *is_demand { LoadOptions::DEMAND } else { LoadOptions::PREFETCH };
+        if *is_demand && !self.cache.contains(extent.get_key()) {
+            self.warm_small_table(&source, head);
+        }
         let rows = self.load_extent(&source, &pages, extent.clone(), options).await?;
         encode_extents(&[(extent.get_key(), rows)])
     }
@@ -95,16 +120,40 @@ impl PageStore {
         self.cluster.list_replicas(table_id, first_row_id)
     }
 
+    /// Whether this node reads the store for an extent with `replicas`.
+    pub(super) fn is_primary(&self, replicas: &[NodeId]) -> bool {
+        replicas.first().is_none_or(|id| *id == self.cluster.info.id)
+    }
+
     /// A load that is larger than its whole class runs alone.
     pub(super) async fn reserve_load(
         &self,
         class: MemoryClass,
         size_bytes: usize,
+        priority: Priority,
     ) -> Result<Reservation> {
         let memory = &self.runtime.memory;
-        let size_bytes = size_bytes.min(memory.get_max_bytes(class));
-        memory.reserve(class, size_bytes).await
+        memory
+            .reserve_with_priority(class, size_bytes.min(memory.get_max_bytes(class)), priority)
+            .await
     }
+}
+
+/// The memory with which a load starts.
+enum LoadPermit {
+    /// For the extent that the primary sends. The primary must not wait for memory that loads which
+    /// it was asked for can hold.
+    Peer(Reservation),
+    Store(StorePermit),
+}
+
+enum StorePermit {
+    SmallFragment(Arc<SmallFragment>),
+    /// For reading and decoding rows of up to `max_bytes`.
+    Ranges {
+        memory: Reservation,
+        max_bytes: usize,
+    },
 }
 
 struct ExtentLoad {
@@ -112,74 +161,165 @@ struct ExtentLoad {
     source: RowSource,
     pages: FragmentPages,
     extent: RowExtent,
+    replicas: Vec<NodeId>,
     options: LoadOptions,
 }
 
 impl ExtentLoad {
-    async fn run(self) -> Result<Extent> {
-        let Self { page_store, source, pages, extent, options } = &self;
-        let (cluster, key) = (&page_store.cluster, extent.get_key());
+    async fn acquire_permit(&self) -> Result<LoadPermit> {
+        if self.page_store.is_primary(&self.replicas) {
+            return self.acquire_store_permit().await.map(LoadPermit::Store);
+        }
+        let (size_bytes, priority) = (self.estimate_file_bytes(), self.options.priority);
+        self.page_store
+            .reserve_load(MemoryClass::PeerLoad, size_bytes, priority)
+            .await
+            .map(LoadPermit::Peer)
+    }
+
+    async fn acquire_store_permit(&self) -> Result<StorePermit> {
+        let Self { page_store, source, pages, options, .. } = self;
+        if pages.fragment.get_size_bytes() <= WHOLE_FILE_BYTES {
+            let fragment = page_store.open_small_fragment(source.table_id, pages, options.priority);
+            return fragment.await.map(StorePermit::SmallFragment);
+        }
+        // Rows that decode to more are read twice, so leave a margin while memory is plentiful.
+        let is_plentiful = page_store.runtime.memory.get_free_share(MemoryClass::Load) > 0.5
+            && page_store.runtime.memory.get_max_bytes(MemoryClass::Load) > MIN_PLENTIFUL_BYTES;
+        let max_bytes = self.estimate_decoded_bytes(if is_plentiful { 4.0 } else { 1.25 });
+        let memory = self.reserve_decoding(MemoryClass::Load, max_bytes, options.priority).await?;
+        Ok(StorePermit::Ranges { memory, max_bytes })
+    }
+
+    async fn run(self, permit: Option<LoadPermit>) -> Result<Extent> {
+        let Self { page_store, source, pages, extent, replicas, options } = &self;
+        let (peers, key) = (&page_store.cluster.peers, extent.get_key());
         metrics::counter!("pennon_row_extent_misses_total").increment(1);
-        let extent_index = pages.layout.get_extent_index(extent.offsets.start);
-        let replicas = page_store.list_extent_replicas(source.table_id, pages, extent_index);
-        let file_bytes = extent.offsets.len() * estimate_row_bytes(&pages.fragment);
-        // The primary must not wait for memory that loads which it was asked for can hold.
-        let is_primary = replicas.first().is_none_or(|id| *id == cluster.info.id);
-        let class = if is_primary { MemoryClass::Load } else { MemoryClass::PeerLoad };
-        let reservation = page_store.reserve_load(class, file_bytes).await?;
-        if let Some(rows) = cluster.peers.find_extent(&replicas, key).await {
+        let permit = match permit {
+            Some(permit) => permit,
+            None => self.acquire_permit().await?,
+        };
+        let permit = match permit {
+            LoadPermit::Store(permit) => permit,
+            LoadPermit::Peer(memory) => {
+                if let Some(rows) = peers.find_extent(replicas, key).await {
+                    return Ok(rows);
+                }
+                let request = encode_message(&self.build_request())?;
+                if let Some(result) =
+                    peers.delegate_load(replicas[0], method::LOAD_ROW_EXTENT, request).await
+                {
+                    return result;
+                }
+                drop(memory);
+                self.acquire_store_permit().await?
+            }
+        };
+        if let Some(rows) = peers.find_extent(replicas, key).await {
             return Ok(rows);
         }
-        if options.priority == Priority::Demand && options.admission == Admission::Normal {
-            page_store.warm_neighbours(source, pages, extent_index);
-        }
-        if !is_primary {
-            let request = encode_message(&self.build_request())?;
-            let load = cluster.peers.delegate_load(replicas[0], method::LOAD_ROW_EXTENT, request);
-            if let Some(result) = load.await {
-                return result;
+        metrics::counter!("pennon_row_extent_store_loads_total").increment(1);
+        match permit {
+            StorePermit::SmallFragment(fragment) => {
+                fragment.read_files(page_store, &pages.fragment, options.priority).await?;
+                let max_bytes = self.estimate_decoded_bytes(1.25);
+                let memory =
+                    self.reserve_decoding(MemoryClass::Decode, max_bytes, Priority::Demand).await?;
+                self.start_other_extents(&fragment);
+                self.decode_rows(Some(fragment), memory, max_bytes).await
+            }
+            StorePermit::Ranges { memory, max_bytes } => {
+                if options.priority == Priority::Demand && options.admission == Admission::Normal {
+                    let extent_index = pages.layout.get_extent_index(extent.offsets.start);
+                    page_store.warm_neighbours(source, pages, extent_index);
+                }
+                self.decode_rows(None, memory, max_bytes).await
             }
         }
-        drop(reservation);
-        let free_share = page_store.runtime.memory.get_free_share(MemoryClass::Load);
-        // Most rows decode to about their size in the file. Others are read twice under pressure.
-        let row_count = extent.offsets.len();
-        let expected_bytes = if free_share > 0.5 { 4 * file_bytes } else { file_bytes * 3 / 2 };
-        let mut max_bytes =
-            (expected_bytes + ROW_OVERHEAD_BYTES * row_count).min(extent.get_max_bytes());
+    }
+
+    /// Caches the rest of a fragment whose files are in memory.
+    fn start_other_extents(&self, fragment: &Arc<SmallFragment>) {
+        if fragment.has_started_extents.swap(true, Relaxed) {
+            return;
+        }
+        let own_index = self.pages.layout.get_extent_index(self.extent.offsets.start);
+        let indexes = self.page_store.list_uncached_extents(&self.source, &self.pages);
+        for index in indexes.filter(|index| *index != own_index) {
+            let (page_store, source, pages) =
+                (self.page_store.clone(), self.source.clone(), self.pages.clone());
+            let (fragment, options) = (fragment.clone(), self.options);
+            self.page_store.runtime.background.spawn(async move {
+                page_store.load_row_extent(&source, &pages, index, options).await.ok();
+                drop(fragment);
+            });
+        }
+    }
+
+    /// Reads from `fragment`, or else from the store. `memory` is for rows of up to `max_bytes`.
+    async fn decode_rows(
+        &self,
+        fragment: Option<Arc<SmallFragment>>,
+        mut memory: Reservation,
+        mut max_bytes: usize,
+    ) -> Result<Extent> {
+        let Self { page_store, source, pages, extent, options, .. } = self;
+        let (class, priority, files) = match fragment {
+            Some(fragment) => {
+                (MemoryClass::Decode, Priority::Demand, fragment as Arc<dyn FileSource>)
+            }
+            None => {
+                let files = page_store.open_store_reader(source.table_id, false, options.priority);
+                (MemoryClass::Load, options.priority, files.await?)
+            }
+        };
+        let (schema, row_count) = (&source.schemas.lance, extent.offsets.len());
         loop {
-            // Each step of the decoding copies the rows.
-            let mut reservation =
-                page_store.reserve_load(MemoryClass::Load, READER_BYTES + 2 * max_bytes).await?;
-            // The primary may have changed during the wait, and the new one may have read the extent.
-            if free_share == 0.0
-                && let Some(rows) = cluster.peers.find_extent(&replicas, key).await
-            {
-                return Ok(rows);
-            }
-            metrics::counter!("pennon_row_extent_store_loads_total").increment(1);
-            let batch = page_store
-                .read_prefix_from_store(
-                    source,
-                    &pages.fragment,
-                    extent.offsets.clone(),
-                    None,
-                    max_bytes,
-                    options.priority,
-                )
-                .await?;
+            let offsets = extent.offsets.clone();
+            let batch = read_fragment_prefix(
+                schema,
+                &pages.fragment,
+                offsets,
+                None,
+                max_bytes,
+                files.clone(),
+            )
+            .await?;
             if batch.num_rows() == row_count {
                 let rows = source.schemas.codec.encode_batch(&batch)?;
-                reservation.shrink_to(rows.data.len());
-                return Ok(Extent::new(reservation.attach(rows.data), rows.offsets));
+                memory.shrink_to(rows.data.len());
+                return Ok(Extent::new(memory.attach(rows.data), rows.offsets));
             }
             let estimated_bytes =
                 measure_rows(&batch, batch.schema_ref()) * row_count / batch.num_rows();
             if max_bytes == extent.get_max_bytes() || estimated_bytes > extent.get_max_bytes() {
                 return Ok(build_split_marker());
             }
+            drop((batch, memory));
             max_bytes = extent.get_max_bytes();
+            memory = self.reserve_decoding(class, max_bytes, priority).await?;
         }
+    }
+
+    /// Each step of the decoding copies the rows.
+    async fn reserve_decoding(
+        &self,
+        class: MemoryClass,
+        max_bytes: usize,
+        priority: Priority,
+    ) -> Result<Reservation> {
+        self.page_store.reserve_load(class, READER_BYTES + 2 * max_bytes, priority).await
+    }
+
+    fn estimate_file_bytes(&self) -> usize {
+        self.extent.offsets.len() * estimate_row_bytes(&self.pages.fragment)
+    }
+
+    /// Most rows decode to about their size in the file.
+    fn estimate_decoded_bytes(&self, factor: f64) -> usize {
+        let value_bytes = (self.estimate_file_bytes() as f64 * factor) as usize;
+        (value_bytes + ROW_OVERHEAD_BYTES * self.extent.offsets.len())
+            .min(self.extent.get_max_bytes())
     }
 
     fn build_request(&self) -> LoadRowExtentRequest {

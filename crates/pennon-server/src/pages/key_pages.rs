@@ -9,7 +9,7 @@ use pennon_index::{KeyDigest, KeyRun, Records};
 use pennon_rows::encode_keys;
 use pennon_store::Priority;
 
-use super::{LoadOptions, PageStore, RowSource, UNCOMMITTED_ROW};
+use super::{LoadOptions, PageStore, RowSource, UNCOMMITTED_ROW, signal_miss};
 use crate::runtime::MemoryClass;
 
 /// The rows of one read of the cache.
@@ -77,6 +77,9 @@ impl PageStore {
                 runtime.background.run(build).await
             }
         };
+        if !self.cache.contains(run.extent_key) {
+            signal_miss();
+        }
         self.cache.get_or_load(run.extent_key, options.admission, start_load).await
     }
 
@@ -121,7 +124,11 @@ impl PageStore {
         priority: Priority,
     ) -> Result<Extent> {
         let reserve_memory = || {
-            self.reserve_load(MemoryClass::Load, run.get_row_count() as usize * BUILD_BYTES_PER_ROW)
+            self.reserve_load(
+                MemoryClass::Load,
+                run.get_row_count() as usize * BUILD_BYTES_PER_ROW,
+                Priority::Demand,
+            )
         };
         let encode_run = |keys: KeyEntries| {
             metrics::counter!("pennon_key_run_builds_total").increment(1);

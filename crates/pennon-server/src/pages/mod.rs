@@ -6,18 +6,23 @@ mod extent_load;
 mod fill;
 mod fill_groups;
 mod key_pages;
+mod miss_signal;
 mod read_ahead;
 mod row_buffer;
 mod row_extent;
 mod row_pages;
 mod schemas;
+mod small_fragment;
 mod store_reader;
 #[cfg(test)]
 mod tests;
 
 use std::sync::Arc;
 
+use foldhash::HashSet;
+use parking_lot::Mutex;
 use pennon_cache::PageCache;
+use pennon_core::TableId;
 pub use pennon_index::{FragmentPages, PageLayout, RecordAddress, iter_extent_keys};
 use pennon_store::Store;
 use tokio::sync::Semaphore;
@@ -27,6 +32,7 @@ pub use self::{
     extent_load::LoadRowExtentRequest,
     fill::RowFill,
     key_pages::convert_to_extent,
+    miss_signal::{signal_miss, watch_for_miss},
     row_buffer::RowBuffer,
     row_extent::{UNCOMMITTED_ROW, estimate_row_bytes},
     row_pages::{LoadOptions, RowReference, RowSource, measure_chunk},
@@ -42,6 +48,9 @@ pub struct PageStore {
     fill_groups: fill_groups::FillGroups,
 
     prefetch_tasks: Arc<Semaphore>,
+    /// The small tables that are being loaded whole.
+    loading_table_ids: Mutex<HashSet<TableId>>,
+    small_fragments: small_fragment::SmallFragments,
 }
 
 impl PageStore {
@@ -52,7 +61,16 @@ impl PageStore {
         cache: Arc<PageCache>,
     ) -> Arc<Self> {
         let prefetch_tasks = Arc::new(Semaphore::new(read_ahead::MAX_TASK_COUNT));
-        let fill_groups = Default::default();
-        Arc::new(Self { cluster, runtime, store, cache, fill_groups, prefetch_tasks })
+        let (fill_groups, loading_table_ids, small_fragments) = Default::default();
+        Arc::new(Self {
+            cluster,
+            runtime,
+            store,
+            cache,
+            fill_groups,
+            prefetch_tasks,
+            loading_table_ids,
+            small_fragments,
+        })
     }
 }

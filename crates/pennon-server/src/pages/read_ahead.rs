@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use pennon_core::Result;
+use futures::{StreamExt, TryStreamExt, stream};
+use pennon_core::{Result, TableState};
 
 use super::{FragmentPages, LoadOptions, PageStore, RowSource};
 use crate::runtime::MemoryClass;
@@ -11,6 +12,11 @@ use crate::runtime::MemoryClass;
 pub(super) const MAX_TASK_COUNT: usize = 256;
 /// A miss loads the other extents of its aligned group of this many.
 const NEIGHBOUR_GROUP_EXTENT_COUNT: u32 = 8;
+/// A miss loads all of a table whose files have at most this size.
+const MAX_SMALL_TABLE_BYTES: u64 = 16 << 20;
+/// The small tables that are loaded at a time, and the extents of each.
+const MAX_LOADING_TABLE_COUNT: usize = 64;
+const TABLE_LOAD_CONCURRENCY: usize = 32;
 
 impl PageStore {
     pub fn spawn_prefetch(&self, prefetch: impl Future<Output = Result<()>> + Send + 'static) {
@@ -23,6 +29,65 @@ impl PageStore {
             }
             drop(permit);
         });
+    }
+
+    /// After a miss, loads the extents of `head` whose primary this node is, if the table is small.
+    /// Its next fetches would otherwise each find another extent missing.
+    pub fn warm_small_table(self: &Arc<Self>, source: &RowSource, head: TableState) {
+        if source.schemas.definition.schema_hash != head.definition.schema_hash {
+            return;
+        }
+        {
+            let mut table_ids = self.loading_table_ids.lock();
+            if table_ids.len() >= MAX_LOADING_TABLE_COUNT || !table_ids.insert(source.table_id) {
+                return;
+            }
+        }
+        let page_store = scopeguard::guard(self.clone(), move |page_store| {
+            page_store.loading_table_ids.lock().remove(&head.table_id);
+        });
+        let source = source.clone();
+        self.spawn_prefetch(async move { page_store.load_small_table(&source, &head).await });
+    }
+
+    async fn load_small_table(
+        self: &Arc<Self>,
+        source: &RowSource,
+        head: &TableState,
+    ) -> Result<()> {
+        let fragments = || head.fragments.values().map(|state| &state.fragment);
+        let subtract_size = |bytes: u64, fragment: &Arc<pennon_core::Fragment>| {
+            bytes.checked_sub(fragment.get_size_bytes())
+        };
+        if fragments().try_fold(MAX_SMALL_TABLE_BYTES, subtract_size).is_none() {
+            return Ok(());
+        }
+        let mut extents = Vec::new();
+        for pages in fragments().map(|fragment| source.get_pages(fragment)) {
+            extents.extend(
+                self.list_uncached_extents(source, &pages).map(|index| (pages.clone(), index)),
+            );
+        }
+        metrics::counter!("pennon_table_loads_total").increment((!extents.is_empty()).into());
+        let load_extent = |(pages, index): (FragmentPages, u32)| async move {
+            self.load_row_extent(source, &pages, index, LoadOptions::PREFETCH).await.map(drop)
+        };
+        stream::iter(extents)
+            .map(Ok)
+            .try_for_each_concurrent(TABLE_LOAD_CONCURRENCY, load_extent)
+            .await
+    }
+
+    /// The indexes of the extents that this node lacks, and that it would read from the store.
+    pub(super) fn list_uncached_extents(
+        &self,
+        source: &RowSource,
+        pages: &FragmentPages,
+    ) -> impl Iterator<Item = u32> {
+        (0..pages.count_extents()).filter(move |&index| {
+            !self.cache.contains(pages.layout.get_extent_key(index))
+                && self.is_primary(&self.list_extent_replicas(source.table_id, pages, index))
+        })
     }
 
     /// After a miss, loads the extents around it, unless that would evict others or delay other misses.

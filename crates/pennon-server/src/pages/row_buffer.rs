@@ -35,6 +35,15 @@ impl RowBuffer {
         self.reservation.resize(self.get_used_bytes() + added_bytes).await
     }
 
+    /// Moves the rows to the memory of `class`, or drops them if it has no room.
+    pub fn change_class(&mut self, class: MemoryClass) {
+        self.reservation.shrink_to(self.get_used_bytes());
+        if !self.reservation.try_change_class(class) {
+            self.rows.fill(None);
+            self.size_bytes = 0;
+        }
+    }
+
     pub fn has_projection(&self) -> bool {
         self.projection.is_some()
     }

@@ -116,6 +116,28 @@ impl PageStore {
         rows
     }
 
+    /// Caches the extents of `references` that are in neither tier, and holds none of their rows.
+    pub(crate) async fn load_extents(
+        self: &Arc<Self>,
+        source: &RowSource,
+        references: &[RowReference],
+    ) -> Result<()> {
+        let rows_by_key: BTreeMap<_, _> =
+            references.iter().map(|row| (row.address.0, row)).collect();
+        let mut loads = FuturesUnordered::new();
+        for (key, row) in rows_by_key {
+            let pages = source.get_pages(&row.fragment);
+            let index = pages.layout.get_extent_index(row.offset);
+            if !self.cache.contains(key) {
+                loads.push(Box::pin(async move {
+                    self.load_row_extent(source, &pages, index, LoadOptions::DEMAND).await.map(drop)
+                }));
+            }
+        }
+        while loads.next().await.transpose()?.is_some() {}
+        Ok(())
+    }
+
     /// Stores the rows that `buffer` lacks, from a peer or the store.
     pub(crate) async fn load_missing_rows(
         self: &Arc<Self>,

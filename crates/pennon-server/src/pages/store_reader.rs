@@ -54,14 +54,20 @@ impl PageStore {
         max_bytes: usize,
         priority: Priority,
     ) -> Result<RecordBatch> {
-        let reader = Arc::new(StoreReader {
-            page_store: self.clone(),
-            table: self.cluster.get_table_info(source.table_id).await?,
-            priority,
-            is_whole_fragment: offsets == (0..fragment.physical_row_count),
-        });
+        let is_whole_fragment = offsets == (0..fragment.physical_row_count);
+        let reader = self.open_store_reader(source.table_id, is_whole_fragment, priority).await?;
         read_fragment_prefix(&source.schemas.lance, fragment, offsets, columns, max_bytes, reader)
             .await
+    }
+
+    pub(super) async fn open_store_reader(
+        self: &Arc<Self>,
+        table_id: TableId,
+        is_whole_fragment: bool,
+        priority: Priority,
+    ) -> Result<Arc<dyn FileSource>> {
+        let (page_store, table) = (self.clone(), self.cluster.get_table_info(table_id).await?);
+        Ok(Arc::new(StoreReader { page_store, table, priority, is_whole_fragment }))
     }
 }
 

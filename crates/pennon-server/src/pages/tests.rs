@@ -101,3 +101,34 @@ async fn file_range_spans_extents_and_a_missing_file_names_no_key() {
     let error = node.pages.get_object_size(TABLE_ID, "secret/other").await.unwrap_err();
     assert!(error.kind == ErrorKind::NotFound && !error.message.contains("secret"), "{error}");
 }
+
+#[tokio::test]
+async fn small_file_is_read_once_and_only_its_rows_are_cached() {
+    let texts = generate_texts(800, 4000);
+    let node = TestNode::start(&texts).await;
+    assert!(node.fragment_pages.count_extents() > 2);
+    check_offsets(&node, &texts, 0..1).await.unwrap();
+    node.wait_until_cached().await;
+    check_offsets(&node, &texts, 0..800).await.unwrap();
+    assert_eq!(node.count_store_reads(), 1);
+    let load_count = node.pages.cache.get_statistics().load_count;
+    assert_eq!(load_count, u64::from(node.fragment_pages.count_extents()));
+}
+
+#[tokio::test]
+async fn queued_load_without_a_waiter_never_starts() {
+    let texts = generate_texts(100, 1000);
+    let node = TestNode::start(&texts).await;
+    let memory = &node.runtime.memory;
+    let _pool = memory.reserve(MemoryClass::Load, memory.get_max_bytes(MemoryClass::Load)).await;
+    let mut load = Box::pin(node.pages.load_row_extent(
+        &node.source,
+        &node.fragment_pages,
+        0,
+        LoadOptions::DEMAND,
+    ));
+    assert!(futures::poll!(&mut load).is_pending() && memory.is_contended(MemoryClass::Load));
+    drop(load);
+    assert!(!memory.is_contended(MemoryClass::Load));
+    assert!(!node.pages.cache.is_loading(node.fragment_pages.layout.get_extent_key(0)));
+}

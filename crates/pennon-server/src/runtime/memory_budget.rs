@@ -18,9 +18,11 @@ use std::{
 };
 
 use bytes::Bytes;
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use pennon_cache::PageCache;
 use pennon_core::{Error, Result, ensure, error};
+use pennon_store::Priority;
 use tokio::{
     sync::Notify,
     time::{Instant, sleep, timeout},
@@ -39,7 +41,7 @@ const RESERVATION_TIMEOUT: Duration = Duration::from_secs(10);
 /// The cache leaves this share of the budget free beyond what is reserved, as a divisor, so that
 /// most reservations do not wait for it.
 const HEADROOM_DIVISOR: u64 = 16;
-const MAX_HEADROOM_BYTES: u64 = 512 << 20;
+const MAX_HEADROOM_BYTES: u64 = 128 << 20;
 const SHRINK_POLL_INTERVAL: Duration = Duration::from_millis(1);
 const REBALANCE_INTERVAL: Duration = Duration::from_millis(100);
 /// The cache regains this share of the unused memory in each interval, as a divisor, so that it
@@ -58,12 +60,16 @@ pub enum MemoryClass {
     MergeRows,
     /// File ranges that the gateway streams.
     Scan,
+    /// Rows that a fetch holds while it waits for a load.
+    Miss,
     /// Rows that are being collected or sent.
     Reply,
     /// An extent that another node is asked to load.
     PeerLoad,
     /// A read from the store or from the cache of a peer, and its decoding.
     Load,
+    /// The decoding of a file that is in memory.
+    Decode,
 }
 
 /// A class has a pool for its small reservations, so that a bulk load does not delay them. Large
@@ -75,9 +81,11 @@ enum PoolId {
     Merges,
     MergeRows,
     Scans,
+    Misses,
     Replies,
     PeerLoads,
     Loads,
+    Decodes,
     Large,
     /// Memory that cannot be refused.
     Tracked,
@@ -85,17 +93,19 @@ enum PoolId {
 
 /// The name of each pool in the metrics, and its maximum in shares of the usable memory. The
 /// tracked memory has no maximum: what exceeds its shares is taken from [`PoolId::Large`].
-const POOLS: [(&str, u64); 10] = [
-    ("messages", 4),
+const POOLS: [(&str, u64); 12] = [
+    ("messages", 3),
     ("requests", 4),
     ("merges", 5),
     ("merge_rows", 1),
     ("scans", 2),
+    ("misses", 2),
     ("replies", 4),
-    ("peer_loads", 2),
+    ("peer_loads", 1),
     ("loads", 5),
+    ("decodes", 2),
     ("large", 28),
-    ("tracked", 6),
+    ("tracked", 5),
 ];
 /// The shares that no pool has are the cache's minimum.
 const SHARE_COUNT: u64 = 64;
@@ -106,6 +116,9 @@ struct Pool {
     waiter_count: AtomicUsize,
     /// Orders the waiters: only its holder waits for `released`.
     queue: tokio::sync::Mutex<()>,
+    /// The waiters with [`Priority::Prefetch`] and with [`Priority::Maintenance`], and their order.
+    background_waiter_counts: [AtomicUsize; 2],
+    background_queues: [tokio::sync::Mutex<()>; 2],
     /// Held by the one reservation that waits to grow. Two could wait for each other.
     growth_lock: tokio::sync::Mutex<()>,
     released: Notify,
@@ -116,8 +129,19 @@ impl Pool {
     fn new(max_bytes: u64) -> Self {
         let (used_bytes, waiter_count, queue, growth_lock, released, refused_at) =
             Default::default();
+        let (background_waiter_counts, background_queues) = Default::default();
         let max_bytes = max_bytes as usize;
-        Self { max_bytes, used_bytes, waiter_count, queue, growth_lock, released, refused_at }
+        Self {
+            max_bytes,
+            used_bytes,
+            waiter_count,
+            queue,
+            background_waiter_counts,
+            background_queues,
+            growth_lock,
+            released,
+            refused_at,
+        }
     }
 
     fn try_acquire(&self, size_bytes: usize, max_bytes: usize) -> bool {
@@ -126,15 +150,38 @@ impl Pool {
     }
 
     async fn wait_until(&self, is_growth: bool, try_acquire: impl Fn() -> bool) {
-        struct Waiter<'a>(&'a AtomicUsize);
-        impl Drop for Waiter<'_> {
-            fn drop(&mut self) {
-                self.0.fetch_sub(1, SeqCst);
+        self.wait_in_queue(&self.waiter_count, (!is_growth).then_some(&self.queue), try_acquire)
+            .await
+    }
+
+    /// Acquires `size_bytes` once no higher priority waits and half of the pool would stay free. A
+    /// larger reservation waits until the pool is empty.
+    async fn acquire_in_background(&self, size_bytes: usize, priority: Priority) {
+        let level = usize::from(priority == Priority::Maintenance);
+        let try_acquire = || {
+            let mut counts =
+                self.background_waiter_counts[..level].iter().chain([&self.waiter_count]);
+            counts.all(|count| count.load(SeqCst) == 0)
+                && self.try_acquire(size_bytes, size_bytes.max(self.max_bytes / 2))
+        };
+        let queue = Some(&self.background_queues[level]);
+        self.wait_in_queue(&self.background_waiter_counts[level], queue, try_acquire).await
+    }
+
+    async fn wait_in_queue(
+        &self,
+        waiter_count: &AtomicUsize,
+        queue: Option<&tokio::sync::Mutex<()>>,
+        try_acquire: impl Fn() -> bool,
+    ) {
+        waiter_count.fetch_add(1, SeqCst);
+        // Lower priorities may have waited for this queue to empty.
+        scopeguard::defer! {
+            if waiter_count.fetch_sub(1, SeqCst) == 1 {
+                self.release(0);
             }
         }
-        self.waiter_count.fetch_add(1, SeqCst);
-        let _waiter = Waiter(&self.waiter_count);
-        let _queue_guard = if is_growth { None } else { Some(self.queue.lock().await) };
+        let _queue_guard = OptionFuture::from(queue.map(tokio::sync::Mutex::lock)).await;
         loop {
             let released = pin!(self.released.notified());
             if try_acquire() {
@@ -146,7 +193,8 @@ impl Pool {
 
     fn release(&self, size_bytes: usize) {
         self.used_bytes.fetch_sub(size_bytes, SeqCst);
-        if self.waiter_count.load(SeqCst) > 0 {
+        let mut counts = self.background_waiter_counts.iter().chain([&self.waiter_count]);
+        if counts.any(|count| count.load(SeqCst) > 0) {
             self.released.notify_waiters();
         }
     }
@@ -204,6 +252,24 @@ impl MemoryBudget {
     ) -> Result<Reservation> {
         let mut reservation = self.create_empty_reservation(class);
         reservation.resize(size_bytes).await.map(|()| reservation)
+    }
+
+    /// As [`Self::reserve`]. Priorities below `Demand` yield to it, and leave it half of the pool.
+    pub async fn reserve_with_priority(
+        self: &Arc<Self>,
+        class: MemoryClass,
+        size_bytes: usize,
+        priority: Priority,
+    ) -> Result<Reservation> {
+        if priority == Priority::Demand {
+            return self.reserve(class, size_bytes).await;
+        }
+        let pool_id = self.find_pool(class, size_bytes)?;
+        let acquire = self.get_pool(pool_id).acquire_in_background(size_bytes, priority);
+        (Box::pin(timeout(RESERVATION_TIMEOUT, acquire)).await)
+            .map_err(|_| self.refuse_reservation(class, size_bytes))?;
+        let reservation = Reservation { budget: self.clone(), class, pool_id, size_bytes };
+        reservation.wait_until_freed().await.map(|()| reservation)
     }
 
     /// Fails with `Overloaded` instead of waiting, for other holders or for the cache to shrink.
@@ -326,12 +392,14 @@ impl MemoryBudget {
         let pool_id = match class {
             MemoryClass::Message => PoolId::Messages,
             MemoryClass::Request => PoolId::Requests,
+            MemoryClass::Miss => PoolId::Misses,
             MemoryClass::Reply => PoolId::Replies,
             MemoryClass::MergeRows => PoolId::MergeRows,
             MemoryClass::Merge => return PoolId::Merges,
             MemoryClass::Scan => return PoolId::Scans,
             MemoryClass::PeerLoad => return PoolId::PeerLoads,
             MemoryClass::Load => return PoolId::Loads,
+            MemoryClass::Decode => return PoolId::Decodes,
         };
         let max_small_bytes = MAX_SMALL_BYTES.min(self.get_pool(pool_id).max_bytes / SMALL_DIVISOR);
         if size_bytes <= max_small_bytes { pool_id } else { PoolId::Large }
@@ -411,6 +479,13 @@ impl Reservation {
             Box::pin(timeout(RESERVATION_TIMEOUT, acquire)).await.map_err(|_| refuse())?;
         }
         self.finish_growth(pool_id, held_bytes, size_bytes);
+        self.wait_until_freed().await
+    }
+
+    /// Returns once the cache has shrunk by all that is reserved.
+    async fn wait_until_freed(&self) -> Result<()> {
+        let budget = &self.budget;
+        let refuse = || budget.refuse_reservation(self.class, self.size_bytes);
         if !budget.raise_allowance() {
             let wait_until_freed = async {
                 while !budget.raise_allowance() {
@@ -454,6 +529,13 @@ impl Reservation {
     fn finish_growth(&mut self, pool_id: PoolId, held_bytes: usize, size_bytes: usize) {
         self.shrink_to(held_bytes);
         (self.pool_id, self.size_bytes) = (pool_id, size_bytes);
+    }
+
+    /// Moves the reservation to `class`. If that has no room, it returns false and holds no bytes.
+    pub fn try_change_class(&mut self, class: MemoryClass) -> bool {
+        let size_bytes = self.size_bytes;
+        *self = self.budget.create_empty_reservation(class);
+        self.try_resize(size_bytes).is_ok()
     }
 
     /// Does nothing if the reservation is already smaller.
@@ -553,6 +635,26 @@ mod tests {
         drop(first.await.unwrap());
         drop(second.await.unwrap());
         assert_eq!(budget.count_used_bytes(), 0);
+    }
+
+    #[tokio::test]
+    async fn background_loads_leave_half_of_the_pool_and_wait_in_priority_order() {
+        let budget = MemoryBudget::open_for_test(TOTAL_BYTES).await;
+        let half_bytes = budget.get_max_bytes(Load) / 2;
+        let reserve = |priority| Box::pin(budget.reserve_with_priority(Load, half_bytes, priority));
+        let first_prefetch = reserve(Priority::Prefetch).await.unwrap();
+        let (mut maintenance, mut prefetch) =
+            (reserve(Priority::Maintenance), reserve(Priority::Prefetch));
+        assert!(poll!(&mut maintenance).is_pending() && poll!(&mut prefetch).is_pending());
+        let first_demand = budget.try_reserve(Load, half_bytes).unwrap();
+        let mut demand = reserve(Priority::Demand);
+        assert!(poll!(&mut demand).is_pending());
+        drop((first_prefetch, first_demand));
+        assert!(poll!(&mut maintenance).is_pending() && poll!(&mut prefetch).is_pending());
+        drop(demand.await.unwrap());
+        assert!(poll!(&mut maintenance).is_pending());
+        drop(prefetch.await.unwrap());
+        drop(maintenance.await.unwrap());
     }
 
     #[tokio::test]

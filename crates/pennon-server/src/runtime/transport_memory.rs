@@ -19,6 +19,8 @@ impl MemoryLimiter for TransportMemory {
     }
 
     fn is_contended(&self) -> bool {
-        self.0.is_contended(MemoryClass::Message) || self.0.is_contended(MemoryClass::Reply)
+        [MemoryClass::Message, MemoryClass::Miss, MemoryClass::Reply]
+            .into_iter()
+            .any(|class| self.0.is_contended(class))
     }
 }

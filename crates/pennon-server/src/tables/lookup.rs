@@ -15,7 +15,7 @@ use pennon_proto::service::{RowSelector, VersionSelector};
 use super::{
     SharedRowIndex, Table, TableRegistry, key_directories::CachedKeyPages, snapshots::Snapshot,
 };
-use crate::pages::{RowReference, RowSource};
+use crate::pages::{RowReference, RowSource, signal_miss};
 
 /// A lookup probes again if, during a probe, a commit or a compaction added a paged fragment.
 const MAX_PROBE_COUNT: usize = 64;
@@ -216,6 +216,7 @@ impl TableRegistry {
             };
             let source = index.get_row_source(table_id)?;
             if is_loadable && probe_count == 0 && table.is_head_index(index) {
+                signal_miss();
                 self.prepare_keys(table).await?;
                 continue;
             }

@@ -1,0 +1,105 @@
+//! The files of a fragment that the Lance reader reads whole. The loads of all its extents share one
+//! copy, so the store is read once and only the rows are cached.
+
+use std::{
+    ops::Range,
+    sync::{Arc, Weak, atomic::AtomicBool},
+};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use foldhash::HashMap;
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use pennon_cache::ExtentKey;
+use pennon_core::{DataFile, FileId, Fragment, Result, TableId, error};
+use pennon_lance::FileSource;
+use pennon_store::Priority;
+use tokio::sync::OnceCell;
+
+use super::{FragmentPages, PageStore, StoredFile};
+use crate::runtime::{MemoryClass, Reservation};
+
+/// The tasks of a load, and its request to the store.
+const REQUEST_BYTES: usize = 16 << 10;
+
+/// By the key of the fragment's first extent.
+#[derive(Default)]
+pub(super) struct SmallFragments(Mutex<HashMap<ExtentKey, Weak<SmallFragment>>>);
+
+pub(super) struct SmallFragment {
+    table_id: TableId,
+    contents: OnceCell<Vec<(FileId, Bytes)>>,
+    /// Whether the loads of all extents have been started.
+    pub has_started_extents: AtomicBool,
+    _memory: Reservation,
+}
+
+impl PageStore {
+    /// Waits for the memory of the files, unless another load holds them.
+    pub(super) async fn open_small_fragment(
+        &self,
+        table_id: TableId,
+        pages: &FragmentPages,
+        priority: Priority,
+    ) -> Result<Arc<SmallFragment>> {
+        let (fragments, key) = (&self.small_fragments.0, pages.layout.get_extent_key(0));
+        if let Some(fragment) = fragments.lock().get(&key).and_then(Weak::upgrade) {
+            return Ok(fragment);
+        }
+        let size_bytes = REQUEST_BYTES + pages.fragment.get_size_bytes() as usize;
+        let _memory = self.reserve_load(MemoryClass::Load, size_bytes, priority).await?;
+        let mut fragments = fragments.lock();
+        if fragments.len() == fragments.capacity() {
+            fragments.retain(|_, fragment| fragment.strong_count() > 0);
+        }
+        let entry = fragments.entry(key).or_default();
+        Ok(entry.upgrade().unwrap_or_else(|| {
+            let (contents, has_started_extents) = Default::default();
+            let fragment =
+                Arc::new(SmallFragment { table_id, contents, has_started_extents, _memory });
+            *entry = Arc::downgrade(&fragment);
+            fragment
+        }))
+    }
+}
+
+impl SmallFragment {
+    /// Call it before using `self` as a [`FileSource`]. Concurrent calls share one read.
+    pub async fn read_files(
+        &self,
+        page_store: &Arc<PageStore>,
+        fragment: &Fragment,
+        priority: Priority,
+    ) -> Result<()> {
+        let read_files = async || {
+            let table = &page_store.cluster.get_table_info(self.table_id).await?;
+            try_join_all(fragment.files.iter().map(|data_file| async move {
+                let file = StoredFile::for_data_file(table, data_file);
+                let range = 0..file.size_bytes;
+                let data = match page_store.has_byte_pages(&file, &range) {
+                    true => page_store.read_stored_file(&file, range, priority).await?,
+                    false => page_store.read_store_range(&file, range, priority).await?,
+                };
+                Ok((data_file.id, data))
+            }))
+            .await
+        };
+        self.contents.get_or_try_init(read_files).await.map(drop)
+    }
+}
+
+#[async_trait]
+impl FileSource for SmallFragment {
+    fn get_table_id(&self) -> TableId {
+        self.table_id
+    }
+
+    async fn read_range(&self, file: &DataFile, range: Range<u64>) -> Result<Bytes> {
+        let mut contents = self.contents.get().into_iter().flatten();
+        let (_, data) = (contents
+            .find(|(id, data)| *id == file.id && range.end <= data.len() as u64))
+        .ok_or_else(|| error!(Internal, "range {range:?} of file {} was not read", file.id))?;
+        Ok(data.slice(range.start as usize..range.end as usize))
+    }
+}
