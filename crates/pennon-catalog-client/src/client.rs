@@ -4,7 +4,7 @@ use std::{
     convert::Infallible,
     sync::{
         Arc,
-        atomic::{AtomicU32, AtomicU64, Ordering},
+        atomic::{AtomicU64, Ordering},
     },
     time::Duration,
 };
@@ -33,6 +33,7 @@ use crate::{
     discovery::Discovery,
     replica::Replica,
     session::{RETRY_DELAY, Session, SessionManager},
+    timer::Timer,
 };
 
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -79,22 +80,38 @@ struct Shared {
     started_at: Instant,
     /// Nanoseconds after `started_at`, plus 1. It is 0 until a barrier has passed.
     last_barrier_offset_ns: AtomicU64,
-    min_barrier_interval_us: AtomicU32,
 }
 
 impl CatalogClient {
     /// Returns at once. The metadata is empty until the first read barrier has passed.
     pub fn start(config: CatalogClientConfig, sink: Arc<dyn FeedSink>) -> Result<Self> {
         let connector = Arc::new(TcpConnector::new(config.tls.as_ref())?);
-        Self::start_with_environment(config, sink, connector, build_system_clock())
+        Self::start_with_timer(
+            config,
+            sink,
+            connector,
+            build_system_clock(),
+            Timer::create_precise(),
+        )
     }
 
-    /// As [`Self::start`], on the given network and clock. `config.tls` is not used.
+    /// As [`Self::start`], on the given network and clock, and with the runtime's timers alone.
+    /// `config.tls` is not used.
     pub fn start_with_environment(
         config: CatalogClientConfig,
         sink: Arc<dyn FeedSink>,
         connector: Arc<dyn Connector>,
         clock: Clock,
+    ) -> Result<Self> {
+        Self::start_with_timer(config, sink, connector, clock, Timer::Runtime)
+    }
+
+    fn start_with_timer(
+        config: CatalogClientConfig,
+        sink: Arc<dyn FeedSink>,
+        connector: Arc<dyn Connector>,
+        clock: Clock,
+        timer: Timer,
     ) -> Result<Self> {
         ensure!(!config.addresses.is_empty(), InvalidInput, "no catalog address is configured");
         let id = config.node.as_ref().map(|node| node.id).unwrap_or_default();
@@ -111,14 +128,14 @@ impl CatalogClient {
             failure: SetOnce::new(),
             started_at: Instant::now(),
             last_barrier_offset_ns: AtomicU64::new(0),
-            min_barrier_interval_us: AtomicU32::new(0),
         });
         let tasks = [
             shared.spawn_supervised("catalog_session", async |shared| {
                 shared.sessions.run(config.verify_cluster).await
             }),
-            shared.spawn_supervised("read_barriers", async |shared| {
-                shared.barrier_rounds.run(|| shared.run_barrier_round()).await;
+            shared.spawn_supervised("read_barriers", async move |shared| {
+                let sleep_until = |deadline| timer.sleep_until(deadline);
+                shared.barrier_rounds.run(|| shared.run_barrier_round(), sleep_until).await;
                 Ok(())
             }),
             shared.spawn_supervised("metadata_refresh", async |shared| {
@@ -159,9 +176,9 @@ impl CatalogClient {
         self.shared.barrier_rounds.join_next_round().await
     }
 
-    /// Spaces read barriers further than the leader asks for, so that more requests share each.
-    pub fn set_min_barrier_interval_us(&self, interval_us: u32) {
-        self.shared.min_barrier_interval_us.store(interval_us, Ordering::Relaxed);
+    /// See [`SharedRounds::report_concurrent_callers`].
+    pub fn report_concurrent_readers(&self) {
+        self.shared.barrier_rounds.report_concurrent_callers();
     }
 
     /// See [`SharedRounds::get_round_count`].
@@ -431,9 +448,7 @@ impl Shared {
         let offset_ns = self.started_at.elapsed().as_nanos() as u64;
         let pass_barrier = |session: Arc<Session>| async move { session.pass_read_barrier().await };
         let result = self.retry_on_leader(self.barrier_timeout, pass_barrier).await;
-        let own_interval_us = self.min_barrier_interval_us.load(Ordering::Relaxed);
-        self.barrier_rounds
-            .set_min_interval_us(result.map_err(convert_read_error)?.max(own_interval_us));
+        self.barrier_rounds.set_min_interval_us(result.map_err(convert_read_error)?);
         self.last_barrier_offset_ns.fetch_max(offset_ns + 1, Ordering::Release);
         Ok(())
     }

@@ -49,9 +49,13 @@ impl Discovery {
     }
 
     pub fn get_channel(&self, address: &str) -> Channel {
-        let build_channel =
-            || Channel::new(address, self.connector.clone(), self.credential.clone());
-        self.channels.lock().entry(address.to_owned()).or_insert_with(build_channel).clone()
+        let create_channel = || self.create_channel(address);
+        self.channels.lock().entry(address.to_owned()).or_insert_with(create_channel).clone()
+    }
+
+    /// A channel whose connection no other caller shares.
+    pub fn create_channel(&self, address: &str) -> Channel {
+        Channel::new(address, self.connector.clone(), self.credential.clone())
     }
 
     pub fn list_channels(&self) -> Vec<Channel> {

@@ -1,5 +1,6 @@
 //! The connection of a cache node to the catalog: commits, change feed and read barrier.
 
+mod barrier;
 mod client;
 mod commit_groups;
 mod config;
@@ -7,6 +8,7 @@ mod discovery;
 mod placement_log;
 mod replica;
 mod session;
+mod timer;
 
 pub use client::CatalogClient;
 pub use config::{CatalogClientConfig, ClusterVerifier, FeedSink};

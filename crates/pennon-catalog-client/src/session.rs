@@ -15,8 +15,8 @@ use std::{
 use parking_lot::Mutex;
 use pennon_core::{CacheNodeInfo, Error, ErrorKind, Result, TableId, Version, error};
 use pennon_proto::catalog::{
-    BarrierReply, ChangeSubscriptions, Clock, ClusterIdentity, FeedBatch, Heartbeat,
-    HeartbeatReply, LoadReport, SessionId, SessionPosition, method,
+    ChangeSubscriptions, Clock, ClusterIdentity, FeedBatch, Heartbeat, HeartbeatReply, LoadReport,
+    SessionId, SessionPosition, method,
 };
 use pennon_transport::{Connection, encode_message};
 use tokio::{
@@ -27,6 +27,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     ClusterVerifier,
+    barrier::BarrierSender,
     discovery::{Discovery, Leader},
     replica::Replica,
 };
@@ -46,6 +47,7 @@ const MIN_SESSION_WAIT: Duration = Duration::from_millis(200);
 pub(crate) struct Session {
     id: SessionId,
     pub connection: Connection,
+    barrier_sender: BarrierSender,
     applied_event_count: watch::Sender<u64>,
     /// The subscription changes that have been queued.
     change_count: AtomicU64,
@@ -80,9 +82,8 @@ impl Session {
 
     /// Returns the least interval between barriers that the leader asks for, in microseconds.
     pub async fn pass_read_barrier(&self) -> Result<u32> {
-        let request = (self.id, self.change_count.load(Ordering::Acquire));
-        let reply: BarrierReply =
-            self.connection.call_message(method::READ_BARRIER, &request).await?;
+        let change_count = self.change_count.load(Ordering::Acquire);
+        let reply = self.barrier_sender.send_barrier(change_count).await?;
         let mut applied_event_count = self.applied_event_count.subscribe();
         // `self` holds the sender, so the wait cannot fail.
         let _ = applied_event_count.wait_for(|count| *count >= reply.event_count).await;
@@ -235,6 +236,11 @@ impl SessionManager {
         let leader_time = Mutex::new((connection.get_server_time_ms(), Instant::now()));
         let session = Arc::new(Session {
             id,
+            barrier_sender: BarrierSender::new(
+                id,
+                connection.clone(),
+                self.discovery.create_channel(channel.get_address()),
+            ),
             connection,
             applied_event_count,
             change_count,

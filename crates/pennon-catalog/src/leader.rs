@@ -34,7 +34,7 @@ use crate::{
     state::{CommandContext, Output, Record},
 };
 
-/// A cache node leaves at least this long between read barriers.
+/// A cache node with concurrent readers leaves at least this long between read barriers.
 const MIN_BARRIER_INTERVAL_US: u32 = 1000;
 /// The interval grows with the number of nodes, so the leader gets at most 17,000 barriers a second.
 const BARRIER_INTERVAL_PER_SESSION_US: u32 = 60;

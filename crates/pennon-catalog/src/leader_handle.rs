@@ -8,8 +8,6 @@ use pennon_proto::catalog::SharedRounds;
 
 use crate::{context::Context, sequencer::Sequencer};
 
-/// Spaces the ReadIndex rounds of a large cluster, and delays none in a small one.
-const READ_INDEX_INTERVAL_PER_SESSION_US: u32 = 5;
 const MAX_CONCURRENT_TASK_COUNT: usize = 32;
 
 pub(crate) struct LeaderHandle {
@@ -34,12 +32,9 @@ impl LeaderHandle {
         let round_counter = metrics::counter!("pennon_catalog_read_index_rounds_total");
         let start_round = || {
             round_counter.increment(1);
-            let session_count = self.context.replica.feed.count_sessions() as u32;
-            self.read_rounds
-                .set_min_interval_us(session_count * READ_INDEX_INTERVAL_PER_SESSION_US);
             self.context.raft.read_index()
         };
-        self.read_rounds.run(start_round).await;
+        self.read_rounds.run(start_round, tokio::time::sleep_until).await;
     }
 }
 

@@ -53,6 +53,15 @@ impl Channel {
         (!connection.is_closed()).then(|| connection.clone())
     }
 
+    /// As [`Self::get_open_connection`]. Without one, it starts to connect for later callers.
+    pub fn get_connection_or_start_connecting(&self) -> Option<Connection> {
+        let connection = self.get_open_connection();
+        if connection.is_none() {
+            drop(self.start_connecting());
+        }
+        connection
+    }
+
     /// Connects if necessary. Concurrent callers share one attempt, which outlives them.
     pub async fn get_connection(&self) -> Result<Connection> {
         match self.get_open_connection() {

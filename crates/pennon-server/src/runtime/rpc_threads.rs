@@ -90,6 +90,10 @@ pub async fn pass_read_barrier(catalog: &CatalogClient) -> Result<()> {
     let result = NEXT_BARRIER.with_borrow_mut(|next_barrier| {
         // A barrier that failed without starting has a result and leaves the count unchanged.
         next_barrier.take_if(|(count, result)| *count != barrier_count || result.initialized());
+        // For the second request only: this slot, the joining task and the first hold references.
+        if next_barrier.as_ref().is_some_and(|(_, result)| Arc::strong_count(result) == 3) {
+            catalog.report_concurrent_readers();
+        }
         let join_barrier = || {
             let (catalog, result) = (catalog.clone(), BarrierResult::default());
             let shared_result = result.clone();

@@ -46,11 +46,6 @@ const ASSIGNMENT_DELAY: Duration = Duration::from_millis(2500);
 /// A table that is not placed here is unsubscribed after this long without use.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// A read barrier costs the cluster as much CPU time as a dozen fetches, so a busy node trades some
-/// latency for fewer of them. See journal/fetch-threads.md.
-const BUSY_FETCHES_PER_S: f32 = 10_000.0;
-const BUSY_BARRIER_INTERVAL_US: f32 = 2000.0;
-
 type ShardIndexes = BTreeSet<u32>;
 
 pub struct Placer {
@@ -320,12 +315,6 @@ impl PlacementFollower {
                 placed_shard_count: 0,
             });
         }
-        let fetches_per_s: f32 = self.table_loads.iter().map(|load| load.fetches_per_s).sum();
-        let busy_share = (fetches_per_s / BUSY_FETCHES_PER_S).min(1.0);
-        self.placer
-            .cluster
-            .catalog
-            .set_min_barrier_interval_us((busy_share * BUSY_BARRIER_INTERVAL_US) as u32);
         // A subscription that failed has closed its table.
         if self.placed_tables.keys().any(|table_id| !self.usages.contains_key(table_id)) {
             self.followed_epoch = None;
