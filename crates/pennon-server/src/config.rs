@@ -41,8 +41,8 @@ pub struct CacheConfig {
     pub upload_spool_bytes: u64,
     /// If false, or if the kernel refuses io_uring, disk reads use `pread`.
     pub use_io_uring: bool,
-    /// The threads that serve `rpc_address`, each with its own event loop. The default is the
-    /// number of worker threads.
+    /// The most threads that serve clients on `rpc_address`, and the most that serve peers there.
+    /// The load decides how many are active. The default is the number of cores.
     pub rpc_threads: Option<usize>,
     /// A busy RPC thread with many connections polls them this often instead of waiting for them,
     /// which saves wake-ups. 0 turns that off.

@@ -18,6 +18,7 @@ mod connection;
 mod frame;
 mod handshake;
 mod memory;
+mod migration;
 mod polling;
 mod redaction;
 mod send_queue;

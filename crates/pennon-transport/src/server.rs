@@ -1,6 +1,11 @@
 //! The accepting side: listeners, limits and the handler's contract.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    pin::Pin,
+    sync::{Arc, OnceLock},
+    task::{Context, Poll},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use pennon_core::{Error, Result, ensure, error};
@@ -17,6 +22,7 @@ use super::{
     Body, MemoryLimiter, RemoteIdentity, Stream, TlsConfig,
     frame::Reservation,
     handshake::{perform_server_handshake, refuse_handshake},
+    migration::{MigratingSocket, MigratingTask, spawn_migrating},
     server_connection::answer_requests,
     socket::configure_socket,
 };
@@ -50,6 +56,18 @@ pub trait Handler: Send + Sync + 'static {
         body: Bytes,
     ) -> impl Future<Output = Result<Body>> + Send;
 
+    /// The runtime that a connection of [`serve`] should run on, or `None` for the listener's. It is
+    /// asked at each wake-up, and the connection moves with its requests in flight if the answer
+    /// changes. `connection_index` counts the accepted connections, and `state` is `None` during the
+    /// handshake.
+    fn select_runtime(
+        &self,
+        _connection_index: u32,
+        _state: Option<&Self::ConnectionState>,
+    ) -> Option<&Handle> {
+        None
+    }
+
     /// The time that the handshake reports.
     fn get_unix_time_ms(&self) -> u64 {
         crate::read_unix_time_ms()
@@ -71,8 +89,6 @@ pub struct ServerOptions {
     pub tls: Option<TlsAcceptor>,
     /// Used by [`serve`] only.
     pub max_connection_count: usize,
-    /// [`serve`] assigns connections to these in turn, or to its own runtime if there are none.
-    pub connection_runtimes: Vec<Handle>,
     /// A larger request is refused with `LimitExceeded` as soon as its header arrives.
     pub max_request_bytes: usize,
     /// Covers large requests while they are received or handled, and replies that wait for their
@@ -90,7 +106,6 @@ impl ServerOptions {
             cluster_secret: cluster_secret.into(),
             tls: tls.map(TlsConfig::build_server_config).transpose()?.map(Into::into),
             max_connection_count: 65_536,
-            connection_runtimes: Vec::new(),
             max_request_bytes: 256 << 20,
             memory: Arc::new(Arc::new(Semaphore::new(1 << 30))),
             stall_timeout: Duration::from_secs(30),
@@ -123,8 +138,7 @@ pub async fn serve<H: Handler>(
     let connection_permits = Arc::new(Semaphore::new(options.max_connection_count));
     let refusal_permits = Arc::new(Semaphore::new(MAX_REFUSED_CONNECTION_COUNT));
     let tasks = TaskTracker::new();
-    let (own_runtime, mut runtimes) =
-        (Handle::current(), options.connection_runtimes.iter().cycle());
+    let mut connection_index = 0u32;
     while let Some(accepted) = shutdown.run_until_cancelled(listener.accept()).await {
         let (stream, remote_address) = match accepted {
             Ok(accepted) => accepted,
@@ -139,51 +153,79 @@ pub async fn serve<H: Handler>(
         let Ok(permit) = permit.or_else(|_| refusal_permits.clone().try_acquire_owned()) else {
             continue;
         };
-        let (handler, options, shutdown) = (handler.clone(), options.clone(), shutdown.clone());
+        let connection =
+            Arc::new(AcceptedConnection { handler: handler.clone(), state: OnceLock::new() });
+        let (shared, options, shutdown) = (connection.clone(), options.clone(), shutdown.clone());
         // The socket leaves this runtime's event loop and joins that of its task.
         let stream = stream.into_std();
-        let connection = async move {
-            let result = serve_socket(stream, is_admitted, &*handler, &options, &shutdown).await;
+        let future = Box::pin(tasks.track_future(async move {
+            let result = serve_socket(stream, is_admitted, &shared, &options, &shutdown).await;
             if let Err(error) = result {
                 tracing::debug!(%remote_address, %error, "closed a connection");
             }
             drop(permit);
-        };
-        tasks.spawn_on(connection, runtimes.next().unwrap_or(&own_runtime));
+        }));
+        spawn_migrating(ConnectionTask { future, connection, connection_index });
+        connection_index = connection_index.wrapping_add(1);
     }
     drop(listener);
     tasks.close();
     tasks.wait().await;
 }
 
+struct AcceptedConnection<H: Handler> {
+    handler: Arc<H>,
+    /// Set by the handshake.
+    state: OnceLock<H::ConnectionState>,
+}
+
+struct ConnectionTask<H: Handler, F> {
+    future: Pin<Box<F>>,
+    connection: Arc<AcceptedConnection<H>>,
+    connection_index: u32,
+}
+
+impl<H: Handler, F: Future<Output = ()> + Send + 'static> MigratingTask for ConnectionTask<H, F> {
+    fn select_runtime(&self) -> Option<&Handle> {
+        let AcceptedConnection { handler, state } = &*self.connection;
+        handler.select_runtime(self.connection_index, state.get())
+    }
+
+    fn poll_task(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        self.future.as_mut().poll(context)
+    }
+}
+
 async fn serve_socket<H: Handler>(
     stream: std::io::Result<std::net::TcpStream>,
     is_admitted: bool,
-    handler: &H,
+    connection: &AcceptedConnection<H>,
     options: &ServerOptions,
     shutdown: &CancellationToken,
 ) -> Result<()> {
     let convert_error = |cause| error!(Unavailable, "cannot set up the connection: {cause}");
     let stream = stream.and_then(TcpStream::from_std).map_err(convert_error)?;
     configure_socket(&stream).map_err(convert_error)?;
+    let stream = MigratingSocket::new(stream);
     let Some(tls) = &options.tls else {
-        return serve_or_refuse(stream, is_admitted, handler, options, shutdown).await;
+        return serve_or_refuse(stream, is_admitted, connection, options, shutdown).await;
     };
     // Boxed, so that a connection without TLS does not pay for the size of its state.
     let accept = || async { tls.accept(stream).await.map(Box::new).map_err(convert_error) };
     let stream = run_handshake(accept, shutdown).await?;
-    serve_or_refuse(stream, is_admitted, handler, options, shutdown).await
+    serve_or_refuse(stream, is_admitted, connection, options, shutdown).await
 }
 
 async fn serve_or_refuse<H: Handler>(
     mut stream: impl Stream,
     is_admitted: bool,
-    handler: &H,
+    connection: &AcceptedConnection<H>,
     options: &ServerOptions,
     shutdown: &CancellationToken,
 ) -> Result<()> {
     if is_admitted {
-        return serve_connection(stream, handler, options, shutdown).await;
+        let AcceptedConnection { handler, state } = connection;
+        return serve_stream(stream, &**handler, state, options, shutdown).await;
     }
     let limit = options.max_connection_count;
     let error: Error = error!(Overloaded, "the node is at its limit of {limit} connections");
@@ -192,15 +234,26 @@ async fn serve_or_refuse<H: Handler>(
 
 /// Serves one stream until the remote side closes it, or until it has drained after `shutdown`.
 pub async fn serve_connection<H: Handler>(
+    stream: impl Stream,
+    handler: &H,
+    options: &ServerOptions,
+    shutdown: &CancellationToken,
+) -> Result<()> {
+    serve_stream(stream, handler, &OnceLock::new(), options, shutdown).await
+}
+
+async fn serve_stream<H: Handler>(
     mut stream: impl Stream,
     handler: &H,
+    state_slot: &OnceLock<H::ConnectionState>,
     options: &ServerOptions,
     shutdown: &CancellationToken,
 ) -> Result<()> {
     let secret = &options.cluster_secret;
     let state =
         run_handshake(|| perform_server_handshake(&mut stream, handler, secret), shutdown).await?;
-    let handle = |method, body| handler.handle(&state, method, body);
+    let state = state_slot.get_or_init(|| state);
+    let handle = |method, body| handler.handle(state, method, body);
     // Polling a token locks it, so each connection polls its own.
     answer_requests(stream, handle, options, &shutdown.child_token())
         .await

@@ -7,7 +7,7 @@ use std::{
     future::poll_fn,
     io,
     pin::{Pin, pin},
-    task::{Context, Poll},
+    task::{Context, Poll, Waker},
 };
 
 use bytes::Bytes;
@@ -54,13 +54,15 @@ pub(super) async fn answer_requests<F: Future<Output = Result<Body>>>(
         is_draining: false,
     };
     let mut cancelled = pin!(shutdown.cancelled());
-    let mut is_registered = false;
+    let mut registered_waker = Waker::noop().clone();
     let result = poll_fn(|context| {
-        // The task's waker never changes, so one registration is enough.
-        if (!is_registered || shutdown.is_cancelled()) && cancelled.poll_unpin(context).is_ready() {
-            return Poll::Ready(None);
+        // The waker changes only when the connection moves, so most polls need no registration.
+        if !registered_waker.will_wake(context.waker()) || shutdown.is_cancelled() {
+            if cancelled.poll_unpin(context).is_ready() {
+                return Poll::Ready(None);
+            }
+            registered_waker.clone_from(context.waker());
         }
-        is_registered = true;
         connection.poll_requests(context).map(Some)
     });
     if let Some(result) = result.await {

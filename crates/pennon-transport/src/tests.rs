@@ -1,6 +1,9 @@
 use std::{
     io,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
     task::{Context, Poll, Waker},
     time::Duration,
 };
@@ -13,6 +16,7 @@ use proptest::{collection::vec, prelude::*};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, duplex},
     net::TcpStream,
+    runtime::{Builder, Handle},
     sync::Semaphore,
     task::JoinHandle,
 };
@@ -367,4 +371,69 @@ async fn unread_replies_stay_within_the_budget_and_lose_it_when_it_is_exhausted(
     let _other_work = budget.clone().try_acquire_many_owned(budget.available_permits() as u32);
     assert_eq!(answer.await.unwrap_err().kind(), io::ErrorKind::TimedOut);
     assert_eq!(Arc::strong_count(&data), 1);
+}
+
+/// Answers with the index of the runtime that finished the request, and then its body.
+struct MovingHandler {
+    runtimes: [Handle; 2],
+    runtime_index: AtomicUsize,
+    gate: Semaphore,
+}
+
+impl Handler for MovingHandler {
+    type ConnectionState = ();
+
+    async fn authenticate(&self, _: RemoteIdentity) -> Result<()> {
+        Ok(())
+    }
+
+    async fn handle(&self, _: &(), method: u8, body: Bytes) -> Result<Body> {
+        if method == ECHO_AFTER_GATE {
+            self.gate.acquire().await.unwrap().forget();
+        }
+        let runtime_id = Handle::current().id();
+        let index = self.runtimes.iter().position(|runtime| runtime.id() == runtime_id).unwrap();
+        Ok(vec![Bytes::from(vec![index as u8]), body].into())
+    }
+
+    fn select_runtime(&self, _: u32, _: Option<&()>) -> Option<&Handle> {
+        Some(&self.runtimes[self.runtime_index.load(Ordering::SeqCst)])
+    }
+}
+
+#[tokio::test]
+async fn connection_moves_between_runtimes_with_its_requests_and_still_drains() {
+    let runtimes = [(); 2]
+        .map(|()| Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap());
+    let handler = Arc::new(MovingHandler {
+        runtimes: runtimes.each_ref().map(|runtime| runtime.handle().clone()),
+        runtime_index: AtomicUsize::new(0),
+        gate: Semaphore::new(0),
+    });
+    let listener = bind_listener("127.0.0.1:0".parse().unwrap()).unwrap();
+    let stream = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    let (options, shutdown) =
+        (ServerOptions::new("secret", None).unwrap(), CancellationToken::new());
+    let server = tokio::spawn(serve(listener, handler.clone(), options, shutdown.clone()));
+    let connection = Connection::open(stream, &build_api_key()).await.unwrap();
+
+    let send_gated = |size| connection.send(ECHO_AFTER_GATE, build_bytes(size)).unwrap();
+    let gated_replies: Vec<_> = (0..10).map(send_gated).collect();
+    for index in [0, 1, 0, 1] {
+        let large_reply = connection.send(ECHO, build_bytes(8 << 20)).unwrap();
+        handler.runtime_index.store(index, Ordering::SeqCst);
+        assert_eq!(large_reply.await.unwrap().slice(1..), build_bytes(8 << 20));
+        while connection.call(ECHO, Bytes::new()).await.unwrap()[0] != index as u8 {}
+    }
+    handler.gate.add_permits(gated_replies.len());
+    for (size, reply) in join_all(gated_replies).await.into_iter().enumerate() {
+        assert_eq!(reply.unwrap(), [&[1], &build_bytes(size)[..]].concat());
+    }
+
+    let [first_runtime, second_runtime] = runtimes;
+    first_runtime.shutdown_background();
+    assert_eq!(connection.call(ECHO, Bytes::new()).await.unwrap()[0], 1);
+    shutdown.cancel();
+    tokio::time::timeout(TIMEOUT, server).await.unwrap().unwrap();
+    second_runtime.shutdown_background();
 }

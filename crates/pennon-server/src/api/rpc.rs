@@ -1,6 +1,12 @@
 //! The listener of the binary transport: authorization and dispatch.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU32, Ordering},
+    },
+    time::Duration,
+};
 
 use bytes::Bytes;
 use pennon_core::{Error, Permission, Result, TableId, error};
@@ -27,7 +33,7 @@ use crate::{
     fetch::FetchOrigin,
     runtime::{
         MemoryClass, TrackedMemory, TransportMemory,
-        rpc_threads::{adapt_polling, count_fetch, start_rpc_thread},
+        rpc_threads::{RpcThreads, count_fetch},
     },
     write,
 };
@@ -41,45 +47,42 @@ pub async fn serve(
     listener: TcpListener,
     shutdown: CancellationToken,
 ) -> Result<()> {
-    let worker_runtime = Handle::current();
-    let thread_count =
-        services.config.rpc_threads.unwrap_or(worker_runtime.metrics().num_workers());
-    let threads = (0..thread_count).map(|_| start_rpc_thread()).collect::<Result<Vec<_>>>()?;
-    let connections = Arc::new(());
-    for thread in &threads {
-        let poll_interval = Duration::from_micros(services.config.rpc_poll_interval_us);
-        let connections = Arc::downgrade(&connections);
-        let get_connection_count = move || {
-            let connection_count = connections.strong_count().saturating_sub(1);
-            metrics::gauge!("pennon_connections").set(connection_count as f64);
-            (connection_count / thread_count) as u64
-        };
-        thread.handle.spawn(adapt_polling(poll_interval, get_connection_count));
-    }
+    let core_count = || std::thread::available_parallelism().map_or(1, usize::from);
+    let threads = RpcThreads::start(services.config.rpc_threads.unwrap_or_else(core_count))?;
+    let poll_interval = Duration::from_micros(services.config.rpc_poll_interval_us);
     let memory = services.runtime.memory.clone();
     let options = ServerOptions {
         max_request_bytes: memory.get_max_bytes(MemoryClass::Message).min(MAX_REQUEST_BYTES),
         memory: Arc::new(TransportMemory(memory)),
-        connection_runtimes: threads.iter().map(|thread| thread.handle.clone()).collect(),
         max_connection_count: services.config.max_connection_count,
         ..ServerOptions::new(&services.cluster.secret, services.config.tls.as_ref())?
     };
-    pennon_transport::serve(
-        listener,
-        Arc::new(RpcHandler { services, worker_runtime, connections }),
-        options,
-        shutdown,
-    )
-    .await;
-    Ok(())
+    let handler = Arc::new(RpcHandler {
+        services,
+        threads,
+        worker_runtime: Handle::current(),
+        connections: Arc::new(()),
+        next_peer_index: AtomicU32::new(0),
+    });
+    let get_connection_count = || {
+        let connection_count = Arc::strong_count(&handler.connections) as u64 - 1;
+        metrics::gauge!("pennon_connections").set(connection_count as f64);
+        connection_count
+    };
+    tokio::select! {
+        () = pennon_transport::serve(listener, handler.clone(), options, shutdown) => Ok(()),
+        never = handler.threads.follow_load(poll_interval, get_connection_count) => match never {},
+    }
 }
 
 struct RpcHandler {
     services: Arc<Services>,
+    threads: RpcThreads,
     /// Runs the requests that must finish even if their connection closes.
     worker_runtime: Handle,
     /// Each connection holds a clone.
     connections: Arc<()>,
+    next_peer_index: AtomicU32,
 }
 
 struct ClientState {
@@ -87,6 +90,11 @@ struct ClientState {
     principal: Option<Principal>,
     /// Older clients can change values and repeat transaction ids, so they may not write rows.
     is_outdated: bool,
+    /// For a node: the connection's index in the peer pool.
+    peer_index: u32,
+    /// A node sends its fetches and pings on connections that carry nothing else. They leave the
+    /// peer pool after the first.
+    is_in_peer_pool: AtomicBool,
     uploads: Uploads,
     _connection: Arc<()>,
     _memory: TrackedMemory,
@@ -102,7 +110,10 @@ impl Handler for RpcHandler {
             }
             RemoteIdentity::Node(_) => (None, false),
         };
+        let is_peer = principal.is_none();
         Ok(ClientState {
+            peer_index: self.next_peer_index.fetch_add(is_peer.into(), Ordering::Relaxed),
+            is_in_peer_pool: AtomicBool::new(is_peer),
             principal,
             is_outdated,
             uploads: Uploads::default(),
@@ -111,9 +122,21 @@ impl Handler for RpcHandler {
         })
     }
 
+    #[inline]
+    fn select_runtime(&self, index: u32, client: Option<&ClientState>) -> Option<&Handle> {
+        match client.filter(|client| client.is_in_peer_pool.load(Ordering::Relaxed)) {
+            Some(peer) => self.threads.peer_pool.select_runtime(peer.peer_index),
+            None => self.threads.fetch_pool.select_runtime(index),
+        }
+    }
+
     async fn handle(&self, client: &ClientState, method: u8, body: Bytes) -> Result<Body> {
-        if let Some(principal) = &client.principal {
-            self.services.authorizer.check_grant_age(principal)?;
+        match &client.principal {
+            Some(principal) => self.services.authorizer.check_grant_age(principal)?,
+            None if peers::is_fetch(method) || method == method::PING => {
+                client.is_in_peer_pool.store(false, Ordering::Relaxed);
+            }
+            None => {}
         }
         let origin = match method {
             method::FETCH => FetchOrigin::Client,

@@ -17,6 +17,8 @@ use pennon_proto::service::method::PING;
 use pennon_transport::{Body, Channel};
 use tokio::{runtime::Handle, sync::watch, time::sleep};
 
+use super::peers::is_fetch;
+
 /// One task drives a connection, which limits it to about one core.
 const CONNECTION_COUNT: usize = 4;
 /// A waiting call probes the peer this often.
@@ -35,6 +37,8 @@ enum Health {
 pub(super) struct PeerLink {
     node_id: NodeId,
     channels: [Channel; CONNECTION_COUNT],
+    /// The peer serves these on its RPC threads, where a fetch waits behind no fill.
+    fetch_channels: [Channel; CONNECTION_COUNT],
     /// A ping does not queue behind large requests.
     probe_channel: Channel,
     call_count: AtomicUsize,
@@ -54,6 +58,7 @@ impl PeerLink {
         Arc::new(Self {
             node_id,
             channels: std::array::from_fn(|_| create_channel()),
+            fetch_channels: std::array::from_fn(|_| create_channel()),
             probe_channel: create_channel(),
             call_count: AtomicUsize::new(0),
             health: watch::Sender::new(Health::Answering),
@@ -91,8 +96,8 @@ impl PeerLink {
     }
 
     async fn send_request(&self, method: u8, body: Body, timeout: Duration) -> Result<Bytes> {
-        let channel =
-            &self.channels[self.call_count.fetch_add(1, Ordering::Relaxed) % CONNECTION_COUNT];
+        let channels = if is_fetch(method) { &self.fetch_channels } else { &self.channels };
+        let channel = &channels[self.call_count.fetch_add(1, Ordering::Relaxed) % CONNECTION_COUNT];
         if channel.get_open_connection().is_none() {
             let channel = channel.clone();
             let connect = self.runtime.spawn(async move { channel.get_connection().await });

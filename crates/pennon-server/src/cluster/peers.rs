@@ -38,6 +38,10 @@ pub mod method {
     pub const LANCE_COMMIT: u8 = 95;
 }
 
+pub(crate) fn is_fetch(method: u8) -> bool {
+    matches!(method, method::FETCH_FROM_REPLICA | method::FETCH_FROM_SHARD)
+}
+
 /// A peer that has not sent a cached extent by then is slower than the store.
 const LOOKUP_TIMEOUT: Duration = Duration::from_millis(250);
 /// A load may queue behind many others. The wait ends sooner if the peer becomes unreachable.

@@ -6,6 +6,8 @@ mod failures;
 mod growing_reservation;
 mod memory_budget;
 pub(crate) mod rpc_threads;
+mod shedding;
+mod thread_pool;
 mod transport_memory;
 
 use std::sync::Arc;

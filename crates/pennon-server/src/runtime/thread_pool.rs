@@ -1,0 +1,196 @@
+//! Event loops of which only as many are active as the load needs.
+//!
+//! A few busy threads answer a request with less CPU time than many idle ones: they are woken less
+//! often and submit larger batches. See journal/fetch-threads.md.
+
+use std::{
+    convert::Infallible,
+    sync::{
+        OnceLock,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::{Duration, Instant},
+};
+
+use pennon_core::Result;
+use tokio::runtime::Handle;
+
+use super::EventLoop;
+
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
+/// The weight of one sample in the moving averages, which therefore cover about a second.
+const SAMPLE_WEIGHT: f64 = 0.1;
+/// A utilization is the share of the time in which a thread has work.
+const SATURATED_UTILIZATION: f64 = 0.9;
+const MAX_UTILIZATION: f64 = 0.7;
+/// The pool shrinks to the count that would have at most this utilization.
+const TARGET_UTILIZATION: f64 = 0.6;
+const SAMPLES_BEFORE_SHRINKING: u32 = 20;
+
+pub struct ThreadPool {
+    name: &'static str,
+    initialize: fn(),
+    /// A thread starts when it is first active, and then stays.
+    threads: Box<[OnceLock<EventLoop>]>,
+    active_count: AtomicUsize,
+}
+
+impl ThreadPool {
+    /// `initialize` runs on each new thread before any task.
+    pub fn start(name: &'static str, max_thread_count: usize, initialize: fn()) -> Result<Self> {
+        let threads = (0..max_thread_count).map(|_| OnceLock::new()).collect();
+        let pool = Self { name, initialize, threads, active_count: AtomicUsize::new(0) };
+        pool.set_active_count(1)?;
+        Ok(pool)
+    }
+
+    #[inline]
+    pub fn select_runtime(&self, connection_index: u32) -> Option<&Handle> {
+        let active_count = self.active_count.load(Ordering::Acquire);
+        let thread_index = select_thread(connection_index, active_count as u32);
+        self.threads[thread_index as usize].get().map(|thread| &thread.handle)
+    }
+
+    /// Adjusts the number of active threads, and passes them to `on_sample` after each sample.
+    /// Dropping it stops the threads, whose tasks may hold the pool.
+    pub async fn follow_load(&self, on_sample: impl Fn(&[&EventLoop])) -> Infallible {
+        let _stopper = Stopper(self);
+        let gauge = metrics::gauge!("pennon_active_threads", "class" => self.name);
+        let mut scaler = Scaler::default();
+        loop {
+            let active_threads = &self.threads[..self.active_count.load(Ordering::Relaxed)];
+            let threads: Vec<_> = active_threads.iter().filter_map(OnceLock::get).collect();
+            gauge.set(threads.len() as f64);
+            let started_at = Instant::now();
+            let idle_times: Vec<_> = threads.iter().map(|thread| thread.get_idle_time()).collect();
+            tokio::time::sleep(SAMPLE_INTERVAL).await;
+            let compute_utilization = |(thread, earlier_idle_time): (&&EventLoop, Duration)| {
+                let idle_time = thread.get_idle_time().saturating_sub(earlier_idle_time);
+                (1.0 - idle_time.div_duration_f64(started_at.elapsed())).max(0.0)
+            };
+            let utilizations: Vec<_> =
+                threads.iter().zip(idle_times).map(compute_utilization).collect();
+            on_sample(&threads);
+            let thread_count = scaler.compute_thread_count(&utilizations).min(self.threads.len());
+            if let Err(error) = self.set_active_count(thread_count) {
+                tracing::warn!(%error, "cannot add a thread");
+            }
+        }
+    }
+
+    fn set_active_count(&self, thread_count: usize) -> Result<()> {
+        for slot in self.threads[..thread_count].iter().filter(|slot| slot.get().is_none()) {
+            let _ = slot.set(EventLoop::start(self.name, self.initialize)?);
+        }
+        if self.active_count.load(Ordering::Relaxed) != thread_count {
+            self.active_count.store(thread_count, Ordering::Release);
+        }
+        Ok(())
+    }
+}
+
+struct Stopper<'a>(&'a ThreadPool);
+
+impl Drop for Stopper<'_> {
+    fn drop(&mut self) {
+        self.0.threads.iter().filter_map(OnceLock::get).for_each(EventLoop::stop);
+    }
+}
+
+/// Spreads consecutive indexes evenly. Thread `n` takes every `n + 1`th connection of those that the
+/// threads before it would have, so adding or removing it moves no other connection.
+#[inline]
+fn select_thread(mut connection_index: u32, thread_count: u32) -> u32 {
+    for divisor in (2..=thread_count).rev() {
+        if connection_index % divisor == divisor - 1 {
+            return divisor - 1;
+        }
+        connection_index -= connection_index / divisor;
+    }
+    0
+}
+
+#[derive(Default)]
+struct Scaler {
+    /// The moving average of the sum of the utilizations.
+    busy_thread_count: f64,
+    /// The moving average of the highest utilization. A few connections can load one thread alone.
+    peak_utilization: f64,
+    oversized_sample_count: u32,
+}
+
+impl Scaler {
+    /// `utilizations` has one sample for each active thread.
+    fn compute_thread_count(&mut self, utilizations: &[f64]) -> usize {
+        let (thread_count, total) = (utilizations.len(), utilizations.iter().sum::<f64>());
+        let peak = utilizations.iter().copied().fold(0.0, f64::max);
+        self.busy_thread_count += SAMPLE_WEIGHT * (total - self.busy_thread_count);
+        self.peak_utilization += SAMPLE_WEIGHT * (peak - self.peak_utilization);
+        let oversized_sample_count = std::mem::take(&mut self.oversized_sample_count);
+        if total > SATURATED_UTILIZATION * thread_count as f64 {
+            return thread_count + thread_count.div_ceil(2);
+        }
+        if self.busy_thread_count > MAX_UTILIZATION * thread_count as f64
+            || self.peak_utilization > SATURATED_UTILIZATION
+        {
+            self.peak_utilization = MAX_UTILIZATION;
+            return thread_count + 1;
+        }
+        let needed_count = ((self.busy_thread_count / TARGET_UTILIZATION).ceil() as usize).max(1);
+        if needed_count < thread_count && self.peak_utilization < MAX_UTILIZATION {
+            if oversized_sample_count >= SAMPLES_BEFORE_SHRINKING {
+                return needed_count;
+            }
+            self.oversized_sample_count = oversized_sample_count + 1;
+        }
+        thread_count
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn connections_are_spread_evenly_and_move_only_to_a_new_thread() {
+        for thread_count in 1..=16 {
+            let mut connection_counts = vec![0u32; thread_count as usize];
+            for index in 0..1000 {
+                let thread_index = select_thread(index, thread_count);
+                connection_counts[thread_index as usize] += 1;
+                let next_thread_index = select_thread(index, thread_count + 1);
+                assert!([thread_index, thread_count].contains(&next_thread_index));
+            }
+            let is_even = |count: &u32| count.abs_diff(1000 / thread_count) <= 2;
+            assert!(connection_counts.iter().all(is_even), "{connection_counts:?}");
+        }
+    }
+
+    /// The thread count after each sample, with `loads` in threads, spread evenly.
+    fn list_thread_counts(loads: impl Iterator<Item = f64>) -> Vec<usize> {
+        let (mut scaler, mut thread_count) = (Scaler::default(), 1);
+        let take_sample = |load: f64| {
+            let utilizations = vec![(load / thread_count as f64).min(1.0); thread_count];
+            thread_count = scaler.compute_thread_count(&utilizations);
+            thread_count
+        };
+        loads.map(take_sample).collect()
+    }
+
+    #[test]
+    fn thread_count_follows_a_burst_at_once_and_then_settles() {
+        let loads = [3.0, 0.1].into_iter().flat_map(|load| [load; 100]);
+        let thread_counts = list_thread_counts(loads);
+        assert_eq!(thread_counts[..3], [2, 3, 5]);
+        assert_eq!(thread_counts[50..100], [5; 50]);
+        assert_eq!(thread_counts[199], 1);
+    }
+
+    #[test]
+    fn one_thread_that_stays_saturated_adds_threads_and_one_stall_does_not() {
+        let mut scaler = Scaler::default();
+        let mut sample = |utilization| scaler.compute_thread_count(&[utilization, 0.0]);
+        assert_eq!([0.5, 1.0, 1.0, 0.5].map(&mut sample), [2; 4]);
+        assert!([1.0; 30].map(sample).contains(&3));
+    }
+}
