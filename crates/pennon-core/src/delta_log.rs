@@ -1,14 +1,14 @@
 //! Consecutive deltas in little memory. A one-row delta takes seven allocations and five times its
 //! encoded size, so small ones are kept encoded. See journal/history-memory.md.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{collections::VecDeque, ops::Range, sync::Arc};
 
 use imbl::Vector;
 
 use crate::{
     Delta, Operation, Version,
     stored_format::FormatVersion,
-    write_filter::{BlockFilter, WriteSignature, hash_delta},
+    write_filter::{WriteIndex, WriteSignature, hash_delta},
 };
 
 /// A larger delta stays decoded, and shares its fragments with the table's states.
@@ -17,7 +17,9 @@ const MAX_ENCODED_DELTA_BYTES: usize = 4096;
 const ARC_HEADER_BYTES: usize = 2 * size_of::<usize>();
 /// Most tables have less than one block, so doubling would waste a quarter of the entries.
 const ENTRY_GROWTH_COUNT: usize = 8;
-const BLOCK_DELTA_COUNT: u64 = BlockFilter::DELTA_COUNT as u64;
+const BLOCK_DELTA_COUNT: u64 = WriteIndex::SET_COUNT;
+/// A span is a run of blocks with one index.
+const SPAN_DELTA_COUNT: u64 = WriteIndex::SET_COUNT * BLOCK_DELTA_COUNT;
 
 #[derive(Clone, Debug)]
 enum StoredDelta {
@@ -62,8 +64,7 @@ impl Entry {
             StoredDelta::Encoded(bytes) => (bytes.len(), 0),
             StoredDelta::Decoded(delta) => (0, delta.get_size_bytes()),
         };
-        let filter_bytes = size_of::<BlockFilter>() / BlockFilter::DELTA_COUNT;
-        let overhead_bytes = size_of::<Self>() + ARC_HEADER_BYTES + filter_bytes;
+        let overhead_bytes = size_of::<Self>() + ARC_HEADER_BYTES;
         (overhead_bytes + encoded_bytes + decoded_bytes, decoded_bytes)
     }
 }
@@ -73,7 +74,15 @@ impl Entry {
 struct Block {
     entries: VecDeque<Entry>,
     /// Built when the block gets its last version.
-    filter: Option<Arc<BlockFilter>>,
+    index: Option<Arc<WriteIndex>>,
+    /// The index of the span that ends with this block.
+    span_index: Option<Arc<WriteIndex>>,
+}
+
+impl Block {
+    fn measure_index_bytes(&self) -> usize {
+        self.index.iter().chain(&self.span_index).map(|index| index.get_size_bytes()).sum()
+    }
 }
 
 /// A clone takes constant time.
@@ -101,14 +110,13 @@ impl DeltaLog {
         let (size_bytes, decoded_bytes) = entry.measure_bytes();
         self.size_bytes += size_bytes;
         self.decoded_bytes += decoded_bytes;
-        let block = Arc::make_mut(self.blocks.back_mut().expect("a block was added"));
+        let block = self.get_last_block();
         if block.entries.len() == block.entries.capacity() {
             block.entries.reserve_exact(ENTRY_GROWTH_COUNT);
         }
         block.entries.push_back(entry);
         if version.is_multiple_of(BLOCK_DELTA_COUNT) {
-            block.filter =
-                BlockFilter::new(block.entries.iter().map(Entry::get_delta)).map(Arc::new);
+            self.index_last_block(version);
         }
     }
 
@@ -116,7 +124,7 @@ impl DeltaLog {
         let entries = &mut Arc::make_mut(self.blocks.front_mut()?).entries;
         let entry = entries.pop_front()?;
         if entries.is_empty() {
-            self.blocks.pop_front();
+            self.size_bytes -= self.blocks.pop_front()?.measure_index_bytes();
         } else if entries.len() <= entries.capacity() / 4 {
             entries.shrink_to(2 * entries.len());
         }
@@ -144,29 +152,57 @@ impl DeltaLog {
         version
     }
 
-    /// The entries above `start_version` and up to `end_version`, newest first, without the blocks
-    /// whose filter has none of `hashes`.
+    /// The entries above `start_version` and up to `end_version`, newest first, without those that
+    /// an index shows to have none of `hashes`.
     pub fn iter_candidates<'a>(
         &'a self,
         start_version: Version,
         end_version: Version,
         hashes: Option<&'a [u64]>,
     ) -> impl Iterator<Item = &'a Entry> {
-        let blocks = std::iter::successors(self.find_block(end_version), |(_, first_version)| {
-            self.find_block(Version(first_version - 1))
-        });
-        blocks
-            .take_while(move |(block, first_version)| {
-                first_version + block.entries.len() as u64 > start_version.0.saturating_add(1)
+        // Spans, blocks and entries are numbered from 0, so an entry's number is its version less 1.
+        let Range { start, end } = start_version.max(self.base_version).0..end_version.0;
+        let iter_sets = move |number: u64, index: Option<&WriteIndex>, set_delta_count: u64| {
+            let mask = index.zip(hashes).map_or(u64::MAX, |(it, hashes)| it.find_sets(hashes));
+            let first_number = number * WriteIndex::SET_COUNT;
+            let set_numbers = first_number.max(start / set_delta_count)
+                ..(first_number + WriteIndex::SET_COUNT).min(end.div_ceil(set_delta_count));
+            let set_numbers = (mask != 0).then_some(set_numbers).into_iter().flatten();
+            set_numbers.rev().filter(move |number| mask >> (number - first_number) & 1 != 0)
+        };
+        let find_last_block = move |number: u64, delta_count: u64| {
+            self.find_block(Version((number + 1) * delta_count)).map(|(block, _)| block)
+        };
+        (start / SPAN_DELTA_COUNT..end.div_ceil(SPAN_DELTA_COUNT))
+            .rev()
+            .flat_map(move |number| {
+                let block = find_last_block(number, SPAN_DELTA_COUNT);
+                iter_sets(number, block.and_then(|it| it.span_index.as_deref()), BLOCK_DELTA_COUNT)
             })
-            .filter(move |(block, _)| match (&block.filter, hashes) {
-                (Some(filter), Some(hashes)) => hashes.iter().any(|hash| filter.may_contain(*hash)),
-                _ => true,
+            .flat_map(move |number| {
+                let block = find_last_block(number, BLOCK_DELTA_COUNT);
+                iter_sets(number, block.and_then(|it| it.index.as_deref()), 1)
             })
-            .flat_map(move |(block, first_version)| {
-                let skipped_count = (start_version.0 + 1).saturating_sub(first_version);
-                block.entries.range(skipped_count as usize..).rev()
-            })
+            .filter_map(|number| self.get_entry(Version(number + 1)))
+    }
+
+    /// Indexes the last block, which ends at `version`, and its span if that ends there too.
+    fn index_last_block(&mut self, version: u64) {
+        let block = self.get_last_block();
+        block.index =
+            Some(Arc::new(WriteIndex::from_deltas(block.entries.iter().map(Entry::get_delta))));
+        if version.is_multiple_of(SPAN_DELTA_COUNT) {
+            let positions = (0..WriteIndex::SET_COUNT as u32).rev();
+            let indexes = self.blocks.iter().rev().map(|block| block.index.as_deref());
+            let indexes = indexes.map(|index| index.expect("a complete block has an index"));
+            let span_index = WriteIndex::from_blocks(positions.zip(indexes));
+            self.get_last_block().span_index = Some(Arc::new(span_index));
+        }
+        self.size_bytes += self.get_last_block().measure_index_bytes();
+    }
+
+    fn get_last_block(&mut self) -> &mut Block {
+        Arc::make_mut(self.blocks.back_mut().expect("a block was added"))
     }
 
     /// The block of `version`, and the version of its first entry.

@@ -1,4 +1,4 @@
-//! Bloom filters over write sets. They let a conflict check skip most deltas without reading them.
+//! Summaries of write sets. They let a conflict check skip most deltas without reading them.
 
 use std::sync::Arc;
 
@@ -44,33 +44,72 @@ impl WriteSignature {
     }
 }
 
-/// A filter of three hash functions over the write sets of `DELTA_COUNT` consecutive deltas.
+/// Finds which of 64 write sets may have a member. A set is a delta, or a block of 64 deltas.
 /// Without it, old base versions slow a hot table, which ages them further: see
 /// journal/write-path.md.
-#[derive(Debug)]
-pub(crate) struct BlockFilter([u64; Self::WORD_COUNT]);
+#[derive(Debug, Default)]
+pub(crate) struct WriteIndex {
+    /// Sorted. Each has 26 bits of a member's hash, and then the position of its set.
+    members: Box<[u32]>,
+    /// A bit for the position of each set whose members are not listed.
+    unlisted_mask: u64,
+}
 
-impl BlockFilter {
-    pub const DELTA_COUNT: usize = 64;
-    const WORD_COUNT: usize = 128;
+impl WriteIndex {
+    pub const SET_COUNT: u64 = 64;
+    const POSITION_MASK: u32 = Self::SET_COUNT as u32 - 1;
+    /// Bounds the time to build an index of blocks, which the change feed waits for.
+    const MAX_LISTED_BLOCK_MEMBER_COUNT: usize = 2048;
 
-    /// `None` if one of the deltas cannot be filtered.
-    pub fn new(deltas: impl Iterator<Item = Arc<Delta>>) -> Option<Self> {
-        let mut words = [0; Self::WORD_COUNT];
+    /// Each delta is at the position of its version.
+    pub fn from_deltas(deltas: impl Iterator<Item = Arc<Delta>>) -> Self {
+        let (mut members, mut unlisted_mask) = (Vec::new(), 0);
         for delta in deltas {
-            hash_delta(&delta)?.map(Self::find_bits).for_each(|(index, bits)| words[index] |= bits);
+            let position = ((delta.version.0 - 1) % Self::SET_COUNT) as u32;
+            match hash_delta(&delta) {
+                Some(hashes) => members.extend(hashes.map(|it| Self::truncate_hash(it) | position)),
+                None => unlisted_mask |= 1 << position,
+            }
         }
-        Some(Self(words))
+        Self::from_members(members, unlisted_mask)
     }
 
-    pub fn may_contain(&self, hash: u64) -> bool {
-        let (index, bits) = Self::find_bits(hash);
-        self.0[index] & bits == bits
+    /// `blocks` has the position and the index of each.
+    pub fn from_blocks<'a>(blocks: impl Iterator<Item = (u32, &'a Self)>) -> Self {
+        let (mut members, mut unlisted_mask) = (Vec::new(), 0);
+        for (position, block) in blocks {
+            if block.unlisted_mask != 0 || block.members.len() > Self::MAX_LISTED_BLOCK_MEMBER_COUNT
+            {
+                unlisted_mask |= 1 << position;
+                continue;
+            }
+            members.extend(block.members.iter().map(|it| it & !Self::POSITION_MASK | position));
+        }
+        Self::from_members(members, unlisted_mask)
     }
 
-    /// The index of a word, and the bits in it.
-    fn find_bits(hash: u64) -> (usize, u64) {
-        let bits = [0, 6, 12].into_iter().fold(0, |bits, shift| bits | 1 << ((hash >> shift) % 64));
-        ((hash >> 32) as usize % Self::WORD_COUNT, bits)
+    /// A bit for the position of each set that may have one of `hashes`.
+    pub fn find_sets(&self, hashes: &[u64]) -> u64 {
+        let iter_matches = |&hash| {
+            let prefix = Self::truncate_hash(hash);
+            let members = &self.members[self.members.partition_point(|member| *member < prefix)..];
+            members.iter().take_while(move |member| *member & !Self::POSITION_MASK == prefix)
+        };
+        let matches = hashes.iter().flat_map(iter_matches);
+        matches.fold(self.unlisted_mask, |mask, member| mask | 1 << (member & Self::POSITION_MASK))
+    }
+
+    pub fn get_size_bytes(&self) -> usize {
+        size_of::<Self>() + size_of_val(&*self.members)
+    }
+
+    fn from_members(mut members: Vec<u32>, unlisted_mask: u64) -> Self {
+        members.sort_unstable();
+        members.dedup();
+        Self { members: members.into(), unlisted_mask }
+    }
+
+    fn truncate_hash(hash: u64) -> u32 {
+        (hash >> 32) as u32 & !Self::POSITION_MASK
     }
 }

@@ -345,7 +345,30 @@ fn conflict_check_finds_the_newest_winner_in_a_long_history() {
         harness.write(&[key], false, 0).unwrap();
     }
     harness.history.truncate_before(Version(37));
-    for (base_version, key) in (37..=701).flat_map(|base| (0..=u8::MAX).map(move |key| (base, key)))
+    check_newest_winners(&harness, 37..=701);
+}
+
+#[test]
+fn conflict_check_finds_the_newest_winner_across_spans_of_blocks() {
+    let mut harness = Harness::new();
+    // Each key from 1 is written once, and some at the first or last version of a block or span.
+    let boundaries = [64, 65, 4032, 4033, 4096, 4097, 8192, 8193, 12_288, 12_289];
+    let rare_versions: Vec<_> = boundaries.into_iter().chain((100..12_400).step_by(307)).collect();
+    for version in 2..12_400 {
+        let position = rare_versions.iter().position(|rare_version| *rare_version == version);
+        harness.write(&[position.map_or(0, |position| position as u8 + 1)], false, 0).unwrap();
+    }
+    for oldest_version in [1, 4000, 4096, 8200] {
+        harness.history.truncate_before(Version(oldest_version as u64));
+        let base_versions = boundaries.into_iter().flat_map(|version| [version - 1, version]);
+        let base_versions = base_versions.filter(|version| *version > oldest_version);
+        check_newest_winners(&harness, base_versions.chain([oldest_version, 12_399]));
+    }
+}
+
+fn check_newest_winners(harness: &Harness, base_versions: impl Iterator<Item = usize>) {
+    for (base_version, key) in
+        base_versions.flat_map(|base| (0..=u8::MAX).map(move |key| (base, key)))
     {
         let winner = harness.written_keys.iter().rposition(|keys| keys.contains(&key));
         let expected = winner.filter(|&version| version > base_version);
