@@ -4,7 +4,7 @@ use std::{
     io,
     panic::AssertUnwindSafe,
     pin::Pin,
-    sync::Arc,
+    sync::{Arc, OnceLock},
     task::{Context as TaskContext, Poll},
 };
 
@@ -34,6 +34,7 @@ use crate::{
     error::Context,
     lineage::SpilledLineage,
     small_file::{encode_small_file, measure_batch},
+    small_footer::FooterWriter,
     stored_types::{convert_to_stored_types, encode_json_columns, find_narrow_schema},
 };
 
@@ -48,6 +49,8 @@ pub(crate) struct FileLayout {
     /// Whether the user chose encoding options. Lance checks them only when it encodes rows, so
     /// every file then goes through its writer, as the files of a compaction do.
     has_encoding_options: bool,
+    /// Built for the first small file.
+    footer: OnceLock<Option<FooterWriter>>,
 }
 
 impl FileLayout {
@@ -79,6 +82,7 @@ impl FileLayout {
             lance_metadata: file.encode_to_vec().into(),
             narrow_schema: None,
             has_encoding_options: false,
+            footer: OnceLock::new(),
         }
     }
 }
@@ -105,8 +109,9 @@ pub async fn encode_file(schema: &TableSchema, batches: &[RecordBatch]) -> Resul
     let layout = &schema.file_layout;
     if let [batch] = batches
         && !layout.has_encoding_options
-        && let Some(file) =
-            encode_small_file(layout.version, &layout.schema, &encode_json_columns(batch)?)?
+        && let Some(footer) =
+            layout.footer.get_or_init(|| FooterWriter::new(layout.version, &layout.schema))
+        && let Some(file) = encode_small_file(&layout.schema, footer, &encode_json_columns(batch)?)?
     {
         return Ok((file, layout.lance_metadata.clone()));
     }

@@ -17,6 +17,7 @@ mod metadata_cache;
 mod names;
 mod read;
 mod small_file;
+mod small_footer;
 mod source;
 mod stored_types;
 mod transaction;

@@ -2,9 +2,7 @@
 //!
 //! Lance's writer hands each column to its thread pool up to three times, which is nearly all the
 //! cost of a small commit's file (journal/file-encoding.md). Here every column is one uncompressed
-//! page in Lance's full-zip layout, and Lance writes the metadata and the footer.
-
-use std::sync::Arc;
+//! page in Lance's full-zip layout.
 
 use arrow::{
     array::{Array, ArrayRef, AsArray, GenericByteArray, RecordBatch},
@@ -14,18 +12,15 @@ use arrow::{
 use bytes::Bytes;
 use lance_core::datatypes::Schema;
 use lance_encoding::{
-    decoder::{ColumnInfo, PageEncoding, PageInfo},
-    encoder::{EncodedBatch, EncodedColumn},
     format::{
         EncodingUtils,
         metadata::{CompressiveEncoding, PageLayout},
     },
     repdef::DefinitionInterpretation::{self, AllValidItem, NullableItem},
 };
-use lance_file::{version::ConcreteFileVersion, versions::encode_self_described_batch};
 use pennon_core::Result;
 
-use crate::error::Context;
+use crate::small_footer::{FooterWriter, Page};
 
 /// Beyond either limit, Lance's compression of narrow columns is worth its fixed cost.
 const MAX_ROW_COUNT: usize = 1024;
@@ -33,51 +28,37 @@ const MAX_DATA_BYTES: usize = 1 << 20;
 /// Lance's reader requires this alignment of every buffer.
 const BUFFER_ALIGNMENT: usize = 64;
 
-/// Returns `None` if the batch is not small and flat, or the format has no full-zip layout.
+/// Returns `None` if the batch is not small and flat. `footer` is that of `schema`.
 pub(crate) fn encode_small_file(
-    version: ConcreteFileVersion,
-    schema: &Arc<Schema>,
+    schema: &Schema,
+    footer: &FooterWriter,
     batch: &RecordBatch,
 ) -> Result<Option<Bytes>> {
     let data_bytes = measure_batch(batch).unwrap_or(usize::MAX);
+    let mut columns = schema.fields.iter().zip(&footer.data_types).zip(batch.columns());
     let has_expected_columns = schema.fields.len() == batch.num_columns()
-        && schema.fields.iter().zip(batch.columns()).all(|(field, column)| {
-            field.data_type().equals_datatype(column.data_type())
+        && columns.all(|((field, data_type), column)| {
+            data_type.equals_datatype(column.data_type())
                 && (field.nullable || column.null_count() == 0)
         });
-    if !matches!(version, ConcreteFileVersion::V2_1 | ConcreteFileVersion::V2_2)
-        || !(1..=MAX_ROW_COUNT).contains(&batch.num_rows())
+    if !(1..=MAX_ROW_COUNT).contains(&batch.num_rows())
         || data_bytes > MAX_DATA_BYTES
         || !has_expected_columns
     {
         return Ok(None);
     }
     let overhead_bytes = batch.num_columns() * (2 * BUFFER_ALIGNMENT + 9 * batch.num_rows() + 4);
-    let mut data = Vec::with_capacity(data_bytes + overhead_bytes);
-    let mut page_table = Vec::with_capacity(batch.num_columns());
-    for (index, column) in (0..).zip(batch.columns()) {
+    let mut data = Vec::with_capacity(data_bytes + overhead_bytes + footer.estimate_size_bytes());
+    let mut pages = Vec::with_capacity(batch.num_columns());
+    for column in batch.columns() {
         let mut page = PageWriter { data: &mut data, column, buffers: Vec::new() };
         let Some(layout) = page.write_column() else { return Ok(None) };
-        let page = PageInfo {
-            num_rows: batch.num_rows() as u64,
-            priority: 0,
-            encoding: PageEncoding::Structural(layout),
-            buffer_offsets_and_sizes: page.buffers.into(),
-        };
-        let encoding = EncodedColumn::default().encoding;
-        page_table.push(Arc::new(ColumnInfo::new(index, [page].into(), Vec::new(), encoding)));
+        pages.push(Page { layout, buffers: page.buffers });
     }
-    let batch = EncodedBatch {
-        data: data.into(),
-        top_level_columns: (0..page_table.len() as u32).collect(),
-        page_table,
-        schema: schema.clone(),
-        num_rows: batch.num_rows() as u64,
-    };
-    let file =
-        encode_self_described_batch(version, &batch).or_internal("cannot encode the rows")?;
-    // Lance's buffer has a megabyte to spare, which a cache would keep allocated.
-    Ok(Some(Bytes::copy_from_slice(&file)))
+    footer.append_footer(&mut data, pages, batch.num_rows() as u64)?;
+    // A cache would keep the spare capacity allocated.
+    data.shrink_to_fit();
+    Ok(Some(data.into()))
 }
 
 /// The size of the values of `batch` in bytes, without the parts of its buffers that it skips.
