@@ -29,7 +29,7 @@ const MAX_IN_FLIGHT_ENTRY_COUNT: usize = 4;
 /// An entry costs each voter far more than a record does, so the next entry waits this long for each
 /// request of the last. Tokio rounds the wait up to its next millisecond.
 const ENTRY_INTERVAL_PER_REQUEST: Duration = Duration::from_micros(1400);
-const MAX_ENTRY_INTERVAL: Duration = Duration::from_millis(4);
+const MAX_ENTRY_INTERVAL: Duration = Duration::from_millis(8);
 const MAX_ENTRY_REQUEST_COUNT: usize = 1024;
 /// An entry takes no further record beyond this size.
 const TARGET_ENTRY_BYTES: usize = 1 << 20;

@@ -84,6 +84,8 @@ struct StreamState {
     dictionary_bytes: HashMap<i64, usize>,
     /// Whether a type of the schema needs an alignment of 16 bytes. Others need at most 8.
     has_wide_type: bool,
+    /// Whether a message so far had compressed buffers.
+    has_compression: bool,
 }
 
 impl IpcStreamDecoder {
@@ -101,14 +103,31 @@ impl IpcStreamDecoder {
 
     /// `messages` must end at the end of a message.
     pub fn decode_messages(&mut self, messages: Bytes) -> Result<Vec<RecordBatch>> {
-        measure_messages(&messages, &mut self.state)?;
-        iter_messages(&messages).try_for_each(|message| check_lz4_buffers(&message?))?;
+        self.decode_within(messages, usize::MAX).map(|(batches, _)| batches)
+    }
+
+    /// As [`Self::decode_messages`], and returns what [`Self::measure_decoding`] would. If that
+    /// exceeds `max_bytes`, it fails with `LimitExceeded` before it allocates.
+    pub fn decode_within(
+        &mut self,
+        messages: Bytes,
+        max_bytes: usize,
+    ) -> Result<(Vec<RecordBatch>, usize)> {
+        let decoded_bytes = measure_messages(&messages, &mut self.state)?;
+        ensure!(
+            decoded_bytes <= max_bytes,
+            LimitExceeded,
+            "the Arrow IPC stream decodes to more than {max_bytes} bytes"
+        );
+        if self.state.has_compression {
+            iter_messages(&messages).try_for_each(|message| check_lz4_buffers(&message?))?;
+        }
         let decode = || {
             let (mut buffer, mut batches) = (Buffer::from(messages), Vec::new());
             while !buffer.is_empty() {
                 batches.extend(self.decoder.decode(&mut buffer)?);
             }
-            Ok(batches)
+            Ok((batches, decoded_bytes))
         };
         // Arrow's decoder panics on some malformed schemas.
         catch_unwind(std::panic::AssertUnwindSafe(decode))
@@ -234,6 +253,7 @@ fn measure_messages(stream: &[u8], state: &mut StreamState) -> Result<usize> {
             state.has_wide_type = schema.fields().into_iter().flatten().any(has_wide_type);
         }
         let Some(batch) = message.batch else { continue };
+        state.has_compression |= message.get_compression().is_some();
         // Arrow copies a buffer that is not aligned for its type.
         let alignment = if state.has_wide_type { 16 } else { 8 };
         let (mut allocated_bytes, mut decoded_bytes) = (0_usize, 0_usize);

@@ -70,11 +70,11 @@ impl PageStore {
         if node_ids.is_empty() {
             node_ids.push(self.cluster.info.id);
         }
-        let destinations = node_ids.into_iter().enumerate().map(|(position, node_id)| {
-            let admission = match position {
-                0 if is_bulk && is_append => Admission::Bulk,
-                0 => Admission::Normal,
-                _ => Admission::SecondCopy,
+        let destinations = node_ids.into_iter().map(|node_id| {
+            let admission = match self.cluster.is_second_copy(table_id, None, node_id) {
+                true => Admission::SecondCopy,
+                false if is_bulk && is_append => Admission::Bulk,
+                false => Admission::Normal,
             };
             (node_id, InsertOptions { admission, has_backpressure: is_bulk })
         });

@@ -3,6 +3,7 @@
 //! A write is encoded as Lance files and uploaded, and is committed only after the store has
 //! confirmed them.
 
+mod admission;
 mod arbiter;
 mod commit;
 mod create;

@@ -1,12 +1,13 @@
 //! The entry points of a write to an existing table, and the choice of the node that commits it.
 
-use std::{fmt::Display, sync::Arc, time::Duration};
+use std::{fmt::Display, pin::pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{FutureExt, Stream};
 use pennon_core::{CommitResult, Result, error};
 use pennon_proto::service::{RowSelector, WriteOperation, WriteRequest};
 use pennon_transport::{decode_message, encode_message};
+use tokio::sync::oneshot;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::{
@@ -31,12 +32,15 @@ pub enum Destination {
     Primary,
 }
 
-/// Runs the write on its own task, which continues if the returned future is dropped.
+/// Runs the write on its own task. Dropping the returned future cancels the write, unless it has
+/// already been submitted.
 pub async fn write_rows(
     writer: &Arc<Writer>,
     request: WriteRequest,
     destination: Destination,
 ) -> Result<CommitResult> {
+    let admission_guard = writer.admission.admit_write(request.table_id)?;
+    let (_caller_guard, caller_left) = oneshot::channel::<()>();
     let is_inline = match &request.operation {
         WriteOperation::Append(data)
         | WriteOperation::Upsert(data)
@@ -48,6 +52,7 @@ pub async fn write_rows(
     let (background, threads) = (&writer.runtime.background, &writer.threads);
     let writer = writer.clone();
     let run = async move {
+        let _admission_guard = admission_guard;
         let transaction = Transaction::new(&writer.cluster.catalog, request.transaction_id);
         let options = WriteOptions::from_request(&request);
         if destination == Destination::Primary
@@ -72,7 +77,9 @@ pub async fn write_rows(
                 }
             }
         };
-        transaction.run(options.table_id, write).await
+        transaction
+            .run(options.table_id, transaction.run_for_caller(caller_left, pin!(write)))
+            .await
     };
     // Each move of a future copies all of it.
     let run = run.boxed();

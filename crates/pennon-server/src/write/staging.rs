@@ -180,6 +180,7 @@ impl<'a> FileStager<'a> {
             lance_metadata,
         };
         let upload = async {
+            let _upload_guard = writer.admission.record_upload(info.id);
             if may_share && data.len() <= SharedUploader::MAX_FILE_BYTES {
                 let (object_id, offset) = writer.shared_uploader.upload(data.clone()).await?;
                 return Ok(FileLocation::Shared { object_id, offset });

@@ -16,6 +16,7 @@ use pennon_store::{SharedUploader, Store};
 use tokio::sync::{OwnedRwLockWriteGuard, RwLock};
 
 use super::{
+    admission::WriteAdmission,
     arbiter::KeyArbiter,
     input::{Input, SegmentLimits, SpoolDirectory},
     memory::WorkingMemory,
@@ -62,6 +63,7 @@ pub struct Writer {
     pub(super) pages: Arc<PageStore>,
     pub(super) tables: Arc<TableRegistry>,
     pub(super) fetcher: Arc<Fetcher>,
+    pub(super) admission: WriteAdmission,
     pub(super) threads: CommitThreads,
     pub(super) shared_uploader: SharedUploader,
     pub(super) spools: Arc<SpoolDirectory>,
@@ -94,6 +96,7 @@ impl Writer {
         };
         Ok(Arc::new(Self {
             fence_new_table,
+            admission: WriteAdmission::default(),
             threads,
             shared_uploader,
             spools: SpoolDirectory::new(

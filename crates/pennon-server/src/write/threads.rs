@@ -7,9 +7,9 @@
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicU32, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicU32, AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use pennon_core::Result;
@@ -27,24 +27,30 @@ const MAX_POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// The poll interval is at most this fraction of a write's duration, as a divisor. A write waits for
 /// about three polls.
 const POLL_INTERVAL_DIVISOR: u32 = 24;
-/// At a lower rate, most polls would find no work.
-const MIN_POLLED_WRITES_PER_S: f64 = 200.0;
+/// With fewer writes in a `RATE_INTERVAL`, most polls would find no work.
+const MIN_POLLED_WRITE_COUNT: u32 = 20;
 const RATE_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 struct ThreadLoad {
     running_count: AtomicUsize,
-    /// The writes that have finished since the rate was last measured.
+    /// The writes that have finished in this `RATE_INTERVAL`, and the sum of their durations.
     finished_count: AtomicU32,
+    finished_duration_us: AtomicU64,
 }
 
 /// Counts as a running write until it is dropped.
-struct RunningWrite(Arc<ThreadLoad>);
+struct RunningWrite {
+    load: Arc<ThreadLoad>,
+    started_at: Instant,
+}
 
 impl Drop for RunningWrite {
     fn drop(&mut self) {
-        self.0.running_count.fetch_sub(1, Relaxed);
-        self.0.finished_count.fetch_add(1, Relaxed);
+        let Self { load, started_at } = self;
+        load.running_count.fetch_sub(1, Relaxed);
+        load.finished_count.fetch_add(1, Relaxed);
+        load.finished_duration_us.fetch_add(started_at.elapsed().as_micros() as u64, Relaxed);
     }
 }
 
@@ -79,7 +85,7 @@ impl CommitThreads {
         let threads = self.0.iter();
         let (thread, load) = threads.min_by_key(|it| get_rank(&it.1)).expect("there is a thread");
         load.running_count.fetch_add(1, Relaxed);
-        let running_write = RunningWrite(load.clone());
+        let running_write = RunningWrite { load: load.clone(), started_at: Instant::now() };
         let _context = thread.handle.enter();
         run_detached(async move {
             let _running_write = running_write;
@@ -91,20 +97,18 @@ impl CommitThreads {
 async fn adapt_polling(load: Arc<ThreadLoad>) {
     loop {
         tokio::time::sleep(RATE_INTERVAL).await;
-        let writes_per_s =
-            f64::from(load.finished_count.swap(0, Relaxed)) / RATE_INTERVAL.as_secs_f64();
-        set_poll_interval(compute_poll_interval(writes_per_s, load.running_count.load(Relaxed)));
+        let total_duration = Duration::from_micros(load.finished_duration_us.swap(0, Relaxed));
+        let write_count = load.finished_count.swap(0, Relaxed);
+        set_poll_interval(compute_poll_interval(write_count, total_duration));
     }
 }
 
 /// Zero turns polling off.
-fn compute_poll_interval(writes_per_s: f64, running_count: usize) -> Duration {
-    if writes_per_s < MIN_POLLED_WRITES_PER_S {
-        return Duration::ZERO;
+fn compute_poll_interval(write_count: u32, total_duration: Duration) -> Duration {
+    match write_count {
+        ..MIN_POLLED_WRITE_COUNT => Duration::ZERO,
+        _ => MAX_POLL_INTERVAL.min(total_duration / write_count / POLL_INTERVAL_DIVISOR),
     }
-    // Little's law.
-    let write_duration = Duration::from_secs_f64(running_count as f64 / writes_per_s);
-    MAX_POLL_INTERVAL.min(write_duration / POLL_INTERVAL_DIVISOR)
 }
 
 #[cfg(test)]
@@ -136,8 +140,11 @@ mod tests {
 
     #[test]
     fn rare_or_fast_writes_wait_little_for_polls() {
-        assert_eq!(compute_poll_interval(100.0, 7), Duration::ZERO);
-        assert!(compute_poll_interval(500.0, 1) < Duration::from_micros(100));
-        assert_eq!(compute_poll_interval(1500.0, 100), MAX_POLL_INTERVAL);
+        let compute_interval = |write_count, duration_ms| {
+            compute_poll_interval(write_count, write_count * Duration::from_millis(duration_ms))
+        };
+        assert_eq!(compute_interval(10, 70), Duration::ZERO);
+        assert!(compute_interval(50, 2) < Duration::from_micros(200));
+        assert_eq!(compute_interval(150, 100), MAX_POLL_INTERVAL);
     }
 }

@@ -120,6 +120,24 @@ impl Transaction {
         })
     }
 
+    /// Runs `write`, and cancels it if `caller_left` finishes before any request that may commit it.
+    pub(super) async fn run_for_caller(
+        &self,
+        caller_left: impl Future,
+        mut write: impl Future<Output = Result<CommitResult>> + Unpin,
+    ) -> Result<CommitResult> {
+        tokio::select! {
+            biased;
+            _ = caller_left => {}
+            result = &mut write => return result,
+        }
+        if self.may_have_landed.load(Relaxed) {
+            return write.await;
+        }
+        metrics::counter!("pennon_cancelled_writes_total").increment(1);
+        Err(error!(Unavailable, "the caller of the write has disconnected"))
+    }
+
     /// Renews the id for as long as `work` runs.
     pub(super) async fn keep_alive<T>(&self, work: impl Future<Output = T>) -> T {
         let mut work = pin!(work);

@@ -1,6 +1,7 @@
 //! The cache node's reads, on a cluster inside the test process.
 
 mod cluster;
+mod commit_groups;
 mod faults;
 mod limits;
 mod released_client;

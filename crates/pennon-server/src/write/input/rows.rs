@@ -33,11 +33,10 @@ impl DecodedRows {
     /// under a reservation, and reports the error.
     pub(super) fn decode(stream: &Bytes, budget: &Arc<MemoryBudget>) -> Option<Self> {
         let mut decoder = IpcStreamDecoder::default();
-        let decoded_bytes = (stream.len() <= MAX_INLINE_BYTES)
-            .then(|| decoder.measure_decoding(stream).ok())?
-            .filter(|decoded_bytes| *decoded_bytes <= MAX_SHARED_EXPANSION * stream.len())?;
+        let max_bytes = MAX_SHARED_EXPANSION * stream.len();
+        let (mut batches, decoded_bytes) = (stream.len() <= MAX_INLINE_BYTES)
+            .then(|| decoder.decode_within(stream.clone(), max_bytes).ok())??;
         let _memory = budget.track(decoded_bytes);
-        let mut batches = decoder.decode_messages(stream.clone()).ok()?;
         batches.retain(|batch| batch.num_rows() > 0);
         Some(Self { schema: decoder.finish().ok()?, batches, _memory })
     }
