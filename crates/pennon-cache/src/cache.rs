@@ -1,5 +1,8 @@
 //! The cache's public operations.
 
+mod admission;
+mod record_reads;
+
 use std::collections::{HashMap, hash_map};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -12,7 +15,9 @@ use parking_lot::Mutex;
 use pennon_core::{Result, ensure, error};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
-use crate::disk::{DiskTier, RecordRun};
+use self::admission::AdmissionFilter;
+pub use self::record_reads::{DiskRead, RecordLookup};
+use crate::disk::{DiskTier, ReadPriority};
 use crate::policy::Queue;
 use crate::ram::{EntryId, RamTier};
 use crate::threads::ThreadSupervisor;
@@ -21,16 +26,15 @@ use crate::{Admission, CacheConfig, CacheStatistics, Extent, ExtentKey, Lookup};
 const MAX_MEMORY_BYTES: u64 = 1 << 44;
 /// How often the disk index's growth is taken from the RAM tier.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
-/// Bounds the buffers of one `read_records` call, and its share of the disk's queue.
-const MAX_PARALLEL_READ_COUNT: usize = 256;
-/// A read of this many consecutive records is taken for a scan.
-const MIN_SCAN_RECORD_COUNT: u32 = 16;
+/// Below this share of its capacity, RAM admits every record that is read from the disk.
+const MAX_FREELY_ADMITTED_SHARE: f64 = 0.8;
 
 type Load = Shared<oneshot::Receiver<Result<Extent>>>;
 
 pub struct PageCache {
     ram: Arc<RamTier>,
     disk: Option<Arc<DiskTier>>,
+    admission_filter: AdmissionFilter,
     threads: ThreadSupervisor,
     loads: Mutex<HashMap<ExtentKey, Load>>,
     reserved_bytes: AtomicU64,
@@ -66,6 +70,7 @@ impl PageCache {
             disk.map_err(|cause| error!(Internal, "cannot open the disk tier: {cause}"))??;
         let ram = RamTier::new(memory_bytes as usize, disk.clone(), &threads)?;
         let cache = Arc::new(Self {
+            admission_filter: AdmissionFilter::new(if disk.is_some() { memory_bytes } else { 0 }),
             ram,
             disk,
             threads,
@@ -101,44 +106,6 @@ impl PageCache {
         });
     }
 
-    /// Calls `read` with all the records if they are in RAM. It allocates nothing for up to 16 and
-    /// writes no reference count. It rarely returns `None` although they are in RAM, so fall back
-    /// to [`Self::read_records`]. No freed segment is reused until `read` returns.
-    #[inline]
-    pub fn borrow_records<T>(
-        &self,
-        requests: &[(ExtentKey, u32)],
-        read: impl FnOnce(&[&[u8]]) -> T,
-    ) -> Option<T> {
-        self.ram.borrow_records(requests, read)
-    }
-
-    /// Reads records from either tier, in parallel. `None` is a miss, or a damaged page.
-    pub async fn read_records(&self, requests: &[(ExtentKey, u32)]) -> Vec<Option<Bytes>> {
-        self.read_admitted_records(requests, Admission::Normal).await
-    }
-
-    /// As [`Self::read_records`]. With `Admission::Scan`, records that are read from the disk are
-    /// not copied into RAM and do not count as hits there: use it for maintenance.
-    pub async fn read_admitted_records(
-        &self,
-        requests: &[(ExtentKey, u32)],
-        admission: Admission,
-    ) -> Vec<Option<Bytes>> {
-        let mut records = vec![None; requests.len()];
-        self.ram.get_records(requests, |position, record| records[position] = record);
-        if let Some(disk) = &self.disk {
-            for (requests, records) in requests
-                .chunks(MAX_PARALLEL_READ_COUNT)
-                .zip(records.chunks_mut(MAX_PARALLEL_READ_COUNT))
-            {
-                self.read_missing_records(disk, requests, records, admission == Admission::Normal)
-                    .await;
-            }
-        }
-        records
-    }
-
     /// Copies `extent` into the cache, replacing any with the same key. Never waits: if the disk's
     /// write queue is full, the extent is kept in RAM only, and if RAM has no room, not at all.
     pub fn insert(&self, key: ExtentKey, extent: Extent, admission: Admission) {
@@ -163,9 +130,9 @@ impl PageCache {
         }
     }
 
-    /// Reads a whole extent from either tier. This does not count as a use for eviction.
+    /// Reads a whole extent from either tier, in the background. This does not count as a use for eviction.
     pub async fn get_extent(&self, key: ExtentKey) -> Option<Extent> {
-        self.read_extent(key, false).await
+        self.read_extent(key, ReadPriority::Background).await
     }
 
     /// Returns the cached extent, or loads and inserts it. Concurrent calls share one load, which
@@ -204,7 +171,7 @@ impl PageCache {
         self.loads.lock().contains_key(&key)
     }
 
-    /// Whether so many reads wait for the disk that more would only add delay. Refuse new work.
+    /// Whether reads have queued for the disk for so long that more would only add delay.
     pub fn is_disk_overloaded(&self) -> bool {
         self.disk.as_ref().is_some_and(|disk| disk.is_overloaded())
     }
@@ -271,61 +238,10 @@ impl PageCache {
         }
     }
 
-    /// Reads consecutive records with one request, and copies each hit into the RAM tier.
-    async fn read_missing_records(
-        &self,
-        disk: &DiskTier,
-        requests: &[(ExtentKey, u32)],
-        records: &mut [Option<Bytes>],
-        is_hit: bool,
-    ) {
-        let mut positions: Vec<usize> =
-            (0..requests.len()).filter(|position| records[*position].is_none()).collect();
-        positions.sort_unstable_by_key(|position| requests[*position]);
-        let is_adjacent = |left: &usize, right: &usize| {
-            requests[*left].0 == requests[*right].0 && requests[*right].1 - requests[*left].1 <= 1
-        };
-        let describe_run = |positions: &[usize]| {
-            let ((key, first_index), (_, last_index)) =
-                (requests[positions[0]], requests[positions[positions.len() - 1]]);
-            RecordRun { key, records: Some(first_index..last_index.saturating_add(1)) }
-        };
-        let runs: Vec<RecordRun> = positions.chunk_by(is_adjacent).map(describe_run).collect();
-        for (positions, extent) in
-            positions.chunk_by(is_adjacent).zip(disk.read_runs(&runs, is_hit).await)
-        {
-            let (Some(extent), (key, first_index)) = (extent, requests[positions[0]]) else {
-                continue;
-            };
-            let queue = if extent.get_record_count() < MIN_SCAN_RECORD_COUNT {
-                Queue::Probation
-            } else {
-                Queue::Scan
-            };
-            for (index, record) in (first_index..).zip(extent.iter_records()).filter(|_| is_hit) {
-                self.ram.insert_entry(
-                    EntryId::for_record(key, index),
-                    &[0, record.len() as u32],
-                    record,
-                    queue,
-                    true,
-                );
-            }
-            for &position in positions {
-                records[position] = extent.get_record(requests[position].1 - first_index);
-            }
-        }
-    }
-
-    async fn read_extent(&self, key: ExtentKey, is_hit: bool) -> Option<Extent> {
-        match self.ram.get_extent(key, is_hit) {
+    async fn read_extent(&self, key: ExtentKey, priority: ReadPriority) -> Option<Extent> {
+        match self.ram.get_extent(key, priority == ReadPriority::Demand) {
             Some(extent) => Some(extent),
-            None => self
-                .disk
-                .as_ref()?
-                .read_runs(&[RecordRun { key, records: None }], is_hit)
-                .await
-                .pop()?,
+            None => self.disk.as_ref()?.read_extent(key, priority).await,
         }
     }
 
@@ -336,7 +252,7 @@ impl PageCache {
         future: impl Future<Output = Result<Extent>>,
     ) -> Result<Extent> {
         // This also finds the result of a load that ended just before this one was registered.
-        if let Some(extent) = self.read_extent(key, true).await {
+        if let Some(extent) = self.read_extent(key, ReadPriority::Demand).await {
             return Ok(extent);
         }
         self.load_count.fetch_add(1, Relaxed);
@@ -365,9 +281,17 @@ impl PageCache {
     }
 
     fn update_memory_limit(&self) {
-        let disk_tier_bytes = self.disk.as_ref().map_or(0, |disk| disk.get_memory_bytes());
+        let disk_tier_bytes = self
+            .disk
+            .as_ref()
+            .map_or(0, |disk| disk.get_memory_bytes() + self.admission_filter.get_size_bytes());
         self.ram.set_reserved_bytes(
             self.reserved_bytes.load(Relaxed).saturating_add(disk_tier_bytes) as usize,
         );
+        let mut statistics = CacheStatistics::default();
+        self.ram.fill_statistics(&mut statistics);
+        let max_live_bytes = statistics.memory_capacity_bytes as f64 * MAX_FREELY_ADMITTED_SHARE;
+        let has_free_memory = (statistics.memory_live_bytes as f64) < max_live_bytes;
+        self.admission_filter.has_free_memory.store(has_free_memory, Relaxed);
     }
 }

@@ -13,7 +13,7 @@ mod ram;
 mod threads;
 mod types;
 
-pub use cache::PageCache;
+pub use cache::{DiskRead, PageCache, RecordLookup};
 pub use extent::Extent;
 pub use pennon_core::{ExtentKey, prefetch_line};
 pub use types::{Admission, CacheConfig, CacheStatistics, Lookup};

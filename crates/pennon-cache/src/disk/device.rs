@@ -7,8 +7,6 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 
-use parking_lot::Mutex;
-
 use super::format::PAGE_BYTES;
 
 /// Whole pages at an aligned address, as direct I/O requires.
@@ -23,35 +21,6 @@ impl PageBuffer {
         let allocation = vec![0; (page_count + 1) * PAGE_BYTES - 1];
         let start = allocation.as_ptr().addr().wrapping_neg() % PAGE_BYTES;
         Self { allocation, start, page_count }
-    }
-}
-
-/// Reuses the buffers of small reads. A new one is zeroed, and may cause page faults.
-#[derive(Default)]
-pub(super) struct BufferPool(Mutex<Vec<PageBuffer>>);
-
-impl BufferPool {
-    /// A record of up to 8 KB spans at most this many pages.
-    const PAGE_COUNT: usize = 3;
-    const MAX_BUFFER_COUNT: usize = 256;
-    pub const MAX_BYTES: usize = Self::MAX_BUFFER_COUNT * (Self::PAGE_COUNT + 1) * PAGE_BYTES;
-
-    /// The contents are those of an earlier read.
-    pub fn take_buffer(&self, page_count: usize) -> PageBuffer {
-        if page_count > Self::PAGE_COUNT {
-            return PageBuffer::new(page_count);
-        }
-        let pooled_buffer = self.0.lock().pop();
-        let buffer = pooled_buffer.unwrap_or_else(|| PageBuffer::new(Self::PAGE_COUNT));
-        PageBuffer { page_count, ..buffer }
-    }
-
-    /// `buffer` must come from `take_buffer`.
-    pub fn return_buffer(&self, buffer: PageBuffer) {
-        let mut buffers = self.0.lock();
-        if buffer.page_count <= Self::PAGE_COUNT && buffers.len() < Self::MAX_BUFFER_COUNT {
-            buffers.push(buffer);
-        }
     }
 }
 

@@ -12,6 +12,7 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::policy::Queue;
@@ -124,7 +125,7 @@ fn compute_page_checksum(
     page_number: u32,
 ) -> [u8; CHECKSUM_BYTES] {
     let seed = xxh3_64_with_seed(&key.0.to_le_bytes(), nonce).wrapping_add(page_number.into());
-    xxh3_64_with_seed(&page[CHECKSUM_BYTES..], seed).to_le_bytes()
+    (crc_fast::crc64_nvme(&page[CHECKSUM_BYTES..]) ^ seed).to_le_bytes()
 }
 
 /// Splits `length` bytes at a position of the record stream into ranges of the pages.
@@ -166,13 +167,17 @@ pub(super) fn encode_extent(extent: &Extent, key: ExtentKey, nonce: u64, pages: 
     }
 }
 
-/// Returns the records of `span`, unless `pages` are not those that were written.
+/// The start of each record, then the end of the last.
+pub(super) type RecordOffsets = SmallVec<[u32; 2]>;
+
+/// Makes the records of `span` contiguous in `pages` and returns their offsets there, unless
+/// `pages` are not those that were written.
 pub(super) fn decode_records(
-    pages: &[u8],
+    pages: &mut [u8],
     key: ExtentKey,
     nonce: u64,
     span: &RecordSpan,
-) -> Option<Extent> {
+) -> Option<RecordOffsets> {
     let is_intact = |(page_number, page): (u32, &[u8])| {
         page[..CHECKSUM_BYTES] == compute_page_checksum(page, key, nonce, page_number)
     };
@@ -183,7 +188,7 @@ pub(super) fn decode_records(
     }
     let mut position =
         usize::from(u16::from_le_bytes(*pages.get(CHECKSUM_BYTES..)?.first_chunk()?));
-    let mut records = Vec::new();
+    let (mut offsets, mut end) = (RecordOffsets::new(), None);
     for index in 0..span.skipped_count + span.record_count {
         let mut length = [0; LENGTH_BYTES];
         for (byte, offset) in
@@ -193,17 +198,22 @@ pub(super) fn decode_records(
         }
         let (start, length) = (position + LENGTH_BYTES, u32::from_le_bytes(length) as usize);
         position = Some(start + length).filter(|end| *end <= span.pages.len() * PAYLOAD_BYTES)?;
-        if index >= span.skipped_count {
-            records.push((start, length));
+        if index < span.skipped_count {
+            continue;
+        }
+        // Bytes move only towards the start, over headers and lengths that have been read.
+        let mut ranges = iter_payload_ranges(start, length).peekable();
+        let end = end.get_or_insert_with(|| ranges.peek().map_or(0, |range| range.start));
+        offsets.push(*end as u32);
+        for range in ranges {
+            if range.start != *end {
+                pages.copy_within(range.clone(), *end);
+            }
+            *end += range.len();
         }
     }
-    let mut data = Vec::with_capacity(records.iter().map(|(_, length)| length).sum());
-    let mut offsets = vec![0];
-    for (start, length) in records {
-        iter_payload_ranges(start, length).for_each(|range| data.extend_from_slice(&pages[range]));
-        offsets.push(data.len() as u32);
-    }
-    Some(Extent::new(data.into(), offsets))
+    offsets.push(end.unwrap_or(0) as u32);
+    Some(offsets)
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -313,7 +323,9 @@ mod tests {
         let span = layout.locate_records(records)?;
         let pages = pages
             .get(span.pages.start as usize * PAGE_BYTES..span.pages.end as usize * PAGE_BYTES)?;
-        decode_records(pages, KEY, 1, &span)
+        let mut pages = pages.to_vec();
+        let offsets = decode_records(&mut pages, KEY, 1, &span)?;
+        Some(Extent::new(pages.into(), offsets.into_vec()))
     }
 
     proptest! {

@@ -3,28 +3,36 @@
 //! Readers take no lock on a region. If it is reused during a read, the checksums fail, and the
 //! reader looks the extent up again. A failing disk causes misses, never errors.
 
+mod buffers;
 mod device;
 mod format;
 mod index;
+mod load;
 mod pacer;
 mod pread;
 mod reader;
 mod recovery;
+mod ring;
+mod runs;
 mod writer;
 
 use std::fmt::Display;
-use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
+use std::time::Instant;
 
 use pennon_core::{Result, error};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
-use self::device::{BufferPool, Device};
-use self::format::{PAGE_BYTES, RecordSpan, decode_records};
+use self::buffers::ARENA_BYTES;
+use self::device::Device;
+use self::format::PAGE_BYTES;
 use self::index::{Index, Location};
-use self::reader::{PageRead, Reader};
+use self::load::ReadLoad;
+pub(crate) use self::reader::ReadPriority;
+use self::reader::Reader;
+pub(crate) use self::runs::RecordRun;
 use self::writer::{BATCH_PAGE_COUNT, Command, Writer, compute_capacity_bytes};
 use crate::policy::Queue;
 use crate::threads::ThreadSupervisor;
@@ -34,10 +42,6 @@ const FILE_NAME: &str = "pages";
 const MIN_REGION_BYTES: u64 = 4 << 20;
 const MAX_REGION_BYTES: u64 = 64 << 20;
 const MIN_REGION_COUNT: u64 = 8;
-/// Enough to saturate any disk. It is 20 ms of work at 50,000 reads a second.
-const MAX_PENDING_READ_COUNT: u64 = 1024;
-/// A read is repeated this often if its extent has moved meanwhile.
-const MAX_READ_ATTEMPT_COUNT: usize = 3;
 
 #[derive(Default)]
 struct Counters {
@@ -77,32 +81,10 @@ impl Shared {
     }
 }
 
-/// Consecutive records of an extent.
-pub(crate) struct RecordRun {
-    pub key: ExtentKey,
-    /// `None` is the whole extent.
-    pub records: Option<Range<u32>>,
-}
-
-enum ReadPlan {
-    Queued(Extent),
-    Stored { first_page: u64, nonce: u64, span: RecordSpan },
-}
-
-/// Subtracts its reads from the count when dropped, also if their caller is cancelled.
-struct PendingReads<'a>(&'a AtomicU64, u64);
-
-impl Drop for PendingReads<'_> {
-    fn drop(&mut self) {
-        self.0.fetch_sub(self.1, Relaxed);
-    }
-}
-
 pub(crate) struct DiskTier {
     shared: Arc<Shared>,
     reader: Reader,
-    buffers: BufferPool,
-    pending_read_count: AtomicU64,
+    load: ReadLoad,
     /// The permits bound this queue.
     commands: mpsc::Sender<Command>,
     /// One permit for each page in the write queue. Inserts that cannot wait have their own, so
@@ -145,8 +127,7 @@ impl DiskTier {
             ((config.memory_bytes / 48).clamp(1 << 20, 128 << 20) / PAGE_BYTES as u64) as u32;
         Ok(Some(Arc::new(Self {
             reader: Reader::new(shared.device.clone(), config.use_io_uring, threads.clone()),
-            buffers: BufferPool::default(),
-            pending_read_count: 0.into(),
+            load: ReadLoad::new(Instant::now()),
             shared,
             commands,
             waiting_permits: Arc::new(Semaphore::new(permit_count as usize)),
@@ -161,7 +142,7 @@ impl DiskTier {
     }
 
     pub fn is_overloaded(&self) -> bool {
-        self.pending_read_count.load(Relaxed) >= MAX_PENDING_READ_COUNT
+        self.load.is_overloaded()
     }
 
     pub fn contains_extent(&self, key: ExtentKey) -> bool {
@@ -223,93 +204,11 @@ impl DiskTier {
         let _ = flushed.await;
     }
 
-    /// Reads each run with one request, all in parallel.
-    pub async fn read_runs(&self, runs: &[RecordRun], is_hit: bool) -> Vec<Option<Extent>> {
-        let Shared { index, counters, .. } = &*self.shared;
-        // Maintenance bounds its own reads, and must not cause the refusal of fetches.
-        let counted_read_count = if is_hit { runs.len() as u64 } else { 0 };
-        self.pending_read_count.fetch_add(counted_read_count, Relaxed);
-        let _pending_reads = PendingReads(&self.pending_read_count, counted_read_count);
-        let mut results = vec![None; runs.len()];
-        let mut positions: Vec<usize> = (0..runs.len()).collect();
-        for attempt in 0..MAX_READ_ATTEMPT_COUNT {
-            let (mut plans, mut reads) = (Vec::new(), Vec::new());
-            for position in positions.drain(..) {
-                match self.plan_read(&runs[position], is_hit) {
-                    Some(ReadPlan::Queued(extent)) => results[position] = Some(extent),
-                    Some(ReadPlan::Stored { first_page, nonce, span }) => {
-                        let buffer = self.buffers.take_buffer(span.pages.len());
-                        reads.push(PageRead {
-                            first_page: first_page + u64::from(span.pages.start),
-                            buffer,
-                            is_complete: false,
-                        });
-                        plans.push((position, first_page, nonce, span));
-                    }
-                    None => {}
-                }
-            }
-            if reads.is_empty() {
-                break;
-            }
-            let record_counts =
-                plans.iter().filter_map(|plan| Some(runs[plan.0].records.as_ref()?.len() as u64));
-            counters.read_count.fetch_add(record_counts.clone().count() as u64, Relaxed);
-            counters
-                .record_count
-                .fetch_add(if attempt == 0 { record_counts.sum() } else { 0 }, Relaxed);
-            for ((position, first_page, nonce, span), read) in
-                plans.into_iter().zip(self.reader.read_pages(reads).await)
-            {
-                let key = runs[position].key;
-                results[position] = read
-                    .is_complete
-                    .then(|| decode_records(&read.buffer, key, nonce, &span))
-                    .flatten();
-                self.buffers.return_buffer(read.buffer);
-                if results[position].is_some() {
-                    continue;
-                }
-                if index.remove_copy(key, nonce, Some(first_page)) {
-                    self.shared.report_error(
-                        "read",
-                        &if read.is_complete { "checksum mismatch" } else { "I/O error" },
-                    );
-                } else {
-                    positions.push(position);
-                }
-            }
-        }
-        results
-    }
-
-    fn plan_read(&self, run: &RecordRun, is_hit: bool) -> Option<ReadPlan> {
-        self.shared.index.read_entry(run.key, |entry| match &entry.location {
-            Location::Queued(extent) => Some(ReadPlan::Queued(match &run.records {
-                Some(records) => {
-                    let offsets =
-                        extent.get_offsets().get(records.start as usize..=records.end as usize)?;
-                    Extent::new(extent.get_data().clone(), offsets.to_vec())
-                }
-                None => Extent::clone(extent),
-            })),
-            Location::Stored { first_page, layout } => {
-                entry
-                    .hit_count
-                    .store(entry.hit_count.load(Relaxed).saturating_add(is_hit.into()), Relaxed);
-                let span = layout.locate_records(
-                    run.records.clone().unwrap_or_else(|| 0..layout.get_record_count()),
-                )?;
-                Some(ReadPlan::Stored { first_page: *first_page, nonce: entry.nonce, span })
-            }
-        })?
-    }
-
     /// The memory of the index, and of the write queue and the buffer pool when they are full.
     pub fn get_memory_bytes(&self) -> u64 {
         self.shared.index.get_size_bytes()
-            + ((2 * self.permit_count as usize + BATCH_PAGE_COUNT) * PAGE_BYTES
-                + BufferPool::MAX_BYTES) as u64
+            + ((2 * self.permit_count as usize + BATCH_PAGE_COUNT) * PAGE_BYTES + ARENA_BYTES)
+                as u64
     }
 
     pub fn get_statistics(&self) -> CacheStatistics {
@@ -343,6 +242,8 @@ impl Drop for DiskTier {
 
 #[cfg(test)]
 mod tests {
+    use std::ops::Range;
+
     use super::*;
 
     async fn insert_extents(disk: &DiskTier, numbers: Range<u8>) {
@@ -355,10 +256,7 @@ mod tests {
     }
 
     async fn is_readable(disk: &DiskTier, number: u8) -> bool {
-        let extent = disk
-            .read_runs(&[RecordRun { key: ExtentKey(number.into()), records: None }], false)
-            .await
-            .remove(0);
+        let extent = disk.read_extent(ExtentKey(number.into()), ReadPriority::Background).await;
         extent.inspect(|extent| assert!(extent.get_data() == &vec![number; 900_000])).is_some()
     }
 

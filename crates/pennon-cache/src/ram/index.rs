@@ -67,7 +67,9 @@ impl Index {
     }
 
     pub fn prefetch_bucket(&self, hash: u64) {
-        prefetch_line(self.get_bucket(hash));
+        let bucket = self.get_bucket(hash);
+        prefetch_line(bucket);
+        prefetch_line(&bucket[BUCKET_SLOT_COUNT / 2]);
     }
 
     /// The entries whose tag matches. This does not touch their memory.
@@ -82,16 +84,17 @@ impl Index {
     }
 
     /// Calls `read` with the record of each request, from a whole extent or, with
-    /// `has_single_records`, from an entry of its own. It gives up on a missing record, and rarely
-    /// on a tag collision or a concurrent change. Each step runs over all requests and prefetches
-    /// for the next, so that their CPU cache misses overlap.
+    /// `has_single_records`, from an entry of its own, and with the positions of the absent ones.
+    /// Each step runs over all requests and prefetches for the next, so that their CPU cache misses
+    /// overlap.
     #[inline]
     pub fn borrow_records<T>(
         &self,
         requests: &[(ExtentKey, u32)],
         has_single_records: bool,
-        read: impl FnOnce(&[&[u8]]) -> T,
-    ) -> Option<T> {
+        is_hit: bool,
+        read: impl FnOnce(&[&[u8]], &[usize]) -> T,
+    ) -> T {
         let prefetch_bucket = |id| {
             let hash = self.compute_hash(id);
             self.prefetch_bucket(hash);
@@ -103,36 +106,73 @@ impl Index {
                 has_single_records.then(|| prefetch_bucket(EntryId::for_record(key, index)));
             hashes.push((prefetch_bucket(EntryId::for_extent(key)), record_hash));
         }
-        let segments = self.segments.load();
-        let find_address = |hash| {
-            let mut values = self.get_bucket(hash).iter().map(|slot| slot.load(SeqCst));
-            let value = values.find(|value| value >> TAG_SHIFT == get_tag(hash))?;
+        // The entries whose tag matches, in request order. Rarely a request has several.
+        let mut candidates = SmallVec::<[_; 16]>::with_capacity(requests.len());
+        let _segments = loop {
+            let segments = self.segments.load();
+            for (position, (&(_, index), &(extent_hash, record_hash))) in
+                requests.iter().zip(&hashes).enumerate()
+            {
+                let mut add_candidates = |hash, is_extent| {
+                    for address in self.iter_addresses(&segments, hash) {
+                        EntryRef::prefetch_record(address, if is_extent { index } else { 0 });
+                        candidates.push((address, position, is_extent));
+                    }
+                };
+                add_candidates(extent_hash, true);
+                if let Some(record_hash) = record_hash {
+                    add_candidates(record_hash, false);
+                }
+            }
+            if Arc::ptr_eq(&segments, &self.segments.load()) {
+                break segments;
+            }
+            candidates.clear();
+        };
+        let mut records = SmallVec::<[&[u8]; 16]>::with_capacity(requests.len());
+        let mut absent_positions = SmallVec::<[_; 16]>::new();
+        let mut candidates = candidates.iter().peekable();
+        for (position, &(key, index)) in requests.iter().enumerate() {
+            let mut record = None;
+            while let Some(&(address, _, is_extent)) =
+                candidates.next_if(|candidate| candidate.1 == position)
+            {
+                // SAFETY: the slot was stored from an `Entry` of a segment that `_segments` holds
+                // until the end of this function: see the module.
+                let entry = unsafe { EntryRef::from_address(address) };
+                let (id, index) = match is_extent {
+                    true => (EntryId::for_extent(key), index),
+                    false => (EntryId::for_record(key, index), 0),
+                };
+                if record.is_none() && entry.get_id() == id {
+                    record = entry.get_record(index);
+                    if is_hit {
+                        entry.record_hit();
+                    }
+                }
+            }
+            match record {
+                Some(record) => prefetch_line(record.as_ptr()),
+                None => absent_positions.push(position),
+            }
+            records.push(record.unwrap_or_default());
+        }
+        read(&records, &absent_positions)
+    }
+
+    /// The addresses of the entries whose tag matches. They are valid only if `segments` is still
+    /// the current table afterwards.
+    #[inline]
+    fn iter_addresses(
+        &self,
+        segments: &[Option<SegmentSlot>],
+        hash: u64,
+    ) -> impl Iterator<Item = usize> {
+        let values = self.get_bucket(hash).iter().map(|slot| slot.load(SeqCst));
+        values.filter(move |value| value >> TAG_SHIFT == get_tag(hash)).filter_map(|value| {
             let segment = segments.get((value >> FIELD_BITS & FIELD_MASK) as usize)?.as_ref()?;
             Some(segment.address + (value & FIELD_MASK) as usize * ENTRY_ALIGNMENT)
-        };
-        let mut candidates = SmallVec::<[_; 16]>::with_capacity(requests.len());
-        for (&(key, index), &(extent_hash, record_hash)) in requests.iter().zip(&hashes) {
-            let (address, position, id) = match find_address(extent_hash) {
-                Some(address) => (address, index, EntryId::for_extent(key)),
-                None => (find_address(record_hash?)?, 0, EntryId::for_record(key, index)),
-            };
-            EntryRef::prefetch_record(address, position);
-            candidates.push((address, position, id));
-        }
-        if !Arc::ptr_eq(&segments, &self.segments.load()) {
-            return None;
-        }
-        let mut records = SmallVec::<[_; 16]>::with_capacity(requests.len());
-        for &(address, position, id) in &candidates {
-            // SAFETY: the slot was stored from an `Entry` of a segment that `segments` holds until
-            // the end of this function: see the module.
-            let entry = unsafe { EntryRef::from_address(address) };
-            let record = entry.get_record(position).filter(|_| entry.get_id() == id)?;
-            entry.record_hit();
-            prefetch_line(record.as_ptr());
-            records.push(record);
-        }
-        Some(read(&records))
+        })
     }
 
     fn get_segment(&self, id: usize) -> Option<Arc<Segment>> {

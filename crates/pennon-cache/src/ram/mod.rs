@@ -142,13 +142,26 @@ impl RamTier {
         }
     }
 
+    /// Calls `read` with a record for each request, and with the positions of those that are absent
+    /// and therefore empty.
     #[inline]
     pub fn borrow_records<T>(
         &self,
         requests: &[(ExtentKey, u32)],
+        read: impl FnOnce(&[&[u8]], &[usize]) -> T,
+    ) -> T {
+        self.index.borrow_records(requests, self.disk.is_some(), true, read)
+    }
+
+    /// Borrows records whose hits have been counted. `None` if one is absent.
+    pub fn reborrow_records<T>(
+        &self,
+        requests: &[(ExtentKey, u32)],
         read: impl FnOnce(&[&[u8]]) -> T,
     ) -> Option<T> {
-        self.index.borrow_records(requests, self.disk.is_some(), read)
+        self.index.borrow_records(requests, true, false, |records, absent_positions| {
+            absent_positions.is_empty().then(|| read(records))
+        })
     }
 
     pub fn get_extent(&self, key: ExtentKey, is_hit: bool) -> Option<Extent> {

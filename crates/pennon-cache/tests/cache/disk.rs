@@ -4,12 +4,15 @@ use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
+use futures::FutureExt;
 use pennon_cache::Admission::{Normal, Scan};
-use pennon_cache::{Admission, CacheConfig, Extent, Lookup, PageCache};
+use pennon_cache::{Admission, CacheConfig, Extent, Lookup, PageCache, RecordLookup};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng, random_range};
 
-use crate::{MIB, count_readable_records, generate_extent, get_key, is_in_ram, wait_until};
+use crate::{
+    MIB, count_readable_records, generate_extent, generate_record, get_key, is_in_ram, wait_until,
+};
 
 /// About 225 KB.
 const RECORD_COUNT: u32 = 50;
@@ -244,4 +247,85 @@ async fn old_torn_or_damaged_file_never_gives_a_wrong_record() {
         assert_eq!(count_readable_extents(&cache, 300..310).await, 10);
     }
     assert!(readable_count > 200 && error_count > 50, "{readable_count} {error_count}");
+}
+
+/// Reads records as a fetch does, and checks them. Returns whether it read the disk, or `None` on a
+/// miss.
+async fn read_in_one_pass(cache: &PageCache, records: &[(u64, u32)]) -> Option<bool> {
+    let requests = Vec::from_iter(records.iter().map(|&(number, index)| (get_key(number), index)));
+    let check_records = |found: &[&[u8]]| {
+        let expected = records.iter().map(|&(number, index)| generate_record(number, index));
+        assert!(expected.eq(found.iter().copied()));
+        found.iter().map(|record| record.len()).sum::<usize>()
+    };
+    match cache.locate_records(&requests, check_records) {
+        RecordLookup::InRam(_) => Some(false),
+        RecordLookup::Miss => None,
+        RecordLookup::OnDisk(disk_read) => {
+            let max_bytes = disk_read.get_size_bytes();
+            let size_bytes =
+                cache.read_located_records(&requests, disk_read, check_records).await?;
+            assert!(size_bytes <= max_bytes);
+            Some(true)
+        }
+    }
+}
+
+/// Returns a cache with 300 extents on its disk and none in RAM.
+async fn reopen_filled_cache(config: &CacheConfig) -> Arc<PageCache> {
+    insert_extents(&*open_cache(config).await, 0..300, Normal).await;
+    open_cache(config).await
+}
+
+#[test]
+fn one_pass_merges_both_tiers_on_every_kind_of_runtime() {
+    use tokio::runtime::Builder;
+    for (mut runtime, use_io_uring) in [
+        (Builder::new_current_thread(), true),
+        (Builder::new_multi_thread(), true),
+        (Builder::new_current_thread(), false),
+    ] {
+        runtime.enable_all().build().unwrap().block_on(async {
+            let directory = tempfile::tempdir().unwrap();
+            let config = CacheConfig { use_io_uring, ..build_config(directory.path(), 128 * MIB) };
+            let cache = reopen_filled_cache(&config).await;
+            assert_eq!(read_in_one_pass(&cache, &[(9, 4)]).await, Some(true));
+            let records = [(5, 21), (9, 4), (5, 20), (7, 0), (5, 21), (5, 21), (5, 21), (9, 4)];
+            assert_eq!(read_in_one_pass(&cache, &records).await, Some(true));
+            assert_eq!(read_in_one_pass(&cache, &records).await, Some(false));
+            assert_eq!(read_in_one_pass(&cache, &[(1, 1), (1, RECORD_COUNT)]).await, None);
+            assert_eq!(read_in_one_pass(&cache, &[(1, 1), (999, 0)]).await, None);
+            assert_eq!(cache.get_statistics().disk_read_count, 3);
+
+            // More reads than a ring or the arena holds, after as many that are cancelled.
+            let records = Vec::from_iter((10..300).flat_map(|key| [(key, 1), (key, 3), (key, 5)]));
+            assert_eq!(read_in_one_pass(&cache, &records).now_or_never(), None);
+            assert_eq!(read_in_one_pass(&cache, &records).await, Some(true));
+            assert_eq!(cache.get_statistics().disk_error_count, 0);
+        });
+    }
+}
+
+#[tokio::test]
+async fn one_pass_misses_a_damaged_record() {
+    let directory = tempfile::tempdir().unwrap();
+    let cache = reopen_filled_cache(&build_config(directory.path(), 128 * MIB)).await;
+    let file = std::fs::File::options().write(true).open(directory.path().join("pages")).unwrap();
+    file.set_len(0).and_then(|()| file.set_len(128 * MIB)).unwrap();
+    assert_eq!(read_in_one_pass(&cache, &[(3, 3)]).await, None);
+    assert!(!cache.contains(get_key(3)));
+}
+
+#[tokio::test]
+async fn reads_continue_after_the_runtime_of_a_ring_stops() {
+    let directory = tempfile::tempdir().unwrap();
+    let cache = reopen_filled_cache(&build_config(directory.path(), 128 * MIB)).await;
+    let read_records = move || {
+        for number in 0..3 {
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+            let is_read = runtime.unwrap().block_on(read_in_one_pass(&cache, &[(number, 0)]));
+            assert_eq!(is_read, Some(true));
+        }
+    };
+    std::thread::spawn(read_records).join().unwrap();
 }

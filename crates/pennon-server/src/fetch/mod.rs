@@ -1,11 +1,12 @@
 //! Answers take and get.
 //!
 //! A fetch whose rows are all in RAM is answered by [`Fetcher::try_fetch`], which does not wait,
-//! allocates nothing for a row and holds only the read lock of one table's index. Everything else is in
-//! `waiting`.
+//! allocates nothing for a row and holds only the read lock of one table's index. If some
+//! are on the disk, `disk_hit` continues from that lookup. Everything else is in `waiting`.
 
 mod batches;
 mod collect;
+mod disk_hit;
 mod forward;
 mod limits;
 mod reply;
@@ -19,17 +20,22 @@ use arrow::{
     array::{RecordBatch, UInt64Array},
     datatypes::{DataType, Field, Schema},
 };
+use pennon_cache::RecordLookup;
 use pennon_core::{Result, Version, ensure, error, limits::MAX_FETCH_ROW_COUNT};
 use pennon_proto::service::{FetchReply, FetchRequest, RowSelector, VersionSelector};
 use pennon_rows::{RowCodec, read_ipc_stream};
 use pennon_transport::Body;
 use smallvec::SmallVec;
 
-use self::{limits::FetchLimits, reply::ReplySchemas};
+use self::{
+    disk_hit::{DiskHit, MAX_DISK_HIT_BYTES},
+    limits::FetchLimits,
+    reply::ReplySchemas,
+};
 use crate::{
     cluster::ClusterView,
     pages::PageStore,
-    pages::Schemas,
+    pages::{RecordAddress, Schemas},
     runtime::NodeRuntime,
     runtime::rpc_threads,
     tables::TableRegistry,
@@ -53,9 +59,12 @@ pub enum FetchOrigin {
     Shard,
 }
 
+type RecordAddresses = SmallVec<[RecordAddress; 16]>;
+
 enum InlineFetch {
     Done(Result<Body>),
     NeedsBarrier,
+    NeedsDisk(Box<DiskHit>),
     NeedsWait,
 }
 
@@ -145,6 +154,12 @@ impl Fetcher {
             match self.try_fetch(request, has_passed_barrier) {
                 InlineFetch::Done(result) => return result,
                 InlineFetch::NeedsBarrier => {}
+                InlineFetch::NeedsDisk(hit) => {
+                    match Box::pin(self.answer_disk_hit(request, hit)).await {
+                        Some(result) => return result,
+                        None => break,
+                    }
+                }
                 InlineFetch::NeedsWait => break,
             }
             rpc_threads::pass_read_barrier(&self.cluster.catalog).await?;
@@ -179,19 +194,19 @@ impl Fetcher {
                 return InlineFetch::NeedsBarrier;
             }
             table.prefetch_index();
-            self.try_fetch_rows(table, request).map_or(InlineFetch::NeedsWait, InlineFetch::Done)
+            self.try_fetch_rows(table, request).unwrap_or(InlineFetch::NeedsWait)
         };
         self.tables.read_table(request.table_id, fetch).unwrap_or(InlineFetch::NeedsWait)
     }
 
     #[inline]
-    fn try_fetch_rows(&self, table: &Table, request: &FetchRequest) -> Option<Result<Body>> {
+    fn try_fetch_rows(&self, table: &Table, request: &FetchRequest) -> Option<InlineFetch> {
         let version = table.select_version(request.version).ok()?;
         let shared_index = table.head_index.load();
         let shared_index = shared_index.as_ref()?;
         let index = shared_index.try_read()?;
         let located_rows = locate_rows(&index, &request.rows, version).ok()?;
-        let mut addresses = SmallVec::<[_; 16]>::with_capacity(located_rows.len());
+        let mut addresses = RecordAddresses::with_capacity(located_rows.len());
         for (_, location) in located_rows.iter().flatten() {
             addresses.push(index.get_locator().get_record_address(*location));
         }
@@ -207,9 +222,16 @@ impl Fetcher {
                 && rows.iter().map(|row| row.len()).sum::<usize>() <= MAX_COPIED_BYTES)
                 .then(|| self.encode_reply(request, &schemas, version, row_ids, rows.iter()))
         };
-        let reply = self.pages.cache.borrow_records(&addresses, encode_reply)??;
+        let fetch = match self.pages.cache.locate_records(&addresses, encode_reply) {
+            RecordLookup::InRam(reply) => InlineFetch::Done(reply?),
+            RecordLookup::OnDisk(disk_read) if disk_read.get_size_bytes() <= MAX_DISK_HIT_BYTES => {
+                let hit = DiskHit { version, schemas, located_rows, addresses, disk_read };
+                InlineFetch::NeedsDisk(Box::new(hit))
+            }
+            RecordLookup::OnDisk(_) | RecordLookup::Miss => return None,
+        };
         table.fetch_count.fetch_add(1, Ordering::Relaxed);
-        Some(reply)
+        Some(fetch)
     }
 }
 

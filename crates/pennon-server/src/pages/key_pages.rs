@@ -108,9 +108,7 @@ impl PageStore {
             let addresses: Vec<_> =
                 offsets.clone().map(|offset| layout.get_record_address(offset)).collect();
             let extract_keys = |rows: &[&[u8]]| source.extract_keys(rows, offsets.clone());
-            // A concurrent change to the cache can fail one attempt.
-            let chunk_keys =
-                (0..2).find_map(|_| self.cache.borrow_records(&addresses, extract_keys));
+            let chunk_keys = self.cache.borrow_records(&addresses, extract_keys);
             let Some(chunk_keys) = chunk_keys.transpose()?.flatten() else { return Ok(None) };
             keys.extend(chunk_keys);
         }

@@ -1,0 +1,46 @@
+//! Answers a fetch whose rows are all in RAM or on the disk, on the thread that received it.
+
+use pennon_cache::DiskRead;
+use pennon_core::{Result, Version};
+use pennon_index::LocatedRows;
+use pennon_proto::service::FetchRequest;
+use pennon_transport::Body;
+
+use super::{Fetcher, RecordAddresses, ReplySchemas};
+use crate::runtime::MemoryClass;
+
+/// The reply then fits in one frame, whose memory the transport accounts for.
+pub const MAX_DISK_HIT_BYTES: usize = pennon_transport::FRAME_PAYLOAD_BYTES / 16 * 15;
+
+/// Located rows. It needs no lock on the table, because pages are immutable.
+pub struct DiskHit {
+    pub version: Version,
+    pub schemas: ReplySchemas,
+    pub located_rows: LocatedRows,
+    pub addresses: RecordAddresses,
+    pub disk_read: DiskRead,
+}
+
+impl Fetcher {
+    /// `None` if the fetch must wait for memory, or if a row is damaged or has been evicted.
+    pub(super) async fn answer_disk_hit(
+        &self,
+        request: &FetchRequest,
+        hit: Box<DiskHit>,
+    ) -> Option<Result<Body>> {
+        let cache = &self.pages.cache;
+        if cache.is_disk_overloaded() {
+            return Some(Err(self.limits.refuse_fetch("too many reads are waiting for the disk")));
+        }
+        let size_bytes = hit.disk_read.get_size_bytes();
+        let _reservation = self.runtime.memory.try_reserve(MemoryClass::Reply, size_bytes).ok()?;
+        let encode_reply = |rows: &[&[u8]]| {
+            let row_ids = hit.located_rows.iter().map(|row| row.map(|row| row.0));
+            // An empty record stands for a row that was pruned from its extent.
+            (rows.iter().all(|row| !row.is_empty())).then(|| {
+                self.encode_reply(request, &hit.schemas, hit.version, row_ids, rows.iter())
+            })
+        };
+        cache.read_located_records(&hit.addresses, hit.disk_read, encode_reply).await?
+    }
+}
