@@ -94,7 +94,7 @@ impl Node {
         self.write_channel.get_address()
     }
 
-    fn get_in_flight_count(&self) -> usize {
+    pub fn get_in_flight_count(&self) -> usize {
         self.in_flight_count.load(Relaxed)
     }
 

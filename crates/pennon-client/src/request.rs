@@ -41,6 +41,9 @@ const MAX_WRITE_CHECK_DELAY: Duration = Duration::from_secs(2);
 const WRITE_CHECK_LATENCY_FACTOR: u64 = 3;
 /// After this long a read also goes to another node, even if that node must read the store for it.
 const UNCACHED_HEDGE_DELAY: Duration = Duration::from_millis(400);
+/// A read goes to a second copy on disk once the primary has this many requests in flight beyond
+/// twice those of the other node.
+const PRIMARY_QUEUE_MARGIN: usize = 64;
 const MAX_CONCURRENT_ATTEMPT_COUNT: usize = 3;
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(10);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(250);
@@ -255,6 +258,16 @@ impl<'a> Request<'a> {
         let mut replicas = replicas.filter(is_eligible).filter(|node| node.is_healthy());
         let replica = match self.traffic {
             Traffic::Write => replicas.next(),
+            // Reading both replicas would keep each hot row in the RAM of two nodes. A hot table has
+            // more than two.
+            Traffic::Read
+                if self.replicas.len() == 2 && self.router.has_disk_tier.load(Relaxed) =>
+            {
+                replicas.reduce(|primary, second| {
+                    let max_count = 2 * second.get_in_flight_count() + PRIMARY_QUEUE_MARGIN;
+                    if primary.get_in_flight_count() > max_count { second } else { primary }
+                })
+            }
             Traffic::Read => {
                 replicas.min_by_key(|node| (node.estimate_read_cost(), rand::random::<u32>()))
             }

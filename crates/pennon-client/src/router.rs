@@ -15,7 +15,10 @@ use pennon_core::{NodeId, Result, TableId, TablePlacement, TransactionId, ensure
 use pennon_proto::service::{CacheNodeStatus, RoutingMap, RoutingMapRequest, method};
 use pennon_transport::read_unix_time_ms;
 use pennon_transport::{Connector, Credential, TcpConnector};
-use tokio::time::Instant;
+use tokio::{
+    sync::watch,
+    time::{Instant, timeout},
+};
 
 use crate::{
     ClientOptions,
@@ -25,9 +28,16 @@ use crate::{
     request::{Request, RetryState},
 };
 
+/// Every client learns of a placement change or a failed node at the same time, so each waits a
+/// random share of this before it refreshes. Until then, nodes forward its misrouted fetches.
+const MAX_REFRESH_DELAY: Duration = Duration::from_secs(2);
+/// The delay ends after this many requests with an outdated map, beside which a refresh is cheap.
+const MAX_OUTDATED_REQUEST_COUNT: u64 = 256;
+/// The placements of up to this many tables are cheaper to fetch than the list of moved tables.
+const MAX_DIRECT_TABLE_COUNT: usize = 32;
 const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(100);
-/// The reply to a write has no placement epoch, so writers check it this often.
-const MAX_MAP_AGE: Duration = Duration::from_secs(2);
+/// The reply to a write has no placement epoch, so a writer refreshes a map of this age.
+const MAX_MAP_AGE: Duration = Duration::from_secs(1);
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(crate) type NodeMap = BTreeMap<NodeId, Arc<Node>>;
@@ -55,6 +65,8 @@ pub(crate) struct Router {
     pub unresolved_transaction_ids: Mutex<BTreeSet<TransactionId>>,
     /// See [`crate::Table::register_external_client`]. Such a client can outlive every handle.
     pub external_table_ids: Mutex<HashSet<TableId>>,
+    /// Whether the cluster keeps second copies on disk, so that they should not be read.
+    pub has_disk_tier: AtomicBool,
     seed_urls: SeedUrls,
     connector: Arc<dyn Connector>,
     tables: Mutex<HashMap<TableId, Weak<TableEntry>>>,
@@ -62,6 +74,9 @@ pub(crate) struct Router {
     /// The cluster's wall clock minus the local one, which also advances during a suspension.
     clock_offset_ms: AtomicU64,
     is_refreshing: AtomicBool,
+    /// The calls of `start_refresh` since the last refresh.
+    outdated_request_count: AtomicU64,
+    is_refresh_urgent: watch::Sender<bool>,
     refreshed_at: Mutex<Instant>,
 }
 
@@ -84,7 +99,10 @@ impl Router {
             tables: Mutex::default(),
             placement_epoch: 0.into(),
             clock_offset_ms: 0.into(),
+            has_disk_tier: false.into(),
             is_refreshing: false.into(),
+            outdated_request_count: 0.into(),
+            is_refresh_urgent: watch::Sender::new(false),
             refreshed_at: Mutex::new(Instant::now()),
         });
         router.discover_nodes().await?;
@@ -142,18 +160,30 @@ impl Router {
         }
     }
 
+    /// Refreshes the map within `MAX_REFRESH_DELAY`, or at once if no node is healthy.
     pub fn start_refresh(self: &Arc<Self>) {
+        if self.outdated_request_count.fetch_add(1, Relaxed) == MAX_OUTDATED_REQUEST_COUNT
+            || !self.nodes.load().values().any(|node| node.is_healthy())
+        {
+            self.is_refresh_urgent.send_replace(true);
+        }
         if self.is_refreshing.load(Relaxed) || self.is_refreshing.swap(true, Relaxed) {
             return;
         }
-        let router = self.clone();
+        let (router, mut is_urgent) = (Arc::downgrade(self), self.is_refresh_urgent.subscribe());
         tokio::spawn(async move {
+            let delay = MAX_REFRESH_DELAY.mul_f64(rand::random());
+            // A timeout is the usual case.
+            let _ = timeout(delay, is_urgent.wait_for(|is_urgent| *is_urgent)).await;
+            let Some(router) = router.upgrade() else { return };
             if let Err(error) = router.refresh_map().await {
                 tracing::debug!(%error, "cannot refresh the routing map");
                 // Every node may have a new address. The next failed request repeats this.
                 let _ = router.discover_nodes().await;
             }
             *router.refreshed_at.lock() = Instant::now();
+            router.is_refresh_urgent.send_replace(false);
+            router.outdated_request_count.store(0, Relaxed);
             tokio::time::sleep(MIN_REFRESH_INTERVAL).await;
             router.is_refreshing.store(false, Relaxed);
         });
@@ -166,38 +196,52 @@ impl Router {
             Unavailable,
             "no cache node has joined the cluster"
         );
+        self.has_disk_tier.store(status.has_disk_tier, Relaxed);
         self.install_nodes(&status.cache_nodes);
         Ok(())
     }
 
     async fn refresh_map(self: &Arc<Self>) -> Result<()> {
         let known_epoch = self.placement_epoch.load(Relaxed);
-        let changes = self.fetch_map(Vec::new(), Some(known_epoch), REFRESH_TIMEOUT).await?;
-        if changes.placement_epoch <= known_epoch {
-            return Ok(());
-        }
-        self.install_nodes(&changes.cache_nodes);
-        let moved_tables: HashMap<TableId, Arc<TableEntry>> = {
-            let tables = self.tables.lock();
-            let table_ids =
-                changes.moved_table_ids.unwrap_or_else(|| tables.keys().copied().collect());
-            table_ids.into_iter().filter_map(|id| Some((id, tables.get(&id)?.upgrade()?))).collect()
-        };
-        if !moved_tables.is_empty() {
-            let table_ids = moved_tables.keys().copied().collect();
-            let map = self.fetch_map(table_ids, None, REFRESH_TIMEOUT).await?;
-            // Another node may have answered, one that has not seen the changes yet.
-            if map.placement_epoch < changes.placement_epoch {
+        let (mut table_ids, mut epoch) = (None, None);
+        if self.tables.lock().len() > MAX_DIRECT_TABLE_COUNT {
+            let changes = self.fetch_map(Vec::new(), Some(known_epoch), REFRESH_TIMEOUT).await?;
+            if changes.placement_epoch <= known_epoch {
                 return Ok(());
             }
-            for (table_id, placement) in map.placements {
-                if let Some(table) = moved_tables.get(&table_id) {
-                    table.placement.store(Some(Arc::new(placement)));
-                }
+            (table_ids, epoch) = (changes.moved_table_ids, Some(changes.placement_epoch));
+        }
+        let moved_tables = self.find_table_entries(table_ids.as_deref());
+        let map =
+            self.fetch_map(moved_tables.keys().copied().collect(), None, REFRESH_TIMEOUT).await?;
+        // The node that answered may not have seen the changes yet.
+        if map.placement_epoch < epoch.unwrap_or(known_epoch + 1) {
+            return Ok(());
+        }
+        self.install_nodes(&map.cache_nodes);
+        self.placement_epoch.store(epoch.unwrap_or(map.placement_epoch), Relaxed);
+        let mut placements: HashMap<_, _> = map.placements.into_iter().collect();
+        // A table that was opened during the request has no entry in `map`, and is looked up again.
+        for (table_id, table) in self.find_table_entries(table_ids.as_deref()) {
+            match placements.remove(&table_id) {
+                None if moved_tables.contains_key(&table_id) => {}
+                placement => table.placement.store(placement.map(Arc::new)),
             }
         }
-        self.placement_epoch.store(changes.placement_epoch, Relaxed);
         Ok(())
+    }
+
+    /// The tables with a handle: all of them, or those of `table_ids`.
+    fn find_table_entries(
+        &self,
+        table_ids: Option<&[TableId]>,
+    ) -> HashMap<TableId, Arc<TableEntry>> {
+        let tables = self.tables.lock();
+        let find_entry = |id: &TableId| Some((*id, tables.get(id)?.upgrade()?));
+        match table_ids {
+            Some(table_ids) => table_ids.iter().filter_map(find_entry).collect(),
+            None => tables.keys().filter_map(find_entry).collect(),
+        }
     }
 
     async fn fetch_map(

@@ -220,6 +220,7 @@ pub struct LoadReport {
     pub capacity_bytes: u64,
     /// The bytes of all pages in that tier.
     pub live_bytes: u64,
+    pub has_disk_tier: bool,
     pub tables: Vec<TableLoad>,
     /// The shards for which the node is in `warming_nodes` and that it has finished loading.
     pub warmed_shards: Vec<(TableId, u32)>,

@@ -302,6 +302,9 @@ pub struct ClusterStatus {
     pub leader_id: Option<NodeId>,
     /// The cache node that answered.
     pub node_id: NodeId,
+    /// Whether that node has a disk tier. Clients then read a table from its primary.
+    #[serde(default)]
+    pub has_disk_tier: bool,
     pub catalog_nodes: Vec<CatalogNodeStatus>,
     pub cache_nodes: Vec<CacheNodeStatus>,
 }

@@ -283,6 +283,7 @@ impl Controller {
                     id: info.id,
                     state,
                     capacity_bytes: self.node_capacities.get(&info.id).map_or(0, |it| *it as u64),
+                    has_disk_tier: report.is_some_and(|report| report.load.has_disk_tier),
                     has_restarted: restarted_nodes.contains(&info.id),
                     warmed_shards: report
                         .iter()

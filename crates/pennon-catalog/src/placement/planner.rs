@@ -24,6 +24,9 @@ const FULL_BYTES_TOLERANCE: f64 = 0.02;
 /// A replica of a hot shard should carry at most this share of a node's mean load. The shard keeps
 /// its copies until its load has halved.
 const HOT_LOAD_SHARE: f64 = 0.5;
+/// With a disk tier, clients read a shard with two copies from its primary alone. One that would
+/// carry more than this share of a node's mean load gets a third copy, and is then read from all.
+const PRIMARY_LOAD_SHARE: f64 = 0.25;
 /// Load below this, for one node or one replica, justifies no copy or move.
 const MIN_FETCHES_PER_S: f64 = 2000.0;
 /// Shards move once a node is this far from the mean, in load or in bytes.
@@ -55,6 +58,7 @@ pub(super) struct NodeInput {
     pub state: NodeState,
     /// The table bytes that the node can hold, or 0 if it has not reported.
     pub capacity_bytes: u64,
+    pub has_disk_tier: bool,
     pub has_restarted: bool,
     pub warmed_shards: BTreeSet<(TableId, u32)>,
 }
@@ -261,6 +265,8 @@ impl<'a> Planner<'a> {
         let total_load: f64 = shards.iter().map(|shard| shard.load).sum();
         self.mean_load = (total_load / member_count as f64).max(MIN_FETCHES_PER_S);
         let max_replica_load = (HOT_LOAD_SHARE * self.mean_load).max(MIN_FETCHES_PER_S);
+        let has_disk_tier = self.nodes.iter().any(|node| node.has_disk_tier);
+        let max_primary_load = (PRIMARY_LOAD_SHARE * self.mean_load).max(MIN_FETCHES_PER_S);
         let mut used_bytes: f64 = shards.iter().map(|shard| shard.bytes).sum();
 
         // An existing copy ranks higher and has a higher limit, so that choices do not oscillate.
@@ -271,11 +277,13 @@ impl<'a> Planner<'a> {
                 shard.planned.len().max(shard.replicas.len().saturating_sub(shard.promoted.len()));
             for copy_count in 2..=member_count {
                 let exists = copy_count <= existing_count;
-                let load = shard.load / (copy_count - 1) as f64 * if exists { 2.0 } else { 1.0 };
-                if copy_count > 2 && load <= max_replica_load && (is_rebalancing || !exists) {
+                let shard_load = shard.load * if exists { 2.0 } else { 1.0 };
+                let load = shard_load / (copy_count - 1) as f64;
+                let is_needed_for_load = load > max_replica_load
+                    || (has_disk_tier && copy_count <= 3 && shard_load > max_primary_load);
+                if copy_count > 2 && !is_needed_for_load && (is_rebalancing || !exists) {
                     break;
                 }
-                let is_needed_for_load = load > max_replica_load;
                 candidates.push((
                     is_needed_for_load,
                     (load + f64::from(exists)) / shard.bytes,

@@ -36,6 +36,7 @@ impl Model {
             id: NodeId(id),
             state: NodeState::Serving,
             capacity_bytes,
+            has_disk_tier: false,
             has_restarted: false,
             warmed_shards: Default::default(),
         };
@@ -152,6 +153,17 @@ fn every_table_has_two_copies_with_a_tenth_of_the_capacity_to_spare() {
         assert!(model.count_copies().iter().all(|count| *count == 2), "{node_count} nodes");
         model.assert_within_capacity();
     }
+}
+
+#[test]
+fn disk_tier_gives_a_third_copy_to_a_table_that_would_overload_its_primary() {
+    let mut model = Model::new(16, 4.0, 2400, 320_000.0);
+    let is_busy = |table: &TableInput| (5500.0..15_000.0).contains(&table.fetches_per_s);
+    let index = model.tables.iter().position(is_busy).unwrap() + 1;
+    assert_eq!(model.count_copies()[index], 2);
+    model.nodes.iter_mut().for_each(|node| node.has_disk_tier = true);
+    model.converge();
+    assert_eq!((model.count_copies()[index], model.count_copies()[100]), (3, 2));
 }
 
 #[test]

@@ -47,6 +47,8 @@ pub struct State {
     pub writes: Vec<(u64, TransactionId)>,
     pub connection_count: usize,
     pub refused_hedge_count: usize,
+    pub map_request_count: usize,
+    pub has_disk_tier: bool,
 }
 
 pub struct FakeCluster {
@@ -86,11 +88,13 @@ impl FakeCluster {
             tokio::spawn(serve(listener, Arc::new(node), options, shutdown.clone()));
             node_guards.insert(id, shutdown.drop_guard());
         }
-        let status = ClusterStatus {
-            cache_nodes: state.lock().map.cache_nodes.clone(),
-            ..Default::default()
+        let http_state = state.clone();
+        let get_status = || async move {
+            let State { map, has_disk_tier, .. } = &*http_state.lock();
+            let (cache_nodes, has_disk_tier) = (map.cache_nodes.clone(), *has_disk_tier);
+            Json(ClusterStatus { cache_nodes, has_disk_tier, ..Default::default() })
         };
-        let router = Router::new().route("/v1/cluster", get(|| async { Json(status) }));
+        let router = Router::new().route("/v1/cluster", get(get_status));
         tokio::spawn(axum::serve(http_listener, router).into_future());
         let cluster = Self { state, url, node_guards };
         cluster.place_table(shards);
@@ -178,7 +182,10 @@ impl FakeNode {
                 transaction_id: TransactionId::default(),
                 operation: OperationKind::Append,
             }]),
-            method::GET_ROUTING_MAP => encode_message(&state.map),
+            method::GET_ROUTING_MAP => {
+                state.map_request_count += 1;
+                encode_message(&state.map)
+            }
             _ => Ok(Body::default()),
         }
     }

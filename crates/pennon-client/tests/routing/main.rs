@@ -34,6 +34,41 @@ async fn fetches_use_every_replica_and_follow_a_new_placement() {
 }
 
 #[tokio::test]
+async fn second_copy_on_disk_is_read_only_when_its_primary_is_busy_or_down() {
+    let mut cluster = FakeCluster::start(&[&[2, 1]]);
+    cluster.state.lock().has_disk_tier = true;
+    let table = cluster.open_table(|options| options.hedges_fetches = false).await;
+    for _ in 0..30 {
+        assert_eq!(fetch_rows(&table, &[1]).await.unwrap().node_id, NodeId(2));
+    }
+    let fetches = futures::future::try_join_all((0..300).map(|_| fetch_rows(&table, &[1])));
+    assert!(fetches.await.unwrap().iter().any(|rows| rows.node_id == NodeId(1)));
+    cluster.node_guards.remove(&2);
+    wait_until_node_answers(&table, 1).await;
+}
+
+#[tokio::test]
+async fn hot_table_is_read_from_every_replica_despite_a_disk_tier() {
+    let cluster = FakeCluster::start(&[&[1, 2, 3]]);
+    cluster.state.lock().has_disk_tier = true;
+    let table = cluster.open_table(|options| options.hedges_fetches = false).await;
+    for node_id in 1..=3 {
+        wait_until_node_answers(&table, node_id).await;
+    }
+}
+
+#[tokio::test]
+async fn client_with_few_tables_follows_a_move_with_one_request() {
+    let cluster = FakeCluster::start(&[&[1]]);
+    let table = cluster.open_table(|_| {}).await;
+    wait_until_node_answers(&table, 1).await;
+    cluster.state.lock().map_request_count = 0;
+    cluster.place_table(&[&[2]]);
+    wait_until_node_answers(&table, 2).await;
+    assert_eq!(cluster.state.lock().map_request_count, 1);
+}
+
+#[tokio::test]
 async fn batched_fetches_get_their_own_rows() {
     let cluster = FakeCluster::start(&[&[1]]);
     let table = cluster.open_table(|options| options.connections_per_node = 8).await;

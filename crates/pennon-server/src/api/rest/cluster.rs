@@ -23,7 +23,11 @@ use crate::api::auth;
 const CATALOG_STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(super) async fn get_cluster_status(Call { services, .. }: Call) -> Json<ClusterStatus> {
-    let mut status = ClusterStatus { node_id: services.cluster.info.id, ..Default::default() };
+    let mut status = ClusterStatus {
+        node_id: services.cluster.info.id,
+        has_disk_tier: services.config.disk_bytes > 0,
+        ..Default::default()
+    };
     if let Ok(Ok(catalog)) =
         timeout(CATALOG_STATUS_TIMEOUT, services.cluster.catalog.get_status()).await
     {

@@ -350,6 +350,7 @@ impl PlacementFollower {
         placer.cluster.catalog.report_load(LoadReport {
             capacity_bytes,
             live_bytes,
+            has_disk_tier: statistics.disk_capacity_bytes > 0,
             tables: self.table_loads.clone(),
             warmed_shards,
         });
