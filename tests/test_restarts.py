@@ -1,12 +1,16 @@
 """Cache nodes that restart in turn, each once the previous one is ready."""
 
+import json
+import os
+import shutil
+import subprocess
 from contextlib import ExitStack
 from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
 import pytest
-from cluster import start_cluster, wait_until
+from cluster import Cluster, start_cluster, wait_until
 from node_process import Node, read_metric, start_node, stop_node
 
 import pennon
@@ -17,6 +21,14 @@ TABLE_COUNT = 6
 
 def sum_metric(nodes: list[Node], name: str) -> float:
     return sum(read_metric(node, name) for node in nodes)
+
+
+def count_replicas(cluster: Cluster) -> int:
+    urls = ",".join(api.url for api in cluster.get_node_apis())
+    command = [cluster.get_nodes("cache")[0]["command"][0], "tables", "--json"]
+    environment = os.environ | {"PENNON_URL": urls, "PENNON_API_KEY": cluster.api_key}
+    tables = json.loads(subprocess.check_output(command, env=environment))
+    return sum(len(table["nodes"]) for table in tables)
 
 
 @pytest.mark.parametrize(
@@ -44,10 +56,7 @@ def test_rolling_restart_reads_nothing_from_the_store(
         for index, node in enumerate(nodes):
             stop_node(node)
             if is_lost:
-                wait_until(
-                    lambda: all(len(table.describe().placement[0]) == 1 for table in tables),
-                    "every table has one replica",
-                )
+                wait_until(lambda: count_replicas(cluster) == TABLE_COUNT, "the node has no table")
             nodes[index] = restarted_nodes.enter_context(start_node(node))
 
         for table in tables:
@@ -59,3 +68,25 @@ def test_rolling_restart_reads_nothing_from_the_store(
             assert warmed_bytes >= 2 * TABLE_COUNT * values.nbytes * 0.9
         else:
             assert warmed_bytes < values.nbytes
+
+
+def test_rows_that_only_the_primary_loaded_reach_the_second_copy(tmp_path: Path) -> None:
+    arguments = ["--catalog-nodes", "1", "--cache-nodes", "2", "--disk-bytes", "1GiB"]
+    random = np.random.default_rng(0)
+    values = pa.array([random.bytes(1000) for _ in range(ROW_COUNT)])
+    with start_cluster(tmp_path, *arguments) as cluster, ExitStack() as restarted_nodes:
+        database = pennon.connect(cluster.url, cluster.api_key)
+        table = database.create_table("t", pa.table({"value": values}))
+        for node in cluster.get_nodes("cache"):
+            stop_node(node)
+            shutil.rmtree(node["data_dir"])
+        nodes = [
+            restarted_nodes.enter_context(start_node(node)) for node in cluster.get_nodes("cache")
+        ]
+        assert table.take(np.arange(ROW_COUNT))["value"].to_pylist() == values.to_pylist()
+
+        def is_complete(node: Node) -> bool:
+            return read_metric(node, "pennon_cache_disk_live_bytes") >= values.nbytes
+
+        wait_until(lambda: all(map(is_complete, nodes)), "both nodes have every row")
+        assert sum_metric(nodes, "pennon_warmed_bytes_total") > 0

@@ -43,6 +43,10 @@ pub async fn handle_peer_method(services: &Arc<Services>, method: u8, body: Byte
             let table = services.tables.get_table(decode_message(&body)?);
             encode_message(&table.is_some_and(|table| table.has_used_keys()))
         }
+        HAS_EXTENTS => {
+            let keys = decode_message::<Vec<u128>>(&body)?.into_iter().map(ExtentKey);
+            encode_message(&keys.map(|key| services.pages.cache.contains(key)).collect::<Vec<_>>())
+        }
         GET_LOAD_REPORT => encode_message(&*services.cluster.catalog.get_load_report()),
         FORWARD_WRITE => {
             let (request, destination) = (decode_message(&body)?, write::Destination::ThisNode);

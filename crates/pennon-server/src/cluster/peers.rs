@@ -30,6 +30,8 @@ pub mod method {
     pub const RECORD_GATEWAY_READER: u8 = 70;
     /// A table id to whether the node looks up the table's keys.
     pub const HAS_KEY_INDEX: u8 = 71;
+    /// A list of extent keys to whether the node has each one cached.
+    pub const HAS_EXTENTS: u8 = 76;
     /// An empty body to the node's last `LoadReport`.
     pub const GET_LOAD_REPORT: u8 = 77;
     /// A `WriteRequest` to its `CommitResult`.

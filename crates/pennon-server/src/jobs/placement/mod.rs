@@ -4,8 +4,10 @@
 //! Placement affects only speed. A node that is not a warm replica forwards a fetch to one that
 //! is, and answers it itself if there is none.
 
+mod copying;
 mod extents;
 mod membership;
+mod repair;
 #[cfg(test)]
 mod tests;
 mod warming;
@@ -55,6 +57,20 @@ pub struct Placer {
     pub tables: Arc<TableRegistry>,
     /// Set once, when the node first holds all that its disk and its peers can give it.
     pub is_warm: watch::Sender<bool>,
+}
+
+impl Placer {
+    /// The capacity and the live bytes of the node's larger cache tier.
+    fn measure_cache(&self) -> (u64, u64) {
+        let statistics = self.pages.cache.get_statistics();
+        (statistics.disk_capacity_bytes, statistics.disk_live_bytes)
+            .max((statistics.memory_capacity_bytes, statistics.memory_live_bytes))
+    }
+
+    fn has_room(&self, max_utilization: f64) -> bool {
+        let (capacity_bytes, live_bytes) = self.measure_cache();
+        (live_bytes as f64) < capacity_bytes.max(1) as f64 * max_utilization
+    }
 }
 
 /// The shards that `node_id` serves or warms.
@@ -111,6 +127,12 @@ struct PlacementFollower {
 }
 
 pub async fn run(placer: Arc<Placer>) {
+    let permits = Arc::new(WarmingPermits::default());
+    let repairs = repair::run_repairs(&placer, &permits.copies);
+    tokio::join!(run_follower(placer.clone(), permits.clone()), repairs);
+}
+
+async fn run_follower(placer: Arc<Placer>, warming_permits: Arc<WarmingPermits>) {
     let mut metadata = placer.cluster.catalog.watch_metadata();
     let initial_tables = list_placed_tables(&metadata.borrow(), placer.cluster.info.id);
     let mut follower = PlacementFollower {
@@ -118,7 +140,7 @@ pub async fn run(placer: Arc<Placer>) {
         placed_tables: BTreeMap::new(),
         warming_queue: Vec::new(),
         warming_tasks: JoinSet::new(),
-        warming_permits: Arc::default(),
+        warming_permits,
         usages: BTreeMap::new(),
         table_loads: Vec::new(),
         measured_at: Instant::now(),
@@ -343,14 +365,11 @@ impl PlacementFollower {
         let failures = &placer.runtime.failures;
         failures.remove_stale_failures(|table_id| metadata.tables.contains_key(&table_id));
         metrics::gauge!("pennon_failing_jobs").set(failures.list_failures().len() as f64);
-        let statistics = placer.pages.cache.get_statistics();
-        let (capacity_bytes, live_bytes) =
-            (statistics.disk_capacity_bytes, statistics.disk_live_bytes)
-                .max((statistics.memory_capacity_bytes, statistics.memory_live_bytes));
+        let (capacity_bytes, live_bytes) = placer.measure_cache();
         placer.cluster.catalog.report_load(LoadReport {
             capacity_bytes,
             live_bytes,
-            has_disk_tier: statistics.disk_capacity_bytes > 0,
+            has_disk_tier: placer.pages.cache.get_statistics().disk_capacity_bytes > 0,
             tables: self.table_loads.clone(),
             warmed_shards,
         });
