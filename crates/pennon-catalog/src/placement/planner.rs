@@ -9,6 +9,7 @@ use std::{
 };
 
 use pennon_core::{NodeId, TableId, TablePlacement};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::state::get_primary_rank;
 
@@ -18,7 +19,10 @@ const ADD_UTILIZATION: f64 = 0.94;
 const KEEP_UTILIZATION: f64 = 0.98;
 /// The copies that hot shards need may take this share of the capacity even if first copies fill it.
 const HOT_CAPACITY_SHARE: f64 = 0.05;
-/// Above this utilization, a node sheds shards once it exceeds the mean by `FULL_BYTES_TOLERANCE`.
+/// A shard above this share of a node's capacity rarely finds room on a nearly full one, so it
+/// displaces smaller second copies, which find room elsewhere.
+const LARGE_SHARD_SHARE: f64 = 0.02;
+/// Above this utilization, a node gives shards away once it exceeds the mean by `FULL_BYTES_TOLERANCE`.
 const FULL_UTILIZATION: f64 = 0.88;
 const FULL_BYTES_TOLERANCE: f64 = 0.02;
 /// A replica of a hot shard should carry at most this share of a node's mean load. The shard keeps
@@ -40,6 +44,9 @@ const MAX_WARMING_SHARDS_PER_NODE: usize = 256;
 const MAX_MOVES_PER_STEP: usize = 64;
 /// A move costs its bytes plus this share of the node's, which favors few moves over tiny ones.
 const MOVE_OVERHEAD_SHARE: f64 = 0.01;
+/// A new copy goes to a random one of the nodes whose cost is within about this share of the lowest.
+/// Always taking the lowest pairs the nodes up, and one node then gets all the load of a lost one.
+const COST_JITTER_SHARE: f64 = 0.05;
 const MIN_MOVE_GAIN: f64 = 1e-5;
 
 /// In the order in which replicas are listed.
@@ -79,6 +86,7 @@ pub(super) type Departures = BTreeSet<(TableId, u32, NodeId)>;
 /// Nodes are indexes into the planner's lists.
 #[derive(Clone, Default)]
 struct Shard {
+    table_id: TableId,
     bytes: f64,
     load: f64,
     replicas: Vec<usize>,
@@ -109,6 +117,8 @@ struct Account {
     bytes: f64,
     load: f64,
     warming_count: usize,
+    /// The bytes of its second copies of shards that are not large.
+    displaceable_bytes: f64,
 }
 
 struct Planner<'a> {
@@ -141,9 +151,11 @@ pub(super) fn plan_placements(
     }
     planner.choose_copy_counts(&mut shards, is_rebalancing);
     planner.plan_existing_copies(&mut shards);
+    planner.measure_displaceable_bytes(&shards);
     for shard in &mut shards {
         planner.add_copies(shard, is_rebalancing);
     }
+    planner.drop_excess_copies(&mut shards);
     if is_rebalancing && planner.members.iter().all(|&node| nodes[node].state == NodeState::Serving)
     {
         planner.move_shards(&mut shards);
@@ -227,6 +239,7 @@ impl<'a> Planner<'a> {
                     .warming
                     .extend(shard.replicas.extract_if(.., |node| self.nodes[*node].has_restarted));
             }
+            shard.table_id = table.id;
             let is_moving = !shard.warming.is_empty() || !shard.promoted.is_empty();
             let is_staying = |node: &usize| {
                 let NodeInput { id, state, .. } = self.nodes[*node];
@@ -284,15 +297,15 @@ impl<'a> Planner<'a> {
                 if copy_count > 2 && !is_needed_for_load && (is_rebalancing || !exists) {
                     break;
                 }
-                candidates.push((
-                    is_needed_for_load,
-                    (load + f64::from(exists)) / shard.bytes,
-                    index,
-                    exists,
-                ));
+                candidates.push((is_needed_for_load, load / shard.bytes, index, exists));
             }
         }
-        candidates.sort_by(|left, right| right.0.cmp(&left.0).then(right.1.total_cmp(&left.1)));
+        // Among tables with no fetches, as during a bulk load, a small one is easier to add again.
+        candidates.sort_by(|left, right| {
+            let compare_bytes = || shards[right.2].bytes.total_cmp(&shards[left.2].bytes);
+            let order = right.0.cmp(&left.0).then(right.1.total_cmp(&left.1));
+            order.then(right.3.cmp(&left.3)).then_with(compare_bytes)
+        });
         let mut hot_bytes = 0.0;
         for (is_needed_for_load, _, index, exists) in candidates {
             let shard = &mut shards[index];
@@ -353,7 +366,7 @@ impl<'a> Planner<'a> {
             && shard.planned.len() < shard.desired_count
             && let Some(node) = self.choose_node(shard, |account| {
                 account.warming_count < MAX_WARMING_SHARDS_PER_NODE
-                    && (shard.planned.len() < shard.min_count || account.has_room_for(shard))
+                    && (shard.planned.len() < shard.min_count || account.can_make_room_for(shard))
             })
         {
             self.start_warming(shard, node);
@@ -365,6 +378,53 @@ impl<'a> Planner<'a> {
             && self.choose_node(shard, |account| account.has_room_for(shard)).is_none()
         {
             shard.replicas.retain(|node| shard.planned.contains(node));
+        }
+    }
+
+    /// The nodes whose copy of `shard` can be dropped at once, with no store read as a result.
+    fn list_spare_nodes(&self, shard: &Shard) -> impl Iterator<Item = usize> {
+        let has_spare_copy = shard.planned.len() > shard.min_count
+            && shard.planned == shard.replicas
+            && shard.replicas.iter().all(|node| self.is_serving(*node));
+        shard.replicas.iter().copied().skip(1).filter(move |_| has_spare_copy)
+    }
+
+    fn measure_displaceable_bytes(&mut self, shards: &[Shard]) {
+        for shard in shards {
+            for node in self.list_spare_nodes(shard).collect::<Vec<_>>() {
+                if !self.accounts[node].is_large(shard) {
+                    self.accounts[node].displaceable_bytes += shard.bytes;
+                }
+            }
+        }
+    }
+
+    /// Drops second copies from each node that is over its capacity, such as one that stands in for
+    /// an unreachable node: small shards first, and of those the coldest.
+    fn drop_excess_copies(&mut self, shards: &mut [Shard]) {
+        let mut candidates = Vec::new();
+        for (index, shard) in shards.iter().enumerate() {
+            for node in self.list_spare_nodes(shard) {
+                let account = &self.accounts[node];
+                if account.bytes > account.capacity {
+                    candidates.push((
+                        account.is_large(shard),
+                        shard.load / shard.bytes,
+                        index,
+                        node,
+                    ));
+                }
+            }
+        }
+        candidates.sort_by(|left, right| left.0.cmp(&right.0).then(left.1.total_cmp(&right.1)));
+        for (_, _, index, node) in candidates {
+            let (account, shard) = (&self.accounts[node], &mut shards[index]);
+            if account.bytes > account.capacity * KEEP_UTILIZATION
+                && shard.planned.len() > shard.min_count
+            {
+                self.unplan_copy(shard, node);
+                shard.replicas.retain(|other| *other != node);
+            }
         }
     }
 
@@ -439,12 +499,16 @@ impl<'a> Planner<'a> {
         placement
     }
 
-    /// The serving node of lowest cost that lacks the shard.
+    /// A serving node of low cost that lacks the shard.
     fn choose_node(&self, shard: &Shard, is_eligible: impl Fn(&Account) -> bool) -> Option<usize> {
         let nodes = self.members.iter().copied().filter(|&node| {
             self.is_serving(node) && !shard.is_on_node(node) && is_eligible(&self.accounts[node])
         });
-        nodes.min_by(|left, right| self.get_cost(*left).total_cmp(&self.get_cost(*right)))
+        let get_cost = |node: usize| {
+            let hash = xxh3_64_with_seed(&self.nodes[node].id.0.to_le_bytes(), shard.table_id.0);
+            self.get_cost(node) * (1.0 + COST_JITTER_SHARE * hash as f64 / u64::MAX as f64)
+        };
+        nodes.min_by(|left, right| get_cost(*left).total_cmp(&get_cost(*right)))
     }
 
     fn start_warming(&mut self, shard: &mut Shard, node: usize) {
@@ -508,6 +572,15 @@ impl Account {
             load: self.load + sign * shard.get_replica_load(),
             ..self
         }
+    }
+
+    fn is_large(&self, shard: &Shard) -> bool {
+        shard.bytes > self.capacity * LARGE_SHARD_SHARE
+    }
+
+    fn can_make_room_for(&self, shard: &Shard) -> bool {
+        let displaced_bytes = if self.is_large(shard) { self.displaceable_bytes } else { 0.0 };
+        Self { bytes: self.bytes - displaced_bytes, ..*self }.has_room_for(shard)
     }
 
     fn has_room_for(&self, shard: &Shard) -> bool {

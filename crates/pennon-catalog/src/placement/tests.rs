@@ -167,6 +167,46 @@ fn disk_tier_gives_a_third_copy_to_a_table_that_would_overload_its_primary() {
 }
 
 #[test]
+fn large_table_that_becomes_hot_displaces_smaller_second_copies() {
+    let mut model = Model::new(4, 1.8, 2400, 1000.0);
+    let fetches_per_s = std::mem::take(&mut model.tables[0].fetches_per_s);
+    model.tables.iter_mut().for_each(|table| table.placement = Arc::default());
+    model.converge();
+    assert_eq!(model.count_copies()[0], 1);
+    model.tables[0].fetches_per_s = fetches_per_s;
+    model.converge();
+    assert_eq!(model.count_copies()[0], 2);
+    model.assert_within_capacity();
+}
+
+#[test]
+fn nodes_that_stand_in_for_an_unreachable_one_drop_second_copies_to_fit() {
+    let mut model = Model::new(4, 1.7, 2400, 1000.0);
+    model.nodes[0].state = NodeState::Unreachable;
+    assert_eq!(model.converge(), 0);
+    model.assert_within_capacity();
+}
+
+#[test]
+fn small_node_is_not_overfilled_with_second_copies() {
+    let mut model = Model::new(2, 4.0, 2400, 1000.0);
+    model.nodes[1].capacity_bytes /= 4;
+    model.converge();
+    model.assert_within_capacity();
+}
+
+#[test]
+fn tables_of_one_node_have_their_other_copies_on_every_other_node() {
+    let model = Model::new(4, 3.0, 2400, 1000.0);
+    let shards = model.tables.iter().map(|table| &table.placement.shards[0]);
+    let node_ids: Vec<_> = shards.filter(|ids| ids.contains(&NodeId(0))).flatten().collect();
+    for node_id in (1..4).map(NodeId) {
+        let table_count = node_ids.iter().filter(|id| ***id == node_id).count();
+        assert!((300..500).contains(&table_count), "node {node_id} shares {table_count} tables");
+    }
+}
+
+#[test]
 fn table_that_is_too_large_for_a_node_is_split() {
     let model = Model::new(16, 3.0, 2, 1000.0);
     assert!(model.tables[0].placement.shards.len() >= 8);
