@@ -83,7 +83,9 @@ def test_rows_that_only_the_primary_loaded_reach_the_second_copy(tmp_path: Path)
         nodes = [
             restarted_nodes.enter_context(start_node(node)) for node in cluster.get_nodes("cache")
         ]
-        assert table.take(np.arange(ROW_COUNT))["value"].to_pylist() == values.to_pylist()
+        # A larger fetch would be cached as a scan, which the metric does not count.
+        for row_ids in np.arange(0, ROW_COUNT, 20).reshape(-1, 50):
+            assert table.take(row_ids)["value"].to_pylist() == values.take(row_ids).to_pylist()
 
         def is_complete(node: Node) -> bool:
             return read_metric(node, "pennon_cache_disk_live_bytes") >= values.nbytes

@@ -40,6 +40,8 @@ use crate::{
 
 /// The memory of a connection and its task.
 const CONNECTION_BYTES: usize = 4 << 10;
+/// A routing map of thousands of tables takes milliseconds, and is built on a background thread.
+const MAX_INLINE_MAP_TABLE_COUNT: u64 = 64;
 const MAX_REQUEST_BYTES: usize = 256 << 20;
 
 pub async fn serve(
@@ -276,10 +278,14 @@ impl RpcHandler {
             method::GET_ROUTING_MAP => {
                 let (metadata, principal) =
                     (services.cluster.catalog.get_metadata(), client.principal);
-                // A map of thousands of tables takes milliseconds.
                 let catalog = services.cluster.catalog.clone();
+                let request: RoutingMapRequest = decode_message(&body)?;
+                let change_count = request
+                    .known_epoch
+                    .map_or(0, |epoch| metadata.placement_epoch.saturating_sub(epoch));
+                let is_small =
+                    change_count + request.table_ids.len() as u64 <= MAX_INLINE_MAP_TABLE_COUNT;
                 let build_map = async move {
-                    let request: RoutingMapRequest = decode_message(&body)?;
                     let moved_ids =
                         request.known_epoch.and_then(|epoch| catalog.list_moved_tables(epoch));
                     let grant = principal
@@ -297,7 +303,10 @@ impl RpcHandler {
                         },
                     ))
                 };
-                services.runtime.background.run(build_map).await
+                match is_small {
+                    true => build_map.await,
+                    false => services.runtime.background.run(build_map).await,
+                }
             }
             method::PREFETCH => {
                 let request: PrefetchRequest = decode_message(&body)?;
