@@ -17,7 +17,7 @@ use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use self::admission::AdmissionFilter;
 pub use self::record_reads::{DiskRead, RecordLookup};
-use crate::disk::{DiskTier, ReadPriority};
+use crate::disk::{DiskTier, ReadPriority, WritePriority};
 use crate::policy::Queue;
 use crate::ram::{EntryId, RamTier};
 use crate::threads::ThreadSupervisor;
@@ -28,6 +28,7 @@ const MAX_MEMORY_BYTES: u64 = 1 << 44;
 const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 /// Below this share of its capacity, RAM admits every record that is read from the disk.
 const MAX_FREELY_ADMITTED_SHARE: f64 = 0.8;
+const MIN_WAITING_EXTENT_BYTES: usize = 256 << 10;
 
 type Load = Shared<oneshot::Receiver<Result<Extent>>>;
 
@@ -114,19 +115,23 @@ impl PageCache {
     }
 
     /// As [`Self::insert`], but waits for room in the disk's write queue or, without a disk
-    /// tier, in RAM. Use it for commits, compaction and warming.
+    /// tier, in RAM. Use it for loads, compaction and warming.
     pub async fn insert_with_backpressure(
         &self,
         key: ExtentKey,
         extent: Extent,
         admission: Admission,
     ) {
-        match &self.disk {
-            Some(disk) => {
-                let permit = disk.reserve_write(&extent).await;
-                self.insert_reserved(key, extent, admission, permit);
-            }
-            None => self.ram.insert_with_backpressure(key, &extent, admission.into()).await,
+        self.insert_waiting(key, extent, admission, WritePriority::Background).await;
+    }
+
+    /// As [`Self::insert_with_backpressure`], but never behind those inserts, and a small extent
+    /// does not wait for the disk at all. Use it for the extents that a commit waits for.
+    pub async fn insert_with_priority(&self, key: ExtentKey, extent: Extent, admission: Admission) {
+        if self.disk.is_some() && extent.get_data().len() < MIN_WAITING_EXTENT_BYTES {
+            self.insert(key, extent, admission);
+        } else {
+            self.insert_waiting(key, extent, admission, WritePriority::Foreground).await;
         }
     }
 
@@ -191,10 +196,11 @@ impl PageCache {
         self.set_queue(key, Queue::Demoted);
     }
 
-    /// Frees the extent's space. Its records may still be returned for a while.
+    /// Frees the extent's space, and that of its single records in RAM.
     pub fn remove(&self, key: ExtentKey) {
-        self.ram.remove_extent(key);
-        self.disk.iter().for_each(|disk| disk.remove_extent(key));
+        let record_count = self.disk.as_ref().map_or(0, |disk| disk.remove_extent(key));
+        self.ram.remove_entry(EntryId::for_extent(key));
+        (0..record_count).for_each(|index| self.ram.remove_entry(EntryId::for_record(key, index)));
     }
 
     /// Sets how much of `memory_bytes` the caller uses for other purposes. The cache shrinks to fit.
@@ -259,6 +265,22 @@ impl PageCache {
         let extent = future.await?;
         self.insert_with_backpressure(key, extent.clone(), admission).await;
         Ok(extent)
+    }
+
+    async fn insert_waiting(
+        &self,
+        key: ExtentKey,
+        extent: Extent,
+        admission: Admission,
+        priority: WritePriority,
+    ) {
+        match &self.disk {
+            Some(disk) => {
+                let permit = disk.reserve_write(&extent, priority).await;
+                self.insert_reserved(key, extent, admission, permit);
+            }
+            None => self.ram.insert_with_backpressure(key, &extent, admission.into()).await,
+        }
     }
 
     fn insert_reserved(

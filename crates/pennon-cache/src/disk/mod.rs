@@ -14,6 +14,7 @@ mod reader;
 mod recovery;
 mod ring;
 mod runs;
+mod write_queue;
 mod writer;
 
 use std::fmt::Display;
@@ -23,7 +24,7 @@ use std::thread::JoinHandle;
 use std::time::Instant;
 
 use pennon_core::{Result, error};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use self::buffers::ARENA_BYTES;
 use self::device::Device;
@@ -33,6 +34,8 @@ use self::load::ReadLoad;
 pub(crate) use self::reader::ReadPriority;
 use self::reader::Reader;
 pub(crate) use self::runs::RecordRun;
+pub(crate) use self::write_queue::WritePriority;
+use self::write_queue::WriteQueue;
 use self::writer::{BATCH_PAGE_COUNT, Command, Writer, compute_capacity_bytes};
 use crate::policy::Queue;
 use crate::threads::ThreadSupervisor;
@@ -85,13 +88,9 @@ pub(crate) struct DiskTier {
     shared: Arc<Shared>,
     reader: Reader,
     load: ReadLoad,
-    /// The permits bound this queue.
+    /// `write_queue` bounds this queue.
     commands: mpsc::Sender<Command>,
-    /// One permit for each page in the write queue. Inserts that cannot wait have their own, so
-    /// that a bulk load does not keep them from the disk.
-    waiting_permits: Arc<Semaphore>,
-    immediate_permits: Arc<Semaphore>,
-    permit_count: u32,
+    write_queue: WriteQueue,
     writer_thread: Option<JoinHandle<()>>,
 }
 
@@ -123,16 +122,12 @@ impl DiskTier {
         let writer = Writer::new(shared.clone(), recovery::recover_regions(&shared));
         let (commands, receiver) = mpsc::channel();
         let writer_thread = threads.spawn_thread("cache-write", || writer.run_commands(receiver));
-        let permit_count =
-            ((config.memory_bytes / 48).clamp(1 << 20, 128 << 20) / PAGE_BYTES as u64) as u32;
         Ok(Some(Arc::new(Self {
             reader: Reader::new(shared.device.clone(), config.use_io_uring, threads.clone()),
             load: ReadLoad::new(Instant::now()),
             shared,
             commands,
-            waiting_permits: Arc::new(Semaphore::new(permit_count as usize)),
-            immediate_permits: Arc::new(Semaphore::new(permit_count as usize)),
-            permit_count,
+            write_queue: WriteQueue::new(config.memory_bytes),
             writer_thread: Some(
                 writer_thread.map_err(|cause| {
                     error!(Internal, "cannot start the cache's thread: {cause}")
@@ -149,24 +144,19 @@ impl DiskTier {
         self.shared.index.read_entry(key, |_| ()).is_some()
     }
 
-    fn count_permits(&self, extent: &Extent) -> u32 {
-        let size_bytes = extent.get_data().len() + size_of_val(extent.get_offsets());
-        (size_bytes.div_ceil(PAGE_BYTES) as u32).min(self.permit_count)
-    }
-
     /// `None`, counted as a skipped write, if the write queue is full.
     pub fn try_reserve_write(&self, extent: &Extent) -> Option<OwnedSemaphorePermit> {
-        let try_acquire = |permits: &Arc<Semaphore>| {
-            permits.clone().try_acquire_many_owned(self.count_permits(extent)).ok()
-        };
-        let permit =
-            try_acquire(&self.immediate_permits).or_else(|| try_acquire(&self.waiting_permits));
+        let permit = self.write_queue.try_reserve_write(extent);
         self.shared.counters.skipped_write_count.fetch_add(permit.is_none().into(), Relaxed);
         permit
     }
 
-    pub async fn reserve_write(&self, extent: &Extent) -> Option<OwnedSemaphorePermit> {
-        self.waiting_permits.clone().acquire_many_owned(self.count_permits(extent)).await.ok()
+    pub async fn reserve_write(
+        &self,
+        extent: &Extent,
+        priority: WritePriority,
+    ) -> Option<OwnedSemaphorePermit> {
+        self.write_queue.reserve_write(extent, priority).await
     }
 
     /// The extent is readable at once.
@@ -185,8 +175,17 @@ impl DiskTier {
         }
     }
 
-    pub fn remove_extent(&self, key: ExtentKey) {
-        self.shared.index.update_entry(key, |_| None);
+    /// Returns the number of records that the extent had.
+    pub fn remove_extent(&self, key: ExtentKey) -> u32 {
+        let mut record_count = 0;
+        self.shared.index.update_entry(key, |entry| {
+            record_count = match entry?.location {
+                Location::Queued(extent) => extent.get_record_count(),
+                Location::Stored { layout, .. } => layout.get_record_count(),
+            };
+            None
+        });
+        record_count
     }
 
     pub fn set_queue(&self, key: ExtentKey, queue: Queue) {
@@ -207,7 +206,7 @@ impl DiskTier {
     /// The memory of the index, and of the write queue and the buffer pool when they are full.
     pub fn get_memory_bytes(&self) -> u64 {
         self.shared.index.get_size_bytes()
-            + ((2 * self.permit_count as usize + BATCH_PAGE_COUNT) * PAGE_BYTES + ARENA_BYTES)
+            + (self.write_queue.get_max_bytes() + BATCH_PAGE_COUNT * PAGE_BYTES + ARENA_BYTES)
                 as u64
     }
 
@@ -249,7 +248,7 @@ mod tests {
     async fn insert_extents(disk: &DiskTier, numbers: Range<u8>) {
         for number in numbers {
             let extent = Extent::from_chunks(vec![number; 900_000].into(), 5000);
-            let permit = disk.reserve_write(&extent).await.unwrap();
+            let permit = disk.reserve_write(&extent, WritePriority::Background).await.unwrap();
             disk.insert_extent(ExtentKey(number.into()), extent, Queue::Probation, permit);
         }
         disk.flush_writes().await;

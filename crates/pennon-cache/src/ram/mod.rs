@@ -272,12 +272,12 @@ impl RamTier {
         }
     }
 
-    pub fn remove_extent(&self, key: ExtentKey) {
+    pub fn remove_entry(&self, id: EntryId) {
+        // The last reference to a dedicated segment unmaps it, so this one outlives the lock.
+        let Some(_entry) = self.index.find_entry(id) else { return };
         let mut space = self.space.lock();
-        let entry = self.index.find_entry(EntryId::for_extent(key));
-        entry.iter().for_each(|entry| space.remove_entry(entry));
-        // The last reference to a dedicated segment unmaps it.
-        drop(space);
+        // An evacuation may have moved the entry meanwhile.
+        self.index.find_entry(id).iter().for_each(|entry| space.remove_entry(entry));
     }
 
     pub fn set_queue(&self, key: ExtentKey, mut queue: Queue, is_on_disk: bool) {

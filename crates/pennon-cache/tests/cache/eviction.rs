@@ -175,3 +175,14 @@ async fn small_holes_are_merged_for_large_extents() {
         assert_eq!(tier.count_extents(2000..2040), 40);
     }
 }
+
+#[tokio::test]
+async fn removed_extent_frees_its_single_records_in_ram() {
+    let tier = Tier::open(Some(tempfile::tempdir().unwrap())).await;
+    tier.insert_extents(0..1, SecondCopy).await;
+    while !is_in_ram(&tier.cache, 0, 9) {
+        assert_eq!(count_readable_records(&tier.cache, &[(0, 9)]).await, 1);
+    }
+    tier.cache.remove(get_key(0));
+    assert_eq!(tier.cache.get_statistics().memory_live_bytes, 0);
+}

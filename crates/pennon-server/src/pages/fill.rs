@@ -8,7 +8,6 @@ use pennon_cache::{Admission, Extent, ExtentKey};
 use pennon_core::{DataFile, NodeId, Result, TableId, error};
 use pennon_rows::EncodedRows;
 use pennon_transport::encode_message;
-use serde::{Deserialize, Serialize};
 
 use super::{FragmentPages, PageLayout, PageStore, StoredFile, row_extent::RowExtent};
 use crate::cluster::peers::{decode_extents, encode_extents, method};
@@ -17,14 +16,6 @@ use crate::cluster::peers::{decode_extents, encode_extents, method};
 const FILL_TIMEOUT: Duration = Duration::from_millis(500);
 const MIN_BULK_BYTES: usize = 256 << 10;
 const MAX_FILL_EXTENT_COUNT: usize = 4;
-
-/// How a peer inserts the extents of one message.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-struct InsertOptions {
-    admission: Admission,
-    /// Whether it waits for room, instead of dropping an extent.
-    has_backpressure: bool,
-}
 
 /// The row pages of a new fragment.
 pub struct RowFill {
@@ -76,23 +67,24 @@ impl PageStore {
                 false if is_bulk && is_append => Admission::Bulk,
                 false => Admission::Normal,
             };
-            (node_id, InsertOptions { admission, has_backpressure: is_bulk })
+            (node_id, admission)
         });
         if is_bulk {
-            let fills = destinations.map(|(id, options)| self.send_extents(id, &extents, options));
+            let fills =
+                destinations.map(|(id, admission)| self.send_extents(id, &extents, admission));
             return tokio::join!(upload, join_all(fills)).0;
         }
         let mut groups = Vec::new();
-        for (node_id, options) in destinations {
+        for (node_id, admission) in destinations {
             if node_id == self.cluster.info.id {
-                self.insert_extents(&extents, options).await;
+                self.insert_extents(&extents, admission).await;
                 continue;
             }
             let pages = self.clone();
             let send = move |extents: Vec<_>| async move {
-                pages.send_message(node_id, &extents, options).await;
+                pages.send_message(node_id, &extents, admission).await;
             };
-            groups.push(self.fill_groups.add_extents((node_id, options.admission), &extents, send));
+            groups.push(self.fill_groups.add_extents((node_id, admission), &extents, send));
         }
         drop(extents);
         let output = upload.await;
@@ -137,26 +129,23 @@ impl PageStore {
         for (key, extent) in file.build_extents(&data) {
             extents_by_owner.entry(self.find_extent_owner(key)).or_default().push((key, extent));
         }
-        let has_backpressure = data.len() >= MIN_BULK_BYTES;
-        let options = InsertOptions { admission: Admission::Normal, has_backpressure };
-        let owners = extents_by_owner.iter();
-        join_all(owners.map(|(owner, extents)| self.send_extents(*owner, extents, options))).await;
+        let send = |(owner, extents): (_, Vec<_>)| async move {
+            self.send_extents(owner, &extents, Admission::Normal).await
+        };
+        join_all(extents_by_owner.into_iter().map(send)).await;
     }
 
     /// Answers [`method::INSERT_EXTENTS`].
     pub(crate) async fn serve_fill(&self, body: Bytes) -> Result<()> {
-        let (options, extents) = postcard::take_from_bytes(&body)
-            .map_err(|cause| error!(InvalidInput, "malformed options of a fill: {cause}"))?;
-        self.insert_extents(&decode_extents(body.slice_ref(extents))?, options).await;
+        let (admission, extents) = postcard::take_from_bytes(&body)
+            .map_err(|cause| error!(InvalidInput, "malformed admission of a fill: {cause}"))?;
+        self.insert_extents(&decode_extents(body.slice_ref(extents))?, admission).await;
         Ok(())
     }
 
-    async fn insert_extents(&self, extents: &[(ExtentKey, Extent)], options: InsertOptions) {
+    async fn insert_extents(&self, extents: &[(ExtentKey, Extent)], admission: Admission) {
         for (key, extent) in extents.iter().cloned() {
-            match options.has_backpressure {
-                true => self.cache.insert_with_backpressure(key, extent, options.admission).await,
-                false => self.cache.insert(key, extent, options.admission),
-            }
+            self.cache.insert_with_priority(key, extent, admission).await;
         }
     }
 
@@ -164,13 +153,13 @@ impl PageStore {
         &self,
         node_id: NodeId,
         extents: &[(ExtentKey, Extent)],
-        options: InsertOptions,
+        admission: Admission,
     ) {
         if node_id == self.cluster.info.id {
-            return self.insert_extents(extents, options).await;
+            return self.insert_extents(extents, admission).await;
         }
         for chunk in extents.chunks(MAX_FILL_EXTENT_COUNT) {
-            if !self.send_message(node_id, chunk, options).await {
+            if !self.send_message(node_id, chunk, admission).await {
                 return;
             }
         }
@@ -181,10 +170,10 @@ impl PageStore {
         &self,
         node_id: NodeId,
         extents: &[(ExtentKey, Extent)],
-        options: InsertOptions,
+        admission: Admission,
     ) -> bool {
         let send = async {
-            let mut body = encode_message(&options)?;
+            let mut body = encode_message(&admission)?;
             body.parts.extend(encode_extents(extents)?.parts);
             self.cluster.peers.call(node_id, method::INSERT_EXTENTS, body, FILL_TIMEOUT).await
         };
