@@ -99,7 +99,14 @@ pub(crate) struct Objects {
     stored_bytes: AtomicU64,
     pub deleted_object_count: AtomicU64,
     writeback_queue: std::sync::mpsc::SyncSender<PathBuf>,
-    _directory_lock: File,
+    directory_lock: File,
+}
+
+/// Closing the file is not enough while a child process that is starting holds a duplicate.
+impl Drop for Objects {
+    fn drop(&mut self) {
+        let _ = self.directory_lock.unlock();
+    }
 }
 
 impl Objects {
@@ -117,7 +124,7 @@ impl Objects {
             stored_bytes: 0.into(),
             deleted_object_count: 0.into(),
             writeback_queue: crate::writeback::start_writeback()?,
-            _directory_lock: directory_lock,
+            directory_lock,
         };
         for stripe in 0..STRIPE_COUNT {
             let directory = objects.directory.join(format!("{stripe:02x}"));

@@ -19,6 +19,8 @@ use crate::objects::{ObjectMetadata, ObjectWriter, Objects, StagedFile};
 const CHUNK_BYTES: usize = 1 << 20;
 /// A read of this size costs less than handing it to another thread.
 const MAX_INLINE_READ_BYTES: u64 = 64 << 10;
+/// So does a write of this size, which only fills the page cache.
+const MAX_INLINE_WRITE_BYTES: usize = 256 << 10;
 const MIN_PART_BYTES: u64 = 5 << 20;
 const MAX_PART_NUMBER: i32 = 10_000;
 const MAX_KEY_COUNT: usize = 1000;
@@ -73,6 +75,17 @@ impl Bucket {
         result.map_err(S3Error::internal_error)?.map_err(|failure| failure.0)
     }
 
+    async fn run_operation<T: Send + 'static>(
+        &self,
+        is_inline: bool,
+        operation: impl FnOnce(&Objects) -> Result<T, Failure> + Send + 'static,
+    ) -> S3Result<T> {
+        match is_inline {
+            true => operation(&self.objects).map_err(|Failure(error)| error),
+            false => self.run_blocking(operation).await,
+        }
+    }
+
     /// Writes `body` to a new file, and calls `finish` in the task that writes its last chunk.
     async fn receive_body<T: Send + 'static>(
         &self,
@@ -102,8 +115,10 @@ impl Bucket {
                 buffered_bytes = 0;
             }
         }
-        self.run_blocking(move |objects| finish(objects, write_chunks(objects, writer, chunks)?))
-            .await
+        let is_small = writer.is_none() && buffered_bytes <= MAX_INLINE_WRITE_BYTES;
+        let write_rest =
+            move |objects: &Objects| finish(objects, write_chunks(objects, writer, chunks)?);
+        self.run_operation(is_small, write_rest).await
     }
 
     fn access_upload<T>(
@@ -188,11 +203,7 @@ impl S3 for Bucket {
                 ..Default::default()
             })
         };
-        match is_small {
-            true => read_object(&self.objects).map_err(|Failure(error)| error),
-            false => self.run_blocking(read_object).await,
-        }
-        .map(S3Response::new)
+        self.run_operation(is_small, read_object).await.map(S3Response::new)
     }
 
     async fn put_object(
