@@ -44,7 +44,7 @@ pub enum BenchCommand {
     Capacity(capacity::CapacityArguments),
     /// Records what clients send and get while nodes fail, and checks each promise
     History(history::HistoryArguments),
-    /// Compares fetches with Valkey's MGET and with a bare gather-and-send server
+    /// Compares fetches with a bare gather-and-send server, Valkey, Kvrocks or memcached
     Peers(comparison::ComparisonArguments),
     /// Offers twice the capacity, and measures the answered rate and the recovery
     Overload(overload::OverloadArguments),

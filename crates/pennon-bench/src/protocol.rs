@@ -14,7 +14,7 @@ use tokio::net::{
 use tokio_util::codec::{FramedRead, FramedWrite, LengthDelimitedCodec};
 
 use crate::{
-    check::CommitOutcome, service::Credentials, statistics::FetchStatistics,
+    check::CommitOutcome, peers::PeerKind, service::Credentials, statistics::FetchStatistics,
     workload::WorkloadSource,
 };
 
@@ -25,13 +25,8 @@ const MAX_MESSAGE_BYTES: usize = 256 << 20;
 /// The servers that answer fetches.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Target {
-    Pennon {
-        urls: Vec<String>,
-    },
-    /// Valkey or bare servers.
-    Peer {
-        addresses: Vec<SocketAddr>,
-    },
+    Pennon { urls: Vec<String> },
+    Peer { kind: PeerKind, addresses: Vec<SocketAddr> },
 }
 
 /// Departures from the traffic of `workloads/README.md`.

@@ -6,13 +6,13 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 /// Lends each index below a count to one holder at a time, least recently used first.
-pub(crate) struct IndexPool {
+pub struct IndexPool {
     /// One permit for each idle index.
     permits: Semaphore,
     idle_indexes: Mutex<VecDeque<usize>>,
 }
 
-pub(crate) struct IndexGuard<'a> {
+pub struct IndexGuard<'a> {
     pub index: usize,
     pool: &'a IndexPool,
     _permit: SemaphorePermit<'a>,

@@ -36,6 +36,8 @@ pub use bootstrap::fetch_cluster_status;
 pub use client::{Client, CreateTableOptions, ExtraAttemptCounts};
 pub use computation::run_computation;
 pub use fetched_rows::FetchedRows;
+#[doc(hidden)]
+pub use index_pool::IndexPool;
 pub use lease::Lease;
 pub use node::MAX_READ_BATCH_SIZE;
 pub use options::{ClientOptions, Consistency};

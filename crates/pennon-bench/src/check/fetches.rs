@@ -2,14 +2,14 @@
 
 use std::{collections::VecDeque, num::NonZeroU64, sync::Arc};
 
-use pennon_core::Version;
+use pennon_core::{Version, prefetch_line};
 use pennon_rows::RowCodec;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Rule, TableModel, Violations};
 use crate::{
     generator::{Generation, Generator, mix_bits, read_edges},
-    workload::Columns,
+    workload::{Columns, METADATA_BYTES},
 };
 
 /// A latest answer without a commit that is this old violates rule 3.
@@ -42,6 +42,15 @@ impl RowVerifier {
             codec.project(&names).expect("the columns exist").get_codec().clone()
         });
         Self { generator, codecs }
+    }
+
+    /// Starts to load the edges of the columns, so that the cache misses of all rows overlap.
+    fn prefetch_edges(&self, row: &[u8]) {
+        let vector_bytes = 4 * self.generator.workload.data.vector_dims as usize;
+        let text_end = row.len().saturating_sub(METADATA_BYTES + 8);
+        for offset in [0, vector_bytes, vector_bytes + 24, text_end, row.len().saturating_sub(1)] {
+            prefetch_line(row.as_ptr().wrapping_add(offset));
+        }
     }
 
     pub fn fingerprint_received_row(
@@ -185,7 +194,7 @@ impl<T> FetchChecker<T> {
         &mut self,
         fetch: AnsweredFetch,
         ids: &[u64],
-        rows: impl ExactSizeIterator<Item = Option<&'a [u8]>>,
+        rows: impl ExactSizeIterator<Item = Option<&'a [u8]>> + Clone,
         context: T,
     ) {
         if rows.len() != ids.len() || fetch.pin.is_some_and(|pin| pin != fetch.version) {
@@ -193,6 +202,7 @@ impl<T> FetchChecker<T> {
                 format!("{} rows for {} ids in {fetch:?}", rows.len(), ids.len())
             });
         }
+        rows.clone().flatten().for_each(|row| self.verifier.prefetch_edges(row));
         let row_count = ids.len().min(rows.len());
         self.rows.extend(ids.iter().zip(rows).map(|(&id, row)| {
             let (columns, is_fully_checked) = (fetch.columns, fetch.is_fully_checked);
@@ -211,6 +221,11 @@ impl<T> FetchChecker<T> {
         let (fetch, row_count, context) =
             self.fetches.pop_front_if(|(fetch, ..)| fetch.max_received_s < watermark_s)?;
         let model = &models[fetch.table as usize];
+        if let Some((next_fetch, next_row_count, _)) = self.fetches.front() {
+            let next_model = &models[next_fetch.table as usize];
+            let next_rows = self.rows.range(row_count..row_count + next_row_count);
+            next_rows.for_each(|(id, _)| next_model.prefetch_writes(*id));
+        }
         let mut is_correct = true;
         for (id, received) in self.rows.drain(..row_count) {
             // An answer older than the model's history is a violation of rule 3 already.

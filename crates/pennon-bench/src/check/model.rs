@@ -5,7 +5,7 @@
 use std::collections::VecDeque;
 
 use foldhash::HashSet;
-use pennon_core::Version;
+use pennon_core::{Version, prefetch_line};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -161,6 +161,11 @@ impl TableModel {
         }
         let count = self.acknowledgements.partition_point(|(at_s, _)| *at_s <= time_s);
         count.checked_sub(1).map_or(self.oldest_version, |index| self.acknowledgements[index].1)
+    }
+
+    pub fn prefetch_writes(&self, id: u64) {
+        prefetch_line(self.written_bits.as_ptr().wrapping_add(id as usize / 64));
+        prefetch_line(self.writes.as_ptr().wrapping_add(id as usize));
     }
 
     pub fn get_writes(&self, id: u64) -> &[RowWrite] {

@@ -40,6 +40,17 @@ pub struct ClusterArguments {
     /// Copies the nodes' logs and last metrics here
     #[arg(long, value_name = "DIR")]
     pub log_dir: Option<PathBuf>,
+    /// Further command-line arguments of each peer server, separated by spaces
+    #[arg(long, value_name = "ARGUMENTS", allow_hyphen_values = true)]
+    pub peer_arguments: Option<String>,
+}
+
+impl ClusterArguments {
+    pub fn create_data_dir(&self) -> Result<TempDir> {
+        let parent_directory = self.data_dir.clone().unwrap_or_else(std::env::temp_dir);
+        fs::create_dir_all(&parent_directory)?;
+        Ok(TempDir::with_prefix_in("pennon-bench-", &parent_directory)?)
+    }
 }
 
 /// What the bench derives for a cluster. [`ClusterArguments`] override it.
@@ -66,9 +77,7 @@ pub struct LocalDeployment {
 
 impl LocalDeployment {
     pub async fn start(arguments: &ClusterArguments, settings: LocalSettings) -> Result<Self> {
-        let parent_directory = arguments.data_dir.clone().unwrap_or_else(std::env::temp_dir);
-        fs::create_dir_all(&parent_directory)?;
-        let directory = TempDir::with_prefix_in("pennon-bench-", &parent_directory)?;
+        let directory = arguments.create_data_dir()?;
         let cache_node_count = arguments.cache_nodes.unwrap_or(settings.cache_node_count).max(1);
         let mut options = ClusterOptions {
             cache_node_count,

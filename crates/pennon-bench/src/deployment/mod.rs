@@ -7,7 +7,8 @@ mod threads;
 
 pub use local::{ClusterArguments, LocalDeployment, LocalSettings};
 pub use process_usage::{
-    count_own_sockets, describe_hardware, get_core_count, raise_own_priority, read_own_cpu_s,
+    count_own_sockets, describe_hardware, disable_own_huge_pages, drop_cached_pages,
+    get_core_count, raise_own_priority, read_own_cpu_s,
 };
 pub use sampler::{NodeRole, Sample, Sampler};
 pub use threads::ThreadTimes;
@@ -41,7 +42,9 @@ impl Deployment {
         match self {
             Self::Local(local) => Target::Pennon { urls: local.endpoint.urls.clone() },
             Self::Remote { endpoint, .. } => Target::Pennon { urls: endpoint.urls.clone() },
-            Self::Peer(servers) => Target::Peer { addresses: servers.addresses.clone() },
+            Self::Peer(servers) => {
+                Target::Peer { kind: servers.kind, addresses: servers.addresses.clone() }
+            }
         }
     }
 }

@@ -46,6 +46,12 @@ pub fn raise_own_priority() {
     unsafe { libc::setpriority(libc::PRIO_PROCESS, 0, -10) };
 }
 
+/// Keeps the huge pages that exist. In a VM, the first write to a new one can stall for 10 ms.
+pub fn disable_own_huge_pages() {
+    // SAFETY: the call takes no pointers.
+    unsafe { libc::prctl(libc::PR_SET_THP_DISABLE, 1, 0, 0, 0) };
+}
+
 pub fn count_own_sockets() -> u64 {
     let descriptors = fs::read_dir("/proc/self/fd").into_iter().flatten().flatten();
     let targets = descriptors.filter_map(|entry| fs::read_link(entry.path()).ok());
@@ -97,23 +103,33 @@ pub struct DirectoryUsage {
     pub page_cache_bytes: u64,
 }
 
-/// Files that disappear during the walk count as empty.
-pub fn measure_directory(path: &Path) -> DirectoryUsage {
-    let mut total = DirectoryUsage::default();
-    for entry in fs::read_dir(path).into_iter().flatten().flatten() {
-        let Ok(metadata) = entry.metadata() else { continue };
-        if metadata.is_dir() {
-            let usage = measure_directory(&entry.path());
-            total.disk_bytes += usage.disk_bytes;
-            total.page_cache_bytes += usage.page_cache_bytes;
-        } else if metadata.is_file() {
-            let disk_bytes = metadata.blocks() * 512;
-            total.disk_bytes += disk_bytes;
-            total.page_cache_bytes +=
-                count_cached_bytes(&entry.path(), metadata.len()).unwrap_or(0);
+/// Skips the files that disappear during the walk.
+fn visit_files(directory: &Path, visit: &mut impl FnMut(&Path, fs::Metadata)) {
+    for entry in fs::read_dir(directory).into_iter().flatten().flatten() {
+        match entry.metadata() {
+            Ok(metadata) if metadata.is_dir() => visit_files(&entry.path(), visit),
+            Ok(metadata) if metadata.is_file() => visit(&entry.path(), metadata),
+            _ => {}
         }
     }
+}
+
+pub fn measure_directory(directory: &Path) -> DirectoryUsage {
+    let mut total = DirectoryUsage::default();
+    visit_files(directory, &mut |path, metadata| {
+        total.disk_bytes += metadata.blocks() * 512;
+        total.page_cache_bytes += count_cached_bytes(path, metadata.len()).unwrap_or(0);
+    });
     total
+}
+
+/// Removes the clean pages of all files from the page cache, and starts to write the dirty ones.
+pub fn drop_cached_pages(directory: &Path) {
+    visit_files(directory, &mut |path, _| {
+        let Ok(file) = File::open(path) else { return };
+        // SAFETY: the call takes no pointers, and the descriptor is open.
+        unsafe { libc::posix_fadvise(file.as_raw_fd(), 0, 0, libc::POSIX_FADV_DONTNEED) };
+    });
 }
 
 /// The bytes of a file that are in the kernel's page cache.

@@ -175,14 +175,14 @@ impl Sampler {
                     }
                 }))
             }
-            Deployment::Peer(servers) => {
-                Vec::from_iter(servers.iter_pids().enumerate().map(|(index, pid)| Process {
+            Deployment::Peer(servers) => Vec::from_iter(servers.iter_processes().enumerate().map(
+                |(index, (pid, data_dir))| Process {
                     label: format!("server-{index}"),
                     role: NodeRole::Cache,
                     pid,
-                    data_dir: None,
-                }))
-            }
+                    data_dir: Some(data_dir.to_owned()),
+                },
+            )),
             Deployment::Remote { .. } => Vec::new(),
         }
     }

@@ -3,77 +3,75 @@
 
 mod bare_server;
 mod client;
+mod kind;
+mod memcached;
 mod resp;
 
 use std::{
     net::{Ipv4Addr, SocketAddr, TcpListener},
+    path::{Path, PathBuf},
     process::Stdio,
 };
 
 use anyhow::{Context, Result, ensure};
 pub use bare_server::serve_rows;
 pub use client::PeerClient;
+pub use kind::{PeerKind, PeerResources};
 pub use resp::Reply as PeerReply;
-use tokio::{
-    net::TcpStream,
-    process::{Child, Command},
+use tempfile::TempDir;
+use tokio::{net::TcpStream, process::Child};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::{
+    clock::{get_monotonic_s, sleep_for},
+    deployment::{ClusterArguments, drop_cached_pages},
 };
 
-use crate::clock::{get_monotonic_s, sleep_for};
-
 const START_TIMEOUT_S: f64 = 20.0;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
-pub enum PeerKind {
-    /// `valkey-server` from the PATH, read with MGET
-    Valkey,
-    /// A server that only gathers rows and sends them
-    Bare,
-}
-
-impl PeerKind {
-    /// Each server has one thread, and the most popular table is on one server.
-    pub fn count_servers_for_rate(self, fetches_per_s: f64) -> usize {
-        let fetches_per_server_s = if self == Self::Valkey { 8_000.0 } else { 16_000.0 };
-        (fetches_per_s / fetches_per_server_s).ceil() as usize
-    }
-
-    fn build_command(self, address: SocketAddr) -> Result<Command> {
-        let mut command;
-        if self == Self::Valkey {
-            command = Command::new("valkey-server");
-            command.args(["--bind", "127.0.0.1", "--port", &address.port().to_string()]);
-            command.args([
-                "--save",
-                "",
-                "--appendonly",
-                "no",
-                "--maxclients",
-                "19000",
-                "--tcp-backlog",
-                "4096",
-            ]);
-        } else {
-            command = Command::new(std::env::current_exe()?);
-            command.args(["bench", "bare-server", "--address", &address.to_string()]);
-        }
-        command.stdin(Stdio::null()).stdout(Stdio::null()).kill_on_drop(true);
-        Ok(command)
-    }
-}
+/// The disk peers read through the page cache, which would otherwise hold all of their files.
+const PAGE_CACHE_DROP_INTERVAL_S: f64 = 0.25;
 
 /// Dropping it kills the servers.
 pub struct PeerServers {
+    pub kind: PeerKind,
     pub addresses: Vec<SocketAddr>,
-    processes: Vec<Child>,
+    processes: Vec<(Child, PathBuf)>,
+    _page_cache_task: Option<AbortOnDropHandle<()>>,
+    /// Last, so that the servers are killed before their files are deleted.
+    directory: TempDir,
+}
+
+async fn limit_page_cache(directory: PathBuf) {
+    loop {
+        sleep_for(PAGE_CACHE_DROP_INTERVAL_S).await;
+        let directory = directory.clone();
+        tokio::task::spawn_blocking(move || drop_cached_pages(&directory)).await.ok();
+    }
 }
 
 impl PeerServers {
-    pub async fn start(kind: PeerKind, count: usize) -> Result<Self> {
-        let mut servers = Self { addresses: Vec::new(), processes: Vec::new() };
-        for _ in 0..count {
+    pub async fn start(
+        kind: PeerKind,
+        count: usize,
+        resources: &PeerResources,
+        arguments: &ClusterArguments,
+    ) -> Result<Self> {
+        let directory = arguments.create_data_dir()?;
+        let spawn_task = || tokio::spawn(limit_page_cache(directory.path().to_owned()));
+        let mut servers = Self {
+            kind,
+            addresses: Vec::new(),
+            processes: Vec::new(),
+            _page_cache_task: kind.uses_disk().then(spawn_task).map(AbortOnDropHandle::new),
+            directory,
+        };
+        for index in 0..count {
             let address = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?.local_addr()?;
-            let mut command = kind.build_command(address)?;
+            let data_dir = servers.directory.path().join(index.to_string());
+            std::fs::create_dir(&data_dir)?;
+            let mut command = kind.build_command(address, &data_dir, resources)?;
+            command.args(arguments.peer_arguments.iter().flat_map(|it| it.split_whitespace()));
+            command.stdin(Stdio::null()).stdout(Stdio::null()).kill_on_drop(true);
             let mut process = command
                 .spawn()
                 .with_context(|| format!("cannot run {:?}", command.as_std().get_program()))?;
@@ -87,12 +85,13 @@ impl PeerServers {
                 ensure!(get_monotonic_s() < deadline_s, "the server does not listen on {address}");
             }
             servers.addresses.push(address);
-            servers.processes.push(process);
+            servers.processes.push((process, data_dir));
         }
         Ok(servers)
     }
 
-    pub fn iter_pids(&self) -> impl Iterator<Item = u32> {
-        self.processes.iter().filter_map(Child::id)
+    /// The id and the data directory of each process.
+    pub fn iter_processes(&self) -> impl Iterator<Item = (u32, &Path)> {
+        self.processes.iter().filter_map(|(process, path)| Some((process.id()?, path.as_path())))
     }
 }

@@ -14,6 +14,9 @@ const READ_BYTES: usize = 96 << 10;
 /// The position of each string of an array, or `None` for a null.
 pub type Elements = SmallVec<[Option<Range<usize>>; 12]>;
 
+/// Has the contract of [`parse_message`].
+type ReplyParser = fn(&[u8]) -> io::Result<Option<(Elements, usize)>>;
+
 pub fn encode_key(table: u32, id: u64) -> [u8; 8] {
     (u64::from(table) << 40 | id).to_le_bytes()
 }
@@ -133,7 +136,7 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub async fn connect(address: SocketAddr) -> io::Result<Rc<Self>> {
+    pub async fn connect(address: SocketAddr, parse_reply: ReplyParser) -> io::Result<Rc<Self>> {
         let stream = TcpStream::connect(address).await?;
         stream.set_nodelay(true)?;
         let waiters = RefCell::new(Some(VecDeque::new()));
@@ -145,18 +148,18 @@ impl Connection {
         });
         let reader = connection.clone();
         tokio::task::spawn_local(async move {
-            let Err(error) = reader.read_replies().await;
+            let Err(error) = reader.read_replies(parse_reply).await;
             tracing::warn!("the connection to {address} failed: {error}");
             reader.waiters.take();
         });
         Ok(connection)
     }
 
-    async fn read_replies(&self) -> io::Result<std::convert::Infallible> {
+    async fn read_replies(&self, parse_reply: ReplyParser) -> io::Result<std::convert::Infallible> {
         let mut buffer = BytesMut::new();
         loop {
             read_bytes(&self.stream, &mut buffer, READ_BYTES).await?;
-            while let Some((elements, size)) = parse_message(&buffer)? {
+            while let Some((elements, size)) = parse_reply(&buffer)? {
                 let reply = Reply { bytes: buffer.split_to(size).freeze(), elements };
                 if let Some(waiter) =
                     self.waiters.borrow_mut().as_mut().and_then(VecDeque::pop_front)
@@ -171,14 +174,16 @@ impl Connection {
         self.batch.borrow().1
     }
 
-    /// Commands that start before the runtime next polls for I/O share one write.
-    pub async fn send_command(&self, command: &[u8]) -> io::Result<Reply> {
+    /// Batched commands that start before the runtime next polls for I/O share one write.
+    pub async fn send_command(&self, command: &[u8], is_batched: bool) -> io::Result<Reply> {
         let (sender, receiver) = oneshot::channel();
         self.waiters.borrow_mut().as_mut().ok_or(io::ErrorKind::BrokenPipe)?.push_back(sender);
         self.batch.borrow_mut().0.extend_from_slice(command);
         self.batch.borrow_mut().1 += 1;
         if self.count_batched_commands() == 1 {
-            tokio::task::yield_now().await;
+            if is_batched {
+                tokio::task::yield_now().await;
+            }
             let _write_guard = self.write_lock.lock().await;
             write_bytes(&self.stream, &self.batch.take().0).await?;
         }

@@ -16,7 +16,7 @@ use anyhow::{Result, ensure};
 use crate::{
     deployment::{ClusterArguments, Deployment, LocalDeployment},
     generator::Generator,
-    peers::{PeerKind, PeerServers},
+    peers::{PeerKind, PeerResources, PeerServers},
     protocol::ReadOptions,
     report::Report,
     service::{Credentials, Endpoint},
@@ -80,16 +80,32 @@ impl WorkloadArguments {
         WorkloadSource::read_file(&self.file, &self.assignments)
     }
 
+    /// The count of `--cache-nodes`, or else the least that suffices for each of `peers`.
+    pub fn count_servers(
+        &self,
+        workload: &Workload,
+        peers: impl IntoIterator<Item = PeerKind>,
+    ) -> usize {
+        let counts = peers.into_iter().map(|kind| kind.count_servers_for_rate(workload.read.rate));
+        self.cluster
+            .cache_nodes
+            .unwrap_or(counts.fold(sizing::count_servers(workload), usize::max))
+            .max(1)
+    }
+
     fn check_mode(&self, workload: &Workload) -> Result<()> {
         ensure!(self.workers != Some(0), "--workers must be at least 1");
         let has_writes = workload.write.rate > 0.0 || self.closed_loop_writers;
         ensure!(!(self.read_options.take && has_writes), "--take requires --set write.rate=0");
-        if self.peer.is_some() {
+        if let Some(kind) = self.peer {
+            ensure!(
+                !kind.uses_disk() || workload.get_disk_budget_bytes() > 0,
+                "the peer {kind:?} requires a cache.disk_ratio above 0"
+            );
             ensure!(!has_writes, "--peer requires --set write.rate=0");
             let has_all_columns =
                 workload.read.columns.iter_entries().all(|columns| columns == Columns::All);
             ensure!(has_all_columns, "--peer requires --set read.columns=all");
-            ensure!(workload.read.pipelining, "--peer requires --set read.pipelining=true");
             let has_faults = workload.events.iter().any(|event| event.action.is_node_fault());
             ensure!(!has_faults, "--peer requires --set 'event=[]'");
         }
@@ -98,10 +114,13 @@ impl WorkloadArguments {
 
     async fn start_deployment(&self, workload: &Workload) -> Result<Deployment> {
         if let Some(kind) = self.peer {
-            let fewest_servers = sizing::count_servers(workload)
-                .max(kind.count_servers_for_rate(workload.read.rate));
-            let server_count = self.cluster.cache_nodes.unwrap_or(fewest_servers);
-            return Ok(Deployment::Peer(PeerServers::start(kind, server_count).await?));
+            let server_count = self.count_servers(workload, [kind]);
+            let resources = PeerResources {
+                ram_bytes: workload.get_ram_budget_bytes() / server_count as u64,
+                disk_bytes: workload.get_disk_budget_bytes() / server_count as u64,
+            };
+            let servers = PeerServers::start(kind, server_count, &resources, &self.cluster);
+            return Ok(Deployment::Peer(servers.await?));
         }
         let RemoteArguments { url, credentials, metrics_url, .. } = self.remote.clone();
         if url.is_empty() {

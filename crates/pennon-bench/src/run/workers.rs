@@ -142,6 +142,8 @@ impl Workers {
 fn spawn_worker(coordinator_address: SocketAddr, credentials: &Credentials) -> Result<Child> {
     let mut command = Command::new(std::env::current_exe()?);
     command.args(["bench", "worker", "--coordinator", &coordinator_address.to_string()]);
+    // The timed phases then reuse the memory of the load, and take few page faults.
+    command.env("MIMALLOC_PURGE_DELAY", "-1");
     command.env_remove(API_KEY_VARIABLE);
     command.envs(credentials.api_key.iter().map(|api_key| (API_KEY_VARIABLE, api_key)));
     if let Some(path) = &credentials.ca_file {

@@ -54,8 +54,8 @@ pub async fn load_tables(
                 .try_collect()
                 .await
         }
-        Target::Peer { addresses } => {
-            let client = PeerClient::connect(addresses, 1).await?;
+        Target::Peer { kind, addresses } => {
+            let client = PeerClient::connect(*kind, addresses, 1, true).await?;
             let loads = stream::iter(tables).map(async |table| {
                 loader.load_peer_table(&client, table).await?;
                 Ok((table, LoadedTable { version: Version::FIRST, ..LoadedTable::default() }))

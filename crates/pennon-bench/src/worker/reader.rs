@@ -56,8 +56,11 @@ impl Reader {
         let connections_per_node = setup.connections_per_node;
         let urls = match &setup.target {
             Target::Pennon { urls } => urls,
-            Target::Peer { addresses } => {
-                return Ok(Self::Peer(PeerClient::connect(addresses, connections_per_node).await?));
+            Target::Peer { kind, addresses } => {
+                let is_pipelined = generator.workload.read.pipelining;
+                let client =
+                    PeerClient::connect(*kind, addresses, connections_per_node, is_pipelined);
+                return Ok(Self::Peer(client.await?));
             }
         };
         let endpoint = Endpoint { urls: urls.clone(), credentials: credentials.clone() };
@@ -115,7 +118,7 @@ impl Reader {
                 let result = client.get_rows(table, ids).await;
                 result
                     .map(Answer::Peer)
-                    .map_err(|cause| error!(Unavailable, "MGET failed: {cause}"))
+                    .map_err(|cause| error!(Unavailable, "the peer's read failed: {cause}"))
             }
         }
     }

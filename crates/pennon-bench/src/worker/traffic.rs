@@ -16,7 +16,7 @@ use super::reader::{Answer, FETCH_TIMEOUT_S, Reader};
 use crate::{
     check::{AnsweredFetch, FetchChecker, Freshness, Rule, TableModel},
     clock::{ClockOffset, PreciseTimer, RunClock, get_monotonic_s, sleep_for},
-    deployment::{ThreadTimes, count_own_sockets, raise_own_priority},
+    deployment::{ThreadTimes, count_own_sockets, disable_own_huge_pages, raise_own_priority},
     generator::{Arrival, Arrivals, Generator, SCAN_FETCH_ROW_COUNT, Stream},
     protocol::{LoadedTable, ToCoordinator, ToWorker, WorkerSetup},
     service::retry_transient,
@@ -138,6 +138,7 @@ impl Traffic {
         incoming: mpsc::Receiver<ToWorker>,
         outgoing: mpsc::Sender<ToCoordinator>,
     ) -> Result<FetchStatistics> {
+        disable_own_huge_pages();
         spawn_local(self.clone().apply_outcomes(incoming));
         let cpu_meter = spawn_local(self.clone().measure_period());
         let scans = spawn_local(self.clone().schedule_scans());
@@ -402,7 +403,7 @@ impl Traffic {
             min_sent_s,
             max_received_s,
         };
-        state.checker.push_answer(fetch, ids, rows.into_iter(), timing);
+        state.checker.push_answer(fetch, ids, rows.iter().copied(), timing);
         Ok(())
     }
 

@@ -64,7 +64,12 @@ async fn workload_with_every_action_has_no_violation() -> Result<()> {
 
 #[tokio::test]
 async fn bare_server_take_and_unpipelined_reads_return_the_generated_rows() -> Result<()> {
-    for mode in ["--peer=bare", "--take", "--set=read.pipelining=false"] {
+    for mode in [
+        "--peer=bare",
+        "--take",
+        "--set=read.pipelining=false",
+        "--peer=bare --set=read.pipelining=false",
+    ] {
         let directory = tempfile::tempdir()?;
         let overrides = [
             "--set=write.rate=0",
@@ -72,7 +77,12 @@ async fn bare_server_take_and_unpipelined_reads_return_the_generated_rows() -> R
             "--set=warmup_s=0",
             "--set=duration_s=1",
         ];
-        let arguments = [&overrides[..], &[mode, "--saturate=1", "--correctness-only"]].concat();
+        let arguments = [
+            &overrides[..],
+            &Vec::from_iter(mode.split(' ')),
+            &["--saturate=1", "--correctness-only"],
+        ]
+        .concat();
         let report =
             read_report(directory.path(), &run_bench(directory.path(), &arguments).await?)?;
         assert!(report["fetches"]["rows_per_s"].as_f64() > Some(0.0), "{mode}");
