@@ -27,6 +27,9 @@ const MIN_RUN_PAGE_COUNT: u64 = 32;
 const USABLE_SHARE: f64 = 0.92;
 /// A fuller region is copied only to save an only copy, and only within the copy credit.
 const SPARSE_UTILIZATION: f64 = 0.7;
+/// An extent above this part of a region gets a region emptied for it. Evicting in order until a
+/// hole of that size appears could empty much of the tier.
+const LARGE_EXTENT_DIVISOR: u64 = 3;
 /// The credit grows by each new page, up to this many regions.
 const MAX_CREDIT_REGION_COUNT: u64 = 8;
 /// A crash loses the extents of at most about this time.
@@ -180,10 +183,9 @@ impl Writer {
             if is_fitting
                 && !has_copied
                 && victim_queue != Queue::Demoted
-                && let Some(id) = self.find_copy_source(page_count, victim_queue.has_only_copies())
+                && self.merge_holes(page_count, victim_queue.has_only_copies())
             {
                 has_copied = true;
-                self.copy_region(id);
             } else if matches!(queue, Queue::Demoted | Queue::SecondCopy) && queue < victim_queue {
                 return None;
             } else if index.process_victim(key, position) && victim_queue != Queue::Demoted {
@@ -224,26 +226,43 @@ impl Writer {
         true
     }
 
-    /// The sparsest region, if a copy of it yields a hole of `page_count` and is worth its writes.
-    fn find_copy_source(&self, page_count: u64, saves_only_copy: bool) -> Option<usize> {
-        let index = &self.shared.index;
-        let used_counts = index.regions.iter().map(|usage| usage.used_page_count.load(Relaxed));
-        let (used_count, id) = used_counts.zip(0..).filter(|(count, _)| *count > 0).min()?;
-        let total_count = u64::from(count_extent_pages(index.region_page_count));
-        let is_sparse = (used_count as f64) < SPARSE_UTILIZATION * total_count as f64;
-        let is_affordable = saves_only_copy && used_count <= self.copy_credit_page_count;
-        (used_count + page_count <= total_count && (is_sparse || is_affordable)).then_some(id)
+    /// Returns the number of its pages that are in use, and its id.
+    fn find_sparsest_region(&self) -> Option<(u64, usize)> {
+        let regions = self.shared.index.regions.iter();
+        let used_counts = regions.map(|usage| usage.used_page_count.load(Relaxed));
+        used_counts.zip(0..).filter(|(count, _)| *count > 0).min()
     }
 
-    /// Moves the region's extents into holes and into the spare region, and makes it the spare.
-    /// Without a spare, which a crash can cause, extents that fit no hole are evicted.
-    fn copy_region(&mut self, id: usize) {
+    /// Makes a hole of `page_count` from the sparsest region. Returns false if that is not worth
+    /// its writes.
+    fn merge_holes(&mut self, page_count: u64, saves_only_copy: bool) -> bool {
+        let Some((used_count, id)) = self.find_sparsest_region() else { return false };
+        let total_count = u64::from(count_extent_pages(self.shared.index.region_page_count));
+        let is_sparse = (used_count as f64) < SPARSE_UTILIZATION * total_count as f64;
+        let is_affordable = saves_only_copy && used_count <= self.copy_credit_page_count;
+        if used_count + page_count <= total_count && (is_sparse || is_affordable) {
+            let spare_id = self.spare_region_id.take();
+            self.empty_region(id, spare_id);
+            let index = &self.shared.index;
+            let is_empty = index.holes.lock().take_range(index.get_extent_pages(id));
+            self.spare_region_id = is_empty.then_some(id);
+        } else if page_count > total_count / LARGE_EXTENT_DIVISOR {
+            self.empty_region(id, None);
+        } else {
+            return false;
+        }
+        true
+    }
+
+    /// Moves the region's extents into other holes, and into the region `spare_id`. Those that fit
+    /// nowhere are evicted.
+    fn empty_region(&mut self, id: usize, spare_id: Option<usize>) {
         self.write_batch();
         let (shared, entries) = (self.shared.clone(), self.list_extents(id));
         let (index, region_pages) = (&shared.index, shared.index.get_extent_pages(id));
         let mut holes = index.holes.lock();
         let own_holes = holes.take_holes(region_pages.clone());
-        if let Some(spare_id) = self.spare_region_id.take() {
+        if let Some(spare_id) = spare_id {
             holes.free_range(index.get_extent_pages(spare_id));
         }
         let allocate_pages = |entry: &TableEntry| {
@@ -274,7 +293,6 @@ impl Writer {
         }
         self.written_region_ids.insert(id);
         self.save_tables(0);
-        self.spare_region_id = index.holes.lock().take_range(region_pages).then_some(id);
     }
 
     /// Adds the pages that `fill` produces to the batch, or drops the extent.

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use pennon_cache::Admission::{Bulk, Normal, Scan, SecondCopy};
 use pennon_cache::{Admission, CacheConfig, Extent, PageCache};
 use rand::rngs::StdRng;
+use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use tempfile::TempDir;
 
@@ -185,4 +186,21 @@ async fn removed_extent_frees_its_single_records_in_ram() {
     }
     tier.cache.remove(get_key(0));
     assert_eq!(tier.cache.get_statistics().memory_live_bytes, 0);
+}
+
+#[tokio::test]
+async fn extent_of_nearly_a_region_evicts_little_more_than_its_size() {
+    let tier = Tier::open(Some(tempfile::tempdir().unwrap())).await;
+    let (mut random, mut numbers) = (StdRng::seed_from_u64(1), Vec::from_iter(0..1150));
+    tier.insert_extents(0..1150, Normal).await;
+    // This makes the order of eviction independent of the positions.
+    numbers.shuffle(&mut random);
+    numbers.iter().for_each(|number| tier.cache.set_admission(get_key(*number), Bulk));
+    let extent = Extent::from_chunks(vec![1; 3_900_000].into(), 4000);
+    for number in 2000..2003 {
+        tier.cache.insert_with_backpressure(get_key(number), extent.clone(), Normal).await;
+    }
+    tier.cache.flush().await;
+    assert_eq!(tier.count_extents(2000..2003), 3);
+    assert!(tier.count_extents(0..1150) >= 850, "{}", tier.count_extents(0..1150));
 }
