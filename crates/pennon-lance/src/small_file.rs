@@ -24,7 +24,7 @@ use crate::small_footer::{FooterWriter, Page};
 
 /// Beyond either limit, Lance's compression of narrow columns is worth its fixed cost.
 const MAX_ROW_COUNT: usize = 1024;
-const MAX_DATA_BYTES: usize = 1 << 20;
+const MAX_DATA_BYTES: usize = 2 << 20;
 /// Lance's reader requires this alignment of every buffer.
 const BUFFER_ALIGNMENT: usize = 64;
 

@@ -165,12 +165,13 @@ impl PageMover {
         extent_index: u32,
         is_read: bool,
     ) -> Admission {
-        let TableRegistry { pages: page_store, cluster, .. } = &*self.registry;
-        let replicas = page_store.list_extent_replicas(self.source.table_id, pages, extent_index);
-        match replicas.first() {
-            Some(primary) if *primary != cluster.info.id => Admission::SecondCopy,
-            _ if is_read => Admission::Normal,
-            _ => Admission::Bulk,
+        let cluster = &self.registry.cluster;
+        let row_id =
+            pages.fragment.row_ids.get_row_id(pages.get_extent_offsets(extent_index).start);
+        match cluster.is_second_copy(self.source.table_id, row_id, cluster.info.id) {
+            true => Admission::SecondCopy,
+            false if is_read => Admission::Normal,
+            false => Admission::Bulk,
         }
     }
 

@@ -89,11 +89,13 @@ impl<'a> ChunkReader<'a> {
             return Ok(None);
         }
         let (mut values, mut chunk_bytes) = (Vec::new(), 0);
-        while chunk_bytes < CHUNK_BYTES / 2
-            && values.len() < MAX_CHUNK_ROW_COUNT
-            && !rows.is_empty()
-        {
-            let row_count = self.read_row_count.min(rows.len());
+        while chunk_bytes < CHUNK_BYTES && values.len() < MAX_CHUNK_ROW_COUNT && !rows.is_empty() {
+            // A row beyond the end of the chunk would be read again.
+            let fitting_count = match chunk_bytes {
+                0 => rows.len(),
+                _ => ((CHUNK_BYTES - chunk_bytes) * values.len()).div_ceil(chunk_bytes),
+            };
+            let row_count = self.read_row_count.min(fitting_count).min(rows.len());
             let read_values = self.read_leading_rows(&rows[..row_count], &mut values).await?;
             let (row_count, size_bytes) = self
                 .source
@@ -105,7 +107,7 @@ impl<'a> ChunkReader<'a> {
             chunk_bytes += size_bytes;
             let max_row_count = MAX_CHUNK_ROW_COUNT.min(READ_GROWTH_FACTOR * self.read_row_count);
             self.read_row_count =
-                (CHUNK_BYTES / 2 * row_count).div_ceil(size_bytes.max(1)).clamp(1, max_row_count);
+                (CHUNK_BYTES * row_count).div_ceil(size_bytes.max(1)).clamp(1, max_row_count);
         }
         self.decoded_bytes += chunk_bytes;
         let size_bytes = self.compute_required_bytes(chunk_bytes);

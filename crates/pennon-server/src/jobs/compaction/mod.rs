@@ -22,7 +22,7 @@ use tokio::{task::JoinSet, time::Instant};
 
 use self::{
     cold_queue::{ColdQueue, Urgency, get_urgency},
-    planner::{CompactionPlan, Planner, create_planner},
+    planner::{CompactionPlan, MIN_SOURCE_COUNT, PlanLimits, Planner, create_planner},
 };
 use crate::{
     cluster::ClusterView,
@@ -36,6 +36,16 @@ use crate::{
 const PLANNING_INTERVAL: Duration = Duration::from_millis(200);
 /// A table without new commits is planned this often, for the rules that depend on age.
 const IDLE_PLANNING_INTERVAL: Duration = Duration::from_secs(10);
+/// A table with fewer new commits than this is planned again only after `SLOW_PLANNING_INTERVAL`.
+const MIN_PLANNED_COMMIT_COUNT: u64 = 16;
+const SLOW_PLANNING_INTERVAL: Duration = Duration::from_secs(2);
+/// Above this rate of merges on the node, each waits for proportionally more sources, because most
+/// of a small merge's CPU time is fixed. See journal/compaction.md.
+const MAX_UNBATCHED_MERGES_PER_S: f64 = 5.0;
+/// The lineage of more commits would leave the manifest, which needs Lance's slower writer.
+const MAX_AWAITED_SOURCE_COUNT: usize = 96;
+/// The weight of one round of planning in the mean rate of merges.
+const RATE_WEIGHT: f64 = 0.02;
 const RETRY_DELAY: Duration = Duration::from_secs(2);
 /// The delay doubles up to this after each failure that a retry is not expected to cure.
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(128);
@@ -131,6 +141,7 @@ struct Scheduler {
     merges: JoinSet<FinishedMerge>,
     large_merge_count: usize,
     cold_queue: ColdQueue,
+    merges_per_s: f64,
 }
 
 /// Runs until it is dropped.
@@ -140,6 +151,7 @@ pub async fn run(compactor: Arc<Compactor>) {
         schedules: HashMap::default(),
         merges: JoinSet::new(),
         large_merge_count: 0,
+        merges_per_s: 0.0,
         cold_queue: ColdQueue::new(Instant::now()),
     };
     loop {
@@ -180,6 +192,7 @@ impl Scheduler {
     /// Visits every table once, so that a backlog on some tables does not starve the others.
     async fn plan_tables(&mut self) {
         let registry = self.compactor.tables.clone();
+        self.merges_per_s *= 1.0 - RATE_WEIGHT;
         while let Some(merge) = self.merges.try_join_next() {
             self.finish_merge(merge.expect("a merge does not panic"));
         }
@@ -210,7 +223,11 @@ impl Scheduler {
         let table_id = table.get_id();
         let schedule = self.schedules.entry(table_id).or_insert_with(|| TableSchedule::new(now));
         let is_unchanged = schedule.planned_at.is_some_and(|(version, planned_at)| {
-            version == table.get_version() && now < planned_at + IDLE_PLANNING_INTERVAL
+            match table.get_version().0.saturating_sub(version.0) {
+                0 => now < planned_at + IDLE_PLANNING_INTERVAL,
+                1..MIN_PLANNED_COMMIT_COUNT => now < planned_at + SLOW_PLANNING_INTERVAL,
+                _ => false,
+            }
         });
         if is_unchanged || now < schedule.retry_at || schedule.merge_count >= MAX_TABLE_MERGE_COUNT
         {
@@ -299,8 +316,11 @@ impl Scheduler {
                 .clamp(MIN_OUTPUT_LIMIT_BYTES, MAX_OUTPUT_LIMIT_BYTES),
             false => LARGE_MERGE_BYTES,
         };
+        let source_count = MIN_SOURCE_COUNT as f64 * self.merges_per_s / MAX_UNBATCHED_MERGES_PER_S;
+        let min_source_count =
+            (source_count as usize).clamp(MIN_SOURCE_COUNT, MAX_AWAITED_SOURCE_COUNT);
         // A large source that must wait does not hold up the small ones behind it.
-        std::iter::from_fn(|| planner.take_plan(max_output_bytes))
+        std::iter::from_fn(|| planner.take_plan(PlanLimits { min_source_count, max_output_bytes }))
             .find(|plan| admits_large_merge || plan.estimated_bytes <= LARGE_MERGE_BYTES)
             .filter(|plan| {
                 plan.sources.len() >= MIN_DELAYED_SOURCE_COUNT
@@ -325,6 +345,7 @@ impl Scheduler {
         let schedule = self.get_schedule(table_id);
         schedule.busy_ids.extend(&source_ids);
         schedule.merge_count += 1;
+        self.merges_per_s += RATE_WEIGHT / PLANNING_INTERVAL.as_secs_f64();
         let is_large = plan.estimated_bytes > LARGE_MERGE_BYTES;
         self.large_merge_count += usize::from(is_large);
         let (compactor, table, state) = (self.compactor.clone(), table.clone(), state.clone());

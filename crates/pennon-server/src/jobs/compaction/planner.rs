@@ -8,8 +8,8 @@ use xxhash_rust::xxh3::xxh3_64;
 /// A merge that nothing forces makes its largest source at least this many times larger, so a row
 /// is rewritten once for each such factor of growth.
 const GROWTH_FACTOR: u64 = 8;
-/// A merge that nothing forces waits for this many sources, to share its store write, unless the
-/// output reaches `MIN_OUTPUT_BYTES`.
+/// A merge that nothing forces waits for at least this many sources, to share its fixed cost, unless
+/// the output reaches `MIN_OUTPUT_BYTES`.
 pub const MIN_SOURCE_COUNT: usize = 32;
 const MIN_OUTPUT_BYTES: u64 = 4 << 20;
 const MAX_SOURCE_COUNT: usize = 4096;
@@ -36,6 +36,12 @@ pub struct CompactionPlan {
     pub reclaims_space: bool,
 }
 
+#[derive(Clone, Copy)]
+pub struct PlanLimits {
+    pub min_source_count: usize,
+    pub max_output_bytes: u64,
+}
+
 struct Candidate<'a> {
     state: &'a FragmentState,
     live_bytes: u64,
@@ -56,8 +62,8 @@ pub struct Planner<'a>(Vec<Vec<Candidate<'a>>>);
 
 impl Planner<'_> {
     /// The next merge. Later ones do not have its sources.
-    pub fn take_plan(&mut self, max_output_bytes: u64) -> Option<CompactionPlan> {
-        self.0.iter_mut().find_map(|candidates| take_group_plan(candidates, max_output_bytes))
+    pub fn take_plan(&mut self, limits: PlanLimits) -> Option<CompactionPlan> {
+        self.0.iter_mut().find_map(|candidates| take_group_plan(candidates, limits))
     }
 
     pub fn retain_fragments(&mut self, is_retained: impl Fn(&FragmentState) -> bool) {
@@ -126,7 +132,7 @@ pub fn create_planner(
 
 fn take_group_plan(
     candidates: &mut Vec<Candidate>,
-    max_output_bytes: u64,
+    PlanLimits { min_source_count, max_output_bytes }: PlanLimits,
 ) -> Option<CompactionPlan> {
     // The longest prefix that fits the output and is worth writing.
     let mut best_prefix = None;
@@ -138,7 +144,7 @@ fn take_group_plan(
             break;
         }
         let is_due = candidates[0].is_forced
-            || index + 1 >= MIN_SOURCE_COUNT
+            || index + 1 >= min_source_count
             || total_bytes >= MIN_OUTPUT_BYTES;
         if is_due
             && (candidate.is_required() || candidate.live_bytes * GROWTH_FACTOR <= total_bytes)
@@ -195,7 +201,8 @@ mod tests {
     }
 
     fn plan_source_ids(table: &TableState, now_ms: u64) -> Vec<u32> {
-        let plan = create_planner(table, |_| false, now_ms).take_plan(128 << 20);
+        let limits = PlanLimits { min_source_count: MIN_SOURCE_COUNT, max_output_bytes: 128 << 20 };
+        let plan = create_planner(table, |_| false, now_ms).take_plan(limits);
         plan.iter().flat_map(|plan| &plan.sources).map(|state| state.fragment.id.0).collect()
     }
 
