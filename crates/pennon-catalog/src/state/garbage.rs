@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     BlockAddress, DeletionMarks,
+    chunked_queue::ChunkedQueue,
     deleted_names::DeletedNames,
     stored_object::{StoredObject, iter_fragment_objects, iter_index_objects, list_objects},
 };
@@ -140,7 +141,7 @@ pub(crate) struct Garbage {
     pub(super) held: Vector<GarbageEntry>,
     pub batches: Vector<GarbageBatch>,
     /// The entries after the batches, the first with index `first_pending_index`.
-    pub pending: Vector<GarbageEntry>,
+    pub pending: ChunkedQueue<GarbageEntry>,
     pub first_pending_index: u64,
     /// The last version in which a Lance client added each object, until it is unreachable.
     pub added_versions: OrdMap<StoredObject, Version>,
@@ -235,7 +236,7 @@ impl Garbage {
     pub(super) fn add_batch(&mut self, batch: &GarbageBatch) {
         let entry_count = (batch.end_index - batch.first_index) as usize;
         if batch.first_index == self.first_pending_index && entry_count <= self.pending.len() {
-            self.pending = self.pending.split_off(entry_count);
+            (0..entry_count).for_each(|_| drop(self.pending.pop_front()));
             self.first_pending_index = batch.end_index;
             self.batches.push_back(*batch);
         }

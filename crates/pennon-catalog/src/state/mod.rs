@@ -4,6 +4,7 @@
 //! [`Record::Tick`], which moves the committed clock and the floors that derive from it.
 
 mod archive_index;
+mod chunked_queue;
 mod commands;
 mod commits;
 mod deleted_names;
