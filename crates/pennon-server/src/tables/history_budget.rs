@@ -15,6 +15,12 @@ const TABLE_MEMORY_DIVISOR: usize = 32;
 /// The limits are halved at most this many times, which leaves 2 s of the default `history_s`.
 const MAX_HALVING_COUNT: u32 = 6;
 
+/// While the cache is full, versions stay this much longer than pins have needed them.
+const PIN_AGE_FACTOR: f64 = 1.5;
+const PIN_AGE_MARGIN: Duration = Duration::from_secs(15);
+/// The age of the oldest pin counts this much less after each update, so that it halves in 12 minutes.
+const PIN_AGE_DECAY: f64 = 0.999;
+
 /// The memory of one table, or the sum over several.
 #[derive(Clone, Copy, Default)]
 pub(super) struct MemoryUsage {
@@ -38,22 +44,42 @@ pub(super) struct HistoryLimits {
 }
 
 /// Halves the limits of all tables while their histories are too large, and restores them after.
+/// A full cache also shortens the retention to what pins read, which frees the replaced rows.
 pub(super) struct HistoryBudget {
     memory_bytes: usize,
     retention: Duration,
     halving_count: u32,
+    pin_age: Duration,
+    is_cache_full: bool,
 }
 
 impl HistoryBudget {
     pub fn new(memory_bytes: usize, retention: Duration) -> Self {
-        Self { memory_bytes, retention, halving_count: 0 }
+        Self {
+            memory_bytes,
+            retention,
+            halving_count: 0,
+            pin_age: Duration::ZERO,
+            is_cache_full: false,
+        }
     }
 
     pub fn get_limits(&self) -> HistoryLimits {
+        let mut retention = self.retention / (1 << self.halving_count);
+        if self.is_cache_full {
+            retention = retention.min(self.pin_age.mul_f64(PIN_AGE_FACTOR) + PIN_AGE_MARGIN);
+        }
         HistoryLimits {
-            retention: self.retention / (1 << self.halving_count),
+            retention,
             max_large_delta_bytes: (self.memory_bytes / TABLE_MEMORY_DIVISOR) >> self.halving_count,
         }
+    }
+
+    /// `pin_age` is the longest time for which a version that was read since the last call had been
+    /// replaced.
+    pub fn update_demand(&mut self, pin_age: Duration, is_cache_full: bool) {
+        self.pin_age = self.pin_age.mul_f64(PIN_AGE_DECAY).max(pin_age.min(self.retention));
+        self.is_cache_full = is_cache_full;
     }
 
     /// `history_bytes` is the size of all histories under the current limits.
@@ -94,6 +120,17 @@ impl TableMemory {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn full_cache_keeps_the_versions_that_pins_read() {
+        let mut budget = HistoryBudget::new(600 << 20, Duration::from_secs(125));
+        for (pin_age_s, is_cache_full, expected_s) in
+            [(0, false, 125), (0, true, 15), (20, true, 45), (0, true, 44), (u64::MAX, true, 125)]
+        {
+            budget.update_demand(Duration::from_secs(pin_age_s), is_cache_full);
+            assert_eq!(budget.get_limits().retention.as_secs(), expected_s);
+        }
+    }
 
     #[test]
     fn retention_settles_where_histories_fit_and_recovers_when_commits_stop() {

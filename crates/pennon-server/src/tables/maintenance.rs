@@ -19,18 +19,15 @@ const INTERVAL: Duration = Duration::from_secs(1);
 const MEASUREMENT_ROUND_COUNT: u64 = 8;
 /// Expired rows stay cached, for reads of old versions, while the cache is below this utilization.
 const MIN_PRUNING_UTILIZATION: f64 = 0.7;
+/// From this utilization on, replaced rows that no pin reads make room for live ones.
+const FULL_UTILIZATION: f64 = 0.92;
 
 impl TableRegistry {
     /// It is a job of its own, because it waits for the disk.
     pub async fn run_pruning(self: Arc<Self>) {
         loop {
             tokio::time::sleep(INTERVAL).await;
-            let statistics = self.pages.cache.get_statistics();
-            let (live_bytes, capacity_bytes) = match statistics.disk_capacity_bytes {
-                0 => (statistics.memory_live_bytes, statistics.memory_capacity_bytes),
-                capacity_bytes => (statistics.disk_live_bytes, capacity_bytes),
-            };
-            if live_bytes as f64 >= MIN_PRUNING_UTILIZATION * capacity_bytes as f64 {
+            if measure_utilization(&self.pages.cache.get_statistics()) >= MIN_PRUNING_UTILIZATION {
                 for table in self.list_open_tables() {
                     self.prune_expired_rows(&table).await;
                     tokio::task::coop::consume_budget().await;
@@ -47,6 +44,10 @@ impl TableRegistry {
             let now_ms = pennon_transport::read_unix_time_ms();
             let tables = self.list_open_tables();
             let (mut usage, mut resident_keys) = (MemoryUsage::default(), Vec::new());
+            let pin_age = tables.iter().map(|table| table.take_pin_age(now_ms)).max();
+            let statistics = self.pages.cache.get_statistics();
+            let is_cache_full = measure_utilization(&statistics) >= FULL_UTILIZATION;
+            budget.update_demand(pin_age.unwrap_or_default(), is_cache_full);
             let limits = budget.get_limits();
             for table in &tables {
                 let maintain_table = async {
@@ -77,11 +78,18 @@ impl TableRegistry {
             gauge!("pennon_index_bytes").set(usage.total_bytes as f64);
             gauge!("pennon_history_bytes").set(usage.history_bytes as f64);
             gauge!("pennon_history_retention_seconds").set(limits.retention.as_secs_f64());
-            record_cache_metrics(&self.pages.cache.get_statistics());
+            record_cache_metrics(&statistics);
             drop(tables);
             tokio::time::sleep(INTERVAL).await;
         }
     }
+}
+
+/// The share of the largest tier's capacity that is in use.
+fn measure_utilization(statistics: &CacheStatistics) -> f64 {
+    let (capacity_bytes, live_bytes) = (statistics.disk_capacity_bytes, statistics.disk_live_bytes)
+        .max((statistics.memory_capacity_bytes, statistics.memory_live_bytes));
+    live_bytes as f64 / capacity_bytes.max(1) as f64
 }
 
 fn record_cache_metrics(statistics: &CacheStatistics) {

@@ -9,13 +9,15 @@ use std::{ops::Range, sync::Arc};
 use pennon_cache::Extent;
 use pennon_index::RowIndex;
 
-use super::{Table, TableRegistry, compacted_pages::PageMover};
+use super::{SharedRowIndex, Table, TableRegistry, compacted_pages::PageMover};
 use crate::pages::FragmentPages;
 
 /// The offsets that are checked under one acquisition of the index's lock.
 const SCAN_ROW_COUNT: u32 = 256;
-/// An extent is rewritten only if that frees this share of its bytes, as a divisor.
+/// An extent is rewritten only if that frees this share of its bytes, as a divisor. A rewrite
+/// on the disk costs more.
 const MIN_FREED_DIVISOR: usize = 8;
+const MIN_DISK_FREED_DIVISOR: usize = 4;
 
 impl TableRegistry {
     /// Drops the pages of fragments that no version in memory has.
@@ -24,7 +26,8 @@ impl TableRegistry {
         table: &Arc<Table>,
         fragments: Vec<FragmentPages>,
     ) {
-        let Some(mover) = self.open_mover(table).filter(|_| !fragments.is_empty()) else { return };
+        let mover = (!fragments.is_empty()).then(|| self.open_mover(table));
+        let Some(Some(mover)) = mover else { return };
         for pages in fragments {
             pages.iter_extent_keys().for_each(|key| self.pages.cache.remove(key));
             mover.demote_key_runs(&pages.fragment, true);
@@ -33,8 +36,11 @@ impl TableRegistry {
 
     /// Prunes the table's fragments in which many rows have expired since they were last pruned.
     pub(super) async fn prune_expired_rows(self: &Arc<Self>, table: &Arc<Table>) {
-        let Some(mover) = self.open_mover(table) else { return };
-        while mover.index.read(|index| index.get_locator().has_prunable_fragment()).await
+        let has_work = |index: &Arc<SharedRowIndex>| {
+            index.try_read().is_some_and(|index| index.get_locator().has_prunable_fragment())
+        };
+        while table.head_index.load().as_ref().is_some_and(has_work)
+            && let Some(mover) = self.open_mover(table)
             && let Some(pages) = mover.index.write(RowIndex::take_prunable_fragment).await
         {
             // The runs also serve older versions, so they cannot be built from pruned extents.
@@ -61,6 +67,8 @@ impl PageMover {
 
     async fn prune_fragment(&self, pages: &FragmentPages, is_live: bool) {
         let cache = &self.registry.pages.cache;
+        let has_disk = cache.get_statistics().disk_capacity_bytes > 0;
+        let divisor = if has_disk { MIN_DISK_FREED_DIVISOR } else { MIN_FREED_DIVISOR };
         for extent_index in 0..pages.count_extents() {
             tokio::task::coop::consume_budget().await;
             let key = pages.layout.get_extent_key(extent_index);
@@ -75,9 +83,9 @@ impl PageMover {
             }
             let admission = self.select_admission(pages, extent_index, is_live);
             let unread_count = offsets.len() - read_offsets.len();
-            if unread_count * MIN_FREED_DIVISOR >= offsets.len()
+            if unread_count * divisor >= offsets.len()
                 && let Some(extent) = cache.get_extent(key).await
-                && let Some(extent) = prune_extent(extent, offsets, &read_offsets)
+                && let Some(extent) = prune_extent(extent, offsets, &read_offsets, divisor)
             {
                 cache.insert_with_backpressure(key, extent, admission).await;
                 metrics::counter!("pennon_pruned_extents_total").increment(1);
@@ -99,15 +107,20 @@ impl PageMover {
     }
 }
 
-/// Copies the records at `read_offsets`, which is sorted. `None` if that frees too little, or if
+/// Copies the records at `read_offsets`, which is sorted. `None` if that frees less than
+/// the `divisor`th part, or if
 /// `extent` is split.
-fn prune_extent(extent: Extent, offsets: Range<u32>, read_offsets: &[u32]) -> Option<Extent> {
+fn prune_extent(
+    extent: Extent,
+    offsets: Range<u32>,
+    read_offsets: &[u32],
+    divisor: usize,
+) -> Option<Extent> {
     let mut read_offsets = read_offsets.iter().peekable();
     let records: Vec<&[u8]> = (extent.iter_records().zip(offsets))
         .map(|(record, offset)| read_offsets.next_if_eq(&&offset).map_or(&[][..], |_| record))
         .collect();
     let size_bytes = extent.get_data().len();
     let freed_bytes = size_bytes - records.iter().map(|record| record.len()).sum::<usize>();
-    (freed_bytes > 0 && freed_bytes * MIN_FREED_DIVISOR >= size_bytes)
-        .then(|| Extent::from_records(&records))
+    (freed_bytes > 0 && freed_bytes * divisor >= size_bytes).then(|| Extent::from_records(&records))
 }

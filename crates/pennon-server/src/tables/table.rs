@@ -52,6 +52,8 @@ pub struct Table {
     pub(crate) fetch_count: AtomicU64,
     /// Fetches refused for lack of CPU time since the last load report.
     pub(crate) refused_fetch_count: AtomicU64,
+    /// The lowest version that a read has pinned since [`Self::take_pin_age`], below the head.
+    pub(super) lowest_pin: AtomicU64,
     /// Whether this node is a replica, and has copied what its peers had cached.
     pub(crate) is_warm: AtomicBool,
     /// Set before the subscription ends: the error for requests that still hold this table.
@@ -85,6 +87,7 @@ impl Table {
             head_index: ArcSwapOption::empty(),
             fetch_count: AtomicU64::new(0),
             refused_fetch_count: AtomicU64::new(0),
+            lowest_pin: AtomicU64::new(u64::MAX),
             is_warm: AtomicBool::new(false),
             closing_error: OnceLock::new(),
             state: Mutex::new(HistoryState { history, is_index_updating: false }),
@@ -136,6 +139,17 @@ impl Table {
             *last_fetch = (fetch_count, Instant::now());
         }
         fetch_count > 0 && last_fetch.1.elapsed() < FETCH_ACTIVITY_LIFETIME
+    }
+
+    /// For how long the oldest version that was pinned since the last call has been replaced. It is
+    /// `Duration::MAX` if that version has left the history.
+    pub(super) fn take_pin_age(&self, now_ms: u64) -> Duration {
+        if self.lowest_pin.load(Ordering::Relaxed) == u64::MAX {
+            return Duration::ZERO;
+        }
+        let successor = Version(self.lowest_pin.swap(u64::MAX, Ordering::Relaxed)).get_next();
+        (self.read_history(|history| history.get_timestamp_ms(successor)))
+            .map_or(Duration::MAX, |time_ms| Duration::from_millis(now_ms.saturating_sub(time_ms)))
     }
 
     pub fn get_history(&self) -> TableHistory {

@@ -1,6 +1,9 @@
 //! Resolves version selectors, and finds the state of a version.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use pennon_core::{ErrorKind, KeyList, Result, RowId, TableId, TableState, Version, ensure};
 use pennon_index::RowIndex;
@@ -44,7 +47,11 @@ impl TableRegistry {
 
     /// Any retained version: a recent one from memory, an older one from the catalog.
     pub async fn get_table_state(&self, table: &Table, version: Version) -> Result<TableState> {
-        self.resolve_version(table, VersionSelector::Pinned(version)).await?;
+        // A read of the state alone is no pin of the version's rows.
+        if !(Version::FIRST..=table.get_version()).contains(&version) {
+            self.resolve_version(table, VersionSelector::Pinned(version)).await?;
+        }
+        table.check_open()?;
         match table.get_history().get_state(version) {
             Some(state) => Ok(state),
             None => self.cluster.catalog.get_table_state(table.get_id(), version).await,
@@ -138,6 +145,10 @@ impl Table {
             VersionNotFound,
             "version {version} of the table with id {table_id} does not exist; the latest is {head_version}"
         );
+        // Few fetches write this.
+        if version < head_version && version.0 < self.lowest_pin.load(Relaxed) {
+            self.lowest_pin.fetch_min(version.0, Relaxed);
+        }
         Ok(version)
     }
 

@@ -20,8 +20,9 @@ const TINY_FRAGMENT_BYTES: u64 = 64 << 10;
 /// age differs by table, or tables whose writes began together would all be compacted together.
 const MIN_SHARED_FILE_AGE_MS: u64 = 30_000;
 const MAX_SHARED_FILE_AGE_MS: u64 = 120_000;
-/// The deleted share of a fragment that forces a rewrite.
-const MAX_DELETED_SHARE: f64 = 0.4;
+/// The deleted share of a fragment that forces a rewrite, which then writes about half as many bytes
+/// as it frees. The cache does not wait for it: it prunes the deleted rows.
+const MAX_DELETED_SHARE: f64 = 0.65;
 /// The same, in a table that has had no commit for `IDLE_TIME_MS`.
 const MAX_IDLE_DELETED_SHARE: f64 = 0.1;
 const IDLE_TIME_MS: u64 = 300_000;
