@@ -244,19 +244,36 @@ impl Node {
     fn start_jobs(&self, tasks: &mut JoinSet<()>) {
         let Services { config, runtime, tables, writer, .. } = &*self.services;
         let history = Duration::from_secs(config.history_s);
-        let mut start_job = |name, run: Box<dyn Fn() -> _ + Send + Sync>| {
-            let job = runtime.failures.clone().supervise(name, run);
-            tasks.spawn_on(job, runtime.background.get_handle());
+        let (background, maintenance) =
+            (runtime.background.get_handle(), runtime.background.get_maintenance_handle());
+        let mut start_job = |name, handle, run: Box<dyn Fn() -> _ + Send + Sync>| {
+            tasks.spawn_on(runtime.failures.clone().supervise(name, run), handle);
         };
         let (tables, writer, placer) = (tables.clone(), writer.clone(), self.placer.clone());
         let (compactor, exporter) = (self.compactor.clone(), self.exporter.clone());
         let pruned_tables = tables.clone();
-        start_job("pruning", Box::new(move || pruned_tables.clone().run_pruning().boxed()));
-        start_job("history", Box::new(move || tables.clone().run_maintenance(history).boxed()));
-        start_job("writer", Box::new(move || writer.clone().run_maintenance().boxed()));
-        start_job("placement", Box::new(move || placement::run(placer.clone()).boxed()));
-        start_job("compaction", Box::new(move || compaction::run(compactor.clone()).boxed()));
-        start_job("export", Box::new(move || export::run(exporter.clone()).boxed()));
+        start_job(
+            "pruning",
+            maintenance,
+            Box::new(move || pruned_tables.clone().run_pruning().boxed()),
+        );
+        start_job(
+            "history",
+            maintenance,
+            Box::new(move || tables.clone().run_maintenance(history).boxed()),
+        );
+        start_job(
+            "compaction",
+            maintenance,
+            Box::new(move || compaction::run(compactor.clone()).boxed()),
+        );
+        start_job("writer", background, Box::new(move || writer.clone().run_maintenance().boxed()));
+        start_job(
+            "placement",
+            background,
+            Box::new(move || placement::run(placer.clone()).boxed()),
+        );
+        start_job("export", background, Box::new(move || export::run(exporter.clone()).boxed()));
     }
 }
 

@@ -52,6 +52,8 @@ pub struct Store {
     pub(crate) backend: Arc<dyn ObjectStore>,
     /// Has its own connections, so that the thread of the shared uploads drives them all.
     pub(crate) shared_upload_backend: Arc<dyn ObjectStore>,
+    /// Has its own connections, so that no other request waits for a thread that maintenance uses.
+    maintenance_backend: Arc<dyn ObjectStore>,
     pub(crate) multipart_backend: Option<Arc<dyn MultipartStore>>,
     /// Sends `If-None-Match: *` with every request: object_store has no conditional completion.
     pub(crate) conditional_backend: Option<Arc<dyn MultipartStore>>,
@@ -68,6 +70,7 @@ impl Store {
         Ok(Self {
             conditional_backend: Some(Arc::new(config.build_client(condition)?)),
             shared_upload_backend: Arc::new(config.build_client(HeaderMap::new())?),
+            maintenance_backend: Arc::new(config.build_client(HeaderMap::new())?),
             multipart_backend: Some(client.clone()),
             bucket_client: Some(BucketClient::new(&config, &client)?),
             ..Self::from_backend(client, config)
@@ -90,6 +93,7 @@ impl Store {
         Self {
             config,
             shared_upload_backend: backend.clone(),
+            maintenance_backend: backend.clone(),
             backend,
             multipart_backend: None,
             conditional_backend: None,
@@ -178,7 +182,8 @@ impl Store {
         permit: Option<Permit>,
     ) -> Result<()> {
         // Only the shared uploads bring their own permits.
-        let backend = if permit.is_some() { &self.shared_upload_backend } else { &self.backend };
+        let backend =
+            if permit.is_some() { &self.shared_upload_backend } else { self.get_backend(priority) };
         let path = parse_key(key)?;
         let (body_size, is_hedgeable) =
             (BodySize::new(payload.content_length() as u64), mode == PutMode::Overwrite);
@@ -212,7 +217,12 @@ impl Store {
         let path = parse_key(key)?;
         let request =
             Request { description: ("GET", key), priority, body_size, is_hedgeable: true };
-        self.reads.execute_request(request, None, || send(self.backend.clone(), path.clone())).await
+        let backend = self.get_backend(priority);
+        self.reads.execute_request(request, None, || send(backend.clone(), path.clone())).await
+    }
+
+    fn get_backend(&self, priority: Priority) -> &Arc<dyn ObjectStore> {
+        if priority == Priority::Maintenance { &self.maintenance_backend } else { &self.backend }
     }
 }
 

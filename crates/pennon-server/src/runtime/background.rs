@@ -1,13 +1,22 @@
 //! Threads of lower priority for work that computes for long: decoding, index builds, page rebuilds.
 
+use std::time::Duration;
+
 use pennon_core::{Result, error};
 use tokio::runtime::{Builder, Handle, Runtime};
 
+use super::EventLoop;
+
 const NICENESS: i32 = 5;
 const MAX_THREAD_COUNT: usize = 8;
+/// A larger merge would keep the maintenance thread from its other tasks.
+const MAX_SMALL_MERGE_BYTES: u64 = 4 << 20;
+/// A small merge waits about ten times, for the store, the catalog and the change feed.
+const MAINTENANCE_POLL_INTERVAL: Duration = Duration::from_millis(8);
 
 pub struct BackgroundRuntime {
     handle: Handle,
+    maintenance_thread: EventLoop,
     /// `None` only while it is dropped.
     runtime: Option<Runtime>,
 }
@@ -22,11 +31,30 @@ impl BackgroundRuntime {
             .enable_all()
             .build()
             .map_err(|cause| error!(Internal, "cannot start the background threads: {cause}"))?;
-        Ok(Self { handle: runtime.handle().clone(), runtime: Some(runtime) })
+        let maintenance_thread = EventLoop::start("maintenance", || {
+            lower_thread_priority();
+            pennon_transport::set_poll_interval(MAINTENANCE_POLL_INTERVAL);
+        })?;
+        Ok(Self { handle: runtime.handle().clone(), maintenance_thread, runtime: Some(runtime) })
     }
 
     pub fn get_handle(&self) -> &Handle {
         &self.handle
+    }
+
+    /// One thread for short, frequent steps whose latency does not matter. It polls at intervals, so
+    /// that they share its wake-ups. See journal/compaction.md.
+    pub fn get_maintenance_handle(&self) -> &Handle {
+        &self.maintenance_thread.handle
+    }
+
+    /// Where to merge, or to rebuild the pages of, a fragment of `size_bytes`.
+    pub fn select_merge_handle(&self, size_bytes: u64) -> &Handle {
+        if size_bytes <= MAX_SMALL_MERGE_BYTES {
+            self.get_maintenance_handle()
+        } else {
+            &self.handle
+        }
     }
 
     /// Starts `future` at once. It continues if the returned future is dropped.

@@ -62,6 +62,7 @@ impl Table {
             registry.spawn_table_task(
                 "row index",
                 self,
+                registry.runtime.background.get_handle(),
                 self.clone().update_index(registry.clone()),
             );
         }
@@ -118,7 +119,10 @@ impl Table {
     ) {
         if delta.operation == Operation::Compaction {
             let task = registry.clone().process_compactions(self.clone(), index.clone());
-            registry.spawn_table_task("compacted pages", self, task);
+            let outputs = delta.change.added_fragments.iter();
+            let size_bytes = outputs.map(|state| state.fragment.get_size_bytes()).sum();
+            let handle = registry.runtime.background.select_merge_handle(size_bytes);
+            registry.spawn_table_task("compacted pages", self, handle, task);
         }
     }
 

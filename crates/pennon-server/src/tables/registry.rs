@@ -121,10 +121,11 @@ impl TableRegistry {
         self: &Arc<Self>,
         job: &'static str,
         table: &Arc<Table>,
+        handle: &tokio::runtime::Handle,
         task: impl Future<Output = ()> + Send + 'static,
     ) {
         let (registry, table) = (self.clone(), table.clone());
-        self.runtime.background.spawn(async move {
+        handle.spawn(async move {
             if let Err(error) = catch_panic(task.map(Ok)).await {
                 registry.restart_subscription(job, table, error);
             }

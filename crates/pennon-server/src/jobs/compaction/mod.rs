@@ -349,12 +349,14 @@ impl Scheduler {
         let is_large = plan.estimated_bytes > LARGE_MERGE_BYTES;
         self.large_merge_count += usize::from(is_large);
         let (compactor, table, state) = (self.compactor.clone(), table.clone(), state.clone());
-        self.merges.spawn(async move {
+        let handle = compactor.runtime.background.select_merge_handle(plan.estimated_bytes).clone();
+        let merge = async move {
             let merge = rewrite::merge_fragments(&compactor, &table, &state, plan);
             let result =
                 compactor.runtime.failures.run_table_job("compaction", table_id, merge).await;
             FinishedMerge { table_id, source_ids, is_large, is_paced, result }
-        });
+        };
+        self.merges.spawn_on(merge, &handle);
     }
 
     fn finish_merge(
