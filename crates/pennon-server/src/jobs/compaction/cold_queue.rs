@@ -56,8 +56,16 @@ impl ColdQueue {
 
     /// The next table, if a merge may start.
     pub fn pop_table(&mut self, now: Instant) -> Option<TableId> {
-        self.table_ids
-            .pop_front_if(|_| self.merge_count < MAX_MERGE_COUNT && self.next_start <= now)
+        self.has_budget(now).then(|| self.table_ids.pop_front())?
+    }
+
+    /// Whether a merge may start without entering the queue.
+    pub fn is_idle(&self, now: Instant) -> bool {
+        self.table_ids.is_empty() && self.has_budget(now)
+    }
+
+    fn has_budget(&self, now: Instant) -> bool {
+        self.merge_count < MAX_MERGE_COUNT && self.next_start <= now
     }
 
     pub fn record_start(&mut self, plan: &CompactionPlan, now: Instant) {

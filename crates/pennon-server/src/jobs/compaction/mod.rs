@@ -285,7 +285,9 @@ impl Scheduler {
             };
             match urgency {
                 Urgency::Immediate => self.spawn_merge(table, &state, plan, false),
-                Urgency::Paced if std::mem::take(&mut is_dequeued) => {
+                Urgency::Paced
+                    if std::mem::take(&mut is_dequeued) || self.cold_queue.is_idle(now) =>
+                {
                     self.cold_queue.record_start(&plan, now);
                     self.spawn_merge(table, &state, plan, true);
                 }
