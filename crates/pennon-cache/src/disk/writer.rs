@@ -180,13 +180,20 @@ impl Writer {
             let (position, key) = queues.find_victim(capacity_bytes)?;
             drop(queues);
             let victim_queue = position.get_queue();
-            if is_fitting
+            // A small extent of a scan may still take the scans' share.
+            let is_outranked = match queue {
+                Queue::Scan | Queue::Scanned if !self.is_large(page_count) => false,
+                _ => !queue.has_only_copies() && queue < victim_queue,
+            };
+            if is_outranked && self.is_large(page_count) {
+                return None;
+            } else if is_fitting
                 && !has_copied
                 && victim_queue != Queue::Demoted
                 && self.merge_holes(page_count, victim_queue.has_only_copies())
             {
                 has_copied = true;
-            } else if matches!(queue, Queue::Demoted | Queue::SecondCopy) && queue < victim_queue {
+            } else if is_outranked {
                 return None;
             } else if index.process_victim(key, position) && victim_queue != Queue::Demoted {
                 shared.counters.eviction_count.fetch_add(1, Relaxed);
@@ -226,6 +233,10 @@ impl Writer {
         true
     }
 
+    fn is_large(&self, page_count: u64) -> bool {
+        page_count > u64::from(self.shared.index.region_page_count) / LARGE_EXTENT_DIVISOR
+    }
+
     /// Returns the number of its pages that are in use, and its id.
     fn find_sparsest_region(&self) -> Option<(u64, usize)> {
         let regions = self.shared.index.regions.iter();
@@ -246,7 +257,7 @@ impl Writer {
             let index = &self.shared.index;
             let is_empty = index.holes.lock().take_range(index.get_extent_pages(id));
             self.spare_region_id = is_empty.then_some(id);
-        } else if page_count > total_count / LARGE_EXTENT_DIVISOR {
+        } else if self.is_large(page_count) {
             self.empty_region(id, None);
         } else {
             return false;

@@ -197,6 +197,10 @@ async fn extent_of_nearly_a_region_evicts_little_more_than_its_size() {
     numbers.shuffle(&mut random);
     numbers.iter().for_each(|number| tier.cache.set_admission(get_key(*number), Bulk));
     let extent = Extent::from_chunks(vec![1; 3_900_000].into(), 4000);
+    tier.cache.insert_with_backpressure(get_key(1999), extent.clone(), Scan).await;
+    tier.cache.insert_with_backpressure(get_key(1998), extent.clone(), Scan).await;
+    tier.cache.flush().await;
+    assert_eq!(tier.count_extents(0..1150), 1150);
     for number in 2000..2003 {
         tier.cache.insert_with_backpressure(get_key(number), extent.clone(), Normal).await;
     }
