@@ -145,7 +145,10 @@ impl<'a> Request<'a> {
         let window_node = first_node.as_ref().filter(|_| self.traffic == Traffic::Write).cloned();
         let mut write_slot = None;
         if let Some(node) = &window_node {
-            write_slot = Some(self.wait_for_write_slot(node, &mut attempts, deadline).await?);
+            write_slot = Some(match node.write_window.try_acquire_retry_slot() {
+                Some(slot) => slot,
+                None => self.wait_for_write_slot(node, &mut attempts, deadline).await?,
+            });
             // The node may have failed during the wait.
             (started_at, first_node) = (Instant::now(), self.select_node(&[]));
         }
@@ -175,6 +178,9 @@ impl<'a> Request<'a> {
                 (Some(slot), Ok(_)) => slot.record_answer(),
                 (Some(slot), Err(error)) if error.kind == ErrorKind::Overloaded => {
                     slot.record_overload();
+                }
+                (Some(slot), Err(error)) if error.kind == ErrorKind::Conflict => {
+                    slot.record_conflict();
                 }
                 _ => {}
             }
