@@ -11,6 +11,7 @@ use object_store::{
     GetOptions, HeaderMap, HeaderValue, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode,
     PutPayload,
 };
+use pennon_core::layout::SHARED_OBJECT_PREFIX;
 use pennon_core::{ErrorKind, Result, ensure, error};
 
 use crate::bucket_requests::BucketClient;
@@ -181,9 +182,9 @@ impl Store {
         priority: Priority,
         permit: Option<Permit>,
     ) -> Result<()> {
-        // Only the shared uploads bring their own permits.
+        let is_shared = key.starts_with(SHARED_OBJECT_PREFIX);
         let backend =
-            if permit.is_some() { &self.shared_upload_backend } else { self.get_backend(priority) };
+            if is_shared { &self.shared_upload_backend } else { self.get_backend(priority) };
         let path = parse_key(key)?;
         let (body_size, is_hedgeable) =
             (BodySize::new(payload.content_length() as u64), mode == PutMode::Overwrite);

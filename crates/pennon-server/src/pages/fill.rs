@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::future::{OptionFuture, join_all};
 use pennon_cache::{Admission, Extent, ExtentKey};
 use pennon_core::{DataFile, NodeId, Result, TableId, error};
 use pennon_rows::EncodedRows;
@@ -74,10 +74,10 @@ impl PageStore {
                 destinations.map(|(id, admission)| self.send_extents(id, &extents, admission));
             return tokio::join!(upload, join_all(fills)).0;
         }
-        let mut groups = Vec::new();
+        let (mut groups, mut local_fill) = (Vec::new(), None);
         for (node_id, admission) in destinations {
             if node_id == self.cluster.info.id {
-                self.insert_extents(&extents, admission).await;
+                local_fill = Some(self.insert_extents(&extents, admission));
                 continue;
             }
             let pages = self.clone();
@@ -86,8 +86,7 @@ impl PageStore {
             };
             groups.push(self.fill_groups.add_extents((node_id, admission), &extents, send));
         }
-        drop(extents);
-        let output = upload.await;
+        let (output, _) = tokio::join!(upload, OptionFuture::from(local_fill));
         join_all(groups.iter().map(|group| group.wait_until_finished())).await;
         output
     }

@@ -91,17 +91,17 @@ impl Write<'_> {
         segment: &Segment,
         memory: &mut WorkingMemory,
     ) -> Result<CommitResult> {
+        let files = stager.convert_segment(segment, memory).await?;
         // A write with a base version loses to any commit of its keys, so one of a single file
         // locks them before its upload. Any other write holds them only for the commit.
         let mut claim = None;
         if self.options.base_version.is_some()
             && stager.schemas.definition.primary_key.is_some()
-            && segment.get_size_bytes() <= self.writer.max_file_bytes
+            && let Some(keys) = files.get_keys_before_upload()
         {
-            let keys = stager.read_keys(std::slice::from_ref(segment), memory).await?;
-            claim = Some(self.lock_keys(&keys, &[]).await?);
+            claim = Some(self.lock_keys(keys, &[]).await?);
         }
-        let staged = stager.stage_segment(segment, memory).await?;
+        let staged = files.finish_segment(memory).await?;
         memory.require_commit(staged.key_size.estimate_commit_bytes(0))?;
         let claim = match claim {
             Some(claim) => claim,

@@ -25,7 +25,7 @@ pub const MAX_SLICE_ROW_COUNT: usize = MAX_FILE_ROW_COUNT / SLICE_DIVISOR;
 /// The rows of a file are held converted, concatenated, as row pages and as the file.
 const ROW_COPY_COUNT: usize = 4;
 /// The segments of one write that are staged at a time.
-const SEGMENT_CONCURRENCY: usize = 4;
+const SEGMENT_CONCURRENCY: usize = 8;
 /// More rows than this are encoded on the background threads.
 pub const MAX_INLINE_BYTES: usize = 256 << 10;
 
@@ -97,13 +97,12 @@ impl<'a> FileStager<'a> {
         check_distinct_keys(&keys).map(|()| keys)
     }
 
-    /// Stages whole rows, in which an omitted column is null. Afterwards `memory` holds only what
-    /// their commit needs, or less.
-    pub async fn stage_segment(
+    /// Converts whole rows, in which an omitted column is null, and uploads all files but the last.
+    pub async fn convert_segment(
         self,
         segment: &Segment,
         memory: &mut WorkingMemory,
-    ) -> Result<StagedRows> {
+    ) -> Result<FileBuilder<'a>> {
         let (schema, slice_bytes) = (self.schemas.lance.get_arrow_schema(), self.get_slice_bytes());
         let (mut reader, mut files) = (RowReader::open(segment, memory).await?, self.start_files());
         while let Some(rows) = reader.peek_rows(schema, slice_bytes, MAX_SLICE_ROW_COUNT, memory)? {
@@ -112,17 +111,9 @@ impl<'a> FileStager<'a> {
             files.push_rows(self.schemas.lance.conform_batch(&rows)?)?;
             memory.require_keys(files.get_key_size().estimate_list_bytes())?;
         }
-        drop(reader);
         // A repeated key is refused before the upload, unless the rows fill several files.
         check_distinct_keys(&files.staged.keys)?;
-        let key_size = files.get_key_size();
-        let commit_bytes = key_size.estimate_commit_bytes(key_size.key_count);
-        if let Some(file) = files.encode_file().await? {
-            memory.shrink_to(file.data.len() + file.rows.data.len() + commit_bytes);
-            files.staged.fragments.push(self.upload_file(file, self.is_single_segment).await?);
-        }
-        memory.shrink_to(commit_bytes);
-        Ok(files.staged)
+        Ok(files)
     }
 
     /// Stages the segments of `input` as they arrive, and returns the memory for their commit too.
@@ -160,7 +151,9 @@ impl<'a> FileStager<'a> {
     ) -> Result<(Vec<NewFragment>, KeyListSize, Option<Spool>)> {
         let memory = self.writer.create_memory(self.estimate_memory_bytes(&segment));
         let mut memory = memory.with_long_timeout();
-        let staged = run_step!(memory, self.stage_segment(&segment, &mut memory))?;
+        let staged = run_step!(memory, async {
+            self.convert_segment(&segment, &mut memory).await?.finish_segment(&mut memory).await
+        })?;
         let mut key_spool = (!staged.keys.is_empty()).then(|| self.writer.spools.create_spool());
         if let Some(spool) = &mut key_spool {
             spool.append(encode_message(&staged.keys)?.into_bytes()).await?;
@@ -252,6 +245,23 @@ impl FileBuilder<'_> {
         }
         self.batches.extend((batch.num_rows() > 0).then_some(batch));
         Ok(())
+    }
+
+    /// The keys of the rows, unless a file has already been uploaded.
+    pub fn get_keys_before_upload(&self) -> Option<&KeyList> {
+        self.staged.fragments.is_empty().then_some(&self.staged.keys)
+    }
+
+    /// As [`Self::finish`]. Afterwards `memory` holds only what the commit needs, or less.
+    pub async fn finish_segment(mut self, memory: &mut WorkingMemory) -> Result<StagedRows> {
+        let (stager, key_size) = (self.stager, self.get_key_size());
+        let commit_bytes = key_size.estimate_commit_bytes(key_size.key_count);
+        if let Some(file) = self.encode_file().await? {
+            memory.shrink_to(file.data.len() + file.rows.data.len() + commit_bytes);
+            self.staged.fragments.push(stager.upload_file(file, stager.is_single_segment).await?);
+        }
+        memory.shrink_to(commit_bytes);
+        Ok(self.staged)
     }
 
     pub async fn finish(mut self) -> Result<StagedRows> {
