@@ -29,6 +29,10 @@ row again several times. That CPU counts against the fetches of the same nodes.
    full-zip page a column, and Lance writes their metadata and footer. The price is about 200 lines
    that know a page layout. Other files take Lance's writer. A property test reads both kinds back with
    Lance's reader, and the Python tests with pylance.
+3. **A direct footer.** Lance's footer converted the schema and allocated 1 MiB for every file, and the
+   pages were copied twice. The parts that depend only on the schema are now encoded once, since
+   concatenated protobuf messages decode as one. Lance's and prost's own symbols fell from 15 to about
+   10 µs a commit in one profile; the saved allocations and copies were not measured by themselves.
 
 ## Reading
 

@@ -18,6 +18,16 @@ primary and the leader and the run never finished its audit. Every 64th delta no
 filter of its block, which the scan skips. With that, and with 4 worker threads instead of 2, the same
 run passed at a commit p99 of 204 ms, and the check was no longer among the top symbols.
 
+That filter only moved the limit. After a burst of 15,000 commits/s, queued writes had base versions
+tens of thousands of versions old. Each false positive of a block scans 64 signatures, and each of their
+false positives decodes a delta, so the cost was still linear in the age. The scan and the decoding were
+the top symbols on the primary (about 55 µs a commit) and on the leader (about 100 µs), and grew with the backlog.
+
+| Option | Result |
+|---|---|
+| A second Bloom filter for every 4,096 deltas | Not built: it must decode them all at once on the feed's thread, or be copied with every clone of the history |
+| **A sorted array of 26 hash bits and a 6-bit position, for 64 deltas and again for 64 blocks** | Chosen. The upper level is built from the lower with no decoding. It takes 8 bytes for each key or row, and the check left the profile |
+
 ## Rejections
 
 The first plan made every rejection by the leader final. That breaks a write without a base

@@ -23,10 +23,10 @@ const MAX_THREAD_COUNT: usize = 8;
 /// A thread takes this many concurrent writes before the next thread gets any, so that the groups
 /// stay large and the number of active threads follows the load.
 const TARGET_WRITE_COUNT: usize = 160;
-const MAX_POLL_INTERVAL: Duration = Duration::from_millis(4);
+const MAX_POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// The poll interval is at most this fraction of a write's duration, as a divisor. A write waits for
 /// about three polls.
-const POLL_INTERVAL_DIVISOR: u32 = 20;
+const POLL_INTERVAL_DIVISOR: u32 = 24;
 /// With fewer writes in a `RATE_INTERVAL`, most polls would find no work.
 const MIN_POLLED_WRITE_COUNT: u32 = 20;
 const RATE_INTERVAL: Duration = Duration::from_millis(100);
