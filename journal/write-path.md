@@ -26,7 +26,7 @@ the top symbols on the primary (about 55 µs a commit) and on the leader (about 
 | Option | Result |
 |---|---|
 | A second Bloom filter for every 4,096 deltas | Not built: it must decode them all at once on the feed's thread, or be copied with every clone of the history |
-| **A sorted array of 26 hash bits and a 6-bit position, for 64 deltas and again for 64 blocks** | Chosen. The upper level is built from the lower with no decoding. It takes 8 bytes for each key or row, and the check left the profile |
+| **A sorted array of 26 hash bits and a 6-bit position, for 64 deltas and again for 64 blocks** | Chosen. The upper level is built from the lower with no decoding. It takes 8 bytes for each key or row. In a backlog the check then took 19 µs a commit on the primary and 9 on the catalog nodes |
 
 ## Rejections
 
