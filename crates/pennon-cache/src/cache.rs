@@ -26,8 +26,6 @@ use crate::{Admission, CacheConfig, CacheStatistics, Extent, ExtentKey, Lookup};
 const MAX_MEMORY_BYTES: u64 = 1 << 44;
 /// How often the disk index's growth is taken from the RAM tier.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
-/// Below this share of its capacity, RAM admits every record that is read from the disk.
-const MAX_FREELY_ADMITTED_SHARE: f64 = 0.8;
 const MIN_WAITING_EXTENT_BYTES: usize = 256 << 10;
 
 type Load = Shared<oneshot::Receiver<Result<Extent>>>;
@@ -310,10 +308,6 @@ impl PageCache {
         self.ram.set_reserved_bytes(
             self.reserved_bytes.load(Relaxed).saturating_add(disk_tier_bytes) as usize,
         );
-        let mut statistics = CacheStatistics::default();
-        self.ram.fill_statistics(&mut statistics);
-        let max_live_bytes = statistics.memory_capacity_bytes as f64 * MAX_FREELY_ADMITTED_SHARE;
-        let has_free_memory = (statistics.memory_live_bytes as f64) < max_live_bytes;
-        self.admission_filter.has_free_memory.store(has_free_memory, Relaxed);
+        self.admission_filter.has_free_memory.store(self.ram.has_free_room(), Relaxed);
     }
 }

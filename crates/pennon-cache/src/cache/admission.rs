@@ -19,7 +19,7 @@ pub(crate) struct AdmissionFilter {
     /// expire after about as many reads as there are counters.
     counters: Box<[AtomicU16]>,
     hasher: RandomState,
-    /// While it is true, a copy evicts nothing, and every record is admitted.
+    /// While it is true, every record is admitted.
     pub has_free_memory: AtomicBool,
 }
 

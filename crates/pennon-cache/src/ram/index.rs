@@ -86,7 +86,8 @@ impl Index {
     /// Calls `read` with the record of each request, from a whole extent or, with
     /// `has_single_records`, from an entry of its own, and with the positions of the absent ones.
     /// Each step runs over all requests and prefetches for the next, so that their CPU cache misses
-    /// overlap.
+    /// overlap. A prefetch that misses the TLB blocks retirement, so prefetches have loops of their
+    /// own, which are short enough for the CPU to start them all.
     #[inline]
     pub fn borrow_records<T>(
         &self,
@@ -113,16 +114,18 @@ impl Index {
             for (position, (&(_, index), &(extent_hash, record_hash))) in
                 requests.iter().zip(&hashes).enumerate()
             {
-                let mut add_candidates = |hash, is_extent| {
+                let mut add_candidates = |hash, extent_index: Option<u32>| {
                     for address in self.iter_addresses(&segments, hash) {
-                        EntryRef::prefetch_record(address, if is_extent { index } else { 0 });
-                        candidates.push((address, position, is_extent));
+                        candidates.push((address, position, extent_index));
                     }
                 };
-                add_candidates(extent_hash, true);
+                add_candidates(extent_hash, Some(index));
                 if let Some(record_hash) = record_hash {
-                    add_candidates(record_hash, false);
+                    add_candidates(record_hash, None);
                 }
+            }
+            for &(address, _, extent_index) in &candidates {
+                EntryRef::prefetch_record(address, extent_index.unwrap_or(0));
             }
             if Arc::ptr_eq(&segments, &self.segments.load()) {
                 break segments;
@@ -134,15 +137,15 @@ impl Index {
         let mut candidates = candidates.iter().peekable();
         for (position, &(key, index)) in requests.iter().enumerate() {
             let mut record = None;
-            while let Some(&(address, _, is_extent)) =
+            while let Some(&(address, _, extent_index)) =
                 candidates.next_if(|candidate| candidate.1 == position)
             {
                 // SAFETY: the slot was stored from an `Entry` of a segment that `_segments` holds
                 // until the end of this function: see the module.
                 let entry = unsafe { EntryRef::from_address(address) };
-                let (id, index) = match is_extent {
-                    true => (EntryId::for_extent(key), index),
-                    false => (EntryId::for_record(key, index), 0),
+                let (id, index) = match extent_index {
+                    Some(index) => (EntryId::for_extent(key), index),
+                    None => (EntryId::for_record(key, index), 0),
                 };
                 if record.is_none() && entry.get_id() == id {
                     record = entry.get_record(index);
@@ -151,11 +154,15 @@ impl Index {
                     }
                 }
             }
-            match record {
-                Some(record) => prefetch_line(record.as_ptr()),
-                None => absent_positions.push(position),
+            if record.is_none() {
+                absent_positions.push(position);
             }
             records.push(record.unwrap_or_default());
+        }
+        // A typical record ends in another page than it starts in.
+        for record in records.iter().filter(|record| !record.is_empty()) {
+            prefetch_line(record.as_ptr());
+            prefetch_line(&record[record.len() - 1]);
         }
         read(&records, &absent_positions)
     }
@@ -216,6 +223,12 @@ impl IndexWriter {
             hasher: RandomState::default(),
         };
         Some(Self { index: Arc::new(index), slot_counts: vec![0; segment_count] })
+    }
+
+    /// The share of the slots that are in use.
+    pub fn get_load_factor(&self) -> f64 {
+        let used_count: u64 = self.slot_counts.iter().copied().map(u64::from).sum();
+        used_count as f64 / self.index.slots.as_slice().len() as f64
     }
 
     pub fn add_segment(&mut self, segment: Arc<Segment>) {

@@ -32,6 +32,8 @@ const MIN_SEGMENT_COUNT: usize = 8;
 const MAX_RECLAIM_COUNT: u64 = 64;
 /// A larger extent that is on the disk only fills unused RAM: one hot record would keep it all.
 const MAX_PROMOTED_EXTENT_BYTES: usize = 16 << 10;
+/// Leaves a margin for the entries that arrive before the next check.
+const MAX_FREE_ROOM_UTILIZATION: f64 = 0.8;
 /// The lookups whose cache misses overlap.
 const LOOKUP_BATCH_SIZE: usize = 16;
 
@@ -113,6 +115,15 @@ impl RamTier {
 
     pub fn is_within_limit(&self) -> bool {
         self.mapped_bytes.load(Relaxed) <= self.space.lock().limit_bytes + self.segment_bytes
+    }
+
+    /// Whether a new entry would evict at most a duplicate of what the disk holds, and displace
+    /// nothing from the index.
+    pub fn has_free_room(&self) -> bool {
+        let space = self.space.lock();
+        let used_share =
+            space.queues.sum_bytes(Queue::Bulk) as f64 / space.get_capacity_bytes() as f64;
+        used_share.max(space.index.get_load_factor()) < MAX_FREE_ROOM_UTILIZATION
     }
 
     pub fn get_record(&self, key: ExtentKey, index: u32) -> Option<Bytes> {

@@ -61,7 +61,7 @@ struct SegmentState {
 }
 
 pub(super) struct Space {
-    index: IndexWriter,
+    pub index: IndexWriter,
     /// By segment id.
     segments: Vec<Option<SegmentState>>,
     holes: Holes,

@@ -7,7 +7,7 @@ use pennon_proto::service::FetchRequest;
 use pennon_transport::Body;
 
 use super::{Fetcher, RecordAddresses, ReplySchemas};
-use crate::runtime::MemoryClass;
+use crate::runtime::{MemoryClass, rpc_threads};
 
 /// The reply then fits in one frame, whose memory the transport accounts for.
 pub const MAX_DISK_HIT_BYTES: usize = pennon_transport::FRAME_PAYLOAD_BYTES / 16 * 15;
@@ -32,6 +32,8 @@ impl Fetcher {
         if cache.is_disk_overloaded() {
             return Some(Err(self.limits.refuse_fetch("too many reads are waiting for the disk")));
         }
+        // The reads wake this thread a second time, so polling pays at half the rate of fetches.
+        rpc_threads::count_fetch();
         let size_bytes = hit.disk_read.get_size_bytes();
         let _reservation = self.runtime.memory.try_reserve(MemoryClass::Reply, size_bytes).ok()?;
         let encode_reply = |rows: &[&[u8]]| {
