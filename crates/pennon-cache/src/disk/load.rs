@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 const WINDOW: Duration = Duration::from_millis(50);
 const MIN_SLOW_LATENCY: Duration = Duration::from_millis(5);
@@ -14,6 +15,8 @@ const TARGET_DELAY: Duration = Duration::from_millis(10);
 /// Enough to saturate a device.
 const MIN_PENDING_LIMIT: u64 = 128;
 const MAX_PENDING_LIMIT: u64 = 4096;
+/// Further reads wait without a buffer. A request that was admitted can add hundreds.
+const MAX_STARTED_READ_COUNT: u64 = 1024;
 
 struct Window {
     started_at: Instant,
@@ -31,6 +34,7 @@ impl Window {
 pub(super) struct ReadLoad {
     pending_count: AtomicU64,
     pending_limit: AtomicU64,
+    start_permits: Semaphore,
     window: Mutex<Window>,
 }
 
@@ -46,6 +50,7 @@ impl ReadLoad {
         Self {
             pending_count: 0.into(),
             pending_limit: MAX_PENDING_LIMIT.into(),
+            start_permits: Semaphore::new(MAX_STARTED_READ_COUNT as usize),
             window: Mutex::new(Window::new(now, false)),
         }
     }
@@ -54,13 +59,18 @@ impl ReadLoad {
         self.pending_count.load(Relaxed) >= self.pending_limit.load(Relaxed)
     }
 
-    pub fn start_reads(&self, read_count: u64, now: Instant) -> PendingReads<'_> {
+    pub fn add_reads(&self, read_count: u64, now: Instant) -> PendingReads<'_> {
         self.pending_count.fetch_add(read_count, Relaxed);
         PendingReads { load: self, read_count, started_at: now }
     }
 }
 
-impl PendingReads<'_> {
+impl<'a> PendingReads<'a> {
+    pub async fn acquire_start_permit(&self) -> Option<SemaphorePermit<'a>> {
+        let permit_count = self.read_count.min(MAX_STARTED_READ_COUNT) as u32;
+        self.load.start_permits.acquire_many(permit_count).await.ok()
+    }
+
     pub fn complete_reads(self, now: Instant) {
         let mut window = self.load.window.lock();
         window.completed_count += self.read_count;
@@ -100,12 +110,12 @@ mod tests {
         // The device completes 50 reads each millisecond.
         let complete_reads = |times_ms: Range<u64>, latency_ms: u64| {
             for time_ms in times_ms {
-                load.start_reads(50, get_time(time_ms - latency_ms))
+                load.add_reads(50, get_time(time_ms - latency_ms))
                     .complete_reads(get_time(time_ms));
             }
         };
         let is_overloaded = |pending_count| {
-            let _reads = load.start_reads(pending_count, started_at);
+            let _reads = load.add_reads(pending_count, started_at);
             load.is_overloaded()
         };
         complete_reads(1..101, 1);

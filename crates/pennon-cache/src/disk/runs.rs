@@ -5,11 +5,13 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use bytes::Bytes;
+use futures::future::OptionFuture;
 
 use super::DiskTier;
 use super::buffers::{ReadBuffer, SLOT_BYTES};
 use super::format::{PAGE_BYTES, RecordOffsets, RecordSpan, decode_records};
 use super::index::Location;
+use super::load::PendingReads;
 use super::reader::{PageRead, ReadPriority};
 use crate::{Extent, ExtentKey};
 
@@ -133,14 +135,18 @@ impl DiskTier {
     pub async fn read_runs(&self, runs: &mut [RecordRun], priority: ReadPriority) {
         let is_stored = |run: &&mut RecordRun| matches!(run.state, RunState::Stored { .. });
         for attempt in 0..MAX_READ_ATTEMPT_COUNT {
-            let reads = self.prepare_reads(runs, attempt == 0);
-            if reads.is_empty() {
+            let read_count = runs.iter_mut().filter(is_stored).count();
+            if read_count == 0 {
                 return;
             }
             // Maintenance bounds its own reads, and must not cause the refusal of fetches.
             let pending_reads = (priority == ReadPriority::Demand)
-                .then(|| self.load.start_reads(reads.len() as u64, Instant::now()));
-            let reads = self.reader.read_pages(reads, priority).await;
+                .then(|| self.load.add_reads(read_count as u64, Instant::now()));
+            let _permit =
+                OptionFuture::from(pending_reads.as_ref().map(PendingReads::acquire_start_permit))
+                    .await;
+            let reads =
+                self.reader.read_pages(self.prepare_reads(runs, attempt == 0), priority).await;
             if let Some(pending_reads) = pending_reads {
                 pending_reads.complete_reads(Instant::now());
             }
@@ -152,10 +158,9 @@ impl DiskTier {
 
     /// One read for each run that is stored.
     fn prepare_reads(&self, runs: &[RecordRun], is_first_attempt: bool) -> Vec<PageRead> {
-        let (mut reads, mut read_count, mut record_count) = (Vec::new(), 0, 0);
+        let (mut reads, mut read_count, mut record_count) = (Vec::with_capacity(runs.len()), 0, 0);
         for run in runs {
             let RunState::Stored { first_page, span, .. } = &run.state else { continue };
-            reads.reserve(if reads.is_empty() { runs.len() } else { 0 });
             reads.push(PageRead {
                 first_page: first_page + u64::from(span.pages.start),
                 buffer: self.reader.buffers.take_buffer(span.pages.len()),

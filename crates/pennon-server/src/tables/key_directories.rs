@@ -37,7 +37,8 @@ pub(super) struct KeyDirectories(Mutex<State>);
 struct State {
     /// `None` until it has been looked for in the cache.
     list: Option<DirectoryList>,
-    last_build_duration: Duration,
+    /// The end of the last build, plus the pause that its duration requires.
+    earliest_rebuild_at: Option<Instant>,
     /// Set when a directory is found incomplete.
     rebuild_at: Option<Instant>,
 }
@@ -100,7 +101,8 @@ impl KeyDirectories {
         };
         let list = {
             let mut state = self.0.lock();
-            state.last_build_duration = started_at.elapsed();
+            state.earliest_rebuild_at =
+                Some(started_at + started_at.elapsed() * REBUILD_TIME_DIVISOR);
             let list = Arc::make_mut(state.list.get_or_insert_default());
             list.retain(|old| !merge.replaced_directories.contains(old));
             list.extend(directory);
@@ -136,7 +138,7 @@ impl KeyDirectories {
             return;
         };
         Arc::make_mut(list).retain(|other| other != directory);
-        let rebuild_at = Instant::now() + state.last_build_duration * REBUILD_TIME_DIVISOR;
+        let rebuild_at = state.earliest_rebuild_at.unwrap_or_else(Instant::now);
         state.rebuild_at.get_or_insert(rebuild_at);
         drop(state);
         metrics::counter!("pennon_evicted_key_directories_total").increment(1);
