@@ -37,10 +37,7 @@ pub async fn collect_reply(
     ReferencedRows { source, row_ids, references }: ReferencedRows,
     permit: &FetchPermit<'_>,
 ) -> Result<Body> {
-    let Fetcher { pages, runtime, limits, .. } = fetcher;
-    if pages.cache.is_disk_overloaded() {
-        return Err(limits.refuse_fetch("too many reads are waiting for the disk"));
-    }
+    let Fetcher { pages, runtime, .. } = fetcher;
     let schemas =
         ReplySchemas::new(request, &source.schemas, source.schemas.definition.schema_hash);
     let projection = request.columns.as_ref().map(|columns| source.schemas.get_projection(columns));

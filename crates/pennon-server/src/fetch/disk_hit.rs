@@ -22,6 +22,13 @@ pub struct DiskHit {
 }
 
 impl Fetcher {
+    pub(super) fn check_disk_load(&self) -> Result<()> {
+        if self.pages.cache.is_disk_overloaded() {
+            return Err(self.limits.refuse_fetch("too many reads are waiting for the disk"));
+        }
+        Ok(())
+    }
+
     /// `None` if the fetch must wait for memory, or if a row is damaged or has been evicted.
     pub(super) async fn answer_disk_hit(
         &self,
@@ -29,8 +36,8 @@ impl Fetcher {
         hit: Box<DiskHit>,
     ) -> Option<Result<Body>> {
         let cache = &self.pages.cache;
-        if cache.is_disk_overloaded() {
-            return Some(Err(self.limits.refuse_fetch("too many reads are waiting for the disk")));
+        if let Err(error) = self.check_disk_load() {
+            return Some(Err(error));
         }
         // The reads wake this thread a second time, so polling pays at half the rate of fetches.
         rpc_threads::count_fetch();

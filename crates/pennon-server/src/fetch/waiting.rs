@@ -61,6 +61,8 @@ pub async fn answer_fetch(
         }
     }
 
+    // Before the key lookup, which can read more pages than the rows take.
+    fetcher.check_disk_load()?;
     let table = fetcher.tables.open_table(table_id).await?;
     let version = match has_passed_barrier {
         true => table.select_version(request.version)?,
