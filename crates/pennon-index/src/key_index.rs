@@ -81,7 +81,7 @@ impl KeyIndex {
         locator: &RowLocator,
     ) -> LocatedRows {
         let resident_keys = &self.resident_keys;
-        keys.iter().for_each(|&key| resident_keys.prefetch_key(key));
+        resident_keys.prefetch_keys(keys);
         let row_ids: SmallVec<[_; 16]> =
             keys.iter().map(|&key| resident_keys.get_row_id(key)).collect();
         let mut rows = locator.locate_rows(row_ids.iter().copied(), version);

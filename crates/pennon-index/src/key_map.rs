@@ -7,7 +7,7 @@
 use std::hash::{BuildHasher, Hash};
 
 use foldhash::quality::RandomState;
-use pennon_core::{RowId, prefetch_line};
+use pennon_core::RowId;
 
 /// A shard is split when the mean entry count exceeds this.
 const SHARD_ENTRY_COUNT: usize = 4096;
@@ -86,16 +86,14 @@ impl<K: Copy + Default + Eq + Hash> KeyMap<K> {
         self.bucket_count * size_of::<(K, RowId)>() + self.shards.capacity() * size_of::<Shard<K>>()
     }
 
-    /// Starts loading the bucket of `key` into the CPU cache, so that the cache misses of several
-    /// lookups overlap.
+    /// The addresses to prefetch for a lookup of `key`. A probe sequence often continues into the
+    /// next cache line.
     #[inline]
-    pub fn prefetch_key(&self, key: K) {
+    pub fn get_probe_addresses(&self, key: K) -> [*const u8; 2] {
         let hash = self.hasher.hash_one(key);
         let shard = &self.shards[self.get_shard_index(hash)];
         let bucket = shard.buckets.as_ptr().wrapping_add(shard.get_home_bucket(hash));
-        // A probe sequence often continues into the next cache line.
-        prefetch_line(bucket);
-        prefetch_line(bucket.wrapping_add(3));
+        [bucket.cast(), bucket.wrapping_add(3).cast()]
     }
 
     #[inline]

@@ -7,7 +7,8 @@
 use std::collections::VecDeque;
 
 use foldhash::HashMap;
-use pennon_core::{RowId, Version};
+use pennon_core::{RowId, Version, prefetch_line};
+use smallvec::SmallVec;
 
 use crate::{KeyDigest, RowLocator, key_map::KeyMap};
 
@@ -26,12 +27,16 @@ struct DisplacedRows {
 }
 
 impl ResidentKeys {
+    /// Starts loading the buckets of `keys` into the CPU cache. The prefetches have a loop of their
+    /// own, so that their TLB misses overlap.
     #[inline]
-    pub fn prefetch_key(&self, key: KeyDigest) {
-        match key {
-            KeyDigest::Integer(value) => self.integer_keys.prefetch_key(value),
-            KeyDigest::Hash(hash) => self.hashed_keys.prefetch_key(hash),
-        }
+    pub fn prefetch_keys(&self, keys: &[KeyDigest]) {
+        let get_addresses = |key: &KeyDigest| match *key {
+            KeyDigest::Integer(value) => self.integer_keys.get_probe_addresses(value),
+            KeyDigest::Hash(hash) => self.hashed_keys.get_probe_addresses(hash),
+        };
+        let addresses: SmallVec<[_; 16]> = keys.iter().map(get_addresses).collect();
+        addresses.as_flattened().iter().for_each(|&address| prefetch_line(address));
     }
 
     /// The row that most probably has `key`.

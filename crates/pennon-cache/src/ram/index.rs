@@ -42,6 +42,7 @@ pub(super) struct Index {
 }
 
 /// Never 0, which marks an empty slot.
+#[inline]
 fn get_tag(hash: u64) -> u64 {
     (hash & 0xffff).max(1)
 }
@@ -57,15 +58,18 @@ impl Index {
         size_of_val(self.slots.as_slice())
     }
 
+    #[inline]
     pub fn compute_hash(&self, id: EntryId) -> u64 {
         self.hasher.hash_one(id)
     }
 
+    #[inline]
     fn get_bucket(&self, hash: u64) -> &[AtomicU64; BUCKET_SLOT_COUNT] {
         let (buckets, _) = self.slots.as_slice().as_chunks();
         &buckets[((u128::from(hash) * buckets.len() as u128) >> 64) as usize]
     }
 
+    #[inline]
     pub fn prefetch_bucket(&self, hash: u64) {
         let bucket = self.get_bucket(hash);
         prefetch_line(bucket);
@@ -96,16 +100,15 @@ impl Index {
         is_hit: bool,
         read: impl FnOnce(&[&[u8]], &[usize]) -> T,
     ) -> T {
-        let prefetch_bucket = |id| {
-            let hash = self.compute_hash(id);
-            self.prefetch_bucket(hash);
-            hash
-        };
         let mut hashes = SmallVec::<[_; 16]>::with_capacity(requests.len());
         for &(key, index) in requests {
             let record_hash =
-                has_single_records.then(|| prefetch_bucket(EntryId::for_record(key, index)));
-            hashes.push((prefetch_bucket(EntryId::for_extent(key)), record_hash));
+                has_single_records.then(|| self.compute_hash(EntryId::for_record(key, index)));
+            hashes.push((self.compute_hash(EntryId::for_extent(key)), record_hash));
+        }
+        for &(extent_hash, record_hash) in &hashes {
+            self.prefetch_bucket(extent_hash);
+            record_hash.into_iter().for_each(|hash| self.prefetch_bucket(hash));
         }
         // The entries whose tag matches, in request order. Rarely a request has several.
         let mut candidates = SmallVec::<[_; 16]>::with_capacity(requests.len());

@@ -18,8 +18,8 @@ use mimalloc::MiMalloc;
 /// The alignment of every class, and the step between their sizes.
 const CLASS_STEP_BYTES: usize = 16;
 const CLASS_COUNT: usize = 64;
-/// A thread holds at most about half a MiB.
-const MAX_BLOCK_COUNT: u8 = 16;
+/// Enough for the requests that one read barrier releases. A thread holds at most about 2 MiB.
+const MAX_BLOCK_COUNT: u8 = 64;
 
 /// For each class, a list that is linked through the first word of each block.
 struct FreeLists {
