@@ -10,8 +10,8 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 const WINDOW: Duration = Duration::from_millis(50);
-const MIN_SLOW_LATENCY: Duration = Duration::from_millis(5);
-const TARGET_DELAY: Duration = Duration::from_millis(10);
+const MIN_SLOW_LATENCY: Duration = Duration::from_millis(10);
+const TARGET_DELAY: Duration = Duration::from_millis(30);
 /// Enough to saturate a device.
 const MIN_PENDING_LIMIT: u64 = 128;
 const MAX_PENDING_LIMIT: u64 = 4096;
@@ -123,13 +123,13 @@ mod tests {
 
         // One stall, then the reads that were queued during it.
         complete_reads(180..220, 80);
-        assert!(!is_overloaded(1000));
+        assert!(!is_overloaded(MAX_PENDING_LIMIT - 1));
         complete_reads(220..400, 1);
 
         complete_reads(400..600, 20);
-        assert!(!is_overloaded(490) && is_overloaded(510));
+        assert!(!is_overloaded(1470) && is_overloaded(1530));
 
         complete_reads(600..660, 1);
-        assert!(!is_overloaded(1000));
+        assert!(!is_overloaded(MAX_PENDING_LIMIT - 1));
     }
 }
