@@ -59,3 +59,38 @@ those for TLB misses, which are expensive in a VM.
 
 Left to try: link-time optimization, and fewer dependent loads between a table id and its index. The
 lookup still takes about 4 µs on a loaded machine.
+
+## Prefetches in loops of their own
+
+Nearly half of the lookup's samples followed two prefetch instructions, for an extent's header and for a
+row's first line. Each stood in a loop with unpredictable branches, so their TLB misses hardly overlapped.
+The addresses are now collected first, and a short loop prefetches them.
+
+A quarter of `hubline.toml` on an 8-core VM, two alternating runs each. The builds differed in other
+commits too, but not in this function:
+
+| | Before | After |
+|---|---|---|
+| Samples in `try_fetch`, of 15,000 to 17,700 in the RPC threads | 2,930 and 3,074 | 2,034 and 1,920 |
+| RPC threads' cores at 45,000 fetches/s | 1.98 and 2.06 | 1.98 and 1.83 |
+
+The buckets of keys and of pages got the same treatment afterwards, and each thread's cache of freed
+blocks grew from 16 to 64 a class, because a read barrier releases more requests than 16. Neither was
+measured.
+
+A C program with the same steps and a loopback send compared other options. Microseconds for one reply
+of 10 rows, in two runs:
+
+| Variant | Run 1 | Run 2 |
+|---|---|---|
+| Prefetches inside the lookup's loops | 16.7 | 15.1 |
+| In loops of their own | 16.1 | 14.5 |
+| Also the last line of each row | 15.9 | 14.6 |
+| That, without prefetching the next row during a copy | 17.5 | 16.2 |
+| That, prefetching all rows into L2 first | 17.6 | 15.8 |
+| That, with the offsets in one array instead of in each extent | 16.2 | 14.7 |
+| `writev` from the rows | 18.4 | 17.1 |
+
+With six replies in one write, `writev` was ahead by 1.5 µs in two runs. The allocations of a hit remain.
+About two thirds of an RPC thread's time is in the kernel, and a sixth in the copy. The target of 90% of
+the bare server is not reached: it was 64% before these changes, and was not measured after them.

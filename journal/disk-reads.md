@@ -1,0 +1,91 @@
+# The cost of a disk hit
+
+## Problem
+
+`disk-tier.toml` gave 2,000 to 2,700 fetches a CPU-second. A fetch with a row on the disk gave up its
+RAM lookup and started again on the path of a miss. It took that path's permits, looked each row up a
+second time, crossed to the ring's thread and back, allocated about 50 times, and copied each row that
+it read into RAM. Compaction and warming shared its queue, and 1,024 queued reads, which are 20 to
+50 ms, were the only limit.
+
+An earlier experiment showed that batch size decides the cost of a read more than the hop does: 27 to
+34 µs with 15 rings, 17 with 3, and 12.5 to 14 with 3 polled rings and registered buffers.
+
+## Design
+
+| Part | Chosen | Not chosen |
+|---|---|---|
+| Lookup | The RAM lookup reports which rows are absent, and the disk's index is asked for those at once. A row in neither tier sends the fetch to the path of a miss | |
+| Rows in RAM during the read | Looked up again afterwards, for 2.5 µs | Holding them keeps segments from reuse during a stall. Copying them first is a second copy |
+| Submission | A task of the thread's own runtime. A wake-up puts it behind the connections of the current pass, so one call submits all their reads | The runtime's park hook, which a saturated thread never reaches |
+| Buffers | Slots of a registered arena in huge pages. A row's pages are joined in place, then copied to the reply | |
+| Checksum | CRC-64, XORed with the seed of the key, nonce and page number. XXH3 took 7.6 µs a fetch and this takes 3.5, in profiles of different runs | |
+| Admission to RAM | The third recent read, or the first while RAM has room. In a simulation that made 0.6 inserts a fetch instead of 4.4, and 4.2 reads instead of 4.4 | |
+| Maintenance | `pread` on four threads, 256 KiB at a time | A second queue in the ring: the threads are the limit, with no new mechanism |
+| Overload | Once the fastest read has taken over 10 ms for 100 ms, the queue is limited to 30 ms of the measured rate | A limit on the oldest read's age, which refuses until the queue is empty and then admits a burst. Not built |
+
+## What failed
+
+Deferred completions (`IORING_SETUP_DEFER_TASKRUN`) do not interrupt a polling thread, but they wake
+epoll only through an eventfd, and only when the kernel's list of them stops being empty. The task must
+therefore know that the list is empty before it waits. On Linux 7.3:
+
+1. Entering the ring while its `taskrun` flag was set spun forever: the flag stayed set with no read
+   in flight.
+2. Stopping at the first call that returned no completion lost wake-ups, with up to 185 reads
+   outstanding. That happened with the flag and with an unconditional `GETEVENTS`. A load that takes
+   24 s took 202. I did not confirm the cause in the kernel's source.
+3. `poll` on the ring's descriptor reports deferred work, and has not failed. It costs one more system
+   call in a pass.
+
+RAM first counted as full when it held only duplicates of the disk's extents, so after a bulk load
+it admitted rows as slowly as in the steady state. With narrow rows the opposite happens: the index
+fills long before the bytes do.
+
+## Results
+
+`disk-tier.toml` with 1.5 million rows and 960 tables for 15 s, on an 8-core VM whose host other work
+shared. **Each figure is one run, and the host's drift is as large as the differences.** The new builds
+also have other changes, and in all of them compaction wrote 150 to 200 MB during the run instead of 67.
+
+| Offered fetches/s | Build | Answered | p99 ms | Cache nodes' cores | Fetches a CPU-second |
+|---|---|---|---|---|---|
+| 6,000 | Old | All | 4.5 | 1.92 | 2,267 |
+| | New, with 0.8 cores stolen | All | 9.2 | 1.82 | 2,126 |
+| 11,000, one RPC thread a node | Old | All | 7.4 | 2.44 | 3,346 |
+| | New, first form of the ring | All | 7.4 | 2.02 | 3,817 |
+| | New, with 0.45 cores stolen | All | 8.0 | 2.27 | 3,350 |
+| 20,000 | Old | All | 44 | 3.48 | 4,779 |
+| | New | 19,518 | Failed | 3.42 | 4,627 |
+| 30,000 | New | 26,077 | Failed | 3.93 | 5,597 |
+
+In the last run the device did 113,000 reads a second. A program that only read gave 104,000 to 114,000
+just before. So overload saturates the device, but 80% of it within the latency limit is not shown.
+
+The new runs limited the queue to 10 ms after a latency of 5 ms. At 20,000 a second that turned a delay
+into failures which the old limit did not have, so the limits are now 30 and 10 ms. They were not
+measured again.
+
+The target of 10,000 fetches a CPU-second is missed. At 11,000 a second, the RPC threads took 132 µs a
+fetch with a flat profile: wake-ups 11, copies 9, notifying the device 7, ext4's extent lookup 5, the
+disk's index 4. The catalog and the nodes' barrier threads took another 123 µs.
+
+## Paged keys
+
+`narrow-rows.toml` **fails**. It was run twice, with 16 million rows in two tables, and both times the
+nodes collapsed. In the first run the disks were full, compaction was still rewriting the loaded
+fragments, and one node lost a key directory. A lookup without its directory reads a page of each run
+for each key, over 1,000 reads, and that node grew to 728 MB against a budget of about 400. The catalog
+nodes took 240 to 330 MB each.
+
+Three changes followed: at most 1,024 reads hold buffers, overload is checked before the key lookup,
+and a lost directory waits only if one was built recently. In the second run no cache node exceeded
+323 MB, but it answered 107 of 2,500 fetches a second, and the nodes read 379 MB from the store. Two of
+the three disks were full and five directories were lost: at this size one table is about as large as
+one node's disk. The full file has four tables, and did not fit the test machine.
+
+| Idea | Outcome |
+|---|---|
+| Build a compacted fragment's directory before rows move to it | In the second run's build. It showed no gain, and was left out |
+| Probe the runs outside directories only for keys that were not found | Not built: of a key that a Lance client wrote twice, it could return the older row |
+| Let the disk evict key pages after all rows | Not tried, and the next step |
