@@ -291,6 +291,11 @@ impl RowLocator {
         Some(&self.get_slot(*self.slots_by_fragment.get(&fragment_id)?).fragment)
     }
 
+    /// The fragments of the head, and those that only older versions read.
+    pub fn iter_pages(&self) -> impl Iterator<Item = FragmentPages> {
+        self.slots.iter().flatten().map(Slot::get_pages)
+    }
+
     pub(crate) fn find_pages(&self, fragment_id: FragmentId) -> Option<FragmentPages> {
         Some(self.get_slot(*self.slots_by_fragment.get(&fragment_id)?).get_pages())
     }

@@ -17,14 +17,15 @@ use crate::state::get_primary_rank;
 /// capacity is net of all overheads, so the margins only prevent oscillation.
 const ADD_UTILIZATION: f64 = 0.94;
 const KEEP_UTILIZATION: f64 = 0.98;
+/// A node takes a copy up to this share of its own capacity, which leaves it room to grow.
+const ROOM_UTILIZATION: f64 = 0.95;
+/// A node above this share drops second copies.
+const MAX_UTILIZATION: f64 = 0.99;
 /// The copies that hot shards need may take this share of the capacity even if first copies fill it.
 const HOT_CAPACITY_SHARE: f64 = 0.05;
 /// A shard above this share of a node's capacity rarely finds room on a nearly full one, so it
 /// displaces smaller second copies, which find room elsewhere.
 const LARGE_SHARD_SHARE: f64 = 0.02;
-/// Above this utilization, a node gives shards away once it exceeds the mean by `FULL_BYTES_TOLERANCE`.
-const FULL_UTILIZATION: f64 = 0.88;
-const FULL_BYTES_TOLERANCE: f64 = 0.02;
 /// A replica of a hot shard should carry at most this share of a node's mean load. The shard keeps
 /// its copies until its load has halved.
 const HOT_LOAD_SHARE: f64 = 0.5;
@@ -104,10 +105,6 @@ impl Shard {
     fn is_on_node(&self, node: usize) -> bool {
         self.replicas.contains(&node) || self.warming.contains(&node)
     }
-
-    fn get_replica_load(&self) -> f64 {
-        self.load / self.desired_count as f64
-    }
 }
 
 /// What the planned copies ask of one node.
@@ -126,6 +123,7 @@ struct Planner<'a> {
     accounts: Vec<Account>,
     /// The nodes that should hold copies: the serving and the unreachable ones.
     members: Vec<usize>,
+    has_disk_tier: bool,
     mean_load: f64,
     mean_utilization: f64,
 }
@@ -188,6 +186,7 @@ impl<'a> Planner<'a> {
             nodes,
             accounts: nodes.iter().map(build_account).collect(),
             members: (0..nodes.len()).filter(is_member).collect(),
+            has_disk_tier: nodes.iter().any(|node| node.has_disk_tier),
             mean_load: MIN_FETCHES_PER_S,
             mean_utilization: 1.0,
         }
@@ -278,7 +277,6 @@ impl<'a> Planner<'a> {
         let total_load: f64 = shards.iter().map(|shard| shard.load).sum();
         self.mean_load = (total_load / member_count as f64).max(MIN_FETCHES_PER_S);
         let max_replica_load = (HOT_LOAD_SHARE * self.mean_load).max(MIN_FETCHES_PER_S);
-        let has_disk_tier = self.nodes.iter().any(|node| node.has_disk_tier);
         let max_primary_load = (PRIMARY_LOAD_SHARE * self.mean_load).max(MIN_FETCHES_PER_S);
         let mut used_bytes: f64 = shards.iter().map(|shard| shard.bytes).sum();
 
@@ -293,7 +291,7 @@ impl<'a> Planner<'a> {
                 let shard_load = shard.load * if exists { 2.0 } else { 1.0 };
                 let load = shard_load / (copy_count - 1) as f64;
                 let is_needed_for_load = load > max_replica_load
-                    || (has_disk_tier && copy_count <= 3 && shard_load > max_primary_load);
+                    || (self.has_disk_tier && copy_count <= 3 && shard_load > max_primary_load);
                 if copy_count > 2 && !is_needed_for_load && (is_rebalancing || !exists) {
                     break;
                 }
@@ -325,7 +323,7 @@ impl<'a> Planner<'a> {
     /// Chooses which of the existing copies stay, and drops the others unless warming needs them.
     fn plan_existing_copies(&mut self, shards: &mut [Shard]) {
         for shard in shards.iter_mut() {
-            shard.planned.iter().for_each(|node| self.charge_copy(*node, shard, 1.0));
+            self.charge_copies(shard, 1.0);
             shard.warming.iter().for_each(|node| self.accounts[*node].warming_count += 1);
         }
         for shard in shards {
@@ -406,7 +404,7 @@ impl<'a> Planner<'a> {
         for (index, shard) in shards.iter().enumerate() {
             for node in self.list_spare_nodes(shard) {
                 let account = &self.accounts[node];
-                if account.bytes > account.capacity {
+                if account.bytes > account.capacity * MAX_UTILIZATION {
                     candidates.push((
                         account.is_large(shard),
                         shard.load / shard.bytes,
@@ -518,17 +516,31 @@ impl<'a> Planner<'a> {
     }
 
     fn plan_copy(&mut self, shard: &mut Shard, node: usize) {
+        self.charge_copies(shard, -1.0);
         shard.planned.push(node);
-        self.charge_copy(node, shard, 1.0);
+        self.charge_copies(shard, 1.0);
     }
 
     fn unplan_copy(&mut self, shard: &mut Shard, node: usize) {
+        self.charge_copies(shard, -1.0);
         shard.planned.retain(|other| *other != node);
-        self.charge_copy(node, shard, -1.0);
+        self.charge_copies(shard, 1.0);
     }
 
-    fn charge_copy(&mut self, node: usize, shard: &Shard, sign: f64) {
-        self.accounts[node] = self.accounts[node].add_copy(shard, sign);
+    fn charge_copies(&mut self, shard: &Shard, sign: f64) {
+        for &node in &shard.planned {
+            let load = self.get_copy_load(shard, &shard.planned, node);
+            self.accounts[node] = self.accounts[node].add_usage(sign * shard.bytes, sign * load);
+        }
+    }
+
+    /// The fetches a second that `node` gets if `nodes` hold the shard.
+    fn get_copy_load(&self, shard: &Shard, nodes: &[usize], node: usize) -> f64 {
+        if !self.has_disk_tier || shard.desired_count > 2 {
+            return shard.load / shard.desired_count as f64;
+        }
+        let get_rank = |node: &&usize| get_primary_rank(shard.table_id, self.nodes[**node].id);
+        if nodes.iter().min_by_key(get_rank) == Some(&node) { shard.load } else { 0.0 }
     }
 
     /// A node's load and utilization, each relative to the mean.
@@ -548,30 +560,33 @@ impl<'a> Planner<'a> {
     }
 
     fn compute_gain(&self, shard: &Shard, source: usize, target: usize) -> f64 {
-        let compute_change = |node: usize, sign| {
-            self.compute_cost(&self.accounts[node].add_copy(shard, sign)) - self.get_cost(node)
+        let nodes: Vec<usize> =
+            shard.planned.iter().map(|&node| if node == source { target } else { node }).collect();
+        let get_usage = |nodes: &[usize], node: usize| match nodes.contains(&node) {
+            true => (shard.bytes, self.get_copy_load(shard, nodes, node)),
+            false => (0.0, 0.0),
         };
-        -compute_change(source, -1.0) - compute_change(target, 1.0)
+        // The move can also change which of the other nodes is the primary.
+        let compute_change = |&node: &usize| {
+            let (before, after) = (get_usage(&shard.planned, node), get_usage(&nodes, node));
+            let account = self.accounts[node].add_usage(after.0 - before.0, after.1 - before.1);
+            self.get_cost(node) - self.compute_cost(&account)
+        };
+        nodes.iter().chain([&source]).map(compute_change).sum()
     }
 
     fn is_balanced(&self, node: usize) -> bool {
         let account = &self.accounts[node];
         let (load_share, bytes_share) = self.get_shares(account);
-        let max_utilization =
-            (self.mean_utilization + FULL_BYTES_TOLERANCE).clamp(FULL_UTILIZATION, 1.0);
         load_share <= 1.0 + LOAD_TOLERANCE
             && (bytes_share - 1.0).abs() <= BYTES_TOLERANCE
-            && account.bytes <= account.capacity * max_utilization
+            && account.bytes <= account.capacity
     }
 }
 
 impl Account {
-    fn add_copy(self, shard: &Shard, sign: f64) -> Self {
-        Self {
-            bytes: self.bytes + sign * shard.bytes,
-            load: self.load + sign * shard.get_replica_load(),
-            ..self
-        }
+    fn add_usage(self, bytes: f64, load: f64) -> Self {
+        Self { bytes: self.bytes + bytes, load: self.load + load, ..self }
     }
 
     fn is_large(&self, shard: &Shard) -> bool {
@@ -584,6 +599,6 @@ impl Account {
     }
 
     fn has_room_for(&self, shard: &Shard) -> bool {
-        self.bytes + shard.bytes <= self.capacity * KEEP_UTILIZATION
+        self.bytes + shard.bytes <= self.capacity * ROOM_UTILIZATION
     }
 }

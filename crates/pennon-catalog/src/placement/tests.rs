@@ -80,7 +80,13 @@ impl Model {
                     usage[index].0 += table.size_bytes as f64
                         / shard_count
                         / self.nodes[index].capacity_bytes as f64;
-                    usage[index].1 += table.fetches_per_s / shard_count / replicas.len() as f64;
+                    let share = match replicas[..] {
+                        [primary, _] if self.nodes[index].has_disk_tier => {
+                            f64::from(primary == self.nodes[index].id)
+                        }
+                        _ => 1.0 / replicas.len() as f64,
+                    };
+                    usage[index].1 += table.fetches_per_s / shard_count * share;
                 }
             }
         }
@@ -203,6 +209,17 @@ fn tables_of_one_node_have_their_other_copies_on_every_other_node() {
     for node_id in (1..4).map(NodeId) {
         let table_count = node_ids.iter().filter(|id| ***id == node_id).count();
         assert!((300..500).contains(&table_count), "node {node_id} shares {table_count} tables");
+    }
+}
+
+#[test]
+fn load_is_balanced_within_a_tenth_when_primaries_answer_alone() {
+    for node_count in [3, 4, 16, 64] {
+        let mut model = Model::new(node_count, 4.0, 2400, 20_000.0 * node_count as f64);
+        model.nodes.iter_mut().for_each(|node| node.has_disk_tier = true);
+        model.converge();
+        let max_load = model.measure_nodes().iter().map(|(_, load)| *load).fold(0.0, f64::max);
+        assert!(max_load <= 1.1 * 20_000.0, "{node_count} nodes: {max_load}");
     }
 }
 

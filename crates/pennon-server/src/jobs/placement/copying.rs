@@ -10,9 +10,11 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{
     Placer, ShardIndexes,
-    extents::{ShardExtent, iter_shard_extents, select_admission},
+    extents::{
+        ShardExtent, iter_shard_extents, list_head_pages, list_retained_pages, select_admission,
+    },
 };
-use crate::{cluster::peers::method, tables::Table};
+use crate::{cluster::peers::method, pages::FragmentPages, tables::Table};
 
 /// A request to a peer asks for at least this much.
 const BATCH_BYTES: u64 = Extent::TARGET_BYTES as u64 / 2;
@@ -30,6 +32,8 @@ pub struct TableCopy<'a> {
     pub placer: &'a Placer,
     pub table: &'a Table,
     pub shards: &'a ShardIndexes,
+    /// Whether it also copies the fragments that only older versions read.
+    pub includes_old_versions: bool,
     /// The copy stops once the node's live bytes reach this share of its capacity.
     pub max_utilization: f64,
 }
@@ -43,26 +47,34 @@ struct Pass {
 }
 
 impl TableCopy<'_> {
-    /// Returns whether the node now has every row page of `shards`. It holds one of `permits` from
+    /// Returns whether the node now has every row page of the head. It holds one of `permits` from
     /// its first request to its last.
     pub async fn copy_missing_extents(&self, permits: &Semaphore) -> bool {
-        match self.plan_pass() {
+        let plan_first_pass = async || match self.includes_old_versions {
+            true => self.plan_pass(&list_retained_pages(self.table).await),
+            false => self.plan_pass(&list_head_pages(self.table)),
+        };
+        let plan_head_pass = || self.plan_pass(&list_head_pages(self.table));
+        match plan_first_pass().await {
             None => return true,
-            Some(pass) if pass.holder_ids.is_empty() => return false,
+            Some(pass) if pass.holder_ids.is_empty() => return plan_head_pass().is_none(),
             Some(_) => {}
         }
         let _permit = permits.acquire().await;
+        let mut next_pass = plan_first_pass().await;
         for _ in 0..MAX_PASS_COUNT {
-            let Some(pass) = self.plan_pass() else { return true };
-            if !self.run_pass(pass).await {
+            let Some(pass) = next_pass.take() else { break };
+            let may_find_more = self.run_pass(pass).await;
+            next_pass = plan_head_pass();
+            if !may_find_more {
                 break;
             }
         }
-        false
+        next_pass.is_none()
     }
 
     /// `None` if no extent is missing.
-    fn plan_pass(&self) -> Option<Pass> {
+    fn plan_pass(&self, fragments: &[FragmentPages]) -> Option<Pass> {
         let (cluster, cache) = (&self.placer.cluster, &self.placer.pages.cache);
         let (metadata, own_id) = (cluster.catalog.get_metadata(), cluster.info.id);
         let placement = TablePlacement::clone(metadata.placements.get(&self.table.get_id())?);
@@ -71,10 +83,9 @@ impl TableCopy<'_> {
         if !is_warming && !placement.shards.iter().flatten().any(|id| *id == own_id) {
             return None;
         }
-        let missing_extents: Vec<_> =
-            iter_shard_extents(&self.table.get_head(), &placement, self.shards)
-                .filter(|extent| !cache.contains(extent.key))
-                .collect();
+        let missing_extents: Vec<_> = iter_shard_extents(fragments, &placement, self.shards)
+            .filter(|extent| !cache.contains(extent.key))
+            .collect();
         // After a split, the replicas of other shards may hold an extent.
         let mut holder_ids = placement.shards.concat();
         holder_ids.retain(|id| *id != own_id && !metadata.unreachable_nodes.contains(id));

@@ -2,10 +2,10 @@
 
 use foldhash::HashSet;
 use pennon_cache::{Admission, ExtentKey, PageCache};
-use pennon_core::{TablePlacement, TableState};
+use pennon_core::{FragmentState, TablePlacement, TableState};
 
 use super::ShardIndexes;
-use crate::pages::FragmentPages;
+use crate::{pages::FragmentPages, tables::Table};
 
 pub struct ShardExtent {
     pub key: ExtentKey,
@@ -13,16 +13,33 @@ pub struct ShardExtent {
     pub estimated_bytes: u64,
 }
 
-/// The extents of `state` whose first or last row is in one of `shards`.
+pub fn list_head_pages(table: &Table) -> Vec<FragmentPages> {
+    let TableState { table_id, definition, fragments, .. } = table.get_head();
+    let get_pages = |state: &FragmentState| {
+        FragmentPages::new(table_id, definition.schema_hash, state.fragment.clone())
+    };
+    fragments.values().map(get_pages).collect()
+}
+
+/// The fragments of the head, then those that only older versions read.
+pub async fn list_retained_pages(table: &Table) -> Vec<FragmentPages> {
+    let mut fragments = list_head_pages(table);
+    if let Some(index) = table.head_index.load_full() {
+        let head_ids: HashSet<_> = fragments.iter().map(|pages| pages.fragment.id).collect();
+        let indexed: Vec<_> = index.read(|index| index.get_locator().iter_pages().collect()).await;
+        fragments.extend(indexed.into_iter().filter(|it| !head_ids.contains(&it.fragment.id)));
+    }
+    fragments
+}
+
+/// The extents of `fragments` whose first or last row is in one of `shards`.
 pub fn iter_shard_extents(
-    state: &TableState,
+    fragments: &[FragmentPages],
     placement: &TablePlacement,
     shards: &ShardIndexes,
 ) -> impl Iterator<Item = ShardExtent> {
-    state.fragments.values().flat_map(move |fragment_state| {
-        let fragment = &fragment_state.fragment;
-        let pages =
-            FragmentPages::new(state.table_id, state.definition.schema_hash, fragment.clone());
+    fragments.iter().flat_map(move |pages| {
+        let fragment = &pages.fragment;
         let estimated_bytes = fragment.get_size_bytes() / u64::from(pages.count_extents().max(1));
         (0..).zip(pages.iter_extent_keys()).filter_map(move |(extent_index, key)| {
             let offsets = pages.get_extent_offsets(extent_index);
@@ -36,16 +53,16 @@ pub fn iter_shard_extents(
     })
 }
 
-/// Frees the row pages of `state` that are in none of `kept_shards`.
+/// Frees the row pages of `fragments` that are in none of `kept_shards`.
 pub fn remove_other_shards(
     cache: &PageCache,
-    state: &TableState,
+    fragments: &[FragmentPages],
     placement: &TablePlacement,
     kept_shards: &ShardIndexes,
 ) {
     let kept_keys: HashSet<_> =
-        iter_shard_extents(state, placement, kept_shards).map(|extent| extent.key).collect();
-    let keys = crate::pages::iter_extent_keys(state);
+        iter_shard_extents(fragments, placement, kept_shards).map(|extent| extent.key).collect();
+    let keys = fragments.iter().flat_map(FragmentPages::iter_extent_keys);
     keys.filter(|key| !kept_keys.contains(key)).for_each(|key| cache.remove(key));
 }
 

@@ -31,7 +31,7 @@ use tokio::{
 
 pub use self::membership::{drain_tables, join_cluster, wait_until_warm};
 use self::{
-    extents::{iter_shard_extents, remove_other_shards, select_admission},
+    extents::{iter_shard_extents, list_retained_pages, remove_other_shards, select_admission},
     warming::{WarmingPermits, measure_priorities},
 };
 use crate::{cluster::ClusterView, pages::PageStore, runtime::NodeRuntime, tables::TableRegistry};
@@ -190,18 +190,23 @@ impl PlacementFollower {
         let placer = &self.placer;
         let expected_tables = list_placed_tables(metadata, placer.cluster.info.id);
         let is_removed = |table_id: &TableId, _: &mut _| !expected_tables.contains_key(table_id);
-        for (table_id, placed_table) in self.placed_tables.extract_if(.., is_removed) {
+        for (table_id, placed_table) in
+            self.placed_tables.extract_if(.., is_removed).collect::<Vec<_>>()
+        {
             placed_table.warming_task.inspect(AbortHandle::abort);
             if let Some(table) = placer.tables.get_table(table_id) {
                 table.is_warm.store(false, Ordering::Relaxed);
                 let (placement, shards) = Default::default();
-                remove_other_shards(&placer.pages.cache, &table.get_head(), &placement, &shards);
+                let fragments = list_retained_pages(&table).await;
+                remove_other_shards(&placer.pages.cache, &fragments, &placement, &shards);
             }
         }
         let mut new_table_ids = BTreeSet::new();
         for (table_id, shards) in expected_tables {
             let placed_table = self.placed_tables.entry(table_id).or_default();
-            placed_table.update_role(placer, table_id, &metadata.placements[&table_id], shards);
+            placed_table
+                .update_role(placer, table_id, &metadata.placements[&table_id], shards)
+                .await;
             let is_warm =
                 placer.tables.read_table(table_id, |table| table.is_warm.load(Ordering::Relaxed));
             let is_idle = placed_table.warming_task.as_ref().is_none_or(AbortHandle::is_finished);
@@ -379,7 +384,7 @@ impl PlacementFollower {
 impl PlacedTable {
     /// Frees the pages of the shards that have left, and changes the eviction class of those whose
     /// copy here has become, or has ceased to be, a second copy.
-    fn update_role(
+    async fn update_role(
         &mut self,
         placer: &Placer,
         table_id: TableId,
@@ -399,12 +404,12 @@ impl PlacedTable {
             return;
         }
         let Some(table) = placer.tables.get_table(table_id) else { return };
-        let (cache, head) = (&placer.pages.cache, table.get_head());
+        let (cache, fragments) = (&placer.pages.cache, list_retained_pages(&table).await);
         if has_lost_shard {
-            remove_other_shards(cache, &head, placement, &self.shards);
+            remove_other_shards(cache, &fragments, placement, &self.shards);
         }
         if is_classifying {
-            for extent in iter_shard_extents(&head, placement, &self.shards) {
+            for extent in iter_shard_extents(&fragments, placement, &self.shards) {
                 let admission = select_admission(is_second_copy(&extent.shard_index));
                 cache.set_admission(extent.key, admission);
             }

@@ -31,8 +31,13 @@ async fn repair_tables(placer: &Placer, permits: &Semaphore) {
         if !table.is_warm.load(Ordering::Relaxed) || !placer.has_room(MAX_UTILIZATION) {
             continue;
         }
-        let copy =
-            TableCopy { placer, table: &table, shards: &shards, max_utilization: MAX_UTILIZATION };
+        let copy = TableCopy {
+            placer,
+            table: &table,
+            shards: &shards,
+            includes_old_versions: false,
+            max_utilization: MAX_UTILIZATION,
+        };
         copy.copy_missing_extents(permits).await;
         // An estimate: a fragment has one extent more than its size requires.
         extent_count += 1

@@ -77,7 +77,13 @@ pub async fn warm_table(
     drop(subscription_permit);
     if table.get_version() >= Version::FIRST {
         table.wait_for_index(table.get_version()).await?;
-        let copy = TableCopy { placer, table: &table, shards, max_utilization: f64::INFINITY };
+        let copy = TableCopy {
+            placer,
+            table: &table,
+            shards,
+            includes_old_versions: true,
+            max_utilization: f64::INFINITY,
+        };
         let is_complete = copy.copy_missing_extents(&permits.copies).await;
         if is_key_index_used(placer, &table).await {
             needs_store.store(!is_complete, Ordering::Relaxed);
