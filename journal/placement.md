@@ -19,3 +19,45 @@ A shard moves from the most burdened node to the least if that lowers the sum.
   still failed. A trace showed the cause: the planner kept no state, so it took the extra copy of a move
   in progress for an existing copy, and hysteresis then kept it. Each move of a hot table added a
   replica. The leader now remembers the source of each move, and the test's limit of two shares holds.
+
+## Capacity
+
+The planner kept second copies up to 96% of a capacity that the cache had already discounted to 85%, and
+sized a table by the files of its head. So `hubline.toml` left 300 tables with one copy although two
+fitted, while `bulk-edits.toml`, whose replaced rows and merge output it did not see, overfilled the nodes.
+
+| Option | Verdict |
+|---|---|
+| Count each kind of extra page in the catalog | Not built. It needs stored state for replaced rows, and still misses key pages, byte pages and rows that decode larger than their files |
+| Subtract a node's live bytes beyond its placed shards, as it reports them | Chosen. One figure covers every kind, and a full node drops second copies until it is 2% under its capacity. It is capped at half the capacity, because a page that nobody reads stays live until it is evicted |
+
+What the first version got wrong, on an 8-core VM with `hubline.toml` at 1.5 million rows, where two copies
+do not quite fit (one run each):
+
+- **It was worse than the old planner at the kill:** 1,940 MB of store reads against 1,220 MB. Both had
+  about the same bytes in second copies. My reading, which a planner test then covered: a bulk load has no
+  fetches, so the largest tables lost their second copies first, and no nearly full node had room to take
+  one back. Large tables now lose theirs last, and displace small second copies when they need room.
+- **Stand-ins for the lost node overfilled the survivors.** A node over 99% now drops its coldest second copies.
+- **A test of that still failed, because the nodes were paired up.** Giving each copy to the cheapest node
+  put both copies of consecutive tables on the same two nodes, so one survivor took all of a lost node's
+  load. Costs now get a jitter of 5%.
+- **Moving shards off any node 2% above the mean of a nearly full cluster** added to a churn of 4.2 GB in
+  one run of `bulk-edits.toml`, which has 5.1 GB of data. It is removed again.
+
+A cluster whose first copies already overfill it used to give even a saturated table one copy. Copies that
+load requires may now take 5% of the capacity regardless.
+
+## Second copies on disk
+
+Two replicas that both serve a table keep its hot rows in RAM twice. With a disk tier, clients therefore read
+the primary of two replicas. Released clients decode placements strictly, so no flag could be added there.
+
+| Option for marking a hot table | Verdict |
+|---|---|
+| List the second copy as warming | Rejected: clients would not fail over or hedge to it |
+| Each client spills over by its own requests in flight | Kept for bursts, but 40,000 agents have one request each |
+| Three or more replicas mean hot | Chosen. A table with a quarter of a node's mean load gets its third copy, and the planner charges the load of any other to its primary |
+
+Nothing then reads a second copy, so no miss refills what it lost to eviction or never loaded. A paced sweep
+copies those extents from the other replica while the node has room.

@@ -1,6 +1,9 @@
 //! Copies the row pages of a table that this node lacks and other replicas have cached.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::BTreeMap,
+    time::{Duration, Instant},
+};
 
 use pennon_cache::{Extent, ExtentKey};
 use pennon_core::{NodeId, Result, TablePlacement};
@@ -13,6 +16,7 @@ use super::{
     extents::{
         ShardExtent, iter_shard_extents, list_head_pages, list_retained_pages, select_admission,
     },
+    pacing::measure_pause,
 };
 use crate::{cluster::peers::method, pages::FragmentPages, tables::Table};
 
@@ -127,6 +131,7 @@ impl TableCopy<'_> {
                 shard_indexes.insert(extent.key, extent.shard_index);
                 batch_bytes += extent.estimated_bytes;
             }
+            let started_at = Instant::now();
             let keys: Vec<_> = shard_indexes.keys().copied().collect();
             for (key, extent) in cluster.peers.get_extents(node_id, &keys, PEER_TIMEOUT).await? {
                 let Some(&shard_index) = shard_indexes.get(&key) else { continue };
@@ -135,6 +140,11 @@ impl TableCopy<'_> {
                 let is_second_copy =
                     placement.is_second_copy(shard_index as usize, cluster.info.id);
                 cache.insert_with_backpressure(key, extent, select_admission(is_second_copy)).await;
+            }
+            let pause = measure_pause(started_at.elapsed());
+            // The copies of a hot table are the remedy for the contention.
+            if !is_hot && !pause.is_zero() {
+                tokio::time::sleep(pause).await;
             }
         }
         Ok(())

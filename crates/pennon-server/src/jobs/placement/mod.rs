@@ -7,6 +7,7 @@
 mod copying;
 mod extents;
 mod membership;
+mod pacing;
 mod repair;
 #[cfg(test)]
 mod tests;
