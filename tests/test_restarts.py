@@ -33,7 +33,7 @@ def count_replicas(cluster: Cluster) -> int:
 
 @pytest.mark.parametrize(
     ("node_count", "disk_bytes", "is_lost"),
-    [(3, "0", False), (3, "1GiB", False), (2, "0", True)],
+    [(3, "0", False), (2, "1GiB", False), (2, "0", True)],
     ids=["from peers", "from the disk", "after its tables were taken away"],
 )
 def test_rolling_restart_reads_nothing_from_the_store(
@@ -67,7 +67,8 @@ def test_rolling_restart_reads_nothing_from_the_store(
         if disk_bytes == "0":
             assert warmed_bytes >= 2 * TABLE_COUNT * values.nbytes * 0.9
         else:
-            assert warmed_bytes < values.nbytes
+            # Both nodes hold every table, so the planner has nothing to move.
+            assert warmed_bytes == 0
 
 
 def test_rows_that_only_the_primary_loaded_reach_the_second_copy(tmp_path: Path) -> None:
