@@ -35,3 +35,53 @@ placement made 300 clients request a routing map there too. Subscriptions are no
 to 2 at a time, requests are smaller, and routing maps are built on background threads. The return still
 shows in the full workload (see fetch-threads.md). The next step would be to move the connections of peers
 off the threads that answer clients.
+
+## Warming order and pace
+
+The window that failed in the full `hubline.toml` was the node's return. Each table queued behind all others
+for every pass, so 983 of 1,100 shards were still warming after 8 s. A table now keeps its turn until it is
+complete, and tables start by their fetches for each byte, which the node reads from its peers' load reports.
+
+On an 8-core VM, with 1.5 million rows, 16,000 fetches/s, 400 commits/s and `ram_ratio=3`, so that two
+copies fit. One run a row; the builds also differ in the peers' threads and in eviction:
+
+| Build | p99 of the six 10 s windows, ms | Copy rate | Added cores |
+|---|---|---|---|
+| Before | 5.4 5.2 5.9 6.1 **14.5 12.2** | 340 MB/s | 1.3 |
+| Whole tables, hottest first | 7.3 5.2 5.8 4.5 **8.8 8.7** | 380 MB/s | 1.2 |
+| Paced as well, on a slower host | 9.7 10.9 9.7 10.9 **15.7 13.9** | 170 MB/s | 0.5 |
+
+The kill itself causes no miss, move or eviction in the new builds.
+
+I expected the copies through the sockets to be the cost. A profile showed that about half of it is the kernel
+zeroing the empty node's fresh pages, mostly on the reclaim thread. No protocol avoids that, so warming
+pauses while its threads wait for a core, for up to twice its working time. A machine with idle cores is
+not slowed. The return still raises the p99 by about half when all nodes share one machine.
+
+Warming copied only the head, so after a move in `bulk-edits.toml` old pins read the store. It now also copies
+the fragments that only older versions read. That gain is not measured.
+
+## Readiness
+
+`/ready` answered as soon as a node had joined, so a rolling restart stopped the next node before the last
+had copied anything. It now waits until the node serves its tables. A node whose tables were taken away has
+none to wait for, so it also waits 2.5 s for the planner if any table has a single copy.
+
+`node-replacement.toml` loses three nodes in turn.
+Its first version allowed 10 store reads a second, a wrong guess: background jobs alone make 11. With
+outages of 5 s, the action killed the same node twice.
+
+`disk-tier.toml` with 900,000 rows, 5,000 fetches/s and `disk_ratio=2.4` passed through a loss of 15 s with no
+miss, at a p99 of at most 6.4 ms in any window. The empty node refilled 2.7 GB in about 20 s.
+
+## Routing refreshes
+
+Every client saw a new placement epoch in its next reply and refreshed at once, with two requests, up to ten
+times a second. A client now waits a random time of up to 2 s, or 256 outdated replies if it is busy, and one
+with few tables makes one request. With 2,000 clients at 5 fetches/s each against scripted nodes, and 14
+placement changes in 4 s (one run each):
+
+| Client | Routing requests | Most in 100 ms |
+|---|---|---|
+| No delay, two requests | 52,820 | 1,970 |
+| Now | 7,774 | 214 |

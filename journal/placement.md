@@ -61,3 +61,10 @@ the primary of two replicas. Released clients decode placements strictly, so no 
 
 Nothing then reads a second copy, so no miss refills what it lost to eviction or never loaded. A paced sweep
 copies those extents from the other replica while the node has room.
+
+## Open
+
+When the data exceeds the cache, the planner still balances the tables' whole sizes, and the fetches that were
+answered. With 8 tables of 650 MB on three nodes of 950 MB, the two tables in use did not fit their node
+after a shift of popularity, while another node stayed idle, and the cluster did not recover. It should
+balance the bytes that are being fetched, and count fetches that miss or are refused.
