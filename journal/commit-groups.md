@@ -91,10 +91,15 @@ cannot drain the burst at 5,000.
 | 3,000 | With faster compaction, on a slower host | 3,843/s | 235 | 3,004 |
 | 3,000 | With retries ahead of the client's queue, on a host that was slower again | 3,842/s | 275 | 2,742 |
 | 2,000 | The same | 2,563/s | 0 | 6,748 |
+| 2,500 | The last build, with 100 fetches/s in place of 5,000 | 3,215/s | 0 | 10,345 |
 
-Throughput no longer collapses. But in the last three runs the machine stayed near saturation, and the commit p99
+Throughput no longer collapses. But in the three runs before the last, the machine stayed near saturation, and the commit p99
 was still over its limit 15 s after the burst. The gain of the third fix was not shown by itself. In these runs a
 second node took a large share of the writes, apparently because the primary changed when the table gained a replica.
+
+The last run had one primary and idle cores. Its commit p99 was back under 200 ms five seconds after the burst. From
+its 19th second on, many fetches missed (21% of all). The table had by then grown to about the memory of one node,
+which is the likely cause; it was not traced.
 
 ## Bulk loads
 
