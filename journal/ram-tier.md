@@ -13,6 +13,7 @@ popular rows are spread over all extents.
   `resident-memory.md` shows how far that can be from the live bytes.
 - **A log of segments that the cache maps itself, with a lock-free index of 8-byte slots.** Chosen.
   Removal leaves holes, so segments must be compacted, and about 15% of the tier is never live.
+  New entries now fill the holes instead: see `eviction.md`.
 
 Under churn with a budget of 1,024 MiB (`cache_benchmark churn`), the whole process peaked at
 1,047 MiB, with 835 MiB live.

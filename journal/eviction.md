@@ -1,0 +1,77 @@
+# Eviction and the reuse of space
+
+## Problem
+
+Both tiers were logs of segments, and a segment was the unit of eviction and of reuse. All figures
+are single runs on an 8-core VM whose disk writes about 220 MB/s. "Half scale" is `bulk-edits.toml`
+with half its rows and rates, and 480 MB for each of three nodes.
+
+- At half scale the nodes wrote 55 GB to their disks for 2.6 GB of data and 1.7 GB of commits, and
+  5,201 fetches failed. A nearly full tier copied regions that were 93% live: 13 bytes for each one
+  freed.
+- A second copy was in the same queue as the only copy, unless it came from a bulk load, and its
+  class could not change at a failover.
+- An insert without room reclaimed a segment on its own thread, which could be an RPC thread, for
+  up to a second.
+- Only 85% of a tier was usable, so two copies of Hubline's data did not fit.
+
+## Options
+
+- **More queues of segments, with lower thresholds for copying.** Not built. Each class needs an open
+  segment, a change of class needs a copy, and a threshold of 70% leaves 30% of the tier dead.
+- **Sweep a segment and refill its holes, as Immix does.** Not built. Segments then mix ages, so the
+  order of eviction is only approximate.
+- **Queues of entries, and a best-fit allocator of holes.** Chosen. Eviction and space are then
+  independent, and both tiers share both parts. It costs about 70 bytes for each entry in RAM.
+
+The disk can reuse a hole at once, because a late reader fails its checksum. RAM cannot: its readers
+take no lock. A freed range waits until the index's table of segments has been replaced and the
+segment's reference count shows no reader, so the hit path is unchanged.
+
+## Results
+
+Replacing random extents of 3 to 70 KB in a tier that is kept at its capacity
+(`full_tier_reuses_holes_with_few_copies_and_no_eviction`), RAM copied 2.5% of the inserted bytes and
+the disk none.
+
+| Half scale | Disk writes | Of those, copies | Failed fetches | Fetch p99 | Commit p99 |
+|---|---|---|---|---|---|
+| Before | 55 GB | Not counted | 5,201 | Infinite | 1,851 ms |
+| This design | 32 GB | 0.2 GB | 12,740 | Infinite | 2,556 ms |
+| And replaced rows pruned in place | 17 GB | 0 | 0 | 7.6 ms | 279 ms |
+
+**This design alone did not pass, and failed more fetches.** Replaced rows were still stored one to
+an extent, and were dropped when the write queue was full, so old pins missed whatever the order of
+eviction. I did not measure pruning without this design. The first row also had the store on the same
+disk, and the others had it in RAM.
+
+A quarter of `hubline.toml` at 30,000 fetches/s, with the same total memory. The new binary also has
+the changes to placement and to the catalog's reserve, which explain part of the capacity:
+
+| | Capacity of a node | Evictions | Extents from the store | Reclaim CPU, from the load to the kill |
+|---|---|---|---|---|
+| Before | 3.1 GB | 26,761 | 7,786 | 4.6 s |
+| After | 3.75 GB | 0 | 36 | 2.0 s |
+
+The remaining reclaim time is the first touch of new pages: nothing was copied. During the load it
+was 10 s against 3.4 s for the same bytes. The kernel's work is the same in both, and I did not find
+the cause of the difference.
+
+## What went wrong
+
+- **Large extents emptied the disk.** With half the cache, a node's live bytes fell from 800 to 490 MB
+  within seconds. An extent of nearly a region needs nearly an empty region, and evicting in order
+  frees scattered holes. The writer now empties the sparsest region for such an extent.
+- **Commits queued behind rebuilds.** With the disk saturated, the commit p99 was 6.3 s: fills,
+  rebuilds and loads waited for the write queue in one line. Commits now have their own part of it.
+- **A limit on futile copies counted inserts as failures.** Each insert raises the missing room again,
+  so the thread gave up and evicted although the entries fitted. An insert now counts as progress.
+- **Whole extents stayed in RAM for ever.** Skipping an extent that is on the disk whenever RAM was full
+  kept the oldest ones. It is now skipped only if smaller entries fill RAM.
+
+## Limits
+
+- An extent is the unit of a miss, and popular rows are in every extent. With a disk smaller than the
+  data, most fetches of 10 rows miss one, although most rows hit. Keeping whole tables, or loading
+  single rows, would answer more. Neither is built.
+- The gain of pacing the writes was not measured by itself.
