@@ -102,10 +102,13 @@ impl TablePlacement {
     }
 
     /// Whether the copy of a shard on `node_id` is only needed once its primary fails. The copies
-    /// of a shard with more than two replicas are needed for its load.
+    /// of a shard with more than two replicas are needed for its load. A warming node may
+    /// replace the primary, so its copy must be whole until it is a replica.
     pub fn is_second_copy(&self, shard_index: usize, node_id: NodeId) -> bool {
+        let is_warming = self.warming_nodes.contains(&(shard_index as u32, node_id));
         self.shards.get(shard_index).is_some_and(|replicas| {
-            replicas.len() <= 2 && replicas.first().is_some_and(|primary| *primary != node_id)
+            let is_primary = replicas.first().is_none_or(|primary| *primary == node_id);
+            replicas.len() <= 2 && !is_primary && !is_warming
         })
     }
 
@@ -174,5 +177,19 @@ impl ClusterMetadata {
     pub fn is_name_unambiguous(&self, name: &TableName, table_id: TableId) -> bool {
         self.table_ids.get(name) == Some(&table_id)
             && !self.tables_with_reused_name.contains(&table_id)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn warming_copy_is_no_second_copy() {
+        let mut placement = TablePlacement::default();
+        placement.shards.push([1, 2].into_iter().map(NodeId).collect());
+        placement.warming_nodes.extend([(0, NodeId(3))]);
+        let is_second_copy = [1, 2, 3, 4].map(|id| placement.is_second_copy(0, NodeId(id)));
+        assert_eq!(is_second_copy, [false, true, false, true]);
     }
 }
