@@ -25,7 +25,7 @@ use smallvec::SmallVec;
 use tokio::time::{Instant, Sleep, sleep_until, timeout_at};
 
 use crate::{
-    hedging::{AttemptBudget, HedgePolicy},
+    hedging::{HedgePolicy, RetryBudget},
     node::{Node, Payload, Traffic},
     router::Router,
     write_window::WriteSlot,
@@ -55,7 +55,7 @@ pub(crate) struct RetryState {
     pub pinned_hedging: HedgePolicy,
     pub latest_hedging: HedgePolicy,
     /// For fetches that a node has refused with `Overloaded`.
-    pub retry_budget: AttemptBudget,
+    pub retry_budget: RetryBudget,
     mean_write_latency_us: AtomicU64,
 }
 
