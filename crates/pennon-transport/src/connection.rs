@@ -243,7 +243,8 @@ impl Driver {
             if state.send_queue.get_queued_size() < queued_size {
                 state.stalled_since = None;
             }
-            if !ready!(self.reader.poll_fill(context, &mut state.stream))? {
+            let awaited_count = state.reply_senders.len();
+            if !ready!(self.reader.poll_fill(context, &mut state.stream, awaited_count))? {
                 return Poll::Ready(Err(io::Error::other("the remote side closed it")));
             }
             state.stalled_since = None;

@@ -26,6 +26,8 @@ pub(super) const REPLY_ERROR: u8 = 1;
 
 /// Holds a typical fetch reply, and is below the size at which glibc calls `mmap`.
 const READ_BUFFER_BYTES: usize = 120 << 10;
+/// A read buffer grows with the replies that are awaited, so that one read takes a batch of them.
+const MAX_READ_BUFFER_FACTOR: usize = 4;
 /// A smaller body is copied, so that it does not keep a whole read buffer allocated.
 const MIN_SHARED_BODY_BYTES: usize = 16 << 10;
 
@@ -108,11 +110,13 @@ impl FrameReader {
     }
 
     /// Reads once, and returns false at the end of the stream. Call it only after
-    /// [`Self::parse_message`] has returned `None`.
+    /// [`Self::parse_message`] has returned `None`. `awaited_count` is the number of replies that
+    /// may arrive.
     pub fn poll_fill(
         &mut self,
         context: &mut Context<'_>,
         stream: &mut (impl AsyncRead + Unpin),
+        awaited_count: usize,
     ) -> Poll<io::Result<bool>> {
         if let Some(frame) = &mut self.frame
             && frame.payload_size as usize >= MIN_SHARED_BODY_BYTES
@@ -126,8 +130,9 @@ impl FrameReader {
             return Poll::Ready(Ok(size > 0));
         }
         let mut buffer = READ_BUFFER.take();
-        if !buffer.try_reclaim(READ_BUFFER_BYTES) {
-            buffer = BytesMut::with_capacity(READ_BUFFER_BYTES);
+        let factor = awaited_count.div_ceil(2).clamp(1, MAX_READ_BUFFER_FACTOR);
+        if !buffer.try_reclaim(factor * READ_BUFFER_BYTES) {
+            buffer = BytesMut::with_capacity(factor * READ_BUFFER_BYTES);
         }
         let result = poll_read_buf(Pin::new(stream), context, &mut buffer);
         if !buffer.is_empty() {

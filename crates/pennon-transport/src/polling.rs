@@ -19,6 +19,11 @@ pub fn set_poll_interval(interval: Duration) {
     SCHEDULE.set((!interval.is_zero()).then_some((interval, next_poll_at)));
 }
 
+/// Starts a full interval now, so that the polls keep the phase of the thread's own periodic work.
+pub fn restart_poll_interval() {
+    SCHEDULE.set(SCHEDULE.get().map(|(interval, _)| (interval, Instant::now() + interval)));
+}
+
 /// The callback for [`tokio::runtime::Builder::on_thread_park`], which runs when no task is ready.
 pub fn wait_for_next_poll() {
     if let Some((interval, next_poll_at)) = SCHEDULE.get() {

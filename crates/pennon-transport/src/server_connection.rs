@@ -127,7 +127,7 @@ where
             if !is_input_parsed {
                 continue;
             }
-            match self.reader.poll_fill(context, &mut self.stream)? {
+            match self.reader.poll_fill(context, &mut self.stream, 0)? {
                 Poll::Ready(true) => {}
                 Poll::Pending if !(self.is_draining && is_sent && self.count_calls() == 0) => {
                     return self.poll_stall(context).map(Err);

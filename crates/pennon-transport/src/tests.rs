@@ -269,7 +269,7 @@ fn parse_messages(bytes: &[u8], read_size: usize) -> io::Result<Vec<(u32, Option
     let (mut reader, mut messages) = (FrameReader::default(), Vec::new());
     for mut chunk in bytes.chunks(read_size) {
         while !chunk.is_empty() {
-            let result = reader.poll_fill(&mut Context::from_waker(Waker::noop()), &mut chunk);
+            let result = reader.poll_fill(&mut Context::from_waker(Waker::noop()), &mut chunk, 0);
             assert!(matches!(result, Poll::Ready(Ok(true))));
             while let Some(message) = reader.parse_message(admit)? {
                 messages.push((message.request_id, message.body.ok()));

@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use pennon_core::{NodeId, Version};
 use pennon_proto::service::VersionSelector;
-use pennon_transport::set_poll_interval;
+use pennon_transport::{restart_poll_interval, set_poll_interval};
 use tokio::{
     sync::mpsc,
     task::{spawn_blocking, spawn_local, yield_now},
@@ -216,9 +216,14 @@ impl Traffic {
             return Ok(());
         }
         raise_own_priority();
+        let mut start_interval_s = MIN_TIMER_INTERVAL_S;
         if self.generator.workload.read.rate / self.setup.worker_count as f64 >= MIN_POLLED_RATE {
             let limit_s = self.generator.workload.pass.fetch_p99_ms / 1000.0;
-            set_poll_interval(MAX_POLL_INTERVAL.min(Duration::from_secs_f64(limit_s / 15.0)));
+            let poll_interval = MAX_POLL_INTERVAL.min(Duration::from_secs_f64(limit_s / 15.0));
+            set_poll_interval(poll_interval);
+            // A busy worker also polls between its sleeps. Starting fetches then would shrink the
+            // batches just when CPU time is short.
+            start_interval_s = poll_interval.as_secs_f64();
         }
         let timer = PreciseTimer::new()?;
         let arrivals = Arrivals::new(self.generator.clone(), Stream::Fetches);
@@ -227,7 +232,7 @@ impl Traffic {
         for arrival in arrivals.filter(|arrival| self.setup.owns_index(arrival.client)) {
             if arrival.scheduled_s > now_s {
                 timer
-                    .sleep_until(self.clock, arrival.scheduled_s.max(now_s + MIN_TIMER_INTERVAL_S))
+                    .sleep_until(self.clock, arrival.scheduled_s.max(now_s + start_interval_s))
                     .await?;
                 (started_count, now_s) = (0, self.clock.get_time_s());
                 // A readiness event from an earlier setting can end the sleep early.
@@ -235,6 +240,7 @@ impl Traffic {
                     timer.sleep_until(self.clock, arrival.scheduled_s).await?;
                     now_s = self.clock.get_time_s();
                 }
+                restart_poll_interval();
             } else if started_count >= BATCH_SIZE {
                 yield_now().await;
                 (started_count, now_s) = (0, self.clock.get_time_s());
