@@ -57,3 +57,41 @@ round-robin use of thousands of connections keeps cold. With the first estimate,
 - With 2 workers, `leader-pause.toml` was invalid on a loaded machine: the p99 start delay was 68 ms
   with the pause and 12 ms without. The probable cause is the burst of answers after the election. A
   workload with a leader fault now gets five times the workers.
+
+## Making a worker cheaper
+
+In `hubline.toml` the generator and the simulator took 9 of 32 cores, 7 of them in the workers. A
+worker's profile is flat, with the kernel's copy of the answers at 16 to 18%. That stream empties the
+processor's cache every millisecond, so most of the rest is cache misses.
+
+An 8-core VM, 2 workers, 32,000 to 36,000 fetches/s with commits. Three alternating runs for each row,
+with one binary for each group:
+
+| Step | Worker µs a fetch | RPC threads' cores | p99 start delay ms | p99 ms |
+|---|---|---|---|---|
+| Before | 41.4, 40.7, 39.7 | | 3.9, 6.0, 3.1 | 25, 35, 20 |
+| Prefetch the checked bytes and the model; no purge and no new huge page while timed; the simulator's fewer wake-ups | 39.9, 36.5, 35.9 | | 3.0, 2.7, 2.8 | 23, 19, 20 |
+| Before, with later servers and fewer hedges | 34.3, 33.8, 35.2 | 2.01, 1.78, 1.96 | 1.4, 1.5, 2.1 | 9.1, 10.4, 16.9 |
+| Start fetches only once for each poll interval | 30.9, 30.5, 29.6 | 1.83, 1.90, 1.73 | 2.2, 1.8, 2.0 | 12.4, 11.5, 10.2 |
+| And a read buffer that grows with the awaited replies | 29.4, 30.6, 28.4 | 1.74, 1.83, 1.72 | 2.1, 2.2, 1.7 | 11.1, 12.7, 9.0 |
+
+A busy worker polls between its sleeps too, and started the fetches that were due each time: 2.9 shared
+a write, where a millisecond has 4.5 for each node. Waiting for the interval saves CPU time at both ends,
+and costs about 0.5 ms of start delay, which counts in the latency. The p99 did not improve on this VM.
+
+What failed or was left:
+
+- **Checking an answer while it is still in the cache**, by a Tokio `event_interval` of 1 to 4. The
+  worker's tasks then starve its connections, and the p99 was 500 ms or more.
+- **A scheduler slice of 500 µs** in place of the raised priority. Without that priority, 0.66 workers
+  waited for a core with either slice, against 0.2 with it.
+- **Walking all arrivals** in each worker is 0.7% of its time with two workers. Each time is a sum of
+  all earlier ones, so it stays.
+- **The coordinator** takes 0.24 cores at 700 commits/s. Polling would delay the times of the
+  acknowledgements, and so weaken the check of `latest`.
+
+## The catalog's reserve
+
+The bench took 96 MB and 2,500 bytes a commit from the cache for each catalog node, which used 960. With
+9,000 tables and few commits, the nodes' resident memory was 128 to 194 MB, with the executable. The
+reserve is now 48 MB, 8,000 bytes a table and 960 a commit. The total budget is checked as before.

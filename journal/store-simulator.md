@@ -28,3 +28,7 @@ no longer move to a blocking thread: 41,600 a second.
   30 s after they were written, ahead of the catalog's syncs. A thread now writes each object back
   at once, 2 MiB at a time. Two later runs of 60 s had a commit p99 of 120 and 118 ms. Other changes
   landed in between, so the cause is likely but not isolated.
+- **Wake-ups.** A small `PUT` woke a blocking thread, and then the writeback thread, which waited for
+  the disk. Bodies of up to 256 KiB are now written where they arrive, and writeback collects files for
+  20 ms. At 800 commits/s on an 8-core VM, in three alternating runs, wake-ups fell from 2,100 to 2,300 a
+  second to 1,000 to 1,100. The CPU time, 0.41 to 0.54 cores and then 0.42 to 0.44, is within the noise.
