@@ -18,8 +18,10 @@ const MAX_HALVING_COUNT: u32 = 6;
 /// While the cache is full, versions stay this much longer than pins have needed them.
 const PIN_AGE_FACTOR: f64 = 1.5;
 const PIN_AGE_MARGIN: Duration = Duration::from_secs(15);
-/// The age of the oldest pin counts this much less after each update, so that it halves in 12 minutes.
-const PIN_AGE_DECAY: f64 = 0.999;
+/// The age of the oldest pin counts this much less after each update, so that it halves in a minute.
+const PIN_AGE_DECAY: f64 = 0.988;
+/// One update at most doubles the age and adds this, so that a single old pin has little effect.
+const PIN_AGE_STEP: Duration = Duration::from_secs(5);
 
 /// The memory of one table, or the sum over several.
 #[derive(Clone, Copy, Default)]
@@ -40,6 +42,9 @@ impl std::ops::AddAssign for MemoryUsage {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct HistoryLimits {
     pub retention: Duration,
+    /// At most `retention`. It counts from the next write, because a client that pins the version of
+    /// the last write does not learn of the compactions after it.
+    pub pin_retention: Duration,
     pub max_large_delta_bytes: usize,
 }
 
@@ -65,12 +70,14 @@ impl HistoryBudget {
     }
 
     pub fn get_limits(&self) -> HistoryLimits {
-        let mut retention = self.retention / (1 << self.halving_count);
-        if self.is_cache_full {
-            retention = retention.min(self.pin_age.mul_f64(PIN_AGE_FACTOR) + PIN_AGE_MARGIN);
-        }
+        let retention = self.retention / (1 << self.halving_count);
+        let pin_retention = match self.is_cache_full {
+            true => retention.min(self.pin_age.mul_f64(PIN_AGE_FACTOR) + PIN_AGE_MARGIN),
+            false => retention,
+        };
         HistoryLimits {
             retention,
+            pin_retention,
             max_large_delta_bytes: (self.memory_bytes / TABLE_MEMORY_DIVISOR) >> self.halving_count,
         }
     }
@@ -78,7 +85,8 @@ impl HistoryBudget {
     /// `pin_age` is the longest time for which a version that was read since the last call had been
     /// replaced.
     pub fn update_demand(&mut self, pin_age: Duration, is_cache_full: bool) {
-        self.pin_age = self.pin_age.mul_f64(PIN_AGE_DECAY).max(pin_age.min(self.retention));
+        let pin_age = pin_age.min(2 * self.pin_age + PIN_AGE_STEP).min(self.retention);
+        self.pin_age = self.pin_age.mul_f64(PIN_AGE_DECAY).max(pin_age);
         self.is_cache_full = is_cache_full;
     }
 
@@ -124,11 +132,18 @@ mod tests {
     #[test]
     fn full_cache_keeps_the_versions_that_pins_read() {
         let mut budget = HistoryBudget::new(600 << 20, Duration::from_secs(125));
-        for (pin_age_s, is_cache_full, expected_s) in
-            [(0, false, 125), (0, true, 15), (20, true, 45), (0, true, 44), (u64::MAX, true, 125)]
-        {
-            budget.update_demand(Duration::from_secs(pin_age_s), is_cache_full);
-            assert_eq!(budget.get_limits().retention.as_secs(), expected_s);
+        for (pin_age_s, update_count, is_cache_full, expected_s) in [
+            (0, 1, false, 125),
+            (0, 1, true, 15),
+            (u64::MAX, 1, true, 22),
+            (20, 2, true, 45),
+            (u64::MAX, 2, true, 125),
+            (0, 600, true, 15),
+        ] {
+            for _ in 0..update_count {
+                budget.update_demand(Duration::from_secs(pin_age_s), is_cache_full);
+            }
+            assert_eq!(budget.get_limits().pin_retention.as_secs(), expected_s);
         }
     }
 

@@ -77,7 +77,7 @@ impl TableRegistry {
             gauge!("pennon_open_tables").set(tables.len() as f64);
             gauge!("pennon_index_bytes").set(usage.total_bytes as f64);
             gauge!("pennon_history_bytes").set(usage.history_bytes as f64);
-            gauge!("pennon_history_retention_seconds").set(limits.retention.as_secs_f64());
+            gauge!("pennon_history_retention_seconds").set(limits.pin_retention.as_secs_f64());
             record_cache_metrics(&statistics);
             drop(tables);
             tokio::time::sleep(INTERVAL).await;

@@ -141,15 +141,22 @@ impl Table {
         fetch_count > 0 && last_fetch.1.elapsed() < FETCH_ACTIVITY_LIFETIME
     }
 
-    /// For how long the oldest version that was pinned since the last call has been replaced. It is
-    /// `Duration::MAX` if that version has left the history.
+    /// For how long the oldest version that was pinned since the last call has been replaced by a
+    /// write. It is `Duration::MAX` if that version has left the history.
     pub(super) fn take_pin_age(&self, now_ms: u64) -> Duration {
         if self.lowest_pin.load(Ordering::Relaxed) == u64::MAX {
             return Duration::ZERO;
         }
-        let successor = Version(self.lowest_pin.swap(u64::MAX, Ordering::Relaxed)).get_next();
-        (self.read_history(|history| history.get_timestamp_ms(successor)))
-            .map_or(Duration::MAX, |time_ms| Duration::from_millis(now_ms.saturating_sub(time_ms)))
+        let version = Version(self.lowest_pin.swap(u64::MAX, Ordering::Relaxed));
+        self.read_history(|history| {
+            if version < history.get_oldest_version() {
+                return Duration::MAX;
+            }
+            let write = history.iter_deltas_after(version).find(|delta| !delta.is_relocation());
+            Duration::from_millis(
+                write.map_or(0, |delta| now_ms.saturating_sub(delta.timestamp_ms)),
+            )
+        })
     }
 
     pub fn get_history(&self) -> TableHistory {
@@ -232,19 +239,30 @@ impl Table {
     ) -> Vec<FragmentPages> {
         /// Bounds how long the change feed and the fetches wait for a lock.
         const MAX_STEP_VERSION_COUNT: u64 = 128;
-        let HistoryLimits { retention, max_large_delta_bytes } = limits;
+        let HistoryLimits { retention, pin_retention, max_large_delta_bytes } = limits;
         self.old_indexes.lock().retain(|index| index.last_used_at.lock().elapsed() < retention);
         self.snapshots.remove_expired(retention);
         let Some(index) = self.head_index.load_full() else { return Vec::new() };
         let (Version(mut oldest_version), index_version) = index
             .read(|index| (index.get_locator().get_oldest_version(), index.get_version()))
             .await;
-        let expiry_ms = now_ms.saturating_sub(retention.as_millis() as u64);
+        let find_expired_version = |history: &TableHistory, age: Duration| {
+            history.find_version_before(now_ms.saturating_sub(age.as_millis() as u64))
+        };
         let Version(end_version) = self.read_history(|history| {
             oldest_version = oldest_version.min(history.get_oldest_version().0);
             let size_limit_version = history.find_size_limit_version(max_large_delta_bytes);
+            let mut version = find_expired_version(history, retention);
+            if pin_retention < retention {
+                let Version(unpinned_version) = find_expired_version(history, pin_retention);
+                let is_write = |&version: &Version| {
+                    history.get_delta(version).is_some_and(|delta| !delta.is_relocation())
+                };
+                let mut versions = (version.0 + 1..=unpinned_version).rev().map(Version);
+                version = versions.find(is_write).unwrap_or(version);
+            }
             // The index needs the deltas that it has not applied.
-            history.find_version_before(expiry_ms).max(size_limit_version).min(index_version)
+            version.max(size_limit_version).min(index_version)
         });
         let mut released_fragments = Vec::new();
         while oldest_version < end_version {

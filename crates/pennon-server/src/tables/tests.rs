@@ -108,7 +108,8 @@ impl Fixture {
     }
 
     async fn forget_past_versions(&self) {
-        let limits = HistoryLimits { retention: Duration::ZERO, max_large_delta_bytes: 0 };
+        let (retention, pin_retention) = Default::default();
+        let limits = HistoryLimits { retention, pin_retention, max_large_delta_bytes: 0 };
         let fragments = self.table.truncate_history(u64::MAX, limits).await;
         self.node.tables.remove_released_pages(&self.table, fragments);
     }
@@ -128,6 +129,22 @@ async fn replaced_rows_stay_cached_through_a_compaction_until_their_version_expi
     fixture.forget_past_versions().await;
     assert_eq!(fixture.count_cached_rows().await, 0);
     fixture.check_version(3, (1..ROW_COUNT).step_by(2)).await;
+}
+
+#[tokio::test]
+async fn full_cache_keeps_the_version_of_the_last_write_through_a_compaction() {
+    let fixture = Fixture::start().await;
+    fixture.delete_even_rows().await;
+    fixture.compact_odd_rows().await;
+    let (table, now_ms) = (&fixture.table, 60_002);
+    for (version, expected_age_s) in [(1, 60), (2, 0)] {
+        table.select_version(VersionSelector::Pinned(Version(version))).unwrap();
+        assert_eq!(table.take_pin_age(now_ms), Duration::from_secs(expected_age_s));
+    }
+    let [retention, pin_retention] = [125, 15].map(Duration::from_secs);
+    let limits = HistoryLimits { retention, pin_retention, max_large_delta_bytes: usize::MAX };
+    table.truncate_history(now_ms, limits).await;
+    assert_eq!(table.get_history().get_oldest_version(), Version(2));
 }
 
 #[tokio::test]
