@@ -12,6 +12,8 @@ const DELAY: Duration = Duration::from_secs(600);
 /// From this many sources on, a table is falling behind its commits, and its merge is not paced.
 const MIN_URGENT_SOURCE_COUNT: usize = 256;
 const MAX_MERGE_COUNT: usize = 4;
+/// Merges that wait for a busy store must leave slots for those whose sources are cached.
+const MAX_URGENT_MERGE_COUNT: usize = 6;
 const BYTES_PER_S: f64 = 16e6;
 const SOURCES_PER_S: f64 = 400.0;
 /// Unused time is saved up to this, which spans the interval between two rounds of planning.
@@ -37,13 +39,15 @@ pub fn get_urgency(plan: &CompactionPlan, cold_duration: Duration) -> Urgency {
 /// The tables that wait for a paced merge, in the order of their arrival.
 pub struct ColdQueue {
     table_ids: VecDeque<TableId>,
+    /// The running merges that are paced, and those that are not.
     merge_count: usize,
+    urgent_count: usize,
     next_start: Instant,
 }
 
 impl ColdQueue {
     pub fn new(now: Instant) -> Self {
-        Self { table_ids: VecDeque::new(), merge_count: 0, next_start: now }
+        Self { table_ids: VecDeque::new(), merge_count: 0, urgent_count: 0, next_start: now }
     }
 
     pub fn count_tables(&self) -> usize {
@@ -76,8 +80,18 @@ impl ColdQueue {
         self.merge_count += 1;
     }
 
-    pub fn record_end(&mut self) {
-        self.merge_count -= 1;
+    /// Counts an urgent merge, unless too many are running.
+    pub fn try_start_urgent_merge(&mut self) -> bool {
+        let is_admitted = self.urgent_count < MAX_URGENT_MERGE_COUNT;
+        self.urgent_count += usize::from(is_admitted);
+        is_admitted
+    }
+
+    pub fn record_end(&mut self, urgency: Urgency) {
+        match urgency {
+            Urgency::Immediate => self.urgent_count -= 1,
+            Urgency::Paced | Urgency::Deferred => self.merge_count -= 1,
+        }
     }
 }
 
@@ -98,7 +112,7 @@ mod tests {
         for now in (0..500).map(|round| start + Duration::from_millis(200 * round)) {
             while let Some(table_id) = queue.pop_table(now) {
                 queue.record_start(&plan, now);
-                queue.record_end();
+                queue.record_end(Urgency::Paced);
                 merge_counts[table_id.0 as usize] += 1;
                 queue.push_table(table_id);
             }

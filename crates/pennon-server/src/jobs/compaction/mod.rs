@@ -130,7 +130,8 @@ struct FinishedMerge {
     table_id: TableId,
     source_ids: Vec<FragmentId>,
     is_large: bool,
-    is_paced: bool,
+    /// `None` unless the merge is cold.
+    urgency: Option<Urgency>,
     /// A source that cannot be merged, if any.
     result: Result<Option<FragmentState>>,
 }
@@ -274,7 +275,7 @@ impl Scheduler {
                 return;
             };
             if has_cold_merge || plan.sources.iter().all(is_cached) {
-                self.spawn_merge(table, &state, plan, false);
+                self.spawn_merge(table, &state, plan, None);
                 continue;
             }
             let schedule = self.schedules.get_mut(&table_id).expect("it was used above");
@@ -284,15 +285,17 @@ impl Scheduler {
                 false => Urgency::Deferred,
             };
             match urgency {
-                Urgency::Immediate => self.spawn_merge(table, &state, plan, false),
-                Urgency::Paced
+                Urgency::Immediate if self.cold_queue.try_start_urgent_merge() => {
+                    self.spawn_merge(table, &state, plan, Some(urgency));
+                }
+                Urgency::Immediate | Urgency::Paced
                     if std::mem::take(&mut is_dequeued) || self.cold_queue.is_idle(now) =>
                 {
                     self.cold_queue.record_start(&plan, now);
-                    self.spawn_merge(table, &state, plan, true);
+                    self.spawn_merge(table, &state, plan, Some(Urgency::Paced));
                 }
-                Urgency::Paced | Urgency::Deferred => {
-                    if urgency == Urgency::Paced
+                _ => {
+                    if urgency != Urgency::Deferred
                         && !std::mem::replace(&mut schedule.is_queued, true)
                     {
                         self.cold_queue.push_table(table_id);
@@ -339,7 +342,7 @@ impl Scheduler {
         table: &Arc<Table>,
         state: &TableState,
         plan: CompactionPlan,
-        is_paced: bool,
+        urgency: Option<Urgency>,
     ) {
         let table_id = table.get_id();
         let source_ids: Vec<FragmentId> =
@@ -356,18 +359,18 @@ impl Scheduler {
             let merge = rewrite::merge_fragments(&compactor, &table, &state, plan);
             let result =
                 compactor.runtime.failures.run_table_job("compaction", table_id, merge).await;
-            FinishedMerge { table_id, source_ids, is_large, is_paced, result }
+            FinishedMerge { table_id, source_ids, is_large, urgency, result }
         };
         self.merges.spawn_on(merge, &handle);
     }
 
     fn finish_merge(
         &mut self,
-        FinishedMerge { table_id, source_ids, is_large, is_paced, result }: FinishedMerge,
+        FinishedMerge { table_id, source_ids, is_large, urgency, result }: FinishedMerge,
     ) {
         self.large_merge_count -= usize::from(is_large);
-        if is_paced {
-            self.cold_queue.record_end();
+        if let Some(urgency) = urgency {
+            self.cold_queue.record_end(urgency);
         }
         let Some(schedule) = self.schedules.get_mut(&table_id) else { return };
         for fragment_id in &source_ids {
