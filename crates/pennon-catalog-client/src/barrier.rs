@@ -1,44 +1,106 @@
 //! Sends the read barriers of one session.
 //!
-//! They have a connection of their own, where they wait behind no commit and no feed batch. The
-//! session's connection is the fallback, so the loss of the other costs only time.
+//! A barrier needs the leader's event count, and proof that no later leader had been elected when
+//! the barrier began. The client asks the leader for the first and enough other voters for the
+//! second at the same time, so a barrier takes one round trip. The leader answers without a proof
+//! of its own only if the client holds its current [`ReadQuorum`]. Whenever a voter is late, refuses
+//! or cannot be reached, the leader confirms with the voters itself.
+//!
+//! Barriers have connections of their own, where they wait behind no commit and no feed batch. The
+//! session's connection is the fallback, so the loss of the others costs only time.
 
 use std::{
-    sync::atomic::{AtomicU64, Ordering},
+    collections::BTreeSet,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
     time::Duration,
 };
 
-use pennon_core::Result;
-use pennon_proto::catalog::{BarrierReply, SessionId, method};
-use pennon_transport::{Channel, Connection};
-use tokio::time::timeout;
+use parking_lot::Mutex;
+use pennon_core::{NodeId, Result};
+use pennon_proto::catalog::{BarrierReply, BarrierRequest, ReadQuorum, SessionId, method};
+use pennon_transport::{Channel, Connection, PendingReply};
+use tokio::time::{Instant, timeout};
+
+use crate::discovery::ChannelFactory;
 
 /// After this long, a barrier is repeated on the session's connection.
 const OWN_CONNECTION_TIMEOUT: Duration = Duration::from_millis(300);
+/// If a voter has not confirmed this long after the leader's reply, the leader is asked to confirm.
+const VOTER_TIMEOUT: Duration = Duration::from_millis(2);
+/// A voter that was slower than that second request is not asked for this long, and afterwards only
+/// if the others do not suffice.
+const LATE_VOTER_DELAY: Duration = Duration::from_millis(100);
 
 pub(crate) struct BarrierSender {
     session_id: SessionId,
     session_connection: Connection,
     leader_channel: Channel,
+    channel_factory: ChannelFactory,
     /// The subscription changes that the leader is known to have received. A barrier that overtook
     /// a change would end the session, so it follows any others on the session's connection.
     received_change_count: AtomicU64,
+    voters: Mutex<Option<Arc<Voters>>>,
 }
 
 impl BarrierSender {
     pub fn new(
         session_id: SessionId,
         session_connection: Connection,
-        leader_channel: Channel,
+        leader_address: &str,
+        channel_factory: ChannelFactory,
     ) -> Self {
-        let received_change_count = AtomicU64::new(0);
-        Self { session_id, session_connection, leader_channel, received_change_count }
+        Self {
+            session_id,
+            session_connection,
+            leader_channel: channel_factory.create_channel(leader_address),
+            channel_factory,
+            received_change_count: AtomicU64::new(0),
+            voters: Mutex::default(),
+        }
     }
 
     /// `change_count` is the number of subscription changes that the session has queued.
     pub async fn send_barrier(&self, change_count: u64) -> Result<BarrierReply> {
-        let request = (self.session_id, change_count);
-        if change_count <= self.received_change_count.load(Ordering::Relaxed)
+        let voters = self.voters.lock().clone();
+        let confirmations = voters.as_deref().and_then(Voters::request_confirmations);
+        let request = BarrierRequest {
+            session_id: self.session_id,
+            change_count,
+            quorum_id: voters.as_ref().map(|voters| voters.quorum.id),
+            asks_voters: confirmations.is_some(),
+        };
+        let reply = self.ask_leader(request).await?;
+        let Some(mut confirmations) = confirmations.filter(|_| !reply.is_confirmed) else {
+            return Ok(reply);
+        };
+        if timeout(VOTER_TIMEOUT, confirmations.wait_for_all()).await == Ok(true) {
+            return Ok(reply);
+        }
+        let result = tokio::select! {
+            biased;
+            true = confirmations.wait_for_all() => return Ok(reply),
+            result = self.ask_leader(BarrierRequest { asks_voters: false, ..request }) => result,
+        };
+        confirmations.record_late_voter();
+        result
+    }
+
+    async fn ask_leader(&self, request: BarrierRequest) -> Result<BarrierReply> {
+        let mut reply = self.call_leader(request).await?;
+        if let Some(quorum) = reply.new_quorum.take() {
+            let mut voters = self.voters.lock();
+            if voters.as_ref().is_none_or(|voters| voters.quorum.id != quorum.id) {
+                *voters = Some(Arc::new(Voters::new(*quorum, &self.channel_factory)));
+            }
+        }
+        Ok(reply)
+    }
+
+    async fn call_leader(&self, request: BarrierRequest) -> Result<BarrierReply> {
+        if request.change_count <= self.received_change_count.load(Ordering::Relaxed)
             && let Some(connection) = self.leader_channel.get_connection_or_start_connecting()
         {
             let call = connection.call_message(method::READ_BARRIER, &request);
@@ -49,7 +111,81 @@ impl BarrierSender {
             }
         }
         let reply = self.session_connection.call_message(method::READ_BARRIER, &request).await?;
-        self.received_change_count.fetch_max(change_count, Ordering::Relaxed);
+        self.received_change_count.fetch_max(request.change_count, Ordering::Relaxed);
         Ok(reply)
+    }
+}
+
+struct Voters {
+    quorum: ReadQuorum,
+    /// One for each of `quorum.followers`.
+    links: Vec<VoterLink>,
+}
+
+struct VoterLink {
+    channel: Channel,
+    late_at: Mutex<Option<Instant>>,
+}
+
+impl Voters {
+    fn new(quorum: ReadQuorum, channel_factory: &ChannelFactory) -> Self {
+        let create_link = |address| VoterLink {
+            channel: channel_factory.create_channel(address),
+            late_at: Mutex::default(),
+        };
+        let links = quorum.followers.iter().map(|voter| create_link(&voter.address)).collect();
+        Self { quorum, links }
+    }
+
+    /// Asks the fewest followers that form a quorum with the leader. `None` if too few are usable.
+    fn request_confirmations(&self) -> Option<Confirmations<'_>> {
+        let mut followers: Vec<_> = (self.quorum.followers.iter().zip(&self.links))
+            .map(|(voter, link)| (*link.late_at.lock(), voter, link))
+            .filter(|(late_at, ..)| late_at.is_none_or(|at| at.elapsed() >= LATE_VOTER_DELAY))
+            .collect();
+        followers.sort_by_key(|(late_at, ..)| *late_at);
+        let mut followers = followers.into_iter();
+        let mut voter_ids = BTreeSet::<NodeId>::from([self.quorum.leader_id]);
+        let mut selected = Vec::new();
+        while !self.quorum.is_quorum(&voter_ids) {
+            let (_, voter, link) = followers.next()?;
+            if let Some(connection) = link.channel.get_connection_or_start_connecting() {
+                voter_ids.insert(voter.node_id);
+                selected.push((voter, link, connection));
+            }
+        }
+        let mut pending_calls = Vec::new();
+        for (voter, link, connection) in selected {
+            let reply = connection.send(self.quorum.method, voter.request.clone()).ok()?;
+            pending_calls.push((link, reply));
+        }
+        Some(Confirmations { pending_calls, has_refusal: false })
+    }
+}
+
+struct Confirmations<'a> {
+    pending_calls: Vec<(&'a VoterLink, PendingReply)>,
+    has_refusal: bool,
+}
+
+impl Confirmations<'_> {
+    /// Returns whether every voter has confirmed. It may be cancelled and called again.
+    async fn wait_for_all(&mut self) -> bool {
+        while !self.has_refusal
+            && let Some((_, reply)) = self.pending_calls.last_mut()
+        {
+            match reply.await {
+                Ok(_) => drop(self.pending_calls.pop()),
+                Err(_) => self.has_refusal = true,
+            }
+        }
+        !self.has_refusal
+    }
+
+    fn record_late_voter(&self) {
+        if let Some((link, _)) = self.pending_calls.last() {
+            *link.late_at.lock() = Some(Instant::now());
+            link.channel.get_open_connection().inspect(Connection::report_timeout);
+        }
     }
 }

@@ -24,11 +24,23 @@ pub(crate) struct Leader {
     pub cluster: ClusterIdentity,
 }
 
+/// Creates channels whose connections no other caller shares.
+#[derive(Clone)]
+pub(crate) struct ChannelFactory {
+    connector: Arc<dyn Connector>,
+    credential: Credential,
+}
+
+impl ChannelFactory {
+    pub fn create_channel(&self, address: &str) -> Channel {
+        Channel::new(address, self.connector.clone(), self.credential.clone())
+    }
+}
+
 pub(crate) struct Discovery {
     /// Set before the first session. The client's versions and table ids mean nothing elsewhere.
     pub cluster_id: OnceLock<u64>,
-    connector: Arc<dyn Connector>,
-    credential: Credential,
+    pub channel_factory: ChannelFactory,
     channels: Mutex<BTreeMap<String, Channel>>,
 }
 
@@ -38,8 +50,9 @@ impl Discovery {
         connector: Arc<dyn Connector>,
         credential: Credential,
     ) -> Self {
+        let channel_factory = ChannelFactory { connector, credential };
         let discovery =
-            Self { cluster_id: OnceLock::new(), connector, credential, channels: Mutex::default() };
+            Self { cluster_id: OnceLock::new(), channel_factory, channels: Mutex::default() };
         discovery.add_addresses(addresses);
         discovery
     }
@@ -49,13 +62,8 @@ impl Discovery {
     }
 
     pub fn get_channel(&self, address: &str) -> Channel {
-        let create_channel = || self.create_channel(address);
+        let create_channel = || self.channel_factory.create_channel(address);
         self.channels.lock().entry(address.to_owned()).or_insert_with(create_channel).clone()
-    }
-
-    /// A channel whose connection no other caller shares.
-    pub fn create_channel(&self, address: &str) -> Channel {
-        Channel::new(address, self.connector.clone(), self.credential.clone())
     }
 
     pub fn list_channels(&self) -> Vec<Channel> {

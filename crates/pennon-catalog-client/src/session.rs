@@ -239,7 +239,8 @@ impl SessionManager {
             barrier_sender: BarrierSender::new(
                 id,
                 connection.clone(),
-                self.discovery.create_channel(channel.get_address()),
+                channel.get_address(),
+                self.discovery.channel_factory.clone(),
             ),
             connection,
             applied_event_count,

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use pennon_core::{Delta, TableHistory};
+use pennon_proto::catalog::QuorumId;
 use pennon_raft::Leadership;
 
 use crate::{CatalogNode, machine::EntryEncoder, state::Record};
@@ -14,6 +15,10 @@ impl CatalogNode {
 
     pub fn get_leadership(&self) -> Leadership {
         self.context.raft.watch_leadership().borrow().clone()
+    }
+
+    pub fn get_read_quorum_id(&self) -> Option<QuorumId> {
+        self.context.raft.get_read_quorum_id().ok()
     }
 
     /// The recent versions of each table, as this replica has applied them.

@@ -8,8 +8,8 @@ use pennon_core::{
     CommitResult, Intent, LeaseId, RequestDigest, Result, TransactionId, ensure, error,
 };
 use pennon_proto::catalog::{
-    BarrierReply, Command, CommandResult, CommitOperation, FeedEvent, Heartbeat, HeartbeatReply,
-    LeaseKind, SessionId, method,
+    BarrierReply, BarrierRequest, Command, CommandResult, CommitOperation, FeedEvent, Heartbeat,
+    HeartbeatReply, LeaseKind, method,
 };
 use pennon_raft::Term;
 use pennon_transport::{Body, decode_message, encode_message, run_detached};
@@ -309,15 +309,19 @@ impl Leader {
         Ok(())
     }
 
-    async fn pass_read_barrier(
-        &self,
-        (session_id, change_count): (SessionId, u64),
-    ) -> Result<BarrierReply> {
-        self.handle.confirm_leadership().await?;
-        let feed = &self.context.replica.feed;
-        let interval_us = feed.count_sessions() as u32 * BARRIER_INTERVAL_PER_SESSION_US;
+    async fn pass_read_barrier(&self, request: BarrierRequest) -> Result<BarrierReply> {
+        let Context { raft, replica, .. } = &*self.context;
+        let has_current_quorum = request.quorum_id == Some(raft.get_read_quorum_id()?);
+        let is_confirmed = !(has_current_quorum && request.asks_voters);
+        if is_confirmed {
+            self.handle.confirm_leadership().await?;
+        }
+        let new_quorum = (!has_current_quorum).then(|| raft.describe_read_quorum().map(Box::new));
+        let interval_us = replica.feed.count_sessions() as u32 * BARRIER_INTERVAL_PER_SESSION_US;
         Ok(BarrierReply {
-            event_count: feed.count_events(session_id, change_count)?,
+            event_count: replica.feed.count_events(request.session_id, request.change_count)?,
+            is_confirmed,
+            new_quorum: new_quorum.transpose()?,
             min_interval_us: interval_us.max(MIN_BARRIER_INTERVAL_US),
         })
     }

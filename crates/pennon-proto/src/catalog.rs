@@ -1,5 +1,6 @@
 //! Messages between a cache node and the catalog.
 
+mod barrier;
 mod command;
 mod feed;
 mod identity;
@@ -8,6 +9,7 @@ mod shared_rounds;
 
 use std::{sync::Arc, time::SystemTime};
 
+pub use barrier::*;
 pub use command::*;
 pub use feed::*;
 pub use identity::*;
@@ -34,7 +36,7 @@ pub mod method {
     pub const POLL_FEED: u8 = 133;
     /// `ChangeSubscriptions` to `()`.
     pub const CHANGE_SUBSCRIPTIONS: u8 = 134;
-    /// The `SessionId` and the number of its subscription changes, to `BarrierReply`.
+    /// `BarrierRequest` to `BarrierReply`.
     pub const READ_BARRIER: u8 = 135;
     /// `Option<Heartbeat>` to `HeartbeatReply`. A client that is no cache node sends `None`.
     pub const HEARTBEAT: u8 = 136;

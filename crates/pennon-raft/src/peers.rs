@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::{BoxFuture, join_all};
 use futures::stream::BoxStream;
 use futures::{Stream, StreamExt};
@@ -33,6 +34,10 @@ type RpcResult<T> = Result<T, RPCError<Types>>;
 
 fn convert_error(error: Error) -> RPCError<Types> {
     RPCError::Unreachable(Unreachable::new(&error))
+}
+
+pub fn encode_request(node: &NodeState, target: u64, message: &impl Serialize) -> Result<Bytes> {
+    Ok(encode_message(&(target, node.log.get_cluster_id(), message))?.into_bytes())
 }
 
 /// Returns the reports of the nodes in `addresses` that answer in time, this node excepted.
@@ -84,8 +89,7 @@ impl PeerClient {
         message: &(impl Serialize + Sync),
         timeout: Duration,
     ) -> Result<T> {
-        let body =
-            encode_message(&(self.target, self.node.log.get_cluster_id(), message))?.into_bytes();
+        let body = encode_request(&self.node, self.target, message)?;
         decode_message(&self.node.network.call(&self.address, method, body, timeout).await?)
     }
 

@@ -6,8 +6,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use pennon_catalog::{CatalogConfig, CatalogNode, Environment, PeerConfig};
-use pennon_core::{NodeId, Result, TransactionId, ensure, error};
-use pennon_proto::catalog::{BarrierReply, CommitOperation, build_system_clock, method};
+use pennon_core::{Error, NodeId, Result, TransactionId, ensure, error};
+use pennon_proto::catalog::{
+    BarrierReply, BarrierRequest, CommitOperation, build_system_clock, method,
+};
 use pennon_raft::{RaftConfig, method as raft_method};
 use pennon_transport::{
     Body, Handler, RemoteIdentity, ServerOptions, decode_message, encode_message, serve_connection,
@@ -135,7 +137,17 @@ impl Handler for FrontEnd {
 
     async fn handle(&self, connection: &Arc<()>, method: u8, mut body: Bytes) -> Result<Body> {
         if method == method::READ_BARRIER && is_planted(PlantedBug::SkipBarrier) {
-            return encode_message(&BarrierReply { event_count: 0, min_interval_us: 0 });
+            return encode_message(&BarrierReply {
+                event_count: 0,
+                is_confirmed: true,
+                new_quorum: None,
+                min_interval_us: 0,
+            });
+        }
+        if method == method::READ_BARRIER && is_planted(PlantedBug::AcceptOldQuorum) {
+            let mut request: BarrierRequest = decode_message(&body)?;
+            request.quorum_id = request.quorum_id.and(self.node.get_read_quorum_id());
+            body = encode_message(&request)?.into_bytes();
         }
         if method == method::COMMIT && is_planted(PlantedBug::SkipDeduplication) {
             let mut operations: Vec<CommitOperation> = decode_message(&body)?;
@@ -156,12 +168,24 @@ impl Handler for FrontEnd {
             }
         }
         let result = self.node.handle(connection, method, body).await;
+        if method == raft_method::CONFIRM_LEADER {
+            count_event(if result.is_ok() { "direct_confirmations" } else { "direct_refusals" });
+            if result.as_ref().is_err_and(is_refusal_ignored) {
+                return encode_message(&());
+            }
+        }
         if is_reply_lost { Err(error!(OutcomeUnknown, "the reply was lost")) } else { result }
     }
 
     fn get_unix_time_ms(&self) -> u64 {
         self.node.get_unix_time_ms()
     }
+}
+
+fn is_refusal_ignored(refusal: &Error) -> bool {
+    is_planted(PlantedBug::ConfirmAnyLeader)
+        || is_planted(PlantedBug::ConfirmBeforeRestoringVote)
+            && refusal.message.contains("has restarted")
 }
 
 /// These have no recorded outcome, so a late copy would undo a later change.

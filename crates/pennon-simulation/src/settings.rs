@@ -15,6 +15,12 @@ pub enum PlantedBug {
     AcknowledgeBeforeFsync,
     /// A catalog node answers a read barrier at once.
     SkipBarrier,
+    /// A voter confirms any leader to a cache node.
+    ConfirmAnyLeader,
+    /// A restarted voter confirms a leader to a cache node before it has restored its vote.
+    ConfirmBeforeRestoringVote,
+    /// A leader does not notice that a cache node asks the voters of an earlier membership.
+    AcceptOldQuorum,
     /// A delta that was resolved against an old head passes the parent check.
     SkipParentCheck,
     /// A catalog node does not recognize a repeated transaction id.

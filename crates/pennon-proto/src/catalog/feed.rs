@@ -30,14 +30,6 @@ pub struct ChangeSubscriptions {
     pub removed_tables: Vec<TableId>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct BarrierReply {
-    /// These events hold everything committed before the request was sent.
-    pub event_count: u64,
-    /// The time that the node should leave between two barrier requests.
-    pub min_interval_us: u32,
-}
-
 /// The events after the polled position. It is empty if none
 /// arrived within [`Self::MAX_WAIT_MS`].
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

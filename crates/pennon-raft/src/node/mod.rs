@@ -10,6 +10,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use pennon_core::{Error, NodeId, Result, error};
+use pennon_proto::catalog::{QuorumId, ReadQuorum};
 use pennon_transport::{Body, supervise_task};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -73,6 +74,17 @@ impl<S: StateMachine> RaftNode<S> {
     /// `Unavailable` on a follower or without a quorum.
     pub async fn read_index(&self) -> Result<u64> {
         read_index::read_index(&self.state).await
+    }
+
+    /// What another node needs to confirm this leader with the voters itself.
+    pub fn describe_read_quorum(&self) -> Result<ReadQuorum> {
+        read_index::describe_quorum(&self.state)
+    }
+
+    /// This leader's part of such a confirmation. If the followers of the returned quorum give
+    /// theirs, what is published now covers all that any leader published before the first part.
+    pub fn get_read_quorum_id(&self) -> Result<QuorumId> {
+        read_index::get_quorum_id(&self.state)
     }
 
     /// Returns once `StateMachine::publish` has been called for `index` or a later one.

@@ -1,6 +1,7 @@
 //! The fault schedules. Each but the lifecycle runs under the same workload, ends with the same
 //! audit, and is judged by the same checkers.
 
+mod barriers;
 mod directories;
 mod failover;
 mod lifecycle;
@@ -28,6 +29,10 @@ pub enum Scenario {
     LeaderPause,
     /// A cache node reaches only a minority that includes the leader.
     MinorityPartition,
+    /// A deposed leader and a cache node resume together, and some voters have lost their votes.
+    DeposedLeaderReads,
+    /// The same, after all the followers that the cache node knows have been replaced.
+    RemovedVoterReads,
     /// One voter is wiped, one lags, and the leader is down.
     WipedAndLaggingVoters,
     /// A deposed leader resumes and reaches a wiped voter first.
@@ -68,7 +73,7 @@ pub fn run_scenario(scenario: Scenario) -> Result<()> {
     let voter_count = match scenario {
         Scenario::ForgottenVote | Scenario::UncommittedMembership => 5,
         Scenario::LeaderRemoval => 4,
-        Scenario::ReplacedPeers => 3,
+        Scenario::ReplacedPeers | Scenario::RemovedVoterReads => 3,
         _ => 3 + 2 * rand::random_range(0..2),
     };
     let foreign_images = &match scenario {
@@ -85,6 +90,8 @@ pub fn run_scenario(scenario: Scenario) -> Result<()> {
         Scenario::Failover => failover::fail_leader(cluster),
         Scenario::LeaderPause => failover::pause_leader(cluster),
         Scenario::MinorityPartition => failover::isolate_minority(cluster),
+        Scenario::DeposedLeaderReads => barriers::read_from_deposed_leader(cluster),
+        Scenario::RemovedVoterReads => barriers::read_with_removed_voters(cluster),
         Scenario::WipedAndLaggingVoters => restarts::wipe_voter_and_kill_leader(cluster),
         Scenario::WipedVoterAndOldLeader => restarts::resume_leader_beside_wiped_voter(cluster),
         Scenario::ForgottenVote => restarts::wipe_voter_during_campaign(cluster),

@@ -165,7 +165,7 @@ pub fn wipe_voter_during_leader_removal(cluster: &mut Cluster) -> Result<()> {
     remove_voter(cluster, leader_id)
 }
 
-fn run_voter_change(cluster: &mut Cluster, host_id: HostId, is_addition: bool) -> Result<()> {
+pub fn run_voter_change(cluster: &mut Cluster, host_id: HostId, is_addition: bool) -> Result<()> {
     let task = change_voter(OPERATOR_ID, cluster.catalog_ids.clone(), host_id, is_addition);
     let status = cluster.start_operator_task(task);
     cluster.wait_until("the voters have changed", 30_000, |_| status.exit_status.lock().is_some())

@@ -39,6 +39,8 @@ fn promises_hold_under_random_faults() {
         "commit_errors.OutcomeUnknown",
         "commit_errors.TableNotFound",
         "deleted_objects",
+        "direct_confirmations",
+        "direct_refusals",
         "exits_after_disk_errors",
         "faults.Corruption",
         "faults.ForeignDirectory",
@@ -78,6 +80,27 @@ fn resumed_leader_acknowledges_and_publishes_nothing() {
 #[test]
 fn minority_refuses_commits_and_latest() {
     assert_seeds_pass("minority-partition", 10);
+}
+
+#[test]
+fn voters_refuse_reads_from_a_deposed_leader() {
+    assert_seeds_pass("deposed-leader-reads", 100);
+}
+
+#[test]
+fn removed_voters_confirm_no_read() {
+    assert_seeds_pass("removed-voter-reads", 40);
+}
+
+#[test]
+fn weakening_the_confirmation_of_a_barrier_is_caught() {
+    for (bug, scenario) in [
+        ("confirm-any-leader", "deposed-leader-reads"),
+        ("confirm-before-restoring-vote", "deposed-leader-reads"),
+        ("accept-old-quorum", "removed-voter-reads"),
+    ] {
+        assert_bug_is_caught(bug, scenario, "versions: a stale");
+    }
 }
 
 #[test]
