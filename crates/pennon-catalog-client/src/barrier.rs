@@ -34,6 +34,16 @@ const VOTER_TIMEOUT: Duration = Duration::from_millis(2);
 /// if the others do not suffice.
 const LATE_VOTER_DELAY: Duration = Duration::from_millis(100);
 
+/// Each lane has its own rounds and connections, which one thread drives.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BarrierLane {
+    /// Runs with the client's other tasks.
+    Shared,
+    /// Runs where [`crate::CatalogClient::start_local_barriers`] was called. A reader on that thread
+    /// saves two wake-ups.
+    Local,
+}
+
 pub(crate) struct BarrierSender {
     session_id: SessionId,
     session_connection: Connection,

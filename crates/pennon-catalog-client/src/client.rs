@@ -29,7 +29,7 @@ use tokio::{
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    CatalogClientConfig, FeedSink, commit_groups,
+    BarrierLane, CatalogClientConfig, FeedSink, commit_groups,
     discovery::Discovery,
     replica::Replica,
     session::{RETRY_DELAY, Session, SessionManager},
@@ -69,7 +69,8 @@ pub struct CatalogClient {
 
 struct Shared {
     sessions: SessionManager,
-    barrier_rounds: SharedRounds<()>,
+    /// By lane.
+    barrier_rounds: [SharedRounds<()>; 2],
     request_permits: Semaphore,
     /// By table id. One call at a time asks for a table's history.
     subscription_locks: Box<[tokio::sync::Mutex<()>]>,
@@ -119,7 +120,7 @@ impl CatalogClient {
         let discovery = Discovery::new(&config.addresses, connector, credential);
         let shared = Arc::new(Shared {
             sessions: SessionManager::new(discovery, Replica::new(sink), clock, config.node),
-            barrier_rounds: SharedRounds::default(),
+            barrier_rounds: Default::default(),
             request_permits: Semaphore::new(MAX_CONCURRENT_REQUEST_COUNT),
             subscription_locks: (0..SUBSCRIPTION_LOCK_COUNT).map(|_| Default::default()).collect(),
             barrier_timeout: config.barrier_timeout,
@@ -133,11 +134,7 @@ impl CatalogClient {
             shared.spawn_supervised("catalog_session", async |shared| {
                 shared.sessions.run(config.verify_cluster).await
             }),
-            shared.spawn_supervised("read_barriers", async move |shared| {
-                let sleep_until = |deadline| timer.sleep_until(deadline);
-                shared.barrier_rounds.run(|| shared.run_barrier_round(), sleep_until).await;
-                Ok(())
-            }),
+            shared.spawn_barriers(BarrierLane::Shared, timer),
             shared.spawn_supervised("metadata_refresh", async |shared| {
                 shared.refresh_metadata().await
             }),
@@ -173,17 +170,17 @@ impl CatalogClient {
 
     /// Afterwards the sink and the metadata hold everything committed before the call.
     pub async fn pass_read_barrier(&self) -> Result<()> {
-        self.shared.barrier_rounds.join_next_round().await
+        self.get_barrier_rounds(BarrierLane::Shared).join_next_round().await
     }
 
-    /// See [`SharedRounds::report_concurrent_callers`].
-    pub fn report_concurrent_readers(&self) {
-        self.shared.barrier_rounds.report_concurrent_callers();
+    /// Joining a round is the same as [`Self::pass_read_barrier`].
+    pub fn get_barrier_rounds(&self, lane: BarrierLane) -> &SharedRounds<()> {
+        &self.shared.barrier_rounds[lane as usize]
     }
 
-    /// See [`SharedRounds::get_round_count`].
-    pub fn get_barrier_count(&self) -> u64 {
-        self.shared.barrier_rounds.get_round_count()
+    /// Runs [`BarrierLane::Local`] on the current runtime, until the handle is dropped. Call it once.
+    pub fn start_local_barriers(&self) -> AbortOnDropHandle<()> {
+        self.shared.spawn_barriers(BarrierLane::Local, Timer::create_precise())
     }
 
     /// When the newest barrier that has passed was sent.
@@ -436,19 +433,30 @@ impl Shared {
         }))
     }
 
+    fn spawn_barriers(self: &Arc<Self>, lane: BarrierLane, timer: Timer) -> AbortOnDropHandle<()> {
+        self.spawn_supervised("read_barriers", async move |shared| {
+            let (rounds, start_round) =
+                (&shared.barrier_rounds[lane as usize], || shared.run_barrier_round(lane));
+            rounds.run(start_round, |deadline| timer.sleep_until(deadline)).await;
+            Ok(())
+        })
+    }
+
     async fn refresh_metadata(&self) -> Result<Infallible> {
         let interval = (self.max_metadata_age / REFRESHES_PER_METADATA_AGE).max(RETRY_DELAY);
         loop {
-            let has_passed = self.barrier_rounds.join_next_round().await.is_ok();
+            let rounds = &self.barrier_rounds[BarrierLane::Shared as usize];
+            let has_passed = rounds.join_next_round().await.is_ok();
             sleep(if has_passed { interval } else { RETRY_DELAY }).await;
         }
     }
 
-    async fn run_barrier_round(&self) -> Result<()> {
+    async fn run_barrier_round(&self, lane: BarrierLane) -> Result<()> {
         let offset_ns = self.started_at.elapsed().as_nanos() as u64;
-        let pass_barrier = |session: Arc<Session>| async move { session.pass_read_barrier().await };
+        let pass_barrier =
+            |session: Arc<Session>| async move { session.pass_read_barrier(lane).await };
         let result = self.retry_on_leader(self.barrier_timeout, pass_barrier).await;
-        self.barrier_rounds.set_min_interval_us(result.map_err(convert_read_error)?);
+        self.barrier_rounds[lane as usize].set_min_interval_us(result.map_err(convert_read_error)?);
         self.last_barrier_offset_ns.fetch_max(offset_ns + 1, Ordering::Release);
         Ok(())
     }

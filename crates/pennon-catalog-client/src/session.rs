@@ -27,7 +27,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     ClusterVerifier,
-    barrier::BarrierSender,
+    barrier::{BarrierLane, BarrierSender},
     discovery::{Discovery, Leader},
     replica::Replica,
 };
@@ -47,7 +47,8 @@ const MIN_SESSION_WAIT: Duration = Duration::from_millis(200);
 pub(crate) struct Session {
     id: SessionId,
     pub connection: Connection,
-    barrier_sender: BarrierSender,
+    /// By lane.
+    barrier_senders: [BarrierSender; 2],
     applied_event_count: watch::Sender<u64>,
     /// The subscription changes that have been queued.
     change_count: AtomicU64,
@@ -81,9 +82,9 @@ impl Session {
     }
 
     /// Returns the least interval between barriers that the leader asks for, in microseconds.
-    pub async fn pass_read_barrier(&self) -> Result<u32> {
+    pub async fn pass_read_barrier(&self, lane: BarrierLane) -> Result<u32> {
         let change_count = self.change_count.load(Ordering::Acquire);
-        let reply = self.barrier_sender.send_barrier(change_count).await?;
+        let reply = self.barrier_senders[lane as usize].send_barrier(change_count).await?;
         let mut applied_event_count = self.applied_event_count.subscribe();
         // `self` holds the sender, so the wait cannot fail.
         let _ = applied_event_count.wait_for(|count| *count >= reply.event_count).await;
@@ -236,12 +237,10 @@ impl SessionManager {
         let leader_time = Mutex::new((connection.get_server_time_ms(), Instant::now()));
         let session = Arc::new(Session {
             id,
-            barrier_sender: BarrierSender::new(
-                id,
-                connection.clone(),
-                channel.get_address(),
-                self.discovery.channel_factory.clone(),
-            ),
+            barrier_senders: std::array::from_fn(|_| {
+                let channel_factory = self.discovery.channel_factory.clone();
+                BarrierSender::new(id, connection.clone(), channel.get_address(), channel_factory)
+            }),
             connection,
             applied_event_count,
             change_count,

@@ -56,10 +56,6 @@ pub(super) fn enable_shedding() {
     PROBE.set(Some(Probe { queued_at: Instant::now(), has_run: true, congestion }));
 }
 
-pub(super) fn is_shedding_enabled() -> bool {
-    PROBE.get().is_some()
-}
-
 /// Whether the calling thread has more work than it can do, and should refuse a fetch.
 #[inline]
 pub fn is_thread_overloaded() -> bool {
