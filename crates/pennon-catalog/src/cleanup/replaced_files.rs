@@ -1,5 +1,7 @@
 //! Marking the objects that commits and exports have replaced, once their retention has passed.
 
+use std::collections::BTreeSet;
+
 use parking_lot::Mutex;
 use pennon_core::{ErrorKind, Result, TableId};
 use pennon_store::{Priority, Store};
@@ -66,10 +68,11 @@ impl Cleaner<'_> {
         &self,
         state: &CatalogState,
         table_id: TableId,
-        candidates: Candidates,
+        mut candidates: Candidates,
         end_index: u64,
     ) -> Result<()> {
         let (table, info) = (state.get_table(table_id)?, state.get_table_info(table_id)?);
+        add_files_of_rewritten_manifests(&mut candidates, table);
         let candidates = Mutex::new(candidates);
         self.keep_reachable_objects(&candidates, state, table, None).await?;
         let mut candidates = candidates.into_inner();
@@ -97,6 +100,19 @@ impl Cleaner<'_> {
         // Most objects of small commits are shared, and need no more than the removal of their entry.
         verdicts.retain(|(object, verdict)| table.garbage.is_changed_by(object, *verdict));
         commit_verdicts(self.leader, table_id, table.get_version(), verdicts, end_index).await
+    }
+}
+
+/// Each attempt of a deregistration overwrites the manifest of a tagged version, and names new copies
+/// in it. The tag no longer keeps the earlier ones, so they are checked again with that manifest.
+fn add_files_of_rewritten_manifests(candidates: &mut Candidates, table: &TableRecord) {
+    let versions: BTreeSet<_> =
+        candidates.remaining.iter().filter_map(StoredObject::get_manifest_version).collect();
+    if versions.iter().any(|version| table.pins.contains_key(version)) {
+        let pinned_objects = table.garbage.deferred.iter().filter(
+            |(_, deferral)| matches!(deferral, Deferral::Pin(version) if versions.contains(version)),
+        );
+        candidates.remaining.extend(pinned_objects.map(|(object, _)| object.clone()));
     }
 }
 
