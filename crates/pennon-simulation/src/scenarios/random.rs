@@ -176,8 +176,9 @@ impl Injector<'_> {
             }
             Fault::Corruption => {
                 self.cluster.kill_host(host_id);
-                self.cluster.get_host(host_id).is_damaged = true;
-                self.cluster.get_host(host_id).disk.corrupt();
+                let host = self.cluster.get_host(host_id);
+                (host.is_damaged, host.is_corrupt) = (true, true);
+                host.disk.corrupt();
             }
             Fault::ForeignDirectory => {
                 wipe_host(self.cluster, host_id);
