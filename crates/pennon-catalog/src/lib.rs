@@ -2,7 +2,6 @@
 
 mod archive;
 mod archiver;
-mod barrier_thread;
 mod bucket_guard;
 mod bucket_state;
 mod cleanup;
@@ -81,8 +80,6 @@ pub async fn run_with_environment(
         raft_config: config.build_raft_config(),
     };
     let node = CatalogNode::start(config, adapt_environment(environment)).await?;
-    let stop_thread = CancellationToken::new().drop_guard();
-    let handler = barrier_thread::BarrierRouter::start(node.clone(), stop_thread.token().clone())?;
     let stop_serving = CancellationToken::new();
     let supervise = async {
         let _stop_guard = stop_serving.drop_guard_ref();
@@ -92,5 +89,5 @@ pub async fn run_with_environment(
         }
         failure.map_or(Ok(()), Err)
     };
-    tokio::join!(supervise, serve(listener, Arc::new(handler), options, stop_serving.clone())).0
+    tokio::join!(supervise, serve(listener, node.clone(), options, stop_serving.clone())).0
 }
