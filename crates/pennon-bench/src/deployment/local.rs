@@ -88,12 +88,8 @@ impl LocalDeployment {
             ..ClusterOptions::new(directory.path())?
         };
         options.binary = settings.binary.unwrap_or(options.binary);
-        // The nodes share the machine, so none gets a thread for every core.
-        let core_count = get_core_count();
-        options.cache_overrides.set("worker_threads", (core_count / 10).max(2))?;
-        options.cache_overrides.set("rpc_threads", (core_count / 2 / cache_node_count).max(2))?;
-        options.catalog_overrides.set("worker_threads", 2)?;
-        options.store_overrides.set("worker_threads", (core_count / 8).max(2))?;
+        // The nodes have the default thread counts. The simulator shares their machine.
+        options.store_overrides.set("worker_threads", (get_core_count() / 8).max(2))?;
         options.store_overrides.set("behavior", settings.store_behavior)?;
         for assignment in &arguments.config {
             let (path, value) = parse_assignment(assignment)?;

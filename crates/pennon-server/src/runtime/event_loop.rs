@@ -2,6 +2,7 @@
 
 use std::{
     sync::Arc,
+    thread::JoinHandle,
     time::{Duration, Instant},
 };
 
@@ -15,7 +16,15 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 pub struct EventLoop {
     pub handle: Handle,
     idle_time: Arc<Mutex<IdleTime>>,
+    thread: JoinHandle<()>,
     stop_guard: DropGuard,
+}
+
+pub struct ThreadTimes {
+    /// The total time for which the thread has had no task to run.
+    pub idle: Duration,
+    /// `None` where the system does not tell.
+    pub cpu: Option<Duration>,
 }
 
 #[derive(Default)]
@@ -50,17 +59,14 @@ impl EventLoop {
             .enable_all()
             .build();
         let (runtime, stop) = (runtime.map_err(convert_error)?, CancellationToken::new());
-        let event_loop = Self {
-            handle: runtime.handle().clone(),
-            idle_time,
-            stop_guard: stop.clone().drop_guard(),
-        };
+        let (handle, stop_guard) = (runtime.handle().clone(), stop.clone().drop_guard());
         let run = move || {
             initialize();
             runtime.block_on(stop.cancelled());
         };
-        std::thread::Builder::new().name(name.into()).spawn(run).map_err(convert_error)?;
-        Ok(event_loop)
+        let thread =
+            std::thread::Builder::new().name(name.into()).spawn(run).map_err(convert_error)?;
+        Ok(Self { handle, idle_time, thread, stop_guard })
     }
 
     /// Drops the thread's tasks, also those that keep this value alive.
@@ -68,9 +74,25 @@ impl EventLoop {
         self.stop_guard.token().cancel();
     }
 
-    /// The total time for which the thread has had no task to run.
-    pub fn get_idle_time(&self) -> Duration {
+    pub fn get_times(&self) -> ThreadTimes {
+        let cpu = read_cpu_time(&self.thread);
         let idle_time = self.idle_time.lock();
-        idle_time.total + idle_time.parked_at.map_or(Duration::ZERO, |at| at.elapsed())
+        let idle = idle_time.total + idle_time.parked_at.map_or(Duration::ZERO, |at| at.elapsed());
+        ThreadTimes { idle, cpu }
     }
+}
+
+#[cfg(target_os = "linux")]
+fn read_cpu_time(thread: &JoinHandle<()>) -> Option<Duration> {
+    use std::os::unix::thread::JoinHandleExt;
+    let mut clock_id = 0;
+    // SAFETY: a thread's id is valid until its handle is joined or dropped.
+    let status = unsafe { libc::pthread_getcpuclockid(thread.as_pthread_t(), &mut clock_id) };
+    let clock = (status == 0).then(|| nix::time::ClockId::from_raw(clock_id))?;
+    clock.now().ok().map(Duration::from)
+}
+
+#[cfg(not(target_os = "linux"))]
+fn read_cpu_time(_: &JoinHandle<()>) -> Option<Duration> {
+    None
 }

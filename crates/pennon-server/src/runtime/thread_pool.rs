@@ -15,7 +15,7 @@ use std::{
 use pennon_core::Result;
 use tokio::runtime::Handle;
 
-use super::EventLoop;
+use super::{EventLoop, event_loop::ThreadTimes};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 /// The weight of one sample in the moving averages, which therefore cover about a second.
@@ -25,6 +25,8 @@ const SATURATED_UTILIZATION: f64 = 0.9;
 const MAX_UTILIZATION: f64 = 0.7;
 /// The pool shrinks to the count that would have at most this utilization.
 const TARGET_UTILIZATION: f64 = 0.6;
+/// Threads that get less of a core than this are waiting for one, and more threads would not help.
+const MIN_CPU_SHARE_FOR_GROWTH: f64 = 0.4;
 const SAMPLES_BEFORE_SHRINKING: u32 = 20;
 
 pub struct ThreadPool {
@@ -62,16 +64,20 @@ impl ThreadPool {
             let threads: Vec<_> = active_threads.iter().filter_map(OnceLock::get).collect();
             gauge.set(threads.len() as f64);
             let started_at = Instant::now();
-            let idle_times: Vec<_> = threads.iter().map(|thread| thread.get_idle_time()).collect();
+            let earlier_times: Vec<_> = threads.iter().map(|thread| thread.get_times()).collect();
             tokio::time::sleep(SAMPLE_INTERVAL).await;
-            let compute_utilization = |(thread, earlier_idle_time): (&&EventLoop, Duration)| {
-                let idle_time = thread.get_idle_time().saturating_sub(earlier_idle_time);
-                (1.0 - idle_time.div_duration_f64(started_at.elapsed())).max(0.0)
+            let take_sample = |(thread, earlier): (&&EventLoop, ThreadTimes)| {
+                let (times, elapsed) = (thread.get_times(), started_at.elapsed());
+                let idle_share = times.idle.saturating_sub(earlier.idle).div_duration_f64(elapsed);
+                let utilization = (1.0 - idle_share).max(0.0);
+                let cpu_time =
+                    times.cpu.zip(earlier.cpu).map(|(now, then)| now.saturating_sub(then));
+                let cpu_share = cpu_time.map_or(utilization, |time| time.div_duration_f64(elapsed));
+                Sample { utilization, cpu_share }
             };
-            let utilizations: Vec<_> =
-                threads.iter().zip(idle_times).map(compute_utilization).collect();
+            let samples: Vec<_> = threads.iter().zip(earlier_times).map(take_sample).collect();
             on_sample(&threads);
-            let thread_count = scaler.compute_thread_count(&utilizations).min(self.threads.len());
+            let thread_count = scaler.compute_thread_count(&samples).min(self.threads.len());
             if let Err(error) = self.set_active_count(thread_count) {
                 tracing::warn!(%error, "cannot add a thread");
             }
@@ -97,17 +103,27 @@ impl Drop for Stopper<'_> {
     }
 }
 
-/// Spreads consecutive indexes evenly. Thread `n` takes every `n + 1`th connection of those that the
-/// threads before it would have, so adding or removing it moves no other connection.
+/// Spreads consecutive indexes evenly. The `n`th thread takes every `n`th connection of each thread
+/// before it, so adding or removing it moves no other connection.
 #[inline]
-fn select_thread(mut connection_index: u32, thread_count: u32) -> u32 {
-    for divisor in (2..=thread_count).rev() {
-        if connection_index % divisor == divisor - 1 {
-            return divisor - 1;
+fn select_thread(connection_index: u32, thread_count: u32) -> u32 {
+    // `rank` is the connection's index among those of its thread.
+    let (mut thread_index, mut rank) = (0, u64::from(connection_index));
+    for count in 2..=u64::from(thread_count) {
+        let interleaved_index = rank * (count - 1) + thread_index;
+        if interleaved_index % count == count - 1 {
+            (thread_index, rank) = (count - 1, interleaved_index / count);
+        } else {
+            rank -= (rank + count - 2 - thread_index) / count;
         }
-        connection_index -= connection_index / divisor;
     }
-    0
+    thread_index as u32
+}
+
+#[derive(Clone, Copy)]
+struct Sample {
+    utilization: f64,
+    cpu_share: f64,
 }
 
 #[derive(Default)]
@@ -120,19 +136,23 @@ struct Scaler {
 }
 
 impl Scaler {
-    /// `utilizations` has one sample for each active thread.
-    fn compute_thread_count(&mut self, utilizations: &[f64]) -> usize {
-        let (thread_count, total) = (utilizations.len(), utilizations.iter().sum::<f64>());
-        let peak = utilizations.iter().copied().fold(0.0, f64::max);
+    /// `samples` has one for each active thread.
+    fn compute_thread_count(&mut self, samples: &[Sample]) -> usize {
+        let utilizations = || samples.iter().map(|sample| sample.utilization);
+        let cpu_shares = || samples.iter().map(|sample| sample.cpu_share);
+        let (thread_count, total) = (samples.len(), utilizations().sum::<f64>());
+        let peak = utilizations().fold(0.0, f64::max);
+        let may_grow = cpu_shares().sum::<f64>() >= MIN_CPU_SHARE_FOR_GROWTH * thread_count as f64
+            || cpu_shares().any(|share| share > MAX_UTILIZATION);
         self.busy_thread_count += SAMPLE_WEIGHT * (total - self.busy_thread_count);
         self.peak_utilization += SAMPLE_WEIGHT * (peak - self.peak_utilization);
         let oversized_sample_count = std::mem::take(&mut self.oversized_sample_count);
-        if total > SATURATED_UTILIZATION * thread_count as f64 {
+        if may_grow && total > SATURATED_UTILIZATION * thread_count as f64 {
             return thread_count + thread_count.div_ceil(2);
         }
-        if self.busy_thread_count > MAX_UTILIZATION * thread_count as f64
-            || self.peak_utilization > SATURATED_UTILIZATION
-        {
+        let is_undersized = self.busy_thread_count > MAX_UTILIZATION * thread_count as f64
+            || self.peak_utilization > SATURATED_UTILIZATION;
+        if may_grow && is_undersized {
             self.peak_utilization = MAX_UTILIZATION;
             return thread_count + 1;
         }
@@ -161,17 +181,27 @@ mod tests {
                 let next_thread_index = select_thread(index, thread_count + 1);
                 assert!([thread_index, thread_count].contains(&next_thread_index));
             }
-            let is_even = |count: &u32| count.abs_diff(1000 / thread_count) <= 2;
+            let is_even = |count: &u32| count.abs_diff(1000 / thread_count) <= 3;
             assert!(connection_counts.iter().all(is_even), "{connection_counts:?}");
         }
+    }
+
+    fn build_sample(utilization: f64) -> Sample {
+        Sample { utilization, cpu_share: utilization }
+    }
+
+    #[test]
+    fn pool_does_not_grow_while_its_threads_wait_for_a_core() {
+        let (mut scaler, sample) = (Scaler::default(), Sample { utilization: 1.0, cpu_share: 0.3 });
+        assert!((0..50).all(|_| scaler.compute_thread_count(&[sample; 2]) == 2));
     }
 
     /// The thread count after each sample, with `loads` in threads, spread evenly.
     fn list_thread_counts(loads: impl Iterator<Item = f64>) -> Vec<usize> {
         let (mut scaler, mut thread_count) = (Scaler::default(), 1);
         let take_sample = |load: f64| {
-            let utilizations = vec![(load / thread_count as f64).min(1.0); thread_count];
-            thread_count = scaler.compute_thread_count(&utilizations);
+            let samples = vec![build_sample((load / thread_count as f64).min(1.0)); thread_count];
+            thread_count = scaler.compute_thread_count(&samples);
             thread_count
         };
         loads.map(take_sample).collect()
@@ -189,7 +219,8 @@ mod tests {
     #[test]
     fn one_thread_that_stays_saturated_adds_threads_and_one_stall_does_not() {
         let mut scaler = Scaler::default();
-        let mut sample = |utilization| scaler.compute_thread_count(&[utilization, 0.0]);
+        let mut sample =
+            |utilization| scaler.compute_thread_count(&[utilization, 0.0].map(build_sample));
         assert_eq!([0.5, 1.0, 1.0, 0.5].map(&mut sample), [2; 4]);
         assert!([1.0; 30].map(sample).contains(&3));
     }
