@@ -1,7 +1,7 @@
 //! The timer that spaces read barriers.
 //!
 //! Tokio rounds a deadline up to its next millisecond, and then the wait up again, so its timer
-//! would double an interval of 1 ms.
+//! would turn an interval of 2 ms into 3.
 
 use tokio::time::Instant;
 

@@ -35,7 +35,8 @@ use crate::{
 };
 
 /// A cache node with concurrent readers leaves at least this long between read barriers.
-const MIN_BARRIER_INTERVAL_US: u32 = 1000;
+/// See journal/read-barrier.md.
+const MIN_BARRIER_INTERVAL_US: u32 = 1800;
 /// The interval grows with the number of nodes, so the leader gets at most 17,000 barriers a second.
 const BARRIER_INTERVAL_PER_SESSION_US: u32 = 60;
 /// A larger commit or feed batch is not coded on the connection's task, which has other requests.
