@@ -9,6 +9,8 @@ remains as `rpc_threads = 0`. The two were not compared by measurement.
 
 ## Read barriers
 
+[read-barrier.md](read-barrier.md) has the later design, which replaced the spacing below.
+
 With half of the fetches at `latest`, saturated with one request in flight for each agent, the service
 gave 13,200 fetches a CPU-second against 28,300 with pins. The catalog alone took 1.0 core for barriers
 1 ms apart, about 400 µs for each round.
@@ -100,3 +102,34 @@ With one RPC thread on each of three nodes the capacity was 52,400 fetches/s. At
 A run with neither change gave 97% and 3 s, so the first step is within the noise. I first guessed that
 the backlog hid in the kernel, but passes did last only 57 ms. It was in Tokio's queue of tasks woken by
 other threads, which a busy thread serves once in 31 tasks. Every barrier and every commit passes through it.
+
+### Shedding only on sustained delay
+
+That rule turned one stall of the thread or the host into thousands of failed fetches, although the backlog
+would have drained by itself. A thread now refuses only once consecutive passes of over 10 ms add up to
+400 ms, and one pass counts for at most 100 ms.
+
+On an 8-core VM, one cache node with one RPC thread answered 99% of 25,000 fetches/s while twice that was
+offered, against 122% with the old rule, and both were back within their limit 1 s after the end (one run
+each, of builds that differ in more than this rule, on a host whose speed varied). On a host that was often disturbed, the old rule failed
+fetches in two of four runs at 30,000 and 45,000 fetches/s. The new one failed none in the runs that could use
+more than one thread, with p99s of up to 690 ms.
+
+## Threads that follow the load
+
+The bench chose thread counts that users did not get, and no fixed count suits both loads: reads from disk
+want few busy threads with large batches, and Hubline needs several. So a connection's task can move between
+event loops, and a pool keeps its active threads 60 to 70% busy. An idle connection moves when it next wakes.
+
+The same move gives peers their own pool without a second port, which operators would have had to open and
+advertise. Peers' inserts had blocked RPC threads for up to 145 ms. Forwarded fetches use separate connections,
+which return to the RPC threads. The gain of the peer pool was not measured by itself.
+
+On 32 cores, a short `hubline.toml` had a p99 of 12.7 ms with the pool free to grow, and 18.2 ms with the bench's
+former limit of 4 threads a node (one run each). At 4,000 fetches/s each node uses one thread.
+
+| Mistake | Result |
+|---|---|
+| Growing on busy wall time alone | On a saturated 8-core VM, threads that waited for a core looked busy. Nodes went from 2 threads to 3 or 4, and more threads waited. A pool now grows only while its threads get 40% of a core each. That rule was not measured by itself |
+| Testing the highest thread number first in the assignment | It was even, but moved nearly every connection at each change of size |
+| Shorter time slices for the RPC and catalog threads, alone or with `SCHED_BATCH` for the others | On 32 cores, 7 were idle while 12 threads waited for one. Switching every 3 s within one run showed no gain |

@@ -1,0 +1,58 @@
+# The read barrier
+
+**Problem.** In traces of `hubline.toml` the barrier was the largest part of 60% of the fetches over 15 ms:
+3.9 ms at the median and 14.6 ms at p99. One idle client's `latest` fetch took 1.3 ms, and the catalog used
+over a core at 6,000 fetches/s. There were three causes. Tokio rounds timers up, so an interval of 2 ms
+lasted 3, and the leader's spacing of 15 µs lasted 1 ms. A lone client waited for an interval that nobody
+shared. And a barrier was two round trips in sequence, with a request to every follower.
+
+All figures below are single runs on an 8-core VM, where a wake-up costs about 90 µs of CPU time. The
+host's speed varied by half between runs, so counts of wake-ups say more than times.
+
+## Each step
+
+One client in a closed loop, and three cache nodes at 4,000 fetches/s (half `latest`) and 85 commits/s.
+Each row adds to the previous one.
+
+| Step | Closed loop: fetches/s, median | 4,000/s: service cores | Wake-ups a ms, catalog and its client's thread |
+|---|---|---|---|
+| None | 750 | 1.70 | |
+| A timerfd, spacing only for concurrent readers, no spacing at the leader, a connection of its own | 1,353, 0.68 ms | 1.65 | 11.5 |
+| One round trip | 1,706, 0.53 ms | 1.60 | 9.0 |
+| The only active RPC thread sends its barriers itself | 2,379, 0.37 ms | 1.27 | 5.6, and 0.8 more on the RPC threads |
+| For comparison, a pinned fetch | 5,918, 0.14 ms | | |
+
+Repeats of the last step on a slower host took 1.7 to 2.1 cores, so the aim of one core at 4,000 fetches/s
+is missed. What remains is mostly wake-ups: the RPC thread's for each fetch, two voters' for each barrier,
+and a Raft entry for each commit.
+
+## One round trip
+
+The proof of leadership needs a quorum that shows no higher vote at some time after the read began. It does
+not need the leader to ask, nor any order among the answers. So the leader gives the cache node its voter
+sets and a ready-made request for each follower, which names the follower, the cluster and the leader's vote.
+The node asks the leader and the fewest followers at once: two requests with three voters, where there were three.
+
+The leader skips its own confirmation only if the node's quorum id, the term and the index of the membership,
+is current. Anything unusual falls back on the old path, so a node that reaches only the leader still reads.
+
+Two new scenarios suspend a leader and a cache node together while the rest moves on. 500 and 200 seeds pass.
+
+| Planted weakening | Seeds of 100 with a stale read |
+|---|---|
+| A voter confirms any leader | 91 |
+| A restarted voter confirms before it has restored its vote | 17 |
+| The leader accepts the quorum of an earlier membership | 86 |
+
+## What failed
+
+| Option | Result |
+|---|---|
+| An interval of 1 ms | With the CPUs saturated at 45,000 fetches/s, rounds rose from 1,000 to 1,700 a second and the p99 was 17 and 23 ms against 14. From disk, barriers took 41% of the service's CPU time. Two runs at 2 ms had the same p99 as two at 1 ms, with 0.15 cores less. At 4,000 fetches/s the interval made no clear difference. 1.8 ms keeps the added latency under a round trip and 2 ms |
+| Avoiding a follower once it is 1 ms late | On a saturated machine both followers were often avoided, and the leader confirmed thousands of barriers itself. A follower is now avoided only if the fallback beat it |
+| A thread for barriers on each voter (the commit "Run read barriers on the thread that waits for them") | Meant to keep barriers from waiting behind a worker's long task. 0.40 ms against 0.37 for one client, and under load the p99 was better in two pairs of runs and worse in three |
+| Sending every barrier on its own connection | Not run: a barrier could overtake a change of subscriptions, which ends the session. It follows an unconfirmed change on the session's connection |
+
+Changing the timing also dealt the simulation new histories, which found two older faults. A repeated
+deregistration left the copies of an earlier attempt for as long as their tag lived (2 of 200 seeds). And the
+checker took a foreign directory that corruption had emptied for one that was still foreign (1 of 300).
