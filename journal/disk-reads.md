@@ -55,6 +55,7 @@ also have other changes, and in all of them compaction wrote 150 to 200 MB durin
 | 11,000, one RPC thread a node | Old | All | 7.4 | 2.44 | 3,346 |
 | | New, first form of the ring | All | 7.4 | 2.02 | 3,817 |
 | | New, with 0.45 cores stolen | All | 8.0 | 2.27 | 3,350 |
+| 16,000 | New, with 0.6 cores stolen | All | 29 | 2.94 | 4,130 |
 | 20,000 | Old | All | 44 | 3.48 | 4,779 |
 | | New | 19,518 | Failed | 3.42 | 4,627 |
 | 30,000 | New | 26,077 | Failed | 3.93 | 5,597 |
@@ -83,6 +84,10 @@ and a lost directory waits only if one was built recently. In the second run no 
 323 MB, but it answered 107 of 2,500 fetches a second, and the nodes read 379 MB from the store. Two of
 the three disks were full and five directories were lost: at this size one table is about as large as
 one node's disk. The full file has four tables, and did not fit the test machine.
+
+A third run had room: 12 million rows in four tables, and `cache.disk_ratio=3.5`. It answered every fetch
+at a p99 of 6.0 ms and missed only the RAM limit, with 1,672 MB of 1,334. The catalog took 757 MB of that.
+So paged keys are fast while their pages stay on the disk, and collapse when the disk evicts them.
 
 | Idea | Outcome |
 |---|---|

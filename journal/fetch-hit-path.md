@@ -93,4 +93,4 @@ of 10 rows, in two runs:
 
 With six replies in one write, `writev` was ahead by 1.5 µs in two runs. The allocations of a hit remain.
 About two thirds of an RPC thread's time is in the kernel, and a sixth in the copy. The target of 90% of
-the bare server is not reached: it was 64% before these changes, and was not measured after them.
+the bare server is not reached: one run gave 64% before these changes, and one on a slower host 58% after them.
