@@ -2,7 +2,7 @@
 
 use std::{
     fmt,
-    ops::Range,
+    ops::{Range, RangeInclusive},
     panic::AssertUnwindSafe,
     sync::{Arc, LazyLock, OnceLock},
 };
@@ -33,7 +33,10 @@ use crate::{
 };
 
 /// The size of the first read of a file's tail, and the largest gap that a merged read spans.
-const BLOCK_BYTES: usize = 64 << 10;
+const BLOCK_BYTES: RangeInclusive<usize> = 4 << 10..=64 << 10;
+/// Lance merges the reads of different columns too. The block is smaller for a wide table, so that
+/// one gap for each column adds up to at most this.
+const MAX_TOTAL_GAP_BYTES: usize = 4 << 20;
 /// A file of at most this size is read whole, in one round trip instead of up to four.
 pub const WHOLE_FILE_BYTES: u64 = 4 << 20;
 const READ_CONCURRENCY: usize = 64;
@@ -163,12 +166,15 @@ fn build_table(schema: &TableSchema, store: Arc<FragmentStore>) -> Arc<Table> {
     };
     let session =
         Arc::new(TableSession::with_caches(NO_CACHE.clone(), metadata_cache, Arc::default()));
+    let column_count = schema.manifest.schema.fields_pre_order().count();
+    let block_bytes =
+        (MAX_TOTAL_GAP_BYTES / column_count.max(1)).clamp(*BLOCK_BYTES.start(), *BLOCK_BYTES.end());
     // The source retries by itself.
     let retry_count = 0;
     let store = Arc::new(LanceStore::new(
         store,
         STORE_URL.clone(),
-        Some(BLOCK_BYTES),
+        Some(block_bytes),
         None,
         false,
         true,

@@ -48,12 +48,7 @@ pub async fn collect_reply(
         && references.len() as u64 * BYTES_PER_REPEATED_ROW <= runtime.memory.get_total_bytes();
     let mut has_shard_miss = false;
     let buffer = loop {
-        let mut buffer = RowBuffer::new(
-            &runtime.memory,
-            MemoryClass::Reply,
-            references.len(),
-            projection.clone(),
-        );
+        let mut buffer = RowBuffer::new(&runtime.memory, references.len(), projection.clone());
         if chunk_row_count == references.len() {
             buffer.reserve_bytes(chunk_bytes).await?;
             let rows = pages.read_cached_rows(&references, Admission::Normal).await;

@@ -22,11 +22,10 @@ impl RowBuffer {
     /// Only the columns of `projection` are kept and counted.
     pub fn new(
         memory: &Arc<MemoryBudget>,
-        class: MemoryClass,
         row_count: usize,
         projection: Option<NamedProjection>,
     ) -> Self {
-        let reservation = memory.create_empty_reservation(class);
+        let reservation = memory.create_empty_reservation(MemoryClass::Reply);
         Self { rows: vec![None; row_count], projection, size_bytes: 0, reservation }
     }
 

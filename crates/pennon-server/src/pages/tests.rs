@@ -10,8 +10,7 @@ use crate::{runtime::MemoryClass, test_node::*};
 async fn check_offsets(node: &TestNode, texts: &[String], offsets: Range<u32>) -> Result<()> {
     let references = node.source.reference_rows(&node.fragment_pages.fragment, offsets.clone());
     let options = LoadOptions::SCAN;
-    let mut buffer =
-        RowBuffer::new(&node.runtime.memory, MemoryClass::Reply, references.len(), None);
+    let mut buffer = RowBuffer::new(&node.runtime.memory, references.len(), None);
     node.pages.copy_cached_rows(&references, &mut buffer, options.admission).await?;
     node.pages.load_missing_rows(&node.source, &references, &mut buffer, options).await?;
     let (rows, _reservation) = buffer.finish();

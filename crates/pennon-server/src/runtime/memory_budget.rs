@@ -56,8 +56,6 @@ pub enum MemoryClass {
     Request,
     /// The chunks and the output buffer of a compaction.
     Merge,
-    /// Rows that a compaction or another background job is collecting.
-    MergeRows,
     /// File ranges that the gateway streams.
     Scan,
     /// Rows that a fetch holds while it waits for a load.
@@ -79,7 +77,6 @@ enum PoolId {
     Messages,
     Requests,
     Merges,
-    MergeRows,
     Scans,
     Misses,
     Replies,
@@ -93,15 +90,14 @@ enum PoolId {
 
 /// The name of each pool in the metrics, and its maximum in shares of the usable memory. The
 /// tracked memory has no maximum: what exceeds its shares is taken from [`PoolId::Large`].
-const POOLS: [(&str, u64); 12] = [
+const POOLS: [(&str, u64); 11] = [
     ("messages", 3),
     ("requests", 4),
     ("merges", 5),
-    ("merge_rows", 1),
     ("scans", 2),
     ("misses", 2),
     ("replies", 4),
-    ("peer_loads", 1),
+    ("peer_loads", 2),
     ("loads", 5),
     ("decodes", 2),
     ("large", 28),
@@ -394,7 +390,6 @@ impl MemoryBudget {
             MemoryClass::Request => PoolId::Requests,
             MemoryClass::Miss => PoolId::Misses,
             MemoryClass::Reply => PoolId::Replies,
-            MemoryClass::MergeRows => PoolId::MergeRows,
             MemoryClass::Merge => return PoolId::Merges,
             MemoryClass::Scan => return PoolId::Scans,
             MemoryClass::PeerLoad => return PoolId::PeerLoads,
