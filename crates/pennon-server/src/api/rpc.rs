@@ -30,7 +30,7 @@ use super::{
 };
 use crate::{
     cluster::peers,
-    fetch::FetchOrigin,
+    fetch::{FetchOrigin, Tenant, count_rows},
     runtime::{
         MemoryClass, TrackedMemory, TransportMemory,
         rpc_threads::{RpcThreads, count_fetch},
@@ -91,6 +91,7 @@ struct RpcHandler {
 struct ClientState {
     /// `None` for a node of the cluster, which may call every method.
     principal: Option<Principal>,
+    tenant: Option<Tenant>,
     /// Older clients can change values and repeat transaction ids, so they may not write rows.
     is_outdated: bool,
     /// For a node: the connection's index in the peer pool.
@@ -114,7 +115,13 @@ impl Handler for RpcHandler {
             RemoteIdentity::Node(_) => (None, false),
         };
         let is_peer = principal.is_none();
+        let find_tenant = |principal: Principal| {
+            self.services.cluster.catalog.read_metadata(|metadata| {
+                principal.get_grant(metadata).map(|grant| Tenant::new(&grant.namespace))
+            })
+        };
         Ok(ClientState {
+            tenant: principal.map(find_tenant).transpose()?,
             peer_index: self.next_peer_index.fetch_add(is_peer.into(), Ordering::Relaxed),
             is_in_peer_pool: AtomicBool::new(is_peer),
             principal,
@@ -165,7 +172,9 @@ impl Handler for RpcHandler {
             Box::pin(self.check_table_permission(client, request.table_id, Permission::Read))
                 .await?;
         }
-        let mut reply = self.services.fetcher.answer_fetch(&request, origin).await?;
+        let tenant = client.tenant.as_ref();
+        let mut reply = self.services.fetcher.answer_fetch(&request, origin, tenant).await?;
+        tenant.inspect(|tenant| tenant.record_reply(count_rows(&request.rows), reply.get_size()));
         if client.is_outdated {
             set_miss_flag(&mut reply, false);
         }

@@ -19,7 +19,7 @@ impl Fetcher {
         request: FetchRequest,
     ) -> Result<impl Iterator<Item = Result<(Version, RecordBatch)>> + Send + use<>> {
         let request = FetchRequest { known_schema_hash: None, ..request };
-        let body = self.answer_fetch(&request, FetchOrigin::Client).await?;
+        let body = self.answer_fetch(&request, FetchOrigin::Client, None).await?;
         let replies = FetchReplySplitter::new(body, MAX_BATCH_BYTES, MAX_BATCH_ROW_COUNT)?;
         Ok(replies.flat_map(move |reply| {
             decode_batches(

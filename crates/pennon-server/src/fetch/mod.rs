@@ -7,6 +7,7 @@
 mod batches;
 mod collect;
 mod disk_hit;
+mod fairness;
 mod forward;
 mod limits;
 mod reply;
@@ -27,6 +28,7 @@ use pennon_rows::{RowCodec, read_ipc_stream};
 use pennon_transport::Body;
 use smallvec::SmallVec;
 
+pub use self::fairness::Tenant;
 use self::{
     disk_hit::{DiskHit, MAX_DISK_HIT_BYTES},
     limits::FetchLimits,
@@ -129,15 +131,16 @@ impl Fetcher {
     /// The caller must have checked the permission.
     pub async fn fetch(self: &Arc<Self>, request: &FetchRequest) -> Result<FetchedRows> {
         let request = FetchRequest { known_schema_hash: None, ..request.clone() };
-        let body = self.answer_fetch(&request, FetchOrigin::Client).await?;
+        let body = self.answer_fetch(&request, FetchOrigin::Client, None).await?;
         Ok(FetchedRows { reply: FetchReply::decode(body.into_bytes())?, columns: request.columns })
     }
 
-    /// Returns an encoded [`FetchReply`].
+    /// Returns an encoded [`FetchReply`]. Pass a `tenant` only on an RPC thread.
     pub(crate) async fn answer_fetch(
         self: &Arc<Self>,
         request: &FetchRequest,
         origin: FetchOrigin,
+        tenant: Option<&Tenant>,
     ) -> Result<Body> {
         let row_count = count_rows(&request.rows);
         ensure!(
@@ -145,7 +148,7 @@ impl Fetcher {
             LimitExceeded,
             "a fetch of {row_count} rows exceeds the limit of {MAX_FETCH_ROW_COUNT}"
         );
-        self.check_thread_load(request)?;
+        self.admit_fetch(request, tenant).await?;
         if row_count > MAX_INLINE_ROW_COUNT {
             return Box::pin(waiting::answer_large_fetch(self, request, origin)).await;
         }
@@ -165,13 +168,16 @@ impl Fetcher {
             rpc_threads::pass_read_barrier(&self.cluster.catalog).await?;
             has_passed_barrier = true;
             // Nearly all the work is still ahead, and a barrier releases many fetches at once.
-            self.check_thread_load(request)?;
+            self.admit_fetch(request, tenant).await?;
         }
         Box::pin(waiting::answer_fetch(self, request, origin, has_passed_barrier)).await
     }
 
     #[inline]
-    fn check_thread_load(&self, request: &FetchRequest) -> Result<()> {
+    async fn admit_fetch(&self, request: &FetchRequest, tenant: Option<&Tenant>) -> Result<()> {
+        if let Some(tenant) = tenant {
+            tenant.wait_for_turn(count_rows(&request.rows)).await?;
+        }
         if !rpc_threads::is_thread_overloaded() {
             return Ok(());
         }
@@ -235,7 +241,7 @@ impl Fetcher {
     }
 }
 
-fn count_rows(rows: &RowSelector) -> usize {
+pub(crate) fn count_rows(rows: &RowSelector) -> usize {
     match rows {
         RowSelector::RowIds(row_ids) => row_ids.len(),
         RowSelector::Keys(keys) => keys.len(),

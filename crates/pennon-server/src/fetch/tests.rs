@@ -60,7 +60,7 @@ async fn bad_fetch_is_refused_before_any_store_read() {
         // A node that is not warm must not forward a peer's fetch again.
         (request, FetchOrigin::Peer, ErrorKind::Unavailable),
     ] {
-        let error = node.fetcher.answer_fetch(&request, origin).await.unwrap_err();
+        let error = node.fetcher.answer_fetch(&request, origin, None).await.unwrap_err();
         assert_eq!(error.kind, expected_kind, "{error}");
     }
     assert_eq!(node.count_store_reads(), 0);
