@@ -72,13 +72,19 @@ impl SendQueue {
         self.large_messages.push_back(LargeMessage { header, parts: body.parts.into() });
     }
 
-    /// Writes until the queue is empty or the stream is full.
+    /// Writes until the queue is empty or the stream is full. Between the frames of large messages
+    /// it yields, so that the thread's other connections wait for at most one.
     pub fn poll_send(
         &mut self,
         context: &mut Context<'_>,
         stream: &mut (impl AsyncWrite + Unpin),
     ) -> Poll<io::Result<()>> {
+        let max_sent_size = self.sent_size + FRAME_PAYLOAD_BYTES;
         while self.size > 0 || self.queue_next_frame() {
+            if self.sent_size >= max_sent_size && !self.large_messages.is_empty() {
+                // Tokio wakes the task after it has polled the sockets.
+                ready!(std::pin::pin!(tokio::task::yield_now()).poll(context));
+            }
             let slices: SmallVec<[IoSlice; 32]> =
                 self.parts.iter().take(MAX_SLICE_COUNT).map(|part| IoSlice::new(part)).collect();
             let size = ready!(Pin::new(&mut *stream).poll_write_vectored(context, &slices))?;

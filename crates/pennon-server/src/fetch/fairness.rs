@@ -67,11 +67,23 @@ impl Tenant {
     /// Call it on a thread with its own event loop, just before the work for `row_count` rows.
     #[inline]
     pub(super) async fn wait_for_turn(&self, row_count: usize) -> Result<()> {
-        let size_bytes = REQUEST_BYTES + row_count * self.row_bytes.load(Relaxed);
+        let size_bytes = self.estimate_bytes(row_count);
         match SCHEDULER.with_borrow_mut(|scheduler| scheduler.admit_fetch(self.id, size_bytes))? {
             None => Ok(()),
             Some(turn) => turn.await.map_err(|_| error!(Unavailable, "the thread has stopped")),
         }
+    }
+
+    /// Whether a fetch would delay the calling thread's other tenants for more than two rounds.
+    #[inline]
+    pub(super) fn is_too_large_for_thread(&self, row_count: usize) -> bool {
+        self.estimate_bytes(row_count) > 2 * QUANTUM_BYTES
+            && SCHEDULER.with_borrow(|scheduler| scheduler.shared_at.is_some())
+    }
+
+    #[inline]
+    fn estimate_bytes(&self, row_count: usize) -> usize {
+        REQUEST_BYTES + row_count * self.row_bytes.load(Relaxed)
     }
 
     #[inline]

@@ -149,7 +149,9 @@ impl Fetcher {
             "a fetch of {row_count} rows exceeds the limit of {MAX_FETCH_ROW_COUNT}"
         );
         self.admit_fetch(request, tenant).await?;
-        if row_count > MAX_INLINE_ROW_COUNT {
+        if row_count > MAX_INLINE_ROW_COUNT
+            || tenant.is_some_and(|tenant| tenant.is_too_large_for_thread(row_count))
+        {
             return Box::pin(waiting::answer_large_fetch(self, request, origin)).await;
         }
         let mut has_passed_barrier = false;
