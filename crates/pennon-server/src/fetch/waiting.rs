@@ -1,10 +1,14 @@
 //! Fetches that wait: for another node, a subscription, an index, the disk or the store.
 
-use std::sync::{Arc, atomic::Ordering};
+use std::{
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
 
 use pennon_core::{ErrorKind, Result, Version, ensure, error};
 use pennon_proto::service::{FetchRequest, RowSelector};
 use pennon_transport::Body;
+use tokio::time::timeout;
 
 use super::{
     FetchOrigin, Fetcher, check_request, collect::collect_reply, count_rows,
@@ -16,6 +20,9 @@ use crate::{
     runtime::MemoryClass,
     tables::{ReferencedRows, Table},
 };
+
+/// A forwarded fetch that takes longer counts against the limit on misses.
+const MAX_FORWARDED_HIT_DURATION: Duration = Duration::from_millis(20);
 
 pub async fn answer_large_fetch(
     fetcher: &Arc<Fetcher>,
@@ -51,9 +58,16 @@ pub async fn answer_fetch(
             RowSelector::Keys(_) => None,
         };
         let replicas = fetcher.cluster.list_replicas(table_id, first_row_id);
-        if let Some(result) =
-            Box::pin(forward_fetch(fetcher, &replicas, method::FETCH_FROM_REPLICA, request)).await
-        {
+        let mut forward =
+            Box::pin(forward_fetch(fetcher, &replicas, method::FETCH_FROM_REPLICA, request));
+        let result = match Box::pin(timeout(MAX_FORWARDED_HIT_DURATION, &mut forward)).await {
+            Ok(result) => result,
+            Err(_) => {
+                permit.record_miss()?;
+                forward.await
+            }
+        };
+        if let Some(result) = result {
             let reply = result?;
             let reservation =
                 fetcher.runtime.memory.try_reserve(MemoryClass::Reply, reply.len())?;

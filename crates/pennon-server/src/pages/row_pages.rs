@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
-use pennon_cache::{Admission, ExtentKey};
+use pennon_cache::{Admission, ExtentKey, Lookup};
 use pennon_core::{Fragment, Result, TableId, ensure};
 use pennon_store::Priority;
 
@@ -116,23 +116,33 @@ impl PageStore {
         rows
     }
 
-    /// Caches the extents of `references` that are in neither tier, and holds none of their rows.
+    /// The rows that are in neither tier. It reads none.
+    pub(crate) fn list_missing_rows<'a>(
+        &self,
+        references: &'a [RowReference],
+    ) -> Vec<&'a RowReference> {
+        let is_missing = |row: &&RowReference| {
+            let (key, index) = row.address;
+            !self.cache.contains(key) && self.cache.get_record(key, index) == Lookup::Miss
+        };
+        references.iter().filter(is_missing).collect()
+    }
+
+    /// Caches the extents of `references`, and holds none of their rows.
     pub(crate) async fn load_extents(
         self: &Arc<Self>,
         source: &RowSource,
-        references: &[RowReference],
+        references: &[&RowReference],
     ) -> Result<()> {
         let rows_by_key: BTreeMap<_, _> =
             references.iter().map(|row| (row.address.0, row)).collect();
         let mut loads = FuturesUnordered::new();
-        for (key, row) in rows_by_key {
+        for row in rows_by_key.into_values() {
             let pages = source.get_pages(&row.fragment);
             let index = pages.layout.get_extent_index(row.offset);
-            if !self.cache.contains(key) {
-                loads.push(Box::pin(async move {
-                    self.load_row_extent(source, &pages, index, LoadOptions::DEMAND).await.map(drop)
-                }));
-            }
+            loads.push(Box::pin(async move {
+                self.load_row_extent(source, &pages, index, LoadOptions::DEMAND).await.map(drop)
+            }));
         }
         while loads.next().await.transpose()?.is_some() {}
         Ok(())

@@ -119,13 +119,15 @@ struct Pool {
     growth_lock: tokio::sync::Mutex<()>,
     released: Notify,
     refused_at: Mutex<Option<Instant>>,
+    /// When the first waiter of `queue` arrived.
+    queued_at: Mutex<Option<Instant>>,
 }
 
 impl Pool {
     fn new(max_bytes: u64) -> Self {
         let (used_bytes, waiter_count, queue, growth_lock, released, refused_at) =
             Default::default();
-        let (background_waiter_counts, background_queues) = Default::default();
+        let (background_waiter_counts, background_queues, queued_at) = Default::default();
         let max_bytes = max_bytes as usize;
         Self {
             max_bytes,
@@ -137,6 +139,7 @@ impl Pool {
             growth_lock,
             released,
             refused_at,
+            queued_at,
         }
     }
 
@@ -146,6 +149,11 @@ impl Pool {
     }
 
     async fn wait_until(&self, is_growth: bool, try_acquire: impl Fn() -> bool) {
+        let queued_at = Instant::now();
+        let try_acquire = || {
+            *self.queued_at.lock() = Some(queued_at);
+            try_acquire()
+        };
         self.wait_in_queue(&self.waiter_count, (!is_growth).then_some(&self.queue), try_acquire)
             .await
     }
@@ -205,6 +213,8 @@ pub struct MemoryBudget {
     allowance_bytes: Mutex<u64>,
     /// The part of the allowance that the cache is known to have freed.
     freed_bytes: AtomicU64,
+    /// The loads that are counted in their pools, and wait for the cache to shrink.
+    pending_load_bytes: AtomicU64,
     /// Resident memory that was measured, and that neither the cache nor the allowance explains.
     unaccounted_bytes: AtomicU64,
 }
@@ -214,9 +224,17 @@ impl MemoryBudget {
     pub fn new(total_bytes: u64, cache: Arc<PageCache>) -> Arc<Self> {
         let share_bytes = total_bytes.saturating_sub(BASE_BYTES) / SHARE_COUNT;
         let pools = POOLS.map(|(_, share_count)| Pool::new(share_count * share_bytes));
-        let (allowance_bytes, freed_bytes, unaccounted_bytes) = Default::default();
-        let budget =
-            Self { total_bytes, cache, pools, allowance_bytes, freed_bytes, unaccounted_bytes };
+        let (allowance_bytes, freed_bytes, pending_load_bytes, unaccounted_bytes) =
+            Default::default();
+        let budget = Self {
+            total_bytes,
+            cache,
+            pools,
+            allowance_bytes,
+            freed_bytes,
+            pending_load_bytes,
+            unaccounted_bytes,
+        };
         budget.rebalance(None);
         Arc::new(budget)
     }
@@ -237,6 +255,13 @@ impl MemoryBudget {
             0 => 1.0 - pool.used_bytes.load(SeqCst) as f32 / pool.max_bytes as f32,
             _ => 0.0,
         }
+    }
+
+    /// How long the first waiter for a large reservation of `class` has waited.
+    pub fn get_queueing_delay(&self, class: MemoryClass) -> Duration {
+        let pool = self.get_pool(self.select_pool(class, usize::MAX));
+        let queued_at = pool.queued_at.lock().filter(|_| pool.waiter_count.load(SeqCst) > 0);
+        queued_at.map_or(Duration::ZERO, |queued_at| queued_at.elapsed())
     }
 
     /// Waits behind earlier callers. Fails with `LimitExceeded` above [`Self::get_max_bytes`], and
@@ -348,9 +373,14 @@ impl MemoryBudget {
         self.shrink_cache(*allowance_bytes);
     }
 
-    /// Returns whether the cache has freed all memory that is reserved.
+    /// Returns whether the cache has freed all memory that is reserved, but that of pending loads.
     fn raise_allowance(&self) -> bool {
         let used_bytes = self.count_used_bytes();
+        self.raise_allowance_to(used_bytes.saturating_sub(self.pending_load_bytes.load(SeqCst)))
+    }
+
+    /// Returns whether the cache has freed `used_bytes`.
+    fn raise_allowance_to(&self, used_bytes: u64) -> bool {
         if used_bytes <= self.freed_bytes.load(SeqCst) {
             return true;
         }
@@ -477,13 +507,24 @@ impl Reservation {
         self.wait_until_freed().await
     }
 
-    /// Returns once the cache has shrunk by all that is reserved.
+    /// Returns once the cache has shrunk by all that is reserved. A load leaves half of the headroom
+    /// free, so that hits and commits do not wait for the cache on its account.
     async fn wait_until_freed(&self) -> Result<()> {
         let budget = &self.budget;
         let refuse = || budget.refuse_reservation(self.class, self.size_bytes);
-        if !budget.raise_allowance() {
+        let is_load =
+            matches!(self.class, MemoryClass::PeerLoad | MemoryClass::Load | MemoryClass::Decode);
+        let is_freed = || match is_load {
+            true => budget
+                .raise_allowance_to(budget.count_used_bytes() + budget.get_headroom_bytes() / 2),
+            false => budget.raise_allowance(),
+        };
+        if !is_freed() {
+            let pending_bytes = if is_load { self.size_bytes as u64 } else { 0 };
+            budget.pending_load_bytes.fetch_add(pending_bytes, SeqCst);
+            scopeguard::defer! { budget.pending_load_bytes.fetch_sub(pending_bytes, SeqCst); }
             let wait_until_freed = async {
-                while !budget.raise_allowance() {
+                while !is_freed() {
                     sleep(SHRINK_POLL_INTERVAL).await;
                 }
             };
@@ -650,6 +691,24 @@ mod tests {
         assert!(poll!(&mut maintenance).is_pending());
         drop(prefetch.await.unwrap());
         drop(maintenance.await.unwrap());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn queueing_delay_is_that_of_the_first_waiter() {
+        let budget = MemoryBudget::open_for_test(TOTAL_BYTES).await;
+        let _holder = budget.try_reserve(Load, budget.get_max_bytes(Load)).unwrap();
+        let (mut first, mut second) =
+            (Box::pin(budget.reserve(Load, 1)), Box::pin(budget.reserve(Load, 1)));
+        for waiter in [&mut first, &mut second] {
+            assert!(poll!(waiter).is_pending());
+            tokio::time::advance(Duration::from_secs(1)).await;
+        }
+        assert_eq!(budget.get_queueing_delay(Load), Duration::from_secs(2));
+        drop(first);
+        assert!(poll!(&mut second).is_pending());
+        assert_eq!(budget.get_queueing_delay(Load), Duration::from_secs(1));
+        drop(second);
+        assert_eq!(budget.get_queueing_delay(Load), Duration::ZERO);
     }
 
     #[tokio::test]
