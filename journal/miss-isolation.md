@@ -1,0 +1,77 @@
+# A miss delays only itself
+
+All figures are from single runs on an 8-core VM that also ran the generator and the store. The full
+`cold-tables.toml` saturates it, so most runs use half of its fetch and commit rates.
+
+## The problem
+
+`cold-tables.toml` failed 163,085 fetches, and its commit p99 was 20 s. Four things coupled misses to
+everything else:
+
+| Cause | Change |
+|---|---|
+| Disk hits and misses shared one limit on waiting rows, and a miss kept its cached rows in `replies` | A limit for misses. A small fetch waits for its extents before it reads any row |
+| Merges that waited for the store filled the pool of commits | A pool for merges |
+| A load reserved up to 8 MiB for 1 MiB of rows, throughout the store's latency, so a small node ran about four | A small file reserves its own size while it is read, and the decoding has another pool |
+| A small file was read whole, cached as bytes, and decoded one extent for each miss | Its extents share one copy and are all decoded. A table of up to 16 MiB loads whole |
+
+| `cold-tables.toml` | Failed fetches | Fetch p99 | Commit p99 |
+|---|---|---|---|
+| Before | 163,085 | Failed | 20,054 ms |
+| These changes, and a smaller reserve for the catalog, but merges still in the pool of commits | 19,616 | Failed | 3,146 ms |
+| With the changes to merges, eviction, commits and threads | 0 | 19.5 ms | 115 ms |
+| The same at half the rates, with the new disk path | 0 | 6.9 ms | 100 ms |
+
+The four changes were not measured one by one.
+
+## Priorities and cancellation
+
+| Option | Verdict |
+|---|---|
+| Queue inside the shared load, count its waiters and raise its priority when a fetch joins | Not built: it needs a second kind of wake-up, and a rule for a waiter that arrives during a cancellation |
+| Cancel a load at any point once it has no waiter | Not built: with a store slower than the clients' timeout, nothing would ever be cached |
+| **Wait for memory in the caller, and share the load only once it has that** | Chosen. Dropping the caller leaves the queue, and a shared load is never queued. Several fetches may queue for one extent; the later ones return their memory at once |
+
+A limit on the count of misses was not enough. In a halved `bulk-edits.toml`, where 62% of fetches
+must miss, 38,000 loads answered 2,600 fetches, and 50,000 timed out in the queue. A miss is now refused
+while the first load in the queue has waited 500 ms. A lower limit would let one cold scan, whose 32 loads
+can queue for one slow read, refuse all other misses.
+
+The reply still waits for the insert into the cache. To answer first would need the fetch to hold
+its rows, which is what made misses expensive.
+
+## The cache's floor
+
+Loads can take 9/64 of the budget and no more. Resident memory that nothing explains is still taken
+from the cache without a limit, since a limit would let the process exceed `memory_bytes`. It was 13 to
+55 MB on nodes of 430 to 580 MB.
+
+About half of the background threads' time is page faults, because a small node returns freed memory at
+once. With mimalloc's purge delay at 10 ms those threads took 1.05 cores instead of 1.78, but unexplained
+memory rose from 48 to about 105 MB, a quarter of the RAM tier. The two runs also differed in routing. The delay stays 0.
+
+## The miss flag
+
+Released clients check a reply's size exactly, so no byte can be added. The flag is the highest bit of
+the placement epoch, and is cleared for clients of protocol version 1.
+
+## Wide tables
+
+Lance merges reads that are less than a block apart, across columns. With 64 KiB, each extent of a
+500-column table read its whole 26 MiB file: 4.6 GB for a take of 100 rows. The block now shrinks with the
+column count, and that take reads 181 MiB. It needs about 500 requests for each extent, and took 13 s on a
+loaded machine. Reading each file once would be faster, but would read and cache 800 MB.
+
+## Tenants
+
+One tenant fetches 10 rows at a time while three processes of another run a batch job. Its p99:
+
+| Batch job | Round robin by bytes | Also large replies on background threads, and a yield after each frame |
+|---|---|---|
+| 1,500 tasks of 10 rows | 4.5 ms | 5.8 ms |
+| 48 tasks of 1,000 rows | 24.5 ms | 14.4 ms |
+| 24 tasks of 20,000 rows | 90.9 ms | 24.2 ms |
+
+The last misses the target of 15 ms, for a reason that was not traced. A tenant is the namespace of the API key,
+which a connection knows. The table's namespace would cost every fetch a lookup. A limit on a tenant's
+bytes in flight was rejected, because its misses would then block its hits.
