@@ -75,3 +75,13 @@ One tenant fetches 10 rows at a time while three processes of another run a batc
 The last misses the target of 15 ms, for a reason that was not traced. A tenant is the namespace of the API key,
 which a connection knows. The table's namespace would cost every fetch a lookup. A limit on a tenant's
 bytes in flight was rejected, because its misses would then block its hits.
+
+## Open
+
+- With half of its cache and half of its rates, `cold-tables.toml` kept a commit p99 of 107 ms and failed no
+  counted fetch. The p99 of hits, recovery window included, was 28 ms, and 8.9 ms in the later run with a purge delay.
+- `cold-large-tables.toml` did not recover in the 45 s after its shift, although commits kept a p99 of 102 ms.
+  One node had six of the eight tables open and loaded 18,500 extents into a 950 MB disk, while another
+  held 61 MB. Placement does not see refused misses as load.
+- The build of a key run waits for memory behind the loads of fetches, so a commit that needs one can wait for misses.
+- On a 345 MB node under `small-commits.toml`, indexes and unexplained memory left the cache 12 MB.
