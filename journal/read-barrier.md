@@ -53,6 +53,8 @@ Two new scenarios suspend a leader and a cache node together while the rest move
 | A thread for barriers on each voter (the commit "Run read barriers on the thread that waits for them") | Meant to keep barriers from waiting behind a worker's long task. 0.40 ms against 0.37 for one client, and under load the p99 was better in two pairs of runs and worse in three |
 | Sending every barrier on its own connection | Not run: a barrier could overtake a change of subscriptions, which ends the session. It follows an unconfirmed change on the session's connection |
 
-Changing the timing also dealt the simulation new histories, which found two older faults. A repeated
+Changing the timing also dealt the simulation new histories, which found three older faults. Cleanup deleted a
+deletion file that a restore had named, in a form that cannot be decoded, between the check and the mark (1 of
+200 seeds). A repeated
 deregistration left the copies of an earlier attempt for as long as their tag lived (2 of 200 seeds). And the
 checker took a foreign directory that corruption had emptied for one that was still foreign (1 of 300).

@@ -3,12 +3,12 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use pennon_core::{
-    Delta, Operation, Result, TableId, Version, ensure, stored_format::FormatVersion,
+    Delta, Operation, Result, TableHistory, TableId, Version, ensure, stored_format::FormatVersion,
 };
 use serde::{Deserialize, Serialize};
 
 use super::{
-    CatalogState, StoredObject, TableRecord, Verdict, has_unknown_deletion_file,
+    CatalogState, Deferral, StoredObject, TableRecord, Verdict, has_unknown_deletion_file,
     stored_object::iter_added_objects,
 };
 
@@ -25,12 +25,21 @@ pub(crate) struct TableVerdicts {
 impl CatalogState {
     /// A tag or a lease since the check names a version that the check has covered, or a later one.
     pub(super) fn mark_objects(&mut self, record: &TableVerdicts) -> Result<()> {
+        let retry = Verdict::Deferred(Deferral::Horizon(self.floors.clock_ms));
+        let checks_unknown_files = self.log_format_version >= FormatVersion::V3;
         let table = self.get_table_mut(record.table_id)?;
         table.check_not_frozen()?;
+        let keeps_deletion_files = checks_unknown_files
+            && record.verdicts.iter().any(|(object, _)| object.is_deletion_file())
+            && may_add_unknown_deletion_file(&table.history, record.checked_version);
         for (object, verdict) in &record.verdicts {
             let is_named_again = table.is_exported_object(object)
                 || table.garbage.added_versions.get(object) > Some(&record.checked_version);
-            let verdict = if is_named_again { Verdict::Referenced } else { *verdict };
+            let verdict = match *verdict {
+                _ if is_named_again => Verdict::Referenced,
+                Verdict::Unreachable if keeps_deletion_files && object.is_deletion_file() => retry,
+                verdict => verdict,
+            };
             table.garbage.apply_verdict(object, verdict);
         }
         table.garbage.remove_entries_before(record.end_index);
@@ -107,6 +116,15 @@ impl CatalogState {
         }
         Ok(())
     }
+}
+
+/// Whether a commit after `version` may have added a deletion file whose name cannot be decoded. It
+/// can be any deletion file of the table.
+fn may_add_unknown_deletion_file(history: &TableHistory, version: Version) -> bool {
+    let adds_unknown_file =
+        |delta: Arc<Delta>| delta.change.added_fragments.iter().any(has_unknown_deletion_file);
+    version < history.get_oldest_version()
+        || history.iter_deltas_after(version).any(adds_unknown_file)
 }
 
 #[cfg(test)]
