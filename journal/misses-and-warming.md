@@ -49,7 +49,9 @@ copies fit. One run a row; the builds also differ in the peers' threads and in e
 |---|---|---|---|
 | Before | 5.4 5.2 5.9 6.1 **14.5 12.2** | 340 MB/s | 1.3 |
 | Whole tables, hottest first | 7.3 5.2 5.8 4.5 **8.8 8.7** | 380 MB/s | 1.2 |
-| Paced as well, on a slower host | 9.7 10.9 9.7 10.9 **15.7 13.9** | 170 MB/s | 0.5 |
+| The same, second run | 5.7 4.5 5.9 5.7 **11.5 11.1** | 330 MB/s | 1.2 |
+| Paced as well | 5.8 6.4 6.2 5.2 **8.8 9.9** | 190 MB/s | 0.6 |
+| The same, while the host was slower; it missed the limit | 9.7 10.9 9.7 10.9 **15.7 13.9** | 170 MB/s | 0.5 |
 
 The kill itself causes no miss, move or eviction in the new builds.
 
@@ -67,9 +69,10 @@ the fragments that only older versions read. That gain is not measured.
 had copied anything. It now waits until the node serves its tables. A node whose tables were taken away has
 none to wait for, so it also waits 2.5 s for the planner if any table has a single copy.
 
-`node-replacement.toml` loses three nodes in turn.
+`node-replacement.toml` loses three nodes in turn. It passed with no miss, at a p99 of 4.2 ms (one run).
+An earlier build and form of it missed the limit, at 19.7 ms, and lost the next node before the last had refilled.
 Its first version allowed 10 store reads a second, a wrong guess: background jobs alone make 11. With
-outages of 5 s, the action killed the same node twice.
+outages of 5 s and less even load, the action killed the same node twice.
 
 `disk-tier.toml` with 900,000 rows, 5,000 fetches/s and `disk_ratio=2.4` passed through a loss of 15 s with no
 miss, at a p99 of at most 6.4 ms in any window. The empty node refilled 2.7 GB in about 20 s.
