@@ -57,6 +57,24 @@ The remaining reclaim time is the first touch of new pages: nothing was copied. 
 was 10 s against 3.4 s for the same bytes. The kernel's work is the same in both, and I did not find
 the cause of the difference.
 
+Full-size `bulk-edits.toml` has not passed on that VM, where it saturates the disk's writes:
+
+| | Commit p99 | Hits' p99 | Failed fetches | Extents from the store |
+|---|---|---|---|---|
+| Pruning in place | 6,324 ms | 36 ms | 2,443 | 4,085 |
+| A write queue for commits, one-pass disk reads, reads from the primary | 432 ms | 18 ms | 1,643 | 2,424 |
+| Later sparse rewrites, and a planner that moves less | 430 ms | 11 ms | 10,555 | 12,572 |
+
+In the last run one node held more first copies than fit, while the other two evicted nothing. A node
+that had just received a table also read old versions from the store. Both are matters of placement.
+
+Half scale with half the `ram_ratio` and `disk_ratio` fails too: 60% of the fetches fail, the hits'
+p99 is 24 ms, and the commit p99 is 7 s. The median commit takes 172 ms; the slow ones coincide with
+rebuilds of a key index from the store, which I did not prove to be the cause.
+
+`hot-rewrites.toml`, with the binary of the second row, failed with a p99 of 29 ms and 198 failed
+fetches. 0.2% of its fetches missed.
+
 ## What went wrong
 
 - **Large extents emptied the disk.** With half the cache, a node's live bytes fell from 800 to 490 MB
@@ -64,6 +82,9 @@ the cause of the difference.
   frees scattered holes. The writer now empties the sparsest region for such an extent.
 - **Commits queued behind rebuilds.** With the disk saturated, the commit p99 was 6.3 s: fills,
   rebuilds and loads waited for the write queue in one line. Commits now have their own part of it.
+- **A moved table could arrive empty.** A warming node cached it as a second copy, which a full node
+  evicts at once, and then became its primary. A warming copy now has the normal class. A test of a
+  bulk load beside a quiet table failed one of two runs before that, and none of three after.
 - **A limit on futile copies counted inserts as failures.** Each insert raises the missing room again,
   so the thread gave up and evicted although the entries fitted. An insert now counts as progress.
 - **Whole extents stayed in RAM for ever.** Skipping an extent that is on the disk whenever RAM was full
