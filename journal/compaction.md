@@ -45,6 +45,10 @@ next write, and the version of a table's last write stays.
 |---|---|---|
 | Pruning after 125 s | 0.92% | After 152 s |
 | Age from the next version, and rewrites at 65% | 0.21% | After 165 s |
+| Age from the next write | 0.000% | None |
+
+The last run kept versions for 17 s, in 8 MB a node. Its fetch p99 was 10.8 ms, but 16.2 ms in its worst
+10 s, with over 5 of the 8 cores busy.
 
 ## Cold merges
 
