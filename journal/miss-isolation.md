@@ -79,7 +79,8 @@ bytes in flight was rejected, because its misses would then block its hits.
 ## Open
 
 - With half of its cache and half of its rates, `cold-tables.toml` kept a commit p99 of 107 ms and failed no
-  counted fetch. The p99 of hits, recovery window included, was 28 ms, and 8.9 ms in the later run with a purge delay.
+  counted fetch. The p99 of hits, recovery window included, was 28 ms, and 19 ms with the refusal by delay and
+  later changes elsewhere. Only the run with a purge delay, at 8.9 ms, was under the limit.
 - `cold-large-tables.toml` did not recover in the 45 s after its shift, although commits kept a p99 of 102 ms.
   One node had six of the eight tables open and loaded 18,500 extents into a 950 MB disk, while another
   held 61 MB. Placement does not see refused misses as load.

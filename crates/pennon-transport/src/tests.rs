@@ -293,7 +293,12 @@ proptest! {
             expected.push((request_id, (size < 2 << 20).then(|| body.clone().into_bytes())));
             queue.push_interleaved(request_id, 0, body, size);
         }
-        prop_assert!(queue.poll_send(&mut Context::from_waker(Waker::noop()), &mut bytes).is_ready());
+        // The queue yields only after it has written at least one frame's bytes.
+        let mut sent_size = 0;
+        while queue.poll_send(&mut Context::from_waker(Waker::noop()), &mut bytes).is_pending() {
+            prop_assert!(bytes.len() >= sent_size + crate::FRAME_PAYLOAD_BYTES);
+            sent_size = bytes.len();
+        }
         let mut actual = parse_messages(&bytes, read_size).unwrap();
         actual.sort();
         prop_assert!(actual == expected);
