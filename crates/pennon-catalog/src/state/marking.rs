@@ -131,8 +131,8 @@ fn may_add_unknown_deletion_file(history: &TableHistory, version: Version) -> bo
 mod tests {
     use bytes::Bytes;
     use pennon_core::{
-        Change, DataFile, ErrorKind, FileId, FileLocation, Fragment, FragmentId, FragmentState,
-        SharedObjectId, TableName, TransactionId,
+        Change, DataFile, Deletions, ErrorKind, FileId, FileLocation, Fragment, FragmentId,
+        FragmentState, SharedObjectId, TableName, TransactionId,
     };
 
     use super::*;
@@ -160,6 +160,15 @@ mod tests {
         table_id: TableId,
         location: FileLocation,
     ) -> Result<()> {
+        commit_fragment(state, table_id, location, None)
+    }
+
+    fn commit_fragment(
+        state: &mut CatalogState,
+        table_id: TableId,
+        location: FileLocation,
+        deletions: Option<Arc<Deletions>>,
+    ) -> Result<()> {
         let head = state.tables[&table_id].history.get_head();
         let file = DataFile {
             id: FileId::default(),
@@ -170,13 +179,13 @@ mod tests {
         let (row_ids, lineage, lance_metadata) = Default::default();
         let fragment = Fragment {
             id: FragmentId(0),
-            physical_row_count: 1,
+            physical_row_count: 2,
             files: vec![file],
             row_ids,
             lineage,
             lance_metadata,
         };
-        let added_fragments = vec![FragmentState { fragment: fragment.into(), deletions: None }];
+        let added_fragments = vec![FragmentState { fragment: fragment.into(), deletions }];
         let delta = Delta {
             table_id,
             version: head.version.get_next(),
@@ -213,6 +222,24 @@ mod tests {
             }),
         };
         state.apply_record(&record).unwrap();
+    }
+
+    #[test]
+    fn unknown_deletion_file_of_a_commit_since_the_check_keeps_deletion_files() {
+        for (message, is_marked) in [(&[][..], true), (&[0x0f], false)] {
+            let (mut state, table_id) = create_state();
+            state.start_entry(FormatVersion::V3);
+            let lance_metadata = Bytes::copy_from_slice(message);
+            let deletions = Deletions { offsets: [0].into(), version: Version(1), lance_metadata };
+            let [(location, _), _] = list_files();
+            commit_fragment(&mut state, table_id, location, Some(deletions.into())).unwrap();
+            let object = StoredObject::from_relative_key("_deletions/0-0-0.arrow");
+            mark_object(&mut state, table_id, &object);
+            assert_eq!(
+                state.tables[&table_id].garbage.marks.is_marked_since(&object, 0),
+                is_marked
+            );
+        }
     }
 
     #[test]
