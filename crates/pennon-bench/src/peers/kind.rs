@@ -66,7 +66,10 @@ impl PeerKind {
             Self::Valkey => (
                 "valkey-server".into(),
                 // The two spaces give `--save` an empty value.
-                format!("{resp_listener} --save  --appendonly no"),
+                format!(
+                    "{resp_listener} --save  --appendonly no --hz 1 \
+                     --min-string-size-avoid-copy-reply 1024"
+                ),
             ),
             Self::Kvrocks => (
                 "kvrocks".into(),
