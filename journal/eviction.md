@@ -73,7 +73,8 @@ p99 is 24 ms, and the commit p99 is 7 s. The median commit takes 172 ms; the slo
 rebuilds of a key index from the store, which I did not prove to be the cause.
 
 `hot-rewrites.toml`, with the binary of the second row, failed with a p99 of 29 ms and 198 failed
-fetches. 0.2% of its fetches missed.
+fetches. With that of the third row it missed the limit narrowly: a p99 of 15.7 ms, no failed fetch and
+0.04% misses, while the hypervisor stole 0.9 cores.
 
 ## What went wrong
 
