@@ -88,3 +88,15 @@ With 3 voters, a voter that restarts while another is down stops commits until t
 replaced. No rule can avoid this: the restarted voter and the missing one may be the only holders of
 a commit. With the rule overridden at every restart, 40 of 40 seeds of `wiped-and-lagging-voters` and
 34 of 40 of `wiped-voter-and-old-leader` lose an acknowledged commit.
+
+## A foreign snapshot without its log
+
+Only the log's checkpoints held the cluster id. A directory of another cluster whose log headers each had a
+flipped bit kept its snapshot, took the id of the cluster that it joined, and was admitted after 95 ms,
+because its log id was the highest. The other two voters then waited for it, and it aborted.
+
+| Option | Result |
+|---|---|
+| Discard a snapshot whose cluster is unknown | Rejected: with a corrupt majority, `force-admit` may need that snapshot |
+| Put the id in the snapshot | A new snapshot format, and earlier snapshots would still lack it |
+| **An empty file whose name is the id** | Chosen. A directory gets it at its first start, and no flipped bit changes it |

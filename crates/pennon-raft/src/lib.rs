@@ -5,6 +5,7 @@
 
 mod admission;
 mod applier;
+mod cluster_marker;
 mod config;
 mod damage;
 mod file_system;

@@ -26,7 +26,9 @@ use self::duplicate::check_own_addresses;
 use self::rule::{Decision, Evidence, Requirement};
 pub use self::vote_token::{IssuedToken, ReceivedTokens, VoteToken};
 use crate::Admission;
+use crate::FileSystem;
 use crate::applier::Applier;
+use crate::cluster_marker::write_cluster_marker;
 use crate::damage::clear_damage_marker;
 use crate::file_system::run_io;
 use crate::messages::Probe;
@@ -192,6 +194,12 @@ async fn start_raft(
 ) -> Result<()> {
     let mut log = node.log.clone();
     log.set_cluster_id(cluster_id).map_err(|cause| node.fail("write the log", cause))?;
+    if let Some(cluster_id) = cluster_id {
+        log.flush().await.map_err(|cause| node.fail("write the log", cause))?;
+        let write_marker = move |it: &dyn FileSystem| write_cluster_marker(it, cluster_id);
+        let result = run_io(&node.snapshots.file_system, write_marker).await;
+        result.map_err(|cause| node.fail("write the cluster marker", cause))?;
+    }
     // An uncommitted vote rejects earlier leaders without claiming that its owner still leads.
     let vote = vote.map(|vote| Vote { committed: false, ..vote });
     let saved_vote = log.lock_state().checkpoint.vote;

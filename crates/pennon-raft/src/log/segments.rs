@@ -12,6 +12,7 @@ use std::io::{self, Read};
 use openraft::LogIdOptionExt;
 
 use super::state::{Checkpoint, LogState, Record};
+use crate::cluster_marker::read_cluster_marker;
 use crate::damage::mark_damaged;
 use crate::file_system::{format_file_name, list_numbered_files};
 use crate::frame::{self, Magic};
@@ -182,6 +183,10 @@ pub fn recover_log(
             "the log belongs to node {}, not to node {}",
             state.checkpoint.node_id, options.node_id
         )));
+    }
+
+    if state.checkpoint.cluster_id.is_none() && options.snapshot_log_id.is_some() {
+        state.checkpoint.cluster_id = read_cluster_marker(file_system)?;
     }
 
     if contents.is_empty() {

@@ -135,6 +135,29 @@ async fn disk_of_a_one_voter_cluster_does_not_lead() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn snapshot_of_another_cluster_does_not_join_without_its_log() {
+    let mut earlier_cluster = Cluster::create(1).await;
+    let directory = earlier_cluster.directory.path().join("1");
+    while directory.join("log-00000000000000000000").exists() {
+        earlier_cluster.commit_commands(200).await;
+    }
+    earlier_cluster.stop_node(1).await;
+    for entry in std::fs::read_dir(&directory).unwrap().map(Result::unwrap) {
+        if entry.file_name().to_string_lossy().starts_with("log-") {
+            // The stopped node may still be removing its obsolete segments.
+            let _ = std::fs::remove_file(entry.path());
+        }
+    }
+    let mut cluster = Cluster::create(3).await;
+    cluster.wait_for_admission().await;
+    cluster.stop_node(1).await;
+    cluster.rename_directory("1", "replaced");
+    cluster.rename_directory(directory.to_str().unwrap(), "1");
+    cluster.start_node(1, false).await;
+    cluster.wait_for_reason(1, "another cluster").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn second_process_with_a_node_id_stops() {
     let mut cluster = Cluster::create(3).await;
     cluster.commit_commands(10).await;

@@ -117,7 +117,9 @@ impl Disk {
     /// Flips one bit, or removes one file.
     pub fn corrupt(&self) {
         let mut image = self.capture_image();
-        let Some((name, data)) = image.iter_mut().choose(&mut rand::rng()) else { return };
+        // The loss of the marker alone changes nothing.
+        let files = image.iter_mut().filter(|(name, _)| !name.starts_with("cluster-"));
+        let Some((name, data)) = files.choose(&mut rand::rng()) else { return };
         if data.is_empty() || random_bool(0.2) {
             let name = name.clone();
             image.remove(&name);
