@@ -75,7 +75,6 @@ async fn nothing_is_evicted_while_live_extents_fit() {
     }
     assert!(numbers.iter().all(|number| is_in_ram(&cache, *number, 0)));
     assert!(cache.get_statistics().memory_live_bytes > 55 * MIB);
-    println!("{:?}", cache.get_statistics());
 }
 
 #[tokio::test]

@@ -1,0 +1,52 @@
+# Hubline's load on one machine
+
+`hubline.toml` runs the service, the store simulator and the generator on 32 cores. This entry has the
+runs of the whole machine. The entries on commit groups, the read barrier and the hit path have each step.
+
+## After the first steps (14abe0a)
+
+Commit groups, a 1 ms barrier, threads that follow the load and the new eviction were in. One run each,
+on an idle machine whose host was slow: the generator took 52 to 55 µs a fetch, against 39 on another.
+
+| Run | Fetches/s | Failed | Busy cores | Fetches a CPU-second |
+|---|---|---|---|---|
+| `hubline.toml`, with 0.99 cores stolen | 180,090 | 1,147,350 | 27.5 | 11,295 |
+| With `read.pipelining=false` | 139,762 | 3,369,852 | 28.7 | 8,526 |
+| With no event, for 25 s | 195,228 | 118,677 | 28.2 | 11,858 |
+
+The guess was that cheaper commits would be enough. They were not: commit threads took 1.5 cores and
+background threads 1, but RPC threads took 11 to 12 and the workers 10 of their 11. On such a host the
+cost of a fetch is the limit, on both sides. Hedges added 5% to the load.
+
+## Where a fetch's time goes (9ee10de)
+
+A faster host, an incremental build, and the short form of the workload:
+
+```sh
+pennon bench run workloads/hubline.toml --set data.rows=1000000 --set 'event=[]' --set warmup_s=5 \
+    --set duration_s=12 --set read.connections=53000 --set cache.ram_ratio=3.5
+```
+
+| RPC threads | p99 (ms) | Busy cores | RPC threads running | Waiting for a core |
+|---|---|---|---|---|
+| The bench's cap, with a profiler running for 4 s | 18.2 | 24.7 | 9.4 | 2.2 |
+| No cap | 12.7 | 24.0 | 9.5 | 2.4 |
+
+The profiler disturbed the first row, so these two runs do not show that the cap was worse. Of the RPC
+threads' samples, the lookup took 16%, the copy into the reply 13%, the kernel's zeroing of socket pages
+4% and its copy 3%. The rest was flat.
+
+## Scheduler hints: no gain
+
+Seven cores idle while about twelve threads wait for one. Linux lets a thread ask for a shorter time slice,
+which should let it preempt at a wake-up. One run of 36 s switched between three settings every 3 s. The
+table has the worst second's p99 in each round, in ms. The run drifted upwards as compaction began.
+
+| Setting | Round 1 | 2 | 3 | 4 |
+|---|---|---|---|---|
+| Default | 31 | 23 | 25 | 35 |
+| Slices of 400 µs for RPC threads and 100 µs for the catalog's and its client's | 17 | 28 | 37 | 72 |
+| The same, and `SCHED_BATCH` for the cache nodes' other threads | 16 | 44 | 66 | 143 |
+
+An untested explanation of the idle cores: a guest does not wake a thread on a virtual CPU that the host has
+descheduled, and a halted one is.
