@@ -76,15 +76,15 @@ def test_fragment_with_spilled_lineage_is_compacted_again(table: RemoteTable) ->
     lease = table.post("lease/acquire", {"kind": "compaction", "duration_s": 300})
     with ThreadPoolExecutor(32) as executor:
         list(executor.map(lambda key: table.insert(make_rows([key])), range(300)))
-    expected = [row for row in scan_with_lineage(table.open_lance()) if row["id"] % 2]
+    expected = [row for row in scan_with_lineage(table.open_lance()) if row["id"] % 4 == 1]
     table.post("lease/release", lease)
 
     def list_physical_row_counts() -> list[int]:
         return [fragment.physical_rows for fragment in table.open_lance().get_fragments()]
 
     wait_until(lambda: list_physical_row_counts() == [300], "the commits are merged")
-    table.delete(keys=list(range(0, 300, 2)))
-    wait_until(lambda: list_physical_row_counts() == [150], "the deleted rows are dropped")
+    table.delete(keys=[key for key in range(300) if key % 4 != 1])
+    wait_until(lambda: list_physical_row_counts() == [75], "the deleted rows are dropped")
     assert scan_with_lineage(table.open_lance()) == expected
     scan_and_check_take(table, table.open_lance())
 
