@@ -33,8 +33,8 @@ pub struct Host {
     /// From the loss of durable data until the node is admitted again.
     pub is_damaged: bool,
     pub has_foreign_directory: bool,
-    /// Corruption can destroy all that a foreign directory says of its cluster, which empties it.
-    pub is_corrupt: bool,
+    /// Corruption of the start of the log empties a directory that has no snapshot.
+    pub may_be_emptied: bool,
     start_count: u64,
 }
 
@@ -220,7 +220,7 @@ impl Cluster {
                 && self.get_node(host_id).is_some_and(|it| it.get_cluster_id() == self.cluster_id);
             let (step_ms, host) = (self.step_ms, self.get_host(host_id));
             let Some(process) = &host.process else { continue };
-            host.has_foreign_directory &= !(host.is_corrupt && has_joined);
+            host.has_foreign_directory &= !(host.may_be_emptied && has_joined);
             ensure!(
                 !(is_admitted && host.has_foreign_directory),
                 "durability: voter {host_id} was admitted on a foreign directory"

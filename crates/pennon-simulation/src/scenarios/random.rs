@@ -177,8 +177,10 @@ impl Injector<'_> {
             Fault::Corruption => {
                 self.cluster.kill_host(host_id);
                 let host = self.cluster.get_host(host_id);
-                (host.is_damaged, host.is_corrupt) = (true, true);
+                host.is_damaged = true;
                 host.disk.corrupt();
+                host.may_be_emptied =
+                    !host.disk.capture_image().keys().any(|name| name.starts_with("snapshot-"));
             }
             Fault::ForeignDirectory => {
                 wipe_host(self.cluster, host_id);
