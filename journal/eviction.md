@@ -57,7 +57,7 @@ The remaining reclaim time is the first touch of new pages: nothing was copied. 
 was 10 s against 3.4 s for the same bytes. The kernel's work is the same in both, and I did not find
 the cause of the difference.
 
-Full-size `bulk-edits.toml` has not passed on that VM, where it saturates the disk's writes:
+Full-size `bulk-edits.toml` did not pass on that VM with these changes alone:
 
 | | Commit p99 | Hits' p99 | Failed fetches | Extents from the store |
 |---|---|---|---|---|
@@ -66,11 +66,18 @@ Full-size `bulk-edits.toml` has not passed on that VM, where it saturates the di
 | Later sparse rewrites, and a planner that moves less | 430 ms | 11 ms | 10,555 | 12,572 |
 
 In the last run one node held more first copies than fit, while the other two evicted nothing. A node
-that had just received a table also read old versions from the store. Both are matters of placement.
+that had just received a table also read old versions from the store. It passes since the planner
+transfers first copies (see placement.md).
 
 Half scale with half the `ram_ratio` and `disk_ratio` fails too: 60% of the fetches fail, the hits'
 p99 is 24 ms, and the commit p99 is 7 s. The median commit takes 172 ms; the slow ones coincide with
 rebuilds of a key index from the store, which I did not prove to be the cause.
+Later builds did not reproduce the stall. In 45 s, 55% of the fetches failed, the hits' p99 was 7.2 ms and
+the commit p99 244 ms. With a node killed, which forces key indexes to be rebuilt, 82% failed and those
+figures were 8.0 ms and 231 ms. Letting key runs bypass the queue for load memory gave 5.5 ms and 199 ms in
+that run, together with the transfer of first copies. That is within the noise, so it was not kept.
+At full size with half the cache, for 30 s and with both changes, 65% of the fetches failed and the commit p99
+was 438 ms. The p99 of hits was 28 ms, over the limit, with 6.6 of the 8 cores busy.
 
 `hot-rewrites.toml`, with the binary of the second row, failed with a p99 of 29 ms and 198 failed
 fetches. With that of the third row it missed the limit narrowly: a p99 of 15.7 ms, no failed fetch and

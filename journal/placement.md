@@ -48,6 +48,29 @@ do not quite fit (one run each):
 A cluster whose first copies already overfill it used to give even a saturated table one copy. Copies that
 load requires may now take 5% of the capacity regardless.
 
+## First copies
+
+The primary is chosen by a hash, and the planner balanced only the sum of a node's copies. In `bulk-edits.toml`
+one node's first copies outgrew it. It had no second copy left to drop, and no move was possible, because
+second copies filled the other nodes.
+
+| Option | Verdict |
+|---|---|
+| Drop the overfull primary's copy where a second copy exists | Not built: the second copy may have lost pages to eviction |
+| Store the primary as a choice of the planner | Not built: a node that returns would no longer get the same tables |
+| Transfer first copies through warming, at the expense of the target's second copies | Chosen. A new copy or a move also makes no node a primary beyond 80% of its capacity, which would undo a transfer |
+
+Full-size `bulk-edits.toml` on an 8-core VM, with the store in RAM. The two parts were not measured separately:
+
+| Build | Failed fetches | Fetch p99 | Commit p99 | Store reads/s | Stolen cores |
+|---|---|---|---|---|---|
+| Before | 394 | 22.1 ms | 338 ms | 95 | 0.71 |
+| After | 0 | 6.2 ms | 254 ms | 2.4 | 0.07 |
+| After, second run | 0 | 8.7 ms | 299 ms | 2.3 | 0.23 |
+
+Before, one node evicted 6,942 extents and the others 6 and 0. After, none did. The new build also had
+a change to key runs that was not kept (see eviction.md), and that acts only while loads queue.
+
 ## Second copies on disk
 
 Two replicas that both serve a table keep its hot rows in RAM twice. With a disk tier, clients therefore read

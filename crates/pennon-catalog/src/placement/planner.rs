@@ -21,6 +21,10 @@ const KEEP_UTILIZATION: f64 = 0.98;
 const ROOM_UTILIZATION: f64 = 0.95;
 /// A node above this share drops second copies.
 const MAX_UTILIZATION: f64 = 0.99;
+/// A node becomes a shard's primary only while its first copies stay under this share of its
+/// capacity, or under the mean share plus two margins. One margin above that, it transfers some.
+const FIRST_COPY_UTILIZATION: f64 = 0.8;
+const FIRST_COPY_MARGIN: f64 = 0.05;
 /// The copies that hot shards need may take this share of the capacity even if first copies fill it.
 const HOT_CAPACITY_SHARE: f64 = 0.05;
 /// A shard above this share of a node's capacity rarely finds room on a nearly full one, so it
@@ -112,6 +116,8 @@ impl Shard {
 struct Account {
     capacity: f64,
     bytes: f64,
+    /// The part of `bytes` for which it is the primary, and which it cannot drop to make room.
+    first_copy_bytes: f64,
     load: f64,
     warming_count: usize,
     /// The bytes of its second copies of shards that are not large.
@@ -126,6 +132,7 @@ struct Planner<'a> {
     has_disk_tier: bool,
     mean_load: f64,
     mean_utilization: f64,
+    max_first_copy_utilization: f64,
 }
 
 /// Returns the placements that change. Copies are added, dropped and moved for balance only if
@@ -156,6 +163,7 @@ pub(super) fn plan_placements(
     planner.drop_excess_copies(&mut shards);
     if is_rebalancing && planner.members.iter().all(|&node| nodes[node].state == NodeState::Serving)
     {
+        planner.transfer_first_copies(&mut shards);
         planner.move_shards(&mut shards);
     }
 
@@ -189,6 +197,7 @@ impl<'a> Planner<'a> {
             has_disk_tier: nodes.iter().any(|node| node.has_disk_tier),
             mean_load: MIN_FETCHES_PER_S,
             mean_utilization: 1.0,
+            max_first_copy_utilization: FIRST_COPY_UTILIZATION,
         }
     }
 
@@ -279,6 +288,8 @@ impl<'a> Planner<'a> {
         let max_replica_load = (HOT_LOAD_SHARE * self.mean_load).max(MIN_FETCHES_PER_S);
         let max_primary_load = (PRIMARY_LOAD_SHARE * self.mean_load).max(MIN_FETCHES_PER_S);
         let mut used_bytes: f64 = shards.iter().map(|shard| shard.bytes).sum();
+        self.max_first_copy_utilization = (used_bytes / capacity + 2.0 * FIRST_COPY_MARGIN)
+            .clamp(FIRST_COPY_UTILIZATION, ROOM_UTILIZATION);
 
         // An existing copy ranks higher and has a higher limit, so that choices do not oscillate.
         let mut candidates = Vec::new();
@@ -346,6 +357,11 @@ impl<'a> Planner<'a> {
                 shard.planned.len() == shard.desired_count && shard.warming.is_empty();
             if is_complete && shard.planned.iter().any(|node| self.is_reachable(*node)) {
                 shard.replicas.retain(|node| shard.planned.contains(node));
+            } else if !shard.promoted.is_empty() && shard.warming.is_empty() {
+                // The source of a transfer leaves although the shard then lacks a second copy.
+                shard
+                    .replicas
+                    .retain(|node| shard.planned.contains(node) || !self.is_serving(*node));
             }
         }
     }
@@ -355,16 +371,18 @@ impl<'a> Planner<'a> {
         if !shard.replicas.iter().any(|node| self.is_reachable(*node)) {
             if let Some(position) = shard.warming.iter().position(|node| self.is_serving(*node)) {
                 shard.replicas.push(shard.warming.remove(position));
-            } else if let Some(node) = self.choose_node(shard, |_| true) {
+            } else if let Some(node) = self.choose_node(shard, |_, _| true) {
                 shard.replicas.push(node);
                 self.plan_copy(shard, node);
             }
         }
         while is_rebalancing
             && shard.planned.len() < shard.desired_count
-            && let Some(node) = self.choose_node(shard, |account| {
+            && let Some(node) = self.choose_node(shard, |node, account| {
+                let nodes = shard.planned.iter().copied().chain([node]);
                 account.warming_count < MAX_WARMING_SHARDS_PER_NODE
-                    && (shard.planned.len() < shard.min_count || account.can_make_room_for(shard))
+                    && (shard.planned.len() < shard.min_count
+                        || account.can_make_room_for(shard) && self.has_primary_room(shard, nodes))
             })
         {
             self.start_warming(shard, node);
@@ -373,7 +391,7 @@ impl<'a> Planner<'a> {
         if is_rebalancing
             && shard.warming.is_empty()
             && shard.planned.iter().any(|node| self.is_reachable(*node))
-            && self.choose_node(shard, |account| account.has_room_for(shard)).is_none()
+            && self.choose_node(shard, |_, account| account.has_room_for(shard)).is_none()
         {
             shard.replicas.retain(|node| shard.planned.contains(node));
         }
@@ -426,6 +444,44 @@ impl<'a> Planner<'a> {
         }
     }
 
+    /// Transfers first copies from nodes that they nearly fill. The target drops second copies for
+    /// them. One that is a replica already warms again, because it may have evicted part of its copy.
+    fn transfer_first_copies(&mut self, shards: &mut [Shard]) {
+        for _ in 0..MAX_MOVES_PER_STEP {
+            let get_utilization = |node: &usize| {
+                self.accounts[*node].first_copy_bytes / self.accounts[*node].capacity
+            };
+            let compare = |left: &usize, right: &usize| {
+                get_utilization(left).total_cmp(&get_utilization(right))
+            };
+            let nodes = self.members.iter().copied();
+            let (Some(source), Some(target)) =
+                (nodes.clone().max_by(compare), nodes.min_by(compare))
+            else {
+                return;
+            };
+            if get_utilization(&source) <= self.max_first_copy_utilization + FIRST_COPY_MARGIN
+                || self.accounts[target].warming_count >= MAX_WARMING_SHARDS_PER_NODE
+            {
+                return;
+            }
+            let candidates = shards.iter_mut().filter(|shard| {
+                shard.min_count == 1
+                    && shard.promoted.is_empty()
+                    && shard.warming.is_empty()
+                    && shard.planned == shard.replicas
+                    && (shard.replicas == [source] || shard.replicas == [source, target])
+                    && source != target
+                    && self.has_primary_room(shard, [target].into_iter())
+            });
+            let get_rank = |shard: &&mut Shard| (shard.replicas.len(), shard.bytes as u64);
+            let Some(shard) = candidates.max_by_key(get_rank) else { return };
+            shard.planned.clone().into_iter().for_each(|node| self.unplan_copy(shard, node));
+            shard.replicas.truncate(1);
+            self.start_warming(shard, target);
+        }
+    }
+
     /// Moves shards from the nodes of highest cost to those of lowest, by their gain for each byte moved.
     fn move_shards(&mut self, shards: &mut [Shard]) {
         let mut movable_shards = vec![Vec::new(); self.nodes.len()];
@@ -454,8 +510,10 @@ impl<'a> Planner<'a> {
             }
             let candidates = movable_shards[source].iter().copied().filter(|index| {
                 let shard = &shards[*index];
+                let nodes = shard.planned.iter().copied().filter(|node| *node != source);
                 shard.warming.is_empty()
                     && !shard.is_on_node(target)
+                    && self.has_primary_room(shard, nodes.chain([target]))
                     && self.accounts[target].has_room_for(shard)
             });
             let gains =
@@ -498,9 +556,15 @@ impl<'a> Planner<'a> {
     }
 
     /// A serving node of low cost that lacks the shard.
-    fn choose_node(&self, shard: &Shard, is_eligible: impl Fn(&Account) -> bool) -> Option<usize> {
+    fn choose_node(
+        &self,
+        shard: &Shard,
+        is_eligible: impl Fn(usize, &Account) -> bool,
+    ) -> Option<usize> {
         let nodes = self.members.iter().copied().filter(|&node| {
-            self.is_serving(node) && !shard.is_on_node(node) && is_eligible(&self.accounts[node])
+            self.is_serving(node)
+                && !shard.is_on_node(node)
+                && is_eligible(node, &self.accounts[node])
         });
         let get_cost = |node: usize| {
             let hash = xxh3_64_with_seed(&self.nodes[node].id.0.to_le_bytes(), shard.table_id.0);
@@ -528,6 +592,9 @@ impl<'a> Planner<'a> {
     }
 
     fn charge_copies(&mut self, shard: &Shard, sign: f64) {
+        if let Some(primary) = self.find_primary(shard, shard.planned.iter().copied()) {
+            self.accounts[primary].first_copy_bytes += sign * shard.bytes;
+        }
         for &node in &shard.planned {
             let load = self.get_copy_load(shard, &shard.planned, node);
             self.accounts[node] = self.accounts[node].add_usage(sign * shard.bytes, sign * load);
@@ -539,8 +606,20 @@ impl<'a> Planner<'a> {
         if !self.has_disk_tier || shard.desired_count > 2 {
             return shard.load / shard.desired_count as f64;
         }
-        let get_rank = |node: &&usize| get_primary_rank(shard.table_id, self.nodes[**node].id);
-        if nodes.iter().min_by_key(get_rank) == Some(&node) { shard.load } else { 0.0 }
+        if self.find_primary(shard, nodes.iter().copied()) == Some(node) { shard.load } else { 0.0 }
+    }
+
+    fn find_primary(&self, shard: &Shard, nodes: impl Iterator<Item = usize>) -> Option<usize> {
+        nodes.min_by_key(|node| get_primary_rank(shard.table_id, self.nodes[*node].id))
+    }
+
+    /// Whether the primary among `nodes` is the shard's planned one, or has room for its first copy.
+    fn has_primary_room(&self, shard: &Shard, nodes: impl Iterator<Item = usize>) -> bool {
+        self.find_primary(shard, nodes).is_none_or(|primary| {
+            let Account { first_copy_bytes, capacity, .. } = self.accounts[primary];
+            self.find_primary(shard, shard.planned.iter().copied()) == Some(primary)
+                || first_copy_bytes + shard.bytes <= capacity * self.max_first_copy_utilization
+        })
     }
 
     /// A node's load and utilization, each relative to the mean.

@@ -224,6 +224,30 @@ fn load_is_balanced_within_a_tenth_when_primaries_answer_alone() {
 }
 
 #[test]
+fn first_copies_leave_a_node_that_they_overfill_although_second_copies_fill_the_others() {
+    for table_count in [25, 2400] {
+        let mut model = Model::new(3, 2.1, table_count, 1000.0);
+        let measure_first_copies = |model: &Model, node: &NodeInput| {
+            let measure_table = |table: &TableInput| {
+                let shards = &table.placement.shards;
+                let primary_count = shards.iter().filter(|ids| ids[0] == node.id).count();
+                table.size_bytes * primary_count as u64 / shards.len() as u64
+            };
+            model.tables.iter().map(measure_table).sum::<u64>()
+        };
+        model.nodes.iter_mut().for_each(|node| node.capacity_bytes = 550 * GIB);
+        model.nodes[0].capacity_bytes = measure_first_copies(&model, &model.nodes[0]) / 10 * 9;
+        model.converge();
+        for node in &model.nodes {
+            let utilization =
+                measure_first_copies(&model, node) as f64 / node.capacity_bytes as f64;
+            assert!(utilization <= 0.9, "{table_count} tables, node {}: {utilization}", node.id);
+        }
+        model.assert_within_capacity();
+    }
+}
+
+#[test]
 fn table_that_is_too_large_for_a_node_is_split() {
     let model = Model::new(16, 3.0, 2, 1000.0);
     assert!(model.tables[0].placement.shards.len() >= 8);

@@ -398,9 +398,15 @@ impl PlacedTable {
         self.warmed_shards.retain(|shard| shards.contains(shard));
         let second_copy_shards = shards.iter().copied().filter(is_second_copy).collect();
         self.has_stale_classes |= second_copy_shards != self.second_copy_shards;
+        // A second copy that is to become the primary may have lost pages to eviction.
+        let is_warming =
+            |shard: &u32| placement.warming_nodes.contains(&(*shard, placer.cluster.info.id));
+        let rewarmed_shards: ShardIndexes =
+            self.second_copy_shards.iter().copied().filter(is_warming).collect();
         (self.shards, self.second_copy_shards) = (shards, second_copy_shards);
         // A warming task inserts pages with the class that they had when its pass began.
         let is_classifying = self.has_stale_classes && self.warmed_shards == self.shards;
+        self.warmed_shards.retain(|shard| !rewarmed_shards.contains(shard));
         if !has_lost_shard && !is_classifying {
             return;
         }
