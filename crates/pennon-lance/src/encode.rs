@@ -33,6 +33,7 @@ use crate::{
     TableSchema,
     error::Context,
     lineage::SpilledLineage,
+    small_decode::decode_small_file,
     small_file::{encode_small_file, measure_batch},
     small_footer::FooterWriter,
     stored_types::{convert_to_stored_types, encode_json_columns, find_narrow_schema},
@@ -66,6 +67,14 @@ impl FileLayout {
         }
     }
 
+    /// `None` if every file goes through Lance's writer.
+    fn get_small_footer(&self) -> Option<&FooterWriter> {
+        if self.has_encoding_options {
+            return None;
+        }
+        self.footer.get_or_init(|| FooterWriter::new(self.version, &self.schema)).as_ref()
+    }
+
     fn from_schema(version: ConcreteFileVersion, schema: Schema) -> Self {
         let (fields, column_indices) = data_file_columns(version, &schema);
         let (file_major_version, file_minor_version) = version.to_data_file_numbers();
@@ -88,6 +97,21 @@ impl FileLayout {
 }
 
 impl TableSchema {
+    /// All rows of `fragment`, if `contents` is its only file and Pennon's encoder of small files
+    /// wrote that for this schema.
+    pub(crate) fn decode_small_fragment(
+        &self,
+        fragment: &Fragment,
+        contents: &[u8],
+    ) -> Option<RecordBatch> {
+        let (layout, row_count) = (&self.file_layout, fragment.physical_row_count as usize);
+        if !matches!(&fragment.files[..], [file] if file.lance_metadata == layout.lance_metadata) {
+            return None;
+        }
+        let footer = layout.get_small_footer()?;
+        decode_small_file(&layout.schema, footer, self.get_arrow_schema(), contents, row_count)
+    }
+
     /// Whether the table's files are in the legacy format, which Pennon reads but does not write.
     pub fn has_legacy_format(&self) -> bool {
         self.file_layout.version == ConcreteFileVersion::V1
@@ -108,9 +132,7 @@ fn disable_text_compression(field: &mut Field) {
 pub async fn encode_file(schema: &TableSchema, batches: &[RecordBatch]) -> Result<(Bytes, Bytes)> {
     let layout = &schema.file_layout;
     if let [batch] = batches
-        && !layout.has_encoding_options
-        && let Some(footer) =
-            layout.footer.get_or_init(|| FooterWriter::new(layout.version, &layout.schema))
+        && let Some(footer) = layout.get_small_footer()
         && let Some(file) = encode_small_file(&layout.schema, footer, &encode_json_columns(batch)?)?
     {
         return Ok((file, layout.lance_metadata.clone()));

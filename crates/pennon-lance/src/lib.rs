@@ -16,6 +16,7 @@ mod manifest;
 mod metadata_cache;
 mod names;
 mod read;
+mod small_decode;
 mod small_file;
 mod small_footer;
 mod source;

@@ -74,7 +74,9 @@ pub async fn read_fragment_prefix(
         }
         Ok(batches)
     };
-    read_with(schema, fragment, row_count as usize, end_offset, columns, source, read_rows).await
+    let max_whole_bytes = if row_count == fragment.physical_row_count { max_bytes } else { 0 };
+    let selection = RowSelection { row_count: row_count as usize, end_offset, max_whole_bytes };
+    read_with(schema, fragment, selection, columns, source, read_rows).await
 }
 
 /// As [`read_fragment`], for the rows at `offsets`, in that order.
@@ -90,7 +92,8 @@ pub async fn take_fragment_rows(
     let read_rows = |reader: FragmentReader| async move {
         try_join_all(chunks.map(|offsets| reader.take_as_batch(offsets, None))).await
     };
-    read_with(schema, fragment, offsets.len(), end_offset, columns, source, read_rows).await
+    let selection = RowSelection { row_count: offsets.len(), end_offset, max_whole_bytes: 0 };
+    read_with(schema, fragment, selection, columns, source, read_rows).await
 }
 
 /// Older Lance versions wrote files with more values than a narrow dictionary key addresses. Lance
@@ -102,11 +105,18 @@ fn limit_batch_row_count(schema: &TableSchema, row_count: u32) -> u32 {
     }
 }
 
+struct RowSelection {
+    row_count: usize,
+    end_offset: u32,
+    /// An uncompressed file of up to this size may be returned whole. It is 0 unless all rows are
+    /// selected in order.
+    max_whole_bytes: usize,
+}
+
 async fn read_with<F: Future<Output = lance_core::Result<Vec<RecordBatch>>>>(
     schema: &TableSchema,
     fragment: &Fragment,
-    row_count: usize,
-    end_offset: u32,
+    RowSelection { row_count, end_offset, max_whole_bytes }: RowSelection,
     columns: Option<&[String]>,
     source: Arc<dyn FileSource>,
     read_rows: impl FnOnce(FragmentReader) -> F,
@@ -125,11 +135,17 @@ async fn read_with<F: Future<Output = lance_core::Result<Vec<RecordBatch>>>>(
     let (arrays, row_count) = if row_count == 0 || column_indices.is_empty() {
         (RecordBatch::new_empty(output_schema.clone()).columns().to_vec(), row_count)
     } else {
-        let projection = project_schema(schema, &column_indices);
         let mut store = FragmentStore::new(&fragment.files, source);
         if columns.is_none() {
             store = store.load_small_files().await?;
+            if let Some(contents) = store.get_first_contents()
+                && contents.len() <= max_whole_bytes
+                && let Some(batch) = schema.decode_small_fragment(fragment, contents)
+            {
+                return Ok(batch);
+            }
         }
+        let projection = project_schema(schema, &column_indices);
         let batches = store.run_operation(schema, physical_row_count, |fragment| async move {
             let config = FragReadConfig::default()
                 .with_ignore_deletions(true)

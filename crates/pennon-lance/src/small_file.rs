@@ -23,10 +23,10 @@ use pennon_core::Result;
 use crate::small_footer::{FooterWriter, Page};
 
 /// Beyond either limit, Lance's compression of narrow columns is worth its fixed cost.
-const MAX_ROW_COUNT: usize = 1024;
+pub(crate) const MAX_ROW_COUNT: usize = 1024;
 const MAX_DATA_BYTES: usize = 2 << 20;
 /// Lance's reader requires this alignment of every buffer.
-const BUFFER_ALIGNMENT: usize = 64;
+pub(crate) const BUFFER_ALIGNMENT: usize = 64;
 
 /// Returns `None` if the batch is not small and flat. `footer` is that of `schema`.
 pub(crate) fn encode_small_file(

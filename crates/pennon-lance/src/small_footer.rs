@@ -65,6 +65,11 @@ impl FooterWriter {
         })
     }
 
+    /// The size of the encoded schema, with which the footer starts.
+    pub fn get_schema_size_bytes(&self) -> usize {
+        self.descriptor.len()
+    }
+
     pub fn estimate_size_bytes(&self) -> usize {
         self.descriptor.len() + COLUMN_METADATA_BYTES * self.data_types.len() + FIXED_METADATA_BYTES
     }

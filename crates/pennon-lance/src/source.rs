@@ -87,6 +87,11 @@ impl FragmentStore {
         Ok(self)
     }
 
+    /// The first file, if it has been read whole.
+    pub fn get_first_contents(&self) -> Option<&Bytes> {
+        self.contents.first()?.as_ref()
+    }
+
     /// Runs `operation` on a Lance fragment with these files, `row_count` rows and no deletions.
     pub async fn run_operation<T, F: Future<Output = lance_core::Result<T>>>(
         self,

@@ -62,6 +62,8 @@ proptest! {
             let last_offset = fragment.physical_row_count - 1;
             let last_row = take_fragment_rows(&schema, &fragment, &[last_offset], None, source.clone()).await;
             assert_eq!(last_row.unwrap(), batch.slice(last_offset as usize, 1));
+            let all_rows = read_fragment(&schema, &fragment, 0..offsets.end, None, source.clone()).await;
+            assert_eq!(all_rows.unwrap(), batch);
             let expected = batch.slice(offsets.start as usize, offsets.len());
             assert_eq!(read_fragment(&schema, &fragment, offsets, None, source).await.unwrap(), expected);
         });
