@@ -19,10 +19,8 @@ mod tests;
 
 use std::sync::Arc;
 
-use foldhash::HashSet;
 use parking_lot::Mutex;
 use pennon_cache::PageCache;
-use pennon_core::TableId;
 pub use pennon_index::{FragmentPages, PageLayout, RecordAddress, iter_extent_keys};
 use pennon_store::Store;
 use tokio::sync::Semaphore;
@@ -48,8 +46,7 @@ pub struct PageStore {
     fill_groups: fill_groups::FillGroups,
 
     prefetch_tasks: Arc<Semaphore>,
-    /// The small tables that are being loaded whole.
-    loading_table_ids: Mutex<HashSet<TableId>>,
+    table_loads: Mutex<read_ahead::TableLoads>,
     small_fragments: small_fragment::SmallFragments,
 }
 
@@ -61,7 +58,7 @@ impl PageStore {
         cache: Arc<PageCache>,
     ) -> Arc<Self> {
         let prefetch_tasks = Arc::new(Semaphore::new(read_ahead::MAX_TASK_COUNT));
-        let (fill_groups, loading_table_ids, small_fragments) = Default::default();
+        let (fill_groups, table_loads, small_fragments) = Default::default();
         Arc::new(Self {
             cluster,
             runtime,
@@ -69,7 +66,7 @@ impl PageStore {
             cache,
             fill_groups,
             prefetch_tasks,
-            loading_table_ids,
+            table_loads,
             small_fragments,
         })
     }

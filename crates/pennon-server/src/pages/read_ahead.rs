@@ -1,9 +1,13 @@
 //! Loads that nobody waits for. They are skipped when too many are in flight.
 
-use std::sync::Arc;
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
+use foldhash::{HashMap, HashSet};
 use futures::{StreamExt, TryStreamExt, stream};
-use pennon_core::{Result, TableState};
+use pennon_core::{Result, TableId, TableState};
 
 use super::{FragmentPages, LoadOptions, PageStore, RowSource};
 use crate::runtime::MemoryClass;
@@ -17,6 +21,34 @@ const MAX_SMALL_TABLE_BYTES: u64 = 16 << 20;
 /// The small tables that are loaded at a time, and the extents of each.
 const MAX_LOADING_TABLE_COUNT: usize = 64;
 const TABLE_LOAD_CONCURRENCY: usize = 32;
+/// A table that misses again within this interval after a whole load does not stay cached. Another
+/// such load would only evict rows that are read.
+const MIN_TABLE_LOAD_INTERVAL: Duration = Duration::from_secs(60);
+
+/// Admits the loads of whole tables.
+#[derive(Default)]
+pub(super) struct TableLoads {
+    running_ids: HashSet<TableId>,
+    finish_times: HashMap<TableId, Instant>,
+}
+
+impl TableLoads {
+    fn try_start_load(&mut self, table_id: TableId, now: Instant) -> bool {
+        self.running_ids.len() < MAX_LOADING_TABLE_COUNT
+            && self
+                .finish_times
+                .get(&table_id)
+                .is_none_or(|it| now >= *it + MIN_TABLE_LOAD_INTERVAL)
+            && self.running_ids.insert(table_id)
+    }
+
+    fn record_success(&mut self, table_id: TableId, now: Instant) {
+        if self.finish_times.len() == self.finish_times.capacity() {
+            self.finish_times.retain(|_, time| now < *time + MIN_TABLE_LOAD_INTERVAL);
+        }
+        self.finish_times.insert(table_id, now);
+    }
+}
 
 impl PageStore {
     pub fn spawn_prefetch(&self, prefetch: impl Future<Output = Result<()>> + Send + 'static) {
@@ -37,14 +69,11 @@ impl PageStore {
         if source.schemas.definition.schema_hash != head.definition.schema_hash {
             return;
         }
-        {
-            let mut table_ids = self.loading_table_ids.lock();
-            if table_ids.len() >= MAX_LOADING_TABLE_COUNT || !table_ids.insert(source.table_id) {
-                return;
-            }
+        if !self.table_loads.lock().try_start_load(source.table_id, Instant::now()) {
+            return;
         }
         let page_store = scopeguard::guard(self.clone(), move |page_store| {
-            page_store.loading_table_ids.lock().remove(&head.table_id);
+            page_store.table_loads.lock().running_ids.remove(&head.table_id);
         });
         let source = source.clone();
         self.spawn_prefetch(async move { page_store.load_small_table(&source, &head).await });
@@ -68,14 +97,19 @@ impl PageStore {
                 self.list_uncached_extents(source, &pages).map(|index| (pages.clone(), index)),
             );
         }
-        metrics::counter!("pennon_table_loads_total").increment((!extents.is_empty()).into());
+        if extents.is_empty() {
+            return Ok(());
+        }
+        metrics::counter!("pennon_table_loads_total").increment(1);
         let load_extent = |(pages, index): (FragmentPages, u32)| async move {
             self.load_row_extent(source, &pages, index, LoadOptions::PREFETCH).await.map(drop)
         };
         stream::iter(extents)
             .map(Ok)
             .try_for_each_concurrent(TABLE_LOAD_CONCURRENCY, load_extent)
-            .await
+            .await?;
+        self.table_loads.lock().record_success(source.table_id, Instant::now());
+        Ok(())
     }
 
     /// The indexes of the extents that this node lacks, and that it would read from the store.
@@ -119,5 +153,23 @@ impl PageStore {
                 });
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn table_is_loaded_again_after_a_failure_or_after_the_interval() {
+        let (mut loads, table_id, now) = (TableLoads::default(), TableId(1), Instant::now());
+        assert!(loads.try_start_load(table_id, now) && !loads.try_start_load(table_id, now));
+        loads.running_ids.remove(&table_id);
+        assert!(loads.try_start_load(table_id, now));
+        loads.record_success(table_id, now);
+        loads.running_ids.remove(&table_id);
+        assert!(!loads.try_start_load(table_id, now + MIN_TABLE_LOAD_INTERVAL / 2));
+        assert!(loads.try_start_load(TableId(2), now));
+        assert!(loads.try_start_load(table_id, now + MIN_TABLE_LOAD_INTERVAL));
     }
 }
