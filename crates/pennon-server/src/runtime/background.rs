@@ -27,7 +27,10 @@ impl BackgroundRuntime {
         let runtime = Builder::new_multi_thread()
             .worker_threads((core_count / 2).clamp(2, MAX_THREAD_COUNT))
             .thread_name("background")
-            .on_thread_start(lower_thread_priority)
+            .on_thread_start(|| {
+                lower_thread_priority();
+                disable_wakeup_preemption();
+            })
             .enable_all()
             .build()
             .map_err(|cause| error!(Internal, "cannot start the background threads: {cause}"))?;
@@ -84,5 +87,15 @@ fn lower_thread_priority() {
     if cfg!(target_os = "linux") {
         // SAFETY: `nice` takes no pointer. On Linux it changes only the calling thread.
         unsafe { libc::nice(NICENESS) };
+    }
+}
+
+/// Under `SCHED_BATCH`, a thread that wakes up does not preempt one that answers fetches. It keeps
+/// its share of the CPU. See journal/miss-isolation.md.
+fn disable_wakeup_preemption() {
+    #[cfg(target_os = "linux")]
+    // SAFETY: zero is a valid `sched_param`, and the call only reads it. It changes only this thread.
+    unsafe {
+        libc::sched_setscheduler(0, libc::SCHED_BATCH, &std::mem::zeroed());
     }
 }
