@@ -67,6 +67,7 @@ again 8 s after the burst, and ended with 1,168 fragments. 0.5% of its fetches m
 620 MB a node, commits kept a p99 of 477 ms, but 43% of fetches failed and hits had a p99 of 70 ms. All 8 cores
 were busy: 4,300 store reads a second took 3.2 cores in the background threads. Only 200 MB of a node was
 cache. Fragments grew from 25,000 to 108,000, and each unmerged one costs memory and a read of its own.
+[miss-isolation.md](miss-isolation.md#small-commits-in-half-the-ram) has later, shorter runs with cheaper loads.
 
 ## CPU time
 

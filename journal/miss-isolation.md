@@ -50,6 +50,50 @@ About half of the background threads' time is page faults, because a small node 
 once. With mimalloc's purge delay at 10 ms those threads took 1.05 cores instead of 1.78, but unexplained
 memory rose from 48 to about 105 MB, a quarter of the RAM tier. The two runs also differed in routing. The delay stays 0.
 
+## Small commits in half the RAM
+
+`small-commits.toml` for 50 s, with 4,500 tables, 350,000 rows, 2,000 connections, 300 writers, 2,500 fetches/s,
+1,500 commits/s and `cache.memory_bytes=620000000`. About half of the fetches miss in every row below. Each
+row is one run, and stolen time moves the p99 of hits as much as the changes do.
+
+| Variant | Failed | Hit p99, ms | Commit p99, ms | Store reads/s | Service cores | Stolen cores |
+|---|---|---|---|---|---|---|
+| Before | 98 | 47.1 | 244 | 4,866 | 5.53 | 0.19 |
+| A: small files decoded directly | 0 | 30.9 | 176 | 7,334 | 4.69 | 0.20 |
+| A, and no whole-table loads | 0 | 33.5 | 268 | 2,860 | 3.97 | 0.47 |
+| B: A, and a table loads whole once in 60 s | 0 | 40.7 | 328 | 3,173 | 3.93 | 1.01 |
+| B again | 0 | 10.2 | 124 | 3,118 | 3.89 | 0.18 |
+| B, with a purge delay of 10 ms | 0 | 7.4 | 131 | 3,697 | 3.80 | 0.27 |
+| B, background threads under `SCHED_IDLE` | 0 | 5.4 | 113 | 2,837 | 3.95 | 0.33 |
+| **B, background threads under `SCHED_BATCH`** | 0 | 6.0 | 114 | 3,142 | 3.94 | 0.14 |
+
+The last two had their policy set from outside the process. `SCHED_IDLE` was rejected because large
+commits and index builds use the same threads, and would starve on a busy machine. The purge delay was
+rejected again: it cost about 35 MB of cache, and 55% of fetches missed.
+
+A load took about 0.55 ms of the background threads, with a flat profile. Decoding a small commit's
+file without Lance's reader brought that to 0.26 ms. The decoder assumes the encoder's layout and checks
+the result by encoding it again, which needs no second parser of Lance's metadata. A file with a null
+still goes to Lance. Cheaper loads alone let whole-table loads read more: a miss caused up to seven loads, and
+now causes two.
+
+At the end of those runs, one node's 620 MB were:
+
+| MB | Before | With `SCHED_BATCH` |
+|---|---|---|
+| Live entries of the cache | 284 | 329 |
+| Unexplained | 90 | 62 |
+| Indexes, histories and connections | 62 | 64 |
+| Loads | 22 | 3 |
+
+The rest is the base of 67 MB, the headroom of 39 MB, the other pools and the RAM tier's holes. Unexplained memory
+starts at 30 to 50 MB and was highest, up to 131 MB, after bursts of loads. Its cause was not traced, so the cache
+still has no floor against it. Only the number of background threads bounds the CPU time of misses. Fragments still grow,
+from 24,000 to 60,000 in 50 s, and the full 180 s were not run.
+
+With all three changes, the full `cold-tables.toml` failed no fetch and had a p99 of 14.1 ms, with 0.5% misses.
+It missed the limit on the worst 10 s, at 16.6 ms. There was no paired run without them.
+
 ## The miss flag
 
 Released clients check a reply's size exactly, so no byte can be added. The flag is the highest bit of
