@@ -50,3 +50,39 @@ table has the worst second's p99 in each round, in ms. The run drifted upwards a
 
 An untested explanation of the idle cores: a guest does not wake a thread on a virtual CPU that the host has
 descheduled, and a halted one is.
+
+## Against the release (05707ce and 8f4e5eb)
+
+Alternately on an idle machine, in this order. The host disturbed the first three runs.
+
+| Commit | Fetch p99 | Worst 10 s | Failed | Commit p99 | Fetches a CPU-second | Generator's µs a fetch |
+|---|---|---|---|---|---|---|
+| Old | Failures | Failures | 2,930,315 | 1,827 | 10,448 | 56.1 |
+| New | Failures | Failures | 190,320 | 469 | 13,441 | 35.8 |
+| Old | Failures | Failures | 1,137,509 | 289 | 12,294 | 48.7 |
+| New | 24.8 | 97.8 | 0 | 142 | 14,635 | 32.0 |
+| Old | 127 | Failures | 34,616 | 181 | 12,858 | 43.1 |
+| New | 15.4 | 61.2 | 0 | 125 | 14,316 | 32.9 |
+
+Each commit ran its own generator. By 10 s, the new commit's undisturbed p99s were 7.7, 7.2, 7.7, 97.8, 16.8,
+12.9 and 7.5, 7.0, 14.8, 10.2, 61.2, 13.5 ms. The node is lost at 30 s and returns at 45 s. In both runs the
+commit p99 rose from 117 to over 300 ms between 25 and 35 s, which is not traced. LTO and PGO are untried.
+
+The hot table at 5,000 commits/s, tripled for 5 s, does not recover: its commit p99 was still 21 s at the end, on
+7 busy cores, with 38,897 conflicts.
+
+## Earlier runs
+
+The whole workload, with its lost node, has not passed. These are all its runs since `b439692`:
+
+| Commit | Fetches/s | Fetch p99 | Worst 10 s | Failed, of 12 million | Commit p99 | Fetches a CPU-second |
+|---|---|---|---|---|---|---|
+| `b439692` | 199,967 | 15.7 | 26 | 2 | 114 | 13,471 |
+| `4c6bca7` | 199,325 | 151 | Failures | 38,517 | 184 | 12,765 |
+| `4c6bca7`, seed 3 | 199,490 | 113 | 206 | 23,281 | 159 | 13,105 |
+| `164b02b` | 199,939 | 46 | 74 | 1,686 | 146 | 13,196 |
+| `164b02b` | 199,032 | 143 | Failures | 51,890 | 186 | 13,518 |
+
+All carry 4,000 commits/s. In the second and the last, the generator itself was too late for a valid
+run. The service takes 15 cores and the generator 8.5, so a busy thread often waits for a CPU. The worst
+periods follow the lost node's return. [fetch-threads.md](fetch-threads.md) has the analysis.
