@@ -61,3 +61,23 @@ The tests need no privileges, so they do not fill a disk. I did it once outside 
 catalog node and one cache node on its own tmpfs. The leader and the cache node were filled for
 12 s, and then all three voters. Catalog nodes exited with the error and caught up after a restart;
 the cache node logged it and kept serving. 13,665 commits gave no violation.
+
+## The independent checks after the speed work
+
+Two checks that share no code with the project ran for 300 s a seed, each on an 8-core VM.
+
+| Commit | Check of the promises | Check of edits, seeds 11 to 13 |
+|---|---|---|
+| 00afe38 | Seeds 1 to 3 pass | All fail: 10 rejections named the wrong cause |
+| 424a1e0 | Seeds 2 and 3 pass. Seed 1 reports 22 wrong answers | All pass |
+| 039bc7b | Seeds 1 to 4 pass | Seed 12 passes. Seed 11 reports 51 wrong answers, and seed 13 an internal error |
+
+The 10 rejections were faults of the product. A write that a drop had rejected became a `Conflict` after an
+undrop, and a conflict named a row's newest commit although that was under another key. The other reports
+are faults of the checks:
+
+| Report | Cause |
+|---|---|
+| 22 wrong answers | An upsert began 6 ms after `add_columns` and omitted the new column, which kept its value as documented. The check expects a computed value |
+| 51 wrong answers | A delete named the right row id just after a restore. The model had forgotten that id at the restore, and kept the row. With that one id accepted, the same record has no violation |
+| Internal error | pylance's own wording for a connection that closed in mid-request |
