@@ -6,9 +6,12 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pyarrow as pa
+import pytest
 from bucket import PlainTable, scan_with_lineage
 from cluster import ApiError, Cluster, RemoteTable, encode_ipc, wait_until
 from rows import make_rows, scan_and_check_take, scan_keys
+
+import pennon
 
 
 def spread_over_nodes(cluster: Cluster, table: RemoteTable, count: int) -> list[RemoteTable]:
@@ -43,6 +46,41 @@ def test_writers_that_increment_one_row_all_progress_and_lose_no_update(
         writers = spread_over_nodes(cluster, table, writer_count)
         list(executor.map(increment_value, writers, range(writer_count)))
     assert table.take(keys=[1])["value"].to_pylist() == [sum(commit_counts)]
+
+
+@pytest.mark.parametrize("has_constant_rows", [True, False])
+def test_retry_reuses_an_upload_only_if_its_rows_are_unchanged(
+    private_cluster: Cluster, has_constant_rows: bool
+) -> None:
+    writer_count, rows = 12, pa.table({"id": [-1], "value": [0]})
+    databases = [
+        pennon.connect(private_cluster.url, api_key=private_cluster.api_key)
+        for _ in range(writer_count)
+    ]
+    first_table = databases[0].create_table("contended", rows, "id")
+    private_cluster.set_store_behavior(latency_ms=[50, 50])
+    barrier = threading.Barrier(writer_count, timeout=60)
+
+    def write_row(key: int) -> tuple[int, int]:
+        """Returns the version and the value of the attempt that has landed."""
+        table = databases[key].open_table("contended")
+        snapshot = table.snapshot()
+        barrier.wait()
+        for attempt_index in range(1000):
+            value = 1000 * key + (0 if has_constant_rows else attempt_index)
+            try:
+                result = snapshot.upsert(pa.table({"id": [-1, key], "value": [value, value]}))
+                return result.version, value
+            except pennon.ConflictError:
+                snapshot = table.snapshot()
+        raise AssertionError(f"writer {key} is starved")
+
+    with ThreadPoolExecutor(writer_count) as executor:
+        outcomes = list(executor.map(write_row, range(writer_count)))
+    for key, (version, value) in enumerate(outcomes):
+        assert first_table.snapshot(version).get([-1, key])["value"].to_pylist() == [value] * 2
+    assert scan_keys(RemoteTable(private_cluster.api, "contended")) == [*range(-1, writer_count)]
+    assert (private_cluster.sum_metric("pennon_reused_uploads_total") > 0) == has_constant_rows
 
 
 def test_blind_upserts_of_one_key_on_different_nodes_leave_the_last_row(

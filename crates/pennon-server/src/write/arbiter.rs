@@ -3,20 +3,28 @@
 //! The catalog alone decides which commit wins, so nothing here is needed for safety. The arbiter
 //! lets a loser be rejected before its upload, and lets a writer that retries keep its age, so
 //! that newer or faster writers cannot starve it.
+//!
+//! Each key has its own queue, so a backlog on some keys costs the other writes nothing. A retry
+//! that loses again learns of it when it is first in the queue, or else each commit would make the
+//! whole queue retry. See journal/write-path.md.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::hash_map::Entry, sync::Arc, time::Duration};
 
-use foldhash::HashSet;
+use foldhash::HashMap;
 use parking_lot::Mutex;
-use pennon_core::{KeyList, RowId};
-use tokio::{sync::Notify, time::Instant};
+use pennon_core::{KeyList, NewFragment, RowId};
+use smallvec::SmallVec;
+use tokio::{sync::Notify, time::timeout};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// How long the keys of a rejected write stay reserved for its writer's retry.
 const RESERVATION_TIMEOUT: Duration = Duration::from_millis(100);
-
-/// The hashes of a larger write are not copied into the set of locked ones.
-const MAX_INDEXED_HASH_COUNT: usize = 4096;
+/// A waiting write checks for a conflict at least this often.
+const MAX_REJECTION_DELAY: Duration = Duration::from_secs(1);
+/// A larger write does not enter the queues of its keys, and is compared with every other write.
+const MAX_QUEUED_HASH_COUNT: usize = 4096;
+/// The capacity of a map that outlasts a burst.
+const IDLE_CAPACITY: usize = 16;
 
 /// The sorted, distinct hashes of a write's keys or row ids. A collision only delays a write.
 pub struct KeyHashes(Vec<u32>);
@@ -32,184 +40,311 @@ impl KeyHashes {
     }
 
     fn is_bulk(&self) -> bool {
-        self.0.len() > MAX_INDEXED_HASH_COUNT
+        self.0.len() > MAX_QUEUED_HASH_COUNT
     }
 
-    fn contains(&self, hash: &u32) -> bool {
-        self.0.binary_search(hash).is_ok()
-    }
-
-    fn is_disjoint(&self, other: &Self) -> bool {
+    fn intersects(&self, other: &Self) -> bool {
         let (smaller, larger) =
             if self.0.len() <= other.0.len() { (self, other) } else { (other, self) };
-        !smaller.0.iter().any(|hash| larger.contains(hash))
+        smaller.0.iter().any(|hash| larger.0.binary_search(hash).is_ok())
     }
+}
+
+/// What a write that was rejected before its submission leaves for its retry.
+pub struct RejectedRows {
+    /// Identifies the input and the schema to which it was converted.
+    pub hash: u128,
+    /// The uploaded rows, which no request to the catalog has named.
+    pub fragment: Option<NewFragment>,
 }
 
 /// The position of a write in arrival order. A retry inherits it.
 type SequenceNumber = u64;
 
-struct Waiter {
+enum Status {
+    Waiting {
+        is_retry: bool,
+        wakeup: Option<Arc<Notify>>,
+    },
+    Locked,
+    /// The write was rejected, and its retry has not arrived.
+    Reserved {
+        reservation_id: u64,
+        rows: Option<Box<RejectedRows>>,
+    },
+}
+
+struct Claim {
     writer_id: u64,
-    key_hashes: Arc<KeyHashes>,
-    /// Set while the write is rejected and its retry has not arrived.
-    reserved_until: Option<Instant>,
+    key_hashes: KeyHashes,
+    status: Status,
 }
 
 #[derive(Default)]
 struct State {
-    next_sequence_number: SequenceNumber,
-    locked_hashes: HashSet<u32>,
-    bulk_locks: BTreeMap<SequenceNumber, Arc<KeyHashes>>,
-    waiters: BTreeMap<SequenceNumber, Waiter>,
+    /// The last sequence number or reservation id.
+    last_id: u64,
+    claims: HashMap<SequenceNumber, Claim>,
+    /// The claims on each key: the one that has locked it, and then the others by age. None is empty.
+    queues: HashMap<u32, SmallVec<[SequenceNumber; 2]>>,
+    bulk_claims: Vec<SequenceNumber>,
 }
 
 #[derive(Default)]
-pub struct KeyArbiter {
-    state: Mutex<State>,
-    released: Notify,
-}
+pub struct KeyArbiter(Mutex<State>);
 
 /// A write's position in the order, and its lock on its keys once it has one.
 pub struct KeyClaim {
     arbiter: Arc<KeyArbiter>,
+    /// It is 0 once the claim has become a reservation.
     sequence_number: SequenceNumber,
-    writer_id: u64,
-    key_hashes: Arc<KeyHashes>,
-    is_locked: bool,
-    is_retry_expected: bool,
+    /// Left by the attempt that this write retries.
+    pub rejected_rows: Option<Box<RejectedRows>>,
 }
 
 impl KeyArbiter {
     pub fn claim_keys(self: &Arc<Self>, writer_id: u64, key_hashes: KeyHashes) -> KeyClaim {
-        let mut state = self.state.lock();
-        state.remove_expired_reservations();
-        let reservation = state.waiters.iter_mut().find(|(_, waiter)| {
-            waiter.writer_id == writer_id
-                && waiter.reserved_until.is_some()
-                && !waiter.key_hashes.is_disjoint(&key_hashes)
-        });
-        let sequence_number = match reservation {
-            Some((&sequence_number, waiter)) => {
-                waiter.reserved_until = None;
-                sequence_number
-            }
-            None => {
-                state.next_sequence_number += 1;
-                state.next_sequence_number
-            }
+        let mut state = self.0.lock();
+        let is_own_reservation = |number: &SequenceNumber| {
+            let claim = &state.claims[number];
+            claim.writer_id == writer_id && matches!(claim.status, Status::Reserved { .. })
         };
-        KeyClaim {
-            arbiter: self.clone(),
-            sequence_number,
-            writer_id,
-            key_hashes: Arc::new(key_hashes),
-            is_locked: false,
-            is_retry_expected: false,
+        // A writer may have several reservations on a key, and then other keys tell them apart.
+        let reservation = (state.iter_overlaps(&key_hashes).filter(is_own_reservation))
+            .min_by_key(|number| (state.claims[number].key_hashes.0 != key_hashes.0, *number));
+        let previous_claim = reservation.map(|number| state.remove_claim(number));
+        let sequence_number = reservation.unwrap_or_else(|| state.create_id());
+        let status = Status::Waiting { is_retry: reservation.is_some(), wakeup: None };
+        state.insert_claim(sequence_number, Claim { writer_id, key_hashes, status });
+        let mut rejected_rows = None;
+        if let Some(Claim { key_hashes, status: Status::Reserved { rows, .. }, .. }) =
+            previous_claim
+        {
+            // The retry may have fewer keys.
+            state.wake_waiters(&key_hashes, |_| false);
+            rejected_rows = rows;
+        }
+        KeyClaim { arbiter: self.clone(), sequence_number, rejected_rows }
+    }
+
+    fn expire_reservation(&self, sequence_number: SequenceNumber, expired_id: u64) {
+        let mut state = self.0.lock();
+        if let Some(Status::Reserved { reservation_id, .. }) =
+            state.claims.get(&sequence_number).map(|claim| &claim.status)
+            && *reservation_id == expired_id
+        {
+            // The other losers may not retry either. Their reservations must expire together.
+            let claim = state.remove_claim(sequence_number);
+            state.wake_waiters(&claim.key_hashes, |_| true);
         }
     }
 }
 
 impl State {
-    fn is_any_locked(&self, hashes: &KeyHashes) -> bool {
-        self.bulk_locks.values().any(|locked_hashes| !locked_hashes.is_disjoint(hashes))
-            || match hashes.is_bulk() {
-                true => self.locked_hashes.iter().any(|hash| hashes.contains(hash)),
-                false => hashes.0.iter().any(|hash| self.locked_hashes.contains(hash)),
-            }
+    fn create_id(&mut self) -> u64 {
+        self.last_id += 1;
+        self.last_id
     }
 
-    fn remove_expired_reservations(&mut self) {
-        let now = Instant::now();
-        self.waiters.retain(|_, waiter| waiter.reserved_until.is_none_or(|expiry| expiry > now));
+    /// The claims that share a key with `hashes`. One may be repeated.
+    fn iter_overlaps(&self, hashes: &KeyHashes) -> impl Iterator<Item = SequenceNumber> {
+        let queues = hashes.0.iter().filter_map(|hash| self.queues.get(hash));
+        queues.flatten().copied().chain(self.iter_bulk_overlaps(hashes))
+    }
+
+    /// As [`Self::iter_overlaps`], with only the first claim of each queue.
+    fn iter_first_overlaps(&self, hashes: &KeyHashes) -> impl Iterator<Item = SequenceNumber> {
+        let queues = hashes.0.iter().filter_map(|hash| self.queues.get(hash));
+        queues.map(|queue| queue[0]).chain(self.iter_bulk_overlaps(hashes))
+    }
+
+    fn iter_bulk_overlaps(&self, hashes: &KeyHashes) -> impl Iterator<Item = SequenceNumber> {
+        let numbers = self.bulk_claims.iter().copied();
+        numbers.filter(|number| self.claims[number].key_hashes.intersects(hashes))
+    }
+
+    fn is_ahead(&self, other: SequenceNumber, sequence_number: SequenceNumber) -> bool {
+        other < sequence_number
+            || (other > sequence_number && matches!(self.claims[&other].status, Status::Locked))
+    }
+
+    fn insert_claim(&mut self, sequence_number: SequenceNumber, claim: Claim) {
+        if claim.key_hashes.is_bulk() {
+            self.bulk_claims.push(sequence_number);
+        } else {
+            for &hash in &claim.key_hashes.0 {
+                let index = self.queues.get(&hash).map_or(0, |queue| {
+                    queue.partition_point(|&other| self.is_ahead(other, sequence_number))
+                });
+                self.queues.entry(hash).or_default().insert(index, sequence_number);
+            }
+        }
+        self.claims.insert(sequence_number, claim);
+    }
+
+    fn remove_claim(&mut self, sequence_number: SequenceNumber) -> Claim {
+        let claim = self.claims.remove(&sequence_number).expect("the claim exists");
+        if claim.key_hashes.is_bulk() {
+            self.bulk_claims.retain(|&other| other != sequence_number);
+        } else {
+            for &hash in &claim.key_hashes.0 {
+                if let Entry::Occupied(mut queue) = self.queues.entry(hash) {
+                    queue.get_mut().retain(|other| *other != sequence_number);
+                    if queue.get().is_empty() {
+                        queue.remove();
+                    }
+                }
+            }
+        }
+        if self.claims.is_empty() {
+            self.claims.shrink_to(IDLE_CAPACITY);
+            self.queues.shrink_to(IDLE_CAPACITY);
+        }
+        claim
+    }
+
+    /// Wakes the first waiter for each of `hashes`, and each other for whose `is_retry` the result
+    /// of `is_woken` is true.
+    fn wake_waiters(&self, hashes: &KeyHashes, is_woken: impl Fn(bool) -> bool) {
+        let wake_waiter = |number, is_first: bool| {
+            if let Status::Waiting { is_retry, wakeup: Some(wakeup) } = &self.claims[&number].status
+                && (is_first || is_woken(*is_retry))
+            {
+                wakeup.notify_one();
+            }
+        };
+        for queue in hashes.0.iter().filter_map(|hash| self.queues.get(hash)) {
+            queue.iter().enumerate().for_each(|(index, &number)| wake_waiter(number, index == 0));
+        }
+        self.iter_bulk_overlaps(hashes).for_each(|number| wake_waiter(number, true));
     }
 }
 
 impl KeyClaim {
-    /// Waits until no other write holds one of the keys and no older one waits for them.
-    /// `check_conflicts` runs before each try and after the last, and its error ends the wait.
+    /// Waits until no other write holds one of the keys and no older one waits for them. An error
+    /// of `check_conflicts` ends the wait. It runs once the keys are locked, and at times before.
     pub async fn lock_keys<E>(
         &mut self,
         mut check_conflicts: impl FnMut() -> Result<(), E>,
     ) -> Result<(), E> {
-        let arbiter = self.arbiter.clone();
-        loop {
-            let released = arbiter.released.notified();
-            let is_locked = self.is_locked || self.try_lock();
-            check_conflicts()?;
-            if is_locked {
-                return Ok(());
+        let mut is_first_try = true;
+        while let Some((wakeup, is_retry)) = self.try_lock() {
+            if !(std::mem::take(&mut is_first_try) && is_retry) {
+                check_conflicts()?;
             }
-            // A reservation expires without a notification.
-            let _ = tokio::time::timeout(RESERVATION_TIMEOUT / 4, released).await;
+            let _ = timeout(MAX_REJECTION_DELAY, wakeup.notified()).await;
         }
+        check_conflicts()
     }
 
-    /// Keeps the write's position for its writer's next write to one of the keys.
-    pub fn reserve_for_retry(mut self) {
-        self.is_retry_expected = true;
+    /// Keeps the write's position, and `rows`, for its writer's next write to one of the keys.
+    pub fn reserve_for_retry(mut self, rows: Option<RejectedRows>) {
+        let (arbiter, sequence_number) =
+            (self.arbiter.clone(), std::mem::take(&mut self.sequence_number));
+        let mut state = arbiter.0.lock();
+        let (reservation_id, mut claim) = (state.create_id(), state.remove_claim(sequence_number));
+        claim.status = Status::Reserved { reservation_id, rows: rows.map(Box::new) };
+        state.insert_claim(sequence_number, claim);
+        // An older write may have been waiting for the lock.
+        state.wake_waiters(&state.claims[&sequence_number].key_hashes, |_| false);
+        drop(state);
+        tokio::spawn(async move {
+            tokio::time::sleep(RESERVATION_TIMEOUT).await;
+            arbiter.expire_reservation(sequence_number, reservation_id);
+        });
     }
 
-    fn try_lock(&mut self) -> bool {
-        let mut state = self.arbiter.state.lock();
-        state.remove_expired_reservations();
-        let mut older_waiters = state.waiters.range(..self.sequence_number);
-        self.is_locked = !state.is_any_locked(&self.key_hashes)
-            && older_waiters.all(|(_, waiter)| waiter.key_hashes.is_disjoint(&self.key_hashes));
-        if self.is_locked {
-            match self.key_hashes.is_bulk() {
-                true => {
-                    drop(state.bulk_locks.insert(self.sequence_number, self.key_hashes.clone()))
-                }
-                false => state.locked_hashes.extend(&self.key_hashes.0),
+    /// If the keys cannot be locked, returns what to wait for, and whether the write is a retry.
+    fn try_lock(&mut self) -> Option<(Arc<Notify>, bool)> {
+        let (mut state, number) = (self.arbiter.0.lock(), self.sequence_number);
+        let Claim { key_hashes, status, .. } = &state.claims[&number];
+        let is_blocked = !matches!(status, Status::Locked)
+            && state.iter_first_overlaps(key_hashes).any(|other| state.is_ahead(other, number));
+        match &mut state.claims.get_mut(&number).expect("the claim exists").status {
+            Status::Waiting { is_retry, wakeup } if is_blocked => {
+                Some((wakeup.get_or_insert_default().clone(), *is_retry))
             }
-            state.waiters.remove(&self.sequence_number);
-        } else {
-            state.waiters.insert(self.sequence_number, self.build_waiter(None));
+            status => {
+                *status = Status::Locked;
+                None
+            }
         }
-        self.is_locked
-    }
-
-    fn build_waiter(&self, reserved_until: Option<Instant>) -> Waiter {
-        Waiter { writer_id: self.writer_id, key_hashes: self.key_hashes.clone(), reserved_until }
     }
 }
 
 impl Drop for KeyClaim {
     fn drop(&mut self) {
-        let mut state = self.arbiter.state.lock();
-        state.waiters.remove(&self.sequence_number);
-        if self.is_locked && state.bulk_locks.remove(&self.sequence_number).is_none() {
-            for hash in &self.key_hashes.0 {
-                state.locked_hashes.remove(hash);
-            }
-            // A burst does not leave its capacity behind.
-            if state.locked_hashes.is_empty() {
-                state.locked_hashes.shrink_to(64);
-            }
-        }
-        // Only a write that shares a key can have been waiting for this one.
-        let has_waiter = state.waiters.values().any(|waiter| {
-            waiter.reserved_until.is_none() && !waiter.key_hashes.is_disjoint(&self.key_hashes)
-        });
-        if self.is_retry_expected {
-            let waiter = self.build_waiter(Some(Instant::now() + RESERVATION_TIMEOUT));
-            state.waiters.insert(self.sequence_number, waiter);
-        }
-        drop(state);
-        if has_waiter {
-            self.arbiter.released.notify_waiters();
+        if self.sequence_number != 0 {
+            let mut state = self.arbiter.0.lock();
+            let Claim { key_hashes, status, .. } = state.remove_claim(self.sequence_number);
+            // A first attempt learns of a conflict at once, since its writer may not want to retry.
+            state.wake_waiters(&key_hashes, |is_retry| {
+                !is_retry && matches!(status, Status::Locked)
+            });
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+    use futures::future::join_all;
+    use tokio::time::{Instant, sleep};
+
     use super::*;
+
+    const COMMIT_DURATION: Duration = Duration::from_millis(10);
 
     fn claim_keys(arbiter: &Arc<KeyArbiter>, writer_id: u64, hashes: &[u64]) -> KeyClaim {
         let row_ids: Vec<_> = hashes.iter().copied().map(RowId).collect();
         arbiter.claim_keys(writer_id, KeyHashes::new(&KeyList::default(), &row_ids))
+    }
+
+    fn try_lock(claim: &mut KeyClaim) -> bool {
+        claim.try_lock().is_none()
+    }
+
+    /// Each of `writer_count` writers makes up to `max_attempt_count` attempts to write one key.
+    /// Returns the number of conflicts, and the winners in their order.
+    async fn run_writers(writer_count: u64, max_attempt_count: usize) -> (u64, Vec<u64>) {
+        let (arbiter, winners) = (Arc::<KeyArbiter>::default(), Mutex::new(Vec::new()));
+        let conflict_count = AtomicU64::new(0);
+        let run_writer = async |writer_id| {
+            for _ in 0..max_attempt_count {
+                let base_version = winners.lock().len();
+                let mut claim = claim_keys(&arbiter, writer_id, &[1]);
+                let check = || (winners.lock().len() == base_version).then_some(()).ok_or(());
+                if claim.lock_keys(check).await.is_ok() {
+                    sleep(COMMIT_DURATION).await;
+                    return winners.lock().push(writer_id);
+                }
+                conflict_count.fetch_add(1, Relaxed);
+                claim.reserve_for_retry(None);
+                sleep(COMMIT_DURATION).await;
+            }
+        };
+        join_all((0..writer_count).map(run_writer)).await;
+        sleep(RESERVATION_TIMEOUT).await;
+        let state = arbiter.0.lock();
+        assert!(state.claims.is_empty() && state.queues.is_empty());
+        (conflict_count.into_inner(), winners.into_inner())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn writers_of_one_key_land_in_order_with_two_conflicts_each() {
+        let (conflict_count, winners) = run_writers(40, usize::MAX).await;
+        assert_eq!(winners, Vec::from_iter(0..40));
+        assert_eq!(conflict_count, 39 + 38);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn losers_that_stop_retrying_do_not_each_delay_the_others() {
+        for max_attempt_count in [1, 2] {
+            let started_at = Instant::now();
+            assert_eq!(run_writers(40, max_attempt_count).await.1.len(), max_attempt_count);
+            assert!(started_at.elapsed() < 3 * RESERVATION_TIMEOUT);
+        }
     }
 
     #[test]
@@ -217,12 +352,12 @@ mod tests {
         let arbiter = Arc::default();
         let mut holder = claim_keys(&arbiter, 1, &[1]);
         let mut waiter = claim_keys(&arbiter, 2, &[1, 2]);
-        assert!(holder.try_lock());
-        assert!(!waiter.try_lock());
-        assert!(!claim_keys(&arbiter, 3, &[2]).try_lock());
-        assert!(claim_keys(&arbiter, 3, &[3]).try_lock());
+        assert!(try_lock(&mut holder));
+        assert!(!try_lock(&mut waiter));
+        assert!(!try_lock(&mut claim_keys(&arbiter, 3, &[2])));
+        assert!(try_lock(&mut claim_keys(&arbiter, 3, &[3])));
         drop(holder);
-        assert!(waiter.try_lock());
+        assert!(try_lock(&mut waiter));
     }
 
     #[test]
@@ -230,32 +365,44 @@ mod tests {
         let (arbiter, bulk_keys) = (Arc::default(), Vec::from_iter(0..10_000));
         let mut holder = claim_keys(&arbiter, 1, &[9_999]);
         let mut bulk_write = claim_keys(&arbiter, 2, &bulk_keys);
-        assert!(holder.try_lock() && !bulk_write.try_lock());
+        assert!(try_lock(&mut holder) && !try_lock(&mut bulk_write));
         drop(holder);
-        assert!(bulk_write.try_lock());
-        assert!(!claim_keys(&arbiter, 3, &[5]).try_lock());
-        assert!(!claim_keys(&arbiter, 3, &bulk_keys).try_lock());
-        assert!(claim_keys(&arbiter, 3, &[10_000]).try_lock());
+        assert!(try_lock(&mut bulk_write));
+        assert!(!try_lock(&mut claim_keys(&arbiter, 3, &[5])));
+        assert!(!try_lock(&mut claim_keys(&arbiter, 3, &bulk_keys)));
+        assert!(try_lock(&mut claim_keys(&arbiter, 3, &[10_000])));
         drop(bulk_write);
-        assert!(claim_keys(&arbiter, 3, &[5]).try_lock());
+        assert!(try_lock(&mut claim_keys(&arbiter, 3, &[5])));
     }
 
     #[tokio::test(start_paused = true)]
     async fn retry_of_a_loser_precedes_the_next_write_of_the_winner() {
         let arbiter = Arc::default();
-        claim_keys(&arbiter, 2, &[1]).reserve_for_retry();
+        claim_keys(&arbiter, 2, &[1]).reserve_for_retry(None);
         let mut next_write = claim_keys(&arbiter, 1, &[1]);
-        assert!(!next_write.try_lock());
-        assert!(claim_keys(&arbiter, 2, &[1]).try_lock());
-        assert!(next_write.try_lock());
+        assert!(!try_lock(&mut next_write));
+        assert!(try_lock(&mut claim_keys(&arbiter, 2, &[1])));
+        assert!(try_lock(&mut next_write));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn retry_with_another_key_waits_for_a_newer_write_that_has_locked_it() {
+        let arbiter = Arc::default();
+        claim_keys(&arbiter, 2, &[1]).reserve_for_retry(None);
+        let mut holder = claim_keys(&arbiter, 1, &[2]);
+        assert!(try_lock(&mut holder));
+        let mut retry = claim_keys(&arbiter, 2, &[1, 2]);
+        assert!(!try_lock(&mut retry));
+        drop(holder);
+        assert!(try_lock(&mut retry));
     }
 
     #[tokio::test(start_paused = true)]
     async fn reservation_without_a_retry_expires() {
-        let arbiter = Arc::default();
-        claim_keys(&arbiter, 2, &[1]).reserve_for_retry();
+        let (arbiter, started_at) = (Arc::default(), Instant::now());
+        claim_keys(&arbiter, 2, &[1]).reserve_for_retry(None);
         let mut next_write = claim_keys(&arbiter, 1, &[1]);
-        assert!(!next_write.try_lock());
         assert_eq!(next_write.lock_keys(|| Ok::<_, ()>(())).await, Ok(()));
+        assert_eq!(started_at.elapsed(), RESERVATION_TIMEOUT);
     }
 }

@@ -17,7 +17,7 @@ use pennon_rows::{check_keys, convert_typed_keys, encode_keys};
 
 use super::{
     Transaction, WriteOptions, Writer,
-    arbiter::{KeyClaim, KeyHashes},
+    arbiter::{KeyClaim, KeyHashes, RejectedRows},
     keys::{KeyListSize, check_key_count, remove_repeated_keys},
     memory::{WorkingMemory, run_step},
     stored_keys::read_key_column,
@@ -160,14 +160,27 @@ impl<'a> Write<'a> {
         }
     }
 
-    pub async fn lock_keys(&self, keys: &KeyList, row_ids: &[RowId]) -> Result<KeyClaim> {
+    pub fn claim_keys(&self, keys: &KeyList, row_ids: &[RowId]) -> KeyClaim {
         let state = self.writer.get_table_state(self.options.table_id);
-        let hashes = KeyHashes::new(keys, row_ids);
-        let mut claim = state.arbiter.claim_keys(self.options.writer_id, hashes);
+        state.arbiter.claim_keys(self.options.writer_id, KeyHashes::new(keys, row_ids))
+    }
+
+    pub async fn lock_keys(&self, keys: &KeyList, row_ids: &[RowId]) -> Result<KeyClaim> {
+        self.lock_claim(self.claim_keys(keys, row_ids), keys, row_ids, || None).await
+    }
+
+    /// After a conflict, the write's retry gets the result of `describe_rows`.
+    pub async fn lock_claim(
+        &self,
+        mut claim: KeyClaim,
+        keys: &KeyList,
+        row_ids: &[RowId],
+        describe_rows: impl FnOnce() -> Option<RejectedRows>,
+    ) -> Result<KeyClaim> {
         match claim.lock_keys(|| self.check_held_conflicts(keys, row_ids)).await {
             Ok(()) => Ok(claim),
             Err(error) => {
-                claim.reserve_for_retry();
+                claim.reserve_for_retry(describe_rows());
                 Err(error)
             }
         }
@@ -191,7 +204,7 @@ impl<'a> Write<'a> {
                     // A delete has no files, which another schema could invalidate.
                     let schemas = (effect != Effect::Delete).then_some(schemas);
                     if !self.may_retry(schemas, attempt_count).await? {
-                        claim.reserve_for_retry();
+                        claim.reserve_for_retry(None);
                         return Err(error);
                     }
                 }

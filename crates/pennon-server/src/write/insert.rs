@@ -4,16 +4,17 @@ use std::sync::Arc;
 
 use arrow::datatypes::Schema;
 use futures::FutureExt;
-use pennon_core::{CommitResult, ErrorKind, Result, ensure};
+use pennon_core::{CommitResult, ErrorKind, NewFragment, Result, ensure};
 use pennon_proto::service::RowSelector;
 use pennon_rows::check_no_omitted_fields;
 
 use super::{
     WriteMode,
+    arbiter::{KeyClaim, RejectedRows},
     commit::{Effect, Write, get_key_field},
     input::{Input, Segment},
     memory::{WorkingMemory, run_step},
-    staging::FileStager,
+    staging::{FileBuilder, FileStager, StagedRows},
 };
 use crate::pages::Schemas;
 
@@ -93,22 +94,55 @@ impl Write<'_> {
     ) -> Result<CommitResult> {
         let files = stager.convert_segment(segment, memory).await?;
         // A write with a base version loses to any commit of its keys, so one of a single file
-        // locks them before its upload. Any other write holds them only for the commit.
-        let mut claim = None;
-        if self.options.base_version.is_some()
+        // claims them before its upload. Any other write holds them only for the commit.
+        let is_claimed_early = self.options.base_version.is_some()
             && stager.schemas.definition.primary_key.is_some()
-            && let Some(keys) = files.get_keys_before_upload()
-        {
-            claim = Some(self.lock_keys(keys, &[]).await?);
-        }
-        let staged = files.finish_segment(memory).await?;
-        memory.require_commit(staged.key_size.estimate_commit_bytes(0))?;
-        let claim = match claim {
-            Some(claim) => claim,
-            None => self.lock_keys(&staged.keys, &[]).await?,
+            && !files.has_uploaded_file();
+        let (claim, staged) = match is_claimed_early {
+            true => self.claim_and_upload(files, stager.schemas, segment, memory).await?,
+            false => {
+                let staged = files.finish_segment(memory).await?;
+                (self.lock_keys(&staged.keys, &[]).await?, staged)
+            }
         };
+        memory.require_commit(staged.key_size.estimate_commit_bytes(0))?;
         let rows = RowSelector::Keys(staged.keys);
         self.commit_rows(claim, stager.schemas, effect, &staged.fragments, &rows, memory).await
+    }
+
+    /// Returns once the keys are locked and the file is uploaded.
+    ///
+    /// A key that is locked during uploads admits one commit for each. So a retry whose rows are
+    /// unchanged uploads them while it waits, and if it loses again, the next retry takes the file.
+    async fn claim_and_upload(
+        &self,
+        files: FileBuilder<'_>,
+        schemas: &Schemas,
+        segment: &Segment,
+        memory: &mut WorkingMemory,
+    ) -> Result<(KeyClaim, StagedRows)> {
+        let hash_input = || segment.hash_small_stream(schemas.definition.schema_hash);
+        let mut claim = self.claim_keys(files.get_keys(), &[]);
+        let rejected_rows = claim.rejected_rows.take().filter(|it| Some(it.hash) == hash_input());
+        let Some(RejectedRows { hash, fragment }) = rejected_rows.map(|rows| *rows) else {
+            let describe_rows = || Some(RejectedRows { hash: hash_input()?, fragment: None });
+            let claim = self.lock_claim(claim, files.get_keys(), &[], describe_rows).await?;
+            return Ok((claim, files.finish_segment(memory).await?));
+        };
+        // The catalog refuses a shared object that is two transaction lifetimes old.
+        let catalog = &self.writer.cluster.catalog;
+        let min_created_at_ms = (self.transaction.get_id().get_timestamp_ms())
+            .saturating_sub(catalog.get_transaction_lifetime().as_millis() as u64 / 2);
+        let is_recent = |fragment: &NewFragment| {
+            fragment.files.iter().all(|file| file.id.get_timestamp_ms() >= min_created_at_ms)
+        };
+        let staged = match fragment.filter(is_recent) {
+            Some(fragment) => files.reuse_fragment(fragment),
+            None => files.finish_segment(memory).boxed().await?,
+        };
+        let describe_rows =
+            || Some(RejectedRows { hash, fragment: staged.fragments.first().cloned() });
+        Ok((self.lock_claim(claim, &staged.keys, &[], describe_rows).await?, staged))
     }
 }
 

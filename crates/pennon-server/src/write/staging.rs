@@ -247,9 +247,19 @@ impl FileBuilder<'_> {
         Ok(())
     }
 
-    /// The keys of the rows, unless a file has already been uploaded.
-    pub fn get_keys_before_upload(&self) -> Option<&KeyList> {
-        self.staged.fragments.is_empty().then_some(&self.staged.keys)
+    pub fn get_keys(&self) -> &KeyList {
+        &self.staged.keys
+    }
+
+    pub fn has_uploaded_file(&self) -> bool {
+        !self.staged.fragments.is_empty()
+    }
+
+    /// As [`Self::finish`], where `fragment` already has the collected rows.
+    pub fn reuse_fragment(mut self, fragment: NewFragment) -> StagedRows {
+        metrics::counter!("pennon_reused_uploads_total").increment(1);
+        self.staged.fragments.push(fragment);
+        self.staged
     }
 
     /// As [`Self::finish`]. Afterwards `memory` holds only what the commit needs, or less.

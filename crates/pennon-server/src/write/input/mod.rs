@@ -17,6 +17,7 @@ use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use pennon_core::{Result, ensure, error};
 use pennon_rows::{IpcStreamDecoder, read_ipc_stream};
+use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use self::{
     hashing::InputHasher,
@@ -49,6 +50,12 @@ impl Segment {
     /// The memory that [`Self::load`] allocates.
     pub fn get_load_bytes(&self) -> usize {
         if matches!(self, Self::Buffered(..)) { 0 } else { self.get_size_bytes() }
+    }
+
+    /// `None` unless the stream is buffered and small.
+    pub fn hash_small_stream(&self, seed: u64) -> Option<u128> {
+        let Self::Buffered(data, Some(_)) = self else { return None };
+        Some(xxh3_128_with_seed(data, seed))
     }
 
     fn get_decoded_rows(&self) -> Option<&DecodedRows> {
