@@ -1,12 +1,13 @@
 //! Chooses the fragments of a table to merge.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
 use pennon_core::{FileLocation, FragmentState, TableState};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// A merge that nothing forces makes its largest source at least this many times larger, so a row
-/// is rewritten once for each such factor of growth.
+/// is rewritten once for each such factor of growth. The size of a source includes its deleted rows.
+/// Otherwise a few edits would let all fragments of a table fit an output at the same time.
 const GROWTH_FACTOR: u64 = 8;
 /// A merge that nothing forces waits for at least this many sources, to share its fixed cost, unless
 /// the output reaches `MIN_OUTPUT_BYTES`.
@@ -18,11 +19,11 @@ const MAX_OUTPUT_ROW_COUNT: u64 = 1 << 20;
 const TINY_FRAGMENT_BYTES: u64 = 64 << 10;
 /// A file leaves its shared object at an age in this range, so that the object can be deleted. The
 /// age differs by table, or tables whose writes began together would all be compacted together.
-const MIN_SHARED_FILE_AGE_MS: u64 = 30_000;
-const MAX_SHARED_FILE_AGE_MS: u64 = 120_000;
+const SHARED_FILE_AGES_MS: Range<f64> = 30_000.0..120_000.0;
 /// The deleted share of a fragment that forces a rewrite, which then writes about half as many bytes
-/// as it frees. The cache does not wait for it: it prunes the deleted rows.
-const MAX_DELETED_SHARE: f64 = 0.65;
+/// as it frees. The cache does not wait for it: it prunes the deleted rows. The share differs by
+/// fragment, because uniform edits bring all fragments to any one share at the same time.
+const MAX_DELETED_SHARES: Range<f64> = 0.6..0.7;
 /// The same, in a table that has had no commit for `IDLE_TIME_MS`.
 const MAX_IDLE_DELETED_SHARE: f64 = 0.1;
 const IDLE_TIME_MS: u64 = 300_000;
@@ -45,6 +46,7 @@ pub struct PlanLimits {
 
 struct Candidate<'a> {
     state: &'a FragmentState,
+    size_bytes: u64,
     live_bytes: u64,
     is_shared: bool,
     is_sparse: bool,
@@ -83,10 +85,7 @@ pub fn create_planner(
         return Planner::default();
     }
     let is_idle = now_ms.saturating_sub(table.timestamp_ms) >= IDLE_TIME_MS;
-    let max_deleted_share = if is_idle { MAX_IDLE_DELETED_SHARE } else { MAX_DELETED_SHARE };
-    let shared_file_age_ms = MIN_SHARED_FILE_AGE_MS
-        + xxh3_64(&table.table_id.0.to_le_bytes())
-            % (MAX_SHARED_FILE_AGE_MS - MIN_SHARED_FILE_AGE_MS);
+    let shared_file_age_ms = select_by_hash(SHARED_FILE_AGES_MS, table.table_id.0) as u64;
     // Fragments merge only with those that the same indexes of row ids cover.
     let mut groups: BTreeMap<Vec<usize>, Vec<Candidate>> = BTreeMap::new();
     for (id, state) in &table.fragments {
@@ -112,10 +111,16 @@ pub fn create_planner(
         let is_overdue = shared_file.is_some_and(|file| {
             now_ms.saturating_sub(file.id.get_timestamp_ms()) >= shared_file_age_ms
         });
+        let max_deleted_share = match is_idle {
+            true => MAX_IDLE_DELETED_SHARE,
+            false => select_by_hash(MAX_DELETED_SHARES, table.table_id.0 << 32 | u64::from(id.0)),
+        };
+        let size_bytes = fragment.get_size_bytes();
         let is_sparse = 1.0 - live_share >= max_deleted_share;
         groups.entry(row_id_indexes).or_default().push(Candidate {
             state,
-            live_bytes: (fragment.get_size_bytes() as f64 * live_share) as u64,
+            size_bytes,
+            live_bytes: (size_bytes as f64 * live_share) as u64,
             is_shared: shared_file.is_some(),
             is_sparse,
             is_forced: is_overdue || is_sparse,
@@ -124,11 +129,16 @@ pub fn create_planner(
     for candidates in groups.values_mut() {
         // Small commits merge in their order, so that consecutive row ids stay together.
         candidates.sort_by_key(|candidate| {
-            let size_bytes = if candidate.is_shared { 0 } else { candidate.live_bytes };
+            let size_bytes = if candidate.is_shared { 0 } else { candidate.size_bytes };
             (!candidate.is_forced, !candidate.is_required(), size_bytes)
         });
     }
     Planner(groups.into_values().collect())
+}
+
+fn select_by_hash(range: Range<f64>, id: u64) -> f64 {
+    let share = xxh3_64(&id.to_le_bytes()) as f64 / u64::MAX as f64;
+    range.start + share * (range.end - range.start)
 }
 
 fn take_group_plan(
@@ -148,7 +158,7 @@ fn take_group_plan(
             || index + 1 >= min_source_count
             || total_bytes >= MIN_OUTPUT_BYTES;
         if is_due
-            && (candidate.is_required() || candidate.live_bytes * GROWTH_FACTOR <= total_bytes)
+            && (candidate.is_required() || candidate.size_bytes * GROWTH_FACTOR <= total_bytes)
         {
             best_prefix = Some((index + 1, total_bytes));
         }
@@ -169,6 +179,7 @@ mod tests {
     use super::*;
 
     const ROW_BYTES: u64 = 4300;
+    const MAX_SHARED_FILE_AGE_MS: u64 = SHARED_FILE_AGES_MS.end as u64;
 
     fn create_table() -> TableState {
         let mut table = TableState::new_uncommitted(TableId(1));
@@ -199,6 +210,12 @@ mod tests {
             lance_metadata: Bytes::new(),
         });
         table.fragments.insert(id, FragmentState { fragment, deletions: None });
+    }
+
+    fn delete_rows(table: &mut TableState, fragment_id: u32, row_count: u32) {
+        let offsets = (0..row_count).collect();
+        let deletions = Deletions { offsets, version: Version(1), lance_metadata: Bytes::new() };
+        table.fragments[&FragmentId(fragment_id)].deletions = Some(Arc::new(deletions));
     }
 
     fn plan_source_ids(table: &TableState, now_ms: u64) -> Vec<u32> {
@@ -240,15 +257,24 @@ mod tests {
         let mut table = create_table();
         add_fragment(&mut table, 1000, false, 0);
         add_fragment(&mut table, 1, true, 0);
-        let deletions = Deletions {
-            offsets: (0..200).collect(),
-            version: Version(1),
-            lance_metadata: Bytes::new(),
-        };
-        table.fragments[&FragmentId(0)].deletions = Some(Arc::new(deletions));
+        delete_rows(&mut table, 0, 200);
         assert_eq!(plan_source_ids(&table, 0), [0; 0]);
         assert_eq!(plan_source_ids(&table, MAX_SHARED_FILE_AGE_MS), [1]);
         assert_eq!(plan_source_ids(&table, IDLE_TIME_MS), [1, 0]);
+    }
+
+    #[test]
+    fn uniform_edits_do_not_make_all_fragments_due_at_once() {
+        let mut table = create_table();
+        (0..100).for_each(|_| add_fragment(&mut table, 4000, false, 0));
+        let mut count_due_fragments = |deleted_percent: u32| {
+            (0..100).for_each(|id| delete_rows(&mut table, id, 40 * deleted_percent));
+            let limits = PlanLimits { min_source_count: 32, max_output_bytes: 128 << 20 };
+            let mut planner = create_planner(&table, |_| false, 0);
+            std::iter::from_fn(|| planner.take_plan(limits)).flat_map(|plan| plan.sources).count()
+        };
+        assert_eq!([0, 10, 50, 71].map(&mut count_due_fragments), [0, 0, 0, 100]);
+        assert!((30..70).contains(&count_due_fragments(65)));
     }
 
     #[test]
