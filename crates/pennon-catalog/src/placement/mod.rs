@@ -5,5 +5,6 @@ mod monitor;
 mod planner;
 #[cfg(test)]
 mod tests;
+mod working_set;
 
 pub(crate) use self::monitor::NodeMonitor;

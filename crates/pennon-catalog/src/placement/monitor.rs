@@ -36,7 +36,9 @@ const ELECTION_GRACE: Duration = Duration::from_secs(1);
 const LOAD_COLLECTION_DURATION: Duration = Duration::from_secs(2);
 /// The weight of the newest second in a table's smoothed fetch rate.
 const LOAD_SMOOTHING_WEIGHT: f64 = 0.2;
-/// The same for a node's capacity, which dips with each burst of requests or merges.
+/// A fetch rate that is this many times below the smoothed one is no fluctuation.
+const MAX_LOAD_DROP_FACTOR: f64 = 4.0;
+/// The weight for a node's capacity, which dips with each burst of requests or merges.
 const CAPACITY_SMOOTHING_WEIGHT: f64 = 0.2;
 /// A process keeps its node id against another one until its connection closes, or until it has
 /// been silent for this long.
@@ -366,6 +368,7 @@ impl Controller {
                 } else {
                     smoothed_load
                 },
+                ongoing_fetches_per_s: smoothed_load.min(MAX_LOAD_DROP_FACTOR * current_load + 1.0),
             }
         };
         let tables: Vec<_> = state.tables.iter().map(describe_table).collect();

@@ -11,6 +11,7 @@ use std::{
 use pennon_core::{NodeId, TableId, TablePlacement};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::working_set::estimate_working_sets;
 use crate::state::get_primary_rank;
 
 /// Further copies are added up to this share of the capacity, and kept up to the second share. The
@@ -25,6 +26,10 @@ const MAX_UTILIZATION: f64 = 0.99;
 /// capacity, or under the mean share plus two margins. One margin above that, it transfers some.
 const FIRST_COPY_UTILIZATION: f64 = 0.8;
 const FIRST_COPY_MARGIN: f64 = 0.05;
+/// A transfer of less than this share of a node's capacity is not worth its placement change.
+const MIN_TRANSFER_SHARE: f64 = 1e-5;
+/// If first copies overfill the cluster, they count as their working sets, which fill this share of it.
+const WORKING_SET_UTILIZATION: f64 = FIRST_COPY_UTILIZATION - 2.0 * FIRST_COPY_MARGIN;
 /// The copies that hot shards need may take this share of the capacity even if first copies fill it.
 const HOT_CAPACITY_SHARE: f64 = 0.05;
 /// A shard above this share of a node's capacity rarely finds room on a nearly full one, so it
@@ -82,6 +87,8 @@ pub(super) struct TableInput {
     pub size_bytes: u64,
     pub row_id_count: u64,
     pub fetches_per_s: f64,
+    /// As `fetches_per_s`, but it falls at once when the fetches stop.
+    pub ongoing_fetches_per_s: f64,
 }
 
 /// The replicas that leave a shard once its warming copies serve, with the shard's index. Without
@@ -94,6 +101,7 @@ struct Shard {
     table_id: TableId,
     bytes: f64,
     load: f64,
+    ongoing_load: f64,
     replicas: Vec<usize>,
     warming: Vec<usize>,
     /// The replicas that finished warming in this step.
@@ -165,6 +173,7 @@ pub(super) fn plan_placements(
     {
         planner.transfer_first_copies(&mut shards);
         planner.move_shards(&mut shards);
+        planner.transfer_working_sets(&mut shards);
     }
 
     departures.clear();
@@ -275,6 +284,7 @@ impl<'a> Planner<'a> {
         for shard in &mut shards {
             shard.bytes = table.size_bytes as f64 / shard_count + SHARD_OVERHEAD_BYTES;
             shard.load = table.fetches_per_s / shard_count;
+            shard.ongoing_load = table.ongoing_fetches_per_s / shard_count;
         }
         shards
     }
@@ -467,6 +477,7 @@ impl<'a> Planner<'a> {
             }
             let candidates = shards.iter_mut().filter(|shard| {
                 shard.min_count == 1
+                    && shard.bytes > self.accounts[source].capacity * MIN_TRANSFER_SHARE
                     && shard.promoted.is_empty()
                     && shard.warming.is_empty()
                     && shard.planned == shard.replicas
@@ -480,6 +491,24 @@ impl<'a> Planner<'a> {
             shard.replicas.truncate(1);
             self.start_warming(shard, target);
         }
+    }
+
+    /// If first copies overfill the cluster, no node has room for a whole shard. This transfers shards
+    /// from nodes that their working sets overfill. It replaces the shards' bytes, so it comes last.
+    fn transfer_working_sets(&mut self, shards: &mut [Shard]) {
+        let capacity: f64 = self.members.iter().map(|node| self.accounts[*node].capacity).sum();
+        if shards.iter().map(|shard| shard.bytes).sum::<f64>() <= capacity * ROOM_UTILIZATION {
+            return;
+        }
+        let usages: Vec<_> = shards.iter().map(|shard| (shard.bytes, shard.ongoing_load)).collect();
+        let working_sets = estimate_working_sets(&usages, capacity * WORKING_SET_UTILIZATION);
+        for (shard, bytes) in shards.iter_mut().zip(working_sets) {
+            self.charge_copies(shard, -1.0);
+            shard.bytes = bytes;
+            self.charge_copies(shard, 1.0);
+        }
+        self.max_first_copy_utilization = FIRST_COPY_UTILIZATION;
+        self.transfer_first_copies(shards);
     }
 
     /// Moves shards from the nodes of highest cost to those of lowest, by their gain for each byte moved.

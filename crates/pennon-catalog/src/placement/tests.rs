@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use pennon_core::{NodeId, TableId};
+use pennon_core::{NodeId, TableId, TablePlacement};
 
 use super::planner::{Departures, NodeInput, NodeState, TableInput, plan_placements};
 
@@ -30,6 +30,7 @@ impl Model {
             size_bytes: bytes as u64,
             row_id_count: bytes as u64 / 4300,
             fetches_per_s,
+            ongoing_fetches_per_s: fetches_per_s,
         });
         let capacity_bytes = (total_bytes * capacity_ratio) as u64 / node_count;
         let build_node = |id| NodeInput {
@@ -244,6 +245,26 @@ fn first_copies_leave_a_node_that_they_overfill_although_second_copies_fill_the_
             assert!(utilization <= 0.9, "{table_count} tables, node {}: {utilization}", node.id);
         }
         model.assert_within_capacity();
+    }
+}
+
+#[test]
+fn tables_in_use_are_spread_over_a_cluster_that_is_smaller_than_the_data() {
+    let mut model = Model::new(3, 0.55, 8, 0.0);
+    for (table, node_id) in model.tables.iter_mut().zip([0, 0, 0, 1, 1, 1, 2, 2]) {
+        let shards = vec![vec![NodeId(node_id)]; 2];
+        table.placement = Arc::new(TablePlacement { shards, ..Default::default() });
+        table.size_bytes = 125 * GIB;
+    }
+    assert_eq!(model.converge(), 0);
+    for indexes in [[3, 4], [0, 1], [6, 7]] {
+        model.tables.iter_mut().for_each(|table| table.ongoing_fetches_per_s = 1.0);
+        indexes.iter().for_each(|&index| model.tables[index].ongoing_fetches_per_s = 10_000.0);
+        assert!(model.converge() <= 125 * GIB);
+        let shards = indexes.iter().flat_map(|&index| &model.tables[index].placement.shards);
+        let mut shard_counts = [0; 3];
+        shards.flatten().for_each(|node_id| shard_counts[node_id.0 as usize] += 1);
+        assert!(shard_counts.iter().all(|count| *count <= 2), "{shard_counts:?}");
     }
 }
 

@@ -8,6 +8,7 @@ use std::{
 use pennon_core::{ErrorKind, Result, Version, ensure, error};
 use pennon_proto::service::{FetchRequest, RowSelector};
 use pennon_transport::Body;
+use scopeguard::ScopeGuard;
 use tokio::time::timeout;
 
 use super::{
@@ -82,17 +83,25 @@ pub async fn answer_fetch(
         true => table.select_version(request.version)?,
         false => fetcher.tables.resolve_version(&table, request.version).await?,
     };
+    // The planner needs the offered load. A hedged fetch counts on the node that it was first sent to.
+    let refusal_guard = scopeguard::guard((), |()| {
+        table
+            .refused_fetch_count
+            .fetch_add((origin != FetchOrigin::Hedge).into(), Ordering::Relaxed);
+    });
     let read = async {
         let rows = fetcher.tables.reference_rows(&table, &request.rows, version);
         let rows = watch_for_miss(rows, || permit.record_miss()).await?;
         read_rows(fetcher, &table, request, origin, version, rows, permit).await
     };
-    match read.await {
+    let body = match read.await {
         Err(error) if error.kind == ErrorKind::NotFound => {
             Box::pin(read_from_own_files(fetcher, &table, request, origin, version, permit)).await
         }
         result => result,
-    }
+    }?;
+    ScopeGuard::into_inner(refusal_guard);
+    Ok(body)
 }
 
 /// Repeats a read that missed a file. The node may hold a version for longer than the table retains
