@@ -109,9 +109,8 @@ impl<'a> FromIterator<&'a [u8]> for KeyList {
 /// The value of an encoded integer key.
 pub fn decode_integer_key(key: &[u8]) -> Option<i128> {
     let (&INTEGER_TAG, value) = key.split_first()? else { return None };
-    let mut padded = [0; 16];
-    padded.get_mut(..value.len())?.copy_from_slice(value);
-    let zigzag = u128::from_le_bytes(padded);
+    let push_byte = |zigzag: u128, byte: &u8| zigzag << 8 | u128::from(*byte);
+    let zigzag = (value.len() <= 16).then(|| value.iter().rev().fold(0, push_byte))?;
     Some((zigzag >> 1) as i128 ^ -((zigzag & 1) as i128))
 }
 

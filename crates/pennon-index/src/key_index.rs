@@ -81,6 +81,7 @@ impl KeyIndex {
         locator: &RowLocator,
     ) -> LocatedRows {
         let resident_keys = &self.resident_keys;
+        locator.prefetch_arrays();
         resident_keys.prefetch_keys(keys);
         let row_ids: SmallVec<[_; 16]> =
             keys.iter().map(|&key| resident_keys.get_row_id(key)).collect();

@@ -8,6 +8,7 @@ use std::hash::{BuildHasher, Hash};
 
 use foldhash::quality::RandomState;
 use pennon_core::RowId;
+use smallvec::SmallVec;
 
 /// A shard is split when the mean entry count exceeds this.
 const SHARD_ENTRY_COUNT: usize = 4096;
@@ -63,7 +64,8 @@ impl<K: Copy + Default + Eq + Hash> Shard<K> {
 }
 
 pub struct KeyMap<K> {
-    shards: Vec<Shard<K>>,
+    /// Inline for a small table, whose lookup then has one dependent load less.
+    shards: SmallVec<[Shard<K>; 1]>,
     hasher: RandomState,
     entry_count: usize,
     bucket_count: usize,
@@ -73,7 +75,12 @@ impl<K: Copy + Default + Eq + Hash> Default for KeyMap<K> {
     fn default() -> Self {
         let shard = Shard::with_capacity(0);
         let bucket_count = shard.buckets.len();
-        Self { shards: vec![shard], hasher: RandomState::default(), entry_count: 0, bucket_count }
+        Self {
+            shards: [shard].into(),
+            hasher: RandomState::default(),
+            entry_count: 0,
+            bucket_count,
+        }
     }
 }
 

@@ -8,6 +8,8 @@ use pennon_core::{RowId, prefetch_line};
 const BLOCK_BITS: u32 = 8;
 const BLOCK_ROW_COUNT: usize = 1 << BLOCK_BITS;
 const MAX_PATCH_COUNT: usize = 6;
+/// The array of blocks grows to at most this many elements for each block.
+const MAX_DENSE_FACTOR: usize = 2;
 
 /// A row of the fragment in one slot of a [`super::locator::RowLocator`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -119,30 +121,77 @@ impl Block {
     }
 }
 
-/// A lookup is one hash probe and at most one more cache line. A row takes about 0.1 bytes in a run,
+/// Blocks by number. Stable row ids are dense, and an array saves their lookup a dependent load.
+#[derive(Default)]
+struct Blocks {
+    dense: Vec<Option<Block>>,
+    /// The blocks whose number was too high for `dense` when they were inserted.
+    sparse: HashMap<u64, Block>,
+    block_count: usize,
+}
+
+impl Blocks {
+    #[inline]
+    fn get_block(&self, number: u64) -> Option<&Block> {
+        self.dense
+            .get(number as usize)
+            .and_then(Option::as_ref)
+            .or_else(|| self.sparse.get(&number))
+    }
+
+    fn take_block(&mut self, number: u64) -> Option<Block> {
+        let block = self.dense.get_mut(number as usize).and_then(Option::take);
+        block.or_else(|| self.sparse.remove(&number)).inspect(|_| self.block_count -= 1)
+    }
+
+    /// There must be no block with `number`.
+    fn insert_block(&mut self, number: u64, block: Block) {
+        self.block_count += 1;
+        let index = number as usize;
+        if index >= self.dense.len().max(MAX_DENSE_FACTOR * self.block_count) {
+            self.sparse.insert(number, block);
+            return;
+        }
+        self.dense.resize_with(self.dense.len().max(index + 1), || None);
+        self.dense[index] = Some(block);
+    }
+}
+
+/// A lookup reads one block and at most one more cache line. A row takes about 0.1 bytes in a run,
 /// 0.4 in a run with a few edits, and 8 in any other block.
 #[derive(Default)]
 pub struct LocationMap {
-    blocks: HashMap<u64, Block>,
+    blocks: Blocks,
     heap_bytes: usize,
 }
 
 impl LocationMap {
     /// Starts loading what [`Self::get_location`] reads into the CPU cache.
     #[inline]
-    pub fn prefetch_location(&self, RowId(row_id): RowId) {
-        match self.blocks.get(&(row_id >> BLOCK_BITS)) {
-            Some(Block::Array { locations, .. }) => {
-                prefetch_line(&locations[row_id as usize % BLOCK_ROW_COUNT])
-            }
-            Some(Block::Patched(run)) => prefetch_line(&**run),
-            _ => {}
+    pub fn prefetch_locations(&self, row_ids: impl Iterator<Item = RowId> + Clone) {
+        for RowId(row_id) in row_ids.clone() {
+            prefetch_line(self.blocks.dense.as_ptr().wrapping_add((row_id >> BLOCK_BITS) as usize));
         }
+        for RowId(row_id) in row_ids {
+            match self.blocks.get_block(row_id >> BLOCK_BITS) {
+                Some(Block::Array { locations, .. }) => {
+                    prefetch_line(&locations[row_id as usize % BLOCK_ROW_COUNT])
+                }
+                Some(Block::Patched(run)) => prefetch_line(&**run),
+                _ => {}
+            }
+        }
+    }
+
+    /// Starts loading the first blocks, which are all that a small table has.
+    #[inline]
+    pub fn prefetch_first_blocks(&self) {
+        prefetch_line(self.blocks.dense.as_ptr());
     }
 
     #[inline]
     pub fn get_location(&self, RowId(row_id): RowId) -> Option<Location> {
-        let block = self.blocks.get(&(row_id >> BLOCK_BITS))?;
+        let block = self.blocks.get_block(row_id >> BLOCK_BITS)?;
         Some(block.get_location(row_id as usize % BLOCK_ROW_COUNT))
             .filter(|location| *location != Location::ABSENT)
     }
@@ -155,7 +204,8 @@ impl LocationMap {
             let row_count =
                 (row_ids.end - row_ids.start).min((BLOCK_ROW_COUNT - start_index) as u64) as usize;
             if row_count == BLOCK_ROW_COUNT {
-                let previous_block = self.blocks.insert(block_number, Block::Run(first_location));
+                let previous_block = self.blocks.take_block(block_number);
+                self.blocks.insert_block(block_number, Block::Run(first_location));
                 self.heap_bytes -= previous_block.as_ref().map_or(0, Block::get_heap_bytes);
             } else {
                 let get_location = |index| first_location.advance(index - start_index);
@@ -196,7 +246,9 @@ impl LocationMap {
     }
 
     pub fn get_size_bytes(&self) -> usize {
-        self.blocks.capacity() * size_of::<(u64, Block)>() + self.heap_bytes
+        self.blocks.dense.capacity() * size_of::<Option<Block>>()
+            + self.blocks.sparse.capacity() * size_of::<(u64, Block)>()
+            + self.heap_bytes
     }
 
     fn set_locations(
@@ -205,16 +257,13 @@ impl LocationMap {
         indexes: Range<usize>,
         get_location: impl Fn(usize) -> Location,
     ) {
-        let block = self.blocks.entry(block_number).or_insert_with(|| {
-            let block = Block::new_array(|_| Location::ABSENT);
-            self.heap_bytes += block.get_heap_bytes();
-            block
-        });
-        self.heap_bytes -= block.get_heap_bytes();
+        let block = self.blocks.take_block(block_number);
+        self.heap_bytes -= block.as_ref().map_or(0, Block::get_heap_bytes);
+        let mut block = block.unwrap_or_else(|| Block::new_array(|_| Location::ABSENT));
         block.set_locations(indexes, get_location);
-        match block {
-            Block::Array { row_count: 0, .. } => drop(self.blocks.remove(&block_number)),
-            _ => self.heap_bytes += block.get_heap_bytes(),
+        if !matches!(block, Block::Array { row_count: 0, .. }) {
+            self.heap_bytes += block.get_heap_bytes();
+            self.blocks.insert_block(block_number, block);
         }
     }
 }
@@ -222,6 +271,21 @@ impl LocationMap {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn distant_block_takes_little_memory_and_survives_the_growth_of_the_array() {
+        let (mut map, location) = (LocationMap::default(), Location { slot: 1, offset: 0 });
+        map.insert_run(1 << 20..(1 << 20) + 256, location);
+        map.insert_run(1 << 50..(1 << 50) + 256, location);
+        assert!(map.get_size_bytes() < 1024);
+        map.insert_run(0..1 << 20, Location { slot: 0, offset: 0 });
+        map.insert_run((1 << 20) + 256..1 << 21, Location { slot: 2, offset: 0 });
+        for row_id in [1 << 20, 1 << 50] {
+            assert_eq!(map.remove_row(RowId(row_id)), Some(location));
+            assert_eq!(map.get_location(RowId(row_id)), None);
+            assert_eq!(map.get_location(RowId(row_id + 1)), Some(location.advance(1)));
+        }
+    }
 
     #[test]
     fn scattered_edit_of_a_run_takes_one_cache_line() {

@@ -124,6 +124,13 @@ impl RowLocator {
         self.schema_hash
     }
 
+    /// Starts the loads of [`Self::locate_rows`] that depend on no row id.
+    #[inline]
+    pub(crate) fn prefetch_arrays(&self) {
+        self.head_locations.prefetch_first_blocks();
+        prefetch_line(self.slots.as_ptr());
+    }
+
     /// Locates several rows, with their CPU cache misses overlapped. `None` stays `None`.
     #[inline]
     pub fn locate_rows(
@@ -131,7 +138,7 @@ impl RowLocator {
         row_ids: impl ExactSizeIterator<Item = Option<RowId>> + Clone,
         version: Version,
     ) -> LocatedRows {
-        row_ids.clone().flatten().for_each(|row_id| self.head_locations.prefetch_location(row_id));
+        self.head_locations.prefetch_locations(row_ids.clone().flatten());
         let mut located_rows = LocatedRows::with_capacity(row_ids.len());
         for row_id in row_ids {
             let row = row_id.and_then(|row_id| Some((row_id, self.locate_row(row_id, version)?)));

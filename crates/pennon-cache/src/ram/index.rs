@@ -107,28 +107,23 @@ impl Index {
             hashes.push((self.compute_hash(EntryId::for_extent(key)), record_hash));
         }
         for &(extent_hash, record_hash) in &hashes {
-            self.prefetch_bucket(extent_hash);
-            record_hash.into_iter().for_each(|hash| self.prefetch_bucket(hash));
+            match record_hash {
+                // An insert takes the first empty slot, and whole extents leave most slots empty.
+                None => prefetch_line(self.get_bucket(extent_hash)),
+                Some(hash) => [extent_hash, hash].into_iter().for_each(|h| self.prefetch_bucket(h)),
+            }
         }
-        // The entries whose tag matches, in request order. Rarely a request has several.
+        // For each request, the first entry whose tag matches, and the record's position in it.
         let mut candidates = SmallVec::<[_; 16]>::with_capacity(requests.len());
         let _segments = loop {
             let segments = self.segments.load();
-            for (position, (&(_, index), &(extent_hash, record_hash))) in
-                requests.iter().zip(&hashes).enumerate()
-            {
-                let mut add_candidates = |hash, extent_index: Option<u32>| {
-                    for address in self.iter_addresses(&segments, hash) {
-                        candidates.push((address, position, extent_index));
-                    }
-                };
-                add_candidates(extent_hash, Some(index));
-                if let Some(record_hash) = record_hash {
-                    add_candidates(record_hash, None);
-                }
+            let find_address = |hash| self.iter_addresses(&segments, hash).next();
+            for (&(_, index), &(extent_hash, record_hash)) in requests.iter().zip(&hashes) {
+                let in_extent = find_address(extent_hash).map(|address| (address, index));
+                candidates.push(in_extent.or_else(|| Some((find_address(record_hash?)?, 0))));
             }
-            for &(address, _, extent_index) in &candidates {
-                EntryRef::prefetch_record(address, extent_index.unwrap_or(0));
+            for &(address, position) in candidates.iter().flatten() {
+                EntryRef::prefetch_record(address, position);
             }
             if Arc::ptr_eq(&segments, &self.segments.load()) {
                 break segments;
@@ -137,28 +132,33 @@ impl Index {
         };
         let mut records = SmallVec::<[&[u8]; 16]>::with_capacity(requests.len());
         let mut absent_positions = SmallVec::<[_; 16]>::new();
-        let mut candidates = candidates.iter().peekable();
-        for (position, &(key, index)) in requests.iter().enumerate() {
-            let mut record = None;
-            while let Some(&(address, _, extent_index)) =
-                candidates.next_if(|candidate| candidate.1 == position)
-            {
+        // Holds the entries that were not the first with their tag.
+        let mut other_entries = Vec::new();
+        for (&(key, index), candidate) in requests.iter().zip(&candidates) {
+            let ids = [(EntryId::for_extent(key), index), (EntryId::for_record(key, index), 0)];
+            let entry = candidate.and_then(|(address, _)| {
                 // SAFETY: the slot was stored from an `Entry` of a segment that `_segments` holds
                 // until the end of this function: see the module.
                 let entry = unsafe { EntryRef::from_address(address) };
-                let (id, index) = match extent_index {
-                    Some(index) => (EntryId::for_extent(key), index),
-                    None => (EntryId::for_record(key, index), 0),
-                };
-                if record.is_none() && entry.get_id() == id {
-                    record = entry.get_record(index);
-                    if is_hit {
-                        entry.record_hit();
-                    }
+                if let Some(&(_, position)) = ids.iter().find(|id| id.0 == entry.get_id()) {
+                    return Some((entry, position));
                 }
-            }
+                let (entry, position) = ids
+                    .iter()
+                    .find_map(|&(id, position)| Some((self.find_entry(id)?, position)))?;
+                let address = entry.get_address();
+                other_entries.push(entry);
+                // SAFETY: `other_entries` holds the entry until the end of this function.
+                Some((unsafe { EntryRef::from_address(address) }, position))
+            });
+            let record = entry.and_then(|(entry, position)| {
+                if is_hit {
+                    entry.record_hit();
+                }
+                entry.get_record(position)
+            });
             if record.is_none() {
-                absent_positions.push(position);
+                absent_positions.push(records.len());
             }
             records.push(record.unwrap_or_default());
         }

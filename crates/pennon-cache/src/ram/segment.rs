@@ -181,7 +181,7 @@ impl Reservation {
             hit_count: hit_count.into(),
         };
         let entry = Entry { segment: self.segment, offset: self.offset };
-        let header_address = entry.get_header_address();
+        let header_address = entry.get_address() as *mut Header;
         // SAFETY: the reserved range is aligned, has the asserted size, and has no other user.
         unsafe {
             header_address.write(header);
@@ -226,13 +226,13 @@ impl Entry {
         self.offset
     }
 
-    fn get_header_address(&self) -> *mut Header {
-        (self.segment.address + self.offset) as *mut Header
+    pub fn get_address(&self) -> usize {
+        self.segment.address + self.offset
     }
 
     pub fn borrow_entry(&self) -> EntryRef<'_> {
         // SAFETY: the entry is written, and `self` keeps the segment mapped.
-        unsafe { EntryRef::from_address(self.segment.address + self.offset) }
+        unsafe { EntryRef::from_address(self.get_address()) }
     }
 
     pub fn get_header(&self) -> &Header {
