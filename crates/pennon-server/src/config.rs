@@ -86,7 +86,7 @@ impl Default for CacheConfig {
             upload_spool_bytes: 16 << 30,
             use_io_uring: true,
             rpc_threads: None,
-            rpc_poll_interval_us: 500,
+            rpc_poll_interval_us: 1000,
             max_connection_count: 65_536,
             history_s: 125,
             warming_timeout_s: 60,
