@@ -48,11 +48,26 @@ leave a version that names deleted files, which fails a later registration, so c
 manifest and keeps its files too. That costs a listing for each check of a table with an expired,
 pinned version, a read for each such version that has a manifest, and the storage of its copies.
 
-Three late requests can still do harm. Each must outlive a whole later call:
+## Late requests of a failed attempt
 
-- The DELETE of a failed attempt, for a manifest or a tag that the next attempt writes.
-- The PUT of a failed attempt, for a tag that has moved since.
-- The PUT of a background export. It leaves an old read-only manifest, which stops Lance's cleanup.
+With a proxy that held one request of a failed attempt until the next attempt had finished, a late PUT
+moved a tag back, and a late DELETE removed a tag that had been created again.
+
+| Option | Result |
+|---|---|
+| Conditional PUTs | Chosen for manifests and tags. They need no bound on the delay, but stop neither a DELETE, nor the creation of a tag that was deleted since, nor a PUT on a tag that has moved back |
+| Conditional DELETEs | Not built. The store client has none, and a store that ignores the condition does so silently |
+| Delete only after the table has left the catalog | Not built. After a crash nobody would finish the work |
+| Every repeat waits | Not built. With the same tags, a late request does what the repeat does |
+| A repeat waits if the tags have changed | Chosen. The catalog refuses the lease for 40 s after the first change, and the node asks again |
+
+The renewal's timeout now counts from the previous renewal, so a node that resumes after a pause stops
+before it sends anything. Three late requests can still do harm:
+
+- A request that no condition stops, if the store applies it over 25 s after its connection closed.
+- The same request, if a Lance client changes that tag in the bucket right after the deregistration.
+- The PUT of a background export that outlives a whole call. It leaves an old read-only manifest, which
+  stops Lance's cleanup.
 
 ## The model test
 

@@ -3,7 +3,7 @@
 import os
 import signal
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from datetime import timedelta
 from functools import partial
 from itertools import count, takewhile
@@ -14,6 +14,7 @@ from bucket import PlainTable, find_plain_table
 from cluster import ApiError, Cluster, RemoteTable, start_cluster, wait_until
 from release_fixture import run_command
 from rows import KEYED_SCHEMA, make_rows, scan_keys
+from store_proxy import StoreProxy, start_proxied_cluster
 from test_export import EXPORT_OFTEN
 from test_registered_exports import CLEAN_UP_OFTEN
 
@@ -230,3 +231,46 @@ def test_tag_keeps_its_deletion_file_after_a_second_registration(cleaning_cluste
     assert read_keys(plain_table, "golden") == [1, 2]
     table.post("deregister")
     check_table_is_plain(plain_table, {"golden": [1, 2]})
+
+
+def register_tagged_table(cluster: Cluster) -> tuple[RemoteTable, PlainTable]:
+    """The bucket has the tag `golden`, with the key 1."""
+    plain_table = PlainTable(cluster, "existing/t.lance")
+    plain_table.write(make_rows([1]), "create").tags.create("golden", 1)
+    table = RemoteTable(cluster.api, "t")
+    table.post("register", {"location": plain_table.uri})
+    return table, plain_table
+
+
+def delay_tag_request(proxy: StoreProxy, table: RemoteTable) -> Callable[[], object]:
+    """Fails a deregistration at its change of `golden`, and returns what sends that request."""
+    proxy.is_delayed = lambda method, target: method != "GET" and b"golden.json" in target
+    with pytest.raises(ApiError, match="Internal"):
+        table.post("deregister")
+    assert proxy.send_delayed
+    return proxy.send_delayed
+
+
+def test_late_put_of_a_failed_deregistration_moves_no_tag(tmp_path: Path) -> None:
+    with start_proxied_cluster(tmp_path) as (cluster, proxy):
+        table, plain_table = register_tagged_table(cluster)
+        table.post("tags/update", {"tag": "golden", "version": table.insert(make_rows([2]))})
+        send_put = delay_tag_request(proxy, table)
+        table.post("tags/update", {"tag": "golden", "version": table.insert(make_rows([3]))})
+        table.post("deregister")
+        send_put()
+        check_table_is_plain(plain_table, {"golden": [1, 2, 3]})
+
+
+def test_late_delete_of_a_failed_deregistration_removes_no_tag(tmp_path: Path) -> None:
+    with start_proxied_cluster(tmp_path) as (cluster, proxy), ThreadPoolExecutor(1) as executor:
+        table, plain_table = register_tagged_table(cluster)
+        table.post("tags/delete", {"tag": "golden"})
+        send_delete = delay_tag_request(proxy, table)
+        table.post("tags/create", {"tag": "golden", "version": table.insert(make_rows([2]))})
+        deregistration = executor.submit(table.post, "deregister")
+        # The request arrives after the call, or else with the longest delay that Pennon allows for.
+        wait([deregistration], timeout=25)
+        send_delete()
+        deregistration.result()
+        check_table_is_plain(plain_table, {"golden": [1, 2]})

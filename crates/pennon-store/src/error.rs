@@ -55,6 +55,8 @@ pub(crate) fn classify_error(error: &object_store::Error) -> ErrorKind {
         // A conditional PUT that raced with another write, and did nothing.
         (_, 409) => ErrorKind::Unavailable,
         _ if has_code("NoSuchBucket") => ErrorKind::Internal,
+        // Also the 404 of a PUT with `If-Match`.
+        (Precondition { .. }, _) => ErrorKind::AlreadyExists,
         (_, 404) if !NOT_FOUND_ERROR_CODES.into_iter().any(has_code) => ErrorKind::Unavailable,
         (NotFound { .. }, _) => ErrorKind::NotFound,
         (AlreadyExists { .. }, _) | (_, 412) => ErrorKind::AlreadyExists,

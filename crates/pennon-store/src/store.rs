@@ -9,7 +9,7 @@ use object_store::multipart::MultipartStore;
 use object_store::path::Path;
 use object_store::{
     GetOptions, HeaderMap, HeaderValue, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode,
-    PutPayload,
+    PutPayload, UpdateVersion,
 };
 use pennon_core::layout::SHARED_OBJECT_PREFIX;
 use pennon_core::{ErrorKind, Result, ensure, error};
@@ -22,6 +22,7 @@ use crate::{Priority, StoreConfig};
 
 /// The most keys that S3 lists or deletes in one request.
 pub(crate) const MAX_KEY_COUNT: usize = 1000;
+const MAX_REPLACEMENT_ATTEMPT_COUNT: usize = 4;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ObjectInfo {
@@ -134,19 +135,21 @@ impl Store {
         .await
     }
 
+    pub async fn head(&self, key: &str, priority: Priority) -> Result<ObjectInfo> {
+        self.read_metadata(key, priority).await.map(Into::into)
+    }
+
     /// Sends a GET of the first byte: the 404 of a HEAD has no body, so it cannot be told from that
     /// of a proxy.
-    pub async fn head(&self, key: &str, priority: Priority) -> Result<ObjectInfo> {
+    async fn read_metadata(&self, key: &str, priority: Priority) -> Result<ObjectMeta> {
         self.read_object(key, priority, BodySize::default(), |backend, path| async move {
             match backend.get_opts(&path, GetOptions::new().with_range(Some(0..1))).await {
                 Ok(reply) => {
-                    let object = reply.meta.clone().into();
+                    let object = reply.meta.clone();
                     // Reading the body keeps the connection usable.
                     reply.bytes().await.map(|_| object)
                 }
-                Err(error) if may_be_empty_object(&error) => {
-                    backend.head(&path).await.map(Into::into)
-                }
+                Err(error) if may_be_empty_object(&error) => backend.head(&path).await,
                 Err(error) => Err(error),
             }
         })
@@ -160,7 +163,36 @@ impl Store {
 
     /// Fails with `AlreadyExists` if the object exists with other contents.
     pub async fn put_if_absent(&self, key: &str, data: Bytes, priority: Priority) -> Result<()> {
-        match self.put_payload(key, data.clone().into(), PutMode::Create, priority, None).await {
+        self.put_conditionally(key, data, PutMode::Create, priority).await
+    }
+
+    /// Writes a key that may get other contents later, which a delayed attempt then cannot replace.
+    /// Fails with `Conflict` if other requests keep changing the object.
+    pub async fn replace(&self, key: &str, data: Bytes, priority: Priority) -> Result<()> {
+        for _ in 0..MAX_REPLACEMENT_ATTEMPT_COUNT {
+            let mode = match self.read_metadata(key, priority).await {
+                Ok(ObjectMeta { e_tag, version, .. }) => {
+                    PutMode::Update(UpdateVersion { e_tag, version })
+                }
+                Err(error) if error.kind == ErrorKind::NotFound => PutMode::Create,
+                Err(error) => return Err(error),
+            };
+            match self.put_conditionally(key, data.clone(), mode, priority).await {
+                Err(error) if error.kind == ErrorKind::AlreadyExists => {}
+                result => return result,
+            }
+        }
+        Err(error!(Conflict, "another writer keeps changing {key:?} in the object store"))
+    }
+
+    async fn put_conditionally(
+        &self,
+        key: &str,
+        data: Bytes,
+        mode: PutMode,
+        priority: Priority,
+    ) -> Result<()> {
+        match self.put_payload(key, data.clone().into(), mode, priority, None).await {
             // The object may be that of an attempt, of this call or an earlier one, that failed
             // but took effect.
             Err(error) if error.kind == ErrorKind::AlreadyExists => {

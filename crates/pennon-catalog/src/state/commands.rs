@@ -104,7 +104,7 @@ impl CatalogState {
             }
             Command::DeleteTag { table_id, tag } => {
                 self.check_tag_exists(*table_id, tag)?;
-                self.get_table(*table_id)?.check_not_frozen()?;
+                self.prepare_tag_change(*table_id)?;
                 self.update_table_info(*table_id, |info| info.tags = info.tags.without(tag));
             }
             Command::SetRetention { table_id, retention_s } => {
@@ -262,7 +262,7 @@ impl CatalogState {
         version: Version,
         context: &CommandContext,
     ) -> Result<()> {
-        self.get_table(table_id)?.check_not_frozen()?;
+        self.prepare_tag_change(table_id)?;
         self.add_pin(table_id, context)?;
         self.update_table_info(table_id, |info| {
             info.tags = info.tags.update(tag.to_owned(), version)

@@ -8,6 +8,21 @@ use serde::{Deserialize, Serialize};
 
 use super::{CatalogState, TableRecord};
 
+/// How long after the end of a deregistration's lease one of its store requests may take effect.
+/// Its node closes their connections within 14 s of that end.
+const LATE_REQUEST_LIFETIME_MS: u64 = 40_000;
+
+/// The store requests that failed deregistrations of a table may still have in flight.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(super) enum LateRequests {
+    #[default]
+    None,
+    /// They write and delete the same tags and manifests as a new attempt would.
+    ForCurrentTags,
+    /// They could undo the work of a new attempt.
+    ForEarlierTags { expires_at_ms: u64 },
+}
+
 /// A dropped or deregistered table that still holds its shared objects.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct RemovedTable {
@@ -74,13 +89,34 @@ impl CatalogState {
     /// Precedes a new deregistration lease. The holder of an earlier one may have crashed.
     pub(super) fn prepare_freeze(&mut self, table_id: TableId) -> Result<()> {
         let tags = self.get_table_info(table_id)?.tags.clone();
+        let clock_ms = self.floors.clock_ms;
         let table = self.get_table_mut(table_id)?;
+        if let LateRequests::ForEarlierTags { expires_at_ms } = table.late_requests {
+            ensure!(
+                clock_ms >= expires_at_ms,
+                Conflict,
+                "the tags have changed since a failed deregistration, whose store requests may take effect for another {} ms",
+                expires_at_ms - clock_ms
+            );
+        }
+        table.late_requests = LateRequests::ForCurrentTags;
         // An attempt that fails leaves their files in the bucket.
         table.bucket_tags.extend(tags);
         if let Some(lease_id) = table.find_deregistration_lease() {
             table.leases.remove(&lease_id);
         }
         self.update_table_info(table_id, |info| info.is_compaction_paused = true);
+        Ok(())
+    }
+
+    /// Precedes each change of a table's tags.
+    pub(super) fn prepare_tag_change(&mut self, table_id: TableId) -> Result<()> {
+        let expires_at_ms = self.floors.clock_ms + LATE_REQUEST_LIFETIME_MS;
+        let table = self.get_table_mut(table_id)?;
+        table.check_not_frozen()?;
+        if matches!(table.late_requests, LateRequests::ForCurrentTags) {
+            table.late_requests = LateRequests::ForEarlierTags { expires_at_ms };
+        }
         Ok(())
     }
 

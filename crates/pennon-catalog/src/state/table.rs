@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     Floors, StoredObject, TableArchive,
     garbage::{Deferral, Garbage, TouchedObjects},
+    removal::LateRequests,
 };
 
 /// An idle table keeps the delta of its head, which its manifest needs, if it lists no more rows.
@@ -157,6 +158,8 @@ pub(crate) struct TableRecord {
     /// The sorted objects that are protected for each version and not yet part of `export`.
     #[serde(deserialize_with = "added_in_version_3")]
     pub(super) protected_objects: OrdMap<Version, Arc<[StoredObject]>>,
+    #[serde(deserialize_with = "added_in_version_3")]
+    pub(super) late_requests: LateRequests,
 }
 
 impl TableRecord {
@@ -176,6 +179,7 @@ impl TableRecord {
             bucket_tags: OrdSet::new(),
             has_registered_bucket_tags: false,
             protected_objects: OrdMap::new(),
+            late_requests: LateRequests::None,
         }
     }
 

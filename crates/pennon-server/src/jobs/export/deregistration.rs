@@ -4,14 +4,18 @@
 //! catalog removes the table only under that same lease. After a failure or a crash the lease ends,
 //! and the table goes on: the catalog has recorded every manifest and file of the attempt, and
 //! cleanup deletes them after the next export. A later attempt relies on none of them.
+//!
+//! A store request of a failed attempt may arrive late. Its PUTs are conditional, so they replace
+//! nothing that a later attempt wrote. Its other requests do harm only if the tags have changed, and
+//! then the catalog delays the next attempt until they have expired.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use pennon_core::{Error, LeaseId, Result, TableId, Version, ensure, error};
+use pennon_core::{Error, ErrorKind, LeaseId, Result, TableId, Version, ensure, error};
 use pennon_lance::build_registered_transaction_id;
 use pennon_proto::catalog::{Command, LeaseKind};
 use pennon_store::Priority;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use super::{
     Exporter,
@@ -22,6 +26,7 @@ use super::{
 const FREEZE_DURATION_S: u64 = 20;
 /// Also the timeout of a renewal, so the work stops before the lease can expire.
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(FREEZE_DURATION_S / 3);
+const FREEZE_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 struct Deregistration {
     exporter: Arc<Exporter>,
@@ -35,19 +40,31 @@ pub async fn deregister_table(exporter: &Arc<Exporter>, table_id: TableId) -> Re
     let deregister = async move {
         let (kind, duration_s) = (LeaseKind::Deregistration, FREEZE_DURATION_S);
         let freeze = Command::AcquireLease { table_id, kind, duration_s };
-        let lease_id = exporter.cluster.catalog.execute(freeze).await?.into_lease()?;
-        Deregistration { exporter, table_id, lease_id }.run().await
+        loop {
+            let requested_at = Instant::now();
+            match exporter.cluster.catalog.execute(freeze.clone()).await {
+                Err(error) if error.kind == ErrorKind::Conflict => sleep(FREEZE_RETRY_DELAY).await,
+                result => {
+                    let lease_id = result?.into_lease()?;
+                    return Deregistration { exporter, table_id, lease_id }.run(requested_at).await;
+                }
+            }
+        }
     };
     background.run(deregister).await
 }
 
 impl Deregistration {
-    async fn run(&self) -> Result<()> {
+    async fn run(&self, lease_requested_at: Instant) -> Result<()> {
         let Self { ref exporter, table_id, lease_id } = *self;
         let (catalog, mut unfenced_version) = (&exporter.cluster.catalog, None);
         let mut result = tokio::select! {
+            // A node that resumes after a pause must not send another store request.
+            biased;
+            error = self.renew_lease(lease_requested_at) => {
+                Err(error.add_context("cannot keep the table frozen"))
+            }
             result = self.write_plain_table(&mut unfenced_version) => result,
-            error = self.renew_lease() => Err(error.add_context("cannot keep the table frozen")),
         };
         if result.is_ok() {
             let remove = Command::DeregisterTable { table_id, lease_id };
@@ -64,12 +81,14 @@ impl Deregistration {
     }
 
     /// Returns the error of the first renewal that fails.
-    async fn renew_lease(&self) -> Error {
+    async fn renew_lease(&self, mut requested_at: Instant) -> Error {
         let Self { ref exporter, table_id, lease_id } = *self;
         loop {
-            sleep(RENEWAL_INTERVAL).await;
+            sleep_until(requested_at + RENEWAL_INTERVAL).await;
+            let deadline = requested_at + 2 * RENEWAL_INTERVAL;
+            requested_at = Instant::now();
             let renew = Command::RenewLease { table_id, lease_id, duration_s: FREEZE_DURATION_S };
-            match timeout(RENEWAL_INTERVAL, exporter.cluster.catalog.execute(renew)).await {
+            match timeout_at(deadline, exporter.cluster.catalog.execute(renew)).await {
                 Ok(Ok(_)) => {}
                 Ok(Err(cause)) if !cause.kind.is_transient() => return error!(Conflict, "{cause}"),
                 _ => return error!(Unavailable, "the catalog does not answer"),

@@ -260,7 +260,7 @@ impl Directory {
             return Ok(());
         }
         fields.insert("branch".into(), Value::Null);
-        self.store.put(&key, Value::Object(fields).to_string().into(), self.priority).await
+        self.store.replace(&key, Value::Object(fields).to_string().into(), self.priority).await
     }
 
     pub(super) async fn delete_tags(&self, is_deleted: impl Fn(&String) -> bool) -> Result<()> {

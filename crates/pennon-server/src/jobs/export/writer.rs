@@ -146,7 +146,7 @@ impl ExportWriter {
         // A delayed background export must not replace the writable manifest of a deregistration.
         match is_read_only {
             true => directory.store.put_if_absent(&key, manifest, directory.priority).await?,
-            false => directory.store.put(&key, manifest, directory.priority).await?,
+            false => directory.store.replace(&key, manifest, directory.priority).await?,
         }
         let kind = ManifestKind { is_generated: true, is_read_only };
         directory.kinds.insert((state.version, size_bytes), kind);

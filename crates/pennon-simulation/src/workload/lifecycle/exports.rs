@@ -50,7 +50,11 @@ impl Client<'_> {
         loop {
             let (kind, duration_s) = (LeaseKind::Deregistration, random_range(1..20));
             let freeze = Command::AcquireLease { table_id, kind, duration_s };
-            let lease_id = self.execute(freeze).await?.into_lease()?;
+            let lease_id = match self.try_execute(freeze).await? {
+                // The tags have changed since an interrupted attempt.
+                Err(error) if error.kind == ErrorKind::Conflict => return Ok(()),
+                result => result?.into_lease()?,
+            };
             if self.try_deregistration(table_index, lease_id).await? {
                 count_event("lifecycle.deregistered_tables");
                 return Ok(());
