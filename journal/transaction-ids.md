@@ -49,6 +49,15 @@ against that table. Other writes make no extra request. After a rename, the old 
 reuse of the id on another table, so that repeat needs `table_id`. Storing the name with each outcome would
 cost every commit, and still miss a rename during the upload.
 
+## A refusal before any attempt
+
+That lookup only read the catalog. A write that found no table got `TableNotFound`, which means "never
+lands", and a delayed copy landed after an undrop. So did a drop, a change of a tag, and a write to a table
+that had been renamed out of the key's namespace and back. Each such refusal is now recorded first, and the
+lookup follows, so a copy that lands in between is found. A request that gave no table id is recorded under
+an id that no table has; its copies then get "already used". Resolving the name among the dropped tables
+would not cover a rename or a later create.
+
 ## Creation
 
 An overwrite dropped the old table and then renamed the new one, and a failed create left a declared

@@ -6,6 +6,7 @@ from typing import Any
 import pyarrow as pa
 import pytest
 from cluster import ApiError, Cluster, RemoteTable, encode_ipc
+from release_fixture import run_command
 
 import pennon
 
@@ -128,3 +129,66 @@ def test_native_repeat_returns_its_outcome_after_a_drop(
         table.append(build_rows(row_count, "second"), transaction_id=transaction_id)
     with pytest.raises(pennon.NotFoundError):
         table.append(rows)
+
+
+@pytest.mark.parametrize("has_table_id", [False, True])
+@pytest.mark.parametrize(
+    ("route", "body", "query"),
+    [
+        ("insert", build_rows(1, first_id=10), {}),
+        ("merge_insert", build_rows(1, "second"), UPSERT),
+        ("delete_rows", {"keys": [1]}, {}),
+        ("tags/create", {"tag": "golden", "version": 1}, {}),
+        ("drop", None, {}),
+    ],
+)
+def test_rest_request_that_found_no_table_never_lands_after_an_undrop(
+    cluster: Cluster,
+    table: RemoteTable,
+    route: str,
+    body: Any,
+    query: dict[str, Any],
+    has_table_id: bool,
+) -> None:
+    table.create(build_rows(3), primary_key="id")
+    query = query | {"transaction_id": create_transaction_id(cluster)}
+    query |= {"table_id": table.get_id()} if has_table_id else {}
+    table.post("drop")
+    with pytest.raises(ApiError, match="404 TableNotFound"):
+        table.post(route, body, **query)
+    run_command(cluster, "undrop", table.name)
+
+    with pytest.raises(ApiError, match=r"404 TableNotFound|400 .*already used"):
+        table.post(route, body, **query)
+    assert (table.get_version(), table.post("tags/list")["tags"]) == (1, {})
+
+
+@pytest.mark.parametrize("row_count", ROW_COUNTS)
+@pytest.mark.parametrize("change", ["drop", "rename"])
+def test_native_write_that_was_refused_never_lands_after_its_table_returns(
+    cluster: Cluster, unique_name: str, change: str, row_count: int
+) -> None:
+    cluster.api.post(f"/v1/namespace/{unique_name}/create")
+    api_key = cluster.api.create_key(unique_name, [unique_name], "write").api_key
+    database, rows = pennon.connect(cluster.url, api_key=api_key), build_rows(row_count)
+    remote_table = RemoteTable(cluster.api, f"{unique_name}$t")
+    table = database.create_table(remote_table.name, rows.schema)
+    transaction_id = database.create_transaction_id()
+    if change == "drop":
+        remote_table.post("drop")
+    else:
+        remote_table.post("rename", {"new_namespace_id": [], "new_table_name": unique_name})
+    for api in cluster.get_node_apis():
+        with pytest.raises(ApiError, match="404"):
+            RemoteTable(api, remote_table.name).post("describe")
+    with pytest.raises((pennon.NotFoundError, pennon.PermissionDeniedError)) as refusal:
+        table.append(rows, transaction_id=transaction_id)
+    if change == "drop":
+        run_command(cluster, "undrop", remote_table.name)
+    else:
+        new_name = {"new_namespace_id": [unique_name], "new_table_name": "t"}
+        RemoteTable(cluster.api, unique_name).post("rename", new_name)
+
+    with pytest.raises(refusal.type):
+        database.open_table(remote_table.name).append(rows, transaction_id=transaction_id)
+    assert remote_table.get_version() == 1

@@ -53,6 +53,13 @@ impl Authorizer {
             .read_metadata(|metadata| principal.check_permission(metadata, namespace, permission))
     }
 
+    /// Whether `principal` may write to some namespace.
+    pub fn has_write_grant(&self, principal: &Principal) -> bool {
+        self.cluster.catalog.read_metadata(|metadata| {
+            principal.get_grant(metadata).is_ok_and(|grant| grant.permission >= Permission::Write)
+        })
+    }
+
     /// Reads the node's metadata with no barrier. The permission is checked first, so that the
     /// error does not tell whether the table exists.
     pub fn find_table(

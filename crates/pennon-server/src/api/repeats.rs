@@ -1,14 +1,35 @@
 //! Admits the repeat of a write whose table has been dropped, replaced or renamed since it landed.
 //!
 //! The repeat then runs as an ordinary write to that table. It cannot land again, and the catalog
-//! gives it the first outcome only if its digest matches.
+//! gives it the first outcome only if its digest matches. A request that has not landed is recorded
+//! as rejected, since its table may return.
 
 use std::{fmt::Display, sync::Arc};
 
-use pennon_core::{Error, ErrorKind, Permission, Result, TableDefinition, TableName, error};
+use pennon_core::{
+    Error, ErrorKind, Permission, Result, TableDefinition, TableId, TableName, TransactionId, error,
+};
 use pennon_proto::{catalog::LandedCommit, service::WriteRequest};
 
 use super::{Services, auth::Principal};
+
+/// The table of a rejection whose request named no table by id.
+const UNRESOLVED_TABLE_ID: TableId = TableId(u64::MAX);
+
+/// Call it before a request is refused with `error` for the state of its table. Afterwards the
+/// transaction has an outcome, which may be an earlier one, so no delayed copy of it can land.
+pub async fn record_refusal(
+    services: &Services,
+    transaction_id: TransactionId,
+    table_id: Option<TableId>,
+    error: &Error,
+) -> Result<()> {
+    let table_id = table_id.unwrap_or(UNRESOLVED_TABLE_ID);
+    match services.cluster.catalog.reject(transaction_id, table_id, error.clone()).await {
+        Err(cause) if cause.kind.is_transient() => Err(cause),
+        _ => Ok(()),
+    }
+}
 
 /// Checks the permission of a write that names its table by id.
 pub async fn authorize_write(
@@ -17,7 +38,12 @@ pub async fn authorize_write(
     &WriteRequest { table_id, transaction_id, .. }: &WriteRequest,
 ) -> Result<()> {
     match services.authorizer.authorize_table(principal, table_id, Permission::Write).await {
-        Err(error) if error.kind == ErrorKind::TableNotFound => {
+        // The table may be undropped, or renamed back into the key's namespace.
+        Err(error)
+            if matches!(error.kind, ErrorKind::TableNotFound | ErrorKind::PermissionDenied)
+                && services.authorizer.has_write_grant(principal) =>
+        {
+            record_refusal(services, transaction_id, Some(table_id), &error).await?;
             let commit = services.cluster.catalog.find_commit(transaction_id).await?;
             let commit = commit.filter(|commit| commit.table_id == table_id).ok_or(error)?;
             authorize_repeat(services, principal, commit).map(drop)

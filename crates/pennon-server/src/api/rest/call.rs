@@ -9,8 +9,8 @@ use axum::{
     http::request::Parts,
 };
 use pennon_core::{
-    NamespacePath, Permission, Result, TableId, TableInfo, TableName, TransactionId, Version,
-    ensure, error,
+    ErrorKind, NamespacePath, Permission, Result, TableId, TableInfo, TableName, TransactionId,
+    Version, ensure, error,
 };
 use pennon_proto::catalog::{Command, CommandResult};
 
@@ -25,6 +25,7 @@ use crate::{
         Services,
         auth::Principal,
         body::{BufferedBody, read_body},
+        repeats::record_refusal,
     },
     runtime::Reservation,
 };
@@ -242,6 +243,18 @@ impl Call {
         self.find_table(&self.get_table_name(), permission)
     }
 
+    /// As [`Self::resolve_table`], for a route that then executes a command on the table.
+    pub async fn resolve_command_table(&self, permission: Permission) -> Result<Arc<TableInfo>> {
+        let info = self.resolve_table(permission).await;
+        if let Err(error) = &info
+            && error.kind == ErrorKind::TableNotFound
+            && let Some(transaction_id) = self.parse_transaction_id()?
+        {
+            record_refusal(&self.services, transaction_id, None, error).await?;
+        }
+        info
+    }
+
     /// Calls `read` with the table of the route. Unless the call expects that table, it is called
     /// again if an overwrite replaces the table meanwhile.
     pub async fn read_table<T, F: Future<Output = Result<T>>>(
@@ -293,7 +306,7 @@ impl Call {
     /// For a route that needs no existing table: fails if the call expects another table.
     pub async fn check_expected_table(&self) -> Result<()> {
         if self.expected_table_id.is_some() {
-            self.resolve_table(Permission::Write).await?;
+            self.resolve_command_table(Permission::Write).await?;
         }
         Ok(())
     }

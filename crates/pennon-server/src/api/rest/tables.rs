@@ -159,7 +159,7 @@ pub(super) async fn count_rows(
 pub(super) async fn drop_table(
     JsonCall(call, _): JsonCall<EmptyRequest>,
 ) -> ApiResult<Json<DropTableResponse>> {
-    let info = call.resolve_table(Permission::Admin).await?;
+    let info = call.resolve_command_table(Permission::Admin).await?;
     call.execute_command(Command::DropTable { table_id: info.id }).await?;
     let location = Some(format_table_uri(&info.location));
     Ok(Json(DropTableResponse { id: get_identifier(&info.name), location, ..Default::default() }))
@@ -168,7 +168,7 @@ pub(super) async fn drop_table(
 pub(super) async fn rename_table(
     JsonCall(call, request): JsonCall<RenameTableRequest>,
 ) -> ApiResult<Json<RenameTableResponse>> {
-    let info = call.resolve_table(Permission::Admin).await?;
+    let info = call.resolve_command_table(Permission::Admin).await?;
     let namespace = request.new_namespace_id.unwrap_or_else(|| info.name.namespace.clone());
     let new_name = TableName { namespace, name: request.new_table_name };
     call.execute_command(Command::RenameTable { table_id: info.id, new_name }).await?;

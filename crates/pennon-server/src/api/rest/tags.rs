@@ -28,7 +28,7 @@ async fn change_tag(
     call: Call,
     build_command: impl FnOnce(TableId) -> Command,
 ) -> ApiResult<Json<Value>> {
-    let command = build_command(call.resolve_table(Permission::Write).await?.id);
+    let command = build_command(call.resolve_command_table(Permission::Write).await?.id);
     call.execute_command(command).await.map_err(ApiError::from_tag_error)?;
     Ok(Json(json!({})))
 }
@@ -101,7 +101,7 @@ async fn change_lease(
     call: Call,
     build_command: impl FnOnce(TableId) -> Command,
 ) -> ApiResult<Json<Value>> {
-    let command = build_command(call.resolve_table(Permission::Read).await?.id);
+    let command = build_command(call.resolve_command_table(Permission::Read).await?.id);
     let lease_id = call.execute_command(command).await?.into_lease();
     Ok(Json(lease_id.map_or(json!({}), |lease_id| json!({"lease_id": lease_id}))))
 }

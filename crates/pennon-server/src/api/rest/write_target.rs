@@ -6,7 +6,7 @@ use pennon_core::{Error, ErrorKind, Result, TableDefinition, TableId, TableInfo,
 
 use super::{call::Call, versions::get_schemas};
 use crate::{
-    api::repeats::{authorize_repeat, build_unmatched_error},
+    api::repeats::{authorize_repeat, build_unmatched_error, record_refusal},
     pages::Schemas,
 };
 
@@ -60,6 +60,9 @@ async fn find_landed_table(
         Err(error) => error.kind.is_transient() || error.kind == ErrorKind::PermissionDenied,
     };
     let Some(transaction_id) = transaction_id.filter(|_| !is_decided) else { return Ok(None) };
+    if let Err(error) = resolved_info {
+        record_refusal(&call.services, transaction_id, call.expected_table_id, error).await?;
+    }
     let Some(commit) = catalog.find_commit(transaction_id).await? else { return Ok(None) };
     let table_id = commit.table_id;
     if call.expected_table_id.is_some_and(|expected_id| expected_id != table_id) {
