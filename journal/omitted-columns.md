@@ -47,6 +47,10 @@ did not. The translation of a Lance commit now sets `is_backfill` from its files
 history keeps the last backfill beyond its deltas, and the leader checks it at the commit. Searching
 the catalog's deltas would not do, because an upload can outlast the conflict window too.
 
+A transaction id's time lags the leader's by two network delays, so a write a few ms after a backfill got
+a needless `Conflict`. Correcting for half of the round trip could make an id too new, and miss a real
+conflict. The reply to a backfill waits 200 ms instead, after its commit lock is released.
+
 ## Versions that the node has truncated
 
 Four more checks read the node's history: of row ids that are no longer live, of duplicate keys in an

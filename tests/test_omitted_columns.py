@@ -3,6 +3,7 @@
 import asyncio
 import re
 import threading
+import uuid
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -243,6 +244,17 @@ def test_write_in_flight_during_a_backfill_is_rejected_and_its_retry_lands(
     with pytest.raises(pennon.ConflictError, match="omits columns"):
         memories.upsert(rows, transaction_id=transaction_id)
     memories.upsert(rows)
+    assert memories.get([0]).select(["count", "extra"]).to_pylist() == [{"count": 5, "extra": 1}]
+
+
+def test_write_after_a_backfill_lands_although_its_clock_lags(
+    cluster: Cluster, memories: pennon.Table
+) -> None:
+    memories.snapshot().to_lance().add_columns({"extra": "count + 1"})
+    current_id = uuid.UUID(cluster.api.post("/v1/transaction-id")["transaction_id"])
+    lag_ms, timestamp_shift = 100, 80
+    lagging_id = uuid.UUID(int=current_id.int - (lag_ms << timestamp_shift))
+    memories.upsert([build_row(0, count=5)], transaction_id=str(lagging_id))
     assert memories.get([0]).select(["count", "extra"]).to_pylist() == [{"count": 5, "extra": 1}]
 
 

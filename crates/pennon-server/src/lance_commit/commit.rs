@@ -8,7 +8,9 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
-use pennon_core::{CommitRequest, ErrorKind, NodeId, Result, TableId, Version, ensure, error};
+use pennon_core::{
+    CommitRequest, ErrorKind, Intent, NodeId, Result, TableId, Version, ensure, error,
+};
 use pennon_transport::run_detached;
 use tokio::time::{Instant, sleep};
 
@@ -23,6 +25,9 @@ use super::{
 /// A Lance client does not repeat `version/create`, so the node waits this long for a leader.
 const CATALOG_TIMEOUT: Duration = Duration::from_secs(25);
 const CATALOG_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// A write that omits columns conflicts with a backfill unless its transaction id is newer, and the
+/// clock of an id lags by network delays. So the reply to a backfill waits for this long.
+const MAX_CLOCK_LAG: Duration = Duration::from_millis(200);
 
 /// A manifest that a client asks to commit.
 #[derive(Clone)]
@@ -77,7 +82,7 @@ pub async fn commit_staged_manifests(
         let result = submit_commits(&committer, &manifests).await;
         let finish_commit = |staged: &StagedManifest| {
             let (outcome, label) = match &result {
-                Ok(()) => (CommitOutcome::Committed(staged.version), "committed"),
+                Ok(_) => (CommitOutcome::Committed(staged.version), "committed"),
                 Err(error) if error.kind == ErrorKind::Conflict => {
                     (CommitOutcome::LostRace, "lost_race")
                 }
@@ -93,15 +98,20 @@ pub async fn commit_staged_manifests(
         let fences: Vec<_> =
             creations.map(|it| (committer.writer.fence_new_table)(it.table_id)).collect();
         join_all(fences).await;
-        result
+        let has_backfill = result?;
+        if has_backfill {
+            sleep(MAX_CLOCK_LAG).await;
+        }
+        Ok(())
     })
     .await
 }
 
+/// Returns whether one of the commits is a backfill.
 async fn submit_commits(
     committer: &Arc<LanceCommitter>,
     manifests: &[StagedManifest],
-) -> Result<()> {
+) -> Result<bool> {
     let catalog = &committer.cluster.catalog;
     let commits =
         try_join_all(manifests.iter().map(|staged| get_prepared_commit(committer, staged))).await?;
@@ -116,7 +126,8 @@ async fn submit_commits(
     if !matches!(&result, Err(error) if error.kind.is_transient()) {
         join_all(leases).await;
     }
-    result.map(drop)
+    let is_backfill = |request: &CommitRequest| matches!(&request.intent, Intent::Lance { change, .. } if change.is_backfill);
+    result.map(|_| requests.iter().any(is_backfill))
 }
 
 async fn get_prepared_commit(
