@@ -1,21 +1,22 @@
 //! The cache's public operations.
 
 mod admission;
+mod loads;
 mod record_reads;
 
-use std::collections::{HashMap, hash_map};
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::FutureExt;
-use futures::future::{OptionFuture, Shared};
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use pennon_core::{Result, ensure, error};
-use tokio::sync::{OwnedSemaphorePermit, oneshot};
+use tokio::sync::OwnedSemaphorePermit;
 
 use self::admission::AdmissionFilter;
+use self::loads::Load;
 pub use self::record_reads::{DiskRead, RecordLookup};
 use crate::disk::{DiskTier, ReadPriority, WritePriority};
 use crate::policy::Queue;
@@ -27,29 +28,17 @@ const MAX_MEMORY_BYTES: u64 = 1 << 44;
 /// How often the disk index's growth is taken from the RAM tier.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 const MIN_WAITING_EXTENT_BYTES: usize = 256 << 10;
-
-type Load = Shared<oneshot::Receiver<Result<Extent>>>;
+/// A tier is full once entries that no other node holds take this share of its capacity.
+const MIN_FULL_SHARE: f64 = 0.85;
 
 pub struct PageCache {
     ram: Arc<RamTier>,
     disk: Option<Arc<DiskTier>>,
     admission_filter: AdmissionFilter,
     threads: ThreadSupervisor,
-    loads: Mutex<HashMap<ExtentKey, Load>>,
+    loads: Mutex<HashMap<EntryId, Load>>,
     reserved_bytes: AtomicU64,
     load_count: AtomicU64,
-}
-
-/// Ends a load when dropped, so that a panic does not leave it registered.
-struct LoadRegistration {
-    cache: Arc<PageCache>,
-    key: ExtentKey,
-}
-
-impl Drop for LoadRegistration {
-    fn drop(&mut self) {
-        self.cache.loads.lock().remove(&self.key);
-    }
 }
 
 impl PageCache {
@@ -138,45 +127,18 @@ impl PageCache {
         self.read_extent(key, ReadPriority::Background).await
     }
 
-    /// Returns the cached extent, or loads and inserts it. Concurrent calls share one load, which
-    /// runs in its own task and so survives a cancelled caller. An error is not cached.
-    pub async fn get_or_load<F>(
-        self: &Arc<Self>,
-        key: ExtentKey,
-        admission: Admission,
-        loader: impl FnOnce() -> F,
-    ) -> Result<Extent>
-    where
-        F: Future<Output = Result<Extent>> + Send + 'static,
-    {
-        if let Some(extent) = self.ram.get_extent(key, true) {
-            return Ok(extent);
-        }
-        let (sender, receiver) = oneshot::channel();
-        let (load, is_first) = match self.loads.lock().entry(key) {
-            hash_map::Entry::Occupied(entry) => (entry.get().clone(), false),
-            hash_map::Entry::Vacant(entry) => (entry.insert(receiver.shared()).clone(), true),
-        };
-        if is_first {
-            let (registration, future) = (LoadRegistration { cache: self.clone(), key }, loader());
-            tokio::spawn(async move {
-                let result = registration.cache.load_extent(key, admission, future).await;
-                drop(registration);
-                let _ = sender.send(result);
-            });
-        }
-        load.await
-            .map_err(|_| error!(Internal, "the loader of an extent panicked or was stopped"))?
-    }
-
-    /// Whether [`Self::get_or_load`] would join a load.
-    pub fn is_loading(&self, key: ExtentKey) -> bool {
-        self.loads.lock().contains_key(&key)
-    }
-
     /// Whether reads have queued for the disk for so long that more would only add delay.
     pub fn is_disk_overloaded(&self) -> bool {
         self.disk.as_ref().is_some_and(|disk| disk.is_overloaded())
+    }
+
+    /// Whether new extents will soon evict those that no other node holds.
+    pub fn is_full(&self) -> bool {
+        let only_copy_share = match &self.disk {
+            Some(disk) => disk.get_only_copy_share(),
+            None => self.ram.get_only_copy_share(),
+        };
+        only_copy_share >= MIN_FULL_SHARE
     }
 
     /// Whether either tier holds the whole extent.
@@ -249,22 +211,6 @@ impl PageCache {
         }
     }
 
-    async fn load_extent(
-        &self,
-        key: ExtentKey,
-        admission: Admission,
-        future: impl Future<Output = Result<Extent>>,
-    ) -> Result<Extent> {
-        // This also finds the result of a load that ended just before this one was registered.
-        if let Some(extent) = self.read_extent(key, ReadPriority::Demand).await {
-            return Ok(extent);
-        }
-        self.load_count.fetch_add(1, Relaxed);
-        let extent = future.await?;
-        self.insert_with_backpressure(key, extent.clone(), admission).await;
-        Ok(extent)
-    }
-
     async fn insert_waiting(
         &self,
         key: ExtentKey,
@@ -277,7 +223,10 @@ impl PageCache {
                 let permit = disk.reserve_write(&extent, priority).await;
                 self.insert_reserved(key, extent, admission, permit);
             }
-            None => self.ram.insert_with_backpressure(key, &extent, admission.into()).await,
+            None => {
+                let id = EntryId::for_extent(key);
+                self.ram.insert_with_backpressure(id, &extent, admission.into()).await;
+            }
         }
     }
 

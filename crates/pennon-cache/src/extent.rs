@@ -37,6 +37,12 @@ impl Extent {
         Self::new(data.into(), offsets)
     }
 
+    /// An extent whose only record is `record`.
+    pub fn from_record(record: Bytes) -> Self {
+        let length = u32::try_from(record.len()).expect("an extent must be under 4 GiB");
+        Self::new(record, vec![0, length])
+    }
+
     /// Splits `data` into records of `record_bytes`. The last one may be shorter.
     pub fn from_chunks(data: Bytes, record_bytes: usize) -> Self {
         let length = u32::try_from(data.len()).expect("an extent must be under 4 GiB");

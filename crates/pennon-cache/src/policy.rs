@@ -151,6 +151,11 @@ impl<K: Copy> EvictionQueues<K> {
         self.sum_bytes(Queue::SecondCopy)
     }
 
+    /// The share of `capacity_bytes` in the queues that have only copies.
+    pub fn get_only_copy_share(&self, capacity_bytes: u64) -> f64 {
+        self.sum_bytes(Queue::Bulk) as f64 / capacity_bytes as f64
+    }
+
     pub fn get_admitted_bytes(&self) -> u64 {
         self.admitted_bytes
     }

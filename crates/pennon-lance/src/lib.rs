@@ -42,7 +42,9 @@ pub use manifest::{
 };
 pub use metadata_cache::{get_metadata_cache_bytes, set_metadata_cache_capacity};
 pub use names::*;
-pub use read::{get_column_ranges, read_fragment, read_fragment_prefix, take_fragment_rows};
+pub use read::{
+    get_column_ranges, read_fragment, read_fragment_prefix, read_fragment_row, take_fragment_rows,
+};
 pub use source::{FileSource, WHOLE_FILE_BYTES};
 pub use translate::{
     HistoryTranslator, RowTransaction, TableSource, TranslatedCommit,

@@ -16,7 +16,9 @@ use pennon_core::{Fragment, Result, ensure, error};
 use pennon_rows::{count_rows_within, measure_rows};
 
 use crate::{
-    FileSource, TableSchema, error::Context, source::FragmentStore,
+    FileSource, TableSchema,
+    error::Context,
+    source::{FragmentStore, MIN_BLOCK_BYTES},
     stored_types::convert_from_stored_types,
 };
 
@@ -75,7 +77,12 @@ pub async fn read_fragment_prefix(
         Ok(batches)
     };
     let max_whole_bytes = if row_count == fragment.physical_row_count { max_bytes } else { 0 };
-    let selection = RowSelection { row_count: row_count as usize, end_offset, max_whole_bytes };
+    let selection = RowSelection {
+        row_count: row_count as usize,
+        end_offset,
+        max_whole_bytes,
+        is_sparse: false,
+    };
     read_with(schema, fragment, selection, columns, source, read_rows).await
 }
 
@@ -92,8 +99,24 @@ pub async fn take_fragment_rows(
     let read_rows = |reader: FragmentReader| async move {
         try_join_all(chunks.map(|offsets| reader.take_as_batch(offsets, None))).await
     };
-    let selection = RowSelection { row_count: offsets.len(), end_offset, max_whole_bytes: 0 };
+    let selection =
+        RowSelection { row_count: offsets.len(), end_offset, max_whole_bytes: 0, is_sparse: false };
     read_with(schema, fragment, selection, columns, source, read_rows).await
+}
+
+/// As [`read_fragment`], for the row at `offset`. It reads few bytes beyond the row's, whatever the
+/// size of the files.
+pub async fn read_fragment_row(
+    schema: &TableSchema,
+    fragment: &Fragment,
+    offset: u32,
+    source: Arc<dyn FileSource>,
+) -> Result<RecordBatch> {
+    let read_rows =
+        async move |reader: FragmentReader| Ok(vec![reader.take_as_batch(&[offset], None).await?]);
+    let end_offset = offset.saturating_add(1);
+    let selection = RowSelection { row_count: 1, end_offset, max_whole_bytes: 0, is_sparse: true };
+    read_with(schema, fragment, selection, None, source, read_rows).await
 }
 
 /// Older Lance versions wrote files with more values than a narrow dictionary key addresses. Lance
@@ -111,12 +134,14 @@ struct RowSelection {
     /// An uncompressed file of up to this size may be returned whole. It is 0 unless all rows are
     /// selected in order.
     max_whole_bytes: usize,
+    /// Whether to read only the bytes of the rows, even if that takes more requests.
+    is_sparse: bool,
 }
 
 async fn read_with<F: Future<Output = lance_core::Result<Vec<RecordBatch>>>>(
     schema: &TableSchema,
     fragment: &Fragment,
-    RowSelection { row_count, end_offset, max_whole_bytes }: RowSelection,
+    RowSelection { row_count, end_offset, max_whole_bytes, is_sparse }: RowSelection,
     columns: Option<&[String]>,
     source: Arc<dyn FileSource>,
     read_rows: impl FnOnce(FragmentReader) -> F,
@@ -136,7 +161,9 @@ async fn read_with<F: Future<Output = lance_core::Result<Vec<RecordBatch>>>>(
         (RecordBatch::new_empty(output_schema.clone()).columns().to_vec(), row_count)
     } else {
         let mut store = FragmentStore::new(&fragment.files, source);
-        if columns.is_none() {
+        if is_sparse {
+            store.max_block_bytes = MIN_BLOCK_BYTES;
+        } else if columns.is_none() {
             store = store.load_small_files().await?;
             if let Some(contents) = store.get_first_contents()
                 && contents.len() <= max_whole_bytes

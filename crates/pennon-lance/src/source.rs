@@ -2,7 +2,7 @@
 
 use std::{
     fmt,
-    ops::{Range, RangeInclusive},
+    ops::Range,
     panic::AssertUnwindSafe,
     sync::{Arc, LazyLock, OnceLock},
 };
@@ -32,8 +32,9 @@ use crate::{
     TableSchema, error::Context, fragment::build_file_message, metadata_cache::FragmentMetadata,
 };
 
-/// The size of the first read of a file's tail, and the largest gap that a merged read spans.
-const BLOCK_BYTES: RangeInclusive<usize> = 4 << 10..=64 << 10;
+/// A block is the first read of a file's tail, and the largest gap that a merged read spans.
+pub(crate) const MIN_BLOCK_BYTES: usize = 4 << 10;
+const MAX_BLOCK_BYTES: usize = 64 << 10;
 /// Lance merges the reads of different columns too. The block is smaller for a wide table, so that
 /// one gap for each column adds up to at most this.
 const MAX_TOTAL_GAP_BYTES: usize = 4 << 20;
@@ -61,13 +62,15 @@ pub(crate) struct FragmentStore {
     metadata: Option<Arc<FragmentMetadata>>,
     /// Lance flattens errors to text, so the first one of `source` is kept here.
     source_error: OnceLock<Error>,
+    pub max_block_bytes: usize,
 }
 
 impl FragmentStore {
     pub fn new(files: &[DataFile], source: Arc<dyn FileSource>) -> Self {
         let contents = vec![None; files.len()];
         let metadata = Some(Arc::new(FragmentMetadata::open(source.get_table_id(), files)));
-        Self { source, files: files.to_vec(), contents, metadata, source_error: OnceLock::new() }
+        let (files, source_error) = (files.to_vec(), OnceLock::new());
+        Self { source, files, contents, metadata, source_error, max_block_bytes: MAX_BLOCK_BYTES }
     }
 
     /// Reads the files that are small enough, concurrently.
@@ -173,7 +176,7 @@ fn build_table(schema: &TableSchema, store: Arc<FragmentStore>) -> Arc<Table> {
         Arc::new(TableSession::with_caches(NO_CACHE.clone(), metadata_cache, Arc::default()));
     let column_count = schema.manifest.schema.fields_pre_order().count();
     let block_bytes =
-        (MAX_TOTAL_GAP_BYTES / column_count.max(1)).clamp(*BLOCK_BYTES.start(), *BLOCK_BYTES.end());
+        (MAX_TOTAL_GAP_BYTES / column_count.max(1)).clamp(MIN_BLOCK_BYTES, store.max_block_bytes);
     // The source retries by itself.
     let retry_count = 0;
     let store = Arc::new(LanceStore::new(

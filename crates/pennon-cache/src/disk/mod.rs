@@ -140,6 +140,11 @@ impl DiskTier {
         self.load.is_overloaded()
     }
 
+    pub fn get_only_copy_share(&self) -> f64 {
+        let index = &self.shared.index;
+        index.queues.lock().get_only_copy_share(compute_capacity_bytes(index, index.regions.len()))
+    }
+
     pub fn contains_extent(&self, key: ExtentKey) -> bool {
         self.shared.index.read_entry(key, |_| ()).is_some()
     }

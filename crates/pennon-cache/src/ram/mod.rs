@@ -120,10 +120,13 @@ impl RamTier {
     /// Whether a new entry would evict at most a duplicate of what the disk holds, and displace
     /// nothing from the index.
     pub fn has_free_room(&self) -> bool {
+        let load_factor = self.space.lock().index.get_load_factor();
+        self.get_only_copy_share().max(load_factor) < MAX_FREE_ROOM_UTILIZATION
+    }
+
+    pub fn get_only_copy_share(&self) -> f64 {
         let space = self.space.lock();
-        let used_share =
-            space.queues.sum_bytes(Queue::Bulk) as f64 / space.get_capacity_bytes() as f64;
-        used_share.max(space.index.get_load_factor()) < MAX_FREE_ROOM_UTILIZATION
+        space.queues.get_only_copy_share(space.get_capacity_bytes())
     }
 
     pub fn get_record(&self, key: ExtentKey, index: u32) -> Option<Bytes> {
@@ -202,10 +205,9 @@ impl RamTier {
         }
     }
 
-    /// Inserts an extent that no disk holds, once the reclaim thread has made room.
-    pub async fn insert_with_backpressure(&self, key: ExtentKey, extent: &Extent, queue: Queue) {
-        let (id, offsets, data) =
-            (EntryId::for_extent(key), extent.get_offsets(), extent.get_data());
+    /// Inserts an entry that no disk holds, once the reclaim thread has made room.
+    pub async fn insert_with_backpressure(&self, id: EntryId, extent: &Extent, queue: Queue) {
+        let (offsets, data) = (extent.get_offsets(), extent.get_data());
         let max_reclaim_count = self.finished_reclaim_count.load(Relaxed) + MAX_RECLAIM_COUNT;
         while self.finished_reclaim_count.load(Relaxed) < max_reclaim_count {
             let room_changed = self.room_changed.notified();

@@ -55,9 +55,11 @@ pub async fn collect_reply(
         Ok(())
     };
     let is_admitted = AtomicBool::new(false);
-    let admit_miss = || {
+    let admit_miss = |missing_row_count| {
+        let head = table.get_head();
+        let unit = pages.select_load_unit(&head, missing_row_count);
         if is_admitted.swap(true, Relaxed) {
-            return Ok(());
+            return Ok(unit);
         }
         metrics::counter!("pennon_fetch_misses_total").increment(1);
         if runtime.memory.get_queueing_delay(MemoryClass::Load) > MAX_LOAD_QUEUEING_DELAY {
@@ -65,9 +67,9 @@ pub async fn collect_reply(
         }
         permit.record_miss()?;
         if !is_scan {
-            pages.warm_small_table(&source, table.get_head());
+            pages.warm_small_table(&source, head);
         }
-        Ok(())
+        Ok(unit)
     };
     if !is_scan
         && references.len() as u64 * BYTES_PER_AWAITED_ROW <= runtime.memory.get_total_bytes()
@@ -80,8 +82,8 @@ pub async fn collect_reply(
             replicas.is_empty() || replicas.contains(&cluster.info.id)
         };
         if !missing_rows.is_empty() && missing_rows.iter().all(is_local) {
-            check_origin().and_then(|()| admit_miss())?;
-            Box::pin(pages.load_extents(&source, &missing_rows)).await?;
+            let unit = check_origin().and_then(|()| admit_miss(missing_rows.len()))?;
+            Box::pin(pages.cache_rows(&source, missing_rows, unit)).await?;
         }
     }
 
@@ -109,11 +111,11 @@ pub async fn collect_reply(
             Box::pin(fetch_from_other_shards(fetcher, &source, version, &row_ids, &mut buffer))
                 .await?;
     }
-    if !buffer.list_missing_positions().is_empty() {
-        admit_miss()?;
+    if let missing_row_count @ 1.. = buffer.list_missing_positions().len() {
+        let unit = admit_miss(missing_row_count)?;
         buffer.change_class(MemoryClass::Miss);
         let options = if is_scan { LoadOptions::SCAN } else { LoadOptions::DEMAND };
-        Box::pin(pages.load_missing_rows(&source, &references, &mut buffer, options)).await?;
+        Box::pin(pages.load_missing_rows(&source, &references, &mut buffer, options, unit)).await?;
     }
     let (rows, reservation) = buffer.finish();
     let rows = ProjectedRows(rows.into_iter());

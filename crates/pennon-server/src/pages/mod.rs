@@ -10,6 +10,7 @@ mod miss_signal;
 mod read_ahead;
 mod row_buffer;
 mod row_extent;
+mod row_load;
 mod row_pages;
 mod schemas;
 mod small_fragment;
@@ -17,7 +18,7 @@ mod store_reader;
 #[cfg(test)]
 mod tests;
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Instant};
 
 use parking_lot::Mutex;
 use pennon_cache::PageCache;
@@ -33,6 +34,7 @@ pub use self::{
     miss_signal::{signal_miss, watch_for_miss},
     row_buffer::RowBuffer,
     row_extent::{UNCOMMITTED_ROW, estimate_row_bytes},
+    row_load::LoadUnit,
     row_pages::{LoadOptions, RowReference, RowSource, measure_chunk},
     schemas::{SchemaCache, Schemas},
 };
@@ -48,6 +50,7 @@ pub struct PageStore {
     prefetch_tasks: Arc<Semaphore>,
     table_loads: Mutex<read_ahead::TableLoads>,
     small_fragments: small_fragment::SmallFragments,
+    extent_credit: Mutex<row_load::ExtentCredit>,
 }
 
 impl PageStore {
@@ -68,6 +71,7 @@ impl PageStore {
             prefetch_tasks,
             table_loads,
             small_fragments,
+            extent_credit: Mutex::new(row_load::ExtentCredit::new(Instant::now())),
         })
     }
 }

@@ -50,6 +50,11 @@ impl TableLoads {
     }
 }
 
+pub(super) fn is_small_table(head: &TableState) -> bool {
+    let mut sizes = head.fragments.values().map(|state| state.fragment.get_size_bytes());
+    sizes.try_fold(MAX_SMALL_TABLE_BYTES, u64::checked_sub).is_some()
+}
+
 impl PageStore {
     pub fn spawn_prefetch(&self, prefetch: impl Future<Output = Result<()>> + Send + 'static) {
         let Ok(permit) = self.prefetch_tasks.clone().try_acquire_owned() else {
@@ -66,7 +71,9 @@ impl PageStore {
     /// After a miss, loads the extents of `head` whose primary this node is, if the table is small.
     /// Its next fetches would otherwise each find another extent missing.
     pub fn warm_small_table(self: &Arc<Self>, source: &RowSource, head: TableState) {
-        if source.schemas.definition.schema_hash != head.definition.schema_hash {
+        if source.schemas.definition.schema_hash != head.definition.schema_hash
+            || !is_small_table(&head)
+        {
             return;
         }
         if !self.table_loads.lock().try_start_load(source.table_id, Instant::now()) {
@@ -84,15 +91,8 @@ impl PageStore {
         source: &RowSource,
         head: &TableState,
     ) -> Result<()> {
-        let fragments = || head.fragments.values().map(|state| &state.fragment);
-        let subtract_size = |bytes: u64, fragment: &Arc<pennon_core::Fragment>| {
-            bytes.checked_sub(fragment.get_size_bytes())
-        };
-        if fragments().try_fold(MAX_SMALL_TABLE_BYTES, subtract_size).is_none() {
-            return Ok(());
-        }
         let mut extents = Vec::new();
-        for pages in fragments().map(|fragment| source.get_pages(fragment)) {
+        for pages in head.fragments.values().map(|state| source.get_pages(&state.fragment)) {
             extents.extend(
                 self.list_uncached_extents(source, &pages).map(|index| (pages.clone(), index)),
             );

@@ -3,13 +3,13 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{FutureExt, StreamExt, TryFutureExt, stream, stream::FuturesUnordered};
 use pennon_cache::{Admission, ExtentKey, Lookup};
 use pennon_core::{Fragment, Result, TableId, ensure};
 use pennon_store::Priority;
 
 use super::{
-    FragmentPages, PageStore, RecordAddress, RowBuffer, Schemas,
+    FragmentPages, LoadUnit, PageStore, RecordAddress, RowBuffer, Schemas,
     row_extent::{RowExtent, estimate_row_bytes},
 };
 
@@ -128,20 +128,25 @@ impl PageStore {
         references.iter().filter(is_missing).collect()
     }
 
-    /// Caches the extents of `references`, and holds none of their rows.
-    pub(crate) async fn load_extents(
+    /// Caches the rows of `references`, and holds none of them.
+    pub(crate) async fn cache_rows(
         self: &Arc<Self>,
         source: &RowSource,
-        references: &[&RowReference],
+        mut references: Vec<&RowReference>,
+        unit: LoadUnit,
     ) -> Result<()> {
-        let rows_by_key: BTreeMap<_, _> =
-            references.iter().map(|row| (row.address.0, row)).collect();
-        let mut loads = FuturesUnordered::new();
-        for row in rows_by_key.into_values() {
-            let pages = source.get_pages(&row.fragment);
-            let index = pages.layout.get_extent_index(row.offset);
+        references.sort_unstable_by_key(|row| row.address);
+        let (mut loads, options) = (FuturesUnordered::new(), LoadOptions::DEMAND);
+        for rows in references.chunk_by(|left, right| left.address.0 == right.address.0) {
+            if self.should_load_singly(source, rows[0], rows.len(), unit) {
+                let load_row = |row| self.load_row(source, row, options).map_ok(drop).boxed();
+                loads.extend(rows.iter().copied().map(load_row));
+                continue;
+            }
+            let pages = source.get_pages(&rows[0].fragment);
+            let index = pages.layout.get_extent_index(rows[0].offset);
             loads.push(Box::pin(async move {
-                self.load_row_extent(source, &pages, index, LoadOptions::DEMAND).await.map(drop)
+                self.load_row_extent(source, &pages, index, options).await.map(drop)
             }));
         }
         while loads.next().await.transpose()?.is_some() {}
@@ -155,6 +160,7 @@ impl PageStore {
         references: &[RowReference],
         buffer: &mut RowBuffer,
         options: LoadOptions,
+        unit: LoadUnit,
     ) -> Result<()> {
         let mut positions_by_key = BTreeMap::<ExtentKey, Vec<usize>>::new();
         let mut missing_bytes = 0;
@@ -166,13 +172,26 @@ impl PageStore {
         buffer
             .reserve_bytes(if buffer.has_projection() { 0 } else { missing_bytes.min(CHUNK_BYTES) })
             .await?;
+        let (single_positions, extent_positions): (Vec<_>, Vec<_>) =
+            positions_by_key.into_values().partition(|positions| {
+                self.should_load_singly(source, &references[positions[0]], positions.len(), unit)
+            });
+        let load_row = |position: usize| {
+            self.load_row(source, &references[position], options).map_ok(move |row| (position, row))
+        };
+        let mut rows = stream::iter(single_positions.concat())
+            .map(load_row)
+            .buffer_unordered(LOAD_CONCURRENCY);
+        while let Some((position, row)) = rows.next().await.transpose()? {
+            buffer.store_row(position, &row)?;
+        }
         let describe_rows = |positions: Vec<usize>| {
             let first = &references[positions[0]];
             let pages = source.get_pages(&first.fragment);
             let extent = RowExtent::from_index(&pages, pages.layout.get_extent_index(first.offset));
             MissingRows { pages, extent, positions }
         };
-        let mut queue: Vec<_> = positions_by_key.into_values().map(describe_rows).collect();
+        let mut queue: Vec<_> = extent_positions.into_iter().map(describe_rows).collect();
         let mut loads = FuturesUnordered::new();
         loop {
             while loads.len() < LOAD_CONCURRENCY

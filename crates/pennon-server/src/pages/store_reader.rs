@@ -63,11 +63,11 @@ impl PageStore {
     pub(super) async fn open_store_reader(
         self: &Arc<Self>,
         table_id: TableId,
-        is_whole_fragment: bool,
+        is_read_once: bool,
         priority: Priority,
     ) -> Result<Arc<dyn FileSource>> {
         let (page_store, table) = (self.clone(), self.cluster.get_table_info(table_id).await?);
-        Ok(Arc::new(StoreReader { page_store, table, priority, is_whole_fragment }))
+        Ok(Arc::new(StoreReader { page_store, table, priority, is_read_once }))
     }
 }
 
@@ -75,7 +75,8 @@ struct StoreReader {
     page_store: Arc<PageStore>,
     table: Arc<TableInfo>,
     priority: Priority,
-    is_whole_fragment: bool,
+    /// Whether no range is worth caching, because no other read will ask for it.
+    is_read_once: bool,
 }
 
 impl StoreReader {
@@ -83,8 +84,7 @@ impl StoreReader {
         let key = file.get_range_key(&range, EXACT_RANGE_SEED);
         let (page_store, priority) = (self.page_store.clone(), self.priority);
         let start_load = || async move {
-            let data = page_store.read_store_range(&file, range, priority).await?;
-            Ok(Extent::new(data.clone(), vec![0, data.len() as u32]))
+            page_store.read_store_range(&file, range, priority).await.map(Extent::from_record)
         };
         Ok(self
             .page_store
@@ -111,7 +111,7 @@ impl FileSource for StoreReader {
         // The Lance reader reads a small file whole, for each of its extents.
         let is_repeated =
             range.end - range.start <= MAX_CACHED_READ_BYTES || range == (0..file.size_bytes);
-        if is_repeated && !self.is_whole_fragment {
+        if is_repeated && !self.is_read_once {
             return self.read_cached_range(file, range).await;
         }
         page_store.read_store_range(&file, range, priority).await

@@ -4,7 +4,7 @@ use futures::future::try_join_all;
 use pennon_core::{ErrorKind, Result};
 use pennon_store::Priority;
 
-use super::{BYTE_EXTENT_BYTES, LoadOptions, RowBuffer, StoredFile};
+use super::{BYTE_EXTENT_BYTES, LoadOptions, LoadUnit, RowBuffer, StoredFile};
 use crate::{runtime::MemoryClass, test_node::*};
 
 async fn check_offsets(node: &TestNode, texts: &[String], offsets: Range<u32>) -> Result<()> {
@@ -12,7 +12,9 @@ async fn check_offsets(node: &TestNode, texts: &[String], offsets: Range<u32>) -
     let options = LoadOptions::SCAN;
     let mut buffer = RowBuffer::new(&node.runtime.memory, references.len(), None);
     node.pages.copy_cached_rows(&references, &mut buffer, options.admission).await?;
-    node.pages.load_missing_rows(&node.source, &references, &mut buffer, options).await?;
+    node.pages
+        .load_missing_rows(&node.source, &references, &mut buffer, options, LoadUnit::Extent)
+        .await?;
     let (rows, _reservation) = buffer.finish();
     check_rows(&node.source.schemas.codec.decode_rows(&rows)?, texts, offsets.map(i64::from));
     Ok(())

@@ -1,0 +1,128 @@
+//! Loads that concurrent misses share.
+
+use std::collections::hash_map;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::Shared;
+use pennon_core::{Result, error};
+use tokio::sync::oneshot;
+
+use super::PageCache;
+use crate::disk::ReadPriority;
+use crate::policy::Queue;
+use crate::ram::EntryId;
+use crate::{Admission, Extent, ExtentKey};
+
+pub(super) type Load = Shared<oneshot::Receiver<Result<Extent>>>;
+
+/// Ends a load when dropped, so that a panic does not leave it registered.
+struct LoadRegistration {
+    cache: Arc<PageCache>,
+    id: EntryId,
+}
+
+impl Drop for LoadRegistration {
+    fn drop(&mut self) {
+        self.cache.loads.lock().remove(&self.id);
+    }
+}
+
+impl PageCache {
+    /// Returns the cached extent, or loads and inserts it. Concurrent calls share one load, which
+    /// runs in its own task and so survives a cancelled caller. An error is not cached.
+    pub async fn get_or_load<F>(
+        self: &Arc<Self>,
+        key: ExtentKey,
+        admission: Admission,
+        loader: impl FnOnce() -> F,
+    ) -> Result<Extent>
+    where
+        F: Future<Output = Result<Extent>> + Send + 'static,
+    {
+        if let Some(extent) = self.ram.get_extent(key, true) {
+            return Ok(extent);
+        }
+        let start_load = || {
+            let (cache, future) = (self.clone(), loader());
+            async move {
+                // This also finds the result of a load that ended just before this one was registered.
+                if let Some(extent) = cache.read_extent(key, ReadPriority::Demand).await {
+                    return Ok(extent);
+                }
+                cache.load_count.fetch_add(1, Relaxed);
+                let extent = future.await?;
+                cache.insert_with_backpressure(key, extent.clone(), admission).await;
+                Ok(extent)
+            }
+        };
+        self.share_load(EntryId::for_extent(key), start_load).await
+    }
+
+    /// As [`Self::get_or_load`], for one record of an extent that is not cached. The record is
+    /// cached in RAM only.
+    pub async fn get_or_load_record<F>(
+        self: &Arc<Self>,
+        (key, index): (ExtentKey, u32),
+        admission: Admission,
+        loader: impl FnOnce() -> F,
+    ) -> Result<Bytes>
+    where
+        F: Future<Output = Result<Bytes>> + Send + 'static,
+    {
+        let id = EntryId::for_record(key, index);
+        let queue = match admission {
+            // It costs more to lose than the records in probation, which are on the disk too.
+            Admission::Normal if self.disk.is_some() => Queue::Main,
+            admission => admission.into(),
+        };
+        let start_load = || {
+            let (cache, future) = (self.clone(), loader());
+            async move {
+                if let Some(record) = cache.ram.get_record(key, index).filter(|it| !it.is_empty()) {
+                    return Ok(Extent::from_records(&[record]));
+                }
+                cache.load_count.fetch_add(1, Relaxed);
+                let extent = Extent::from_record(future.await?);
+                cache.ram.insert_with_backpressure(id, &extent, queue).await;
+                Ok(extent)
+            }
+        };
+        Ok(self.share_load(id, start_load).await?.get_data().clone())
+    }
+
+    /// Whether [`Self::get_or_load`] would join a load.
+    pub fn is_loading(&self, key: ExtentKey) -> bool {
+        self.loads.lock().contains_key(&EntryId::for_extent(key))
+    }
+
+    async fn share_load<F>(
+        self: &Arc<Self>,
+        id: EntryId,
+        start_load: impl FnOnce() -> F,
+    ) -> Result<Extent>
+    where
+        F: Future<Output = Result<Extent>> + Send + 'static,
+    {
+        let (sender, receiver) = oneshot::channel();
+        let (load, is_first) = match self.loads.lock().entry(id) {
+            hash_map::Entry::Occupied(entry) => (entry.get().clone(), false),
+            hash_map::Entry::Vacant(entry) => (entry.insert(receiver.shared()).clone(), true),
+        };
+        if is_first {
+            let (registration, future) =
+                (LoadRegistration { cache: self.clone(), id }, start_load());
+            tokio::spawn(async move {
+                let result = future.await;
+                drop(registration);
+                let _ = sender.send(result);
+            });
+        } else {
+            drop(start_load);
+        }
+        load.await
+            .map_err(|_| error!(Internal, "the loader of an extent panicked or was stopped"))?
+    }
+}

@@ -1,0 +1,214 @@
+//! Loads single rows, so that a full cache does not replace an extent for each miss.
+//!
+//! An extent costs a hundred times the bytes of a row, and in a full cache it evicts one that is
+//! about as useful. So each missing row earns credit, and a miss loads its extent only if the credit
+//! pays for that. Extents thus return in proportion to their misses. See journal/row-loads.md.
+
+use std::{sync::Arc, time::Instant};
+
+use bytes::Bytes;
+use pennon_core::{Result, TableState};
+use pennon_lance::{WHOLE_FILE_BYTES, read_fragment_row};
+
+use super::{
+    LoadOptions, PageStore, RowReference, RowSource, estimate_row_bytes,
+    read_ahead::is_small_table, row_extent::RowExtent,
+};
+use crate::runtime::MemoryClass;
+
+const CREDIT_BYTES_PER_MISSING_ROW: usize = 16 << 10;
+/// With these two, a node that has few misses loads the extent of each.
+const CREDIT_BYTES_PER_S: f64 = (4 << 20) as f64;
+const MAX_CREDIT_BYTES: usize = 64 << 20;
+/// A row takes about one request for each column, as a whole extent does.
+const MAX_SINGLE_ROW_COUNT: usize = 3;
+/// A load of up to this size costs no more than that of a row.
+const MAX_FREE_LOAD_BYTES: usize = 128 << 10;
+/// The state of the Lance reader, and the pages around the row's values.
+const READER_BYTES: usize = 48 << 10;
+
+/// The bytes of extents that misses may load into a full cache.
+pub(super) struct ExtentCredit {
+    balance_bytes: usize,
+    updated_at: Instant,
+}
+
+impl ExtentCredit {
+    pub fn new(now: Instant) -> Self {
+        Self { balance_bytes: MAX_CREDIT_BYTES, updated_at: now }
+    }
+
+    fn add_credit(&mut self, missing_row_count: usize, now: Instant) {
+        let elapsed = now.saturating_duration_since(self.updated_at);
+        self.updated_at += elapsed;
+        let added_bytes = (elapsed.as_secs_f64() * CREDIT_BYTES_PER_S) as usize
+            + missing_row_count * CREDIT_BYTES_PER_MISSING_ROW;
+        self.balance_bytes = MAX_CREDIT_BYTES.min(self.balance_bytes + added_bytes);
+    }
+
+    fn try_spend_credit(&mut self, size_bytes: usize) -> bool {
+        let balance_bytes = self.balance_bytes.checked_sub(size_bytes);
+        balance_bytes.map(|balance_bytes| self.balance_bytes = balance_bytes).is_some()
+    }
+}
+
+/// How the misses of one request are loaded.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum LoadUnit {
+    Extent,
+    /// Single rows, unless there is credit for their extent.
+    RowOrExtent,
+}
+
+impl PageStore {
+    /// Call it for every miss of a table, also for one that is then refused: a node that cannot load
+    /// all missing rows then spends its loads on extents.
+    pub(crate) fn select_load_unit(&self, head: &TableState, missing_row_count: usize) -> LoadUnit {
+        if !self.cache.is_full() || is_small_table(head) {
+            return LoadUnit::Extent;
+        }
+        self.extent_credit.lock().add_credit(missing_row_count, Instant::now());
+        LoadUnit::RowOrExtent
+    }
+
+    /// Whether to load `row_count` rows of the extent of `row` singly. Otherwise it has paid for the
+    /// extent, if necessary.
+    pub(super) fn should_load_singly(
+        &self,
+        source: &RowSource,
+        row: &RowReference,
+        row_count: usize,
+        unit: LoadUnit,
+    ) -> bool {
+        let key = row.address.0;
+        if unit == LoadUnit::Extent
+            || row_count > MAX_SINGLE_ROW_COUNT
+            || self.cache.is_loading(key)
+            || self.cache.contains(key)
+        {
+            return false;
+        }
+        let size_bytes = match row.fragment.get_size_bytes() {
+            size_bytes @ ..=WHOLE_FILE_BYTES => size_bytes as usize,
+            _ => {
+                let pages = source.get_pages(&row.fragment);
+                let extent =
+                    RowExtent::from_index(&pages, pages.layout.get_extent_index(row.offset));
+                extent.offsets.len() * estimate_row_bytes(&row.fragment)
+            }
+        };
+        size_bytes > MAX_FREE_LOAD_BYTES.max(2 * row_count * estimate_row_bytes(&row.fragment))
+            && !self.extent_credit.lock().try_spend_credit(size_bytes)
+    }
+
+    /// Reads one row from the store, and caches it in RAM. Concurrent calls share one load.
+    pub(super) async fn load_row(
+        self: &Arc<Self>,
+        source: &RowSource,
+        row: &RowReference,
+        options: LoadOptions,
+    ) -> Result<Bytes> {
+        // Each step of the decoding copies the row.
+        let size_bytes = READER_BYTES + 3 * estimate_row_bytes(&row.fragment);
+        let mut memory = self.reserve_load(MemoryClass::Load, size_bytes, options.priority).await?;
+        let (page_store, source, fragment, offset) =
+            (self.clone(), source.clone(), row.fragment.clone(), row.offset);
+        let read_row = async move {
+            metrics::counter!("pennon_row_store_loads_total").increment(1);
+            let files =
+                page_store.open_store_reader(source.table_id, true, options.priority).await?;
+            let batch = read_fragment_row(&source.schemas.lance, &fragment, offset, files).await?;
+            let row = source.schemas.codec.encode_batch(&batch)?.data;
+            memory.shrink_to(row.len());
+            Ok(memory.attach(row))
+        };
+        let runtime = self.runtime.clone();
+        let start_load = || async move { runtime.background.run(read_row).await };
+        self.cache.get_or_load_record(row.address, options.admission, start_load).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{sync::atomic::Ordering::Relaxed, time::Duration};
+
+    use futures::future::try_join_all;
+    use pennon_cache::{Admission, Extent, ExtentKey};
+    use pennon_core::{RowId, Version};
+    use pennon_proto::service::{FetchRequest, RowSelector, VersionSelector};
+
+    use super::*;
+    use crate::test_node::*;
+
+    /// The node's cache is full of other data, its table is not small, and only misses earn credit.
+    async fn start_full_node() -> (TestNode, Vec<String>) {
+        let texts = generate_texts(6000, 4000);
+        let node = TestNode::start(&texts).await;
+        node.tables.get_table(TABLE_ID).unwrap().is_warm.store(true, Relaxed);
+        let extent = Extent::from_chunks(vec![0; 500_000].into(), 4000);
+        for key in (0..500).map(ExtentKey) {
+            node.pages.cache.insert_with_backpressure(key, extent.clone(), Admission::Normal).await;
+        }
+        node.pages.cache.flush().await;
+        let updated_at = Instant::now() + Duration::from_secs(3600);
+        *node.pages.extent_credit.lock() = ExtentCredit { balance_bytes: 0, updated_at };
+        (node, texts)
+    }
+
+    async fn check_fetch(node: &TestNode, texts: &[String], row_ids: Vec<u64>) -> Result<()> {
+        let rows = RowSelector::RowIds(row_ids.iter().copied().map(RowId).collect());
+        let (table_id, version) = (TABLE_ID, VersionSelector::Pinned(Version::FIRST));
+        let request =
+            FetchRequest { table_id, version, rows, columns: None, known_schema_hash: None };
+        let batch = node.fetcher.fetch(&request).await?.to_record_batch()?;
+        check_rows(&batch, texts, row_ids.into_iter().map(|row_id| row_id as i64));
+        Ok(())
+    }
+
+    fn count_cached_extents(node: &TestNode) -> usize {
+        node.fragment_pages.iter_extent_keys().filter(|key| node.pages.cache.contains(*key)).count()
+    }
+
+    #[tokio::test]
+    async fn concurrent_misses_in_a_full_cache_load_and_cache_only_their_rows() {
+        let (node, texts) = start_full_node().await;
+        let fetch_rows = || check_fetch(&node, &texts, vec![5999, 0, 300, 0]);
+        try_join_all((0..5).map(|_| fetch_rows())).await.unwrap();
+        let read_count = node.count_store_reads();
+        fetch_rows().await.unwrap();
+        assert_eq!(node.count_store_reads(), read_count);
+        assert_eq!(node.pages.cache.get_statistics().load_count, 3);
+        assert_eq!(count_cached_extents(&node), 0);
+    }
+
+    #[tokio::test]
+    async fn extent_returns_to_a_full_cache_once_its_misses_have_paid_for_it() {
+        let (node, texts) = start_full_node().await;
+        let extent_bytes = node.fragment_pages.get_extent_offsets(0).len()
+            * estimate_row_bytes(&node.fragment_pages.fragment);
+        for row_id in 0..extent_bytes.div_ceil(CREDIT_BYTES_PER_MISSING_ROW) {
+            assert_eq!(count_cached_extents(&node), 0);
+            check_fetch(&node, &texts, vec![row_id as u64]).await.unwrap();
+        }
+        assert_eq!(count_cached_extents(&node), 1);
+    }
+
+    #[tokio::test]
+    async fn large_fetch_from_a_full_cache_loads_the_extents_in_which_it_lacks_many_rows() {
+        let (node, texts) = start_full_node().await;
+        let row_ids = (0..200).chain((1000..6000).step_by(100)).collect();
+        check_fetch(&node, &texts, row_ids).await.unwrap();
+        assert!(node.pages.cache.contains(node.fragment_pages.layout.get_extent_key(0)));
+        assert!(count_cached_extents(&node) < node.fragment_pages.count_extents() as usize / 2);
+    }
+
+    #[test]
+    fn credit_accrues_with_time_up_to_its_maximum() {
+        let now = Instant::now();
+        let mut credit = ExtentCredit::new(now);
+        credit.add_credit(1, now + Duration::from_secs(1000));
+        assert!(credit.try_spend_credit(MAX_CREDIT_BYTES) && !credit.try_spend_credit(1));
+        credit.add_credit(0, now + Duration::from_secs(1002));
+        assert!(credit.try_spend_credit(8 << 20) && !credit.try_spend_credit(1));
+    }
+}
