@@ -140,6 +140,12 @@ async fn deregistration_needs_the_lease_that_freezes_the_table() {
     let expired_id = freeze_table(&writer, &table, 20).await;
     cluster.advance_clock(30);
     wait_until("the table thaws", async || writer.create_tag(&table, "v", 1).await.is_ok()).await;
+    // The late requests of that attempt could remove the new tag.
+    let kind = LeaseKind::Deregistration;
+    let freeze = || writer.execute(Command::AcquireLease { table_id, kind, duration_s: 20 });
+    assert_eq!(freeze().await.unwrap_err().kind, ErrorKind::Conflict);
+    cluster.advance_clock(40);
+    wait_until("the late requests expire", async || freeze().await.is_ok()).await;
     let replaced_id = freeze_table(&writer, &table, LONG_DURATION_S).await;
     let lease_id = freeze_table(&writer, &table, LONG_DURATION_S).await;
 
