@@ -25,8 +25,9 @@ const SATURATED_UTILIZATION: f64 = 0.9;
 const MAX_UTILIZATION: f64 = 0.7;
 /// The pool shrinks to the count that would have at most this utilization.
 const TARGET_UTILIZATION: f64 = 0.6;
-/// Threads that get less of a core than this are waiting for one, and more threads would not help.
-const MIN_CPU_SHARE_FOR_GROWTH: f64 = 0.4;
+/// Busy threads that get less of a core than this are waiting for one. More threads would only
+/// lengthen the run queues and shrink the batches, so the pool keeps no more than get this share.
+const MIN_CPU_SHARE: f64 = 0.4;
 const SAMPLES_BEFORE_SHRINKING: u32 = 20;
 
 pub struct ThreadPool {
@@ -130,6 +131,8 @@ struct Sample {
 struct Scaler {
     /// The moving average of the sum of the utilizations.
     busy_thread_count: f64,
+    /// The moving average of the sum of the CPU shares.
+    core_count: f64,
     /// The moving average of the highest utilization. A few connections can load one thread alone.
     peak_utilization: f64,
     oversized_sample_count: u32,
@@ -139,25 +142,31 @@ impl Scaler {
     /// `samples` has one for each active thread.
     fn compute_thread_count(&mut self, samples: &[Sample]) -> usize {
         let utilizations = || samples.iter().map(|sample| sample.utilization);
-        let cpu_shares = || samples.iter().map(|sample| sample.cpu_share);
         let (thread_count, total) = (samples.len(), utilizations().sum::<f64>());
         let peak = utilizations().fold(0.0, f64::max);
-        let may_grow = cpu_shares().sum::<f64>() >= MIN_CPU_SHARE_FOR_GROWTH * thread_count as f64
-            || cpu_shares().any(|share| share > MAX_UTILIZATION);
+        let core_count: f64 = samples.iter().map(|sample| sample.cpu_share).sum();
         self.busy_thread_count += SAMPLE_WEIGHT * (total - self.busy_thread_count);
+        self.core_count += SAMPLE_WEIGHT * (core_count - self.core_count);
         self.peak_utilization += SAMPLE_WEIGHT * (peak - self.peak_utilization);
+        let max_count = ((core_count.max(self.core_count) / MIN_CPU_SHARE).ceil() as usize).max(1);
         let oversized_sample_count = std::mem::take(&mut self.oversized_sample_count);
-        if may_grow && total > SATURATED_UTILIZATION * thread_count as f64 {
-            return thread_count + thread_count.div_ceil(2);
+        if thread_count < max_count {
+            if total > SATURATED_UTILIZATION * thread_count as f64 {
+                return max_count.min(thread_count + thread_count.div_ceil(2));
+            }
+            if self.busy_thread_count > MAX_UTILIZATION * thread_count as f64
+                || self.peak_utilization > SATURATED_UTILIZATION
+            {
+                self.peak_utilization = MAX_UTILIZATION;
+                return thread_count + 1;
+            }
         }
-        let is_undersized = self.busy_thread_count > MAX_UTILIZATION * thread_count as f64
-            || self.peak_utilization > SATURATED_UTILIZATION;
-        if may_grow && is_undersized {
-            self.peak_utilization = MAX_UTILIZATION;
-            return thread_count + 1;
-        }
-        let needed_count = ((self.busy_thread_count / TARGET_UTILIZATION).ceil() as usize).max(1);
-        if needed_count < thread_count && self.peak_utilization < MAX_UTILIZATION {
+        let needed_count = match self.peak_utilization < MAX_UTILIZATION {
+            true => (self.busy_thread_count / TARGET_UTILIZATION).ceil() as usize,
+            false => thread_count,
+        };
+        let needed_count = needed_count.clamp(1, max_count);
+        if needed_count < thread_count {
             if oversized_sample_count >= SAMPLES_BEFORE_SHRINKING {
                 return needed_count;
             }
@@ -194,6 +203,18 @@ mod tests {
     fn pool_does_not_grow_while_its_threads_wait_for_a_core() {
         let (mut scaler, sample) = (Scaler::default(), Sample { utilization: 1.0, cpu_share: 0.3 });
         assert!((0..50).all(|_| scaler.compute_thread_count(&[sample; 2]) == 2));
+    }
+
+    #[test]
+    fn pool_shrinks_to_the_cores_that_it_gets_although_one_thread_has_a_whole_core() {
+        let (mut scaler, mut thread_count) = (Scaler::default(), 20);
+        for _ in 0..100 {
+            let cpu_share = 1.5 / (thread_count - 1) as f64;
+            let mut samples = vec![Sample { utilization: 1.0, cpu_share }; thread_count];
+            samples[0].cpu_share = 1.0;
+            thread_count = scaler.compute_thread_count(&samples);
+        }
+        assert_eq!(thread_count, 7);
     }
 
     /// The thread count after each sample, with `loads` in threads, spread evenly.
