@@ -1,4 +1,4 @@
-//! Slows copying down while the machine's cores are contended. See journal/misses-and-warming.md.
+//! Slows warming down while the machine's cores are contended. See journal/misses-and-warming.md.
 //!
 //! Niceness does not do it: the peers' threads and the kernel, which zeroes every new page, do most of
 //! the work. A node with cores to spare copies at full speed.
@@ -9,8 +9,8 @@ use std::{cell::Cell, time::Duration};
 const IDLE_WAIT_SHARE: f64 = 0.05;
 /// The pause reaches `MAX_PAUSE_FACTOR` times the duration of a batch at this share.
 const CONTENDED_WAIT_SHARE: f64 = 0.25;
-const MAX_PAUSE_FACTOR: f64 = 2.0;
-const MAX_PAUSE: Duration = Duration::from_millis(50);
+const MAX_PAUSE_FACTOR: f64 = 8.0;
+const MAX_PAUSE: Duration = Duration::from_millis(100);
 
 /// A thread's time on a core and in a run queue.
 #[derive(Clone, Copy, Default)]
@@ -56,6 +56,6 @@ mod tests {
                 .round()
         };
         let pauses_ms = [(10, 20), (10, 150), (10, 900), (1000, 900)].map(compute_pause_ms);
-        assert_eq!(pauses_ms, [0.0, 10.0, 20.0, 50.0]);
+        assert_eq!(pauses_ms, [0.0, 40.0, 80.0, 100.0]);
     }
 }

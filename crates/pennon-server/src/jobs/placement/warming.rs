@@ -10,19 +10,23 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering},
     },
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::{FutureExt, future::join_all};
 use pennon_core::{NodeId, Result, TableId, Version};
 use pennon_proto::catalog::LoadReport;
 use pennon_transport::{decode_message, encode_message};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore},
+    time::sleep,
+};
 
 use super::{
     Placer, ShardIndexes,
     copying::{PEER_TIMEOUT, TableCopy},
+    pacing::measure_pause,
 };
 use crate::{cluster::peers::method, tables::Table};
 
@@ -73,10 +77,16 @@ pub async fn warm_table(
     permits: &WarmingPermits,
     needs_store: &AtomicBool,
 ) -> Result<()> {
+    let started_at = Instant::now();
     let table = placer.tables.open_table(table_id).await?;
-    drop(subscription_permit);
     if table.get_version() >= Version::FIRST {
         table.wait_for_index(table.get_version()).await?;
+        // The pause delays the next table, and not this one.
+        let pause = measure_pause(started_at.elapsed());
+        match pause.is_zero() {
+            true => drop(subscription_permit),
+            false => drop(tokio::spawn(sleep(pause).map(|()| drop(subscription_permit)))),
+        }
         let copy = TableCopy {
             placer,
             table: &table,
