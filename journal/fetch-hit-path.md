@@ -25,7 +25,7 @@ The wrong guess was that a copy must cost more. The time goes to reading cold me
 and a buffer that stays in L2 makes the second copy nearly free. `vmsplice`, the only way to avoid the
 read, was four times slower. Its receiver polled the socket, which may have inflated that.
 
-With a copy, rows need no reference count. `PageCache::borrow_records` holds one guard on the segment
+With a copy, rows need no reference count. `PageCache::locate_records` holds one guard on the segment
 table. Replies over 192 KiB would leave L2, and still go out with no copy.
 
 ## Other changes

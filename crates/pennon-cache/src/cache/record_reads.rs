@@ -26,6 +26,12 @@ pub enum RecordLookup<T> {
     Miss,
 }
 
+impl<T> RecordLookup<T> {
+    pub fn into_ram_hit(self) -> Option<T> {
+        if let Self::InRam(result) = self { Some(result) } else { None }
+    }
+}
+
 /// Where the records that RAM lacks are on the disk.
 pub struct DiskRead {
     /// The positions of their requests, in the order of the requests' addresses.
@@ -76,20 +82,9 @@ impl DiskRead {
 }
 
 impl PageCache {
-    /// Calls `read` with all the records if they are in RAM. It allocates nothing for up to 16 and
-    /// writes no reference count. No freed segment is reused until `read` returns.
-    #[inline]
-    pub fn borrow_records<T>(
-        &self,
-        requests: &[Request],
-        read: impl FnOnce(&[&[u8]]) -> T,
-    ) -> Option<T> {
-        self.ram.borrow_records(requests, |records, absent_positions| {
-            absent_positions.is_empty().then(|| read(records))
-        })
-    }
-
-    /// As [`Self::borrow_records`], but finds the records that RAM lacks on the disk.
+    /// Calls `read` with all the records if they are in RAM, and else finds the absent ones on the
+    /// disk. A hit in RAM allocates nothing for up to 16 records and writes no reference count. No
+    /// freed segment is reused until `read` returns.
     #[inline]
     pub fn locate_records<T>(
         &self,

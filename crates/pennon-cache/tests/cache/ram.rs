@@ -47,7 +47,8 @@ async fn extents_of_any_size_are_returned_whole_and_by_record() {
         for (index, lookup) in lookups {
             assert!(lookup == extent.get_record(index).map_or(Lookup::Miss, Lookup::Hit));
             assert!(lookup == cache.get_record(key, index));
-            let record = cache.borrow_records(&[(key, index)], |records| records[0].to_vec());
+            let record =
+                cache.locate_records(&[(key, index)], |records| records[0].to_vec()).into_ram_hit();
             assert!(record.map(Into::into) == extent.get_record(index));
         }
         cache.remove(key);
@@ -136,7 +137,7 @@ async fn concurrent_churn_returns_only_correct_records_within_the_budget() {
                 4 => cache.demote(get_key(number)),
                 5 => assert!(cache.get_statistics().memory_used_bytes <= 8 * MIB),
                 6..12 => {
-                    cache.borrow_records(&[(get_key(number), 0)], |records| {
+                    cache.locate_records(&[(get_key(number), 0)], |records| {
                         assert!(records[0] == generate_record(number, 0));
                         hit_count += 1;
                     });

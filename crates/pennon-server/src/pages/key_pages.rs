@@ -108,7 +108,7 @@ impl PageStore {
             let addresses: Vec<_> =
                 offsets.clone().map(|offset| layout.get_record_address(offset)).collect();
             let extract_keys = |rows: &[&[u8]]| source.extract_keys(rows, offsets.clone());
-            let chunk_keys = self.cache.borrow_records(&addresses, extract_keys);
+            let chunk_keys = self.cache.locate_records(&addresses, extract_keys).into_ram_hit();
             let Some(chunk_keys) = chunk_keys.transpose()?.flatten() else { return Ok(None) };
             keys.extend(chunk_keys);
         }
