@@ -15,6 +15,7 @@ use crate::{
     bucket_state::BucketState,
     config::CatalogConfig,
     machine::{Machine, Replica},
+    threads::Threads,
 };
 
 /// What outlives a period of leadership.
@@ -27,6 +28,7 @@ pub(crate) struct Context {
     pub archive: ArchiveReader,
     pub replica: Arc<Replica>,
     pub raft: Arc<RaftNode<Machine>>,
+    pub threads: Threads,
     /// A recent value of the committed clock, which spares requests the lock of the state.
     pub committed_time_ms: AtomicU64,
 }

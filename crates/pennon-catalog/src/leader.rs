@@ -5,7 +5,8 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures::future::join_all;
 use pennon_core::{
-    CommitResult, Intent, LeaseId, RequestDigest, Result, TransactionId, ensure, error,
+    CommitRequest, CommitResult, Intent, LeaseId, RequestDigest, Result, TransactionId, ensure,
+    error,
 };
 use pennon_proto::catalog::{
     BarrierReply, BarrierRequest, Command, CommandResult, CommitOperation, FeedEvent, Heartbeat,
@@ -29,9 +30,11 @@ use crate::{
     prepared_commit::PreparedCommit,
     queries::{TableView, answer_query},
     renumbering::{renumber_if_due, run_renumbering},
+    request_queue::MAX_ENTRY_INTERVAL,
     restore::restore_catalog,
     sequencer::{Request, Sequencer},
     state::{CommandContext, Output, Record},
+    threads::Threads,
 };
 
 /// A cache node with concurrent readers leaves at least this long between read barriers.
@@ -60,20 +63,22 @@ impl Leader {
         let clock = Arc::new(LeaderClock::new(context.clock.clone()));
         let mut tasks = JoinSet::new();
         let sequencer_task = queue.run(context.clone(), clock.clone(), term);
-        tasks.spawn(async {
+        let Threads { raft, state, background, .. } = context.threads.clone();
+        let run_sequencer = async {
             if let Err(error) = sequencer_task.await {
                 tracing::info!(%error, "the sequencer has stopped");
             }
-        });
+        };
+        tasks.spawn_on(run_sequencer, &state);
         let handle = Arc::new(LeaderHandle::new(context.clone(), sequencer));
         let (nodes, archive_lock, first_claim) = Default::default();
         let leader =
             Arc::new(Self { context, term, handle, clock, nodes, archive_lock, first_claim });
-        tasks.spawn(leader.handle.clone().run_read_rounds());
+        tasks.spawn_on(leader.handle.clone().run_read_rounds(), &raft);
         tasks.spawn(leader.nodes.clone().run(leader.handle.clone(), leader.clock.clone()));
-        tasks.spawn(run_renumbering(leader.handle.clone()));
-        tasks.spawn(leader.clone().run_archiver());
-        tasks.spawn(run_cleanup(leader.handle.clone()));
+        tasks.spawn_on(run_renumbering(leader.handle.clone()), &background);
+        tasks.spawn_on(leader.clone().run_archiver(), &background);
+        tasks.spawn_on(run_cleanup(leader.handle.clone()), &background);
         (leader, tasks)
     }
 
@@ -261,7 +266,7 @@ impl Leader {
         operation: CommitOperation,
         prepared: Option<PreparedCommit>,
     ) -> Result<Vec<CommitResult>> {
-        let mut lance_table_id = None;
+        let (mut lance_table_id, mut max_interval) = (None, Duration::ZERO);
         let request = match operation {
             CommitOperation::Commit(requests, digest) => {
                 requests
@@ -270,6 +275,8 @@ impl Leader {
                 let lance_request =
                     requests.iter().find(|request| matches!(request.intent, Intent::Lance { .. }));
                 lance_table_id = lance_request.map(|request| request.table_id);
+                let intervals = requests.iter().map(|request| self.compute_max_interval(request));
+                max_interval = intervals.min().unwrap_or_default();
                 Request::Commit(requests, digest, prepared)
             }
             CommitOperation::Reject { transaction_id, table_id, digest, error } => {
@@ -287,13 +294,27 @@ impl Leader {
                 Request::Record(Record::RenewTransaction(transaction_id))
             }
         };
-        let output = self.handle.sequencer.submit_request(request).await?;
+        let output = self.handle.sequencer.submit_request(request, max_interval).await?;
         if let Some(table_id) = lance_table_id {
             renumber_if_due(&self.handle, table_id).await;
         }
         match output {
             Output::Commits(results) => Ok(results),
             _ => Err(error!(InvalidInput, "the transaction id belongs to a command")),
+        }
+    }
+
+    /// How long after the previous log entry that of `request` may be. A write that has spent long
+    /// on its upload hardly notices the wait. Lance commits to one table cannot overlap.
+    fn compute_max_interval(&self, request: &CommitRequest) -> Duration {
+        match request.intent {
+            Intent::Write(_) => {
+                let started_at_ms = request.transaction_id.get_timestamp_ms();
+                let age_ms = self.context.get_unix_time_ms().saturating_sub(started_at_ms);
+                Duration::from_millis(age_ms / 2)
+            }
+            Intent::Compaction(_) => MAX_ENTRY_INTERVAL,
+            _ => Duration::ZERO,
         }
     }
 

@@ -19,15 +19,17 @@ mod placement;
 mod prepared_commit;
 mod queries;
 mod renumbering;
+mod request_queue;
 mod restore;
 mod sequencer;
 mod speculation;
 mod state;
+mod threads;
 
 use std::sync::Arc;
 
 pub use config::{CatalogConfig, PeerConfig};
-pub use node::{CatalogNode, Environment};
+pub use node::{CatalogNode, ConnectionState, Environment};
 use pennon_core::{Result, ensure};
 use pennon_proto::catalog::build_system_clock;
 use pennon_raft::{ChannelNetwork, DiskFileSystem};
@@ -35,6 +37,7 @@ use pennon_store::Store;
 use pennon_transport::{
     Credential, MAX_MESSAGE_BYTES, ServerOptions, TcpConnector, bind_listener, serve,
 };
+pub use threads::Threads;
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
 
@@ -42,10 +45,14 @@ use tokio_util::sync::CancellationToken;
 pub async fn run(config: CatalogConfig, shutdown: CancellationToken) -> Result<()> {
     let address = config.resolve_rpc_address().await?;
     let store = Arc::new(Store::new(config.store.clone())?);
-    run_with_store(config, bind_listener(address)?, store, shutdown).await
+    let stop_guard = CancellationToken::new().drop_guard();
+    let threads = Threads::start(stop_guard.token())?;
+    let add_threads = |environment| Environment { threads, ..environment };
+    run_with_environment(config, bind_listener(address)?, store, shutdown, add_threads).await
 }
 
-/// As [`run`], with a listener and a store in place of `config.rpc_address` and `config.store`.
+/// As [`run`], with a listener and a store in place of `config.rpc_address` and `config.store`, and
+/// with all work on the current runtime.
 pub async fn run_with_store(
     config: CatalogConfig,
     listener: TcpListener,
@@ -78,6 +85,7 @@ pub async fn run_with_environment(
         )),
         store,
         raft_config: config.build_raft_config(),
+        threads: Threads::share_current_runtime(),
     };
     let node = CatalogNode::start(config, adapt_environment(environment)).await?;
     let stop_serving = CancellationToken::new();

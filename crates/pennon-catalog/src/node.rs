@@ -22,7 +22,8 @@ use pennon_store::{Priority, Store};
 use pennon_transport::{
     Body, Handler, RemoteIdentity, decode_message, encode_message, supervise_task,
 };
-use tokio::{sync::SetOnce, task::JoinSet, time::sleep};
+use tokio::{runtime::Handle, sync::SetOnce, task::JoinSet, time::sleep};
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     archive::ArchiveReader,
@@ -33,6 +34,7 @@ use crate::{
     leader::Leader,
     machine::{Machine, Replica},
     state::MARK_LIFETIME_MS,
+    threads::{RequestKinds, Threads},
 };
 
 const HOUSEKEEPING_INTERVAL: Duration = Duration::from_millis(250);
@@ -49,6 +51,14 @@ pub struct Environment {
     pub store: Arc<Store>,
     /// Normally [`CatalogConfig::build_raft_config`].
     pub raft_config: RaftConfig,
+    pub threads: Threads,
+}
+
+#[derive(Default)]
+pub struct ConnectionState {
+    /// Its drop shows that the connection has closed.
+    lifetime: Arc<()>,
+    request_kinds: RequestKinds,
 }
 
 /// What the node's tasks and its request handler share.
@@ -262,15 +272,17 @@ impl CatalogNode {
     /// Reads the disk, and returns without waiting for a peer.
     pub async fn start(config: CatalogConfig, environment: Environment) -> Result<Arc<Self>> {
         config.validate()?;
-        let Environment { clock, file_system, network, store, raft_config } = environment;
+        let Environment { clock, file_system, network, store, raft_config, threads } = environment;
         let replica = Arc::new(Replica::default());
-        let raft = RaftNode::start(
+        let start_raft = RaftNode::start(
             raft_config,
             Machine(replica.clone()),
+            threads.state.clone(),
             file_system.clone(),
             network.clone(),
-        )
-        .await?;
+        );
+        let raft = AbortOnDropHandle::new(threads.raft.spawn(start_raft)).await;
+        let raft = raft.map_err(|cause| error!(Internal, "cannot start Raft: {cause}"))??;
         let archive = ArchiveReader::new(store.clone(), Priority::Demand);
         let context = Arc::new(Context {
             config,
@@ -281,6 +293,7 @@ impl CatalogNode {
             archive,
             replica,
             raft,
+            threads,
             committed_time_ms: AtomicU64::default(),
         });
         let (leader, failure) = Default::default();
@@ -315,19 +328,23 @@ impl CatalogNode {
 }
 
 impl Handler for CatalogNode {
-    /// Its drop shows that the connection has closed.
-    type ConnectionState = Arc<()>;
+    type ConnectionState = ConnectionState;
 
-    async fn authenticate(&self, peer: RemoteIdentity) -> Result<Arc<()>> {
+    async fn authenticate(&self, peer: RemoteIdentity) -> Result<ConnectionState> {
         match peer {
-            RemoteIdentity::Node(_) => Ok(Arc::new(())),
+            RemoteIdentity::Node(_) => Ok(ConnectionState::default()),
             RemoteIdentity::ApiKey(_) => {
                 Err(error!(Unauthenticated, "a catalog node accepts only the cluster secret"))
             }
         }
     }
 
-    async fn handle(&self, connection: &Arc<()>, method: u8, body: Bytes) -> Result<Body> {
+    fn select_runtime(&self, _: u32, connection: Option<&ConnectionState>) -> Option<&Handle> {
+        connection?.request_kinds.select_thread(&self.context.threads)
+    }
+
+    async fn handle(&self, connection: &ConnectionState, method: u8, body: Bytes) -> Result<Body> {
+        connection.request_kinds.record_request(method);
         let context = &self.context;
         match method {
             _ if RAFT_METHODS.contains(&method) => {
@@ -347,7 +364,7 @@ impl Handler for CatalogNode {
                 context.raft.force_admission();
                 encode_message(&())
             }
-            _ => self.state.handle_leader_request(connection, method, body).await,
+            _ => self.state.handle_leader_request(&connection.lifetime, method, body).await,
         }
     }
 

@@ -7,30 +7,22 @@
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesOrdered};
-use pennon_core::{CommitRequest, RequestDigest, Result, TableId, ensure, error};
+use pennon_core::{CommitRequest, RequestDigest, Result, TableId, error};
 use pennon_raft::{Proposal, Term};
-use tokio::{
-    sync::{mpsc, oneshot},
-    time::{Instant, sleep_until},
-};
+use tokio::{sync::oneshot, time::Instant};
 
 use crate::{
     clock::LeaderClock,
     context::Context,
     machine::EntryEncoder,
     prepared_commit::PreparedCommit,
+    request_queue::RequestQueue,
     speculation::Speculation,
     state::{CatalogState, CommitLookup, Output, Record, Tick},
 };
 
-const MAX_QUEUED_REQUEST_COUNT: usize = 65_536;
 /// Requests that arrive while this many entries are in flight share the next entry and its fsync.
 const MAX_IN_FLIGHT_ENTRY_COUNT: usize = 4;
-/// An entry costs each voter far more than a record does, so the next entry waits this long for each
-/// request of the last. Tokio rounds the wait up to its next millisecond.
-const ENTRY_INTERVAL_PER_REQUEST: Duration = Duration::from_micros(1400);
-const MAX_ENTRY_INTERVAL: Duration = Duration::from_millis(8);
-const MAX_ENTRY_REQUEST_COUNT: usize = 1024;
 /// An entry takes no further record beyond this size.
 const TARGET_ENTRY_BYTES: usize = 1 << 20;
 /// Frequent ticks keep each one short, as it expires what arrived in one interval.
@@ -46,29 +38,32 @@ pub(crate) enum Request {
 
 type Reply = oneshot::Sender<Result<Output>>;
 
-pub(crate) struct Sequencer(mpsc::Sender<(Request, Reply)>);
+pub(crate) struct Sequencer(Arc<RequestQueue<(Request, Reply)>>);
 
-pub(crate) struct RequestQueue(mpsc::Receiver<(Request, Reply)>);
+/// Dropping it fails the queued requests and all later ones.
+pub(crate) struct SequencerTask(Arc<RequestQueue<(Request, Reply)>>);
+
+impl Drop for SequencerTask {
+    fn drop(&mut self) {
+        self.0.close();
+    }
+}
 
 impl Sequencer {
-    pub fn new() -> (Self, RequestQueue) {
-        let (sender, receiver) = mpsc::channel(MAX_QUEUED_REQUEST_COUNT);
-        (Self(sender), RequestQueue(receiver))
+    pub fn new() -> (Self, SequencerTask) {
+        let queue = Arc::new(RequestQueue::new());
+        (Self(queue.clone()), SequencerTask(queue))
     }
 
-    pub async fn submit_request(&self, request: Request) -> Result<Output> {
+    /// The request's entry may follow the previous one by `max_interval`.
+    pub async fn submit_request(&self, request: Request, max_interval: Duration) -> Result<Output> {
         let (reply, receiver) = oneshot::channel();
-        self.0.try_send((request, reply)).map_err(|cause| match cause {
-            mpsc::error::TrySendError::Full(_) => {
-                error!(Overloaded, "the leader has {MAX_QUEUED_REQUEST_COUNT} queued requests")
-            }
-            mpsc::error::TrySendError::Closed(_) => error!(Unavailable, "the node no longer leads"),
-        })?;
+        self.0.push_request((request, reply), max_interval)?;
         receiver.await.unwrap_or_else(|_| Err(error!(OutcomeUnknown, "the node no longer leads")))
     }
 
     pub async fn submit_record(&self, record: Record) -> Result<Output> {
-        self.submit_request(Request::Record(record)).await
+        self.submit_request(Request::Record(record), Duration::ZERO).await
     }
 }
 
@@ -223,10 +218,10 @@ impl Pipeline {
     }
 }
 
-impl RequestQueue {
+impl SequencerTask {
     /// Returns the error of the first proposal that fails, which ends the term.
     pub async fn run(
-        mut self,
+        self,
         context: Arc<Context>,
         clock: Arc<LeaderClock>,
         term: Term,
@@ -246,31 +241,15 @@ impl RequestQueue {
         // Requests are resolved against the applied clock, so the first tick must be applied first.
         pipeline.decide_requests(Vec::new(), &clock);
         pipeline.is_speculation_void = true;
-        let mut earliest_entry_time = Instant::now();
         loop {
             let has_room = pipeline.has_room();
-            let is_due = Instant::now() >= earliest_entry_time;
-            let wake_time = match pipeline.ticked_at {
-                Some(ticked_at) if is_due => ticked_at + IDLE_TICK_INTERVAL,
-                _ => earliest_entry_time,
-            };
-            let mut requests = Vec::new();
             tokio::select! {
                 biased;
-                Some(outputs) = pipeline.proposals.next() => {
-                    pipeline.answer_batch(outputs?);
-                    continue;
+                Some(outputs) = pipeline.proposals.next() => pipeline.answer_batch(outputs?),
+                requests = self.0.wait_for_requests(IDLE_TICK_INTERVAL), if has_room => {
+                    pipeline.decide_requests(requests, &clock);
                 }
-                count = self.0.recv_many(&mut requests, MAX_ENTRY_REQUEST_COUNT), if has_room && is_due => {
-                    ensure!(count > 0, Unavailable, "the node has stopped");
-                }
-                () = sleep_until(wake_time), if has_room => if !is_due {
-                    continue;
-                },
             }
-            let entry_interval = ENTRY_INTERVAL_PER_REQUEST * requests.len().max(1) as u32;
-            earliest_entry_time = Instant::now() + entry_interval.min(MAX_ENTRY_INTERVAL);
-            pipeline.decide_requests(requests, &clock);
         }
     }
 }

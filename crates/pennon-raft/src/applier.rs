@@ -9,6 +9,7 @@ use futures::{Stream, StreamExt};
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, RaftSnapshotBuilder};
 use parking_lot::Mutex;
+use tokio::runtime::Handle;
 use tokio::sync::watch;
 
 use crate::file_system::run_io;
@@ -54,6 +55,7 @@ pub fn share_state_machine(state_machine: impl StateMachine) -> SharedStateMachi
 
 pub struct Applier {
     state_machine: SharedStateMachine,
+    runtime: Handle,
     snapshots: Arc<SnapshotStore>,
     applied: SnapshotMeta,
     published_index: watch::Sender<Option<u64>>,
@@ -63,10 +65,11 @@ impl Applier {
     /// Restores the current snapshot, if there is one.
     pub async fn open(
         state_machine: SharedStateMachine,
+        runtime: Handle,
         snapshots: Arc<SnapshotStore>,
     ) -> io::Result<Self> {
         let (applied, published_index) = Default::default();
-        let mut applier = Self { state_machine, snapshots, applied, published_index };
+        let mut applier = Self { state_machine, runtime, snapshots, applied, published_index };
         if let Some(current) = applier.snapshots.get_current() {
             applier.install_snapshot(&current.meta, current.snapshot).await?;
         }
@@ -77,10 +80,15 @@ impl Applier {
         self.published_index.subscribe()
     }
 
-    fn publish(&self) {
-        if let Some(log_id) = self.applied.last_log_id {
-            self.state_machine.lock().publish(log_id.index);
-            self.published_index.send_replace(Some(log_id.index));
+    /// Returns the function that publishes the entries up to `self.applied`.
+    fn prepare_publication(&self) -> impl FnOnce() + use<> {
+        let (state_machine, sender) = (self.state_machine.clone(), self.published_index.clone());
+        let last_log_id = self.applied.last_log_id;
+        move || {
+            if let Some(log_id) = last_log_id {
+                state_machine.lock().publish(log_id.index);
+                sender.send_replace(Some(log_id.index));
+            }
         }
     }
 }
@@ -97,40 +105,47 @@ impl RaftStateMachine<Types> for Applier {
     where
         S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
     {
-        let mut replies = Vec::new();
         loop {
-            let mut batch_bytes = 0;
+            let (mut commands, mut batch_bytes) = (Vec::new(), 0);
             while batch_bytes < MAX_BATCH_BYTES {
                 let Some((entry, responder)) = entries.next().await.transpose()? else { break };
                 batch_bytes += get_entry_bytes(&entry);
                 self.applied.last_log_id = Some(entry.log_id);
-                let output = match entry.payload {
+                let command = match entry.payload {
                     EntryPayload::Blank => None,
-                    EntryPayload::Normal(command) => {
-                        Some(self.state_machine.lock().apply(entry.log_id.index, command.0))
-                    }
+                    EntryPayload::Normal(command) => Some(command.0),
                     EntryPayload::Membership(membership) => {
                         self.applied.last_membership =
                             StoredMembership::new(Some(entry.log_id), membership);
                         None
                     }
                 };
-                replies.extend(
-                    responder.map(|responder| (responder, Output { value: Mutex::new(output) })),
-                );
+                commands.push((entry.log_id.index, command, responder));
             }
-            self.publish();
-            replies.drain(..).for_each(|(responder, output)| responder.send(output));
+            let (state_machine, publish) = (self.state_machine.clone(), self.prepare_publication());
+            let apply_batch = async move {
+                let mut replies = Vec::new();
+                for (index, command, responder) in commands {
+                    let output = command.map(|command| state_machine.lock().apply(index, command));
+                    replies.extend(responder.map(|responder| (responder, output)));
+                }
+                publish();
+                for (responder, output) in replies {
+                    responder.send(Output { value: Mutex::new(output) });
+                }
+            };
+            self.runtime.spawn(apply_batch).await.map_err(io::Error::other)?;
             if batch_bytes < MAX_BATCH_BYTES {
                 return Ok(());
             }
-            tokio::task::yield_now().await;
         }
     }
 
     async fn get_snapshot_builder(&mut self) -> SnapshotBuilder {
+        let state_machine = self.state_machine.clone();
+        let capture = self.runtime.spawn(async move { state_machine.lock().capture_snapshot() });
         SnapshotBuilder {
-            write_state: Mutex::new(Some(self.state_machine.lock().capture_snapshot())),
+            write_state: Mutex::new(capture.await.ok()),
             meta: self.applied.clone(),
             snapshots: self.snapshots.clone(),
         }
@@ -150,7 +165,7 @@ impl RaftStateMachine<Types> for Applier {
         })
         .await?;
         self.applied = meta.clone();
-        self.publish();
+        self.prepare_publication()();
         Ok(())
     }
 
@@ -170,7 +185,7 @@ impl RaftSnapshotBuilder<Types> for SnapshotBuilder {
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
         let write_state = self.write_state.get_mut().take();
-        let write_state = write_state.ok_or_else(|| io::Error::other("the snapshot is built"))?;
+        let write_state = write_state.ok_or_else(|| io::Error::other("no state is captured"))?;
         let (meta, snapshots) = (self.meta.clone(), self.snapshots.clone());
         run_io(&self.snapshots.file_system, move |_| {
             let (name, mut writer) = snapshots.create_file(&meta)?;

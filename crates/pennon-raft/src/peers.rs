@@ -149,8 +149,13 @@ impl RaftNetworkV2<Types> for PeerClient {
         S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
     {
         let client = &*self;
-        let calls =
-            requests.enumerate().map(|(position, request)| client.send_append(request, position));
+        // Nothing reads a follower's state, so it learns the commit index from heartbeats. That saves
+        // a request for each entry, and it applies the entries of one heartbeat interval together.
+        let calls = requests.enumerate().filter_map(|(position, mut request)| {
+            let is_needed = position == 0 || !request.entries.is_empty();
+            request.leader_commit.take_if(|_| position > 0);
+            std::future::ready(is_needed.then(|| client.send_append(request, position)))
+        });
         Box::pin(std::future::ready(Ok(calls.buffered(MAX_APPENDS_IN_FLIGHT).boxed())))
     }
 

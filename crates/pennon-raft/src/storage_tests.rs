@@ -66,8 +66,13 @@ impl StoreBuilder<Types, Log, Applier, Guard> for Builder {
         let shared = self.0.lock().upgrade().unwrap_or_else(|| Arc::new(create_directory()));
         *self.0.lock() = Arc::downgrade(&shared);
         let snapshots = Arc::new(SnapshotStore::open(shared.1.clone(), 16, false).unwrap());
-        let applier =
-            Applier::open(share_state_machine(EmptyStateMachine), snapshots).await.unwrap();
+        let applier = Applier::open(
+            share_state_machine(EmptyStateMachine),
+            tokio::runtime::Handle::current(),
+            snapshots,
+        )
+        .await
+        .unwrap();
         let (log_directory, file_system) = create_directory();
         let (log, writer) = Log::open(file_system, OPTIONS).await.unwrap();
         tokio::spawn(writer);

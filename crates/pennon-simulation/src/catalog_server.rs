@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use pennon_catalog::{CatalogConfig, CatalogNode, Environment, PeerConfig};
+use pennon_catalog::{
+    CatalogConfig, CatalogNode, ConnectionState, Environment, PeerConfig, Threads,
+};
 use pennon_core::{Error, NodeId, Result, TransactionId, ensure, error};
 use pennon_proto::catalog::{
     BarrierReply, BarrierRequest, CommitOperation, build_system_clock, method,
@@ -76,11 +78,12 @@ async fn serve_catalog(options: HostOptions, status: &ServerStatus) -> Result<()
     };
     let (clock, network, store) =
         (build_system_clock(), Interface::new(host_id), connect_to_store(host_id));
+    let threads = Threads::share_current_runtime();
     let environment =
-        Environment { clock, file_system: Arc::new(disk), network, store, raft_config };
+        Environment { clock, file_system: Arc::new(disk), network, store, raft_config, threads };
     let node = CatalogNode::start(config, environment).await?;
     if is_restart && is_planted(PlantedBug::VoteAfterRestart) {
-        node.handle(&Arc::new(()), method::FORCE_ADMISSION, Bytes::new()).await?;
+        node.handle(&ConnectionState::default(), method::FORCE_ADMISSION, Bytes::new()).await?;
     }
     *status.node.lock() = Some(node.clone());
     tokio::spawn(accept_incoming(Arc::new(FrontEnd { host_id, node: node.clone() })));
@@ -111,7 +114,7 @@ async fn accept_incoming(front_end: Arc<FrontEnd>) {
                     reply(
                         front_end
                             .node
-                            .handle(&Arc::new(()), method, body)
+                            .handle(&ConnectionState::default(), method, body)
                             .await
                             .map(Body::into_bytes),
                     );
@@ -129,13 +132,18 @@ struct FrontEnd {
 }
 
 impl Handler for FrontEnd {
-    type ConnectionState = Arc<()>;
+    type ConnectionState = ConnectionState;
 
-    async fn authenticate(&self, peer: RemoteIdentity) -> Result<Arc<()>> {
+    async fn authenticate(&self, peer: RemoteIdentity) -> Result<ConnectionState> {
         self.node.authenticate(peer).await
     }
 
-    async fn handle(&self, connection: &Arc<()>, method: u8, mut body: Bytes) -> Result<Body> {
+    async fn handle(
+        &self,
+        connection: &ConnectionState,
+        method: u8,
+        mut body: Bytes,
+    ) -> Result<Body> {
         if method == method::READ_BARRIER && is_planted(PlantedBug::SkipBarrier) {
             return encode_message(&BarrierReply {
                 event_count: 0,

@@ -10,7 +10,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use pennon_catalog::{CatalogConfig, CatalogNode, Environment, PeerConfig};
+use pennon_catalog::{CatalogConfig, CatalogNode, Environment, PeerConfig, Threads};
 use pennon_catalog_client::{CatalogClient, CatalogClientConfig, FeedSink};
 use pennon_core::{CacheNodeInfo, Delta, Error, NodeId, TableHistory, TableId, TableState};
 use pennon_proto::catalog::{Clock, build_system_clock};
@@ -119,6 +119,15 @@ impl Cluster {
         let credential = Credential::Node { id: node_id, cluster_secret: CLUSTER_SECRET.into() };
         let mut raft_config = config.build_raft_config();
         raft_config.snapshot_interval_bytes = 4096;
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(1)
+            .enable_all()
+            .build()
+            .unwrap();
+        let threads = {
+            let _context = runtime.enter();
+            Threads::share_current_runtime()
+        };
         let environment = Environment {
             clock: self.build_clock(),
             file_system: Arc::new(
@@ -127,14 +136,10 @@ impl Cluster {
             network: Arc::new(ChannelNetwork::new(Arc::new(TcpConnector::default()), credential)),
             store: self.store.clone(),
             raft_config,
+            threads,
         };
         let listener = self.listeners[&node_id].try_clone().unwrap();
         listener.set_nonblocking(true).unwrap();
-        let runtime = tokio::runtime::Builder::new_multi_thread()
-            .worker_threads(1)
-            .enable_all()
-            .build()
-            .unwrap();
         let failure = Arc::new(Mutex::new(None));
         let failure_slot = failure.clone();
         let start = runtime.spawn(async move {

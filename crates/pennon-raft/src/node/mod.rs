@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use pennon_core::{Error, NodeId, Result, error};
 use pennon_proto::catalog::{QuorumId, ReadQuorum};
 use pennon_transport::{Body, supervise_task};
+use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
@@ -43,15 +44,18 @@ pub struct RaftNode<S: StateMachine> {
 
 impl<S: StateMachine> RaftNode<S> {
     /// Reads the disk and returns without waiting for a peer. The caller must then pass
-    /// `RAFT_METHODS` to `handle_request`.
+    /// `RAFT_METHODS` to `handle_request`. Entries are applied on `apply_runtime`, and everything else
+    /// runs on the current one.
     pub async fn start(
         config: RaftConfig,
         state_machine: S,
+        apply_runtime: Handle,
         file_system: Arc<dyn FileSystem>,
         network: Arc<dyn Network>,
     ) -> Result<Arc<Self>> {
         config.build_openraft_config()?;
-        let start = start_node(config, share_state_machine(state_machine), file_system, network);
+        let state_machine = share_state_machine(state_machine);
+        let start = start_node(config, state_machine, apply_runtime, file_system, network);
         let (state, tasks) =
             start.await.map_err(|cause| error!(Internal, "cannot open the Raft log: {cause}"))?;
         Ok(Arc::new(Self { state, tasks: Mutex::new(tasks), state_machine: PhantomData }))
@@ -165,9 +169,7 @@ impl<S: StateMachine> RaftNode<S> {
 impl<S: StateMachine> Drop for RaftNode<S> {
     fn drop(&mut self) {
         // openraft's tasks hold the state, which holds openraft's handle, so they need a signal.
-        if let (Some(raft), Ok(runtime)) =
-            (self.state.raft.get().cloned(), tokio::runtime::Handle::try_current())
-        {
+        if let (Some(raft), Ok(runtime)) = (self.state.raft.get().cloned(), Handle::try_current()) {
             runtime.spawn(async move { raft.shutdown().await });
         }
     }
@@ -176,6 +178,7 @@ impl<S: StateMachine> Drop for RaftNode<S> {
 async fn start_node(
     config: RaftConfig,
     state_machine: SharedStateMachine,
+    apply_runtime: Handle,
     file_system: Arc<dyn FileSystem>,
     network: Arc<dyn Network>,
 ) -> std::io::Result<(Arc<NodeState>, JoinSet<()>)> {
@@ -193,7 +196,7 @@ async fn start_node(
     };
     let (log, log_writer) = Log::open(file_system.clone(), options).await?;
     let is_damaged = run_io(&file_system, is_marked_damaged).await?;
-    let applier = Applier::open(state_machine, snapshots.clone()).await?;
+    let applier = Applier::open(state_machine, apply_runtime, snapshots.clone()).await?;
     let state = Arc::new(NodeState {
         config,
         process_id: rand::random(),

@@ -132,7 +132,15 @@ impl Cluster {
         let credential = Credential::Node { id: NodeId(node_id), cluster_secret: SECRET.into() };
         let network = Arc::new(ChannelNetwork::new(Arc::new(TcpConnector::default()), credential));
         let commands = CommandList::default();
-        let raft = RaftNode::start(config, commands.clone(), file_system, network).await.unwrap();
+        let raft = RaftNode::start(
+            config,
+            commands.clone(),
+            tokio::runtime::Handle::current(),
+            file_system,
+            network,
+        )
+        .await
+        .unwrap();
 
         let listener = self.listeners[&host_id].try_clone().unwrap();
         listener.set_nonblocking(true).unwrap();
