@@ -8,15 +8,12 @@
 //!
 //! Barriers have connections of their own, where they wait behind no commit and no feed batch. The
 //! session's connection is the fallback, so the loss of the others costs only time.
+//!
+//! A barrier may overtake a change of subscriptions. That is safe: a session is used only once the
+//! leader has renewed the installed tables, and another table is installed only by the feed event
+//! that answers its change.
 
-use std::{
-    collections::BTreeSet,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering},
-    },
-    time::Duration,
-};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use pennon_core::{NodeId, Result};
@@ -34,24 +31,12 @@ const VOTER_TIMEOUT: Duration = Duration::from_millis(2);
 /// if the others do not suffice.
 const LATE_VOTER_DELAY: Duration = Duration::from_millis(100);
 
-/// Each lane has its own rounds and connections, which one thread drives.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum BarrierLane {
-    /// Runs with the client's other tasks.
-    Shared,
-    /// Runs where [`crate::CatalogClient::start_local_barriers`] was called. A reader on that thread
-    /// saves two wake-ups.
-    Local,
-}
-
+/// Each lane has one. Its connections belong to the runtime that first calls it.
 pub(crate) struct BarrierSender {
     session_id: SessionId,
     session_connection: Connection,
     leader_channel: Channel,
     channel_factory: ChannelFactory,
-    /// The subscription changes that the leader is known to have received. A barrier that overtook
-    /// a change would end the session, so it follows any others on the session's connection.
-    received_change_count: AtomicU64,
     voters: Mutex<Option<Arc<Voters>>>,
 }
 
@@ -67,18 +52,15 @@ impl BarrierSender {
             session_connection,
             leader_channel: channel_factory.create_channel(leader_address),
             channel_factory,
-            received_change_count: AtomicU64::new(0),
             voters: Mutex::default(),
         }
     }
 
-    /// `change_count` is the number of subscription changes that the session has queued.
-    pub async fn send_barrier(&self, change_count: u64) -> Result<BarrierReply> {
+    pub async fn send_barrier(&self) -> Result<BarrierReply> {
         let voters = self.voters.lock().clone();
         let confirmations = voters.as_deref().and_then(Voters::request_confirmations);
         let request = BarrierRequest {
             session_id: self.session_id,
-            change_count,
             quorum_id: voters.as_ref().map(|voters| voters.quorum.id),
             asks_voters: confirmations.is_some(),
         };
@@ -110,9 +92,7 @@ impl BarrierSender {
     }
 
     async fn call_leader(&self, request: BarrierRequest) -> Result<BarrierReply> {
-        if request.change_count <= self.received_change_count.load(Ordering::Relaxed)
-            && let Some(connection) = self.leader_channel.get_connection_or_start_connecting()
-        {
+        if let Some(connection) = self.leader_channel.get_connection_or_start_connecting() {
             let call = connection.call_message(method::READ_BARRIER, &request);
             match timeout(OWN_CONNECTION_TIMEOUT, call).await {
                 Ok(Ok(reply)) => return Ok(reply),
@@ -120,9 +100,7 @@ impl BarrierSender {
                 Err(_) => connection.close(),
             }
         }
-        let reply = self.session_connection.call_message(method::READ_BARRIER, &request).await?;
-        self.received_change_count.fetch_max(request.change_count, Ordering::Relaxed);
-        Ok(reply)
+        self.session_connection.call_message(method::READ_BARRIER, &request).await
     }
 }
 

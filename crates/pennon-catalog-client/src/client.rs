@@ -4,7 +4,7 @@ use std::{
     convert::Infallible,
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering},
+        atomic::{AtomicU64, AtomicUsize, Ordering},
     },
     time::Duration,
 };
@@ -16,7 +16,8 @@ use pennon_core::{
 };
 use pennon_proto::catalog::{
     CatalogStatus, Clock, Command, CommandResult, CommitOperation, LandedCommit, LoadReport, Query,
-    QueryResult, SharedRounds, TableStatus, VersionInfo, VersionRange, build_system_clock, method,
+    QueryResult, RoundLane, SharedRounds, TableStatus, VersionInfo, VersionRange,
+    build_system_clock, method,
 };
 use pennon_transport::{
     Channel, Connector, Credential, TcpConnector, decode_message, encode_message, supervise_task,
@@ -29,7 +30,7 @@ use tokio::{
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    BarrierLane, CatalogClientConfig, FeedSink, commit_groups,
+    CatalogClientConfig, FeedSink, commit_groups,
     discovery::Discovery,
     replica::Replica,
     session::{RETRY_DELAY, Session, SessionManager},
@@ -69,8 +70,9 @@ pub struct CatalogClient {
 
 struct Shared {
     sessions: SessionManager,
-    /// By lane.
-    barrier_rounds: [SharedRounds<()>; 2],
+    barrier_rounds: SharedRounds<()>,
+    /// Includes the default lane, which has index 0.
+    lane_count: AtomicUsize,
     request_permits: Semaphore,
     /// By table id. One call at a time asks for a table's history.
     subscription_locks: Box<[tokio::sync::Mutex<()>]>,
@@ -121,6 +123,7 @@ impl CatalogClient {
         let shared = Arc::new(Shared {
             sessions: SessionManager::new(discovery, Replica::new(sink), clock, config.node),
             barrier_rounds: Default::default(),
+            lane_count: AtomicUsize::new(1),
             request_permits: Semaphore::new(MAX_CONCURRENT_REQUEST_COUNT),
             subscription_locks: (0..SUBSCRIPTION_LOCK_COUNT).map(|_| Default::default()).collect(),
             barrier_timeout: config.barrier_timeout,
@@ -134,7 +137,11 @@ impl CatalogClient {
             shared.spawn_supervised("catalog_session", async |shared| {
                 shared.sessions.run(config.verify_cluster).await
             }),
-            shared.spawn_barriers(BarrierLane::Shared, timer),
+            shared.spawn_supervised("read_barriers", async move |shared| {
+                let sleep_until = |deadline| timer.sleep_until(deadline);
+                shared.barrier_rounds.run(|| shared.run_barrier_round(0), sleep_until).await;
+                Ok(())
+            }),
             shared.spawn_supervised("metadata_refresh", async |shared| {
                 shared.refresh_metadata().await
             }),
@@ -170,17 +177,28 @@ impl CatalogClient {
 
     /// Afterwards the sink and the metadata hold everything committed before the call.
     pub async fn pass_read_barrier(&self) -> Result<()> {
-        self.get_barrier_rounds(BarrierLane::Shared).join_next_round().await
+        self.shared.barrier_rounds.join_next_round().await
     }
 
     /// Joining a round is the same as [`Self::pass_read_barrier`].
-    pub fn get_barrier_rounds(&self, lane: BarrierLane) -> &SharedRounds<()> {
-        &self.shared.barrier_rounds[lane as usize]
+    pub fn get_barrier_rounds(&self) -> &SharedRounds<()> {
+        &self.shared.barrier_rounds
     }
 
-    /// Runs [`BarrierLane::Local`] on the current runtime, until the handle is dropped. Call it once.
-    pub fn start_local_barriers(&self) -> AbortOnDropHandle<()> {
-        self.shared.spawn_barriers(BarrierLane::Local, Timer::create_precise())
+    /// Runs a lane of the barrier's rounds on the current runtime, with its own connections, until
+    /// that runtime stops.
+    pub fn start_barrier_lane(&self) -> Arc<RoundLane> {
+        let (lane, timer) = (Arc::new(RoundLane::default()), Timer::create_precise());
+        let (task_lane, index) =
+            (lane.clone(), self.shared.lane_count.fetch_add(1, Ordering::Relaxed));
+        let task = self.shared.spawn_supervised("read_barriers", async move |shared| {
+            let start_round = || shared.run_barrier_round(index);
+            let sleep_until = |deadline| timer.sleep_until(deadline);
+            shared.barrier_rounds.run_lane(&task_lane, start_round, sleep_until).await;
+            Ok(())
+        });
+        task.detach();
+        lane
     }
 
     /// When the newest barrier that has passed was sent.
@@ -433,30 +451,20 @@ impl Shared {
         }))
     }
 
-    fn spawn_barriers(self: &Arc<Self>, lane: BarrierLane, timer: Timer) -> AbortOnDropHandle<()> {
-        self.spawn_supervised("read_barriers", async move |shared| {
-            let (rounds, start_round) =
-                (&shared.barrier_rounds[lane as usize], || shared.run_barrier_round(lane));
-            rounds.run(start_round, |deadline| timer.sleep_until(deadline)).await;
-            Ok(())
-        })
-    }
-
     async fn refresh_metadata(&self) -> Result<Infallible> {
         let interval = (self.max_metadata_age / REFRESHES_PER_METADATA_AGE).max(RETRY_DELAY);
         loop {
-            let rounds = &self.barrier_rounds[BarrierLane::Shared as usize];
-            let has_passed = rounds.join_next_round().await.is_ok();
+            let has_passed = self.barrier_rounds.join_next_round().await.is_ok();
             sleep(if has_passed { interval } else { RETRY_DELAY }).await;
         }
     }
 
-    async fn run_barrier_round(&self, lane: BarrierLane) -> Result<()> {
+    async fn run_barrier_round(&self, lane_index: usize) -> Result<()> {
         let offset_ns = self.started_at.elapsed().as_nanos() as u64;
         let pass_barrier =
-            |session: Arc<Session>| async move { session.pass_read_barrier(lane).await };
+            |session: Arc<Session>| async move { session.pass_read_barrier(lane_index).await };
         let result = self.retry_on_leader(self.barrier_timeout, pass_barrier).await;
-        self.barrier_rounds[lane as usize].set_min_interval_us(result.map_err(convert_read_error)?);
+        self.barrier_rounds.set_min_interval_us(result.map_err(convert_read_error)?);
         self.last_barrier_offset_ns.fetch_max(offset_ns + 1, Ordering::Release);
         Ok(())
     }

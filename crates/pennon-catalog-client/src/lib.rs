@@ -10,6 +10,5 @@ mod replica;
 mod session;
 mod timer;
 
-pub use barrier::BarrierLane;
 pub use client::CatalogClient;
 pub use config::{CatalogClientConfig, ClusterVerifier, FeedSink};

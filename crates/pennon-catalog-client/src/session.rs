@@ -4,6 +4,7 @@
 //! starts from a state at least as new as everything that earlier sessions delivered.
 
 use std::{
+    collections::BTreeMap,
     convert::Infallible,
     sync::{
         Arc,
@@ -18,17 +19,17 @@ use pennon_proto::catalog::{
     ChangeSubscriptions, Clock, ClusterIdentity, FeedBatch, Heartbeat, HeartbeatReply, LoadReport,
     SessionId, SessionPosition, method,
 };
-use pennon_transport::{Connection, encode_message};
+use pennon_transport::{Connection, PendingReply, encode_message};
 use tokio::{
-    sync::watch,
+    sync::{mpsc, watch},
     time::{Instant, sleep, timeout, timeout_at},
 };
 use tokio_util::sync::CancellationToken;
 
 use crate::{
     ClusterVerifier,
-    barrier::{BarrierLane, BarrierSender},
-    discovery::{Discovery, Leader},
+    barrier::BarrierSender,
+    discovery::{ChannelFactory, Discovery, Leader},
     replica::Replica,
 };
 
@@ -47,11 +48,15 @@ const MIN_SESSION_WAIT: Duration = Duration::from_millis(200);
 pub(crate) struct Session {
     id: SessionId,
     pub connection: Connection,
-    /// By lane.
-    barrier_senders: [BarrierSender; 2],
+    leader_address: String,
+    channel_factory: ChannelFactory,
+    /// By the index of the lane.
+    barrier_senders: Mutex<BTreeMap<usize, Arc<BarrierSender>>>,
     applied_event_count: watch::Sender<u64>,
     /// The subscription changes that have been queued.
     change_count: AtomicU64,
+    /// The outcomes of those changes, in order. The connection bounds their number.
+    change_replies: mpsc::UnboundedSender<Result<PendingReply>>,
     pub closed: CancellationToken,
     /// The leader's Unix time and when it arrived. Each heartbeat renews it, so that a clock which
     /// was wrong at the handshake does not spoil transaction ids after it has been corrected.
@@ -74,17 +79,23 @@ impl Session {
         let change_count = self.change_count.load(Ordering::Acquire);
         let request =
             ChangeSubscriptions { session_id: self.id, change_count, added_tables, removed_tables };
-        // If it is lost, the next barrier ends the session, and the next session renews it.
-        let _ = encode_message(&request)
+        let reply = encode_message(&request)
             .and_then(|body| self.connection.send(method::CHANGE_SUBSCRIPTIONS, body));
+        // A failure ends the session. If it has ended, the next session renews the subscriptions.
+        let _ = self.change_replies.send(reply);
         self.change_count.store(change_count + 1, Ordering::Release);
         change_count
     }
 
     /// Returns the least interval between barriers that the leader asks for, in microseconds.
-    pub async fn pass_read_barrier(&self, lane: BarrierLane) -> Result<u32> {
-        let change_count = self.change_count.load(Ordering::Acquire);
-        let reply = self.barrier_senders[lane as usize].send_barrier(change_count).await?;
+    pub async fn pass_read_barrier(&self, lane_index: usize) -> Result<u32> {
+        let create_sender = || {
+            let (connection, factory) = (self.connection.clone(), self.channel_factory.clone());
+            Arc::new(BarrierSender::new(self.id, connection, &self.leader_address, factory))
+        };
+        let sender =
+            self.barrier_senders.lock().entry(lane_index).or_insert_with(create_sender).clone();
+        let reply = sender.send_barrier().await?;
         let mut applied_event_count = self.applied_event_count.subscribe();
         // `self` holds the sender, so the wait cannot fail.
         let _ = applied_event_count.wait_for(|count| *count >= reply.event_count).await;
@@ -233,27 +244,37 @@ impl SessionManager {
             connection.call_message(method::OPEN_SESSION, &metadata_version),
         );
         let ((), id) = self.wait_unless_deposed(open, &connection, term, OPEN_TIMEOUT).await?;
-        let (applied_event_count, change_count, closed) = Default::default();
+        let (barrier_senders, applied_event_count, change_count, closed) = Default::default();
+        let (change_replies, mut reply_receiver) = mpsc::unbounded_channel();
         let leader_time = Mutex::new((connection.get_server_time_ms(), Instant::now()));
         let session = Arc::new(Session {
             id,
-            barrier_senders: std::array::from_fn(|_| {
-                let channel_factory = self.discovery.channel_factory.clone();
-                BarrierSender::new(id, connection.clone(), channel.get_address(), channel_factory)
-            }),
+            leader_address: channel.get_address().to_owned(),
+            channel_factory: self.discovery.channel_factory.clone(),
+            barrier_senders,
             connection,
             applied_event_count,
             change_count,
+            change_replies,
             closed,
             leader_time,
         });
         self.replica.attach_session(&session);
+        // Without the renewal, barriers would pass while the installed tables get no deltas.
+        let renewal = confirm_next_change(&mut reply_receiver);
+        self.wait_unless_deposed(renewal, &session.connection, term, HEARTBEAT_TIMEOUT).await?;
+        let confirm_changes = async {
+            loop {
+                confirm_next_change(&mut reply_receiver).await?;
+            }
+        };
         self.state.send_replace(SessionState::Open(session.clone()));
         tracing::debug!(address = channel.get_address(), term, "opened a catalog session");
         tokio::select! {
             biased;
             result = self.send_heartbeats(&session, term) => result,
             result = self.follow_feed(&session) => result,
+            result = confirm_changes => result,
         }
     }
 
@@ -310,6 +331,13 @@ impl SessionManager {
         connection.close();
         Err(cause)
     }
+}
+
+async fn confirm_next_change(
+    replies: &mut mpsc::UnboundedReceiver<Result<PendingReply>>,
+) -> Result<()> {
+    let reply = replies.recv().await.ok_or_else(|| error!(Unavailable, "the session has ended"))?;
+    reply?.await.map(drop)
 }
 
 /// A failover to a leader with the same bucket and settings needs no request to the store. One that

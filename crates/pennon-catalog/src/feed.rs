@@ -157,9 +157,9 @@ impl Feed {
     ///
     /// A barrier waits for all of them. Raft's read index is not a sufficient bound: it advances
     /// after a batch of entries, and another session may already have served their events.
-    pub fn count_events(&self, id: SessionId, change_count: u64) -> Result<u64> {
+    pub fn count_events(&self, id: SessionId) -> Result<u64> {
         let mut feed = self.0.lock();
-        let session = feed.check_change_count(id, change_count)?;
+        let session = feed.get_session(id)?;
         Ok(session.delivered_count + session.events.len() as u64)
     }
 

@@ -341,7 +341,7 @@ impl Leader {
         let new_quorum = (!has_current_quorum).then(|| raft.describe_read_quorum().map(Box::new));
         let interval_us = replica.feed.count_sessions() as u32 * BARRIER_INTERVAL_PER_SESSION_US;
         Ok(BarrierReply {
-            event_count: replica.feed.count_events(request.session_id, request.change_count)?,
+            event_count: replica.feed.count_events(request.session_id)?,
             is_confirmed,
             new_quorum: new_quorum.transpose()?,
             min_interval_us: interval_us.max(MIN_BARRIER_INTERVAL_US),

@@ -18,7 +18,7 @@ use pennon_core::{
     TableDefinition, TableHistory, TableId, TableName, TableState, TransactionId, Version,
 };
 use serde::{Deserialize, Serialize};
-pub use shared_rounds::SharedRounds;
+pub use shared_rounds::{RoundLane, SharedRounds};
 
 /// The transport methods of a catalog node. Only the leader answers those not marked otherwise.
 pub mod method {

@@ -14,8 +14,6 @@ pub type QuorumId = (u64, u64);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BarrierRequest {
     pub session_id: SessionId,
-    /// The number of the session's subscription changes.
-    pub change_count: u64,
     /// The quorum that the client holds.
     pub quorum_id: Option<QuorumId>,
     /// Whether the client asks the followers of that quorum to confirm the leader.

@@ -2,13 +2,18 @@
 //! its ReadIndex rounds.
 //!
 //! A caller only ever gets the result of a round that started after it joined, which is what makes
-//! a shared barrier linearizable. Rounds overlap, so a caller does not wait for the previous one.
+//! a shared barrier linearizable. Rounds overlap, and the first such round that succeeds releases
+//! the caller, so one slow round delays nobody for longer than the interval.
+//!
+//! Several threads can run rounds, each on a [`RoundLane`]. The first to find a round due starts it
+//! for the callers of all, so a busy thread neither wakes another nor waits for a stalled one.
 //!
 //! Rounds are spaced only while callers are concurrent: a lone caller would gain nothing by waiting.
 
 use std::{
+    collections::VecDeque,
     sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering},
-    time::Duration,
+    time::{Duration, UNIX_EPOCH},
 };
 
 use futures::{StreamExt, stream};
@@ -19,36 +24,52 @@ use tokio::{
     time::Instant,
 };
 
+/// On each lane.
 const MAX_CONCURRENT_ROUND_COUNT: usize = 8;
 
-type Waiters<T> = Vec<oneshot::Sender<Result<T>>>;
+/// The signals of one call of [`SharedRounds::run_lane`].
+#[derive(Default)]
+pub struct RoundLane {
+    has_waiters: Notify,
+    /// The lane multiplies the least interval by this, if it is above 1.
+    pub interval_factor: AtomicU32,
+}
+
+struct State<T> {
+    /// In order, each with the number of the first round that may answer it.
+    waiters: VecDeque<(u64, oneshot::Sender<Result<T>>)>,
+    last_started_at: Instant,
+    /// Whether callers were concurrent before the last round started.
+    had_concurrent_callers: bool,
+}
 
 pub struct SharedRounds<T> {
     /// `None` once [`Self::run`] has been dropped.
-    waiters: Mutex<Option<Waiters<T>>>,
-    has_waiters: Notify,
+    state: Mutex<Option<State<T>>>,
+    default_lane: RoundLane,
     min_interval_us: AtomicU32,
     round_count: AtomicU64,
-    running_round_count: AtomicU32,
     /// Whether callers have been concurrent since the last round started.
     has_concurrent_callers: AtomicBool,
 }
 
 impl<T> Default for SharedRounds<T> {
     fn default() -> Self {
+        let (waiters, last_started_at) = (VecDeque::new(), Instant::now());
+        let state = State { waiters, last_started_at, had_concurrent_callers: false };
         Self {
-            waiters: Mutex::new(Some(Vec::new())),
-            has_waiters: Notify::new(),
+            state: Mutex::new(Some(state)),
+            default_lane: RoundLane::default(),
             min_interval_us: AtomicU32::new(0),
             round_count: AtomicU64::new(0),
-            running_round_count: AtomicU32::new(0),
             has_concurrent_callers: AtomicBool::new(false),
         }
     }
 }
 
 impl<T: Clone> SharedRounds<T> {
-    /// Sets the least time between the starts of two rounds while callers are concurrent.
+    /// While callers are concurrent, rounds start at the multiples of this interval in Unix time.
+    /// The requests of several nodes then share one wake-up of the thread that answers them.
     pub fn set_min_interval_us(&self, min_interval_us: u32) {
         self.min_interval_us.store(min_interval_us, Ordering::Relaxed);
     }
@@ -64,75 +85,143 @@ impl<T: Clone> SharedRounds<T> {
         self.has_concurrent_callers.store(true, Ordering::Relaxed);
     }
 
+    /// Wakes the default lane, unless another lane has a caller of the same round.
     pub async fn join_next_round(&self) -> Result<T> {
-        let (sender, receiver) = oneshot::channel();
-        let waiter_count = self.waiters.lock().as_mut().map(move |waiters| {
-            waiters.push(sender);
-            waiters.len()
-        });
-        if waiter_count > Some(1) || self.running_round_count.load(Ordering::Relaxed) > 0 {
-            self.report_concurrent_callers();
-        }
-        if waiter_count == Some(1) {
-            self.has_waiters.notify_one();
-        }
-        receiver.await.unwrap_or_else(|_| Err(error!(Unavailable, "the read barrier has stopped")))
+        self.join_round(None).await
     }
 
-    /// Runs rounds until it is dropped. Each round must have a timeout.
+    /// As [`Self::join_next_round`], and `lane` starts the round unless another is faster.
+    pub async fn join_next_round_on(&self, lane: &RoundLane) -> Result<T> {
+        self.join_round(Some(lane)).await
+    }
+
+    /// Runs the default lane. Once it is dropped, every caller fails.
     pub async fn run<F: Future<Output = Result<T>>, S: Future<Output = ()>>(
         &self,
         start_round: impl Fn() -> F,
         sleep_until: impl Fn(Instant) -> S,
     ) {
-        let (_closer, sleep_until) = (Closer(self), &sleep_until);
-        let first_state = (Instant::now(), false);
-        let groups = stream::unfold(first_state, |(earliest_start, was_concurrent)| async move {
-            self.has_waiters.notified().await;
-            if (was_concurrent || self.has_concurrent_callers.load(Ordering::Relaxed))
-                && Instant::now() < earliest_start
-            {
-                sleep_until(earliest_start).await;
-            }
-            let is_concurrent = self.has_concurrent_callers.swap(false, Ordering::Relaxed);
-            let waiters = {
-                // Under the lock, so that no caller sees the new count and still joins this round.
-                let mut waiters = self.waiters.lock();
-                self.round_count.fetch_add(1, Ordering::SeqCst);
-                std::mem::take(waiters.as_mut()?)
-            };
-            let interval =
-                Duration::from_micros(self.min_interval_us.load(Ordering::Relaxed).into());
-            Some((waiters, (Instant::now() + interval, is_concurrent)))
-        });
-        let run_round = |waiters: Waiters<T>| {
-            self.running_round_count.fetch_add(1, Ordering::Relaxed);
-            let round = start_round();
-            async move {
-                let result = round.await;
-                self.running_round_count.fetch_sub(1, Ordering::Relaxed);
-                for waiter in waiters {
-                    // A waiter that was cancelled needs no result.
-                    let _ = waiter.send(result.clone());
+        let _closer = OnDrop(|| drop(self.state.lock().take()));
+        self.run_lane(&self.default_lane, start_round, sleep_until).await;
+    }
+
+    /// Runs rounds until it is dropped. Each round must have a timeout.
+    pub async fn run_lane<F: Future<Output = Result<T>>, S: Future<Output = ()>>(
+        &self,
+        lane: &RoundLane,
+        start_round: impl Fn() -> F,
+        sleep_until: impl Fn(Instant) -> S,
+    ) {
+        let _handover = OnDrop(|| self.hand_over_waiters());
+        let round_numbers = stream::unfold((), |()| async {
+            loop {
+                lane.has_waiters.notified().await;
+                let round_number = self.get_round_count();
+                if let Some(start_time) = self.compute_start_time(lane) {
+                    sleep_until(start_time).await;
+                }
+                if self.claim_round(round_number)? {
+                    return Some((round_number, ()));
                 }
             }
+        });
+        let run_round = |round_number| {
+            let round = start_round();
+            async move { self.release_waiters(round_number, round.await) }
         };
-        groups.for_each_concurrent(MAX_CONCURRENT_ROUND_COUNT, run_round).await;
+        round_numbers.for_each_concurrent(MAX_CONCURRENT_ROUND_COUNT, run_round).await;
+    }
+
+    async fn join_round(&self, lane: Option<&RoundLane>) -> Result<T> {
+        let (sender, receiver) = oneshot::channel();
+        let is_first = self.state.lock().as_mut().is_some_and(move |State { waiters, .. }| {
+            let last_round_number = waiters.back().map(|(number, _)| *number);
+            if last_round_number.is_some() {
+                self.report_concurrent_callers();
+            }
+            let round_number = self.get_round_count();
+            waiters.push_back((round_number, sender));
+            last_round_number != Some(round_number)
+        });
+        if let Some(lane) = lane.or(is_first.then_some(&self.default_lane)) {
+            lane.has_waiters.notify_one();
+        }
+        receiver.await.unwrap_or_else(|_| Err(error!(Unavailable, "the read barrier has stopped")))
+    }
+
+    /// `None` if the next round may start now.
+    fn compute_start_time(&self, lane: &RoundLane) -> Option<Instant> {
+        let guard = self.state.lock();
+        let state = guard.as_ref()?;
+        let factor = lane.interval_factor.load(Ordering::Relaxed).max(1);
+        let interval_us =
+            u64::from(self.min_interval_us.load(Ordering::Relaxed)) * u64::from(factor);
+        let is_concurrent =
+            state.had_concurrent_callers || self.has_concurrent_callers.load(Ordering::Relaxed);
+        if !is_concurrent || interval_us == 0 {
+            return None;
+        }
+        let (now, unix_time) = (Instant::now(), UNIX_EPOCH.elapsed().unwrap_or_default());
+        // The margin keeps a round that started just before a multiple from being repeated at it.
+        let margin = Duration::from_micros(interval_us / 8);
+        let earliest_time = unix_time.saturating_sub(now - state.last_started_at) + margin;
+        let start_time_us = (earliest_time.as_micros() as u64).next_multiple_of(interval_us);
+        Duration::from_micros(start_time_us).checked_sub(unix_time).map(|delay| now + delay)
+    }
+
+    /// Returns false if the round has started on another lane or has no caller.
+    fn claim_round(&self, round_number: u64) -> Option<bool> {
+        let mut guard = self.state.lock();
+        let state = guard.as_mut()?;
+        let is_due = self.get_round_count() == round_number
+            && state.waiters.back().is_some_and(|(number, _)| *number == round_number);
+        if is_due {
+            // Under the lock, so that no caller sees the new count and still joins this round.
+            self.round_count.store(round_number + 1, Ordering::SeqCst);
+            state.had_concurrent_callers =
+                self.has_concurrent_callers.swap(false, Ordering::Relaxed);
+            state.last_started_at = Instant::now();
+        }
+        Some(is_due)
+    }
+
+    /// A failure reaches only the round's own callers.
+    fn release_waiters(&self, round_number: u64, result: Result<T>) {
+        let first_number = if result.is_ok() { 0 } else { round_number };
+        let released_waiters = self.state.lock().as_mut().map(|State { waiters, .. }| {
+            let count_below = |limit| waiters.partition_point(|(number, _)| *number < limit);
+            let indexes = count_below(first_number)..count_below(round_number + 1);
+            Vec::from_iter(waiters.drain(indexes))
+        });
+        for (_, sender) in released_waiters.into_iter().flatten() {
+            // A waiter that was cancelled needs no result.
+            let _ = sender.send(result.clone());
+        }
+    }
+
+    /// Moves every waiter to the next round, since a lane has stopped and dropped its rounds.
+    fn hand_over_waiters(&self) {
+        if let Some(State { waiters, .. }) = &mut *self.state.lock() {
+            waiters.iter_mut().for_each(|(number, _)| *number = self.get_round_count());
+        }
+        self.default_lane.has_waiters.notify_one();
     }
 }
 
-struct Closer<'a, T>(&'a SharedRounds<T>);
+struct OnDrop<F: FnMut()>(F);
 
-impl<T> Drop for Closer<'_, T> {
+impl<F: FnMut()> Drop for OnDrop<F> {
     fn drop(&mut self) {
-        self.0.waiters.lock().take();
+        self.0();
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::{future::pending, pin::pin, task::Poll};
+
     use futures::{future::join_all, poll};
-    use tokio::sync::Semaphore;
+    use tokio::{sync::Semaphore, time::sleep_until};
 
     use super::*;
 
@@ -184,5 +273,40 @@ mod tests {
             sleep_counts = callers => assert_eq!(sleep_counts, [0, 0, 1, 1, 0]),
             () = rounds.run(|| async { Ok(()) }, count_sleep) => unreachable!(),
         }
+    }
+
+    #[tokio::test]
+    async fn later_round_releases_the_callers_of_a_stalled_lane_only_if_it_succeeds() {
+        let (rounds, lane) = (SharedRounds::<u32>::default(), RoundLane::default());
+        let results = Mutex::new(vec![Ok(7), Err(error!(Unavailable, "no quorum"))]);
+        let mut stalled_runner = pin!(rounds.run_lane(&lane, pending, sleep_until));
+        let mut runner = pin!(rounds.run(|| async { results.lock().pop().unwrap() }, sleep_until));
+        let mut early_caller = pin!(rounds.join_next_round_on(&lane));
+        assert!(poll!(&mut early_caller).is_pending());
+        assert!(poll!(&mut stalled_runner).is_pending());
+
+        for expected in [Poll::Pending, Poll::Ready(Ok(7))] {
+            let mut caller = pin!(rounds.join_next_round());
+            assert!(poll!(&mut caller).is_pending());
+            assert!(poll!(&mut runner).is_pending());
+            assert!(poll!(&mut caller).is_ready());
+            assert_eq!(poll!(&mut early_caller), expected);
+        }
+    }
+
+    #[tokio::test]
+    async fn default_lane_serves_the_callers_of_a_lane_that_stops() {
+        let (rounds, lane) = (SharedRounds::<u32>::default(), RoundLane::default());
+        let mut stopped_runner = Box::pin(rounds.run_lane(&lane, pending, sleep_until));
+        let mut runner = pin!(rounds.run(|| async { Ok(7) }, sleep_until));
+        let mut caller = pin!(rounds.join_next_round_on(&lane));
+        assert!(poll!(&mut caller).is_pending());
+        assert!(poll!(&mut stopped_runner).is_pending());
+        assert!(poll!(&mut runner).is_pending());
+        assert!(poll!(&mut caller).is_pending());
+
+        drop(stopped_runner);
+        assert!(poll!(&mut runner).is_pending());
+        assert_eq!(poll!(&mut caller), Poll::Ready(Ok(7)));
     }
 }

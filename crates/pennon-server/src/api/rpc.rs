@@ -51,7 +51,7 @@ pub async fn serve(
 ) -> Result<()> {
     let core_count = || std::thread::available_parallelism().map_or(1, usize::from);
     let max_thread_count = services.config.rpc_threads.unwrap_or_else(core_count);
-    let threads = RpcThreads::start(max_thread_count, &services.cluster.catalog)?;
+    let threads = RpcThreads::start(max_thread_count)?;
     let poll_interval = Duration::from_micros(services.config.rpc_poll_interval_us);
     let memory = services.runtime.memory.clone();
     let options = ServerOptions {

@@ -5,17 +5,17 @@
 //! of their own. See journal/fetch-threads.md.
 
 use std::{
-    cell::{Cell, RefCell},
+    cell::{Cell, OnceCell, RefCell},
     convert::Infallible,
-    sync::Arc,
+    sync::{Arc, atomic::Ordering},
     time::{Duration, Instant},
 };
 
-use pennon_catalog_client::{BarrierLane, CatalogClient};
+use pennon_catalog_client::CatalogClient;
 use pennon_core::Result;
+use pennon_proto::catalog::RoundLane;
 use pennon_transport::set_poll_interval;
-use tokio::{runtime::Handle, sync::SetOnce};
-use tokio_util::task::AbortOnDropHandle;
+use tokio::sync::SetOnce;
 
 pub use super::shedding::is_thread_overloaded;
 use super::{EventLoop, shedding::enable_shedding, thread_pool::ThreadPool};
@@ -25,15 +25,22 @@ use super::{EventLoop, shedding::enable_shedding, thread_pool::ThreadPool};
 /// rate.
 const MIN_POLLED_CONNECTION_COUNT: u64 = 256;
 const MIN_POLLED_FETCHES_PER_S: f64 = 3000.0;
+/// A barrier costs as much as several fetches. Below this many fetches a second that need one, a
+/// node multiplies the interval between barriers, up to `MAX_BARRIER_INTERVAL_FACTOR`.
+const MIN_BARRIER_FETCHES_PER_S: f64 = 2200.0;
+const MAX_BARRIER_INTERVAL_FACTOR: u32 = 3;
+/// With fewer connections, the rate may be low because each waits for its last reply.
+const MIN_IDLE_CONNECTION_COUNT: u64 = 64;
 
 type BarrierResult = Arc<SetOnce<Result<()>>>;
 
 thread_local! {
     static FETCHES_COUNTED_SINCE: Cell<Instant> = Cell::new(Instant::now());
     static FETCH_COUNT: Cell<u32> = const { Cell::new(0) };
-    /// `None` on other threads. The only active RPC thread runs its barriers itself. Several share
-    /// those of the catalog client's thread, so that none waits for another's pass.
-    static BARRIER_LANE: Cell<Option<BarrierLane>> = const { Cell::new(None) };
+    static BARRIER_FETCH_COUNT: Cell<u32> = const { Cell::new(0) };
+    static IS_RPC_THREAD: Cell<bool> = const { Cell::new(false) };
+    /// Starts with the thread's first barrier.
+    static BARRIER_LANE: OnceCell<Arc<RoundLane>> = const { OnceCell::new() };
     /// The barrier count that this thread last saw, and the result of the barrier after it.
     static NEXT_BARRIER: RefCell<Option<(u64, BarrierResult)>> = const { RefCell::new(None) };
 }
@@ -42,21 +49,16 @@ pub struct RpcThreads {
     /// For clients, and for the fetches that other nodes forward.
     pub fetch_pool: ThreadPool,
     pub peer_pool: ThreadPool,
-    _local_barriers: AbortOnDropHandle<()>,
 }
 
 impl RpcThreads {
-    pub fn start(max_thread_count: usize, catalog: &CatalogClient) -> Result<Self> {
+    pub fn start(max_thread_count: usize) -> Result<Self> {
         let fetch_pool = ThreadPool::start("rpc", max_thread_count, || {
             enable_shedding();
-            BARRIER_LANE.set(Some(BarrierLane::Shared));
+            IS_RPC_THREAD.set(true);
         })?;
-        let _local_barriers = {
-            let _context = fetch_pool.select_runtime(0).map(Handle::enter);
-            catalog.start_local_barriers()
-        };
         let peer_pool = ThreadPool::start("peer", max_thread_count, || {})?;
-        Ok(Self { fetch_pool, peer_pool, _local_barriers })
+        Ok(Self { fetch_pool, peer_pool })
     }
 
     pub async fn follow_load(
@@ -65,12 +67,13 @@ impl RpcThreads {
         get_connection_count: impl Fn() -> u64,
     ) -> Infallible {
         let adapt_threads = |threads: &[&EventLoop]| {
-            let connection_count = get_connection_count() / threads.len() as u64;
-            let lane = if threads.len() == 1 { BarrierLane::Local } else { BarrierLane::Shared };
+            let thread_count = threads.len();
+            let connection_count = get_connection_count() / thread_count as u64;
             for thread in threads {
                 thread.handle.spawn(async move {
-                    adapt_polling(poll_interval, connection_count);
-                    select_barrier_lane(lane);
+                    let elapsed = FETCHES_COUNTED_SINCE.replace(Instant::now()).elapsed();
+                    adapt_polling(poll_interval, connection_count, elapsed);
+                    adapt_barrier_interval(thread_count, connection_count, elapsed);
                 });
             }
         };
@@ -82,18 +85,22 @@ impl RpcThreads {
 }
 
 /// Turns polling on while the calling RPC thread is busy.
-fn adapt_polling(poll_interval: Duration, connection_count: u64) {
-    let elapsed = FETCHES_COUNTED_SINCE.replace(Instant::now()).elapsed();
+fn adapt_polling(poll_interval: Duration, connection_count: u64, elapsed: Duration) {
     let fetches_per_s = f64::from(FETCH_COUNT.take()) / elapsed.as_secs_f64();
     let is_busy = fetches_per_s >= MIN_POLLED_FETCHES_PER_S
         && connection_count >= MIN_POLLED_CONNECTION_COUNT;
     set_poll_interval(if is_busy { poll_interval } else { Duration::ZERO });
 }
 
-fn select_barrier_lane(lane: BarrierLane) {
-    // The count of one lane says nothing about the rounds of the other.
-    if BARRIER_LANE.replace(Some(lane)) != Some(lane) {
-        NEXT_BARRIER.take();
+/// See journal/read-barrier.md.
+fn adapt_barrier_interval(thread_count: usize, connection_count: u64, elapsed: Duration) {
+    let fetch_count = f64::from(BARRIER_FETCH_COUNT.take()) * thread_count as f64;
+    let factor = match connection_count {
+        ..MIN_IDLE_CONNECTION_COUNT => 1,
+        _ => (MIN_BARRIER_FETCHES_PER_S * elapsed.as_secs_f64() / fetch_count).ceil() as u32,
+    };
+    if let Some(lane) = BARRIER_LANE.with(|lane| lane.get().cloned()) {
+        lane.interval_factor.store(factor.min(MAX_BARRIER_INTERVAL_FACTOR), Ordering::Relaxed);
     }
 }
 
@@ -102,11 +109,14 @@ pub fn count_fetch() {
     FETCH_COUNT.set(FETCH_COUNT.get().wrapping_add(1));
 }
 
-/// As [`CatalogClient::pass_read_barrier`]. The requests of one RPC thread wait as one caller, so a
-/// barrier costs one wake-up from another thread for each thread, and not for each request.
+/// As [`CatalogClient::pass_read_barrier`]. The requests of one RPC thread wait as one caller, and
+/// the thread sends the barrier itself unless another is first.
 pub async fn pass_read_barrier(catalog: &CatalogClient) -> Result<()> {
-    let Some(lane) = BARRIER_LANE.get() else { return catalog.pass_read_barrier().await };
-    let rounds = catalog.get_barrier_rounds(lane);
+    if !IS_RPC_THREAD.get() {
+        return catalog.pass_read_barrier().await;
+    }
+    BARRIER_FETCH_COUNT.set(BARRIER_FETCH_COUNT.get().wrapping_add(1));
+    let rounds = catalog.get_barrier_rounds();
     let barrier_count = rounds.get_round_count();
     let result = NEXT_BARRIER.with_borrow_mut(|next_barrier| {
         // A barrier that failed without starting has a result and leaves the count unchanged.
@@ -118,8 +128,10 @@ pub async fn pass_read_barrier(catalog: &CatalogClient) -> Result<()> {
         let join_barrier = || {
             let (catalog, result) = (catalog.clone(), BarrierResult::default());
             let shared_result = result.clone();
+            let lane =
+                BARRIER_LANE.with(|lane| lane.get_or_init(|| catalog.start_barrier_lane()).clone());
             tokio::spawn(async move {
-                shared_result.set(catalog.get_barrier_rounds(lane).join_next_round().await).ok()
+                shared_result.set(catalog.get_barrier_rounds().join_next_round_on(&lane).await).ok()
             });
             (barrier_count, result)
         };
