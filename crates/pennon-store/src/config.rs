@@ -7,6 +7,8 @@ use object_store::{ClientOptions, HeaderMap, RetryConfig};
 use pennon_core::{Result, ensure, error};
 use serde::{Deserialize, Serialize};
 
+use crate::range_client::{POOL_IDLE_TIMEOUT, RangeConnector};
+
 /// An S3 bucket. Nothing is read from `AWS_*` variables or from a metadata service unless
 /// `use_environment_credentials` is set.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -89,6 +91,7 @@ impl StoreConfig {
         };
         builder
             .with_client_options(self.build_client_options().with_default_headers(default_headers))
+            .with_http_connector(RangeConnector)
             .with_endpoint(endpoint)
             .with_bucket_name(&self.bucket)
             .with_region(&self.region)
@@ -102,7 +105,7 @@ impl StoreConfig {
         ClientOptions::new()
             .with_allow_http(self.endpoint.starts_with("http:"))
             .with_timeout_disabled()
-            .with_pool_idle_timeout(std::time::Duration::from_secs(15))
+            .with_pool_idle_timeout(POOL_IDLE_TIMEOUT)
     }
 }
 

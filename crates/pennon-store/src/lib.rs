@@ -8,6 +8,7 @@ mod executor;
 mod identity;
 mod limiter;
 mod listing;
+mod range_client;
 mod shared_upload;
 mod store;
 mod upload;

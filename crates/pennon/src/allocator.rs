@@ -1,11 +1,17 @@
 //! The global allocator, and how long it keeps freed memory.
 
 mod block_cache;
+mod large_blocks;
 
 use mimalloc::sys;
 
 #[global_allocator]
 static ALLOCATOR: block_cache::CachingAllocator = block_cache::CachingAllocator;
+
+static LARGE_BLOCKS: large_blocks::LargeBlockPool = large_blocks::LargeBlockPool::new();
+
+/// With no purge delay, freed large blocks may keep this share of the budget, as a divisor.
+const LARGE_BLOCK_DIVISOR: u64 = 32;
 
 /// How long freed memory is kept, by the least budget that can spare it. A busy node keeps about
 /// 500 MB more at a second than at 25 ms, and takes fewer page faults. See
@@ -18,6 +24,9 @@ const PURGE_DELAYS_MS: [(u64, std::ffi::c_long); 2] = [(8 << 30, 2000), (4 << 30
 /// Call it before the process starts a thread.
 pub fn apply_memory_budget(budget_bytes: u64) {
     let delay = PURGE_DELAYS_MS.into_iter().find(|(min_bytes, _)| budget_bytes >= *min_bytes);
+    if delay.is_none() {
+        LARGE_BLOCKS.set_capacity((budget_bytes / LARGE_BLOCK_DIVISOR) as usize);
+    }
     // SAFETY: the values are valid for their options, and no other thread reads those yet.
     unsafe {
         sys::mi_option_set_default(sys::mi_option_allow_thp, delay.is_some().into());

@@ -15,6 +15,8 @@ use std::{
 
 use mimalloc::MiMalloc;
 
+use super::LARGE_BLOCKS;
+
 /// The alignment of every class, and the step between their sizes.
 const CLASS_STEP_BYTES: usize = 16;
 const CLASS_COUNT: usize = 64;
@@ -87,13 +89,15 @@ fn get_class_layout(class: usize) -> Layout {
 
 pub struct CachingAllocator;
 
-// SAFETY: see the module. Other layouts pass through to mimalloc unchanged.
+// SAFETY: see the module. Any other block is mimalloc's, with at least its layout's size and alignment.
 unsafe impl GlobalAlloc for CachingAllocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         let class = find_class(layout.size(), layout.align());
-        let block =
-            class.and_then(|class| FREE_LISTS.try_with(|lists| lists.pop_block(class)).ok()?);
+        let block = match class {
+            Some(class) => FREE_LISTS.try_with(|lists| lists.pop_block(class)).ok().flatten(),
+            None => LARGE_BLOCKS.take_block(layout.size(), layout.align()),
+        };
         // SAFETY: neither layout is empty.
         block.unwrap_or_else(|| unsafe { MiMalloc.alloc(class.map_or(layout, get_class_layout)) })
     }
@@ -110,9 +114,13 @@ unsafe impl GlobalAlloc for CachingAllocator {
         let class = find_class(layout.size(), layout.align());
         // SAFETY: the caller gives up a block that was allocated with this class or this layout.
         unsafe {
-            if !class.is_some_and(|class| {
-                FREE_LISTS.try_with(|lists| lists.push_block(class, block)) == Ok(true)
-            }) {
+            let is_kept = match class {
+                Some(class) => {
+                    FREE_LISTS.try_with(|lists| lists.push_block(class, block)) == Ok(true)
+                }
+                None => LARGE_BLOCKS.put_block(block, layout.size()),
+            };
+            if !is_kept {
                 MiMalloc.dealloc(block, class.map_or(layout, get_class_layout));
             }
         }
