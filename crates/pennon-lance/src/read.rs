@@ -3,8 +3,8 @@
 use std::{ops::Range, sync::Arc};
 
 use arrow::{
-    array::{RecordBatch, RecordBatchOptions},
-    compute::concat_batches,
+    array::{RecordBatch, RecordBatchOptions, UInt32Array},
+    compute::{concat_batches, take_record_batch},
 };
 use futures::{StreamExt, future::try_join_all};
 use lance_core::datatypes::Schema;
@@ -25,6 +25,8 @@ use crate::{
 /// A bounded read decodes this many rows at a time, or more if that makes too many batches.
 const MIN_BATCH_ROW_COUNT: u32 = 8;
 const MAX_BATCH_COUNT: u32 = 64;
+/// To decode all of an uncompressed file of this size costs less than to open Lance's reader.
+const MAX_WHOLE_TAKE_BYTES: usize = 256 << 10;
 /// The distinct values that a dictionary with keys of 8 bits holds beside a null.
 const NARROW_BATCH_ROW_COUNT: u32 = 127;
 
@@ -99,9 +101,16 @@ pub async fn take_fragment_rows(
     let read_rows = |reader: FragmentReader| async move {
         try_join_all(chunks.map(|offsets| reader.take_as_batch(offsets, None))).await
     };
-    let selection =
-        RowSelection { row_count: offsets.len(), end_offset, max_whole_bytes: 0, is_sparse: false };
-    read_with(schema, fragment, selection, columns, source, read_rows).await
+    let row_count = offsets.len();
+    // A batch of all rows then differs from the selection in its row count.
+    let is_subset = row_count < fragment.physical_row_count as usize;
+    let max_whole_bytes = if is_subset { MAX_WHOLE_TAKE_BYTES } else { 0 };
+    let selection = RowSelection { row_count, end_offset, max_whole_bytes, is_sparse: false };
+    let batch = read_with(schema, fragment, selection, columns, source, read_rows).await?;
+    if batch.num_rows() == row_count {
+        return Ok(batch);
+    }
+    take_record_batch(&batch, &UInt32Array::from(offsets.to_vec())).or_internal("cannot take rows")
 }
 
 /// As [`read_fragment`], for the row at `offset`. It reads few bytes beyond the row's, whatever the
@@ -131,8 +140,7 @@ fn limit_batch_row_count(schema: &TableSchema, row_count: u32) -> u32 {
 struct RowSelection {
     row_count: usize,
     end_offset: u32,
-    /// An uncompressed file of up to this size may be returned whole. It is 0 unless all rows are
-    /// selected in order.
+    /// An uncompressed file of up to this size may be returned whole.
     max_whole_bytes: usize,
     /// Whether to read only the bytes of the rows, even if that takes more requests.
     is_sparse: bool,

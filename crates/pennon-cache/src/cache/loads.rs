@@ -72,12 +72,6 @@ impl PageCache {
     where
         F: Future<Output = Result<Bytes>> + Send + 'static,
     {
-        let id = EntryId::for_record(key, index);
-        let queue = match admission {
-            // It costs more to lose than the records in probation, which are on the disk too.
-            Admission::Normal if self.disk.is_some() => Queue::Main,
-            admission => admission.into(),
-        };
         let start_load = || {
             let (cache, future) = (self.clone(), loader());
             async move {
@@ -86,11 +80,26 @@ impl PageCache {
                 }
                 cache.load_count.fetch_add(1, Relaxed);
                 let extent = Extent::from_record(future.await?);
-                cache.ram.insert_with_backpressure(id, &extent, queue).await;
+                cache.insert_record((key, index), &extent, admission).await;
                 Ok(extent)
             }
         };
-        Ok(self.share_load(id, start_load).await?.get_data().clone())
+        Ok(self.share_load(EntryId::for_record(key, index), start_load).await?.get_data().clone())
+    }
+
+    /// Caches the one record of `record` in RAM, once there is room.
+    pub async fn insert_record(
+        &self,
+        (key, index): (ExtentKey, u32),
+        record: &Extent,
+        admission: Admission,
+    ) {
+        let queue = match admission {
+            // It costs more to lose than the records in probation, which are on the disk too.
+            Admission::Normal if self.disk.is_some() => Queue::Main,
+            admission => admission.into(),
+        };
+        self.ram.insert_with_backpressure(EntryId::for_record(key, index), record, queue).await;
     }
 
     /// Whether [`Self::get_or_load`] would join a load.

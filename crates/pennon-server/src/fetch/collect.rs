@@ -56,8 +56,7 @@ pub async fn collect_reply(
     };
     let is_admitted = AtomicBool::new(false);
     let admit_miss = |missing_row_count| {
-        let head = table.get_head();
-        let unit = pages.select_load_unit(&head, missing_row_count);
+        let unit = pages.select_load_unit(&source, table.get_head(), missing_row_count, is_scan);
         if is_admitted.swap(true, Relaxed) {
             return Ok(unit);
         }
@@ -65,11 +64,7 @@ pub async fn collect_reply(
         if runtime.memory.get_queueing_delay(MemoryClass::Load) > MAX_LOAD_QUEUEING_DELAY {
             return Err(limits.refuse_fetch("too many loads are waiting for the object store"));
         }
-        permit.record_miss()?;
-        if !is_scan {
-            pages.warm_small_table(&source, head);
-        }
-        Ok(unit)
+        permit.record_miss().map(|()| unit)
     };
     if !is_scan
         && references.len() as u64 * BYTES_PER_AWAITED_ROW <= runtime.memory.get_total_bytes()
@@ -83,7 +78,11 @@ pub async fn collect_reply(
         };
         if !missing_rows.is_empty() && missing_rows.iter().all(is_local) {
             let unit = check_origin().and_then(|()| admit_miss(missing_rows.len()))?;
-            Box::pin(pages.cache_rows(&source, missing_rows, unit)).await?;
+            let (pages, source) = (pages.clone(), source.clone());
+            let rows = missing_rows.into_iter().cloned().collect();
+            // The copies into the cache must not delay the hits of this thread.
+            let load = async move { pages.cache_rows(&source, rows, unit).await };
+            runtime.background.run_until_dropped(Box::pin(load)).await?;
         }
     }
 

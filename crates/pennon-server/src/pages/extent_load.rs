@@ -102,7 +102,7 @@ impl PageStore {
         ensure!(is_primary, Unavailable, "this node is not the primary");
         let options = if *is_demand { LoadOptions::DEMAND } else { LoadOptions::PREFETCH };
         if *is_demand && !self.cache.contains(extent.get_key()) {
-            self.warm_small_table(&source, head);
+            self.select_load_unit(&source, head, 0, false);
         }
         let rows = self.load_extent(&source, &pages, extent.clone(), options).await?;
         encode_extents(&[(extent.get_key(), rows)])

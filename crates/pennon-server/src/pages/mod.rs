@@ -48,7 +48,8 @@ pub struct PageStore {
     fill_groups: fill_groups::FillGroups,
 
     prefetch_tasks: Arc<Semaphore>,
-    table_loads: Mutex<read_ahead::TableLoads>,
+    /// The small tables that are being loaded whole.
+    loading_table_ids: Mutex<foldhash::HashSet<pennon_core::TableId>>,
     small_fragments: small_fragment::SmallFragments,
     extent_credit: Mutex<row_load::ExtentCredit>,
 }
@@ -61,7 +62,7 @@ impl PageStore {
         cache: Arc<PageCache>,
     ) -> Arc<Self> {
         let prefetch_tasks = Arc::new(Semaphore::new(read_ahead::MAX_TASK_COUNT));
-        let (fill_groups, table_loads, small_fragments) = Default::default();
+        let (fill_groups, loading_table_ids, small_fragments) = Default::default();
         Arc::new(Self {
             cluster,
             runtime,
@@ -69,7 +70,7 @@ impl PageStore {
             cache,
             fill_groups,
             prefetch_tasks,
-            table_loads,
+            loading_table_ids,
             small_fragments,
             extent_credit: Mutex::new(row_load::ExtentCredit::new(Instant::now())),
         })

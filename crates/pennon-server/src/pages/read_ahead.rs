@@ -1,15 +1,14 @@
 //! Loads that nobody waits for. They are skipped when too many are in flight.
 
-use std::{
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::sync::Arc;
 
-use foldhash::{HashMap, HashSet};
 use futures::{StreamExt, TryStreamExt, stream};
-use pennon_core::{Result, TableId, TableState};
+use pennon_core::{Result, TableState};
 
-use super::{FragmentPages, LoadOptions, PageStore, RowSource};
+use super::{
+    FragmentPages, LoadOptions, PageStore, RowSource, estimate_row_bytes,
+    row_load::compute_load_cost,
+};
 use crate::runtime::MemoryClass;
 
 /// Unrequested loads in flight.
@@ -21,34 +20,6 @@ const MAX_SMALL_TABLE_BYTES: u64 = 16 << 20;
 /// The small tables that are loaded at a time, and the extents of each.
 const MAX_LOADING_TABLE_COUNT: usize = 64;
 const TABLE_LOAD_CONCURRENCY: usize = 32;
-/// A table that misses again within this interval after a whole load does not stay cached. Another
-/// such load would only evict rows that are read.
-const MIN_TABLE_LOAD_INTERVAL: Duration = Duration::from_secs(60);
-
-/// Admits the loads of whole tables.
-#[derive(Default)]
-pub(super) struct TableLoads {
-    running_ids: HashSet<TableId>,
-    finish_times: HashMap<TableId, Instant>,
-}
-
-impl TableLoads {
-    fn try_start_load(&mut self, table_id: TableId, now: Instant) -> bool {
-        self.running_ids.len() < MAX_LOADING_TABLE_COUNT
-            && self
-                .finish_times
-                .get(&table_id)
-                .is_none_or(|it| now >= *it + MIN_TABLE_LOAD_INTERVAL)
-            && self.running_ids.insert(table_id)
-    }
-
-    fn record_success(&mut self, table_id: TableId, now: Instant) {
-        if self.finish_times.len() == self.finish_times.capacity() {
-            self.finish_times.retain(|_, time| now < *time + MIN_TABLE_LOAD_INTERVAL);
-        }
-        self.finish_times.insert(table_id, now);
-    }
-}
 
 pub(super) fn is_small_table(head: &TableState) -> bool {
     let mut sizes = head.fragments.values().map(|state| state.fragment.get_size_bytes());
@@ -68,28 +39,43 @@ impl PageStore {
         });
     }
 
-    /// After a miss, loads the extents of `head` whose primary this node is, if the table is small.
-    /// Its next fetches would otherwise each find another extent missing.
-    pub fn warm_small_table(self: &Arc<Self>, source: &RowSource, head: TableState) {
-        if source.schemas.definition.schema_hash != head.definition.schema_hash
-            || !is_small_table(&head)
+    /// After a miss, loads the extents of the small table `head` whose primary this node is. Its next
+    /// fetches would otherwise each find another extent missing. Returns whether such a load runs.
+    ///
+    /// A load that `is_charged` costs credit. It has the priority of the misses that earned that.
+    pub(super) fn warm_small_table(
+        self: &Arc<Self>,
+        source: &RowSource,
+        head: TableState,
+        may_start: bool,
+        is_charged: bool,
+    ) -> bool {
+        if source.schemas.definition.schema_hash != head.definition.schema_hash {
+            return false;
+        }
+        let mut table_ids = self.loading_table_ids.lock();
+        if !may_start
+            || table_ids.len() >= MAX_LOADING_TABLE_COUNT
+            || !table_ids.insert(head.table_id)
         {
-            return;
+            return table_ids.contains(&head.table_id);
         }
-        if !self.table_loads.lock().try_start_load(source.table_id, Instant::now()) {
-            return;
-        }
+        drop(table_ids);
         let page_store = scopeguard::guard(self.clone(), move |page_store| {
-            page_store.table_loads.lock().running_ids.remove(&head.table_id);
+            page_store.loading_table_ids.lock().remove(&head.table_id);
         });
         let source = source.clone();
-        self.spawn_prefetch(async move { page_store.load_small_table(&source, &head).await });
+        self.spawn_prefetch(async move {
+            page_store.load_small_table(&source, &head, is_charged).await
+        });
+        true
     }
 
     async fn load_small_table(
         self: &Arc<Self>,
         source: &RowSource,
         head: &TableState,
+        is_charged: bool,
     ) -> Result<()> {
         let mut extents = Vec::new();
         for pages in head.fragments.values().map(|state| source.get_pages(&state.fragment)) {
@@ -97,19 +83,24 @@ impl PageStore {
                 self.list_uncached_extents(source, &pages).map(|index| (pages.clone(), index)),
             );
         }
-        if extents.is_empty() {
-            return Ok(());
+        metrics::counter!("pennon_table_loads_total").increment((!extents.is_empty()).into());
+        let options = if is_charged { LoadOptions::DEMAND } else { LoadOptions::PREFETCH };
+        if is_charged {
+            let compute_cost = |(pages, index): &(FragmentPages, u32)| {
+                compute_load_cost(
+                    pages.get_extent_offsets(*index).len() * estimate_row_bytes(&pages.fragment),
+                )
+            };
+            let cost_bytes: isize = extents.iter().map(compute_cost).sum();
+            self.extent_credit.lock().change_balance(-cost_bytes);
         }
-        metrics::counter!("pennon_table_loads_total").increment(1);
         let load_extent = |(pages, index): (FragmentPages, u32)| async move {
-            self.load_row_extent(source, &pages, index, LoadOptions::PREFETCH).await.map(drop)
+            self.load_row_extent(source, &pages, index, options).await.map(drop)
         };
         stream::iter(extents)
             .map(Ok)
             .try_for_each_concurrent(TABLE_LOAD_CONCURRENCY, load_extent)
-            .await?;
-        self.table_loads.lock().record_success(source.table_id, Instant::now());
-        Ok(())
+            .await
     }
 
     /// The indexes of the extents that this node lacks, and that it would read from the store.
@@ -153,23 +144,5 @@ impl PageStore {
                 });
             }
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn table_is_loaded_again_after_a_failure_or_after_the_interval() {
-        let (mut loads, table_id, now) = (TableLoads::default(), TableId(1), Instant::now());
-        assert!(loads.try_start_load(table_id, now) && !loads.try_start_load(table_id, now));
-        loads.running_ids.remove(&table_id);
-        assert!(loads.try_start_load(table_id, now));
-        loads.record_success(table_id, now);
-        loads.running_ids.remove(&table_id);
-        assert!(!loads.try_start_load(table_id, now + MIN_TABLE_LOAD_INTERVAL / 2));
-        assert!(loads.try_start_load(TableId(2), now));
-        assert!(loads.try_start_load(table_id, now + MIN_TABLE_LOAD_INTERVAL));
     }
 }

@@ -7,8 +7,9 @@
 use std::{sync::Arc, time::Instant};
 
 use bytes::Bytes;
+use pennon_cache::Extent;
 use pennon_core::{Result, TableState};
-use pennon_lance::{WHOLE_FILE_BYTES, read_fragment_row};
+use pennon_lance::{WHOLE_FILE_BYTES, read_fragment_row, take_fragment_rows};
 
 use super::{
     LoadOptions, PageStore, RowReference, RowSource, estimate_row_bytes,
@@ -24,18 +25,26 @@ const MAX_CREDIT_BYTES: usize = 64 << 20;
 const MAX_SINGLE_ROW_COUNT: usize = 3;
 /// A load of up to this size costs no more than that of a row.
 const MAX_FREE_LOAD_BYTES: usize = 128 << 10;
+/// A smaller file takes about as much of the cache as a few rows.
+const MIN_TAKEN_FILE_BYTES: u64 = 16 << 10;
+/// A small file that is read for a few rows earns this share of its cost, as a divisor. It bounds the
+/// share of whole tables in the reads of the store and in the writes of the disk.
+const TAKE_CREDIT_DIVISOR: isize = 5;
+/// A request to the store costs as much CPU time as this many bytes.
+const REQUEST_COST_BYTES: usize = 64 << 10;
 /// The state of the Lance reader, and the pages around the row's values.
 const READER_BYTES: usize = 48 << 10;
 
 /// The bytes of extents that misses may load into a full cache.
 pub(super) struct ExtentCredit {
-    balance_bytes: usize,
+    /// Negative after the load of a small table, whose size is known only once it has started.
+    balance_bytes: isize,
     updated_at: Instant,
 }
 
 impl ExtentCredit {
     pub fn new(now: Instant) -> Self {
-        Self { balance_bytes: MAX_CREDIT_BYTES, updated_at: now }
+        Self { balance_bytes: MAX_CREDIT_BYTES as isize, updated_at: now }
     }
 
     fn add_credit(&mut self, missing_row_count: usize, now: Instant) {
@@ -43,13 +52,22 @@ impl ExtentCredit {
         self.updated_at += elapsed;
         let added_bytes = (elapsed.as_secs_f64() * CREDIT_BYTES_PER_S) as usize
             + missing_row_count * CREDIT_BYTES_PER_MISSING_ROW;
-        self.balance_bytes = MAX_CREDIT_BYTES.min(self.balance_bytes + added_bytes);
+        self.change_balance(added_bytes as isize);
+    }
+
+    pub fn change_balance(&mut self, added_bytes: isize) {
+        self.balance_bytes = (self.balance_bytes + added_bytes).min(MAX_CREDIT_BYTES as isize);
     }
 
     fn try_spend_credit(&mut self, size_bytes: usize) -> bool {
-        let balance_bytes = self.balance_bytes.checked_sub(size_bytes);
+        let balance_bytes = Some(self.balance_bytes - size_bytes as isize).filter(|it| *it >= 0);
         balance_bytes.map(|balance_bytes| self.balance_bytes = balance_bytes).is_some()
     }
+}
+
+/// The credit that one request for `size_bytes` is worth.
+pub(super) fn compute_load_cost(size_bytes: usize) -> isize {
+    (REQUEST_COST_BYTES + size_bytes) as isize
 }
 
 /// How the misses of one request are loaded.
@@ -58,17 +76,72 @@ pub enum LoadUnit {
     Extent,
     /// Single rows, unless there is credit for their extent.
     RowOrExtent,
+    /// The rows of a small table that has no credit for a whole load. A fetch of it needs most of its
+    /// extents, so one of them is worth little.
+    SmallTableRows,
 }
 
 impl PageStore {
     /// Call it for every miss of a table, also for one that is then refused: a node that cannot load
     /// all missing rows then spends its loads on extents.
-    pub(crate) fn select_load_unit(&self, head: &TableState, missing_row_count: usize) -> LoadUnit {
-        if !self.cache.is_full() || is_small_table(head) {
-            return LoadUnit::Extent;
+    ///
+    /// It starts the load of a small table, if that is affordable and `is_scan` is false.
+    pub(crate) fn select_load_unit(
+        self: &Arc<Self>,
+        source: &RowSource,
+        head: TableState,
+        missing_row_count: usize,
+        is_scan: bool,
+    ) -> LoadUnit {
+        let (is_small, is_full) = (is_small_table(&head), self.cache.is_full());
+        let has_credit = !is_full || {
+            let mut credit = self.extent_credit.lock();
+            credit.add_credit(if is_small { 0 } else { missing_row_count }, Instant::now());
+            credit.balance_bytes > 0
+        };
+        match is_small {
+            true if is_scan || self.warm_small_table(source, head, has_credit, is_full) => {
+                LoadUnit::Extent
+            }
+            _ if !is_full => LoadUnit::Extent,
+            true => LoadUnit::SmallTableRows,
+            false => LoadUnit::RowOrExtent,
         }
-        self.extent_credit.lock().add_credit(missing_row_count, Instant::now());
-        LoadUnit::RowOrExtent
+    }
+
+    /// Whether to load `rows`, which are of one fragment, with [`Self::cache_small_fragment_rows`].
+    pub(super) fn should_take_rows(rows: &[RowReference], unit: LoadUnit) -> bool {
+        let fragment = &rows[0].fragment;
+        unit == LoadUnit::SmallTableRows
+            && (MIN_TAKEN_FILE_BYTES..=WHOLE_FILE_BYTES).contains(&fragment.get_size_bytes())
+            && 2 * rows.len() < fragment.physical_row_count as usize
+    }
+
+    /// Reads the files of one fragment whole, and caches only `rows`, in RAM.
+    pub(super) async fn cache_small_fragment_rows(
+        self: &Arc<Self>,
+        source: &RowSource,
+        rows: &[RowReference],
+    ) -> Result<()> {
+        let LoadOptions { priority, admission } = LoadOptions::DEMAND;
+        let pages = source.get_pages(&rows[0].fragment);
+        let files = self.open_small_fragment(source.table_id, &pages, priority).await?;
+        if files.read_files(self, &pages.fragment, priority).await? {
+            let cost_bytes = compute_load_cost(pages.fragment.get_size_bytes() as usize);
+            self.extent_credit.lock().change_balance(cost_bytes / TAKE_CREDIT_DIVISOR);
+        }
+        metrics::counter!("pennon_row_store_loads_total").increment(rows.len() as u64);
+        let size_bytes = READER_BYTES + 3 * rows.len() * estimate_row_bytes(&pages.fragment);
+        let _memory = self.reserve_load(MemoryClass::Decode, size_bytes, priority).await?;
+        let offsets: Vec<_> = rows.iter().map(|row| row.offset).collect();
+        let batch =
+            take_fragment_rows(&source.schemas.lance, &pages.fragment, &offsets, None, files);
+        let records = source.schemas.codec.encode_batch(&batch.await?)?;
+        for (row, record) in rows.iter().zip(records.iter_rows()) {
+            let record = Extent::from_record(records.data.slice_ref(record));
+            self.cache.insert_record(row.address, &record, admission).await;
+        }
+        Ok(())
     }
 
     /// Whether to load `row_count` rows of the extent of `row` singly. Otherwise it has paid for the
@@ -133,16 +206,16 @@ mod tests {
     use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
     use futures::future::try_join_all;
-    use pennon_cache::{Admission, Extent, ExtentKey};
+    use pennon_cache::{Admission, ExtentKey};
     use pennon_core::{RowId, Version};
     use pennon_proto::service::{FetchRequest, RowSelector, VersionSelector};
 
     use super::*;
     use crate::test_node::*;
 
-    /// The node's cache is full of other data, its table is not small, and only misses earn credit.
-    async fn start_full_node() -> (TestNode, Vec<String>) {
-        let texts = generate_texts(6000, 4000);
+    /// The node's cache is full of other data, and only misses earn credit.
+    async fn start_full_node(row_count: usize) -> (TestNode, Vec<String>) {
+        let texts = generate_texts(row_count, 4000);
         let node = TestNode::start(&texts).await;
         node.tables.get_table(TABLE_ID).unwrap().is_warm.store(true, Relaxed);
         let extent = Extent::from_chunks(vec![0; 500_000].into(), 4000);
@@ -171,7 +244,7 @@ mod tests {
 
     #[tokio::test]
     async fn concurrent_misses_in_a_full_cache_load_and_cache_only_their_rows() {
-        let (node, texts) = start_full_node().await;
+        let (node, texts) = start_full_node(6000).await;
         let fetch_rows = || check_fetch(&node, &texts, vec![5999, 0, 300, 0]);
         try_join_all((0..5).map(|_| fetch_rows())).await.unwrap();
         let read_count = node.count_store_reads();
@@ -183,7 +256,7 @@ mod tests {
 
     #[tokio::test]
     async fn extent_returns_to_a_full_cache_once_its_misses_have_paid_for_it() {
-        let (node, texts) = start_full_node().await;
+        let (node, texts) = start_full_node(6000).await;
         let extent_bytes = node.fragment_pages.get_extent_offsets(0).len()
             * estimate_row_bytes(&node.fragment_pages.fragment);
         for row_id in 0..extent_bytes.div_ceil(CREDIT_BYTES_PER_MISSING_ROW) {
@@ -195,11 +268,27 @@ mod tests {
 
     #[tokio::test]
     async fn large_fetch_from_a_full_cache_loads_the_extents_in_which_it_lacks_many_rows() {
-        let (node, texts) = start_full_node().await;
+        let (node, texts) = start_full_node(6000).await;
         let row_ids = (0..200).chain((1000..6000).step_by(100)).collect();
         check_fetch(&node, &texts, row_ids).await.unwrap();
         assert!(node.pages.cache.contains(node.fragment_pages.layout.get_extent_key(0)));
         assert!(count_cached_extents(&node) < node.fragment_pages.count_extents() as usize / 2);
+    }
+
+    #[tokio::test]
+    async fn small_table_returns_to_a_full_cache_only_once_its_misses_have_earned_credit() {
+        for row_count in [40, 600] {
+            let (node, texts) = start_full_node(row_count).await;
+            let (last_id, read_count) = (row_count as u64 - 1, node.count_store_reads());
+            for _ in ["miss", "hit"] {
+                check_fetch(&node, &texts, vec![last_id, 0, 17, 0]).await.unwrap();
+                assert_eq!(node.count_store_reads(), read_count + 1);
+            }
+            assert_eq!(count_cached_extents(&node), 0);
+            check_fetch(&node, &texts, vec![1]).await.unwrap();
+            node.wait_until_cached().await;
+            assert!(node.pages.extent_credit.lock().balance_bytes < 0);
+        }
     }
 
     #[test]

@@ -60,6 +60,7 @@ impl RowSource {
 }
 
 /// A row's position in the cache and in the store. It needs no lock on an index.
+#[derive(Clone)]
 pub struct RowReference {
     pub address: RecordAddress,
     pub fragment: Arc<Fragment>,
@@ -132,22 +133,29 @@ impl PageStore {
     pub(crate) async fn cache_rows(
         self: &Arc<Self>,
         source: &RowSource,
-        mut references: Vec<&RowReference>,
+        mut references: Vec<RowReference>,
         unit: LoadUnit,
     ) -> Result<()> {
-        references.sort_unstable_by_key(|row| row.address);
+        references.sort_unstable_by_key(|row| (row.fragment.id, row.offset));
+        references.dedup_by_key(|row| row.address);
         let (mut loads, options) = (FuturesUnordered::new(), LoadOptions::DEMAND);
-        for rows in references.chunk_by(|left, right| left.address.0 == right.address.0) {
-            if self.should_load_singly(source, rows[0], rows.len(), unit) {
-                let load_row = |row| self.load_row(source, row, options).map_ok(drop).boxed();
-                loads.extend(rows.iter().copied().map(load_row));
+        for rows in references.chunk_by(|left, right| left.fragment.id == right.fragment.id) {
+            if Self::should_take_rows(rows, unit) {
+                loads.push(self.cache_small_fragment_rows(source, rows).boxed());
                 continue;
             }
-            let pages = source.get_pages(&rows[0].fragment);
-            let index = pages.layout.get_extent_index(rows[0].offset);
-            loads.push(Box::pin(async move {
-                self.load_row_extent(source, &pages, index, options).await.map(drop)
-            }));
+            for rows in rows.chunk_by(|left, right| left.address.0 == right.address.0) {
+                if self.should_load_singly(source, &rows[0], rows.len(), unit) {
+                    let load_row = |row| self.load_row(source, row, options).map_ok(drop).boxed();
+                    loads.extend(rows.iter().map(load_row));
+                    continue;
+                }
+                let pages = source.get_pages(&rows[0].fragment);
+                let index = pages.layout.get_extent_index(rows[0].offset);
+                loads.push(Box::pin(async move {
+                    self.load_row_extent(source, &pages, index, options).await.map(drop)
+                }));
+            }
         }
         while loads.next().await.transpose()?.is_some() {}
         Ok(())

@@ -65,27 +65,33 @@ impl PageStore {
 }
 
 impl SmallFragment {
-    /// Call it before using `self` as a [`FileSource`]. Concurrent calls share one read.
+    /// Call it before using `self` as a [`FileSource`]. Concurrent calls share one read. Returns
+    /// whether this call performed it.
     pub async fn read_files(
         &self,
         page_store: &Arc<PageStore>,
         fragment: &Fragment,
         priority: Priority,
-    ) -> Result<()> {
-        let read_files = async || {
-            let table = &page_store.cluster.get_table_info(self.table_id).await?;
-            try_join_all(fragment.files.iter().map(|data_file| async move {
-                let file = StoredFile::for_data_file(table, data_file);
-                let range = 0..file.size_bytes;
-                let data = match page_store.has_byte_pages(&file, &range) {
-                    true => page_store.read_stored_file(&file, range, priority).await?,
-                    false => page_store.read_store_range(&file, range, priority).await?,
-                };
-                Ok((data_file.id, data))
-            }))
-            .await
+    ) -> Result<bool> {
+        let mut has_read = false;
+        let read_files = || {
+            has_read = true;
+            async {
+                let table = &page_store.cluster.get_table_info(self.table_id).await?;
+                try_join_all(fragment.files.iter().map(|data_file| async move {
+                    let file = StoredFile::for_data_file(table, data_file);
+                    let range = 0..file.size_bytes;
+                    let data = match page_store.has_byte_pages(&file, &range) {
+                        true => page_store.read_stored_file(&file, range, priority).await?,
+                        false => page_store.read_store_range(&file, range, priority).await?,
+                    };
+                    Ok((data_file.id, data))
+                }))
+                .await
+            }
         };
-        self.contents.get_or_try_init(read_files).await.map(drop)
+        self.contents.get_or_try_init(read_files).await?;
+        Ok(has_read)
     }
 }
 

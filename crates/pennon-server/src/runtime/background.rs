@@ -3,7 +3,11 @@
 use std::time::Duration;
 
 use pennon_core::{Result, error};
-use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::{
+    runtime::{Builder, Handle, Runtime},
+    task::JoinError,
+};
+use tokio_util::task::AbortOnDropHandle;
 
 use super::EventLoop;
 
@@ -66,8 +70,15 @@ impl BackgroundRuntime {
         T: Send + 'static,
         F: Future<Output = Result<T>> + Send + 'static,
     {
-        let task = self.handle.spawn(future);
-        async { task.await.map_err(|cause| error!(Internal, "a background task failed: {cause}"))? }
+        join_task(self.handle.spawn(future))
+    }
+
+    /// As [`Self::run`], but dropping the returned future cancels `future`.
+    pub async fn run_until_dropped<T: Send + 'static>(
+        &self,
+        future: impl Future<Output = Result<T>> + Send + 'static,
+    ) -> Result<T> {
+        join_task(AbortOnDropHandle::new(self.handle.spawn(future))).await
     }
 
     pub fn spawn(&self, future: impl Future<Output = ()> + Send + 'static) {
@@ -81,6 +92,10 @@ impl Drop for BackgroundRuntime {
             runtime.shutdown_background();
         }
     }
+}
+
+async fn join_task<T>(task: impl Future<Output = Result<Result<T>, JoinError>>) -> Result<T> {
+    task.await.map_err(|cause| error!(Internal, "a background task failed: {cause}"))?
 }
 
 fn lower_thread_priority() {
