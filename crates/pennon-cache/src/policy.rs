@@ -35,6 +35,7 @@ impl From<Admission> for Queue {
             Admission::SecondCopy => Self::SecondCopy,
             Admission::Bulk => Self::Bulk,
             Admission::Normal => Self::Probation,
+            Admission::Protected => Self::Main,
         }
     }
 }

@@ -49,6 +49,8 @@ pub enum Admission {
     /// The primary copy of a bulk load. It becomes `Normal` once it is read.
     Bulk,
     Normal,
+    /// It will be read, but perhaps not before a new extent of a full tier is evicted.
+    Protected,
 }
 
 /// Sizes now, and counts since the cache was opened.

@@ -22,6 +22,9 @@ pub enum Priority {
 /// A request of each priority starts only while less than this share of the limit is in flight,
 /// which leaves room for the priorities before it.
 const LIMIT_SHARES: [f64; 3] = [1.0, 0.75, 0.5];
+/// Each priority may always have this share of the limit in flight, and one request. Merges that
+/// misses starved would leave more fragments, and so cause more misses.
+const RESERVED_SHARE: f64 = 1.0 / 16.0;
 const DECREASE_FACTOR: f64 = 0.7;
 const MAX_WAITING_COUNT: usize = 65_536;
 
@@ -38,9 +41,8 @@ impl State {
         self.in_flight_counts.iter().sum::<usize>() as f64
     }
 
-    /// Each priority may always have one request in flight, so that none is starved.
     fn has_room(&self, level: usize) -> bool {
-        self.in_flight_counts[level] == 0
+        (self.in_flight_counts[level] as f64) < self.limit * RESERVED_SHARE
             || self.get_in_flight_count() < self.limit * LIMIT_SHARES[level]
     }
 }
@@ -171,9 +173,14 @@ mod tests {
 
     #[test]
     fn maintenance_is_not_starved_by_demand() {
-        let limiter = Limiter::new(4, metrics::Gauge::noop());
-        let _demand_permits = acquire_available_permits(&limiter, Priority::Demand);
-        assert_eq!(acquire_available_permits(&limiter, Priority::Maintenance).len(), 1);
+        for (limit, expected_count) in [(4, 1), (512, 32)] {
+            let limiter = Limiter::new(limit, metrics::Gauge::noop());
+            let _demand_permits = acquire_available_permits(&limiter, Priority::Demand);
+            assert_eq!(
+                acquire_available_permits(&limiter, Priority::Maintenance).len(),
+                expected_count
+            );
+        }
     }
 
     #[test]

@@ -236,6 +236,7 @@ impl RamTier {
         let (ghost, fingerprint) = self.find_ghost(id);
         let queue = match queue {
             _ if is_duplicate => queue.min(Queue::SecondCopy),
+            Queue::Main if is_on_disk => Queue::Probation,
             Queue::Probation if ghost.load(Relaxed) == fingerprint => Queue::Main,
             _ => queue,
         };
@@ -295,8 +296,9 @@ impl RamTier {
 
     pub fn set_queue(&self, key: ExtentKey, mut queue: Queue, is_on_disk: bool) {
         let Some(entry) = self.index.find_entry(EntryId::for_extent(key)) else { return };
-        if is_on_disk && is_large_extent(entry.get_id(), entry.get_size_bytes()) {
-            queue = queue.min(Queue::SecondCopy);
+        if is_on_disk {
+            let is_large = is_large_extent(entry.get_id(), entry.get_size_bytes());
+            queue = queue.min(if is_large { Queue::SecondCopy } else { Queue::Probation });
         }
         let mut space = self.space.lock();
         // An evacuation may have moved the entry meanwhile.

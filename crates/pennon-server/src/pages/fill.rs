@@ -65,7 +65,9 @@ impl PageStore {
             let admission = match self.cluster.is_second_copy(table_id, None, node_id) {
                 true => Admission::SecondCopy,
                 false if is_bulk && is_append => Admission::Bulk,
-                false => Admission::Normal,
+                false if is_bulk => Admission::Normal,
+                // Each such file would otherwise cost its merge a read of the store.
+                false => Admission::Protected,
             };
             (node_id, admission)
         });

@@ -52,6 +52,8 @@ pub struct PageStore {
     loading_table_ids: Mutex<foldhash::HashSet<pennon_core::TableId>>,
     small_fragments: small_fragment::SmallFragments,
     extent_credit: Mutex<row_load::ExtentCredit>,
+    /// For small tables, which would otherwise leave no credit for the extents of a large one.
+    table_credit: Mutex<row_load::ExtentCredit>,
 }
 
 impl PageStore {
@@ -73,6 +75,7 @@ impl PageStore {
             loading_table_ids,
             small_fragments,
             extent_credit: Mutex::new(row_load::ExtentCredit::new(Instant::now())),
+            table_credit: Mutex::new(row_load::ExtentCredit::new(Instant::now())),
         })
     }
 }

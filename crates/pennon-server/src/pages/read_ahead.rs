@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
+use pennon_cache::Admission;
 use pennon_core::{Result, TableState};
 
 use super::{
@@ -92,10 +93,15 @@ impl PageStore {
                 )
             };
             let cost_bytes: isize = extents.iter().map(compute_cost).sum();
-            self.extent_credit.lock().change_balance(-cost_bytes);
+            self.table_credit.lock().change_balance(-cost_bytes);
         }
         let load_extent = |(pages, index): (FragmentPages, u32)| async move {
-            self.load_row_extent(source, &pages, index, options).await.map(drop)
+            self.load_row_extent(source, &pages, index, options).await?;
+            // Also if it joined the load of a fetch. The table's next fetch may be seconds away.
+            if is_charged {
+                self.cache.set_admission(pages.layout.get_extent_key(index), Admission::Protected);
+            }
+            Ok(())
         };
         stream::iter(extents)
             .map(Ok)

@@ -29,7 +29,7 @@ const MAX_FREE_LOAD_BYTES: usize = 128 << 10;
 const MIN_TAKEN_FILE_BYTES: u64 = 16 << 10;
 /// A small file that is read for a few rows earns this share of its cost, as a divisor. It bounds the
 /// share of whole tables in the reads of the store and in the writes of the disk.
-const TAKE_CREDIT_DIVISOR: isize = 5;
+const TAKE_CREDIT_DIVISOR: isize = 4;
 /// A request to the store costs as much CPU time as this many bytes.
 const REQUEST_COST_BYTES: usize = 64 << 10;
 /// The state of the Lance reader, and the pages around the row's values.
@@ -60,8 +60,9 @@ impl ExtentCredit {
     }
 
     fn try_spend_credit(&mut self, size_bytes: usize) -> bool {
-        let balance_bytes = Some(self.balance_bytes - size_bytes as isize).filter(|it| *it >= 0);
-        balance_bytes.map(|balance_bytes| self.balance_bytes = balance_bytes).is_some()
+        let is_affordable = self.balance_bytes >= size_bytes as isize;
+        self.balance_bytes -= if is_affordable { size_bytes as isize } else { 0 };
+        is_affordable
     }
 }
 
@@ -95,7 +96,7 @@ impl PageStore {
     ) -> LoadUnit {
         let (is_small, is_full) = (is_small_table(&head), self.cache.is_full());
         let has_credit = !is_full || {
-            let mut credit = self.extent_credit.lock();
+            let mut credit = if is_small { &self.table_credit } else { &self.extent_credit }.lock();
             credit.add_credit(if is_small { 0 } else { missing_row_count }, Instant::now());
             credit.balance_bytes > 0
         };
@@ -128,7 +129,7 @@ impl PageStore {
         let files = self.open_small_fragment(source.table_id, &pages, priority).await?;
         if files.read_files(self, &pages.fragment, priority).await? {
             let cost_bytes = compute_load_cost(pages.fragment.get_size_bytes() as usize);
-            self.extent_credit.lock().change_balance(cost_bytes / TAKE_CREDIT_DIVISOR);
+            self.table_credit.lock().change_balance(cost_bytes / TAKE_CREDIT_DIVISOR);
         }
         metrics::counter!("pennon_row_store_loads_total").increment(rows.len() as u64);
         let size_bytes = READER_BYTES + 3 * rows.len() * estimate_row_bytes(&pages.fragment);
@@ -224,7 +225,9 @@ mod tests {
         }
         node.pages.cache.flush().await;
         let updated_at = Instant::now() + Duration::from_secs(3600);
-        *node.pages.extent_credit.lock() = ExtentCredit { balance_bytes: 0, updated_at };
+        for credit in [&node.pages.extent_credit, &node.pages.table_credit] {
+            *credit.lock() = ExtentCredit { balance_bytes: 0, updated_at };
+        }
         (node, texts)
     }
 
@@ -287,7 +290,7 @@ mod tests {
             assert_eq!(count_cached_extents(&node), 0);
             check_fetch(&node, &texts, vec![1]).await.unwrap();
             node.wait_until_cached().await;
-            assert!(node.pages.extent_credit.lock().balance_bytes < 0);
+            assert!(node.pages.table_credit.lock().balance_bytes < 0);
         }
     }
 

@@ -170,7 +170,7 @@ impl PageMover {
             pages.fragment.row_ids.get_row_id(pages.get_extent_offsets(extent_index).start);
         match cluster.is_second_copy(self.source.table_id, row_id, cluster.info.id) {
             true => Admission::SecondCopy,
-            false if is_read => Admission::Normal,
+            false if is_read => Admission::Protected,
             false => Admission::Bulk,
         }
     }
