@@ -30,7 +30,7 @@ use std::{
 
 use anyhow::{Context, Result, bail};
 use tokio::{
-    runtime::Builder,
+    runtime::{Builder, LocalOptions},
     signal::unix::{SignalKind, signal},
     task::LocalSet,
 };
@@ -96,16 +96,8 @@ fn write_output(path: &Path, contents: &str) -> Result<()> {
 pub fn run_command(command: BenchCommand) -> Result<ExitCode> {
     let is_single_threaded =
         matches!(command, BenchCommand::Worker(_) | BenchCommand::BareServer { .. });
-    let mut builder = if is_single_threaded {
-        Builder::new_current_thread()
-    } else {
-        Builder::new_multi_thread()
-    };
-    builder.worker_threads((deployment::get_core_count() / 8).max(2));
-    builder.on_thread_park(pennon_transport::wait_for_next_poll);
-    let runtime = builder.enable_all().build()?;
     // After a signal, dropping the subcommand stops its processes and deletes its data.
-    let verdict = LocalSet::new().block_on(&runtime, async {
+    let execute_until_signal = async {
         let (mut interrupt, mut terminate) =
             (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
         tokio::select! {
@@ -113,7 +105,17 @@ pub fn run_command(command: BenchCommand) -> Result<ExitCode> {
             _ = interrupt.recv() => bail!("interrupted"),
             _ = terminate.recv() => bail!("terminated"),
         }
-    });
+    };
+    let verdict = if is_single_threaded {
+        let mut builder = Builder::new_current_thread();
+        builder.on_thread_park(pennon_transport::wait_for_next_poll);
+        builder.enable_all().build_local(LocalOptions::default())?.block_on(execute_until_signal)
+    } else {
+        let mut builder = Builder::new_multi_thread();
+        builder.worker_threads((deployment::get_core_count() / 8).max(2));
+        let runtime = builder.enable_all().build()?;
+        LocalSet::new().block_on(&runtime, execute_until_signal)
+    };
     Ok(match verdict? {
         Verdict::Passed => ExitCode::SUCCESS,
         Verdict::Failed => ExitCode::FAILURE,

@@ -1,6 +1,6 @@
 //! Exclusive use of one of several connections.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, sync::Arc};
 
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -12,34 +12,36 @@ pub struct IndexPool {
     idle_indexes: Mutex<VecDeque<usize>>,
 }
 
-pub struct IndexGuard<'a> {
+pub struct IndexGuard {
     pub index: usize,
-    pool: &'a IndexPool,
-    _permit: SemaphorePermit<'a>,
+    pool: Arc<IndexPool>,
 }
 
 impl IndexPool {
-    pub fn new(count: usize) -> Self {
-        Self { permits: Semaphore::new(count), idle_indexes: Mutex::new((0..count).collect()) }
+    pub fn new(count: usize) -> Arc<Self> {
+        let idle_indexes = Mutex::new((0..count).collect());
+        Arc::new(Self { permits: Semaphore::new(count), idle_indexes })
     }
 
-    pub async fn acquire_index(&self) -> IndexGuard<'_> {
+    pub async fn acquire_index(self: &Arc<Self>) -> IndexGuard {
         self.lend_index(self.permits.acquire().await.expect("the semaphore is never closed"))
     }
 
-    pub fn try_acquire_index(&self) -> Option<IndexGuard<'_>> {
+    pub fn try_acquire_index(self: &Arc<Self>) -> Option<IndexGuard> {
         self.permits.try_acquire().ok().map(|permit| self.lend_index(permit))
     }
 
-    fn lend_index<'a>(&'a self, _permit: SemaphorePermit<'a>) -> IndexGuard<'a> {
+    fn lend_index(self: &Arc<Self>, permit: SemaphorePermit) -> IndexGuard {
+        permit.forget();
         let index = self.idle_indexes.lock().pop_front().expect("each permit has an idle index");
-        IndexGuard { index, pool: self, _permit }
+        IndexGuard { index, pool: self.clone() }
     }
 }
 
-impl Drop for IndexGuard<'_> {
+impl Drop for IndexGuard {
     fn drop(&mut self) {
         self.pool.idle_indexes.lock().push_back(self.index);
+        self.pool.permits.add_permits(1);
     }
 }
 

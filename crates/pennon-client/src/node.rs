@@ -1,20 +1,31 @@
 //! One cache node as a client sees it: its connections and whether it answers.
 
 use std::{
+    pin::Pin,
     sync::{
         Arc, Weak,
         atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
+    task::{Context, Poll, ready},
     time::Duration,
 };
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{
+    FutureExt, StreamExt, TryStreamExt,
+    future::{BoxFuture, OptionFuture},
+    stream,
+};
 use pennon_core::{ErrorKind, NodeId, Result};
 use pennon_proto::service::{CacheNodeStatus, method};
-use pennon_transport::{Channel, Connection, Connector, Credential};
+use pennon_transport::{Channel, Connector, Credential, PendingReply};
 
-use crate::{ClientOptions, index_pool::IndexPool, upload::Upload, write_window::WriteWindow};
+use crate::{
+    ClientOptions,
+    index_pool::{IndexGuard, IndexPool},
+    upload::Upload,
+    write_window::WriteWindow,
+};
 
 /// A node that answers neither a ping nor anything else for this long is avoided.
 const PING_TIMEOUT: Duration = Duration::from_millis(300);
@@ -44,7 +55,7 @@ pub(crate) struct Node {
     pub url: String,
     read_channels: Vec<Channel>,
     /// The read channels that carry no request. `None` if reads are pipelined.
-    idle_channels: Option<IndexPool>,
+    idle_channels: Option<Arc<IndexPool>>,
     /// Reads use this many of `read_channels`. It is lower only while they are being reopened.
     usable_channel_count: AtomicUsize,
     write_channel: Channel,
@@ -135,59 +146,74 @@ impl Node {
     }
 
     /// Makes one attempt, with no timeout.
-    pub async fn call(self: &Arc<Self>, traffic: Traffic, payload: Payload) -> Result<Bytes> {
-        let exclusive_index = match &self.idle_channels {
-            Some(pool) if traffic == Traffic::Read => Some(Box::pin(pool.acquire_index()).await),
-            _ => None,
-        };
+    pub fn call(self: Arc<Self>, traffic: Traffic, payload: Payload) -> Call {
         // With no other request in flight, none is likely to join a batch.
-        let is_batched =
-            traffic == Traffic::Read && exclusive_index.is_none() && self.get_in_flight_count() > 0;
-        let channel = match (traffic, &exclusive_index) {
-            (Traffic::Write, _) => &self.write_channel,
-            (Traffic::Read, Some(guard)) => &self.read_channels[guard.index],
-            (Traffic::Read, None) => self.select_read_channel(),
+        let has_other_requests = self.in_flight_count.fetch_add(1, Relaxed) > 0;
+        let pool = self.idle_channels.as_ref().filter(|_| traffic == Traffic::Read);
+        let is_batched = has_other_requests && traffic == Traffic::Read && pool.is_none();
+        let exclusive_index = pool.and_then(IndexPool::try_acquire_index);
+        // `None` selects the write channel, or waits for an idle one.
+        let index = match (traffic, pool) {
+            (Traffic::Read, None) => Some(self.select_read_channel()),
+            _ => exclusive_index.as_ref().map(|guard| guard.index),
         };
-        let _in_flight = InFlightGuard::new(&self.in_flight_count);
-        let connection = channel.get_connection().await;
-        let reply = match &connection {
-            Ok(connection) => match payload {
-                Payload::Message { method, body } if is_batched => {
-                    async { connection.send_batched(method, body)?.await }.await
-                }
-                Payload::Message { method, body } => connection.call(method, body).await,
-                Payload::Upload(upload) => Box::pin(upload.send(connection)).await,
-            },
-            Err(error) => Err(error.clone()),
-        };
-        if reply.as_ref().is_err_and(|error| error.kind.is_transient())
-            && connection.as_ref().ok().is_none_or(Connection::is_closed)
+        let must_wait = pool.is_some() && index.is_none();
+        if !must_wait
+            && let Payload::Message { method, body } = &payload
+            && let Some(connection) = self.get_channel(index).get_open_connection()
+            && let Ok(reply) = match is_batched {
+                true => connection.send_batched(*method, body.clone()),
+                false => connection.send(*method, body.clone()),
+            }
         {
+            return Call { node: self, state: CallState::Sent(reply), exclusive_index };
+        }
+        let (node, pool) = (self.clone(), pool.filter(|_| must_wait).cloned());
+        let reply = async move {
+            let guard = OptionFuture::from(pool.as_ref().map(IndexPool::acquire_index)).await;
+            let channel = node.get_channel(guard.as_ref().map(|guard| guard.index).or(index));
+            let connection = match channel.get_connection().await {
+                Ok(connection) => connection,
+                Err(error) => return (Err(error), true),
+            };
+            let reply = match payload {
+                Payload::Message { method, body } => connection.call(method, body).await,
+                Payload::Upload(upload) => upload.send(&connection).await,
+            };
+            (reply, connection.is_closed())
+        };
+        Call { node: self, state: CallState::Deferred(reply.boxed()), exclusive_index }
+    }
+
+    fn get_channel(&self, read_index: Option<usize>) -> &Channel {
+        read_index.map_or(&self.write_channel, |index| &self.read_channels[index])
+    }
+
+    fn record_reply(self: &Arc<Self>, reply: &Result<Bytes>, is_disconnected: bool) {
+        if is_disconnected && reply.as_ref().is_err_and(|error| error.kind.is_transient()) {
             self.is_down.store(true, Relaxed);
             self.start_probe();
         } else if !self.has_answered.load(Relaxed) {
             self.has_answered.store(true, Relaxed);
         }
-        reply
     }
 
     /// Takes the channels in turn, one for each batch. The requests of a batch share their system
     /// calls and packets at both ends. See journal/transport.md.
-    fn select_read_channel(&self) -> &Channel {
+    fn select_read_channel(&self) -> usize {
         if !self.has_open_batch() {
             self.channel_index.fetch_add(1, Relaxed);
         }
-        self.get_current_channel()
+        self.get_current_index()
     }
 
-    fn get_current_channel(&self) -> &Channel {
-        let usable_count = self.usable_channel_count.load(Relaxed);
-        &self.read_channels[self.channel_index.load(Relaxed) % usable_count]
+    fn get_current_index(&self) -> usize {
+        self.channel_index.load(Relaxed) % self.usable_channel_count.load(Relaxed)
     }
 
     fn has_open_batch(&self) -> bool {
-        let connection = self.get_current_channel().get_open_connection();
-        connection.is_some_and(|it| (1..MAX_READ_BATCH_SIZE).contains(&it.count_batched_requests()))
+        let get_size = || self.read_channels[self.get_current_index()].count_batched_requests();
+        self.idle_channels.is_none() && (1..MAX_READ_BATCH_SIZE).contains(&get_size())
     }
 
     /// Ranks the replicas of a read, lowest first. A read that joins a batch costs about half.
@@ -244,17 +270,37 @@ async fn run_probe(node: Weak<Node>) {
     }
 }
 
-struct InFlightGuard<'a>(&'a AtomicUsize);
+/// The reply to one attempt.
+pub(crate) struct Call {
+    pub node: Arc<Node>,
+    state: CallState,
+    exclusive_index: Option<IndexGuard>,
+}
 
-impl<'a> InFlightGuard<'a> {
-    fn new(count: &'a AtomicUsize) -> Self {
-        count.fetch_add(1, Relaxed);
-        Self(count)
+enum CallState {
+    Sent(PendingReply),
+    /// An upload, or a message that waits for a connection. The flag is set if that has failed.
+    Deferred(BoxFuture<'static, (Result<Bytes>, bool)>),
+}
+
+impl Future for Call {
+    type Output = Result<Bytes>;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        let (reply, is_disconnected) = match &mut self.state {
+            CallState::Sent(reply) => {
+                (ready!(reply.poll_unpin(context)), reply.get_connection().is_closed())
+            }
+            CallState::Deferred(reply) => ready!(reply.poll_unpin(context)),
+        };
+        self.exclusive_index = None;
+        self.node.record_reply(&reply, is_disconnected);
+        Poll::Ready(reply)
     }
 }
 
-impl Drop for InFlightGuard<'_> {
+impl Drop for Call {
     fn drop(&mut self) {
-        self.0.fetch_sub(1, Relaxed);
+        self.node.in_flight_count.fetch_sub(1, Relaxed);
     }
 }

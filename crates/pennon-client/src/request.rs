@@ -16,7 +16,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::{FutureExt, future::BoxFuture};
+use futures::FutureExt;
 use pennon_core::{Error, ErrorKind, NodeId, Result, error};
 use pennon_proto::service::method;
 use pennon_transport::{decode_message, encode_message};
@@ -26,7 +26,7 @@ use tokio::time::{Instant, Sleep, sleep_until, timeout_at};
 
 use crate::{
     hedging::{HedgePolicy, RetryBudget},
-    node::{Node, Payload, Traffic},
+    node::{Call, Node, Payload, Traffic},
     router::Router,
     write_window::WriteSlot,
 };
@@ -87,8 +87,7 @@ pub(crate) struct Request<'a> {
 }
 
 struct Attempt {
-    node: Arc<Node>,
-    reply: BoxFuture<'static, Result<Bytes>>,
+    call: Call,
     started_at: Instant,
     is_cached_hedge: bool,
 }
@@ -187,11 +186,11 @@ impl<'a> Request<'a> {
             let error = match reply {
                 Ok(reply) => {
                     self.record_answer(&attempt);
-                    return Ok((reply, attempt.node.id));
+                    return Ok((reply, attempt.call.node.id));
                 }
                 // The pending attempt decides. An older node does not even know the method.
                 Err(_) if attempt.is_cached_hedge => {
-                    attempts.tried_node_ids.retain(|node_id| *node_id != attempt.node.id);
+                    attempts.tried_node_ids.retain(|node_id| *node_id != attempt.call.node.id);
                     continue;
                 }
                 Err(error) if error.kind.is_transient() => error,
@@ -221,7 +220,7 @@ impl<'a> Request<'a> {
     fn record_answer(&self, attempt: &Attempt) {
         let (state, latency) = (&self.router.retry_state, attempt.started_at.elapsed());
         if let Some(hedging) = self.hedging {
-            attempt.node.fetch_count.fetch_add(1, Relaxed);
+            attempt.call.node.fetch_count.fetch_add(1, Relaxed);
             hedging.record_answer(latency, attempt.is_cached_hedge);
             state.retry_budget.record_answer();
         } else if self.has_method(method::WRITE) {
@@ -293,23 +292,24 @@ impl<'a> Request<'a> {
         is_cached_hedge: bool,
     ) -> bool {
         let Some(node) = node else { return false };
-        let (traffic, mut payload, callee) = (self.traffic, self.payload.clone(), node.clone());
+        let mut payload = self.payload.clone();
         if is_cached_hedge && let Payload::Message { method, .. } = &mut payload {
             (*method, attempts.has_hedged) = (method::FETCH_CACHED, true);
         }
-        let reply = async move { callee.call(traffic, payload).await }.boxed();
         attempts.tried_node_ids.push(node.id);
-        attempts.pending.push(Attempt { node, reply, started_at: Instant::now(), is_cached_hedge });
+        let (started_at, call) = (Instant::now(), node.call(self.traffic, payload));
+        attempts.pending.push(Attempt { call, started_at, is_cached_hedge });
         true
     }
 
     /// Runs when the timer expires. Starts another attempt unless a pending one is likely to do.
     fn check_attempts(&self, attempts: &mut Attempts, elapsed: Duration) {
-        attempts.tried_node_ids = attempts.pending.iter().map(|attempt| attempt.node.id).collect();
-        attempts.pending.iter().for_each(|attempt| attempt.node.start_probe());
+        attempts.tried_node_ids =
+            attempts.pending.iter().map(|attempt| attempt.call.node.id).collect();
+        attempts.pending.iter().for_each(|attempt| attempt.call.node.start_probe());
         let Some(node) = self.select_node(&attempts.tried_node_ids) else { return };
         let has_room = attempts.pending.len() < MAX_CONCURRENT_ATTEMPT_COUNT;
-        let is_failover = attempts.pending.iter().all(|attempt| !attempt.node.is_healthy());
+        let is_failover = attempts.pending.iter().all(|attempt| !attempt.call.node.is_healthy());
         if is_failover {
             self.router.start_refresh();
         }
@@ -340,13 +340,13 @@ impl<'a> Request<'a> {
         // A hedge that may not load rows cannot replace the attempt that failed.
         if let Some(index) = attempts.pending.iter().position(|attempt| attempt.is_cached_hedge) {
             let hedge = attempts.pending.remove(index);
-            attempts.tried_node_ids.retain(|node_id| *node_id != hedge.node.id);
+            attempts.tried_node_ids.retain(|node_id| *node_id != hedge.call.node.id);
         }
         let error = attempts.last_error.insert(error);
         if !is_overloaded {
             self.router.start_refresh();
         }
-        if attempts.pending.iter().any(|attempt| attempt.node.is_healthy()) {
+        if attempts.pending.iter().any(|attempt| attempt.call.node.is_healthy()) {
             return Ok(true);
         }
         let is_fetch = self.has_method(method::FETCH);
@@ -407,7 +407,7 @@ impl Attempts {
     ) -> Option<(Attempt, Result<Bytes>)> {
         poll_fn(|context| {
             for (index, attempt) in self.pending.iter_mut().enumerate() {
-                if let Poll::Ready(reply) = attempt.reply.poll_unpin(context) {
+                if let Poll::Ready(reply) = attempt.call.poll_unpin(context) {
                     return Poll::Ready(Some((self.pending.remove(index), reply)));
                 }
             }

@@ -120,18 +120,22 @@ impl RowCodec {
 
     /// The little-endian bytes of a fixed-width value, the bytes of a string or binary value, or
     /// the packed elements of a fixed-size list. `None` for a null value or a malformed row.
-    pub fn get_column<'a>(&self, mut row: &'a [u8], column_index: usize) -> Option<&'a [u8]> {
-        let (layout, preceding_layouts) = self.columns.get(..=column_index)?.split_last()?;
-        for preceding_layout in preceding_layouts {
-            preceding_layout.split_slot(&mut row)?;
-        }
-        let value = layout.split_slot(&mut row)??;
-        match &layout.shape {
-            Shape::List { element, fixed_size: Some(size) } => {
-                element.get_packed_width().map_or(Some(value), |width| value.get(..size * width))
-            }
-            _ => Some(value),
-        }
+    pub fn get_column<'a>(&self, row: &'a [u8], column_index: usize) -> Option<&'a [u8]> {
+        self.iter_columns(row).nth(column_index)?
+    }
+
+    /// [`Self::get_column`] for each column in turn. It ends early if the row is malformed.
+    #[inline]
+    pub fn iter_columns<'a>(&self, mut row: &'a [u8]) -> impl Iterator<Item = Option<&'a [u8]>> {
+        self.columns.iter().map_while(move |layout| {
+            Some(layout.split_slot(&mut row)?.and_then(|value| match &layout.shape {
+                Shape::List { element, fixed_size: Some(size) } => {
+                    let width = element.get_packed_width();
+                    width.map_or(Some(value), |width| value.get(..size * width))
+                }
+                _ => Some(value),
+            }))
+        })
     }
 
     /// Selects top-level columns, in the order of `column_names`.

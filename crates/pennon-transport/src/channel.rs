@@ -26,6 +26,9 @@ type Attempt = Shared<BoxFuture<'static, Result<Connection, (Error, Instant)>>>;
 pub struct Channel(Arc<Inner>);
 
 struct Inner {
+    /// The outcome of the last attempt that succeeded. Reading it through `attempt` would cost
+    /// another miss of the CPU's cache.
+    connection: Mutex<Option<Connection>>,
     address: String,
     connector: Arc<dyn Connector>,
     credential: Credential,
@@ -39,8 +42,8 @@ impl Channel {
         connector: Arc<dyn Connector>,
         credential: Credential,
     ) -> Self {
-        let attempt = Mutex::default();
-        Self(Arc::new(Inner { address: address.into(), connector, credential, attempt }))
+        let (address, connection, attempt) = (address.into(), Mutex::default(), Mutex::default());
+        Self(Arc::new(Inner { connection, address, connector, credential, attempt }))
     }
 
     pub fn get_address(&self) -> &str {
@@ -48,9 +51,13 @@ impl Channel {
     }
 
     pub fn get_open_connection(&self) -> Option<Connection> {
-        let attempt = self.0.attempt.lock();
-        let connection = attempt.as_ref()?.peek()?.as_ref().ok()?;
-        (!connection.is_closed()).then(|| connection.clone())
+        self.0.connection.lock().as_ref().filter(|connection| !connection.is_closed()).cloned()
+    }
+
+    /// See [`Connection::count_batched_requests`]. It is 0 without an open connection.
+    pub fn count_batched_requests(&self) -> usize {
+        let connection = self.0.connection.lock();
+        connection.as_ref().map_or(0, Connection::count_batched_requests)
     }
 
     /// As [`Self::get_open_connection`]. Without one, it starts to connect for later callers.
@@ -117,7 +124,12 @@ impl Channel {
         }
         let Inner { address, connector, credential, .. } = &*self.0;
         let connect = connect(address.clone(), connector.clone(), credential.clone());
-        let attempt = connect.map(|result| result.map_err(|error| (error, Instant::now())));
+        let inner = Arc::downgrade(&self.0);
+        let attempt = connect.map(move |result| {
+            let connection = result.map_err(|error| (error, Instant::now()))?;
+            inner.upgrade().inspect(|inner| *inner.connection.lock() = Some(connection.clone()));
+            Ok(connection)
+        });
         let attempt = current_attempt.insert(attempt.boxed().shared()).clone();
         tokio::spawn(attempt.clone().map(drop));
         attempt

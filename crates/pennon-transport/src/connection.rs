@@ -10,7 +10,7 @@ use std::{
     pin::Pin,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering},
+        atomic::{AtomicBool, AtomicUsize, Ordering},
     },
     task::{Context, Poll, Waker, ready},
     time::Duration,
@@ -33,19 +33,19 @@ use super::{
 pub(super) const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Clones share the connection, which closes when they and all pending replies are dropped.
-#[derive(Clone)]
-pub struct Connection(Arc<Handle>);
+pub struct Connection(Arc<Shared>);
 
-struct Handle {
-    shared: Arc<Shared>,
-    server_time_ms: u64,
-    opened_at: Instant,
-}
-
+/// One allocation, since a process with thousands of connections misses the CPU's cache on each.
 struct Shared {
     /// `None` once the connection is closed.
     state: Mutex<Option<State>>,
     is_closed: AtomicBool,
+    /// The message count of the send queue. The lock of `state` is held during system calls.
+    batched_request_count: AtomicUsize,
+    /// The clones of the [`Connection`]. The driver is not one.
+    handle_count: AtomicUsize,
+    server_time_ms: u64,
+    opened_at: Instant,
 }
 
 struct State {
@@ -63,7 +63,13 @@ struct State {
 /// The reply to a request that has been queued. Dropping it does not cancel the request.
 pub struct PendingReply {
     receiver: oneshot::Receiver<Result<Bytes>>,
-    _connection: Connection,
+    connection: Connection,
+}
+
+impl PendingReply {
+    pub fn get_connection(&self) -> &Connection {
+        &self.connection
+    }
 }
 
 impl Future for PendingReply {
@@ -92,14 +98,21 @@ impl Connection {
             driver_waker: None,
             stalled_since: None,
         };
-        let shared = Arc::new(Shared { state: Mutex::new(Some(state)), is_closed: false.into() });
+        let shared = Arc::new(Shared {
+            state: Mutex::new(Some(state)),
+            is_closed: false.into(),
+            batched_request_count: 0.into(),
+            handle_count: 1.into(),
+            server_time_ms,
+            opened_at: Instant::now(),
+        });
         let mut driver = Driver { shared: shared.clone(), reader: FrameReader::default() };
         tokio::spawn(async move {
             if let Err(cause) = poll_fn(|context| driver.poll_stream(context)).await {
                 driver.shared.close(&cause.to_string());
             }
         });
-        Ok(Self(Arc::new(Handle { shared, server_time_ms, opened_at: Instant::now() })))
+        Ok(Self(shared))
     }
 
     /// The server's Unix time at the handshake plus the time since then.
@@ -108,12 +121,12 @@ impl Connection {
     }
 
     pub fn is_closed(&self) -> bool {
-        self.0.shared.is_closed.load(Ordering::Relaxed)
+        self.0.is_closed.load(Ordering::Relaxed)
     }
 
     /// Fails the calls in flight with `OutcomeUnknown`.
     pub fn close(&self) {
-        self.0.shared.close("the caller closed it");
+        self.0.close("the caller closed it");
     }
 
     /// Queues a request before it returns, so the handler sees requests in the order of these
@@ -130,8 +143,7 @@ impl Connection {
 
     /// The requests that have been queued since the stream last took all of them.
     pub fn count_batched_requests(&self) -> usize {
-        let state = self.0.shared.state.lock();
-        state.as_ref().map_or(0, |state| state.send_queue.get_message_count())
+        self.0.batched_request_count.load(Ordering::Relaxed)
     }
 
     fn queue_request(&self, method: u8, body: Body, is_batched: bool) -> Result<PendingReply> {
@@ -142,24 +154,28 @@ impl Connection {
             "a request of {size} bytes exceeds the limit of {MAX_MESSAGE_BYTES}"
         );
         let (sender, receiver) = oneshot::channel();
-        let mut guard = self.0.shared.state.lock();
+        let mut guard = self.0.state.lock();
         let state =
             guard.as_mut().ok_or_else(|| error!(Unavailable, "the connection is closed"))?;
         let request_id = state.register_call(sender)?;
         let was_idle = state.send_queue.is_empty();
         state.send_queue.push_ordered(request_id, method, body, size);
+        let mut result = Poll::Pending;
         // If the stream is full, it wakes the driver when it has room.
         if was_idle && let Some(waker) = &state.driver_waker {
             if is_batched {
                 waker.wake_by_ref();
-            } else if let Poll::Ready(Err(cause)) =
-                state.send_queue.poll_send(&mut Context::from_waker(waker), &mut state.stream)
-            {
-                drop(guard);
-                self.0.shared.close(&cause.to_string());
+            } else {
+                result =
+                    state.send_queue.poll_send(&mut Context::from_waker(waker), &mut state.stream);
             }
         }
-        Ok(PendingReply { receiver, _connection: self.clone() })
+        self.0.publish_batch_size(state);
+        drop(guard);
+        if let Poll::Ready(Err(cause)) = result {
+            self.0.close(&cause.to_string());
+        }
+        Ok(PendingReply { receiver, connection: self.clone() })
     }
 
     /// Has no timeout.
@@ -179,25 +195,39 @@ impl Connection {
     /// Records that a call timed out. A peer that loses power or is partitioned does not close
     /// its connections, so repeated timeouts with no progress close this one.
     pub fn report_timeout(&self) {
-        let is_stalled = self.0.shared.state.lock().as_mut().is_some_and(|state| {
+        let is_stalled = self.0.state.lock().as_mut().is_some_and(|state| {
             state.stalled_since.get_or_insert_with(Instant::now).elapsed() >= STALL_TIMEOUT
         });
         if is_stalled {
-            self.0.shared.close("the remote side stopped answering");
+            self.0.close("the remote side stopped answering");
         }
     }
 }
 
-impl Drop for Handle {
+impl Clone for Connection {
+    fn clone(&self) -> Self {
+        self.0.handle_count.fetch_add(1, Ordering::Relaxed);
+        Self(self.0.clone())
+    }
+}
+
+impl Drop for Connection {
     fn drop(&mut self) {
-        self.shared.close("the caller dropped it");
+        if self.0.handle_count.fetch_sub(1, Ordering::Relaxed) == 1 {
+            self.0.close("the caller dropped it");
+        }
     }
 }
 
 impl Shared {
+    fn publish_batch_size(&self, state: &State) {
+        self.batched_request_count.store(state.send_queue.get_message_count(), Ordering::Relaxed);
+    }
+
     fn close(&self, cause: &str) {
         self.is_closed.store(true, Ordering::Relaxed);
         let Some(state) = self.state.lock().take() else { return };
+        self.batched_request_count.store(0, Ordering::Relaxed);
         for sender in state.reply_senders.into_values() {
             let _ = sender.send(Err(error!(OutcomeUnknown, "the connection was closed: {cause}")));
         }
@@ -243,6 +273,7 @@ impl Driver {
             if state.send_queue.get_queued_size() < queued_size {
                 state.stalled_since = None;
             }
+            self.shared.publish_batch_size(state);
             let awaited_count = state.reply_senders.len();
             if !ready!(self.reader.poll_fill(context, &mut state.stream, awaited_count))? {
                 return Poll::Ready(Err(io::Error::other("the remote side closed it")));

@@ -1,7 +1,7 @@
 //! The frame format, and the reader that reassembles messages from frames.
 
 use std::{
-    cell::Cell,
+    cell::{Cell, RefCell},
     io,
     pin::Pin,
     task::{Context, Poll, ready},
@@ -28,12 +28,35 @@ pub(super) const REPLY_ERROR: u8 = 1;
 const READ_BUFFER_BYTES: usize = 120 << 10;
 /// A read buffer grows with the replies that are awaited, so that one read takes a batch of them.
 const MAX_READ_BUFFER_FACTOR: usize = 4;
+/// The read buffers that a thread keeps for reuse, beside the current one.
+const MAX_RETIRED_BUFFER_COUNT: usize = 8;
 /// A smaller body is copied, so that it does not keep a whole read buffer allocated.
 const MIN_SHARED_BODY_BYTES: usize = 16 << 10;
 
 thread_local! {
     /// Shared by the connections of a thread. It is reused once no body refers to it.
     static READ_BUFFER: Cell<BytesMut> = Cell::new(BytesMut::new());
+    /// Earlier read buffers that bodies still referred to. The allocator would replace each with
+    /// memory that is in no cache of the CPU.
+    static RETIRED_BUFFERS: RefCell<Vec<BytesMut>> = const { RefCell::new(Vec::new()) };
+}
+
+/// A buffer with room for `awaited_count` typical replies, or for one.
+fn take_read_buffer(awaited_count: usize) -> BytesMut {
+    let size = awaited_count.div_ceil(2).clamp(1, MAX_READ_BUFFER_FACTOR) * READ_BUFFER_BYTES;
+    let mut buffer = READ_BUFFER.take();
+    if buffer.try_reclaim(size) || buffer.capacity() >= size / 2 {
+        return buffer;
+    }
+    RETIRED_BUFFERS.with_borrow_mut(|buffers| {
+        let index = buffers.iter_mut().rposition(|buffer| buffer.try_reclaim(size));
+        let free_buffer = index.map(|index| buffers.remove(index));
+        if buffers.len() == MAX_RETIRED_BUFFER_COUNT {
+            buffers.remove(0);
+        }
+        buffers.push(buffer);
+        free_buffer.unwrap_or_else(|| BytesMut::with_capacity(size))
+    })
 }
 
 /// Precedes each frame's payload. The integers are little-endian.
@@ -129,11 +152,7 @@ impl FrameReader {
             message.missing_size -= size;
             return Poll::Ready(Ok(size > 0));
         }
-        let mut buffer = READ_BUFFER.take();
-        let factor = awaited_count.div_ceil(2).clamp(1, MAX_READ_BUFFER_FACTOR);
-        if !buffer.try_reclaim(factor * READ_BUFFER_BYTES) {
-            buffer = BytesMut::with_capacity(factor * READ_BUFFER_BYTES);
-        }
+        let mut buffer = take_read_buffer(awaited_count);
         let result = poll_read_buf(Pin::new(stream), context, &mut buffer);
         if !buffer.is_empty() {
             self.input = buffer.split().freeze();

@@ -8,7 +8,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Rule, TableModel, Violations};
 use crate::{
-    generator::{Generation, Generator, mix_bits, read_edges},
+    generator::{Generation, Generator, read_edges},
     workload::{Columns, METADATA_BYTES},
 };
 
@@ -30,8 +30,10 @@ pub struct RowVerifier {
 /// The fingerprint of a malformed row. Those of other rows are odd.
 const MALFORMED: Fingerprint = NonZeroU64::new(2);
 
-fn fold_column(state: u64, length: usize, [first, last]: [u64; 2]) -> u64 {
-    mix_bits(mix_bits(state.wrapping_add(length as u64) ^ first) ^ last)
+/// Takes the length and two words of each of up to three columns.
+fn hash_columns(columns: [[u64; 3]; 3]) -> Fingerprint {
+    let bytes = columns.map(|words| words.map(u64::to_le_bytes));
+    NonZeroU64::new(xxh3_64(bytes.as_flattened().as_flattened()) | 1)
 }
 
 impl RowVerifier {
@@ -60,20 +62,18 @@ impl RowVerifier {
         columns: Columns,
         is_fully_checked: bool,
     ) -> Fingerprint {
-        let (row, codec) = (row?, &self.codecs[columns as usize]);
-        let has_key = columns == Columns::All;
-        if has_key && codec.get_column(row, 0) != Some(&id.to_le_bytes()) {
+        let mut values = self.codecs[columns as usize].iter_columns(row?);
+        if columns == Columns::All && values.next().flatten() != Some(&id.to_le_bytes()) {
             return MALFORMED;
         }
-        let mut state = 0;
-        for index in 0..columns.list_columns().len() {
-            let Some(value) = codec.get_column(row, index + usize::from(has_key)) else {
-                return MALFORMED;
-            };
-            let parts = if is_fully_checked { [xxh3_64(value), 0] } else { read_edges(value) };
-            state = fold_column(state, value.len(), parts);
+        let mut parts = [[0; 3]; 3];
+        for part in &mut parts[..columns.list_columns().len()] {
+            let Some(value) = values.next().flatten() else { return MALFORMED };
+            let [first, last] =
+                if is_fully_checked { [xxh3_64(value), 0] } else { read_edges(value) };
+            *part = [value.len() as u64, first, last];
         }
-        NonZeroU64::new(state | 1)
+        hash_columns(parts)
     }
 
     pub fn fingerprint_expected_row(
@@ -84,16 +84,19 @@ impl RowVerifier {
         is_fully_checked: bool,
     ) -> Fingerprint {
         let row = self.generator.get_row(table, id, generation?);
-        let state = columns.list_columns().iter().fold(0, |state, &column| {
+        let mut parts = [[0; 3]; 3];
+        for (part, &column) in parts.iter_mut().zip(columns.list_columns()) {
             let value = row[column as usize];
-            if !is_fully_checked {
-                return fold_column(state, value.length, value.get_edges());
-            }
-            let mut bytes = Vec::new();
-            value.append_bytes(&mut bytes);
-            fold_column(state, value.length, [xxh3_64(&bytes), 0])
-        });
-        NonZeroU64::new(state | 1)
+            let [first, last] = if is_fully_checked {
+                let mut bytes = Vec::new();
+                value.append_bytes(&mut bytes);
+                [xxh3_64(&bytes), 0]
+            } else {
+                value.get_edges()
+            };
+            *part = [value.length as u64, first, last];
+        }
+        hash_columns(parts)
     }
 
     /// Compares a row with the model at `fetch.version`. Returns a description of a difference.

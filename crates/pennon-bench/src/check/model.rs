@@ -51,10 +51,13 @@ impl RowWrite {
     }
 }
 
+#[repr(align(64))]
 pub struct TableModel {
     initial_row_count: u64,
     /// Rows are known exactly at this version and later ones.
     pub oldest_version: Version,
+    /// The last of `acknowledgements`, which most fetches then need not load.
+    last_acknowledgement: (f64, Version),
     /// The writes of each id after loading, by version.
     writes: Vec<SmallVec<[RowWrite; 2]>>,
     /// One bit for each id with a write. Unlike `writes`, it fits the processor's cache.
@@ -80,6 +83,7 @@ impl TableModel {
             Self {
                 initial_row_count,
                 oldest_version: loaded_version,
+                last_acknowledgement: (f64::NEG_INFINITY, loaded_version),
                 writes,
                 written_bits: Vec::new(),
                 uncertain_ids: HashSet::default(),
@@ -100,7 +104,8 @@ impl TableModel {
         };
         self.truncate_history(outcome.finished_s - self.history_window_s);
         if version > self.get_highest_version() {
-            self.acknowledgements.push_back((outcome.finished_s, version));
+            self.last_acknowledgement = (outcome.finished_s, version);
+            self.acknowledgements.push_back(self.last_acknowledgement);
         }
         let write = RowWrite {
             version: version.0.try_into().expect("a table has fewer than 2^32 versions in a run"),
@@ -133,12 +138,10 @@ impl TableModel {
     }
 
     fn count_recent_ids(&self, max_version: Version) -> usize {
-        match self.recent_ids.back() {
-            Some(last) if last.0 > max_version => {
-                self.recent_ids.partition_point(|(version, _)| *version <= max_version)
-            }
-            _ => self.recent_ids.len(),
+        if max_version >= self.get_highest_version() {
+            return self.recent_ids.len();
         }
+        self.recent_ids.partition_point(|(version, _)| *version <= max_version)
     }
 
     /// A function from a hash to `R[hash % len(R)]`, for the commits up to `max_version`.
@@ -151,16 +154,21 @@ impl TableModel {
     }
 
     pub fn get_highest_version(&self) -> Version {
-        self.acknowledgements.back().map_or(self.oldest_version, |(_, version)| *version)
+        self.last_acknowledgement.1
     }
 
     /// The highest version acknowledged by `time_s`, which must be inside the history window.
     pub fn get_highest_version_at(&self, time_s: f64) -> Version {
-        if self.acknowledgements.back().is_none_or(|last| last.0 <= time_s) {
+        if self.last_acknowledgement.0 <= time_s {
             return self.get_highest_version();
         }
         let count = self.acknowledgements.partition_point(|(at_s, _)| *at_s <= time_s);
         count.checked_sub(1).map_or(self.oldest_version, |index| self.acknowledgements[index].1)
+    }
+
+    pub fn prefetch_header(&self) {
+        let address = std::ptr::from_ref(self).cast::<u8>();
+        (0..size_of::<Self>()).step_by(64).for_each(|it| prefetch_line(address.wrapping_add(it)));
     }
 
     pub fn prefetch_writes(&self, id: u64) {

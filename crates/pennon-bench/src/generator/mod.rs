@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use arrow::datatypes::SchemaRef;
 use random::Zipf;
-pub use random::{HashState, mix_bits};
+pub use random::HashState;
 pub use requests::*;
 pub use rows::*;
 
@@ -25,6 +25,7 @@ pub struct Generator {
     table_popularity: [Zipf; 2],
 }
 
+#[repr(align(64))]
 struct TableShape {
     row_count: u64,
     id_offset: u64,

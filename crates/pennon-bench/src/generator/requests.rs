@@ -2,6 +2,7 @@
 
 use std::{ops::Range, sync::Arc};
 
+use pennon_core::prefetch_line;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -82,7 +83,7 @@ impl Iterator for Arrivals {
 #[derive(Clone, Copy, Debug)]
 pub struct FetchPlan {
     hash: HashState,
-    scheduled_s: f64,
+    pub scheduled_s: f64,
     pub table: u32,
     pub columns: Columns,
     /// `None` asks for the latest version.
@@ -126,10 +127,12 @@ impl Generator {
         let read = &self.workload.read;
         let hash = self.hash_request(Stream::Fetches, arrival.index);
         let version_hash = hash.add_argument(6);
+        let table = self.choose_table(Stream::Fetches, hash, arrival.scheduled_s);
+        prefetch_line(&self.tables[table as usize]);
         FetchPlan {
             hash,
             scheduled_s: arrival.scheduled_s,
-            table: self.choose_table(Stream::Fetches, hash, arrival.scheduled_s),
+            table,
             columns: read.columns.pick_entry(hash.add_argument(5).draw_uniform(0)),
             pin_age_s: match read.version.pick_entry(version_hash.draw_uniform(0)) {
                 VersionChoice::Latest => None,
@@ -151,20 +154,26 @@ impl Generator {
         let drift = (read.drift_rate * plan.scheduled_s * table.row_count as f64) as u64;
         let [recent_hash, recent_index_hash, rank_hash] =
             [7, 8, 9].map(|argument| plan.hash.add_argument(argument));
-        let mut ids = IdList::new();
-        for position in 0..id_count {
-            let recent_id = (recent_hash.draw_uniform(position) < read.recent_share)
+        let draw_ranked_id = |position| {
+            let rank = table.row_popularity.get_rank(rank_hash.draw_uniform(position));
+            table.get_id((rank + drift) % table.row_count)
+        };
+        // The candidates do not depend on each other, so the CPU overlaps their cache misses.
+        let candidates = (0..id_count).map(|position| {
+            (recent_hash.draw_uniform(position) < read.recent_share)
                 .then(|| get_recent_id(recent_index_hash.draw_integer(position)))
-                .flatten();
-            let id = recent_id.filter(|id| !ids.contains(id)).unwrap_or_else(|| {
-                let rank = table.row_popularity.get_rank(rank_hash.draw_uniform(position));
-                let mut id = table.get_id((rank + drift) % table.row_count);
-                while ids.contains(&id) {
-                    id = (id + 1) % table.row_count;
+                .flatten()
+                .unwrap_or_else(|| draw_ranked_id(position))
+        });
+        let mut ids: IdList = candidates.collect();
+        for position in 1..ids.len() {
+            let (earlier_ids, [id, ..]) = ids.split_at_mut(position) else { break };
+            if earlier_ids.contains(id) {
+                *id = draw_ranked_id(position as u64);
+                while earlier_ids.contains(id) {
+                    *id = (*id + 1) % table.row_count;
                 }
-                id
-            });
-            ids.push(id);
+            }
         }
         ids
     }

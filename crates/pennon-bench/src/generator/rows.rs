@@ -59,6 +59,7 @@ pub struct ColumnValue {
 
 impl ColumnValue {
     /// The 8 bytes from offset `8 * index`, little-endian.
+    #[inline(always)]
     fn get_word(self, index: usize) -> u64 {
         let position = ((self.column as u64) << 32) + index as u64;
         let word = mix_bits(self.row_seed.wrapping_add(position.wrapping_mul(GOLDEN_GAMMA)));
@@ -70,28 +71,43 @@ impl ColumnValue {
     }
 
     /// The first and the last 8 bytes. A shorter value is padded with zeros, as [`read_edges`] does.
+    #[inline]
     pub fn get_edges(self) -> [u64; 2] {
         let first_word = self.get_word(0);
         let Some(last_offset) = self.length.checked_sub(8) else {
             return [first_word & ((1 << (8 * self.length)) - 1); 2];
         };
         let (index, shift) = (last_offset / 8, last_offset % 8 * 8);
-        match shift {
-            0 => [first_word, self.get_word(index)],
-            _ => [
-                first_word,
-                self.get_word(index) >> shift | self.get_word(index + 1) << (64 - shift),
-            ],
-        }
+        let words = u128::from(self.get_word(index + 1)) << 64 | u128::from(self.get_word(index));
+        [first_word, (words >> shift) as u64]
     }
 
     pub fn append_bytes(self, output: &mut Vec<u8>) {
         let start = output.len();
         output.resize(start + self.length.next_multiple_of(8), 0);
-        for (index, word) in output[start..].as_chunks_mut::<8>().0.iter_mut().enumerate() {
+        let words = output[start..].as_chunks_mut::<8>().0;
+        #[cfg(target_arch = "x86_64")]
+        if is_x86_feature_detected!("avx512dq") {
+            // SAFETY: the processor has the feature.
+            unsafe { self.fill_words_with_avx512(words) };
+            return output.truncate(start + self.length);
+        }
+        self.fill_words(words);
+        output.truncate(start + self.length);
+    }
+
+    #[inline(always)]
+    fn fill_words(self, words: &mut [[u8; 8]]) {
+        for (index, word) in words.iter_mut().enumerate() {
             *word = self.get_word(index).to_le_bytes();
         }
-        output.truncate(start + self.length);
+    }
+
+    /// Older vector instructions have no 64-bit multiplication.
+    #[cfg(target_arch = "x86_64")]
+    #[target_feature(enable = "avx512dq")]
+    fn fill_words_with_avx512(self, words: &mut [[u8; 8]]) {
+        self.fill_words(words);
     }
 }
 
@@ -115,6 +131,7 @@ pub(super) fn build_schema(vector_dims: u32) -> SchemaRef {
 
 impl Generator {
     /// The columns of a row, indexed by [`Column`].
+    #[inline]
     pub fn get_row(&self, table: u32, id: u64, generation: Generation) -> [ColumnValue; 3] {
         let table = &self.tables[table as usize];
         let row_seed = table.row_hash.add_argument(id).draw_integer(generation.into());

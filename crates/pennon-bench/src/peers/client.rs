@@ -1,6 +1,6 @@
 //! Reads and loads rows on a peer's servers. Table `t` is on server `t % server count`.
 
-use std::{cell::Cell, io, net::SocketAddr, rc::Rc};
+use std::{cell::Cell, io, net::SocketAddr, rc::Rc, sync::Arc};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use pennon_client::{IndexPool, MAX_READ_BATCH_SIZE};
@@ -26,7 +26,7 @@ struct ServerConnections {
     connections: Vec<Rc<Connection>>,
     last_index: Cell<usize>,
     /// The connections that carry no command. `None` if commands are pipelined.
-    idle_connections: Option<IndexPool>,
+    idle_connections: Option<Arc<IndexPool>>,
 }
 
 impl PeerClient {

@@ -3,6 +3,7 @@
 
 mod load;
 mod reader;
+mod task_pool;
 mod traffic;
 
 use std::{cell::RefCell, rc::Rc, sync::Arc};
@@ -42,7 +43,7 @@ struct Control {
     offset: Rc<RefCell<ClockOffset>>,
 }
 
-/// Serves one run. Call it inside a `LocalSet`.
+/// Serves one run. Call it on a `LocalRuntime`.
 pub async fn run_worker(arguments: WorkerArguments) -> Result<()> {
     let (reader, mut writer) = split_stream(connect_to_coordinator(&arguments.coordinator).await?)?;
     let challenge: Challenge = rand::random();

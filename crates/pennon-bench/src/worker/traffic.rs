@@ -12,12 +12,15 @@ use tokio::{
     task::{spawn_blocking, spawn_local, yield_now},
 };
 
-use super::reader::{Answer, FETCH_TIMEOUT_S, Reader};
+use super::{
+    reader::{Answer, FETCH_TIMEOUT_S, Reader},
+    task_pool::TaskPool,
+};
 use crate::{
     check::{AnsweredFetch, FetchChecker, Freshness, Rule, TableModel},
     clock::{ClockOffset, PreciseTimer, RunClock, get_monotonic_s, sleep_for},
     deployment::{ThreadTimes, count_own_sockets, disable_own_huge_pages, raise_own_priority},
-    generator::{Arrival, Arrivals, Generator, SCAN_FETCH_ROW_COUNT, Stream},
+    generator::{Arrival, Arrivals, FetchPlan, Generator, SCAN_FETCH_ROW_COUNT, Stream},
     protocol::{LoadedTable, ToCoordinator, ToWorker, WorkerSetup},
     service::retry_transient,
     statistics::{FetchStatistics, RequestResult, Timeline, Timing},
@@ -172,11 +175,12 @@ impl Traffic {
     }
 
     fn get_coordinator_time_bounds(&self) -> [f64; 2] {
-        let now_s = get_monotonic_s();
-        self.offset
-            .borrow()
-            .get_bounds(now_s)
-            .map(|offset_s| now_s + offset_s - self.coordinator_origin_s)
+        self.convert_to_coordinator_time(get_monotonic_s())
+    }
+
+    fn convert_to_coordinator_time(&self, monotonic_s: f64) -> [f64; 2] {
+        let offset_bounds = self.offset.borrow().get_bounds(monotonic_s);
+        offset_bounds.map(|offset_s| monotonic_s + offset_s - self.coordinator_origin_s)
     }
 
     async fn apply_outcomes(self: Rc<Self>, mut incoming: mpsc::Receiver<ToWorker>) {
@@ -227,6 +231,11 @@ impl Traffic {
         }
         let timer = PreciseTimer::new()?;
         let arrivals = Arrivals::new(self.generator.clone(), Stream::Fetches);
+        let traffic = self.clone();
+        let tasks = TaskPool::new(async move |plan| {
+            traffic.execute_timed_fetch(plan).await;
+            traffic.state.borrow_mut().in_flight_count -= 1;
+        });
         let mut started_count = 0;
         let mut now_s = self.clock.get_time_s();
         for arrival in arrivals.filter(|arrival| self.setup.owns_index(arrival.client)) {
@@ -253,12 +262,10 @@ impl Traffic {
                 continue;
             }
             started_count += 1;
-            self.state.borrow_mut().in_flight_count += 1;
-            let traffic = self.clone();
-            spawn_local(async move {
-                traffic.execute_timed_fetch(arrival).await;
-                traffic.state.borrow_mut().in_flight_count -= 1;
-            });
+            let (plan, state) = (self.generator.plan_fetch(arrival), &mut self.state.borrow_mut());
+            state.in_flight_count += 1;
+            state.models[plan.table as usize].prefetch_header();
+            tasks.start_job(plan);
         }
         Ok(())
     }
@@ -282,7 +289,8 @@ impl Traffic {
             if scheduled_s >= self.generator.workload.get_end_s() {
                 return;
             }
-            self.execute_timed_fetch(Arrival { index, scheduled_s, client: agent }).await;
+            let arrival = Arrival { index, scheduled_s, client: agent };
+            self.execute_timed_fetch(self.generator.plan_fetch(arrival)).await;
             tokio::task::consume_budget().await;
         }
     }
@@ -323,9 +331,8 @@ impl Traffic {
         }
     }
 
-    async fn execute_timed_fetch(&self, arrival: Arrival) {
-        let (workload, scheduled_s) = (&self.generator.workload, arrival.scheduled_s);
-        let plan = self.generator.plan_fetch(arrival);
+    async fn execute_timed_fetch(&self, plan: FetchPlan) {
+        let (workload, scheduled_s) = (&self.generator.workload, plan.scheduled_s);
         let (pin, ids) = {
             let state = &mut *self.state.borrow_mut();
             if scheduled_s >= workload.warmup_s {
@@ -342,15 +349,12 @@ impl Traffic {
         let (table, columns, is_fully_checked) = (plan.table, plan.columns, plan.is_fully_checked);
         let request =
             Request { table, pin, columns, is_fully_checked, scheduled_s: Some(scheduled_s) };
-        let result = self.execute_fetch(request, &ids).await;
-        let timing = Timing { scheduled_s, finished_s: self.clock.get_time_s() };
-        let statistics = &mut self.state.borrow_mut().statistics;
-        if pin.is_some() && scheduled_s >= workload.warmup_s {
-            let latency_s =
-                if result.is_ok() { timing.finished_s - scheduled_s } else { f64::INFINITY };
-            statistics.pinned_latencies.record_latency(latency_s);
-        }
-        if let Err(error) = result {
+        if let Err(error) = self.execute_fetch(request, &ids).await {
+            let timing = Timing { scheduled_s, finished_s: self.clock.get_time_s() };
+            let statistics = &mut self.state.borrow_mut().statistics;
+            if pin.is_some() && scheduled_s >= workload.warmup_s {
+                statistics.pinned_latencies.record_latency(f64::INFINITY);
+            }
             statistics.timeline.record_request(workload, timing, RequestResult::Failure);
             statistics.timeline.record_error(&error, timing.finished_s - workload.warmup_s);
             if let Some(rule) = Rule::classify_read_error(&error) {
@@ -374,9 +378,10 @@ impl Traffic {
         };
         let [min_sent_s, _] = self.get_coordinator_time_bounds();
         let answer = self.reader.fetch_rows(table, selector, ids, columns).await?;
-        let timing = scheduled_s
-            .map(|scheduled_s| Timing { scheduled_s, finished_s: self.clock.get_time_s() });
-        let [_, max_received_s] = self.get_coordinator_time_bounds();
+        let now_s = get_monotonic_s();
+        let finished_s = now_s - self.clock.origin_s;
+        let timing = scheduled_s.map(|scheduled_s| Timing { scheduled_s, finished_s });
+        let [_, max_received_s] = self.convert_to_coordinator_time(now_s);
 
         let (version, rows) = (answer.get_version(), answer.list_rows());
         let state = &mut *self.state.borrow_mut();
@@ -392,7 +397,11 @@ impl Traffic {
                 Answer::Pennon(rows) if rows.is_miss() => &mut state.statistics.miss_latencies,
                 _ => &mut state.statistics.hit_latencies,
             };
-            latencies.record_latency(timing.finished_s - timing.scheduled_s);
+            let latency_s = timing.finished_s - timing.scheduled_s;
+            latencies.record_latency(latency_s);
+            if pin.is_some() {
+                state.statistics.pinned_latencies.record_latency(latency_s);
+            }
             state.statistics.row_count += rows.len() as u64;
             state.statistics.absent_row_count +=
                 rows.iter().filter(|row| row.is_none()).count() as u64;

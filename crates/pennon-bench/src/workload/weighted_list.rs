@@ -47,8 +47,9 @@ impl<T: Entry> WeightedList<T> {
     /// The first entry whose cumulative weight exceeds `uniform` times the total.
     pub fn pick_entry(&self, uniform: f64) -> T {
         let threshold = uniform * self.get_total_weight();
-        let entry = self.entries.iter().find(|(_, weight)| *weight > threshold);
-        entry.unwrap_or(&self.entries[self.entries.len() - 1]).0
+        // It has no branch on the weights, which the CPU could not predict.
+        let index = self.entries.partition_point(|(_, weight)| *weight <= threshold);
+        self.entries[index.min(self.entries.len() - 1)].0
     }
 
     pub fn iter_entries(&self) -> impl Iterator<Item = T> {
