@@ -3,8 +3,12 @@
 
 mod config;
 mod control;
+mod direct_writer;
+mod format_1;
+mod index_log;
 mod objects;
 mod s3;
+mod segments;
 mod server;
 mod simulation;
 mod writeback;

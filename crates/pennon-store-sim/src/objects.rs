@@ -1,84 +1,77 @@
 //! Objects on the local disk, with an index in memory. All functions that touch files block.
 //!
-//! An object is one file: a header, then the contents. The header's magic is written last and
-//! commits the object, so a killed process leaves whole objects only. Nothing is synced: objects
-//! survive a crash of the process, not of the machine.
+//! An object's contents are written first, and a line in the index log then commits it, so a killed
+//! process leaves whole objects only. Nothing is synced: objects survive a crash of the process, not
+//! of the machine.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::hash::{BuildHasher, RandomState};
-use std::io::{self, Read, Seek, SeekFrom, Write};
-use std::ops::Bound;
-use std::os::unix::fs::FileExt;
+use std::io;
+use std::ops::{Bound, Range};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Weak, mpsc};
 use std::time::{SystemTime, UNIX_EPOCH};
 
+use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard, RwLock};
+use serde::{Deserialize, Serialize};
 
-const MAGIC: &[u8; 7] = b"PNNOBJ\0";
-const FORMAT_VERSION: u8 = 1;
-/// The magic and format version, the modification time and the key's length. The key follows.
-const HEADER_BYTES: u64 = 24;
-/// Files are spread over directories, and keys over locks, so that writers do not wait.
-const STRIPE_COUNT: u64 = 64;
+use crate::direct_writer::{DirectWriter, count_bytes};
+use crate::index_log::{IndexLog, StoredObject};
+use crate::segments::{Extent, Segments, Tail};
 
-#[derive(Clone, Copy, Debug)]
+/// Bodies move between the network and the disk in pieces of this size.
+pub(crate) const CHUNK_BYTES: usize = 1 << 20;
+/// The index log is rewritten once it has this many changes beyond twice the object count.
+const MAX_OBSOLETE_CHANGE_COUNT: usize = 1 << 16;
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct ObjectMetadata {
-    /// Names the file, and is the ETag.
-    pub file_id: u64,
+    /// The ETag.
+    pub id: u64,
     pub size_bytes: u64,
     /// Unix time. It increases with each overwrite of a key.
     pub modified_at_ns: u64,
 }
 
-/// A file that is not yet an object. Dropping it deletes it.
-pub(crate) struct StagedFile {
-    path: PathBuf,
-    file_id: u64,
-    key: String,
-    size_bytes: u64,
-    is_committed: bool,
+/// It stays readable after its key is deleted or overwritten.
+pub(crate) struct Object {
+    pub metadata: ObjectMetadata,
+    pub extents: Vec<Arc<Extent>>,
 }
 
-impl StagedFile {
-    pub fn get_file_id(&self) -> u64 {
-        self.file_id
+impl Object {
+    fn new(id: u64, modified_at_ns: u64, extents: Vec<Arc<Extent>>) -> Arc<Self> {
+        let size_bytes = sum_extent_bytes(&extents);
+        Arc::new(Self { metadata: ObjectMetadata { id, size_bytes, modified_at_ns }, extents })
     }
 
-    pub fn get_size_bytes(&self) -> u64 {
-        self.size_bytes
-    }
-
-    pub fn open_contents(&self) -> io::Result<File> {
-        open_contents(&self.path, &self.key)
-    }
-}
-
-impl Drop for StagedFile {
-    fn drop(&mut self) {
-        if !self.is_committed {
-            // A file that remains has no magic, and is deleted at the next start.
-            let _ = fs::remove_file(&self.path);
+    pub fn read_range(&self, range: Range<u64>) -> io::Result<Bytes> {
+        let (mut bytes, mut extent_start) = (vec![0; (range.end - range.start) as usize], 0);
+        for extent in &self.extents {
+            let extent_end = extent_start + extent.address.size_bytes;
+            let (start, end) = (range.start.max(extent_start), range.end.min(extent_end));
+            if start < end {
+                let output = &mut bytes[(start - range.start) as usize..][..(end - start) as usize];
+                extent.read_bytes(output, start - extent_start)?;
+            }
+            extent_start = extent_end;
         }
+        Ok(bytes.into())
+    }
+
+    fn build_stored_form(&self) -> StoredObject {
+        StoredObject(self.metadata, self.extents.iter().map(|extent| extent.address).collect())
+    }
+
+    fn change_reference_counts(&self, change: i64) {
+        self.extents.iter().for_each(|extent| extent.change_reference_count(change));
     }
 }
 
-pub(crate) struct ObjectWriter {
-    file: File,
-    pub staged: StagedFile,
-}
-
-impl ObjectWriter {
-    pub fn append(&mut self, mut contents: impl Read) -> io::Result<()> {
-        self.staged.size_bytes += io::copy(&mut contents, &mut self.file)?;
-        Ok(())
-    }
-
-    pub fn append_bytes(&mut self, contents: &[u8]) -> io::Result<()> {
-        self.staged.size_bytes += contents.len() as u64;
-        self.file.write_all(contents)
-    }
+pub(crate) fn sum_extent_bytes(extents: &[Arc<Extent>]) -> u64 {
+    extents.iter().map(|extent| extent.address.size_bytes).sum()
 }
 
 #[derive(Default)]
@@ -89,138 +82,146 @@ pub(crate) struct Listing {
     pub next_start_after: Option<String>,
 }
 
+type Index = BTreeMap<String, Arc<Object>>;
+
 pub(crate) struct Objects {
-    directory: PathBuf,
-    index: RwLock<BTreeMap<String, ObjectMetadata>>,
-    /// Held while a key's files and its index entry change together.
-    key_locks: Vec<Mutex<()>>,
-    key_hasher: RandomState,
-    next_file_id: AtomicU64,
+    index: RwLock<Index>,
+    /// Held while the log and the index change together.
+    index_log: Mutex<IndexLog>,
+    index_log_path: PathBuf,
+    segments: Arc<Segments>,
+    /// The segments for buffered writes that no thread is writing. One file takes one at a time.
+    idle_tails: Mutex<Vec<Tail>>,
+    pub direct_writer: DirectWriter,
+    next_id: AtomicU64,
     stored_bytes: AtomicU64,
     pub deleted_object_count: AtomicU64,
-    writeback_queue: std::sync::mpsc::SyncSender<PathBuf>,
-    directory_lock: File,
+    writeback_queue: mpsc::SyncSender<Weak<Extent>>,
+    /// Last, so that the next simulator starts after the other fields have deleted their files.
+    _directory_lock: DirectoryLock,
 }
 
+struct DirectoryLock(File);
+
 /// Closing the file is not enough while a child process that is starting holds a duplicate.
-impl Drop for Objects {
+impl Drop for DirectoryLock {
     fn drop(&mut self) {
-        let _ = self.directory_lock.unlock();
+        let _ = self.0.unlock();
     }
+}
+
+fn write_index_log(path: &Path, index: &Index) -> io::Result<IndexLog> {
+    let objects = index.iter().map(|(key, object)| (key.as_str(), object.build_stored_form()));
+    IndexLog::create(path, objects)
+}
+
+fn recover_index(directory: &Path, log_path: &Path) -> io::Result<(Segments, Index)> {
+    let objects = IndexLog::read_objects(log_path)?;
+    let mut addresses = Vec::from_iter(objects.values().flat_map(|object| object.1.iter().copied()));
+    addresses.sort_unstable();
+    addresses.dedup();
+    let (segments, extents) = Segments::open(directory, &addresses)?;
+    let build_object = |(key, StoredObject(metadata, object_addresses))| {
+        let find_extent = |address| extents[addresses.partition_point(|it| it < address)].clone();
+        let object = Object { metadata, extents: object_addresses.iter().map(find_extent).collect() };
+        object.change_reference_counts(1);
+        (key, Arc::new(object))
+    };
+    let index = objects.into_iter().map(build_object).collect();
+    extents.iter().for_each(|extent| extent.change_reference_count(-1));
+    Ok((segments, index))
 }
 
 impl Objects {
     pub fn open(data_dir: &Path) -> io::Result<Self> {
-        fs::create_dir_all(data_dir)?;
-        let directory_lock = File::create(data_dir.join("lock"))?;
-        directory_lock.try_lock().map_err(|_| io::Error::other("another simulator is using it"))?;
+        let directory = data_dir.join("objects");
+        fs::create_dir_all(&directory)?;
+        let lock_file = File::create(data_dir.join("lock"))?;
+        lock_file.try_lock().map_err(|_| io::Error::other("another simulator is using it"))?;
+        let (directory_lock, index_log_path) = (DirectoryLock(lock_file), directory.join("index"));
+        let (segments, index) = recover_index(&directory, &index_log_path)?;
+        let segments = Arc::new(segments);
+        let metadata = index.values().map(|object| object.metadata);
         let objects = Self {
-            directory: data_dir.join("objects"),
-            index: RwLock::default(),
-            key_locks: (0..STRIPE_COUNT).map(|_| Mutex::new(())).collect(),
-            key_hasher: RandomState::new(),
             // Starting from the time keeps ETags and upload ids unique across restarts.
-            next_file_id: get_unix_time_ns().into(),
-            stored_bytes: 0.into(),
+            next_id: metadata.clone().map(|it| it.id + 1).fold(get_unix_time_ns(), u64::max).into(),
+            stored_bytes: metadata.map(|it| it.size_bytes).sum::<u64>().into(),
+            index_log: write_index_log(&index_log_path, &index)?.into(),
+            index: index.into(),
+            index_log_path,
+            idle_tails: Mutex::default(),
+            direct_writer: DirectWriter::start(segments.clone())?,
+            segments,
             deleted_object_count: 0.into(),
             writeback_queue: crate::writeback::start_writeback()?,
-            directory_lock,
+            _directory_lock: directory_lock,
         };
-        for stripe in 0..STRIPE_COUNT {
-            let directory = objects.directory.join(format!("{stripe:02x}"));
-            fs::create_dir_all(&directory)?;
-            for entry in fs::read_dir(directory)? {
-                let name = entry?.file_name();
-                if let Some(id) = name.to_str().and_then(|name| u64::from_str_radix(name, 16).ok())
-                {
-                    objects.recover_file(id)?;
-                }
-            }
-        }
+        crate::format_1::import_objects(&objects, &directory)?;
         Ok(objects)
     }
 
-    fn recover_file(&self, file_id: u64) -> io::Result<()> {
-        self.next_file_id.fetch_max(file_id.saturating_add(1), Ordering::Relaxed);
-        let path = self.get_path(file_id);
-        let mut file = File::open(&path)?;
-        let mut header = [[0; 8]; 3];
-        let is_committed = match file.read_exact(header.as_flattened_mut()) {
-            Err(cause) if cause.kind() == io::ErrorKind::UnexpectedEof => false,
-            result => result.map(|()| header[0] != [0; 8])?,
-        };
-        if !is_committed {
-            return fs::remove_file(path);
-        }
-        if header[0][..7] != *MAGIC || header[0][7] != FORMAT_VERSION {
-            return Err(io::Error::other(format!(
-                "{} is not an object of format version {FORMAT_VERSION}",
-                path.display()
-            )));
-        }
-        let mut key = String::new();
-        (&file).take(u64::from_le_bytes(header[2])).read_to_string(&mut key)?;
-        let size_bytes = file.metadata()?.len() - HEADER_BYTES - key.len() as u64;
-        let modified_at_ns = u64::from_le_bytes(header[1]);
-        if self.get_metadata(&key).is_some_and(|other| other.modified_at_ns > modified_at_ns) {
-            return fs::remove_file(path);
-        }
-        self.replace_entry(&key, Some(ObjectMetadata { file_id, size_bytes, modified_at_ns }))
+    pub fn allocate_id(&self) -> u64 {
+        self.next_id.fetch_add(1, Ordering::Relaxed)
     }
 
-    pub fn allocate_file_id(&self) -> u64 {
-        self.next_file_id.fetch_add(1, Ordering::Relaxed)
+    /// Writes through the page cache, so it does not wait for the disk.
+    pub fn write_buffered(&self, chunks: &[Bytes]) -> io::Result<Arc<Extent>> {
+        let mut tail = self.idle_tails.lock().pop().unwrap_or_default();
+        let extent = self.segments.allocate_extents(&mut tail, [count_bytes(chunks)])?.remove(0);
+        extent.write_chunks(chunks)?;
+        self.idle_tails.lock().push(tail);
+        let _ = self.writeback_queue.try_send(Arc::downgrade(&extent));
+        Ok(extent)
     }
 
-    pub fn create_file(&self, key: String, file_id: u64) -> io::Result<ObjectWriter> {
-        let path = self.get_path(file_id);
-        let mut file = File::create_new(&path)?;
-        let header = [&[0; 16], &(key.len() as u64).to_le_bytes()[..], key.as_bytes()].concat();
-        let staged = StagedFile { path, file_id, key, size_bytes: 0, is_committed: false };
-        file.write_all(&header)?;
-        Ok(ObjectWriter { file, staged })
-    }
-
-    /// Atomically makes the file its key's object, if `check` accepts the current object.
-    pub fn commit_file<E: From<io::Error>>(
+    /// Atomically makes `extents` the object of `key`, if `check` accepts the current object.
+    pub fn commit_object<E: From<io::Error>>(
         &self,
-        ObjectWriter { file, mut staged }: ObjectWriter,
+        key: &str,
+        id: u64,
+        extents: Vec<Arc<Extent>>,
         check: impl FnOnce(Option<ObjectMetadata>) -> Result<(), E>,
     ) -> Result<ObjectMetadata, E> {
-        let _lock = self.lock_key(&staged.key);
-        let current = self.get_metadata(&staged.key);
+        let log = self.index_log.lock();
+        let current = self.get_metadata(key);
         check(current)?;
-        let modified_at_ns =
-            get_unix_time_ns().max(current.map_or(0, |old| old.modified_at_ns + 1));
-        file.write_all_at(
-            &[MAGIC, &[FORMAT_VERSION][..], &modified_at_ns.to_le_bytes()].concat(),
-            0,
-        )?;
-        staged.is_committed = true;
-        let _ = self.writeback_queue.try_send(staged.path.clone());
-        let metadata = ObjectMetadata {
-            file_id: staged.file_id,
-            size_bytes: staged.size_bytes,
-            modified_at_ns,
-        };
-        self.replace_entry(&staged.key, Some(metadata))?;
-        Ok(metadata)
+        let modified_at_ns = get_unix_time_ns().max(current.map_or(0, |old| old.modified_at_ns + 1));
+        let object = Object::new(id, modified_at_ns, extents);
+        self.replace_entry(log, key, Some(object.clone()))?;
+        Ok(object.metadata)
+    }
+
+    /// Does nothing if `key` has a later object.
+    pub fn import_object(
+        &self,
+        key: &str,
+        id: u64,
+        modified_at_ns: u64,
+        extents: Vec<Arc<Extent>>,
+    ) -> io::Result<()> {
+        self.next_id.fetch_max(id.saturating_add(1), Ordering::Relaxed);
+        let log = self.index_log.lock();
+        if self.get_metadata(key).is_some_and(|other| other.modified_at_ns > modified_at_ns) {
+            return Ok(());
+        }
+        self.replace_entry(log, key, Some(Object::new(id, modified_at_ns, extents)))
     }
 
     pub fn delete_object(&self, key: &str) -> io::Result<()> {
-        let _lock = self.lock_key(key);
-        self.replace_entry(key, None)
+        let log = self.index_log.lock();
+        if self.get_metadata(key).is_some() {
+            self.replace_entry(log, key, None)?;
+            self.deleted_object_count.fetch_add(1, Ordering::Relaxed);
+        }
+        Ok(())
+    }
+
+    pub fn get_object(&self, key: &str) -> Option<Arc<Object>> {
+        self.index.read().get(key).cloned()
     }
 
     pub fn get_metadata(&self, key: &str) -> Option<ObjectMetadata> {
-        self.index.read().get(key).copied()
-    }
-
-    /// Returns the file positioned at the object's first byte.
-    pub fn open_object(&self, key: &str) -> io::Result<Option<(ObjectMetadata, File)>> {
-        let _lock = self.lock_key(key);
-        let Some(metadata) = self.get_metadata(key) else { return Ok(None) };
-        Ok(Some((metadata, open_contents(&self.get_path(metadata.file_id), key)?)))
+        self.index.read().get(key).map(|object| object.metadata)
     }
 
     pub fn list_objects(
@@ -240,7 +241,7 @@ impl Objects {
                 Bound::Excluded(position.as_str())
             };
             let next = index.range::<str, _>((start, Bound::Unbounded)).next();
-            let Some((key, metadata)) = next.filter(|(key, _)| key.starts_with(prefix)) else {
+            let Some((key, object)) = next.filter(|(key, _)| key.starts_with(prefix)) else {
                 return listing;
             };
             if listing.objects.len() + listing.common_prefixes.len() >= max_count {
@@ -254,7 +255,7 @@ impl Objects {
                     position = format!("{common_prefix}{}", char::MAX).max(key.clone());
                 }
                 None => {
-                    listing.objects.push((key.clone(), *metadata));
+                    listing.objects.push((key.clone(), object.metadata));
                     position.clone_from(key);
                 }
             }
@@ -266,33 +267,32 @@ impl Objects {
         (self.index.read().len() as u64, self.stored_bytes.load(Ordering::Relaxed))
     }
 
-    fn replace_entry(&self, key: &str, metadata: Option<ObjectMetadata>) -> io::Result<()> {
-        let replaced = match metadata {
-            Some(metadata) => {
-                self.stored_bytes.fetch_add(metadata.size_bytes, Ordering::Relaxed);
-                self.index.write().insert(key.into(), metadata)
+    fn replace_entry(
+        &self,
+        mut log: MutexGuard<'_, IndexLog>,
+        key: &str,
+        object: Option<Arc<Object>>,
+    ) -> io::Result<()> {
+        if log.change_count > 2 * self.index.read().len() + MAX_OBSOLETE_CHANGE_COUNT {
+            *log = write_index_log(&self.index_log_path, &self.index.read())?;
+        }
+        log.append_change(key, object.as_deref().map(Object::build_stored_form))?;
+        let replaced = match object {
+            Some(object) => {
+                object.change_reference_counts(1);
+                self.stored_bytes.fetch_add(object.metadata.size_bytes, Ordering::Relaxed);
+                self.index.write().insert(key.into(), object)
             }
             None => self.index.write().remove(key),
         };
-        let Some(replaced) = replaced else { return Ok(()) };
-        self.deleted_object_count.fetch_add(metadata.is_none().into(), Ordering::Relaxed);
-        self.stored_bytes.fetch_sub(replaced.size_bytes, Ordering::Relaxed);
-        fs::remove_file(self.get_path(replaced.file_id))
+        // Freeing the space can wait for the disk.
+        drop(log);
+        if let Some(replaced) = replaced {
+            replaced.change_reference_counts(-1);
+            self.stored_bytes.fetch_sub(replaced.metadata.size_bytes, Ordering::Relaxed);
+        }
+        Ok(())
     }
-
-    fn lock_key(&self, key: &str) -> MutexGuard<'_, ()> {
-        self.key_locks[(self.key_hasher.hash_one(key) % STRIPE_COUNT) as usize].lock()
-    }
-
-    fn get_path(&self, file_id: u64) -> PathBuf {
-        self.directory.join(format!("{:02x}/{file_id:016x}", file_id % STRIPE_COUNT))
-    }
-}
-
-fn open_contents(path: &Path, key: &str) -> io::Result<File> {
-    let mut file = File::open(path)?;
-    file.seek(SeekFrom::Start(HEADER_BYTES + key.len() as u64))?;
-    Ok(file)
 }
 
 fn get_unix_time_ns() -> u64 {

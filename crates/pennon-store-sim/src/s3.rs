@@ -1,8 +1,7 @@
 //! The S3 operations.
 
 use std::collections::{BTreeMap, HashMap};
-use std::fs::File;
-use std::io::{self, Read, Seek};
+use std::io;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
@@ -13,14 +12,16 @@ use s3s::dto::*;
 use s3s::{S3, S3Error, S3Request, S3Response, S3Result, s3_error};
 
 use crate::Behavior;
-use crate::objects::{ObjectMetadata, ObjectWriter, Objects, StagedFile};
+use crate::direct_writer::count_bytes;
+use crate::objects::{self, CHUNK_BYTES, ObjectMetadata, Objects, sum_extent_bytes};
+use crate::segments::Extent;
 
-/// Bodies move between the network and the disk in pieces of this size.
-const CHUNK_BYTES: usize = 1 << 20;
 /// A read of this size costs less than handing it to another thread.
 const MAX_INLINE_READ_BYTES: u64 = 64 << 10;
 /// So does a write of this size, which only fills the page cache.
-const MAX_INLINE_WRITE_BYTES: usize = 256 << 10;
+const MAX_INLINE_WRITE_BYTES: u64 = 256 << 10;
+/// With a lower simulated latency, a request has no time to wait for the disk.
+const MIN_DIRECT_WRITE_LATENCY_MS: f64 = 20.0;
 const MIN_PART_BYTES: u64 = 5 << 20;
 const MAX_PART_NUMBER: i32 = 10_000;
 const MAX_KEY_COUNT: usize = 1000;
@@ -28,14 +29,19 @@ const MAX_KEY_COUNT: usize = 1000;
 struct MultipartUpload {
     key: String,
     started_at: SystemTime,
-    parts: BTreeMap<i32, Arc<StagedFile>>,
+    parts: BTreeMap<i32, Part>,
+}
+
+struct Part {
+    id: u64,
+    extents: Vec<Arc<Extent>>,
 }
 
 pub(crate) struct Bucket {
     name: String,
     ignores_put_conditions: bool,
     objects: Arc<Objects>,
-    /// By upload id, which becomes the file id of the object. As on S3, they do not expire.
+    /// By upload id, which becomes the id of the object. As on S3, they do not expire.
     uploads: Mutex<HashMap<u64, MultipartUpload>>,
 }
 
@@ -86,39 +92,50 @@ impl Bucket {
         }
     }
 
-    /// Writes `body` to a new file, and calls `finish` in the task that writes its last chunk.
-    async fn receive_body<T: Send + 'static>(
+    async fn receive_body(
         &self,
-        key: String,
         body: Option<StreamingBlob>,
-        finish: impl FnOnce(&Objects, ObjectWriter) -> Result<T, Failure> + Send + 'static,
-    ) -> S3Result<T> {
-        let write_chunks =
-            move |objects: &Objects, writer: Option<ObjectWriter>, chunks: Vec<Bytes>| {
-                let mut writer = writer
-                    .map_or_else(|| objects.create_file(key, objects.allocate_file_id()), Ok)?;
-                chunks.iter().try_for_each(|chunk| writer.append_bytes(chunk))?;
-                Ok::<_, Failure>(writer)
-            };
+        behavior: Option<&Behavior>,
+    ) -> S3Result<Vec<Arc<Extent>>> {
+        let may_wait = behavior.is_some_and(|it| it.latency_ms[0] >= MIN_DIRECT_WRITE_LATENCY_MS);
         let mut body = stream::iter(body).flatten();
-        let (mut writer, mut chunks, mut buffered_bytes) = (None, Vec::new(), 0);
+        let (mut extents, mut chunks, mut buffered_bytes) = (Vec::new(), Vec::new(), 0);
         while let Some(chunk) =
             body.try_next().await.map_err(|cause| s3_error!(IncompleteBody, "{cause}"))?
         {
             buffered_bytes += chunk.len();
             chunks.push(chunk);
             if buffered_bytes >= CHUNK_BYTES {
-                let (write_chunks, chunks) = (write_chunks.clone(), std::mem::take(&mut chunks));
-                writer = Some(
-                    self.run_blocking(move |objects| write_chunks(objects, writer, chunks)).await?,
-                );
+                extents.push(self.write_extent(std::mem::take(&mut chunks), may_wait).await?);
                 buffered_bytes = 0;
             }
         }
-        let is_small = writer.is_none() && buffered_bytes <= MAX_INLINE_WRITE_BYTES;
-        let write_rest =
-            move |objects: &Objects| finish(objects, write_chunks(objects, writer, chunks)?);
-        self.run_operation(is_small, write_rest).await
+        if buffered_bytes > 0 {
+            extents.push(self.write_extent(chunks, may_wait).await?);
+        }
+        Ok(extents)
+    }
+
+    async fn write_extent(&self, chunks: Vec<Bytes>, may_wait: bool) -> S3Result<Arc<Extent>> {
+        if may_wait && let Some(result) = self.objects.direct_writer.try_write(&chunks).await {
+            return result.map_err(|cause| Failure::from(cause).0);
+        }
+        let is_small = count_bytes(&chunks) <= MAX_INLINE_WRITE_BYTES;
+        self.run_operation(is_small, move |objects| Ok(objects.write_buffered(&chunks)?)).await
+    }
+
+    /// Replacing an object frees its space, which can wait for the disk.
+    async fn commit_object(
+        &self,
+        key: String,
+        id: u64,
+        extents: Vec<Arc<Extent>>,
+        (if_match, if_none_match): (Option<ETagCondition>, Option<ETagCondition>),
+    ) -> S3Result<ObjectMetadata> {
+        let is_new = self.objects.get_metadata(&key).is_none();
+        let check = move |current| check_write_conditions(current, &if_match, &if_none_match);
+        self.run_operation(is_new, move |objects| objects.commit_object(&key, id, extents, check))
+            .await
     }
 
     fn access_upload<T>(
@@ -165,7 +182,7 @@ impl S3 for Bucket {
         check_read_conditions(metadata, &input.if_match, &input.if_none_match)?;
         Ok(S3Response::new(HeadObjectOutput {
             content_length: Some(metadata.size_bytes as i64),
-            e_tag: Some(format_etag(metadata.file_id)),
+            e_tag: Some(format_etag(metadata.id)),
             last_modified: Some(get_timestamp(metadata)),
             ..Default::default()
         }))
@@ -177,33 +194,22 @@ impl S3 for Bucket {
     ) -> S3Result<S3Response<GetObjectOutput>> {
         let GetObjectInput { bucket, key, range, if_match, if_none_match, .. } = request.input;
         self.check_name(&bucket)?;
-        let count_bytes =
-            |metadata: ObjectMetadata| match range.map(|range| range.check(metadata.size_bytes)) {
-                Some(Ok(range)) => range.end - range.start,
-                _ => metadata.size_bytes,
-            };
-        let is_small =
-            self.objects.get_metadata(&key).map_or(0, count_bytes) <= MAX_INLINE_READ_BYTES;
-        let read_object = move |objects: &Objects| {
-            let (metadata, mut file) =
-                objects.open_object(&key)?.ok_or_else(|| s3_error!(NoSuchKey))?;
-            check_read_conditions(metadata, &if_match, &if_none_match)?;
-            let size_bytes = metadata.size_bytes;
-            let checked_range =
-                range.map(|range| range.check(size_bytes)).transpose().map_err(S3Error::from)?;
-            let std::ops::Range { start, end } = checked_range.unwrap_or(0..size_bytes);
-            file.seek_relative(start as i64)?;
-            Ok(GetObjectOutput {
-                body: Some(stream_file(file.take(end - start))?),
-                content_length: Some((end - start) as i64),
-                content_range: range
-                    .map(|_| format!("bytes {start}-{}/{size_bytes}", end.saturating_sub(1))),
-                e_tag: Some(format_etag(metadata.file_id)),
-                last_modified: Some(get_timestamp(metadata)),
-                ..Default::default()
-            })
-        };
-        self.run_operation(is_small, read_object).await.map(S3Response::new)
+        let object = self.objects.get_object(&key).ok_or_else(|| s3_error!(NoSuchKey))?;
+        let (metadata, size_bytes) = (object.metadata, object.metadata.size_bytes);
+        check_read_conditions(metadata, &if_match, &if_none_match)?;
+        let checked_range = range.map(|range| range.check(size_bytes)).transpose()?;
+        let std::ops::Range { start, end } = checked_range.unwrap_or(0..size_bytes);
+        let is_small = end - start <= MAX_INLINE_READ_BYTES;
+        let body = self.run_operation(is_small, move |_| Ok(stream_object(object, start, end)?));
+        Ok(S3Response::new(GetObjectOutput {
+            body: Some(body.await?),
+            content_length: Some((end - start) as i64),
+            content_range: range
+                .map(|_| format!("bytes {start}-{}/{size_bytes}", end.saturating_sub(1))),
+            e_tag: Some(format_etag(metadata.id)),
+            last_modified: Some(get_timestamp(metadata)),
+            ..Default::default()
+        }))
     }
 
     async fn put_object(
@@ -212,14 +218,11 @@ impl S3 for Bucket {
     ) -> S3Result<S3Response<PutObjectOutput>> {
         let PutObjectInput { bucket, key, body, if_match, if_none_match, .. } = request.input;
         self.check_name(&bucket)?;
-        let (if_match, if_none_match) =
+        let conditions =
             if self.ignores_put_conditions { (None, None) } else { (if_match, if_none_match) };
-        let commit = move |objects: &Objects, writer| {
-            objects.commit_file(writer, |current| {
-                check_write_conditions(current, &if_match, &if_none_match)
-            })
-        };
-        let e_tag = Some(format_etag(self.receive_body(key, body, commit).await?.file_id));
+        let extents = self.receive_body(body, request.extensions.get()).await?;
+        let metadata = self.commit_object(key, self.objects.allocate_id(), extents, conditions);
+        let e_tag = Some(format_etag(metadata.await?.id));
         Ok(S3Response::new(PutObjectOutput { e_tag, ..Default::default() }))
     }
 
@@ -232,16 +235,11 @@ impl S3 for Bucket {
             return Err(s3_error!(NotImplemented, "the copy source must be a bucket and a key"));
         };
         self.check_name(&bucket).and(self.check_name(&source_bucket))?;
-        let copy = self.run_blocking(move |objects| {
-            let (_, source) =
-                objects.open_object(&source_key)?.ok_or_else(|| s3_error!(NoSuchKey))?;
-            let mut writer = objects.create_file(key, objects.allocate_file_id())?;
-            writer.append(source)?;
-            objects.commit_file(writer, |_| Ok(()))
-        });
-        let metadata = copy.await?;
+        let source = self.objects.get_object(&source_key).ok_or_else(|| s3_error!(NoSuchKey))?;
+        let (id, extents) = (self.objects.allocate_id(), source.extents.clone());
+        let metadata = self.commit_object(key, id, extents, (None, None)).await?;
         let result = CopyObjectResult {
-            e_tag: Some(format_etag(metadata.file_id)),
+            e_tag: Some(format_etag(metadata.id)),
             last_modified: Some(get_timestamp(metadata)),
             ..Default::default()
         };
@@ -314,7 +312,7 @@ impl S3 for Bucket {
         let describe_object = |(key, metadata): (String, ObjectMetadata)| Object {
             key: Some(key),
             size: Some(metadata.size_bytes as i64),
-            e_tag: Some(format_etag(metadata.file_id)),
+            e_tag: Some(format_etag(metadata.id)),
             last_modified: Some(get_timestamp(metadata)),
             ..Default::default()
         };
@@ -344,7 +342,7 @@ impl S3 for Bucket {
     ) -> S3Result<S3Response<CreateMultipartUploadOutput>> {
         let CreateMultipartUploadInput { bucket, key, .. } = request.input;
         self.check_name(&bucket)?;
-        let upload_id = self.objects.allocate_file_id();
+        let upload_id = self.objects.allocate_id();
         self.uploads.lock().insert(
             upload_id,
             MultipartUpload {
@@ -408,11 +406,10 @@ impl S3 for Bucket {
                 "part number {part_number} is not from 1 to {MAX_PART_NUMBER}"
             ));
         }
-        let part = self.receive_body(key.clone(), body, |_, writer| Ok(writer.staged)).await?;
-        let e_tag = Some(format_etag(part.get_file_id()));
-        self.access_upload(&key, &upload_id, |upload| {
-            upload.parts.insert(part_number, Arc::new(part))
-        })?;
+        let extents = self.receive_body(body, request.extensions.get()).await?;
+        let part = Part { id: self.objects.allocate_id(), extents };
+        let e_tag = Some(format_etag(part.id));
+        self.access_upload(&key, &upload_id, |upload| upload.parts.insert(part_number, part))?;
         Ok(S3Response::new(UploadPartOutput { e_tag, ..Default::default() }))
     }
 
@@ -430,27 +427,19 @@ impl S3 for Bucket {
             ..
         } = request.input;
         self.check_name(&bucket)?;
-        let file_id = parse_upload_id(&upload_id)?;
+        let object_id = parse_upload_id(&upload_id)?;
         // As on S3, repeating a completion that took effect succeeds.
-        if self.objects.get_metadata(&key).is_none_or(|metadata| metadata.file_id != file_id) {
+        if self.objects.get_metadata(&key).is_none_or(|metadata| metadata.id != object_id) {
             let listed_parts = multipart_upload.and_then(|upload| upload.parts).unwrap_or_default();
-            let parts = self
+            let extents = self
                 .access_upload(&key, &upload_id, |upload| select_parts(upload, &listed_parts))??;
-            let key = key.clone();
-            self.run_blocking(move |objects| {
-                let mut writer = objects.create_file(key, file_id)?;
-                parts.iter().try_for_each(|part| writer.append(part.open_contents()?))?;
-                objects.commit_file(writer, |current| {
-                    check_write_conditions(current, &if_match, &if_none_match)
-                })
-            })
-            .await?;
+            self.commit_object(key.clone(), object_id, extents, (if_match, if_none_match)).await?;
         }
-        self.remove_upload(file_id).await?;
+        self.remove_upload(object_id).await?;
         Ok(S3Response::new(CompleteMultipartUploadOutput {
             bucket: Some(bucket),
             key: Some(key),
-            e_tag: Some(format_etag(file_id)),
+            e_tag: Some(format_etag(object_id)),
             ..Default::default()
         }))
     }
@@ -474,14 +463,13 @@ fn limit_page_size(requested_count: Option<i32>) -> usize {
 fn select_parts(
     upload: &MultipartUpload,
     listed_parts: &[CompletedPart],
-) -> S3Result<Vec<Arc<StagedFile>>> {
+) -> S3Result<Vec<Arc<Extent>>> {
     if !listed_parts.is_sorted_by(|left, right| left.part_number < right.part_number) {
         return Err(s3_error!(InvalidPartOrder));
     }
     let find_part = |listed: &CompletedPart| {
         let part = upload.parts.get(&listed.part_number?)?;
-        (listed.e_tag.as_ref()?.value() == format_etag(part.get_file_id()).value())
-            .then(|| part.clone())
+        (listed.e_tag.as_ref()?.value() == format_etag(part.id).value()).then_some(part)
     };
     let parts: Vec<_> = listed_parts
         .iter()
@@ -490,38 +478,32 @@ fn select_parts(
         .ok_or_else(|| s3_error!(InvalidPart))?;
     let (_, leading_parts) =
         parts.split_last().ok_or_else(|| s3_error!(MalformedXML, "no part is listed"))?;
-    if leading_parts.iter().any(|part| part.get_size_bytes() < MIN_PART_BYTES) {
+    if leading_parts.iter().any(|part| sum_extent_bytes(&part.extents) < MIN_PART_BYTES) {
         return Err(s3_error!(
             EntityTooSmall,
             "each part but the last needs {MIN_PART_BYTES} bytes"
         ));
     }
-    Ok(parts)
+    Ok(parts.iter().flat_map(|part| &part.extents).cloned().collect())
 }
 
 /// Reads the first chunk at once, so that a small response takes one blocking task.
-fn stream_file(mut file: io::Take<File>) -> io::Result<StreamingBlob> {
-    fn read_chunk(file: &mut io::Take<File>) -> io::Result<Bytes> {
-        let mut chunk = vec![0; file.limit().min(CHUNK_BYTES as u64) as usize];
-        file.read_exact(&mut chunk)?;
-        Ok(chunk.into())
-    }
-    let first_chunk = read_chunk(&mut file)?;
-    if file.limit() == 0 {
+fn stream_object(object: Arc<objects::Object>, start: u64, end: u64) -> io::Result<StreamingBlob> {
+    let get_range = move |start: u64| start..end.min(start + CHUNK_BYTES as u64);
+    let first_chunk = object.read_range(get_range(start))?;
+    if get_range(start).end == end {
         return Ok(s3s::Body::from(first_chunk).into());
     }
-    let other_chunks = stream::try_unfold(file, |mut file| async move {
-        if file.limit() == 0 {
-            return Ok(None);
-        }
-        tokio::task::spawn_blocking(move || read_chunk(&mut file).map(|chunk| Some((chunk, file))))
-            .await?
-    });
+    let read_chunk = move |start| {
+        let object = object.clone();
+        async move { tokio::task::spawn_blocking(move || object.read_range(get_range(start))).await? }
+    };
+    let other_chunks = stream::iter((start..end).step_by(CHUNK_BYTES).skip(1)).then(read_chunk);
     Ok(StreamingBlob::wrap(stream::iter([Ok(first_chunk)]).chain(other_chunks)))
 }
 
 fn is_match(condition: &ETagCondition, metadata: ObjectMetadata) -> bool {
-    condition.as_etag().is_none_or(|etag| etag.weak_cmp(&format_etag(metadata.file_id)))
+    condition.as_etag().is_none_or(|etag| etag.weak_cmp(&format_etag(metadata.id)))
 }
 
 fn check_read_conditions(
@@ -556,8 +538,8 @@ fn parse_upload_id(upload_id: &str) -> S3Result<u64> {
 }
 
 /// The suffix tells clients that the ETag is not an MD5 digest.
-fn format_etag(file_id: u64) -> ETag {
-    ETag::Strong(format!("{file_id:032x}-1"))
+fn format_etag(object_id: u64) -> ETag {
+    ETag::Strong(format!("{object_id:032x}-1"))
 }
 
 fn get_timestamp(metadata: ObjectMetadata) -> Timestamp {

@@ -13,6 +13,10 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::{Behavior, Counters};
 
+/// Requests take effect together at multiples of this, so that they find the code in the CPU's cache
+/// and share a write to the disk.
+const EFFECT_INTERVAL_US: u128 = 8000;
+
 enum Outcome {
     Served,
     Throttled,
@@ -29,6 +33,7 @@ struct State {
 
 pub(crate) struct Simulation {
     service: S3Service,
+    started_at: Instant,
     state: Mutex<State>,
 }
 
@@ -40,7 +45,7 @@ impl Simulation {
             refilled_at: Instant::now(),
             counters: Counters::default(),
         };
-        Self { service, state: Mutex::new(state) }
+        Self { service, started_at: Instant::now(), state: Mutex::new(state) }
     }
 
     pub fn get_behavior(&self) -> Behavior {
@@ -57,7 +62,7 @@ impl Simulation {
         self.state.lock().counters
     }
 
-    /// The request takes effect in the middle of its latency, which thus covers the work.
+    /// The request takes effect shortly before the middle of its latency, which thus covers the work.
     pub async fn serve_request(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let (arrived_at, method) = (Instant::now(), request.method().clone());
         let request_bytes = get_content_length(request.headers());
@@ -67,7 +72,9 @@ impl Simulation {
         let latency = Duration::from_secs_f64(
             rand::random_range(behavior.latency_ms[0]..=behavior.latency_ms[1]) / 1e3,
         );
-        wait_until(arrived_at + latency / 2).await;
+        let midpoint = arrived_at + latency / 2;
+        let phase_us = (midpoint - self.started_at).as_micros() % EFFECT_INTERVAL_US;
+        wait_until(midpoint - Duration::from_micros(phase_us as u64)).await;
         let response = match outcome {
             Outcome::Served => self.service.call(request).await?,
             Outcome::Failed { takes_effect: true } => {
