@@ -67,7 +67,8 @@ impl DirectWriter {
                 }
             }
         };
-        let thread = std::thread::Builder::new().name("direct-writer".into()).spawn(write_batches)?;
+        let thread =
+            std::thread::Builder::new().name("direct-writer".into()).spawn(write_batches)?;
         Ok(Self { queue: Some(queue), backlog, thread: Some(thread) })
     }
 
@@ -83,7 +84,10 @@ impl DirectWriter {
                 return None;
             }
             backlog.queued_bytes += size_bytes;
-            self.queue.as_ref()?.send(Request { chunks: chunks.to_vec(), size_bytes, reply }).ok()?;
+            self.queue
+                .as_ref()?
+                .send(Request { chunks: chunks.to_vec(), size_bytes, reply })
+                .ok()?;
         }
         receiver.await.ok()
     }
@@ -106,8 +110,10 @@ fn write_batch(
     buffer: &mut Vec<u8>,
     batch: &[Request],
 ) -> io::Result<Vec<Arc<Extent>>> {
-    let extents = segments.allocate_extents(tail, batch.iter().map(|request| request.size_bytes))?;
-    let (start, end) = (extents[0].address.offset, extents[batch.len() - 1].address.get_aligned_end());
+    let extents =
+        segments.allocate_extents(tail, batch.iter().map(|request| request.size_bytes))?;
+    let (start, end) =
+        (extents[0].address.offset, extents[batch.len() - 1].address.get_aligned_end());
     let (size_bytes, block_bytes) = ((end - start) as usize, BLOCK_BYTES as usize);
     buffer.resize(buffer.len().max(size_bytes + block_bytes), 0);
     let padding_bytes = buffer.as_ptr().align_offset(block_bytes);

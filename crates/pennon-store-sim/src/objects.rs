@@ -117,13 +117,15 @@ fn write_index_log(path: &Path, index: &Index) -> io::Result<IndexLog> {
 
 fn recover_index(directory: &Path, log_path: &Path) -> io::Result<(Segments, Index)> {
     let objects = IndexLog::read_objects(log_path)?;
-    let mut addresses = Vec::from_iter(objects.values().flat_map(|object| object.1.iter().copied()));
+    let mut addresses =
+        Vec::from_iter(objects.values().flat_map(|object| object.1.iter().copied()));
     addresses.sort_unstable();
     addresses.dedup();
     let (segments, extents) = Segments::open(directory, &addresses)?;
     let build_object = |(key, StoredObject(metadata, object_addresses))| {
         let find_extent = |address| extents[addresses.partition_point(|it| it < address)].clone();
-        let object = Object { metadata, extents: object_addresses.iter().map(find_extent).collect() };
+        let object =
+            Object { metadata, extents: object_addresses.iter().map(find_extent).collect() };
         object.change_reference_counts(1);
         (key, Arc::new(object))
     };
@@ -185,7 +187,8 @@ impl Objects {
         let log = self.index_log.lock();
         let current = self.get_metadata(key);
         check(current)?;
-        let modified_at_ns = get_unix_time_ns().max(current.map_or(0, |old| old.modified_at_ns + 1));
+        let modified_at_ns =
+            get_unix_time_ns().max(current.map_or(0, |old| old.modified_at_ns + 1));
         let object = Object::new(id, modified_at_ns, extents);
         self.replace_entry(log, key, Some(object.clone()))?;
         Ok(object.metadata)

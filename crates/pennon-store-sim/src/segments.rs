@@ -29,7 +29,8 @@ pub(crate) struct Segment {
 impl Segment {
     fn open(directory: &Path, id: u64) -> io::Result<Arc<Self>> {
         let path = directory.join(format!("{id}.{SEGMENT_EXTENSION}"));
-        let file = File::options().read(true).write(true).create(true).truncate(false).open(&path)?;
+        let file =
+            File::options().read(true).write(true).create(true).truncate(false).open(&path)?;
         // SAFETY: the call takes no pointer, and the descriptor is open. It turns off read-ahead,
         // which would load other objects.
         unsafe { libc::posix_fadvise(file.as_raw_fd(), 0, 0, libc::POSIX_FADV_RANDOM) };
@@ -128,8 +129,11 @@ impl Segments {
         let mut next_id = 0;
         for entry in fs::read_dir(directory)? {
             let path = entry?.path();
-            let name = path.file_stem().filter(|_| path.extension() == Some(SEGMENT_EXTENSION.as_ref()));
-            let Some(id) = name.and_then(|name| name.to_str()?.parse::<u64>().ok()) else { continue };
+            let name =
+                path.file_stem().filter(|_| path.extension() == Some(SEGMENT_EXTENSION.as_ref()));
+            let Some(id) = name.and_then(|name| name.to_str()?.parse::<u64>().ok()) else {
+                continue;
+            };
             next_id = next_id.max(id + 1);
             if addresses.binary_search_by_key(&id, get_segment_id).is_err() {
                 fs::remove_file(path)?;
@@ -161,9 +165,8 @@ impl Segments {
     ) -> io::Result<Vec<Arc<Extent>>> {
         let (segment, end) = match &mut tail.0 {
             Some(current) if current.1 < SEGMENT_BYTES => current,
-            slot => {
-                slot.insert((Segment::open(&self.directory, self.next_id.fetch_add(1, Relaxed))?, 0))
-            }
+            slot => slot
+                .insert((Segment::open(&self.directory, self.next_id.fetch_add(1, Relaxed))?, 0)),
         };
         let allocate_extent = |size_bytes| {
             let extent = Extent::new(segment, *end, size_bytes);

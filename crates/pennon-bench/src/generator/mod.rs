@@ -7,8 +7,8 @@ mod rows;
 use std::ops::Range;
 
 use arrow::datatypes::SchemaRef;
-use random::Zipf;
 pub use random::HashState;
+use random::Zipf;
 pub use requests::*;
 pub use rows::*;
 

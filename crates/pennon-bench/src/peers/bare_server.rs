@@ -24,7 +24,7 @@ const NULL: &[u8] = b"$-1\r\n";
 /// Bounds the arrays that a key can make the server allocate.
 const MAX_INDEX: usize = 1 << 28;
 const MIN_POLLED_CONNECTION_COUNT: usize = 256;
-const POLL_INTERVAL: Duration = Duration::from_micros(500);
+const POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 type Tables = Vec<Vec<Option<Box<[u8]>>>>;
 

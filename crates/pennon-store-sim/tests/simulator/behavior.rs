@@ -95,16 +95,22 @@ async fn concurrent_objects_keep_their_contents_and_free_their_space_when_delete
     // The latency selects direct writes.
     for latency_ms in [0.0, 20.0] {
         let (directory, simulator, client) = start_simulator().await;
-        simulator.set_behavior(Behavior { latency_ms: [latency_ms; 2], ..Behavior::IDEAL }).unwrap();
+        simulator
+            .set_behavior(Behavior { latency_ms: [latency_ms; 2], ..Behavior::IDEAL })
+            .unwrap();
         let sizes = [0, 1, 4095, 4096, 4097, 70_000, 3_000_001, 2];
-        let build_contents = |size: usize| Vec::from_iter((0..size).map(|it| ((it + size) % 251) as u8));
+        let build_contents =
+            |size: usize| Vec::from_iter((0..size).map(|it| ((it + size) % 251) as u8));
         let put_object = async |size: usize| {
             client.put(&size.to_string().into(), build_contents(size).into()).await.unwrap()
         };
         join_all(sizes.map(put_object)).await;
         client.copy(&"3000001".into(), &"copy".into()).await.unwrap();
         for size in sizes {
-            assert!(read_object(&client, &size.to_string()).await == build_contents(size), "{size}");
+            assert!(
+                read_object(&client, &size.to_string()).await == build_contents(size),
+                "{size}"
+            );
             client.delete(&size.to_string().into()).await.unwrap();
         }
         let range = client.get_range(&"copy".into(), 5..2_900_000).await.unwrap();
@@ -137,7 +143,8 @@ async fn restart_keeps_objects_and_deletes_what_a_crash_left() {
 
     // A killed process leaves the files as they are now, and may leave a part of a line.
     let crashed_directory = tempfile::tempdir().unwrap();
-    let (data_dir, objects_dir) = (crashed_directory.path(), crashed_directory.path().join("objects"));
+    let (data_dir, objects_dir) =
+        (crashed_directory.path(), crashed_directory.path().join("objects"));
     std::fs::create_dir(&objects_dir).unwrap();
     for entry in std::fs::read_dir(directory.path().join("objects")).unwrap().map(Result::unwrap) {
         let suffix: &[u8] = if entry.file_name() == "index" { b"[\"kept\",null]" } else { b"" };
@@ -146,18 +153,23 @@ async fn restart_keeps_objects_and_deletes_what_a_crash_left() {
     }
     for expected_keys in [&["copy", "kept"][..], &["kept"]] {
         let simulator = StoreSim::start_for_test(data_dir, Behavior::IDEAL).await.unwrap();
-        let (client, counters) = (crate::build_client(simulator.get_config()), simulator.get_counters());
+        let (client, counters) =
+            (crate::build_client(simulator.get_config()), simulator.get_counters());
         for key in expected_keys {
             assert_eq!(read_object(&client, key).await, b"new");
         }
         let expected_count = expected_keys.len() as u64;
-        assert_eq!((counters.object_count, counters.stored_bytes), (expected_count, 3 * expected_count));
+        assert_eq!(
+            (counters.object_count, counters.stored_bytes),
+            (expected_count, 3 * expected_count)
+        );
         assert!(measure_segment_bytes(data_dir) < 100_000);
         client.delete(&"copy".into()).await.unwrap();
         simulator.stop().await;
     }
 
-    std::fs::write(objects_dir.join("index"), "pennon store-sim index, format version 99\n").unwrap();
+    std::fs::write(objects_dir.join("index"), "pennon store-sim index, format version 99\n")
+        .unwrap();
     let error = StoreSim::start_for_test(data_dir, Behavior::IDEAL).await.err().unwrap();
     assert!(error.message.contains("format version"));
     assert!(measure_segment_bytes(data_dir) > 0);
