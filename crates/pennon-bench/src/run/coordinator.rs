@@ -11,6 +11,7 @@ use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 use super::{
     WorkloadArguments,
     audit::{Auditor, read_head_versions},
+    commit_runtime::CommitRuntime,
     events::EventDriver,
     ledger::Ledger,
     sizing,
@@ -47,6 +48,7 @@ struct Coordinator<'a> {
     sampler: Arc<Sampler>,
     workers: Workers,
     measurements: Measurements,
+    commit_runtime: CommitRuntime,
 }
 
 pub async fn coordinate_run(
@@ -64,11 +66,22 @@ pub async fn coordinate_run(
     let sampling = AbortOnDropHandle::new(tokio::spawn(sampler.clone().record_samples()));
     let credentials =
         deployment.get_endpoint().map(|endpoint| endpoint.credentials.clone()).unwrap_or_default();
-    let workers =
-        Workers::start(topology.worker_count, arguments.remote.listen, &credentials).await?;
+    let (workload, is_closed_loop) = (&generator.workload, arguments.closed_loop_writers);
+    let thread_count = sizing::count_writer_threads(workload, is_closed_loop, get_core_count());
+    let commit_runtime = CommitRuntime::start(thread_count)?;
+    let workers = Workers::start(topology.worker_count, arguments.remote.listen, &credentials);
+    let workers = commit_runtime.run_in_context(workers).await?;
     let measurements = Measurements { topology, ..Measurements::default() };
-    let mut coordinator =
-        Coordinator { arguments, generator, deployment, client, sampler, workers, measurements };
+    let mut coordinator = Coordinator {
+        arguments,
+        generator,
+        deployment,
+        client,
+        sampler,
+        workers,
+        measurements,
+        commit_runtime,
+    };
     let result = async {
         let tables = coordinator.load_tables(source).await?;
         coordinator.run_traffic(&tables).await
@@ -156,8 +169,8 @@ impl Coordinator<'_> {
             endpoint,
             table_ids,
             topology.cache_node_count,
-        )
-        .await?;
+        );
+        let writers = self.commit_runtime.run_in_context(writers).await?;
         topology.writer_client_count = writers.get_client_count();
         Ok(Some(Arc::new(writers)))
     }
@@ -206,14 +219,14 @@ impl Coordinator<'_> {
         ledger.lock().clock = clock;
         let broadcaster = self.workers.broadcaster.clone();
         let _broadcasting =
-            AbortOnDropHandle::new(tokio::spawn(broadcast_outcomes(ledger.clone(), broadcaster)));
+            self.commit_runtime.spawn_task(broadcast_outcomes(ledger.clone(), broadcaster));
         let is_closed_loop = self.arguments.closed_loop_writers;
         let commits = writers.map(|writers| {
-            AbortOnDropHandle::new(tokio::spawn(writers.run_commits(
+            self.commit_runtime.spawn_task(writers.run_commits(
                 ledger.clone(),
                 clock,
                 is_closed_loop,
-            )))
+            ))
         });
         let (sampler, traffic_end) = (&self.sampler.clone(), CancellationToken::new());
         let event_driver = self.deployment.get_local().map(|local| EventDriver {

@@ -2,6 +2,7 @@
 //! writers, applies the events and audits the result.
 
 mod audit;
+mod commit_runtime;
 mod coordinator;
 mod events;
 mod ledger;

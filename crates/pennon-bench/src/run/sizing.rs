@@ -10,15 +10,21 @@ use crate::{
 /// Leaves room for other files under a limit of 20,000 for each process.
 const MAX_CONNECTIONS_PER_PROCESS: u64 = 16_000;
 /// A worker's CPU time for a fetch, and for each byte of its answer.
-const WORKER_FETCH_COST_S: f64 = 22e-6;
-const WORKER_BYTE_COST_S: f64 = 0.3e-9;
+const WORKER_FETCH_COST_S: f64 = 11e-6;
+const WORKER_BYTE_COST_S: f64 = 0.25e-9;
+/// The further cost of a fetch that shares no system call and no packet.
+const WORKER_UNPIPELINED_COST_S: f64 = 12e-6;
 /// Low enough that queueing in a worker stays far below the limit on the start delay.
 const WORKER_UTILIZATION: f64 = 0.5;
 /// Applies once the workers would take a third of the cores. Fewer workers send larger batches.
-const MAX_WORKER_UTILIZATION: f64 = 0.67;
+const MAX_WORKER_UTILIZATION: f64 = 0.6;
 /// Fetches that wait for a new leader are answered in one burst, during which the next ones must
 /// still start on time.
 const LEADER_FAULT_WORKER_UTILIZATION: f64 = 0.1;
+/// The coordinator's CPU time for a commit, and for each byte of its rows.
+const WRITER_COMMIT_COST_S: f64 = 90e-6;
+const WRITER_BYTE_COST_S: f64 = 1e-9;
+const WRITER_UTILIZATION: f64 = 0.55;
 /// The share of the RAM budget that is reserved for each catalog node: a constant, and measured
 /// amounts for each table and each retained commit. The run still checks the total budget.
 const CATALOG_BASE_BYTES: f64 = 48e6;
@@ -80,7 +86,9 @@ pub fn count_worker_connections_per_node(
 pub fn count_workers(workload: &Workload, node_count: usize, core_count: usize) -> usize {
     let answer_bytes =
         workload.read.k.compute_mean(IntegerRange::get_mean) * workload.get_mean_row_bytes();
-    let fetch_cost_s = WORKER_FETCH_COST_S + WORKER_BYTE_COST_S * answer_bytes;
+    let fetch_cost_s = WORKER_FETCH_COST_S
+        + WORKER_BYTE_COST_S * answer_bytes
+        + if workload.read.pipelining { 0.0 } else { WORKER_UNPIPELINED_COST_S };
     let busy_core_count =
         get_peak_rate(workload, workload.read.rate, Action::ReadRate) * fetch_cost_s;
     let has_leader_fault = workload.events.iter().any(|event| event.action.is_leader_fault());
@@ -93,6 +101,17 @@ pub fn count_workers(workload: &Workload, node_count: usize, core_count: usize) 
     let count = ideal_count.min(core_count / 3).max(min_count).min(core_count / 2);
     let connection_count = count_connections_per_node(workload, node_count) * node_count as u64;
     count.max(connection_count.div_ceil(MAX_CONNECTIONS_PER_PROCESS) as usize)
+}
+
+pub fn count_writer_threads(workload: &Workload, is_closed_loop: bool, core_count: usize) -> usize {
+    let row_count = workload.write.rows_per_commit.compute_mean(IntegerRange::get_mean);
+    let commit_cost_s =
+        WRITER_COMMIT_COST_S + WRITER_BYTE_COST_S * row_count * workload.get_mean_row_bytes();
+    let rate = get_peak_rate(workload, workload.write.rate, Action::WriteRate);
+    // The commits of a burst must all start within a small share of their latency.
+    let is_bursty = is_closed_loop || workload.write.burst_ms > 0.0;
+    let min_count = if is_bursty { (core_count / 8).max(2) } else { 1 };
+    ((rate * commit_cost_s / WRITER_UTILIZATION).ceil() as usize).min(core_count / 2).max(min_count)
 }
 
 #[cfg(test)]

@@ -84,6 +84,7 @@ impl Writers {
                 if arrival.scheduled_s > clock.get_time_s() {
                     clock.sleep_until(arrival.scheduled_s).await;
                 }
+                tokio::task::consume_budget().await;
                 let plan = ledger.lock().begin_commit(arrival.scheduled_s);
                 let (writers, ledger) = (self.clone(), ledger.clone());
                 tasks.spawn(async move {
