@@ -121,7 +121,7 @@ impl Client {
             request.send_and_decode().await?;
         let table = self.open_summarized_table(TableSummary { info, placement });
         table.record_version(Version::FIRST);
-        table.record_schema(schema_hash, schema)?;
+        table.record_schema(schema_hash, &schema)?;
         Ok(table)
     }
 
@@ -132,7 +132,7 @@ impl Client {
 
     pub fn open_summarized_table(&self, summary: TableSummary) -> Table {
         let table = self.get_table(summary.info.id);
-        table.entry.placement.store(Some(Arc::new(summary.placement)));
+        table.entry.placement.store(Some(self.router.intern_placement(summary.placement)));
         table
     }
 

@@ -2,6 +2,8 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap, HashSet},
+    convert::Infallible,
+    hash::Hash,
     sync::{
         Arc, Weak,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
@@ -10,6 +12,7 @@ use std::{
 };
 
 use arc_swap::{ArcSwap, ArcSwapOption};
+use bytes::Bytes;
 use parking_lot::Mutex;
 use pennon_core::{NodeId, Result, TableId, TablePlacement, TransactionId, ensure};
 use pennon_proto::service::{CacheNodeStatus, RoutingMap, RoutingMapRequest, method};
@@ -42,6 +45,26 @@ const REFRESH_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(crate) type NodeMap = BTreeMap<NodeId, Arc<Node>>;
 
+type WeakMap<K, V> = Mutex<HashMap<K, Weak<V>>>;
+
+/// Returns the live value of `key`, or else inserts the result of `build_value`.
+fn get_or_insert<K: Eq + Hash, V, E>(
+    map: &WeakMap<K, V>,
+    key: K,
+    build_value: impl FnOnce(&K) -> Result<Arc<V>, E>,
+) -> Result<Arc<V>, E> {
+    let mut map = map.lock();
+    if let Some(value) = map.get(&key).and_then(Weak::upgrade) {
+        return Ok(value);
+    }
+    if map.len() == map.capacity() {
+        map.retain(|_, value| value.strong_count() > 0);
+    }
+    let value = build_value(&key)?;
+    map.insert(key, Arc::downgrade(&value));
+    Ok(value)
+}
+
 /// What a client remembers about a table while it has a handle to it.
 #[derive(Default)]
 pub(crate) struct TableEntry {
@@ -69,7 +92,10 @@ pub(crate) struct Router {
     pub has_disk_tier: AtomicBool,
     seed_urls: SeedUrls,
     connector: Arc<dyn Connector>,
-    tables: Mutex<HashMap<TableId, Weak<TableEntry>>>,
+    tables: WeakMap<TableId, TableEntry>,
+    /// Tables share equal placements and schemas, which then stay in the CPU's cache.
+    placements: WeakMap<TablePlacement, TablePlacement>,
+    schemas: WeakMap<(u64, Bytes), TableSchema>,
     placement_epoch: AtomicU64,
     /// The cluster's wall clock minus the local one, which also advances during a suspension.
     clock_offset_ms: AtomicU64,
@@ -97,6 +123,8 @@ impl Router {
             unresolved_transaction_ids: Mutex::default(),
             external_table_ids: Mutex::default(),
             tables: Mutex::default(),
+            placements: Mutex::default(),
+            schemas: Mutex::default(),
             placement_epoch: 0.into(),
             clock_offset_ms: 0.into(),
             has_disk_tier: false.into(),
@@ -113,16 +141,22 @@ impl Router {
     }
 
     pub fn get_table_entry(&self, id: TableId) -> Arc<TableEntry> {
-        let mut tables = self.tables.lock();
-        tables.get(&id).and_then(Weak::upgrade).unwrap_or_else(|| {
-            if tables.len() == tables.capacity() {
-                tables.retain(|_, entry| entry.strong_count() > 0);
-            }
+        let Ok(entry) = get_or_insert::<_, _, Infallible>(&self.tables, id, |_| {
             let has_external_client = self.external_table_ids.lock().contains(&id).into();
-            let entry = Arc::new(TableEntry { id, has_external_client, ..TableEntry::default() });
-            tables.insert(id, Arc::downgrade(&entry));
-            entry
-        })
+            Ok(Arc::new(TableEntry { id, has_external_client, ..TableEntry::default() }))
+        });
+        entry
+    }
+
+    pub fn intern_placement(&self, placement: TablePlacement) -> Arc<TablePlacement> {
+        let build_value = |key: &TablePlacement| Ok::<_, Infallible>(Arc::new(key.clone()));
+        let Ok(placement) = get_or_insert(&self.placements, placement, build_value);
+        placement
+    }
+
+    pub fn intern_schema(&self, hash: u64, ipc_stream: &[u8]) -> Result<Arc<TableSchema>> {
+        let key = (hash, Bytes::copy_from_slice(ipc_stream));
+        get_or_insert(&self.schemas, key, |key| TableSchema::parse(hash, key.1.clone()))
     }
 
     pub async fn get_placement(
@@ -136,7 +170,7 @@ impl Router {
             Box::pin(self.fetch_map(vec![table.id], None, self.options.read_timeout)).await?;
         self.observe_epoch(map.placement_epoch);
         // A node that does not know the table yet is asked again by the next request.
-        let placement = map.placements.pop().map(|(_, placement)| Arc::new(placement));
+        let placement = map.placements.pop().map(|(_, placement)| self.intern_placement(placement));
         // So is one that lags: a refresh reloads only tables that move after the router's epoch.
         if map.placement_epoch >= self.placement_epoch.load(Relaxed) {
             table.placement.store(placement.clone());
@@ -225,7 +259,7 @@ impl Router {
         for (table_id, table) in self.find_table_entries(table_ids.as_deref()) {
             match placements.remove(&table_id) {
                 None if moved_tables.contains_key(&table_id) => {}
-                placement => table.placement.store(placement.map(Arc::new)),
+                placement => table.placement.store(placement.map(|it| self.intern_placement(it))),
             }
         }
         Ok(())

@@ -6,7 +6,6 @@ use std::sync::{
 };
 
 use arrow::datatypes::SchemaRef;
-use bytes::Bytes;
 use futures::future::try_join_all;
 use pennon_core::{NodeId, Result, RowId, TableId, TablePlacement, Version, error};
 use pennon_proto::service::{
@@ -95,13 +94,14 @@ impl Table {
     }
 
     fn record_description(&self, description: &TableDescription) -> Result<()> {
-        self.entry.placement.store(Some(Arc::new(description.placement.clone())));
+        let placement = self.client.router.intern_placement(description.placement.clone());
+        self.entry.placement.store(Some(placement));
         self.record_version(description.version);
-        self.record_schema(description.schema_hash, description.schema.clone()).map(drop)
+        self.record_schema(description.schema_hash, &description.schema).map(drop)
     }
 
-    pub(crate) fn record_schema(&self, hash: u64, ipc_stream: Bytes) -> Result<Arc<TableSchema>> {
-        let schema = TableSchema::parse(hash, ipc_stream)?;
+    pub(crate) fn record_schema(&self, hash: u64, ipc_stream: &[u8]) -> Result<Arc<TableSchema>> {
+        let schema = self.client.router.intern_schema(hash, ipc_stream)?;
         self.entry.schema.store(Some(schema.clone()));
         Ok(schema)
     }
@@ -151,7 +151,7 @@ impl Table {
         }
         let schema = match (known_schema, &header.schema) {
             (Some(schema), _) if schema.hash == header.schema_hash => schema,
-            (_, Some(ipc_stream)) => self.record_schema(header.schema_hash, ipc_stream.clone())?,
+            (_, Some(ipc_stream)) => self.record_schema(header.schema_hash, ipc_stream)?,
             (_, None) => {
                 return Err(error!(Internal, "node {node_id} sent rows without their schema"));
             }

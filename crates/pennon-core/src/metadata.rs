@@ -82,7 +82,7 @@ pub struct CacheNodeInfo {
 }
 
 /// The cache nodes that hold a table. It is a performance hint: any node answers correctly.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct TablePlacement {
     /// The replicas of each shard, its primary first. Most tables have one shard. The primary of
     /// shard 0 takes the table's writes and compacts it.

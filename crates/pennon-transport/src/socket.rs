@@ -16,6 +16,8 @@ use super::TlsConfig;
 
 /// The kernel lowers it to `net.core.somaxconn`.
 const LISTEN_BACKLOG: u32 = 65_535;
+#[cfg(target_os = "linux")]
+const RECEIVE_WINDOW_BYTES: libc::c_int = 512 << 10;
 const KEEPALIVE_TIME: Duration = Duration::from_secs(60);
 
 pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
@@ -45,6 +47,8 @@ impl Connector for TcpConnector {
         Box::pin(async move {
             let stream = TcpStream::connect(address).await?;
             configure_socket(&stream)?;
+            #[cfg(target_os = "linux")]
+            grow_receive_buffer(&stream);
             let Some(tls) = &self.tls else { return Ok(Box::new(stream) as BoxStream) };
             let host = address.rsplit_once(':').map_or(address, |(host, _)| host);
             let host = host.trim_matches(['[', ']']).to_owned();
@@ -63,6 +67,19 @@ pub fn bind_listener(address: SocketAddr) -> Result<TcpListener> {
         socket.listen(LISTEN_BACKLOG)
     };
     bind().map_err(|cause| error!(Unavailable, "cannot listen on {address}: {cause}"))
+}
+
+/// A new connection takes 64 KiB before its caller reads, so a batch of replies would need several
+/// wake-ups of the caller. Linux grows the buffer to fit `SO_RCVLOWAT`, and unlike `SO_RCVBUF`, that
+/// neither stops later growth nor is capped by `net.core.rmem_max`.
+#[cfg(target_os = "linux")]
+fn grow_receive_buffer(stream: &TcpStream) {
+    for size_bytes in [RECEIVE_WINDOW_BYTES, 1] {
+        let descriptor = std::os::fd::AsRawFd::as_raw_fd(stream);
+        let (value, length) = ((&raw const size_bytes).cast(), size_of_val(&size_bytes) as _);
+        // SAFETY: `value` points to an integer of `length` bytes, and the descriptor is open.
+        unsafe { libc::setsockopt(descriptor, libc::SOL_SOCKET, libc::SO_RCVLOWAT, value, length) };
+    }
 }
 
 pub(super) fn configure_socket(stream: &TcpStream) -> io::Result<()> {
