@@ -1,7 +1,7 @@
 //! The order in which a tier evicts its entries.
 //!
 //! Each entry is in one FIFO queue. The lowest queue that exceeds its share gives up its oldest
-//! entry, which moves to another queue instead if it was hit. The last two queues are S3-FIFO, so
+//! entry, which moves to another queue instead if it was hit. `Probation` and `Main` are S3-FIFO, so
 //! entries that are read once never displace those that are read again.
 
 use std::collections::BTreeMap;
@@ -25,6 +25,9 @@ pub(crate) enum Queue {
     SecondCopy,
     Bulk,
     Probation,
+    /// Single records in RAM that were loaded, and that the disk lacks. One of them costs a hundred
+    /// times more to lose than a record of the next queue.
+    Loaded,
     Main,
 }
 
@@ -43,7 +46,7 @@ impl From<Admission> for Queue {
 impl Queue {
     const ALL: [Self; QUEUE_COUNT] = {
         use Queue::*;
-        [Demoted, Scan, Scanned, SecondCopy, Bulk, Probation, Main]
+        [Demoted, Scan, Scanned, SecondCopy, Bulk, Probation, Loaded, Main]
     };
 
     /// The percentage of the capacity that the queue keeps at the expense of higher queues, so
@@ -54,6 +57,7 @@ impl Queue {
             Self::Scan | Self::Scanned => 2,
             Self::Bulk => 5,
             Self::Probation => 10,
+            Self::Loaded => 60,
         }
     }
 
@@ -69,7 +73,7 @@ impl Queue {
             Self::Demoted => None,
             Self::Scan => Some((Self::Scanned, 0)),
             Self::Scanned => Some((Self::Probation, 0)),
-            Self::SecondCopy => Some((Self::SecondCopy, hit_count / 2)),
+            Self::SecondCopy | Self::Loaded => Some((self, hit_count / 2)),
             Self::Bulk | Self::Probation | Self::Main => Some((Self::Main, hit_count / 2)),
         }
     }

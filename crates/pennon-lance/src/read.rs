@@ -8,7 +8,8 @@ use arrow::{
 };
 use futures::{StreamExt, future::try_join_all};
 use lance_core::datatypes::Schema;
-use lance_file::version::ConcreteFileVersion;
+use lance_encoding::decoder::ColumnInfo;
+use lance_file::{reader::CachedFileMetadata, version::ConcreteFileVersion};
 use lance_io::scheduler::{ScanScheduler, SchedulerConfig};
 use lance_table::format::DataFile as LanceDataFile;
 use lance_table_runtime::{FileFragment, FragReadConfig, FragmentReader};
@@ -27,6 +28,8 @@ const MIN_BATCH_ROW_COUNT: u32 = 8;
 const MAX_BATCH_COUNT: u32 = 64;
 /// To decode all of an uncompressed file of this size costs less than to open Lance's reader.
 const MAX_WHOLE_TAKE_BYTES: usize = 256 << 10;
+/// The columns that count as narrow take at most this share of their file together, as a divisor.
+const NARROW_COLUMNS_DIVISOR: u64 = 16;
 /// The distinct values that a dictionary with keys of 8 bits holds beside a null.
 const NARROW_BATCH_ROW_COUNT: u32 = 127;
 
@@ -114,7 +117,8 @@ pub async fn take_fragment_rows(
 }
 
 /// As [`read_fragment`], for the row at `offset`. It reads few bytes beyond the row's, whatever the
-/// size of the files.
+/// size of the files. Those of the narrowest columns are read in shared ranges, so a `source` that
+/// caches these sends one request for each wide column.
 pub async fn read_fragment_row(
     schema: &TableSchema,
     fragment: &Fragment,
@@ -181,10 +185,17 @@ async fn read_with<F: Future<Output = lance_core::Result<Vec<RecordBatch>>>>(
             }
         }
         let projection = project_schema(schema, &column_indices);
+        let shared_buffers = store.shared_buffers.clone();
         let batches = store.run_operation(schema, physical_row_count, |fragment| async move {
+            let scheduler = build_scheduler(&fragment).await?;
+            if is_sparse {
+                let files = fragment.metadata().files.iter();
+                let buffers = files.map(|file| list_narrow_buffers(&fragment, &scheduler, file));
+                shared_buffers.set(try_join_all(buffers).await?).ok();
+            }
             let config = FragReadConfig::default()
                 .with_ignore_deletions(true)
-                .with_scan_scheduler(build_scheduler(&fragment).await?);
+                .with_scan_scheduler(scheduler);
             read_rows(fragment.open(&projection, config).await?).await
         });
         let batches = batches.await?.into_iter().map(convert_from_stored_types);
@@ -273,18 +284,55 @@ async fn list_file_ranges(
     if file.file_version()? == ConcreteFileVersion::V1 {
         return Ok(std::iter::once(0..size).collect());
     }
-    let path = fragment.table().data_dir().join(file.path.as_str());
-    let scheduler =
-        build_scheduler(fragment).await?.open_file(&path, &file.file_size_bytes).await?;
-    let metadata = fragment.get_file_metadata(&scheduler).await?;
-    let buffers = (file.fields.iter().zip(file.column_indices.iter()))
+    let metadata = read_file_metadata(fragment, &build_scheduler(fragment).await?, file).await?;
+    let ranges = (file.fields.iter().zip(file.column_indices.iter()))
         .filter(|(id, _)| field_ids.contains(id))
         .filter_map(|(_, &index)| metadata.column_infos.get(usize::try_from(index).ok()?))
-        .flat_map(|column| {
-            let pages = column.page_infos.iter();
-            let page_buffers = pages.flat_map(|page| page.buffer_offsets_and_sizes.iter());
-            page_buffers.chain(column.buffer_offsets_and_sizes.iter())
-        });
-    let ranges = buffers.map(|&(offset, length)| offset..offset.saturating_add(length).min(size));
+        .flat_map(|column| iter_column_buffers(column, size));
     Ok(ranges.chain(std::iter::once(metadata.num_data_bytes..size)).collect())
+}
+
+/// The buffers of the smallest columns of `file`.
+async fn list_narrow_buffers(
+    fragment: &FileFragment,
+    scheduler: &Arc<ScanScheduler>,
+    file: &LanceDataFile,
+) -> lance_core::Result<Vec<Range<u64>>> {
+    if file.file_version()? == ConcreteFileVersion::V1 {
+        return Ok(Vec::new());
+    }
+    let size = file.file_size_bytes.get().map_or(0, u64::from);
+    let metadata = read_file_metadata(fragment, scheduler, file).await?;
+    let measure_column = |column: &ColumnInfo| {
+        let buffers = iter_column_buffers(column, size);
+        buffers
+            .fold(0, |sum: u64, buffer| sum.saturating_add(buffer.end.saturating_sub(buffer.start)))
+    };
+    let mut columns: Vec<_> =
+        metadata.column_infos.iter().map(|it| (measure_column(it), it)).collect();
+    columns.sort_by_key(|(size_bytes, _)| *size_bytes);
+    let narrow_columns = columns.into_iter().scan(
+        size / NARROW_COLUMNS_DIVISOR,
+        |remaining_bytes, (size_bytes, column)| {
+            *remaining_bytes = remaining_bytes.checked_sub(size_bytes)?;
+            Some(column)
+        },
+    );
+    Ok(narrow_columns.flat_map(|column| iter_column_buffers(column, size)).collect())
+}
+
+async fn read_file_metadata(
+    fragment: &FileFragment,
+    scheduler: &Arc<ScanScheduler>,
+    file: &LanceDataFile,
+) -> lance_core::Result<Arc<CachedFileMetadata>> {
+    let path = fragment.table().data_dir().join(file.path.as_str());
+    fragment.get_file_metadata(&scheduler.open_file(&path, &file.file_size_bytes).await?).await
+}
+
+fn iter_column_buffers(column: &ColumnInfo, file_size: u64) -> impl Iterator<Item = Range<u64>> {
+    let page_buffers =
+        column.page_infos.iter().flat_map(|page| page.buffer_offsets_and_sizes.iter());
+    (page_buffers.chain(column.buffer_offsets_and_sizes.iter()))
+        .map(move |&(offset, length)| offset..offset.saturating_add(length).min(file_size))
 }

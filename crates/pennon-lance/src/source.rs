@@ -40,6 +40,7 @@ const MAX_BLOCK_BYTES: usize = 64 << 10;
 const MAX_TOTAL_GAP_BYTES: usize = 4 << 20;
 /// A file of at most this size is read whole, in one round trip instead of up to four.
 pub const WHOLE_FILE_BYTES: u64 = 4 << 20;
+const SHARED_RANGE_BYTES: u64 = 32 << 10;
 const READ_CONCURRENCY: usize = 64;
 
 /// Reads the data files of one table.
@@ -50,6 +51,11 @@ pub trait FileSource: Send + Sync + 'static {
 
     /// `range` is relative to the start of `file`, and within it.
     async fn read_range(&self, file: &DataFile, range: Range<u64>) -> Result<Bytes>;
+
+    /// As [`Self::read_range`], for a range that the reads of hundreds of rows repeat exactly.
+    async fn read_shared_range(&self, file: &DataFile, range: Range<u64>) -> Result<Bytes> {
+        self.read_range(file, range).await
+    }
 }
 
 /// The files of one fragment, for the duration of one read.
@@ -63,14 +69,24 @@ pub(crate) struct FragmentStore {
     /// Lance flattens errors to text, so the first one of `source` is kept here.
     source_error: OnceLock<Error>,
     pub max_block_bytes: usize,
+    /// For each file, the buffers that are read in shared ranges.
+    pub shared_buffers: Arc<OnceLock<Vec<Vec<Range<u64>>>>>,
 }
 
 impl FragmentStore {
     pub fn new(files: &[DataFile], source: Arc<dyn FileSource>) -> Self {
         let contents = vec![None; files.len()];
         let metadata = Some(Arc::new(FragmentMetadata::open(source.get_table_id(), files)));
-        let (files, source_error) = (files.to_vec(), OnceLock::new());
-        Self { source, files, contents, metadata, source_error, max_block_bytes: MAX_BLOCK_BYTES }
+        let (files, (source_error, shared_buffers)) = (files.to_vec(), Default::default());
+        Self {
+            source,
+            files,
+            contents,
+            metadata,
+            source_error,
+            max_block_bytes: MAX_BLOCK_BYTES,
+            shared_buffers,
+        }
     }
 
     /// Reads the files that are small enough, concurrently.
@@ -124,13 +140,31 @@ impl FragmentStore {
         }
     }
 
+    async fn read_source_range(&self, file_index: usize, range: Range<u64>) -> Result<Bytes> {
+        let file = &self.files[file_index];
+        let buffers = self.shared_buffers.get().into_iter().flat_map(|files| &files[file_index]);
+        let contains_range =
+            |buffer: &&Range<u64>| buffer.start <= range.start && range.end <= buffer.end;
+        let Some(buffer) = { buffers }.find(contains_range) else {
+            return self.source.read_range(file, range).await;
+        };
+        let first_start = range.start - (range.start - buffer.start) % SHARED_RANGE_BYTES;
+        let reads = (first_start..range.end).step_by(SHARED_RANGE_BYTES as usize).map(|start| {
+            self.source.read_shared_range(file, start..buffer.end.min(start + SHARED_RANGE_BYTES))
+        });
+        let parts = try_join_all(reads).await?;
+        let mut data = Bytes::from(parts.concat());
+        data.truncate((range.end - first_start) as usize);
+        Ok(data.split_off(data.len().min((range.start - first_start) as usize)))
+    }
+
     async fn read_range(&self, file_index: usize, range: Range<u64>) -> Result<Bytes> {
         let file = &self.files[file_index];
         let bytes = match &self.contents[file_index] {
             Some(contents) if contents.len() as u64 >= range.end => {
                 contents.slice(range.start as usize..range.end as usize)
             }
-            _ => self.source.read_range(file, range.clone()).await?,
+            _ => self.read_source_range(file_index, range.clone()).await?,
         };
         pennon_core::ensure!(
             bytes.len() as u64 == range.end - range.start,

@@ -95,8 +95,7 @@ impl PageCache {
         admission: Admission,
     ) {
         let queue = match admission {
-            // It costs more to lose than the records in probation, which are on the disk too.
-            Admission::Normal if self.disk.is_some() => Queue::Main,
+            Admission::Normal if self.disk.is_some() => Queue::Loaded,
             admission => admission.into(),
         };
         self.ram.insert_with_backpressure(EntryId::for_record(key, index), record, queue).await;

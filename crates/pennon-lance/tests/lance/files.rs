@@ -62,6 +62,8 @@ proptest! {
             let last_offset = fragment.physical_row_count - 1;
             let last_row = take_fragment_rows(&schema, &fragment, &[last_offset], None, source.clone()).await;
             assert_eq!(last_row.unwrap(), batch.slice(last_offset as usize, 1));
+            let row = read_fragment_row(&schema, &fragment, offsets.start, source.clone()).await;
+            assert_eq!(row.unwrap(), batch.slice(offsets.start as usize, 1));
             let all_rows = read_fragment(&schema, &fragment, 0..offsets.end, None, source.clone()).await;
             assert_eq!(all_rows.unwrap(), batch);
             let expected = batch.slice(offsets.start as usize, offsets.len());
@@ -106,6 +108,46 @@ async fn columns_are_read_concurrently_once_the_metadata_is_cached() {
         .await
         .expect("the reads are sequential");
     assert_eq!(batch.unwrap(), rows.slice(1000, 200));
+}
+
+/// Counts no read of a shared range, as if each were cached.
+struct SharingFile(Arc<MemoryFile>);
+
+#[async_trait::async_trait]
+impl FileSource for SharingFile {
+    fn get_table_id(&self) -> TableId {
+        self.0.get_table_id()
+    }
+
+    async fn read_range(&self, file: &DataFile, range: Range<u64>) -> pennon_core::Result<Bytes> {
+        assert!(range.end - range.start < 16 << 10, "{range:?}");
+        self.0.read_range(file, range).await
+    }
+
+    async fn read_shared_range(
+        &self,
+        _: &DataFile,
+        range: Range<u64>,
+    ) -> pennon_core::Result<Bytes> {
+        Ok(self.0.contents.clone()?.slice(range.start as usize..range.end as usize))
+    }
+}
+
+#[tokio::test]
+async fn single_row_takes_one_small_read_for_each_wide_column() {
+    let rows = build_rows(0..2000);
+    let schema = build_schema(&rows.schema());
+    let (fragment, file) = write_fragment(&schema, &rows).await;
+    // The first pass also reads the metadata of each page.
+    for _ in 0..2 {
+        file.read_count.store(0, Ordering::Relaxed);
+        for offset in (0..2000).step_by(10) {
+            let source = Arc::new(SharingFile(file.clone()));
+            let row = read_fragment_row(&schema, &fragment, offset, source).await;
+            assert_eq!(row.unwrap(), rows.slice(offset as usize, 1));
+        }
+    }
+    assert_eq!(file.read_count.load(Ordering::Relaxed), 2 * 200);
 }
 
 #[tokio::test]

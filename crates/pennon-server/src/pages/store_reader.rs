@@ -75,24 +75,23 @@ struct StoreReader {
     page_store: Arc<PageStore>,
     table: Arc<TableInfo>,
     priority: Priority,
-    /// Whether no range is worth caching, because no other read will ask for it.
+    /// Whether only shared ranges are worth caching, because no other read repeats the others.
     is_read_once: bool,
 }
 
 impl StoreReader {
-    async fn read_cached_range(&self, file: StoredFile, range: Range<u64>) -> Result<Bytes> {
+    async fn read_cached_range(
+        &self,
+        file: StoredFile,
+        range: Range<u64>,
+        admission: Admission,
+    ) -> Result<Bytes> {
         let key = file.get_range_key(&range, EXACT_RANGE_SEED);
         let (page_store, priority) = (self.page_store.clone(), self.priority);
         let start_load = || async move {
             page_store.read_store_range(&file, range, priority).await.map(Extent::from_record)
         };
-        Ok(self
-            .page_store
-            .cache
-            .get_or_load(key, Admission::Scan, start_load)
-            .await?
-            .get_data()
-            .clone())
+        Ok(self.page_store.cache.get_or_load(key, admission, start_load).await?.get_data().clone())
     }
 }
 
@@ -112,8 +111,13 @@ impl FileSource for StoreReader {
         let is_repeated =
             range.end - range.start <= MAX_CACHED_READ_BYTES || range == (0..file.size_bytes);
         if is_repeated && !self.is_read_once {
-            return self.read_cached_range(file, range).await;
+            return self.read_cached_range(file, range, Admission::Scan).await;
         }
         page_store.read_store_range(&file, range, priority).await
+    }
+
+    async fn read_shared_range(&self, data_file: &DataFile, range: Range<u64>) -> Result<Bytes> {
+        let file = StoredFile::for_data_file(&self.table, data_file);
+        self.read_cached_range(file, range, Admission::Normal).await
     }
 }
