@@ -19,6 +19,7 @@ mod report;
 mod run;
 mod service;
 mod statistics;
+mod table_load;
 mod worker;
 mod workload;
 
@@ -48,6 +49,8 @@ pub enum BenchCommand {
     Peers(comparison::ComparisonArguments),
     /// Offers twice the capacity, and measures the answered rate and the recovery
     Overload(overload::OverloadArguments),
+    /// Fetches an existing table at a fixed rate, and reports at each line of the standard input
+    TableLoad(table_load::TableLoadArguments),
     /// Sends fetches for a `bench run --listen` on another machine
     Worker(worker::WorkerArguments),
     #[command(hide = true)]
@@ -138,6 +141,7 @@ async fn execute_command(command: BenchCommand) -> Result<Verdict> {
         BenchCommand::History(arguments) => history::check_history(&arguments).await,
         BenchCommand::Peers(arguments) => comparison::compare_servers(&arguments).await,
         BenchCommand::Overload(arguments) => overload::measure_overload(&arguments).await,
+        BenchCommand::TableLoad(arguments) => table_load::run_table_load(arguments).await,
         BenchCommand::Worker(arguments) => {
             worker::run_worker(arguments).await.map(|()| Verdict::Passed)
         }

@@ -19,11 +19,15 @@ pub struct TableDefinition {
     /// Lance's `Manifest` message with only the schema, configuration, metadata, feature flags
     /// and storage format set, and its maps sorted.
     pub lance_manifest: Bytes,
-    /// A hash of the schema with its field ids. Row pages and uncommitted files depend on it.
+    /// A hash of the schema with its field ids. Uncommitted files depend on it.
     pub schema_hash: u64,
     /// The name of the primary key column.
     pub primary_key: Option<String>,
     pub has_stable_row_ids: bool,
+    /// A `Manifest` message with only the fields that were dropped and that data files still hold.
+    /// Row pages keep their values, so a read needs their types.
+    #[serde(deserialize_with = "crate::stored_format::added_in_version_3")]
+    pub dropped_fields: Bytes,
 }
 
 /// One segment of a Lance index.
@@ -64,6 +68,7 @@ impl TableState {
             schema_hash: 0,
             primary_key: None,
             has_stable_row_ids: false,
+            dropped_fields: Default::default(),
         };
         Self {
             table_id,

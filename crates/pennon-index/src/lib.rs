@@ -25,7 +25,7 @@ pub use key_index::{MAX_INLINE_KEY_COUNT, PagedFragment};
 pub use key_lookup::{KeyLookup, PagedRuns};
 pub use key_probe::{KeyHit, KeyPageReader, ProbePlan};
 pub use key_run::{KeyRun, MAX_RUN_ROW_COUNT, Records};
-pub use layout::{FragmentPages, PageLayout, RecordAddress, get_rows_per_extent, iter_extent_keys};
+pub use layout::{FragmentPages, PageKeys, PageLayout, RecordAddress};
 pub use location_map::Location;
 pub use locator::{FRAGMENT_BYTES, LocatedRows, RowLocator};
 pub use row_index::{IndexGap, KeyLoad, RetiredFragment, RowIndex, have_same_rows};

@@ -22,7 +22,7 @@ use super::{
     location_map::{Location, LocationMap},
     undo_log::UndoLog,
 };
-use crate::{FragmentPages, PageLayout, RecordAddress};
+use crate::{FragmentPages, PageKeys, PageLayout, RecordAddress};
 
 /// One entry for each requested row: `None` if the row is absent.
 pub type LocatedRows = SmallVec<[Option<(RowId, Location)>; 16]>;
@@ -39,6 +39,8 @@ const MIN_PRUNED_FRAGMENT_BYTES: u64 = 64 << 10;
 #[repr(align(64))]
 struct Slot {
     layout: PageLayout,
+    /// If set, no page has `layout`. See [`PageKeys::is_assembled`].
+    is_assembled: bool,
     /// The rows that have this slot at the head, plus one until the compaction that made the
     /// fragment is finished.
     reference_count: u32,
@@ -67,6 +69,7 @@ const _: () = assert!(size_of::<Option<Slot>>() == 64, "a slot must fill one cac
 pub struct RowLocator {
     table_id: TableId,
     schema_hash: u64,
+    page_keys: Arc<dyn PageKeys>,
     version: Version,
     head_locations: LocationMap,
     undo_log: UndoLog<RowId, Option<Location>>,
@@ -83,10 +86,11 @@ pub struct RowLocator {
 }
 
 impl RowLocator {
-    pub fn new(state: &TableState) -> Self {
+    pub fn new(state: &TableState, page_keys: Arc<dyn PageKeys>) -> Self {
         let mut locator = Self {
             table_id: state.table_id,
             schema_hash: state.definition.schema_hash,
+            page_keys,
             version: state.version,
             head_locations: LocationMap::default(),
             undo_log: UndoLog::default(),
@@ -168,6 +172,13 @@ impl RowLocator {
     #[inline]
     pub fn get_record_address(&self, location: Location) -> RecordAddress {
         self.get_slot(location.slot).layout.get_record_address(location.offset)
+    }
+
+    /// Whether the row at `location` has several records, or one with other columns than the
+    /// schema's, instead of the one at [`Self::get_record_address`].
+    #[inline]
+    pub fn is_assembled(&self, location: Location) -> bool {
+        self.get_slot(location.slot).is_assembled
     }
 
     pub fn get_fragment(&self, location: Location) -> &Arc<Fragment> {
@@ -405,7 +416,12 @@ impl RowLocator {
             self.slots.len() as u32 - 1
         });
         self.slots[index as usize] = Some(Slot {
-            layout: PageLayout::for_fragment(self.table_id, self.schema_hash, fragment),
+            layout: PageLayout::for_fragment(
+                self.table_id,
+                self.page_keys.get_layout_hash(),
+                fragment,
+            ),
+            is_assembled: self.page_keys.is_assembled(fragment),
             reference_count,
             fragment: fragment.clone(),
             created_version: self.version,

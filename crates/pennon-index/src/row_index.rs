@@ -9,7 +9,7 @@ use pennon_core::{
 use smallvec::SmallVec;
 
 use crate::{
-    FragmentPages, KeyDigest, KeyLookup, LocatedRows, PagedFragment, RowLocator,
+    FragmentPages, KeyDigest, KeyLookup, LocatedRows, PageKeys, PagedFragment, RowLocator,
     key_index::{KeyIndex, count_live_rows, merge_hits},
 };
 
@@ -50,8 +50,8 @@ pub struct RowIndex {
 }
 
 impl RowIndex {
-    pub fn new(state: &TableState) -> Self {
-        let locator = RowLocator::new(state);
+    pub fn new(state: &TableState, page_keys: Arc<dyn PageKeys>) -> Self {
+        let locator = RowLocator::new(state, page_keys);
         Self {
             keys: state.definition.primary_key.as_ref().map(|_| KeyIndex::new(&locator)),
             locator,
@@ -357,6 +357,7 @@ impl RowIndex {
 /// Whether rows, row ids and keys mean the same under both definitions.
 pub fn have_same_rows(left: &TableDefinition, right: &TableDefinition) -> bool {
     left.schema_hash == right.schema_hash
+        && left.dropped_fields == right.dropped_fields
         && left.primary_key == right.primary_key
         && left.has_stable_row_ids == right.has_stable_row_ids
 }

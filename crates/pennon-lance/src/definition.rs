@@ -26,14 +26,15 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::{
     encode::FileLayout,
     error::Context,
+    field_tree::compute_layout_hash,
     flags::{FLAG_EXPORTED, FRAGMENT_FLAGS, check_feature_flags},
     manifest::build_writer_version,
     stored_types::{convert_from_stored_types, convert_stored_field, encode_json_columns},
 };
 
 // Field numbers of Lance's `Manifest` and `Field` messages.
-const MANIFEST_FIELDS_TAG: u32 = 1;
-const MANIFEST_SCHEMA_METADATA_TAG: u32 = 5;
+pub(crate) const MANIFEST_FIELDS_TAG: u32 = 1;
+pub(crate) const MANIFEST_SCHEMA_METADATA_TAG: u32 = 5;
 const MANIFEST_CONFIG_TAG: u32 = 16;
 const MANIFEST_TABLE_METADATA_TAG: u32 = 19;
 const FIELD_METADATA_TAG: u32 = 10;
@@ -111,6 +112,7 @@ pub(crate) fn extract_definition(manifest: &pb::Manifest) -> Result<TableDefinit
         schema_hash,
         primary_key: find_primary_key(&parsed_manifest.schema)?,
         has_stable_row_ids: manifest.reader_feature_flags & FLAG_STABLE_ROW_IDS != 0,
+        dropped_fields: Default::default(),
     })
 }
 
@@ -218,12 +220,14 @@ pub struct TableSchema {
     pub(crate) file_layout: Arc<FileLayout>,
     arrow_schema: SchemaRef,
     primary_key_index: Option<usize>,
+    layout_hash: u64,
 }
 
 impl TableSchema {
     pub fn new(definition: &TableDefinition) -> Result<Self> {
         let pb::Manifest { fields, schema_metadata, data_format, .. } =
             decode_definition(definition)?;
+        let layout_hash = compute_layout_hash(&fields);
         let mut manifest = Manifest::try_from(pb::Manifest {
             fields,
             schema_metadata,
@@ -253,6 +257,7 @@ impl TableSchema {
         }
         Ok(Self {
             primary_key_index,
+            layout_hash,
             arrow_schema: Arc::new(arrow_schema),
             file_layout,
             manifest: Arc::new(manifest),
@@ -262,6 +267,16 @@ impl TableSchema {
     /// The schema of the batches that this crate takes and returns.
     pub fn get_arrow_schema(&self) -> &SchemaRef {
         &self.arrow_schema
+    }
+
+    /// Schemas with the same hash decode the same files to the same rows. Names do not change it.
+    pub fn get_layout_hash(&self) -> u64 {
+        self.layout_hash
+    }
+
+    /// The `lance_metadata` of a file with exactly the fields of this schema.
+    pub fn get_file_metadata(&self) -> &bytes::Bytes {
+        &self.file_layout.lance_metadata
     }
 
     /// The index of the primary key among the top-level columns.

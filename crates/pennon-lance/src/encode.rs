@@ -45,7 +45,7 @@ pub(crate) struct FileLayout {
     version: ConcreteFileVersion,
     /// The table's schema with Pennon's encoding options.
     schema: Arc<Schema>,
-    lance_metadata: Bytes,
+    pub lance_metadata: Bytes,
     pub narrow_schema: Option<SchemaRef>,
     /// Whether the user chose encoding options. Lance checks them only when it encodes rows, so
     /// every file then goes through its writer, as the files of a compaction do.

@@ -21,6 +21,8 @@ use crate::{error::Context, names::GENERATED_DELETION_FILE_ID};
 
 /// The approximate size of a range segment. A bitmap takes one bit for each id that it spans.
 const RANGE_SEGMENT_BYTES: u64 = 12;
+/// In a data file's fields, it marks a column whose values another file has replaced.
+pub(crate) const REPLACED_FIELD_ID: i32 = -2;
 
 pub(crate) fn build_fragment_message(
     state: &FragmentState,
@@ -52,9 +54,12 @@ pub(crate) fn build_fragment_message(
     Ok(message)
 }
 
+pub(crate) fn decode_file_message(lance_metadata: &Bytes) -> Result<pb::DataFile> {
+    pb::DataFile::decode(lance_metadata.clone()).or_internal("cannot decode a data file's metadata")
+}
+
 pub(crate) fn build_file_message(file: &DataFile, path: String) -> Result<pb::DataFile> {
-    let message = pb::DataFile::decode(file.lance_metadata.clone())
-        .or_internal("cannot decode a data file's metadata")?;
+    let message = decode_file_message(&file.lance_metadata)?;
     Ok(pb::DataFile { path, file_size_bytes: file.size_bytes, ..message })
 }
 

@@ -1,12 +1,15 @@
 //! Lance manifests to and from deltas, and Lance file I/O. This is the only crate that imports
 //! Lance, and its API has no Lance type except the Namespace REST models.
 
+mod column_groups;
 mod definition;
 mod dictionaries;
 mod encode;
 mod error;
 mod export;
 mod fence;
+mod field_tree;
+mod file_schema;
 mod flags;
 mod fragment;
 mod index;
@@ -24,11 +27,13 @@ mod stored_types;
 mod transaction;
 mod translate;
 
+pub use column_groups::{ColumnGroups, group_columns};
 pub use definition::{TableSchema, build_definition};
 pub use dictionaries::DictionaryBudget;
 pub use encode::{FileEncoder, encode_file};
 pub use export::{list_manifest_files, rename_deletion_file};
 pub use fence::{build_empty_commit, find_outdated_metadata, generate_next_fence};
+pub use file_schema::read_file_definition;
 pub use fragment::generate_deletion_file;
 pub use index::list_index_files;
 pub use key_column::find_key_column;

@@ -29,7 +29,10 @@ use pennon_core::{DataFile, Error, Result, TableId, error};
 use url::Url;
 
 use crate::{
-    TableSchema, error::Context, fragment::build_file_message, metadata_cache::FragmentMetadata,
+    TableSchema,
+    error::Context,
+    fragment::{REPLACED_FIELD_ID, build_file_message},
+    metadata_cache::FragmentMetadata,
 };
 
 /// A block is the first read of a file's tail, and the largest gap that a merged read spans.
@@ -183,7 +186,6 @@ impl FragmentStore {
 /// A fragment keeps a file for its spilled lineage after all of the file's columns have been dropped
 /// or replaced. Lance refuses such a file unless those columns are marked as replaced.
 fn hide_dropped_columns(mut file: pb::DataFile, schema: &TableSchema) -> pb::DataFile {
-    const REPLACED_FIELD_ID: i32 = -2;
     if file.fields.iter().any(|&id| id < REPLACED_FIELD_ID)
         && !file.fields.iter().any(|&id| schema.manifest.schema.field_by_id(id).is_some())
     {

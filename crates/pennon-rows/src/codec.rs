@@ -42,7 +42,7 @@ impl EncodedRows {
 #[derive(Clone, Debug)]
 pub struct RowCodec {
     schema: SchemaRef,
-    columns: Vec<Layout>,
+    pub(crate) columns: Vec<Layout>,
 }
 
 impl RowCodec {

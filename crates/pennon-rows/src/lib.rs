@@ -14,6 +14,7 @@
 //! Elements of fixed width are packed, and followed by one validity byte each only if one of them
 //! is null. Other elements are slots. A dictionary is stored as its values.
 
+mod assemble;
 mod codec;
 mod convert;
 mod decode;
@@ -30,6 +31,7 @@ mod path;
 mod schema;
 mod types;
 
+pub use assemble::{RowAssembler, SlotSource};
 pub use codec::{EncodedRows, Projection, RowCodec};
 pub use convert::MAX_JSON_DEPTH;
 pub use hash::hash_rows;

@@ -33,6 +33,7 @@ pub fn build_definition() -> Arc<TableDefinition> {
         schema_hash: 0,
         primary_key,
         has_stable_row_ids: true,
+        dropped_fields: Default::default(),
     })
 }
 

@@ -37,6 +37,7 @@ impl Harness {
             schema_hash: 0,
             primary_key: Some("id".into()),
             has_stable_row_ids: true,
+            dropped_fields: Default::default(),
         });
         harness.commit(Intent::Create { definition, write: WriteIntent::default() }, &[]).unwrap();
         harness

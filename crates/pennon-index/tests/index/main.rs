@@ -86,7 +86,8 @@ fn restart_and_old_versions_build_no_run() {
     let row_count = 4 * i64::from(MAX_RUN_ROW_COUNT) + 5;
     let mut simulation = load_large_table(2, row_count);
     let keys = Vec::from_iter((0..2 * row_count + 1000).step_by(331));
-    simulation.index = RowIndex::new(simulation.table.history.get_head());
+    simulation.index =
+        RowIndex::new(simulation.table.history.get_head(), std::sync::Arc::new(1_u64));
     let rows = simulation.look_up_keys(&keys, None, |_| {}).unwrap();
     assert!(rows == simulation.list_expected_rows(&keys, Version(3)));
     simulation.check_snapshot(Version(2), &keys);

@@ -39,6 +39,7 @@ impl ModelTable {
             schema_hash: 1,
             primary_key: Some("id".into()),
             has_stable_row_ids,
+            dropped_fields: Default::default(),
         };
         let state = TableState {
             version: Version::FIRST,

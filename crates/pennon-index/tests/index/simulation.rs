@@ -37,7 +37,7 @@ impl Simulation {
         let table = ModelTable::new(seed, has_stable_row_ids);
         Self {
             random: SmallRng::seed_from_u64(!seed),
-            index: RowIndex::new(table.history.get_head()),
+            index: RowIndex::new(table.history.get_head(), std::sync::Arc::new(1_u64)),
             table,
             cache: Mutex::default(),
             maintenance: Maintenance::Idle,
@@ -83,7 +83,10 @@ impl Simulation {
     /// Loses everything but the cache, and replays some of the history.
     fn restart_node(&mut self) {
         let first_version = self.choose_recent_version();
-        self.index = RowIndex::new(&self.table.history.get_state(first_version).unwrap());
+        self.index = RowIndex::new(
+            &self.table.history.get_state(first_version).unwrap(),
+            std::sync::Arc::new(1_u64),
+        );
         self.maintenance = Maintenance::Idle;
         for delta in self.table.history.iter_deltas_after(first_version) {
             self.index.apply_delta(&delta);

@@ -33,8 +33,8 @@ use self::{
     permissions::{Base, Permissions},
 };
 use crate::{
-    DECODED_MANIFEST_FACTOR, FileSource, TableSchema, index::check_index_numbering,
-    manifest::build_state_message,
+    DECODED_MANIFEST_FACTOR, FileSource, TableSchema, column_groups::keep_stored_fields,
+    index::check_index_numbering, manifest::build_state_message,
 };
 
 /// Reads the objects and versions of one table. Paths are relative to the table's location.
@@ -131,6 +131,7 @@ pub async fn translate_manifest(
     )?;
     permissions.check_state(&base, &state, parent.next_fragment_id)?;
     check_distinct_files(state.fragments.values())?;
+    keep_stored_fields(&base, &mut state)?;
 
     let mut change = compute_change(parent, &state);
     change.is_backfill = is_backfill(parent, &state)?;

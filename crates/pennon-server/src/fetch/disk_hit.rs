@@ -7,7 +7,10 @@ use pennon_proto::service::FetchRequest;
 use pennon_transport::Body;
 
 use super::{Fetcher, RecordAddresses, ReplySchemas};
-use crate::runtime::{MemoryClass, rpc_threads};
+use crate::{
+    pages::RowAssemblies,
+    runtime::{MemoryClass, rpc_threads},
+};
 
 /// The reply then fits in one frame, whose memory the transport accounts for.
 pub const MAX_DISK_HIT_BYTES: usize = pennon_transport::FRAME_PAYLOAD_BYTES / 16 * 15;
@@ -18,6 +21,7 @@ pub struct DiskHit {
     pub schemas: ReplySchemas,
     pub located_rows: LocatedRows,
     pub addresses: RecordAddresses,
+    pub assemblies: RowAssemblies,
     pub disk_read: DiskRead,
 }
 
@@ -47,7 +51,9 @@ impl Fetcher {
             let row_ids = hit.located_rows.iter().map(|row| row.map(|row| row.0));
             // An empty record stands for a row that was pruned from its extent.
             (rows.iter().all(|row| !row.is_empty())).then(|| {
-                self.encode_reply(request, &hit.schemas, hit.version, row_ids, rows.iter())
+                hit.assemblies.with_rows(rows, |rows| {
+                    self.encode_reply(request, &hit.schemas, hit.version, row_ids, rows.iter())
+                })
             })
         };
         cache.read_located_records(&hit.addresses, hit.disk_read, encode_reply).await?

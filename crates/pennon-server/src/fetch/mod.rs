@@ -23,6 +23,7 @@ use arrow::{
 };
 use pennon_cache::RecordLookup;
 use pennon_core::{Result, Version, ensure, error, limits::MAX_FETCH_ROW_COUNT};
+use pennon_index::{LocatedRows, RowLocator};
 use pennon_proto::service::{FetchReply, FetchRequest, RowSelector, VersionSelector};
 use pennon_rows::{RowCodec, read_ipc_stream};
 use pennon_transport::Body;
@@ -37,7 +38,7 @@ use self::{
 use crate::{
     cluster::ClusterView,
     pages::PageStore,
-    pages::{RecordAddress, Schemas},
+    pages::{RecordAddress, RowAssemblies, Schemas},
     runtime::NodeRuntime,
     runtime::rpc_threads,
     tables::TableRegistry,
@@ -215,11 +216,18 @@ impl Fetcher {
         let index = shared_index.try_read()?;
         let located_rows = locate_rows(&index, &request.rows, version).ok()?;
         let mut addresses = RecordAddresses::with_capacity(located_rows.len());
+        let mut is_assembled = false;
         for (_, location) in located_rows.iter().flatten() {
             addresses.push(index.get_locator().get_record_address(*location));
+            is_assembled |= index.get_locator().is_assembled(*location);
         }
         let schemas = shared_index.schemas.as_ref().ok()?;
         check_request(schemas, request, addresses.len() < located_rows.len()).ok()?;
+        let mut assemblies = RowAssemblies::default();
+        if is_assembled {
+            (addresses, assemblies) =
+                locate_assembled_rows(table, index.get_locator(), schemas, &located_rows);
+        }
         let schemas = ReplySchemas::new(request, schemas, index.get_locator().get_schema_hash());
         // The pages are immutable, and a commit need not wait for the copy.
         drop(index);
@@ -228,12 +236,17 @@ impl Fetcher {
             // A pruned row is an empty record.
             (rows.iter().all(|row| !row.is_empty())
                 && rows.iter().map(|row| row.len()).sum::<usize>() <= MAX_COPIED_BYTES)
-                .then(|| self.encode_reply(request, &schemas, version, row_ids, rows.iter()))
+                .then(|| {
+                    assemblies.with_rows(rows, |rows| {
+                        self.encode_reply(request, &schemas, version, row_ids, rows.iter())
+                    })
+                })
         };
         let fetch = match self.pages.cache.locate_records(&addresses, encode_reply) {
             RecordLookup::InRam(reply) => InlineFetch::Done(reply?),
             RecordLookup::OnDisk(disk_read) if disk_read.get_size_bytes() <= MAX_DISK_HIT_BYTES => {
-                let hit = DiskHit { version, schemas, located_rows, addresses, disk_read };
+                let hit =
+                    DiskHit { version, schemas, located_rows, addresses, assemblies, disk_read };
                 InlineFetch::NeedsDisk(Box::new(hit))
             }
             RecordLookup::OnDisk(_) | RecordLookup::Miss => return None,
@@ -241,6 +254,29 @@ impl Fetcher {
         table.fetch_count.fetch_add(1, Ordering::Relaxed);
         Some(fetch)
     }
+}
+
+/// The records of rows of which some are assembled.
+#[cold]
+fn locate_assembled_rows(
+    table: &Table,
+    locator: &RowLocator,
+    schemas: &Schemas,
+    located_rows: &LocatedRows,
+) -> (RecordAddresses, RowAssemblies) {
+    let (mut addresses, mut assemblies) = (RecordAddresses::new(), Vec::new());
+    for &(_, location) in located_rows.iter().flatten() {
+        let fragment = locator.get_fragment(location);
+        let assembly = schemas.find_assembly(&fragment.files);
+        match &assembly {
+            Some(it) => {
+                addresses.extend(it.iter_addresses(table.get_id(), fragment, location.offset))
+            }
+            None => addresses.push(locator.get_record_address(location)),
+        }
+        assemblies.push(assembly);
+    }
+    (addresses, RowAssemblies(assemblies))
 }
 
 pub(crate) fn count_rows(rows: &RowSelector) -> usize {

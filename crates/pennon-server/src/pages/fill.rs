@@ -26,9 +26,9 @@ pub struct RowFill {
 
 impl RowFill {
     /// `rows` are all rows of the fragment with `files`.
-    pub fn new(table_id: TableId, schema_hash: u64, files: &[DataFile], rows: EncodedRows) -> Self {
+    pub fn new(table_id: TableId, layout_hash: u64, files: &[DataFile], rows: EncodedRows) -> Self {
         let row_count = rows.get_row_count() as u32;
-        let layout = PageLayout::new(table_id, schema_hash, files, row_count);
+        let layout = PageLayout::new(table_id, layout_hash, files, row_count);
         let get_record_offsets =
             |offsets: &Range<u32>| &rows.offsets[offsets.start as usize..=offsets.end as usize];
         let measure_bytes = |offsets: &Range<u32>| {
@@ -45,6 +45,11 @@ impl RowFill {
         let parts = (0..layout.count_extents(row_count)).flat_map(list_parts);
         let extents = parts.map(build_extent).collect();
         Self { table_id, extents, is_bulk: rows.data.len() >= MIN_BULK_BYTES }
+    }
+
+    /// `rows` are all rows of the extent with `key`, which is not split.
+    pub(super) fn from_extent(table_id: TableId, key: ExtentKey, rows: EncodedRows) -> Self {
+        Self { table_id, extents: vec![(key, Extent::new(rows.data, rows.offsets))], is_bulk: true }
     }
 }
 

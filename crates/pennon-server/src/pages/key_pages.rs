@@ -9,7 +9,7 @@ use pennon_index::{KeyDigest, KeyRun, Records};
 use pennon_rows::encode_keys;
 use pennon_store::Priority;
 
-use super::{LoadOptions, PageStore, RowSource, UNCOMMITTED_ROW, signal_miss};
+use super::{FragmentPages, LoadOptions, PageStore, RowSource, UNCOMMITTED_ROW, signal_miss};
 use crate::runtime::MemoryClass;
 
 /// The rows of one read of the cache.
@@ -40,6 +40,17 @@ impl RowSource {
     fn get_key_column(&self) -> Result<&[String]> {
         let column = self.schemas.definition.primary_key.as_ref().map(std::slice::from_ref);
         column.ok_or_else(|| error!(Internal, "table {} has no primary key", self.table_id))
+    }
+
+    /// The pages that hold the key column of `fragment`.
+    fn find_key_group(&self, fragment: &Arc<Fragment>) -> (Self, FragmentPages) {
+        let column = pennon_lance::find_key_column(&self.schemas.lance, fragment);
+        let has_column = |(source, pages): &(Self, FragmentPages)| {
+            column.is_some()
+                && pennon_lance::find_key_column(&source.schemas.lance, &pages.fragment) == column
+        };
+        let group = self.list_groups(fragment).into_iter().find(has_column);
+        group.unwrap_or_else(|| (self.clone(), self.get_pages(fragment)))
     }
 
     /// The keys of `rows`, which are at `offsets`. `None` if one of them was pruned.
@@ -101,7 +112,7 @@ impl PageStore {
         source: &RowSource,
         run: &KeyRun,
     ) -> Result<Option<KeyEntries>> {
-        let layout = source.get_pages(&run.fragment).layout;
+        let (source, FragmentPages { layout, .. }) = source.find_key_group(&run.fragment);
         let mut keys = Vec::new();
         for start in run.offsets.clone().step_by(CHUNK_ROW_COUNT) {
             let offsets = start..run.offsets.end.min(start.saturating_add(CHUNK_ROW_COUNT as u32));
@@ -161,12 +172,12 @@ impl PageStore {
         run: &KeyRun,
         priority: Priority,
     ) -> Result<Option<KeyEntries>> {
-        let (pages, mut keys) = (source.get_pages(&run.fragment), Vec::new());
+        let ((source, pages), mut keys) = (source.find_key_group(&run.fragment), Vec::new());
         let options = LoadOptions { priority, admission: Admission::Normal };
         // An extent's row count is a power of two that divides a full run's.
         let first_index = pages.layout.get_extent_index(run.offsets.start);
         for extent_index in first_index..pages.layout.count_extents(run.offsets.end) {
-            let extent = self.load_row_extent(source, &pages, extent_index, options).await?;
+            let extent = self.load_row_extent(&source, &pages, extent_index, options).await?;
             if extent.get_record_count() == 0 {
                 return Ok(None);
             }

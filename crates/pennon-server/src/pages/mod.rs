@@ -1,6 +1,8 @@
 //! What the page cache holds for tables: row pages for fetches, and byte pages for the gateway.
 //! It takes fragments and files, and knows no versions.
 
+mod assembled_loads;
+mod assembly;
 mod byte_pages;
 mod extent_load;
 mod fill;
@@ -17,16 +19,18 @@ mod small_fragment;
 mod store_reader;
 #[cfg(test)]
 mod tests;
+mod upload_fill;
 
 use std::{sync::Arc, time::Instant};
 
 use parking_lot::Mutex;
 use pennon_cache::PageCache;
-pub use pennon_index::{FragmentPages, PageLayout, RecordAddress, iter_extent_keys};
+pub use pennon_index::{FragmentPages, PageLayout, RecordAddress};
 use pennon_store::Store;
 use tokio::sync::Semaphore;
 
 pub use self::{
+    assembly::RowAssemblies,
     byte_pages::{BYTE_EXTENT_BYTES, StoredFile},
     extent_load::LoadRowExtentRequest,
     fill::RowFill,
@@ -37,6 +41,7 @@ pub use self::{
     row_load::LoadUnit,
     row_pages::{LoadOptions, RowReference, RowSource, measure_chunk},
     schemas::{SchemaCache, Schemas},
+    upload_fill::{UploadContents, UploadPart},
 };
 use crate::{cluster::ClusterView, runtime::NodeRuntime};
 

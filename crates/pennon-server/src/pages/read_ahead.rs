@@ -79,15 +79,14 @@ impl PageStore {
         is_charged: bool,
     ) -> Result<()> {
         let mut extents = Vec::new();
-        for pages in head.fragments.values().map(|state| source.get_pages(&state.fragment)) {
-            extents.extend(
-                self.list_uncached_extents(source, &pages).map(|index| (pages.clone(), index)),
-            );
+        for group in head.fragments.values().flat_map(|state| source.list_groups(&state.fragment)) {
+            let indexes = self.list_uncached_extents(&group.0, &group.1);
+            extents.extend(indexes.map(|index| (group.clone(), index)));
         }
         metrics::counter!("pennon_table_loads_total").increment((!extents.is_empty()).into());
         let options = if is_charged { LoadOptions::DEMAND } else { LoadOptions::PREFETCH };
         if is_charged {
-            let compute_cost = |(pages, index): &(FragmentPages, u32)| {
+            let compute_cost = |((_, pages), index): &((RowSource, FragmentPages), u32)| {
                 compute_load_cost(
                     pages.get_extent_offsets(*index).len() * estimate_row_bytes(&pages.fragment),
                 )
@@ -95,8 +94,8 @@ impl PageStore {
             let cost_bytes: isize = extents.iter().map(compute_cost).sum();
             self.table_credit.lock().change_balance(-cost_bytes);
         }
-        let load_extent = |(pages, index): (FragmentPages, u32)| async move {
-            self.load_row_extent(source, &pages, index, options).await?;
+        let load_extent = |((source, pages), index): ((RowSource, FragmentPages), u32)| async move {
+            self.load_row_extent(&source, &pages, index, options).await?;
             // Also if it joined the load of a fetch. The table's next fetch may be seconds away.
             if is_charged {
                 self.cache.set_admission(pages.layout.get_extent_key(index), Admission::Protected);

@@ -6,10 +6,12 @@ use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryFutureExt, stream, stream::FuturesUnordered};
 use pennon_cache::{Admission, ExtentKey, Lookup};
 use pennon_core::{Fragment, Result, TableId, ensure};
+use pennon_index::{Location, RowLocator};
 use pennon_store::Priority;
 
 use super::{
     FragmentPages, LoadUnit, PageStore, RecordAddress, RowBuffer, Schemas,
+    assembly::RowAssembly,
     row_extent::{RowExtent, estimate_row_bytes},
 };
 
@@ -40,8 +42,9 @@ pub struct RowSource {
 }
 
 impl RowSource {
+    /// The pages of whole rows of this schema. See [`Self::list_groups`] for those that are read.
     pub fn get_pages(&self, fragment: &Arc<Fragment>) -> FragmentPages {
-        FragmentPages::new(self.table_id, self.schemas.definition.schema_hash, fragment.clone())
+        FragmentPages::new(self.table_id, self.schemas.lance.get_layout_hash(), fragment.clone())
     }
 
     pub fn reference_rows(
@@ -49,22 +52,51 @@ impl RowSource {
         fragment: &Arc<Fragment>,
         offsets: impl Iterator<Item = u32>,
     ) -> Vec<RowReference> {
-        let layout = self.get_pages(fragment).layout;
-        let reference_row = |offset| RowReference {
-            address: layout.get_record_address(offset),
-            fragment: fragment.clone(),
-            offset,
+        let pages = self.get_pages(fragment);
+        offsets.map(|offset| self.find_records(RowReference::new(&pages, offset))).collect()
+    }
+
+    /// `locator` must have the schema of this source.
+    pub fn reference_location(&self, locator: &RowLocator, location: Location) -> RowReference {
+        let row = RowReference {
+            address: locator.get_record_address(location),
+            fragment: locator.get_fragment(location).clone(),
+            offset: location.offset,
+            records: None,
         };
-        offsets.map(reference_row).collect()
+        if locator.is_assembled(location) { self.find_records(row) } else { row }
+    }
+
+    fn find_records(&self, mut row: RowReference) -> RowReference {
+        if let Some(assembly) = self.schemas.find_assembly(&row.fragment.files) {
+            let addresses: Vec<_> =
+                assembly.iter_addresses(self.table_id, &row.fragment, row.offset).collect();
+            (row.address, row.records) = (addresses[0], Some(Box::new((assembly, addresses))));
+        }
+        row
     }
 }
 
 /// A row's position in the cache and in the store. It needs no lock on an index.
 #[derive(Clone)]
 pub struct RowReference {
-    pub address: RecordAddress,
+    /// Of its first record.
+    pub(super) address: RecordAddress,
     pub fragment: Arc<Fragment>,
     pub offset: u32,
+    /// The records of a row that is assembled.
+    pub(super) records: Option<Box<(Arc<RowAssembly>, Vec<RecordAddress>)>>,
+}
+
+impl RowReference {
+    pub(super) fn new(pages: &FragmentPages, offset: u32) -> Self {
+        let address = pages.layout.get_record_address(offset);
+        Self { address, fragment: pages.fragment.clone(), offset, records: None }
+    }
+
+    fn get_addresses(&self) -> &[RecordAddress] {
+        self.records.as_ref().map_or(std::slice::from_ref(&self.address), |records| &records.1)
+    }
 }
 
 /// The rows of one extent that a request lacks.
@@ -75,10 +107,13 @@ struct MissingRows {
 }
 
 /// The number of leading `references` that are read at a time, and their estimated size.
-pub fn measure_chunk(references: &[RowReference]) -> (usize, usize) {
+pub fn measure_chunk<'a>(references: impl IntoIterator<Item = &'a RowReference>) -> (usize, usize) {
     let (mut row_count, mut size_bytes) = (0, 0);
-    while row_count < references.len().min(MAX_CHUNK_ROW_COUNT) && size_bytes < CHUNK_BYTES {
-        size_bytes += estimate_row_bytes(&references[row_count].fragment);
+    let mut references = references.into_iter().take(MAX_CHUNK_ROW_COUNT);
+    while size_bytes < CHUNK_BYTES
+        && let Some(row) = references.next()
+    {
+        size_bytes += estimate_row_bytes(&row.fragment);
         row_count += 1;
     }
     (row_count, size_bytes)
@@ -110,11 +145,25 @@ impl PageStore {
         references: &[RowReference],
         admission: Admission,
     ) -> Vec<Option<Bytes>> {
-        let addresses: Vec<_> = references.iter().map(|reference| reference.address).collect();
+        let addresses: Vec<_> =
+            references.iter().flat_map(RowReference::get_addresses).copied().collect();
         let mut rows = self.cache.read_admitted_records(&addresses, admission).await;
         // A pruned row is an empty record.
         rows.iter_mut().for_each(|row| drop(row.take_if(|row| row.is_empty())));
-        rows
+        if references.iter().all(|row| row.records.is_none()) {
+            return rows;
+        }
+        let mut records = rows.into_iter();
+        let read_row = |row: &RowReference| {
+            let Some((assembly, addresses)) = row.records.as_deref() else {
+                return records.next()?;
+            };
+            let row_records: Vec<_> = records.by_ref().take(addresses.len()).flatten().collect();
+            // The load of a row reports a record that is malformed.
+            (row_records.len() == addresses.len())
+                .then(|| assembly.assemble_row(&row_records).ok())?
+        };
+        references.iter().map(read_row).collect()
     }
 
     /// The rows that are in neither tier. It reads none.
@@ -122,11 +171,10 @@ impl PageStore {
         &self,
         references: &'a [RowReference],
     ) -> Vec<&'a RowReference> {
-        let is_missing = |row: &&RowReference| {
-            let (key, index) = row.address;
+        let is_missing = |&(key, index): &RecordAddress| {
             !self.cache.contains(key) && self.cache.get_record(key, index) == Lookup::Miss
         };
-        references.iter().filter(is_missing).collect()
+        references.iter().filter(|row| row.get_addresses().iter().any(is_missing)).collect()
     }
 
     /// Caches the rows of `references`, and holds none of them.
@@ -136,9 +184,14 @@ impl PageStore {
         mut references: Vec<RowReference>,
         unit: LoadUnit,
     ) -> Result<()> {
+        let grouped_rows = source.group_rows(references.iter().enumerate());
+        references.retain(|row| row.records.is_none());
         references.sort_unstable_by_key(|row| (row.fragment.id, row.offset));
         references.dedup_by_key(|row| row.address);
         let (mut loads, options) = (FuturesUnordered::new(), LoadOptions::DEMAND);
+        for (source, records) in grouped_rows.iter().flat_map(|rows| &rows.groups) {
+            loads.push(self.cache_group(source, records, unit));
+        }
         for rows in references.chunk_by(|left, right| left.fragment.id == right.fragment.id) {
             if Self::should_take_rows(rows, unit) {
                 loads.push(self.cache_small_fragment_rows(source, rows).boxed());
@@ -170,6 +223,9 @@ impl PageStore {
         options: LoadOptions,
         unit: LoadUnit,
     ) -> Result<()> {
+        if references.iter().any(|row| row.records.is_some()) {
+            self.load_assembled_rows(source, references, buffer, options, unit).await?;
+        }
         let mut positions_by_key = BTreeMap::<ExtentKey, Vec<usize>>::new();
         let mut missing_bytes = 0;
         for position in buffer.list_missing_positions() {

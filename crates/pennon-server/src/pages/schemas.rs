@@ -10,6 +10,8 @@ use pennon_core::{Result, TableDefinition};
 use pennon_lance::TableSchema;
 use pennon_rows::{Projection, RowCodec, write_ipc_stream};
 
+use super::assembly::AssemblyCache;
+
 const MAX_PROJECTION_COUNT: usize = 16;
 
 pub type NamedProjection = Arc<(Vec<String>, Projection)>;
@@ -23,6 +25,7 @@ pub struct Schemas {
     pub(crate) definition: TableDefinition,
     /// The most recently added first.
     projections: ArcSwap<Vec<NamedProjection>>,
+    pub(super) assemblies: AssemblyCache,
 }
 
 impl Schemas {
@@ -34,6 +37,7 @@ impl Schemas {
             lance,
             definition: definition.clone(),
             projections: ArcSwap::default(),
+            assemblies: AssemblyCache::default(),
         })
     }
 
@@ -81,6 +85,7 @@ impl SchemaCache {
                 ipc: other.ipc.clone(),
                 definition: other.definition.clone(),
                 projections: ArcSwap::default(),
+                assemblies: AssemblyCache::default(),
             }));
         }
         let schemas = Arc::new(Schemas::new(definition)?);
@@ -100,6 +105,8 @@ impl Schemas {
         const PARSED_BYTES_PER_IPC_BYTE: usize = 16;
         // Each value refers to the Arrow schema twice: through `lance` and through `codec`.
         let user_count = Arc::strong_count(self.lance.get_arrow_schema()).div_ceil(2);
-        size_of::<Self>() + self.ipc.len() * PARSED_BYTES_PER_IPC_BYTE / user_count
+        size_of::<Self>()
+            + self.ipc.len() * PARSED_BYTES_PER_IPC_BYTE / user_count
+            + self.assemblies.estimate_size_bytes()
     }
 }

@@ -61,9 +61,9 @@ async fn filled_rows_that_are_split_need_no_store_read() {
         Priority::Demand,
     );
     let rows = node.source.schemas.codec.encode_batch(&read.await.unwrap()).unwrap();
-    let (schema_hash, files) =
-        (node.source.schemas.definition.schema_hash, &node.fragment_pages.fragment.files);
-    let fill = super::RowFill::new(TABLE_ID, schema_hash, files, rows);
+    let (layout_hash, files) =
+        (node.source.schemas.lance.get_layout_hash(), &node.fragment_pages.fragment.files);
+    let fill = super::RowFill::new(TABLE_ID, layout_hash, files, rows);
     node.pages.fill_row_pages(fill, false, async {}).await;
     check_offsets(&node, &texts, 0..256).await.unwrap();
     assert_eq!(node.count_store_reads(), 0);

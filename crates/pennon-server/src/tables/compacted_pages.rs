@@ -88,7 +88,7 @@ impl PageMover {
             self.retire_fragments(&delta.change.removed_fragment_ids).await;
         let cache = &self.registry.pages.cache;
         let obsolete_keys: Vec<_> =
-            unread_sources.iter().flat_map(FragmentPages::iter_extent_keys).collect();
+            unread_sources.iter().flat_map(|pages| self.iter_extent_keys(pages)).collect();
         obsolete_keys.iter().for_each(|&key| cache.demote(key));
         let mover = self.clone();
         tokio::spawn(async move {
@@ -195,16 +195,19 @@ impl PageMover {
         let locate_rows = |index: &RowIndex| {
             let locator = index.get_locator();
             let locate_row = |row_id: &Option<_>| {
-                Some(locator.get_record_address(locator.locate_row((*row_id)?, version)?))
+                Some(
+                    self.source
+                        .reference_location(locator, locator.locate_row((*row_id)?, version)?),
+                )
             };
             index.is_covering(version, false).then(|| row_ids.iter().map(locate_row).collect())?
         };
-        let Some(addresses): Option<Vec<_>> = self.index.read(locate_rows).await else { return };
-        let rows = page_store.cache.read_admitted_records(&addresses, Admission::Scan).await;
-        let rows: Vec<_> = rows.into_iter().flatten().filter(|row| !row.is_empty()).collect();
+        let Some(references): Option<Vec<_>> = self.index.read(locate_rows).await else { return };
+        let rows = page_store.read_cached_rows(&references, Admission::Scan).await;
+        let rows: Vec<_> = rows.into_iter().flatten().collect();
         let is_fetched = self.table.fetch_count.load(Relaxed) > 0;
         let admission = self.select_admission(pages, extent_index, is_fetched);
-        if rows.len() == addresses.len() {
+        if rows.len() == references.len() {
             let mut rows = rows.into_iter();
             let get_record = |offset| match state.is_deleted(offset) {
                 true => Bytes::from_static(UNCOMMITTED_ROW),

@@ -7,7 +7,7 @@
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use pennon_core::{Delta, Operation, Result, TableHistory, TableState, Version};
-use pennon_index::{MAX_INLINE_KEY_COUNT, RowIndex};
+use pennon_index::{MAX_INLINE_KEY_COUNT, PageKeys, RowIndex};
 
 use super::{SharedRowIndex, Table, TableRegistry, table::HistoryState};
 
@@ -73,7 +73,10 @@ impl Table {
             let history = self.get_history();
             if !self.advance_index(&registry, &history).await {
                 let schemas = self.get_schema(&history.get_head().definition);
-                let index = SharedRowIndex::new(self.build_index(&history), schemas);
+                // No row of a schema that cannot be parsed is read.
+                let page_keys =
+                    schemas.clone().map_or(Arc::new(0_u64) as Arc<dyn PageKeys>, |it| it);
+                let index = SharedRowIndex::new(self.build_index(&history, page_keys), schemas);
                 if let Some(previous_index) = self.head_index.swap(Some(index.clone())) {
                     self.add_old_index(previous_index);
                 }
@@ -140,7 +143,7 @@ impl Table {
     }
 
     /// Builds an index of the head of `history` and of as many versions before it as possible.
-    fn build_index(&self, history: &TableHistory) -> RowIndex {
+    fn build_index(&self, history: &TableHistory, page_keys: Arc<dyn PageKeys>) -> RowIndex {
         let definition = &history.get_head().definition;
         let last_break = history.iter_deltas_after(Version(0)).rev().find(|delta| {
             // A new definition may be the head's and still differ from the one before it.
@@ -158,11 +161,11 @@ impl Table {
         if first_state.fragments.is_empty() && definition.primary_key.is_some() {
             self.keys.is_used.store(true, Relaxed);
         }
-        let mut index = RowIndex::new(&first_state);
+        let mut index = RowIndex::new(&first_state, page_keys.clone());
         for delta in history.iter_deltas_after(first_state.version) {
             if !try_apply_delta(&mut index, &delta) {
                 let state = history.get_state(delta.version).expect("the history holds the delta");
-                index = RowIndex::new(&state);
+                index = RowIndex::new(&state, page_keys.clone());
             }
             index.skip_pending_compactions();
         }

@@ -78,25 +78,26 @@ impl TableRegistry {
         rows: &RowSelector,
         version: Version,
     ) -> Result<ReferencedRows> {
-        let reference_rows = |index: &RowIndex, located_rows: LocatedRows| {
-            let references = located_rows.iter().flatten().map(|&(_, location)| RowReference {
-                address: index.get_locator().get_record_address(location),
-                fragment: index.get_locator().get_fragment(location).clone(),
-                offset: location.offset,
-            });
-            (located_rows.iter().map(|row| row.map(|row| row.0)).collect(), references.collect())
-        };
         let head_index = table.wait_for_index(version).await?;
         let old_indexes = std::iter::once_with(|| table.list_old_indexes()).flatten();
         for (position, index) in std::iter::once(head_index).chain(old_indexes).enumerate() {
-            if let Some((row_ids, references)) =
+            let source = index.get_row_source(table.get_id());
+            let reference_rows = |index: &RowIndex, located_rows: LocatedRows| {
+                let source = source.clone()?;
+                let locations = located_rows.iter().flatten();
+                let references = locations
+                    .map(|row| source.reference_location(index.get_locator(), row.1))
+                    .collect();
+                let row_ids = located_rows.iter().map(|row| row.map(|row| row.0)).collect();
+                Ok(ReferencedRows { source, row_ids, references })
+            };
+            if let Some(rows) =
                 self.read_located_rows(table, &index, rows, Some(version), reference_rows).await?
             {
                 if position > 0 {
                     *index.last_used_at.lock() = Instant::now();
                 }
-                let source = index.get_row_source(table.get_id())?;
-                return Ok(ReferencedRows { source, row_ids, references });
+                return rows;
             }
         }
         let load_snapshot = async {

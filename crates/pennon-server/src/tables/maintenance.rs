@@ -120,14 +120,10 @@ fn record_cache_metrics(statistics: &CacheStatistics) {
 
 /// Estimates from one extent of each fragment, so that the cost does not grow with the bytes.
 fn measure_cached_bytes(registry: &TableRegistry, table: &Table) -> u64 {
-    let state = table.get_head();
-    let fragments = state.fragments.values().map(|fragment_state| &fragment_state.fragment);
-    let cached_fragments = fragments.filter(|&fragment| {
-        let pages =
-            FragmentPages::new(state.table_id, state.definition.schema_hash, fragment.clone());
-        registry.pages.cache.contains(
-            pages.layout.get_extent_key(rand::random_range(0..pages.count_extents().max(1))),
-        )
-    });
-    cached_fragments.map(|fragment| fragment.get_size_bytes()).sum()
+    let is_cached = |pages: &FragmentPages| {
+        let extent_index = rand::random_range(0..pages.count_extents().max(1));
+        registry.pages.cache.contains(pages.layout.get_extent_key(extent_index))
+    };
+    let cached_pages = table.list_pages(&table.get_head()).into_iter().filter(is_cached);
+    cached_pages.map(|pages| pages.fragment.get_size_bytes()).sum()
 }

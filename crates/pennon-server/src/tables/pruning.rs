@@ -6,7 +6,7 @@
 
 use std::{ops::Range, sync::Arc};
 
-use pennon_cache::Extent;
+use pennon_cache::{Extent, ExtentKey};
 use pennon_index::RowIndex;
 
 use super::{SharedRowIndex, Table, TableRegistry, compacted_pages::PageMover};
@@ -29,7 +29,7 @@ impl TableRegistry {
         let mover = (!fragments.is_empty()).then(|| self.open_mover(table));
         let Some(Some(mover)) = mover else { return };
         for pages in fragments {
-            pages.iter_extent_keys().for_each(|key| self.pages.cache.remove(key));
+            mover.iter_extent_keys(&pages).for_each(|key| self.pages.cache.remove(key));
             mover.demote_key_runs(&pages.fragment, true);
         }
     }
@@ -65,7 +65,21 @@ impl PageMover {
         self.prune_fragment(pages, false).await;
     }
 
+    /// The extents of all groups of the columns of a fragment of the index.
+    pub fn iter_extent_keys(
+        &self,
+        pages: &FragmentPages,
+    ) -> impl Iterator<Item = ExtentKey> + use<> {
+        self.source.iter_pages(&pages.fragment).flat_map(|pages| pages.iter_extent_keys())
+    }
+
     async fn prune_fragment(&self, pages: &FragmentPages, is_live: bool) {
+        for pages in self.source.iter_pages(&pages.fragment) {
+            self.prune_group(&pages, is_live).await;
+        }
+    }
+
+    async fn prune_group(&self, pages: &FragmentPages, is_live: bool) {
         let cache = &self.registry.pages.cache;
         let has_disk = cache.get_statistics().disk_capacity_bytes > 0;
         let divisor = if has_disk { MIN_DISK_FREED_DIVISOR } else { MIN_FREED_DIVISOR };

@@ -11,7 +11,7 @@ use pennon_core::{Delta, Error, Result, TableHistory, TableId, error};
 use super::{Table, history_budget::TableMemory, key_residency::KeyBudget};
 use crate::{
     cluster::{ClusterView, build_not_found_error},
-    pages::{PageStore, RowSource, SchemaCache, iter_extent_keys},
+    pages::{FragmentPages, PageStore, SchemaCache},
     runtime::{NodeRuntime, catch_panic},
 };
 
@@ -190,10 +190,13 @@ impl FeedSink for FeedReceiver {
         let cache = registry.pages.cache.clone();
         registry.runtime.background.spawn(async move {
             let head = table.get_head();
-            iter_extent_keys(&head).for_each(|key| cache.remove(key));
+            let pages = table.list_pages(&head);
+            pages
+                .iter()
+                .flat_map(FragmentPages::iter_extent_keys)
+                .for_each(|key| cache.remove(key));
             table.keys.directories.clear(&cache, table_id);
-            let Ok(schemas) = table.get_schema(&head.definition) else { return };
-            let source = RowSource { table_id, schemas };
+            let Ok(source) = table.get_row_source(&head.definition) else { return };
             let runs =
                 head.fragments.values().flat_map(|state| source.list_key_runs(&state.fragment));
             runs.for_each(|run| cache.remove(run.extent_key));

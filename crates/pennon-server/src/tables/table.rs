@@ -23,7 +23,7 @@ use super::{
     key_residency::TableKeys,
     snapshots::SnapshotCache,
 };
-use crate::pages::{SchemaCache, Schemas};
+use crate::pages::{RowSource, SchemaCache, Schemas};
 
 /// How long after a read by a Lance client a table's new files are cached as byte pages.
 const GATEWAY_READER_LIFETIME: Duration = Duration::from_secs(600);
@@ -187,6 +187,16 @@ impl Table {
         cached_schemas.push_front(schemas.clone());
         cached_schemas.truncate(MAX_SCHEMA_COUNT);
         Ok(schemas)
+    }
+
+    pub fn get_row_source(&self, definition: &TableDefinition) -> Result<RowSource> {
+        Ok(RowSource { table_id: self.id, schemas: self.get_schema(definition)? })
+    }
+
+    /// The pages that the rows of `state` are read from.
+    pub fn list_pages(&self, state: &TableState) -> Vec<FragmentPages> {
+        let Ok(source) = self.get_row_source(&state.definition) else { return Vec::new() };
+        state.fragments.values().flat_map(|state| source.iter_pages(&state.fragment)).collect()
     }
 
     /// Fails once the table is dropped or no longer followed. A read of the latest version must

@@ -183,8 +183,8 @@ impl<'a> FileStager<'a> {
             Ok::<_, pennon_core::Error>(FileLocation::Standalone)
         };
         // The keys of row pages do not depend on the file's location.
-        let (schema_hash, files) = (schemas.definition.schema_hash, std::slice::from_ref(&file));
-        let fill = RowFill::new(info.id, schema_hash, files, rows);
+        let (layout_hash, files) = (schemas.lance.get_layout_hash(), std::slice::from_ref(&file));
+        let fill = RowFill::new(info.id, layout_hash, files, rows);
         file.location = writer.pages.fill_row_pages(fill, self.is_append, upload).await?;
         if writer.tables.read_table(info.id, |table| table.has_gateway_readers()) == Some(true) {
             let stored_file = StoredFile::for_data_file(info, &file);

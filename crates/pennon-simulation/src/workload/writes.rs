@@ -175,6 +175,7 @@ fn build_request(
                 schema_hash: 0,
                 primary_key: Some("key".into()),
                 has_stable_row_ids: true,
+                dropped_fields: Default::default(),
             });
             Intent::Create { definition, write: intent }
         }

@@ -344,8 +344,7 @@ impl S3 for Gateway {
             read_upload(&self.services, &mut headers, trailing_headers, body, content_length)
                 .await?;
         let (index, data) = (part_number as usize - 1, body.bytes.clone());
-        let part_id =
-            self.services.store.put_part(&key, &upload_id, index, data, Priority::Demand).await;
+        let part_id = write::put_part(&caller, &key, &upload_id, index, data).await;
         let e_tag = Some(ETag::Strong(format_part_e_tag(
             &part_id.map_err(convert_multipart_error)?,
             &headers,

@@ -1,7 +1,7 @@
 //! PUT, multipart uploads and DELETE: each goes to the catalog, creates a new object, or is refused.
 
 use bytes::Bytes;
-use pennon_core::{Error, ErrorKind, Result, Version, ensure, error};
+use pennon_core::{DataFile, Error, ErrorKind, Result, Version, ensure, error};
 use pennon_proto::catalog::Command;
 use pennon_store::Priority;
 
@@ -9,6 +9,7 @@ use super::{caller::Caller, read::compute_e_tag};
 use crate::{
     lance_commit::{StagedManifest, commit_staged_manifests, stage_manifest},
     lance_files::{ObjectPath, TagFile, format_staging_e_tag},
+    pages::{UploadContents, UploadPart},
     runtime::MemoryClass,
 };
 
@@ -57,11 +58,45 @@ pub(super) async fn put_object(
             let put = services.store.put_if_absent(key, data.clone(), Priority::Demand);
             put.await.map_err(|error| convert_creation_error(key, error))?;
             handle.record_upload(&services.committer, key, data.len() as u64);
-            services.pages.fill_object(caller.info.id, key, data).await;
+            let contents = UploadContents::Whole(data.clone());
+            let fill_rows = fill_rows(caller, key, data.len() as u64, contents);
+            tokio::join!(fill_rows, services.pages.fill_object(caller.info.id, key, data));
         }
         _ => return Err(build_unwritable_error(key)),
     }
     Ok(e_tag)
+}
+
+/// The path below `data/`, if `key` is a data file.
+fn find_data_path<'a>(caller: &Caller, key: &'a str) -> Option<&'a str> {
+    key.strip_prefix(&caller.info.location)?.strip_prefix("/data/")
+}
+
+/// Caches the rows of a client's file that the store has just created.
+async fn fill_rows(caller: &Caller, key: &str, size_bytes: u64, contents: UploadContents) {
+    let (services, table_id) = (&caller.services, caller.info.id);
+    let parse_path = |path| services.cluster.create_file_namer(table_id).parse_file_name(path).ok();
+    if let Some((id, location, _)) = find_data_path(caller, key).and_then(parse_path) {
+        let file = DataFile { id, location, size_bytes, lance_metadata: Bytes::new() };
+        services.pages.fill_uploaded_rows(table_id, file, contents).await;
+    }
+}
+
+/// Returns the store's id of the part with `index`, which counts from 0.
+pub(super) async fn put_part(
+    caller: &Caller,
+    key: &str,
+    upload_id: &str,
+    index: usize,
+    data: Bytes,
+) -> Result<String> {
+    let (store, pages) = (&caller.services.store, &caller.services.pages);
+    let part_id = store.put_part(key, upload_id, index, data.clone(), Priority::Demand).await?;
+    if find_data_path(caller, key).is_some() {
+        let part = UploadPart::new(caller.info.id, key, upload_id, index, &part_id);
+        pages.cache_upload_part(part, data).await;
+    }
+    Ok(part_id)
 }
 
 async fn put_tag(caller: &Caller, tag: &str, data: &[u8], is_create_only: bool) -> Result<Version> {
@@ -107,11 +142,15 @@ pub(super) async fn complete_upload(
         Err(error) => return Err(error),
         Ok(_) => return Err(build_overwrite_error(key)),
     }
+    let name_part =
+        |(index, id): (_, &String)| UploadPart::new(caller.info.id, key, upload_id, index, id);
+    let parts = UploadContents::Parts(part_e_tags.iter().enumerate().map(name_part).collect());
     let completion = store.complete_multipart(key, upload_id, part_e_tags, Priority::Demand);
     completion.await.map_err(|error| convert_creation_error(key, error))?;
     let size_bytes = services.pages.get_object_size(caller.info.id, key).await?;
     if !matches!(caller.parse_path(key)?, ObjectPath::StagedManifest(_)) {
         caller.get_writer()?.record_upload(&services.committer, key, size_bytes);
+        fill_rows(caller, key, size_bytes, parts).await;
         return Ok(compute_e_tag(caller.info.id, key, size_bytes));
     }
     let manifest = async {

@@ -10,7 +10,7 @@ use pennon_core::{FragmentState, Result, RowId, TableState, Version};
 
 use super::{Compactor, store_rows::StoreRows};
 use crate::{
-    pages::{PageLayout, RowSource},
+    pages::RowSource,
     runtime::{MemoryClass, Reservation},
     tables::Table,
 };
@@ -44,8 +44,7 @@ pub struct ChunkReader<'a> {
     compactor: &'a Compactor,
     table: &'a Arc<Table>,
     source: RowSource,
-    /// By source.
-    layouts: Vec<PageLayout>,
+    fragments: &'a [FragmentState],
     store_rows: StoreRows<'a>,
     memory: Reservation,
     row_count: usize,
@@ -69,7 +68,7 @@ impl<'a> ChunkReader<'a> {
         let mut reader = Self {
             compactor,
             table,
-            layouts: sources.iter().map(|state| source.get_pages(&state.fragment).layout).collect(),
+            fragments: sources,
             store_rows: StoreRows::new(&compactor.pages, source.clone(), sources, max_bytes / 2),
             source,
             memory: compactor.runtime.memory.create_empty_reservation(MemoryClass::Merge),
@@ -150,13 +149,13 @@ impl<'a> ChunkReader<'a> {
     }
 
     async fn read_cached_rows(&self, rows: &[SourceRow]) -> Vec<Option<Bytes>> {
-        let get_address = |row: &SourceRow| {
-            self.layouts[row.source_index as usize].get_record_address(row.offset)
+        let reference_rows = |rows: &[SourceRow]| {
+            let fragment = &self.fragments[rows[0].source_index as usize].fragment;
+            self.source.reference_rows(fragment, rows.iter().map(|row| row.offset))
         };
-        let addresses: Vec<_> = rows.iter().map(get_address).collect();
-        let values = self.compactor.pages.cache.read_admitted_records(&addresses, Admission::Scan);
-        // A pruned row is an empty record.
-        values.await.into_iter().map(|value| value.filter(|value| !value.is_empty())).collect()
+        let runs = rows.chunk_by(|left, right| left.source_index == right.source_index);
+        let references: Vec<_> = runs.flat_map(reference_rows).collect();
+        self.compactor.pages.read_cached_rows(&references, Admission::Scan).await
     }
 }
 

@@ -174,15 +174,19 @@ impl Compactor {
     /// Whether a merge can read `source` without the store. The pages of a fragment that was just
     /// compacted count before they are built.
     fn is_cached(&self, table: &Table, state: &TableState, source: &FragmentState) -> bool {
-        let fragment = source.fragment.clone();
-        let pages = FragmentPages::new(state.table_id, state.definition.schema_hash, fragment);
-        let step = pages.count_extents().div_ceil(SAMPLED_EXTENT_COUNT).max(1);
-        // Pruning removes an extent that has no live row.
-        let is_readable = |extent_index| {
-            self.pages.cache.contains(pages.layout.get_extent_key(extent_index))
-                || pages.get_extent_offsets(extent_index).all(|offset| source.is_deleted(offset))
+        let is_group_cached = |pages: FragmentPages| {
+            let step = pages.count_extents().div_ceil(SAMPLED_EXTENT_COUNT).max(1);
+            // Pruning removes an extent that has no live row.
+            let is_readable = |extent_index| {
+                self.pages.cache.contains(pages.layout.get_extent_key(extent_index))
+                    || pages
+                        .get_extent_offsets(extent_index)
+                        .all(|offset| source.is_deleted(offset))
+            };
+            (0..pages.count_extents()).step_by(step as usize).all(is_readable)
         };
-        (0..pages.count_extents()).step_by(step as usize).all(is_readable)
+        let rows = table.get_row_source(&state.definition);
+        rows.is_ok_and(|rows| rows.iter_pages(&source.fragment).all(is_group_cached))
             || (table.head_index.load().as_ref())
                 .and_then(|index| Some(index.try_read()?.is_pending(source.fragment.id)))
                 == Some(true)

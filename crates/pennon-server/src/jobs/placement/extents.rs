@@ -2,7 +2,7 @@
 
 use foldhash::HashSet;
 use pennon_cache::{Admission, ExtentKey, PageCache};
-use pennon_core::{FragmentState, TablePlacement, TableState};
+use pennon_core::TablePlacement;
 
 use super::ShardIndexes;
 use crate::{pages::FragmentPages, tables::Table};
@@ -14,20 +14,19 @@ pub struct ShardExtent {
 }
 
 pub fn list_head_pages(table: &Table) -> Vec<FragmentPages> {
-    let TableState { table_id, definition, fragments, .. } = table.get_head();
-    let get_pages = |state: &FragmentState| {
-        FragmentPages::new(table_id, definition.schema_hash, state.fragment.clone())
-    };
-    fragments.values().map(get_pages).collect()
+    table.list_pages(&table.get_head())
 }
 
 /// The fragments of the head, then those that only older versions read.
 pub async fn list_retained_pages(table: &Table) -> Vec<FragmentPages> {
     let mut fragments = list_head_pages(table);
-    if let Some(index) = table.head_index.load_full() {
+    if let Some(index) = table.head_index.load_full()
+        && let Ok(source) = index.get_row_source(table.get_id())
+    {
         let head_ids: HashSet<_> = fragments.iter().map(|pages| pages.fragment.id).collect();
         let indexed: Vec<_> = index.read(|index| index.get_locator().iter_pages().collect()).await;
-        fragments.extend(indexed.into_iter().filter(|it| !head_ids.contains(&it.fragment.id)));
+        let older = indexed.iter().filter(|it| !head_ids.contains(&it.fragment.id));
+        fragments.extend(older.flat_map(|it| source.iter_pages(&it.fragment)));
     }
     fragments
 }

@@ -15,8 +15,8 @@ use crate::{
 
 const LOAD_CONCURRENCY: usize = 16;
 
-/// Loads the row pages of a commit that no fill has brought to this replica: from the writer for
-/// a native commit, and from the store for a Lance client's commit to a table that is fetched.
+/// Loads the row pages of a commit that no fill has brought to this replica: from the nodes that
+/// were filled, or else from the store for a Lance client's commit to a table that is fetched.
 pub fn warm_commit(
     cluster: &Arc<ClusterView>,
     page_store: &Arc<PageStore>,
@@ -29,12 +29,12 @@ pub fn warm_commit(
         _ => return,
     };
     let definition = table.read_history(|history| history.get_head().definition.clone());
-    let is_missing =
-        |pages: &FragmentPages| pages.iter_extent_keys().any(|key| !page_store.cache.contains(key));
+    let Ok(source) = table.get_row_source(&definition) else { return };
+    let is_missing = |(_, pages): &(RowSource, FragmentPages)| {
+        pages.iter_extent_keys().any(|key| !page_store.cache.contains(key))
+    };
     let missing_fragments: Vec<_> = (delta.change.added_fragments.iter())
-        .map(|state| {
-            FragmentPages::new(delta.table_id, definition.schema_hash, state.fragment.clone())
-        })
+        .flat_map(|state| source.list_groups(&state.fragment))
         .filter(is_missing)
         .collect();
     if missing_fragments.is_empty() {
@@ -43,18 +43,11 @@ pub fn warm_commit(
     let (cluster, owned_page_store, table) = (cluster.clone(), page_store.clone(), table.clone());
     page_store.spawn_prefetch(async move {
         let (page_store, table_id) = (&owned_page_store, table.get_id());
-        let source = RowSource { table_id, schemas: table.get_schema(&definition)? };
-        for pages in missing_fragments {
+        for (source, pages) in missing_fragments {
             let warm_extent = async |extent_index| {
                 let key = pages.layout.get_extent_key(extent_index);
                 let mut holders = page_store.list_extent_replicas(table_id, &pages, extent_index);
                 if !holders.contains(&cluster.info.id) || page_store.cache.contains(key) {
-                    return;
-                }
-                if !is_native {
-                    let options =
-                        LoadOptions { priority: Priority::Prefetch, admission: Admission::Scan };
-                    page_store.load_row_extent(&source, &pages, extent_index, options).await.ok();
                     return;
                 }
                 holders.extend(
@@ -65,6 +58,10 @@ pub fn warm_commit(
                 );
                 if let Some(extent) = cluster.peers.find_extent(&holders, key).await {
                     page_store.cache.insert_with_backpressure(key, extent, Admission::Normal).await;
+                } else if !is_native {
+                    let options =
+                        LoadOptions { priority: Priority::Prefetch, admission: Admission::Scan };
+                    page_store.load_row_extent(&source, &pages, extent_index, options).await.ok();
                 }
             };
             stream::iter(0..pages.count_extents())

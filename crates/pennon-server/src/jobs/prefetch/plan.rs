@@ -24,7 +24,7 @@ use tokio::{sync::watch, time::timeout};
 
 use super::Prefetcher;
 use crate::{
-    pages::{FragmentPages, LoadOptions, Schemas, StoredFile},
+    pages::{FragmentPages, LoadOptions, RowSource, Schemas, StoredFile},
     tables::Table,
 };
 
@@ -212,15 +212,15 @@ impl Planner {
 
     /// One live row of each extent of the fragment's row pages.
     fn sample_row_ids(&self, fragment: &Arc<Fragment>) -> Vec<pennon_core::RowId> {
-        let TableState { table_id, definition, fragments, .. } = &self.state;
-        let pages = FragmentPages::new(*table_id, definition.schema_hash, fragment.clone());
-        let find_live_row = |extent_index| {
-            let mut offsets = pages.get_extent_offsets(extent_index);
-            fragment
-                .row_ids
-                .get_row_id(offsets.find(|&offset| !fragments[&fragment.id].is_deleted(offset))?)
+        let source = RowSource { table_id: self.state.table_id, schemas: self.schemas.clone() };
+        let state = &self.state.fragments[&fragment.id];
+        let sample_group = |pages: FragmentPages| {
+            (0..pages.count_extents()).filter_map(move |extent_index| {
+                let mut offsets = pages.get_extent_offsets(extent_index);
+                fragment.row_ids.get_row_id(offsets.find(|&offset| !state.is_deleted(offset))?)
+            })
         };
-        (0..pages.count_extents()).filter_map(find_live_row).collect()
+        source.iter_pages(fragment).flat_map(sample_group).collect()
     }
 
     /// Returns the fragments of which the plan reads every row.

@@ -25,6 +25,7 @@ pub fn build_definition() -> Arc<TableDefinition> {
         schema_hash: 0,
         primary_key: None,
         has_stable_row_ids: true,
+        dropped_fields: Default::default(),
     })
 }
 
