@@ -227,7 +227,7 @@ impl TablePlan {
     ) -> Result<()> {
         let (history, archive) = (&self.table.history, &self.table.archive);
         let head = history.get_head();
-        let deltas: Vec<_> = history.iter_deltas_after(archive.get_last_version()).collect();
+        let deltas = history.list_serializable_deltas(archive.get_last_version());
         if !deltas.is_empty() {
             let address = writer.write_block(&deltas).await?;
             update.segment = Some(Segment {

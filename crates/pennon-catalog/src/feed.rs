@@ -7,6 +7,7 @@ use std::{
     time::Duration,
 };
 
+use foldhash::HashMap;
 use parking_lot::Mutex;
 use pennon_core::{Result, TableId, Version, ensure, error};
 use pennon_proto::catalog::{
@@ -50,7 +51,7 @@ impl Drop for Session {
 #[derive(Default)]
 struct Sessions {
     sessions: BTreeMap<SessionId, Session>,
-    subscribers: BTreeMap<TableId, Vec<SessionId>>,
+    subscribers: HashMap<TableId, Vec<SessionId>>,
 }
 
 impl Sessions {

@@ -63,13 +63,13 @@ impl Leader {
         let clock = Arc::new(LeaderClock::new(context.clock.clone()));
         let mut tasks = JoinSet::new();
         let sequencer_task = queue.run(context.clone(), clock.clone(), term);
-        let Threads { raft, state, background, .. } = context.threads.clone();
+        let Threads { raft, sequencer: sequencer_thread, background, .. } = context.threads.clone();
         let run_sequencer = async {
             if let Err(error) = sequencer_task.await {
                 tracing::info!(%error, "the sequencer has stopped");
             }
         };
-        tasks.spawn_on(run_sequencer, &state);
+        tasks.spawn_on(run_sequencer, &sequencer_thread);
         let handle = Arc::new(LeaderHandle::new(context.clone(), sequencer));
         let (nodes, archive_lock, first_claim) = Default::default();
         let leader =

@@ -85,7 +85,7 @@ impl StateMachine for Machine {
             .unwrap_or_else(|cause| panic!("cannot apply log entry {index}: {cause}"));
         let mut state = self.0.state.lock();
         state.start_entry(version);
-        let outputs = records.iter().map(|record| state.apply_record(record)).collect();
+        let outputs = state.apply_records(&records);
         self.0.feed.publish_events(state.take_events());
         outputs
     }

@@ -277,7 +277,7 @@ impl CatalogNode {
         let start_raft = RaftNode::start(
             raft_config,
             Machine(replica.clone()),
-            threads.state.clone(),
+            threads.applier.clone(),
             file_system.clone(),
             network.clone(),
         );

@@ -18,8 +18,10 @@ pub struct Threads {
     pub(crate) barriers: Handle,
     /// Replicates the log and sends heartbeats. It never takes the lock of the state.
     pub(crate) raft: Handle,
-    /// Decides and applies commits.
-    pub(crate) state: Handle,
+    /// Decides commits.
+    pub(crate) sequencer: Handle,
+    /// Applies log entries to the state.
+    pub(crate) applier: Handle,
     /// Archives, cleans up and plans.
     pub(crate) background: Handle,
 }
@@ -27,8 +29,9 @@ pub struct Threads {
 impl Threads {
     /// Puts all work on the current runtime, which a test can pause or drop as a whole.
     pub fn share_current_runtime() -> Self {
-        let [barriers, raft, state, background] = std::array::from_fn(|_| Handle::current());
-        Self { barriers, raft, state, background }
+        let [barriers, raft, sequencer, applier, background] =
+            std::array::from_fn(|_| Handle::current());
+        Self { barriers, raft, sequencer, applier, background }
     }
 
     /// The threads run until `stop` is cancelled.
@@ -47,7 +50,8 @@ impl Threads {
         Ok(Self {
             barriers: start_thread("barriers")?,
             raft: start_thread("raft")?,
-            state: start_thread("state")?,
+            sequencer: start_thread("sequencer")?,
+            applier: start_thread("applier")?,
             background: start_thread("background")?,
         })
     }

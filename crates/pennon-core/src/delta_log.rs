@@ -4,6 +4,7 @@
 use std::{collections::VecDeque, ops::Range, sync::Arc};
 
 use imbl::Vector;
+use serde::{Serialize, Serializer, ser::SerializeTuple};
 
 use crate::{
     Delta, Operation, Version,
@@ -66,6 +67,21 @@ impl Entry {
         };
         let overhead_bytes = size_of::<Self>() + ARC_HEADER_BYTES;
         (overhead_bytes + encoded_bytes + decoded_bytes, decoded_bytes)
+    }
+}
+
+/// The same as the delta's serialization. Postcard writes a tuple of bytes with no framing, so a
+/// snapshot or the archive copies an encoded delta without decoding it.
+impl Serialize for Entry {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match &self.delta {
+            StoredDelta::Encoded(bytes) if !serializer.is_human_readable() => {
+                let mut tuple = serializer.serialize_tuple(bytes.len())?;
+                bytes.iter().try_for_each(|byte| tuple.serialize_element(byte))?;
+                tuple.end()
+            }
+            _ => self.get_delta().serialize(serializer),
+        }
     }
 }
 

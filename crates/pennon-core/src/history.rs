@@ -123,9 +123,22 @@ impl TableHistory {
         &self,
         version: Version,
     ) -> impl DoubleEndedIterator<Item = Arc<Delta>> + ExactSizeIterator {
+        self.iter_entries_after(version).map(Entry::get_delta)
+    }
+
+    /// Postcard or JSON encodes it as a list of [`Self::iter_deltas_after`].
+    pub fn list_serializable_deltas(&self, version: Version) -> Vec<&(impl Serialize + Sync)> {
+        self.iter_entries_after(version).collect()
+    }
+
+    fn iter_entries_after(
+        &self,
+        version: Version,
+    ) -> impl DoubleEndedIterator<Item = &Entry> + ExactSizeIterator {
         let Version(base_version) = version.max(self.oldest.version);
         (0..self.head.version.0.saturating_sub(base_version) as usize).map(move |index| {
-            self.get_delta(Version(base_version + 1 + index as u64)).expect("the version is held")
+            let version = Version(base_version + 1 + index as u64);
+            self.deltas.get_entry(version).expect("the version is held")
         })
     }
 
@@ -303,13 +316,8 @@ fn collect_member_hashes(
 
 impl Serialize for TableHistory {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        struct Deltas<'a>(&'a TableHistory);
-        impl Serialize for Deltas<'_> {
-            fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-                serializer.collect_seq(self.0.iter_deltas_after(Version(0)))
-            }
-        }
-        (&self.oldest, self.conflict_floor, Deltas(self), self.last_backfill).serialize(serializer)
+        let deltas = self.list_serializable_deltas(Version(0));
+        (&self.oldest, self.conflict_floor, deltas, self.last_backfill).serialize(serializer)
     }
 }
 

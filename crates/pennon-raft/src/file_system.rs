@@ -56,9 +56,38 @@ pub trait WritableFile: Write + Send {
     fn sync_data(&mut self) -> io::Result<()>;
 }
 
-impl WritableFile for File {
+/// Only a restart or a lagging follower reads a file, so its synced pages leave the page cache. The
+/// next writes then reuse them, which in a VM is much cheaper than touching unused memory.
+struct DiskFile {
+    file: File,
+    written_bytes: u64,
+    released_bytes: u64,
+}
+
+impl Write for DiskFile {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.file.write(bytes).inspect(|size| self.written_bytes += *size as u64)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.file.flush()
+    }
+}
+
+impl WritableFile for DiskFile {
     fn sync_data(&mut self) -> io::Result<()> {
-        File::sync_data(self)
+        const RELEASE_INTERVAL_BYTES: u64 = 2 << 20;
+        self.file.sync_data()?;
+        let end_offset = self.written_bytes - self.written_bytes % RELEASE_INTERVAL_BYTES;
+        if std::mem::replace(&mut self.released_bytes, end_offset) < end_offset {
+            #[cfg(target_os = "linux")]
+            {
+                use nix::fcntl::{PosixFadviseAdvice::POSIX_FADV_DONTNEED, posix_fadvise};
+                // It is only advice.
+                let _ = posix_fadvise(&self.file, 0, end_offset as _, POSIX_FADV_DONTNEED);
+            }
+        }
+        Ok(())
     }
 }
 
@@ -95,7 +124,8 @@ impl FileSystem for DiskFileSystem {
     }
 
     fn create_file(&self, name: &str) -> io::Result<Box<dyn WritableFile>> {
-        Ok(Box::new(File::create(self.path.join(name))?))
+        let file = File::create(self.path.join(name))?;
+        Ok(Box::new(DiskFile { file, written_bytes: 0, released_bytes: 0 }))
     }
 
     fn open_file(&self, name: &str) -> io::Result<Box<dyn Read + Send>> {

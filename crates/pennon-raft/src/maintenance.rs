@@ -47,7 +47,12 @@ async fn compact_log(node: &NodeState, raft: &Raft) -> Result<(), Fatal<Types>> 
     };
     // Waiting for as much log as the snapshot is large keeps the write amplification at 2.
     let snapshot_bytes = node.snapshots.get_current().map_or(0, |it| it.snapshot.state_bytes);
-    if new_bytes >= snapshot_bytes.max(node.config.snapshot_interval_bytes) {
+    let interval_bytes = snapshot_bytes.max(node.config.snapshot_interval_bytes);
+    // Voters that wrote their snapshots together would leave no quorum with an idle disk.
+    let addresses = node.get_addresses();
+    let rank = addresses.range(..node.get_id()).count() as u64;
+    let delay_bytes = interval_bytes * rank / (2 * addresses.len().max(1) as u64);
+    if new_bytes >= interval_bytes + delay_bytes {
         raft.trigger().snapshot().await?;
     }
     if let Some(index) = purge_index {

@@ -10,7 +10,7 @@ use hdrhistogram::Histogram;
 use parking_lot::Mutex;
 
 use pennon_catalog::CatalogConfig;
-use pennon_catalog_client::CatalogClient;
+use pennon_catalog_client::{CatalogClient, CatalogClientConfig};
 use pennon_core::{
     CommitRequest, DataFile, DeletedRow, FileId, FileLocation, FragmentId, Intent, KeyList,
     NewFragment, NodeId, RowAddress, RowId, SharedObjectId, TableDefinition, TableId, TableName,
@@ -23,16 +23,21 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 
-use crate::voters::Voters;
+use crate::voters::{Voters, connect_client};
 
 const ROWS_PER_COMMIT: u32 = 4;
 const WARMUP: Duration = Duration::from_secs(3);
+const WINDOW: Duration = Duration::from_secs(2);
 const FIRST_CACHE_NODE_ID: u64 = 100;
 /// The commits of this interval share an object.
 const SHARED_OBJECT_INTERVAL_MS: u64 = 5;
 
-#[derive(clap::Args, Clone, Copy)]
+#[derive(clap::Args, Clone)]
 pub struct Options {
+    /// Measures a running catalog with no table, in place of local voters. Its secret is read from
+    /// PENNON_CLUSTER_SECRET.
+    #[arg(long, value_delimiter = ',', conflicts_with_all = ["voter_count", "thread_count", "retention_s"])]
+    addresses: Vec<String>,
     #[arg(long, default_value_t = 5)]
     voter_count: u64,
     /// The runtime threads of each voter.
@@ -179,14 +184,17 @@ async fn replace_oldest_fragment(client: &CatalogClient, table: &Table) -> Resul
     Ok(())
 }
 
-/// Starts operations at Poisson times. Returns their latencies in microseconds from the scheduled
-/// time, and their number with the warm-up's.
+/// The latencies in microseconds of each `WINDOW`, and the number of operations with the warm-up's.
+type LoadResult = (Vec<Histogram<u64>>, u64);
+
+/// Starts operations at Poisson times. A latency counts from the scheduled time.
 async fn generate_load<F: Future<Output = Result<()>> + Send + 'static>(
     rate_per_s: f64,
     period: std::ops::Range<Instant>,
     start_operation: impl Fn() -> F,
-) -> Result<(Histogram<u64>, u64)> {
-    let (mut latencies, mut operation_count) = (Histogram::new(3)?, 0);
+) -> Result<LoadResult> {
+    let window_count = (period.end - period.start).div_duration_f64(WINDOW).ceil() as usize;
+    let (mut latencies, mut operation_count) = (vec![Histogram::new(2)?; window_count], 0);
     let mut tasks = JoinSet::new();
     let mut scheduled_at = Instant::now();
     let mut is_running = rate_per_s > 0.0;
@@ -209,7 +217,8 @@ async fn generate_load<F: Future<Output = Result<()>> + Send + 'static>(
             let (scheduled_at, latency) = result??;
             operation_count += 1;
             if period.contains(&scheduled_at) {
-                latencies.record(latency.as_micros() as u64)?;
+                let window_index = (scheduled_at - period.start).as_secs() / WINDOW.as_secs();
+                latencies[window_index as usize].record(latency.as_micros() as u64)?;
             }
         }
     }
@@ -219,13 +228,18 @@ async fn generate_load<F: Future<Output = Result<()>> + Send + 'static>(
 /// Prints the latencies, and returns the number of operations.
 async fn report_load(
     name: &str,
-    tasks: JoinSet<Result<(Histogram<u64>, u64)>>,
+    tasks: JoinSet<Result<LoadResult>>,
     duration_s: u64,
 ) -> Result<u64> {
-    let (mut total, mut total_count) = (Histogram::<u64>::new(3)?, 0);
+    let (mut total, mut total_count) = (Histogram::<u64>::new(2)?, 0);
+    let mut windows = Vec::new();
     for result in tasks.join_all().await {
         let (latencies, operation_count) = result?;
-        total.add(latencies)?;
+        windows.resize(latencies.len(), Histogram::new_from(&total));
+        for (window, latencies) in windows.iter_mut().zip(latencies) {
+            window.add(&latencies)?;
+            total.add(latencies)?;
+        }
         total_count += operation_count;
     }
     let [p50, p99, p999, max] =
@@ -234,6 +248,8 @@ async fn report_load(
         "{} {name}/s: p50 {p50:.1} ms, p99 {p99:.1} ms, p99.9 {p999:.1} ms, max {max:.1} ms",
         total.len() / duration_s
     );
+    let p99s_ms: Vec<_> = windows.iter().map(|it| it.value_at_quantile(0.99) / 1000).collect();
+    println!("  p99 of each {WINDOW:?}, in ms: {p99s_ms:?}");
     Ok(total_count)
 }
 
@@ -242,13 +258,21 @@ pub async fn run(options: Options) -> Result<()> {
     if let Some(retention_s) = options.retention_s {
         (config.default_retention_s, config.transaction_lifetime_s) = (retention_s, retention_s);
     }
-    let voters = Voters::start(options.voter_count, options.thread_count, config).await?;
-    let administrator = voters.connect_client(None).await?;
+    let (voters, client_config) = if options.addresses.is_empty() {
+        let voters = Voters::start(options.voter_count, options.thread_count, config).await?;
+        let client_config = voters.get_client_config();
+        (Some(voters), client_config)
+    } else {
+        let secret = std::env::var("PENNON_CLUSTER_SECRET").context("PENNON_CLUSTER_SECRET")?;
+        (None, CatalogClientConfig::new(options.addresses.clone(), secret))
+    };
+    let connect_client = |node_id| connect_client(client_config.clone(), node_id);
+    let administrator = connect_client(None).await?;
     let creations = stream::iter(0..options.table_count)
         .map(|index| create_table(&administrator, index, options.fragment_count));
     let tables: Arc<Vec<Table>> = Arc::new(creations.buffered(256).try_collect().await?);
     let node_ids = (FIRST_CACHE_NODE_ID..).take(options.cache_node_count as usize);
-    let clients = try_join_all(node_ids.map(|id| voters.connect_client(Some(NodeId(id))))).await?;
+    let clients = try_join_all(node_ids.map(|id| connect_client(Some(NodeId(id))))).await?;
     let subscriptions = tables.iter().enumerate().flat_map(|(index, table)| {
         [index, index + 1].map(|index| clients[index % clients.len()].subscribe(table.id))
     });
@@ -281,26 +305,28 @@ pub async fn run(options: Options) -> Result<()> {
         ));
     }
     let mut upload_tasks = JoinSet::new();
-    if options.retention_s.is_some() {
+    if let Some(voters) = voters.as_ref().filter(|_| options.retention_s.is_some()) {
         upload_tasks.spawn(upload_shared_objects(voters.connect_store()?, administrator.clone()));
     }
     let status = administrator.get_status().await?;
     let leader_id = status.leader_id.context("no leader")?;
     sleep_until(period.start).await;
-    let initial_cpu_s = voters.read_cpu_seconds(leader_id)?;
+    let read_cpu_seconds = || voters.as_ref().map_or(Ok(0.0), |it| it.read_cpu_seconds(leader_id));
+    let initial_cpu_s = read_cpu_seconds()?;
     let commit_count = report_load("commits", commit_tasks, options.duration_s).await?;
-    let leader_cores = (voters.read_cpu_seconds(leader_id)? - initial_cpu_s)
-        / period.start.elapsed().as_secs_f64();
+    let leader_cores = (read_cpu_seconds()? - initial_cpu_s) / period.start.elapsed().as_secs_f64();
     report_load("barriers", barrier_tasks, options.duration_s).await?;
 
     upload_tasks.try_join_next().transpose()?.transpose()?;
     let version_count: u64 = tables.iter().map(|table| table.state.lock().0.0 - 1).sum();
     ensure!(version_count == commit_count, "{commit_count} commits made {version_count} versions");
-    println!(
-        "leader: {leader_cores:.2} cores, {:.1} us of CPU a commit, peak memory {:.2} GB, {} elections",
-        leader_cores * 1e6 / options.commits_per_s,
-        voters.read_peak_memory_gb(leader_id)?,
-        administrator.get_status().await?.term - status.term,
-    );
+    println!("{} elections", administrator.get_status().await?.term - status.term);
+    if let Some(voters) = voters {
+        println!(
+            "leader: {leader_cores:.2} cores, {:.1} us of CPU a commit, peak memory {:.2} GB",
+            leader_cores * 1e6 / options.commits_per_s,
+            voters.read_peak_memory_gb(leader_id)?,
+        );
+    }
     Ok(())
 }

@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::{
     commits::{build_definition, build_files},
-    voters::Voters,
+    voters::{Voters, connect_client},
 };
 
 /// What compaction makes of 4.3 KB rows.
@@ -120,7 +120,7 @@ fn build_table_state(options: Options) -> TableState {
 pub async fn run(options: Options) -> Result<()> {
     let state = build_table_state(options);
     let mut voters = Voters::start(1, 4, Default::default()).await?;
-    let client = voters.connect_client(None).await?;
+    let client = connect_client(voters.get_client_config(), None).await?;
     let mut last_table_id = TableId::default();
     for index in 0..options.table_count {
         let registration = Registration {
@@ -142,7 +142,7 @@ pub async fn run(options: Options) -> Result<()> {
 
     let killed_at = Instant::now();
     voters.restart().await?;
-    let client = voters.connect_client(None).await?;
+    let client = connect_client(voters.get_client_config(), None).await?;
     let restored_state = client.get_table_state(last_table_id, state.version).await?;
     let restart_s = killed_at.elapsed().as_secs_f64();
     ensure!(

@@ -80,6 +80,8 @@ impl Voters {
             self.processes.push(
                 command
                     .env("TOKIO_WORKER_THREADS", self.thread_count.to_string())
+                    // As `pennon catalog` does.
+                    .env("MIMALLOC_ALLOW_THP", "0")
                     .kill_on_drop(true)
                     .spawn()?,
             );
@@ -87,21 +89,9 @@ impl Voters {
         Ok(())
     }
 
-    /// Returns once the client has passed a read barrier.
-    pub async fn connect_client(&self, node_id: Option<NodeId>) -> Result<CatalogClient> {
+    pub fn get_client_config(&self) -> CatalogClientConfig {
         let addresses = self.config.peers.iter().map(|peer| peer.address.clone()).collect();
-        let mut config = CatalogClientConfig::new(addresses, CLUSTER_SECRET.into());
-        config.node = node_id.map(|id| CacheNodeInfo {
-            id,
-            rpc_address: String::new(),
-            url: String::new(),
-            is_draining: false,
-        });
-        (config.barrier_timeout, config.request_timeout) =
-            (Duration::from_secs(300), Duration::from_secs(60));
-        let client = CatalogClient::start(config, Arc::new(()))?;
-        client.pass_read_barrier().await?;
-        Ok(client)
+        CatalogClientConfig::new(addresses, CLUSTER_SECRET.into())
     }
 
     pub fn read_cpu_seconds(&self, node_id: NodeId) -> Result<f64> {
@@ -121,4 +111,22 @@ impl Voters {
             self.processes[node_id.0 as usize - 1].id().context("the voter has exited")?;
         Ok(std::fs::read_to_string(format!("/proc/{process_id}/{name}"))?)
     }
+}
+
+/// Returns once the client has passed a read barrier.
+pub async fn connect_client(
+    mut config: CatalogClientConfig,
+    node_id: Option<NodeId>,
+) -> Result<CatalogClient> {
+    config.node = node_id.map(|id| CacheNodeInfo {
+        id,
+        rpc_address: String::new(),
+        url: String::new(),
+        is_draining: false,
+    });
+    (config.barrier_timeout, config.request_timeout) =
+        (Duration::from_secs(300), Duration::from_secs(60));
+    let client = CatalogClient::start(config, Arc::new(()))?;
+    client.pass_read_barrier().await?;
+    Ok(client)
 }

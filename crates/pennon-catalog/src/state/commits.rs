@@ -2,13 +2,17 @@
 
 use std::sync::Arc;
 
+use foldhash::HashSet;
 use pennon_core::{
     CommitRequest, CommitResult, Conflict, Delta, Error, FileLocation, Operation, RequestDigest,
     Result, Version, ensure, error,
 };
 use pennon_proto::catalog::FeedEvent;
 
-use super::{CatalogState, Floors, OutcomeKey, Output, TableRecord};
+use super::{
+    CatalogState, Floors, OutcomeKey, Output, Record, TableRecord,
+    parallel::MIN_PARALLEL_TABLE_COUNT,
+};
 
 /// Tables in one atomic commit.
 const MAX_TABLE_COUNT: usize = 1000;
@@ -54,15 +58,11 @@ impl CatalogState {
         deltas: &[Arc<Delta>],
         digest: RequestDigest,
     ) -> Result<Output> {
-        let get_key = |delta: &Arc<Delta>| OutcomeKey {
-            transaction_id: delta.transaction_id,
-            table_id: delta.table_id,
-        };
         if let Some(results) = self.find_commit_results(deltas.iter().map(get_key), digest)? {
             return Ok(Output::Commits(results));
         }
         for delta in deltas {
-            self.check_delta(delta)?;
+            self.check_delta(self.get_table(delta.table_id)?, delta)?;
             if deltas.len() > 1 {
                 self.get_table(delta.table_id)?.history.get_head().clone().apply_delta(delta)?;
             }
@@ -71,15 +71,56 @@ impl CatalogState {
         for delta in deltas {
             let is_version_1 = self.is_replaying_version_1();
             self.get_table_mut(delta.table_id)?.apply_delta(delta.clone(), is_version_1)?;
-            if delta.version == Version::FIRST {
-                self.update_table_info(delta.table_id, |info| info.is_created = true);
-            }
-            let result = delta.get_commit_result();
-            self.outcomes.record_commit(get_key(delta), digest, result.clone());
-            self.events.push(FeedEvent::Delta(delta.clone()));
-            results.push(result);
+            results.push(self.record_applied_delta(delta, digest));
         }
         Ok(Output::Commits(results))
+    }
+
+    /// Applies those of many consecutive commits that no earlier one of them can affect, and returns
+    /// the index and the output of each. The others, and any that fail, have had no effect.
+    pub(super) fn apply_independent_commits(&mut self, records: &[Record]) -> Vec<(usize, Output)> {
+        if records.len() < MIN_PARALLEL_TABLE_COUNT {
+            return Vec::new();
+        }
+        let (mut table_ids, mut transaction_ids) = (HashSet::default(), HashSet::default());
+        let mut commits = Vec::new();
+        for (index, record) in records.iter().enumerate() {
+            let Record::Commit(deltas, digest) = record else { break };
+            let mut is_independent = true;
+            for delta in deltas {
+                is_independent &=
+                    table_ids.insert(delta.table_id) & transaction_ids.insert(delta.transaction_id);
+            }
+            if let [delta] = deltas.as_slice()
+                && is_independent
+                && delta.version > Version::FIRST
+                && self.tables.contains_key(&delta.table_id)
+            {
+                commits.push((index, delta, *digest));
+            }
+        }
+        let table_ids: Vec<_> = commits.iter().map(|(_, delta, _)| delta.table_id).collect();
+        let are_applied = self.update_tables(&table_ids, |state, index, table| {
+            let (_, delta, digest) = commits[index];
+            matches!(state.find_commit_results([get_key(delta)].into_iter(), digest), Ok(None))
+                && state.check_delta(table, delta).is_ok()
+                && (Arc::make_mut(table).apply_delta(delta.clone(), state.is_replaying_version_1()))
+                    .is_ok()
+        });
+        let applied_commits = commits.into_iter().zip(are_applied).filter(|(_, it)| *it);
+        Vec::from_iter(applied_commits.map(|((index, delta, digest), _)| {
+            (index, Output::Commits(vec![self.record_applied_delta(delta, digest)]))
+        }))
+    }
+
+    fn record_applied_delta(&mut self, delta: &Arc<Delta>, digest: RequestDigest) -> CommitResult {
+        if delta.version == Version::FIRST {
+            self.update_table_info(delta.table_id, |info| info.is_created = true);
+        }
+        let result = delta.get_commit_result();
+        self.outcomes.record_commit(get_key(delta), digest, result.clone());
+        self.events.push(FeedEvent::Delta(delta.clone()));
+        result
     }
 
     /// The results of transactions that have all committed, or `None` if none has an outcome.
@@ -108,8 +149,7 @@ impl CatalogState {
         Ok((!results.is_empty()).then_some(results))
     }
 
-    fn check_delta(&self, delta: &Delta) -> Result<()> {
-        let table = self.get_table(delta.table_id)?;
+    fn check_delta(&self, table: &TableRecord, delta: &Delta) -> Result<()> {
         let head = table.history.get_head();
         ensure!(
             head.is_parent_of(delta),
@@ -121,6 +161,10 @@ impl CatalogState {
         self.check_deletion_marks(table, delta)?;
         table.check_admission(delta, &self.floors)
     }
+}
+
+fn get_key(delta: &Arc<Delta>) -> OutcomeKey {
+    OutcomeKey { transaction_id: delta.transaction_id, table_id: delta.table_id }
 }
 
 impl TableRecord {

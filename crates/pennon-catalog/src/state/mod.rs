@@ -17,6 +17,7 @@ mod marking;
 mod migration;
 mod name_history;
 mod outcomes;
+mod parallel;
 mod registration;
 mod removal;
 mod staging;
@@ -177,6 +178,20 @@ pub(crate) struct CatalogState {
 }
 
 impl CatalogState {
+    /// Has the same effect as [`Self::apply_record`] on each record in order.
+    pub fn apply_records(&mut self, records: &[Record]) -> Vec<Result<Output>> {
+        let is_commit = |record: &Record| matches!(record, Record::Commit(..));
+        let mut outputs = Vec::with_capacity(records.len());
+        for records in records.chunk_by(|left, right| is_commit(left) && is_commit(right)) {
+            let mut early_outputs = self.apply_independent_commits(records).into_iter().peekable();
+            for (index, record) in records.iter().enumerate() {
+                let early_output = early_outputs.next_if(|(other_index, _)| *other_index == index);
+                outputs.push(early_output.map_or_else(|| self.apply_record(record), |it| Ok(it.1)));
+            }
+        }
+        outputs
+    }
+
     pub fn apply_record(&mut self, record: &Record) -> Result<Output> {
         match record {
             Record::Tick(tick) => self.apply_tick(tick),
@@ -344,27 +359,31 @@ impl CatalogState {
         let mut table_ids: Vec<TableId> = table_ids.take(tick.table_count + 1).collect();
         let has_more_tables = table_ids.len() > tick.table_count;
         self.tick_cursor = table_ids.pop_if(|_| has_more_tables).unwrap_or_default();
-        for table_id in table_ids {
-            if !self.expire_staged_table(table_id) {
-                self.expire_table_entries(table_id);
+        table_ids.retain(|table_id| !self.expire_staged_table(*table_id));
+        let changed_pauses = self.update_tables(&table_ids, |state, index, table| {
+            state.expire_table_entries(table_ids[index], table)
+        });
+        for (table_id, is_paused) in table_ids.into_iter().zip(changed_pauses) {
+            if let Some(is_paused) = is_paused {
+                self.update_table_info(table_id, |info| info.is_compaction_paused = is_paused);
             }
         }
     }
 
-    /// Drops a table's old deltas, expired leases and unused pins.
-    fn expire_table_entries(&mut self, table_id: TableId) {
-        let (floors, cleanup_time_ms) = (self.floors, self.get_cleanup_time_ms());
-        let Some(info) = self.metadata.tables.get(&table_id) else { return };
+    /// Drops a table's old deltas, expired leases and unused pins. Returns whether its compaction is
+    /// paused, if that has changed.
+    fn expire_table_entries(
+        &self,
+        table_id: TableId,
+        table: &mut Arc<TableRecord>,
+    ) -> Option<bool> {
+        let info = self.metadata.tables.get(&table_id)?;
         // An unchanged table must not be copied: a snapshot may share it.
-        if !self.tables[&table_id].has_expiring_entries(info, &floors) {
-            return;
+        if !table.has_expiring_entries(info, &self.floors) {
+            return None;
         }
-        let table = Arc::make_mut(&mut self.tables[&table_id]);
-        table.expire_entries(info, &floors, cleanup_time_ms);
-        let is_paused = table.has_compaction_lease();
-        if is_paused != info.is_compaction_paused {
-            self.update_table_info(table_id, |info| info.is_compaction_paused = is_paused);
-        }
+        Arc::make_mut(table).expire_entries(info, &self.floors, self.get_cleanup_time_ms());
+        Some(table.has_compaction_lease()).filter(|it| *it != info.is_compaction_paused)
     }
 
     /// The planner works from an older state, so a change may name a table that is gone.
