@@ -544,6 +544,7 @@ impl<'a> Planner<'a> {
                     && !shard.is_on_node(target)
                     && self.has_primary_room(shard, nodes.chain([target]))
                     && self.accounts[target].has_room_for(shard)
+                    && !self.is_role_swap(shard, source, target)
             });
             let gains =
                 candidates.map(|index| (index, self.compute_gain(&shards[index], source, target)));
@@ -681,6 +682,15 @@ impl<'a> Planner<'a> {
             self.get_cost(node) - self.compute_cost(&account)
         };
         nodes.iter().chain([&source]).map(compute_change).sum()
+    }
+
+    /// Whether a move would only give `target` the usage that `source` has. That shows a gain,
+    /// because a shard's replaced rows lower the reported capacity of whichever node holds it.
+    fn is_role_swap(&self, shard: &Shard, source: usize, target: usize) -> bool {
+        let (account, load) =
+            (&self.accounts[source], self.get_copy_load(shard, &shard.planned, source));
+        let remaining_cost = self.compute_cost(&account.add_usage(-shard.bytes, -load));
+        account.bytes <= account.capacity && remaining_cost < self.get_cost(target) + MIN_MOVE_GAIN
     }
 
     fn is_balanced(&self, node: usize) -> bool {

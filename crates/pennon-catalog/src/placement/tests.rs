@@ -126,6 +126,15 @@ fn only_hot_table_is_on_every_node_if_the_budget_allows() {
 }
 
 #[test]
+fn only_table_does_not_move_to_an_empty_node_because_of_its_own_overhead() {
+    let mut model = Model::new(3, 8.0, 1, 100.0);
+    for node_id in &model.tables[0].placement.shards[0] {
+        model.nodes[node_id.0 as usize].capacity_bytes -= 500 * GIB;
+    }
+    assert_eq!(model.converge(), 0);
+}
+
+#[test]
 fn copies_of_a_hot_table_are_dropped_only_while_rebalancing() {
     let mut model = Model::new(8, 16.0, 1, 50_000.0);
     assert_eq!(model.count_copies(), [8]);
