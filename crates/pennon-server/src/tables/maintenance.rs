@@ -17,6 +17,8 @@ use crate::pages::FragmentPages;
 const INTERVAL: Duration = Duration::from_secs(1);
 /// A table's cached bytes are measured in one of this many rounds.
 const MEASUREMENT_ROUND_COUNT: u64 = 8;
+/// Consecutive fragments of up to this size in all count as cached if the first of them is.
+const MAX_SAMPLE_BYTES: u64 = 256 << 10;
 /// Expired rows stay cached, for reads of old versions, while the cache is below this utilization.
 const MIN_PRUNING_UTILIZATION: f64 = 0.7;
 /// From this utilization on, replaced rows that no pin reads make room for live ones.
@@ -118,12 +120,19 @@ fn record_cache_metrics(statistics: &CacheStatistics) {
     }
 }
 
-/// Estimates from one extent of each fragment, so that the cost does not grow with the bytes.
+/// Estimates from one extent of each fragment, so that the cost does not grow with the bytes. One
+/// lookup stands for several consecutive small commits.
 fn measure_cached_bytes(registry: &TableRegistry, table: &Table) -> u64 {
-    let is_cached = |pages: &FragmentPages| {
-        let extent_index = rand::random_range(0..pages.count_extents().max(1));
-        registry.pages.cache.contains(pages.layout.get_extent_key(extent_index))
+    let (mut is_cached, mut sample_bytes) = (false, MAX_SAMPLE_BYTES);
+    let measure_fragment = |pages: FragmentPages| {
+        let size_bytes = pages.fragment.get_size_bytes();
+        sample_bytes += size_bytes;
+        if sample_bytes >= MAX_SAMPLE_BYTES {
+            let extent_index = rand::random_range(0..pages.count_extents().max(1));
+            is_cached = registry.pages.cache.contains(pages.layout.get_extent_key(extent_index));
+            sample_bytes = size_bytes;
+        }
+        if is_cached { size_bytes } else { 0 }
     };
-    let cached_pages = table.list_pages(&table.get_head()).into_iter().filter(is_cached);
-    cached_pages.map(|pages| pages.fragment.get_size_bytes()).sum()
+    table.list_pages(&table.get_head()).into_iter().map(measure_fragment).sum()
 }

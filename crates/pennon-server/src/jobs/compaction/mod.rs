@@ -36,7 +36,8 @@ use crate::{
 const PLANNING_INTERVAL: Duration = Duration::from_millis(200);
 /// A table without new commits is planned this often, for the rules that depend on age.
 const IDLE_PLANNING_INTERVAL: Duration = Duration::from_secs(10);
-/// A table with fewer new commits than this is planned again only after `SLOW_PLANNING_INTERVAL`.
+/// A table with fewer new commits than this is planned again only after `SLOW_PLANNING_INTERVAL`,
+/// which grows with the number of sources that a merge waits for.
 const MIN_PLANNED_COMMIT_COUNT: u64 = 16;
 const SLOW_PLANNING_INTERVAL: Duration = Duration::from_secs(2);
 /// Above this rate of merges on the node, each waits for proportionally more sources, because most
@@ -226,11 +227,13 @@ impl Scheduler {
     /// With `is_dequeued`, one paced merge may start.
     async fn plan_table(&mut self, table: &Arc<Table>, is_dequeued: bool, now: Instant) {
         let table_id = table.get_id();
+        let slow_interval =
+            SLOW_PLANNING_INTERVAL * (self.get_min_source_count() / MIN_SOURCE_COUNT) as u32;
         let schedule = self.schedules.entry(table_id).or_insert_with(|| TableSchedule::new(now));
         let is_unchanged = schedule.planned_at.is_some_and(|(version, planned_at)| {
             match table.get_version().0.saturating_sub(version.0) {
                 0 => now < planned_at + IDLE_PLANNING_INTERVAL,
-                1..MIN_PLANNED_COMMIT_COUNT => now < planned_at + SLOW_PLANNING_INTERVAL,
+                1..MIN_PLANNED_COMMIT_COUNT => now < planned_at + slow_interval,
                 _ => false,
             }
         });
@@ -313,6 +316,11 @@ impl Scheduler {
         }
     }
 
+    fn get_min_source_count(&self) -> usize {
+        let source_count = MIN_SOURCE_COUNT as f64 * self.merges_per_s / MAX_UNBATCHED_MERGES_PER_S;
+        (source_count as usize).clamp(MIN_SOURCE_COUNT, MAX_AWAITED_SOURCE_COUNT)
+    }
+
     fn take_admissible_plan(
         &self,
         planner: &mut Planner,
@@ -325,9 +333,7 @@ impl Scheduler {
                 .clamp(MIN_OUTPUT_LIMIT_BYTES, MAX_OUTPUT_LIMIT_BYTES),
             false => LARGE_MERGE_BYTES,
         };
-        let source_count = MIN_SOURCE_COUNT as f64 * self.merges_per_s / MAX_UNBATCHED_MERGES_PER_S;
-        let min_source_count =
-            (source_count as usize).clamp(MIN_SOURCE_COUNT, MAX_AWAITED_SOURCE_COUNT);
+        let min_source_count = self.get_min_source_count();
         // A large source that must wait does not hold up the small ones behind it.
         std::iter::from_fn(|| planner.take_plan(PlanLimits { min_source_count, max_output_bytes }))
             .find(|plan| admits_large_merge || plan.estimated_bytes <= LARGE_MERGE_BYTES)

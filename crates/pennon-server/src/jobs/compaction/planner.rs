@@ -8,7 +8,7 @@ use xxhash_rust::xxh3::xxh3_64;
 /// A merge that nothing forces makes its largest source at least this many times larger, so a row
 /// is rewritten once for each such factor of growth. The size of a source includes its deleted rows.
 /// Otherwise a few edits would let all fragments of a table fit an output at the same time.
-const GROWTH_FACTOR: u64 = 8;
+const GROWTH_FACTOR: u64 = 12;
 /// A merge that nothing forces waits for at least this many sources, to share its fixed cost, unless
 /// the output reaches `MIN_OUTPUT_BYTES`.
 pub const MIN_SOURCE_COUNT: usize = 32;
