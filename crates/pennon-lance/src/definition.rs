@@ -291,7 +291,10 @@ impl TableSchema {
     /// Converts a user's batch to the table's schema with [`pennon_rows::conform_batch`], and to
     /// the values that a read of its file returns: Lance normalizes JSON text.
     pub fn conform_batch(&self, batch: &RecordBatch) -> Result<RecordBatch> {
-        self.conform_partial_batch(batch)?.fill_with_nulls()
+        match pennon_rows::relabel_batch(batch, &self.arrow_schema) {
+            Some(batch) => Ok(batch),
+            None => self.conform_partial_batch(batch)?.fill_with_nulls(),
+        }
     }
 
     /// As [`Self::conform_batch`], for rows whose omitted values the caller fills in.

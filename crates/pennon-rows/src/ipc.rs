@@ -1,21 +1,30 @@
 //! Arrow IPC streams from untrusted sources. What a message will allocate is known from its header,
 //! and is checked before Arrow's decoder sees the message.
 
-use std::{collections::HashMap, io::Read, panic::catch_unwind};
+use std::{
+    cell::RefCell,
+    collections::{HashMap, VecDeque},
+    io::Read,
+    panic::catch_unwind,
+};
 
 use arrow::{
-    array::RecordBatch,
+    array::{ArrayRef, RecordBatch},
     buffer::Buffer,
     datatypes::{Schema, SchemaRef},
     error::ArrowError,
     ipc::{
-        CompressionType, Message, Type, reader::StreamDecoder, root_as_message_with_opts,
+        CompressionType, Message, MessageHeader, Type,
+        convert::fb_to_schema,
+        reader::{read_dictionary, read_record_batch},
+        root_as_message_with_opts,
         writer::StreamWriter,
     },
 };
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use flatbuffers::{InvalidFlatbuffer, VerifierOptions};
 use pennon_core::{Error, Result, ensure, error};
+use smallvec::SmallVec;
 
 use crate::{MAX_DECODED_BYTES, MAX_TYPE_DEPTH, layout::split_u32};
 
@@ -26,6 +35,20 @@ const MAX_HEADER_EXPANSION: usize = 8;
 /// The limit on the length of an array that has no buffers, such as one of type `Null`.
 const MAX_BUFFERLESS_LENGTH: u64 = 1 << 20;
 const CONTINUATION_MARKER: u32 = u32::MAX;
+/// The bounds of [`RECENT_SCHEMAS`].
+const MAX_RECENT_SCHEMA_COUNT: usize = 8;
+const MAX_RECENT_SCHEMA_BYTES: usize = 4096;
+
+struct RecentSchema {
+    message: Box<[u8]>,
+    schema: SchemaRef,
+    has_wide_type: bool,
+}
+
+thread_local! {
+    /// The schema takes a third of the time to decode a few rows, and most streams repeat one.
+    static RECENT_SCHEMAS: RefCell<VecDeque<RecentSchema>> = const { RefCell::new(VecDeque::new()) };
+}
 
 /// Parses and validates untrusted input. The arrays share the memory of `stream` where aligned.
 pub fn read_ipc_stream(stream: Bytes) -> Result<(SchemaRef, Vec<RecordBatch>)> {
@@ -73,7 +96,9 @@ pub fn describe_ipc_message(prefix: &[u8]) -> Result<(usize, Option<IpcMessageKi
 /// As [`read_ipc_stream`], for a stream that arrives in pieces.
 #[derive(Default)]
 pub struct IpcStreamDecoder {
-    decoder: StreamDecoder,
+    schema: Option<SchemaRef>,
+    dictionaries: HashMap<i64, ArrayRef>,
+    is_finished: bool,
     state: StreamState,
 }
 
@@ -98,7 +123,7 @@ impl IpcStreamDecoder {
     /// The most bytes that the decoder and its result hold, beside `messages`, once
     /// [`Self::decode_messages`] has decoded them.
     pub fn measure_decoding(&self, messages: &[u8]) -> Result<usize> {
-        measure_messages(messages, &mut self.state.clone())
+        measure_messages(&parse_messages(messages)?, &mut self.state.clone())
     }
 
     /// `messages` must end at the end of a message.
@@ -110,9 +135,14 @@ impl IpcStreamDecoder {
     /// exceeds `max_bytes`, it fails with `LimitExceeded` before it allocates.
     pub fn decode_within(
         &mut self,
-        messages: Bytes,
+        mut stream: Bytes,
         max_bytes: usize,
     ) -> Result<(Vec<RecordBatch>, usize)> {
+        if self.schema.is_none() && !self.is_finished {
+            self.skip_recent_schema(&mut stream);
+        }
+        let stream = Buffer::from(stream);
+        let messages = parse_messages(&stream)?;
         let decoded_bytes = measure_messages(&messages, &mut self.state)?;
         ensure!(
             decoded_bytes <= max_bytes,
@@ -120,12 +150,12 @@ impl IpcStreamDecoder {
             "the Arrow IPC stream decodes to more than {max_bytes} bytes"
         );
         if self.state.has_compression {
-            iter_messages(&messages).try_for_each(|message| check_lz4_buffers(&message?))?;
+            messages.iter().flatten().try_for_each(check_lz4_buffers)?;
         }
         let decode = || {
-            let (mut buffer, mut batches) = (Buffer::from(messages), Vec::new());
-            while !buffer.is_empty() {
-                batches.extend(self.decoder.decode(&mut buffer)?);
+            let mut batches = Vec::new();
+            for message in &messages {
+                batches.extend(self.decode_message(&stream, message.as_ref())?);
             }
             Ok((batches, decoded_bytes))
         };
@@ -135,16 +165,69 @@ impl IpcStreamDecoder {
             .map_err(build_stream_error)
     }
 
-    /// Known once the message after the schema has been decoded.
+    fn skip_recent_schema(&mut self, stream: &mut Bytes) {
+        RECENT_SCHEMAS.with_borrow(|entries| {
+            if let Some(entry) = entries.iter().find(|entry| stream.starts_with(&entry.message)) {
+                stream.advance(entry.message.len());
+                self.schema = Some(entry.schema.clone());
+                self.state.has_wide_type = entry.has_wide_type;
+            }
+        });
+    }
+
+    /// `message` is a part of `stream`, or `None` for the end-of-stream marker.
+    fn decode_message(
+        &mut self,
+        stream: &Buffer,
+        message: Option<&WholeMessage>,
+    ) -> Result<Option<RecordBatch>, ArrowError> {
+        let build_error = |cause: &str| ArrowError::IpcError(cause.into());
+        if std::mem::replace(&mut self.is_finished, message.is_none()) {
+            return Err(build_error("a message follows the end of the stream"));
+        }
+        let Some(&WholeMessage { header, bytes, body, .. }) = message else { return Ok(None) };
+        let body =
+            stream.slice_with_length(body.as_ptr().addr() - stream.as_ptr().addr(), body.len());
+        let (version, dictionaries) = (header.version(), &mut self.dictionaries);
+        match &self.schema {
+            _ if header.header_type() == MessageHeader::NONE => Ok(None),
+            None if let Some(schema) = header.header_as_schema() => {
+                self.schema = Some(decode_schema(schema, bytes));
+                Ok(None)
+            }
+            None => Err(build_error("it does not start with a schema")),
+            Some(schema) if let Some(batch) = header.header_as_record_batch() => {
+                read_record_batch(&body, batch, schema.clone(), dictionaries, None, &version)
+                    .map(Some)
+            }
+            Some(schema) if let Some(batch) = header.header_as_dictionary_batch() => {
+                read_dictionary(&body, batch, schema, dictionaries, &version).map(|()| None)
+            }
+            Some(_) => Err(build_error("a message is neither a record batch nor a dictionary")),
+        }
+    }
+
     pub fn get_schema(&self) -> Option<SchemaRef> {
-        self.decoder.schema()
+        self.schema.clone()
     }
 
     /// Checks that the stream is complete.
-    pub fn finish(&mut self) -> Result<SchemaRef> {
-        self.decoder.finish().map_err(build_stream_error)?;
+    pub fn finish(&self) -> Result<SchemaRef> {
         self.get_schema().ok_or_else(|| build_stream_error("it has no schema"))
     }
+}
+
+/// `message` is the whole message whose header is `header`.
+fn decode_schema(header: arrow::ipc::Schema, message: &[u8]) -> SchemaRef {
+    let schema = SchemaRef::new(fb_to_schema(header));
+    if message.len() <= MAX_RECENT_SCHEMA_BYTES {
+        let (message, has_wide_type) = (message.into(), has_wide_column(header));
+        RECENT_SCHEMAS.with_borrow_mut(|entries| {
+            entries.truncate(MAX_RECENT_SCHEMA_COUNT - 1);
+            entries.push_front(RecentSchema { message, schema: schema.clone(), has_wide_type });
+        });
+    }
+    schema
 }
 
 pub fn build_stream_error(cause: impl std::fmt::Display) -> Error {
@@ -199,6 +282,7 @@ struct WholeMessage<'a> {
     header: Message<'a>,
     /// The header of a record batch or of a dictionary's values.
     batch: Option<arrow::ipc::RecordBatch<'a>>,
+    bytes: &'a [u8],
     body: &'a [u8],
 }
 
@@ -223,21 +307,25 @@ impl<'a> WholeMessage<'a> {
     }
 }
 
-fn iter_messages(mut stream: &[u8]) -> impl Iterator<Item = Result<WholeMessage<'_>>> {
-    let mut split_message = move || {
-        while !stream.is_empty() {
-            let (size_bytes, header) = parse_message(stream)?;
-            let message = stream.split_off(..size_bytes);
-            let message = message.ok_or_else(|| build_stream_error("it ends inside a message"))?;
-            let Some(header) = header else { continue };
+/// An end-of-stream marker is `None`, and at most one message after it is parsed.
+fn parse_messages(mut stream: &[u8]) -> Result<SmallVec<[Option<WholeMessage<'_>>; 4]>> {
+    let mut messages = SmallVec::new();
+    while !stream.is_empty() && !matches!(messages[..], [.., None, _]) {
+        let (size_bytes, header) = parse_message(stream)?;
+        let bytes = stream.split_off(..size_bytes);
+        let bytes = bytes.ok_or_else(|| build_stream_error("it ends inside a message"))?;
+        messages.push(header.map(|header| {
             let dictionary_batch = || header.header_as_dictionary_batch()?.data();
             let batch = header.header_as_record_batch().or_else(dictionary_batch);
-            let body = &message[size_bytes - header.bodyLength() as usize..];
-            return Ok(Some(WholeMessage { header, batch, body }));
-        }
-        Ok(None)
-    };
-    std::iter::from_fn(move || split_message().transpose())
+            let body = &bytes[size_bytes - header.bodyLength() as usize..];
+            WholeMessage { header, batch, bytes, body }
+        }));
+    }
+    Ok(messages)
+}
+
+fn has_wide_column(schema: arrow::ipc::Schema) -> bool {
+    schema.fields().into_iter().flatten().any(has_wide_type)
 }
 
 fn has_wide_type(field: arrow::ipc::Field) -> bool {
@@ -245,12 +333,11 @@ fn has_wide_type(field: arrow::ipc::Field) -> bool {
         || field.children().into_iter().flatten().any(has_wide_type)
 }
 
-fn measure_messages(stream: &[u8], state: &mut StreamState) -> Result<usize> {
+fn measure_messages(messages: &[Option<WholeMessage>], state: &mut StreamState) -> Result<usize> {
     let mut total_bytes: usize = state.dictionary_bytes.values().sum();
-    for message in iter_messages(stream) {
-        let message = message?;
+    for message in messages.iter().flatten() {
         if let Some(schema) = message.header.header_as_schema() {
-            state.has_wide_type = schema.fields().into_iter().flatten().any(has_wide_type);
+            state.has_wide_type = has_wide_column(schema);
         }
         let Some(batch) = message.batch else { continue };
         state.has_compression |= message.get_compression().is_some();

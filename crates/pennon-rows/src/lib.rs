@@ -43,7 +43,7 @@ pub use keys::{
     check_keys, convert_json_keys, convert_keys, convert_typed_keys, encode_keys, is_key_type,
 };
 pub use measure::{MAX_DECODED_BYTES, count_rows_within, measure_rows};
-pub use omitted::{PartialBatch, check_no_omitted_fields, conform_batch};
+pub use omitted::{PartialBatch, check_no_omitted_fields, conform_batch, relabel_batch};
 pub use schema::{
     MAX_FIELD_COUNT, MAX_TYPE_DEPTH, build_table_schema, check_schema_size, widen_dictionaries,
 };

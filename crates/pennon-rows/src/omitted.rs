@@ -17,7 +17,7 @@ use pennon_core::{Result, ensure, error};
 use crate::{
     convert::{build_batch, convert_columns},
     path::Path,
-    types::{OmittedFields, check_columns},
+    types::{OmittedFields, check_columns, has_same_plain_columns},
 };
 
 const OMITTED_SUFFIX: &str = ".omitted";
@@ -26,6 +26,16 @@ const OMITTED_SUFFIX: &str = ".omitted";
 /// is null. docs/types.md lists the conversions.
 pub fn conform_batch(batch: &RecordBatch, schema: &Schema) -> Result<RecordBatch> {
     PartialBatch::new(batch, schema)?.fill_with_nulls()
+}
+
+/// The result of [`conform_batch`], if it is certain to have the arrays of `batch`.
+pub fn relabel_batch(batch: &RecordBatch, schema: &SchemaRef) -> Option<RecordBatch> {
+    let has_nulls = |column: &ArrayRef| {
+        column.null_count() > 0
+            || column.as_fixed_size_list_opt().is_some_and(|lists| lists.values().null_count() > 0)
+    };
+    (has_same_plain_columns(batch.schema_ref(), schema) && !batch.columns().iter().any(has_nulls))
+        .then(|| RecordBatch::try_new(schema.clone(), batch.columns().to_vec()).ok())?
 }
 
 /// Refuses rows of `input` whose structs, at any depth, lack a field that `table` has. In an upsert

@@ -39,12 +39,37 @@ pub(crate) enum OmittedFields {
     Refuse,
 }
 
+/// Whether `source` has the columns of `target` in their order, and all are scalars or vectors of
+/// the same type with no extension. The conversion then changes no value that is not null.
+pub(crate) fn has_same_plain_columns(source: &Schema, target: &Schema) -> bool {
+    let has_plain_metadata =
+        |field: &Field| field.metadata().keys().all(|it| it.starts_with("lance"));
+    let is_plain = |data_type: &DataType| match data_type {
+        DataType::FixedSizeList(element, _) => {
+            element.data_type().is_primitive() && element.metadata().is_empty()
+        }
+        DataType::Boolean | DataType::Utf8 | DataType::Binary => true,
+        _ => data_type.is_primitive(),
+    };
+    source.fields().len() == target.fields().len()
+        && source.fields().iter().zip(target.fields()).all(|(source, target)| {
+            source.name() == target.name()
+                && source.data_type() == target.data_type()
+                && is_plain(target.data_type())
+                && has_plain_metadata(source)
+                && has_plain_metadata(target)
+        })
+}
+
 /// Checks the columns of `source` that `target` has.
 pub(crate) fn check_columns(
     source: &Schema,
     target: &Schema,
     omitted: OmittedFields,
 ) -> Result<()> {
+    if has_same_plain_columns(source, target) {
+        return Ok(());
+    }
     target.fields().iter().try_for_each(|target| match source.fields().find(target.name()) {
         Some((_, source)) => check_convertible(source, target, omitted, &Path::new(target)),
         None => Ok(()),

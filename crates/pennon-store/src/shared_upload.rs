@@ -5,6 +5,7 @@
 //! the next object, which costs bytes but no request. A copy that loses is never referenced, and
 //! an object that holds only such copies is an orphan for cleanup.
 
+use std::mem::take;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
@@ -15,7 +16,8 @@ use object_store::{PutMode, PutPayload};
 use pennon_core::layout::get_shared_object_key;
 use pennon_core::{Result, SharedObjectId, error};
 use pennon_transport::catch_panic;
-use tokio::sync::mpsc;
+use tokio::runtime::{self, Handle};
+use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::limiter::Permit;
@@ -31,6 +33,42 @@ const MAX_TOKENS: f64 = 4.0;
 const MIN_TOKENS: f64 = -2.0;
 /// After this time the first copy of a file almost always wins, so no second one is sent.
 const MAX_SECOND_COPY_DELAY: Duration = Duration::from_millis(30);
+/// Bounds [`SharedUploader::wait_for_next_put`] while the store throttles or PUTs are rare.
+const MAX_GROUP_WAIT: Duration = Duration::from_millis(30);
+
+enum Member {
+    File(PendingFile),
+    /// A caller that encodes a file of about this size once the sender is dropped.
+    Waiter(oneshot::Sender<()>, usize),
+}
+
+/// The members of the next PUT.
+#[derive(Default)]
+struct Group {
+    files: Vec<PendingFile>,
+    file_bytes: usize,
+    waiters: Vec<(oneshot::Sender<()>, usize)>,
+}
+
+impl Group {
+    fn add_member(&mut self, member: Member) {
+        match member {
+            Member::File(file) => {
+                self.file_bytes += file.data.len();
+                self.files.push(file);
+            }
+            Member::Waiter(waiter, size_bytes) => self.waiters.push((waiter, size_bytes)),
+        }
+    }
+
+    fn is_full(&mut self, max_file_count: usize) -> bool {
+        // A waiter that has timed out comes again with its file.
+        self.waiters.retain(|(waiter, _)| !waiter.is_closed());
+        let waiter_bytes: usize = self.waiters.iter().map(|(_, size_bytes)| size_bytes).sum();
+        self.files.len() + self.waiters.len() >= max_file_count
+            || self.file_bytes + waiter_bytes >= PROMPT_PUT_BYTES
+    }
+}
 
 #[derive(Clone)]
 struct PendingFile {
@@ -40,7 +78,8 @@ struct PendingFile {
 }
 
 pub struct SharedUploader {
-    queue: mpsc::Sender<PendingFile>,
+    queue: mpsc::Sender<Member>,
+    runtime_id: runtime::Id,
     upload_timeout: Duration,
     node_count: Arc<AtomicUsize>,
 }
@@ -62,7 +101,7 @@ impl SharedUploader {
             refilled_at: Instant::now(),
         };
         tokio::spawn(dispatcher.supervise_dispatch());
-        Self { queue, upload_timeout, node_count }
+        Self { queue, runtime_id: Handle::current().id(), upload_timeout, node_count }
     }
 
     /// Sets the number of nodes that share `cluster_shared_puts_per_s`.
@@ -70,10 +109,21 @@ impl SharedUploader {
         self.node_count.store(node_count.max(1), Ordering::Relaxed);
     }
 
+    /// Returns when the next PUT is due. A file of about `size_bytes` is still part of that PUT if
+    /// the caller uploads it without waiting again. Files that are encoded one after another take
+    /// less CPU time. On another runtime than that of [`Self::new`], it returns at once.
+    pub async fn wait_for_next_put(&self, size_bytes: usize) {
+        if Handle::current().id() == self.runtime_id {
+            let (sender, is_due) = oneshot::channel();
+            let _ = self.queue.try_send(Member::Waiter(sender, size_bytes));
+            let _ = timeout(MAX_GROUP_WAIT, is_due).await;
+        }
+    }
+
     /// Returns the object and the offset of `data` in it, once the store has confirmed the object.
     pub async fn upload(&self, data: Bytes) -> Result<(SharedObjectId, u64)> {
         let (sender, mut results) = mpsc::channel(2);
-        self.queue.try_send(PendingFile { data, results: sender }).map_err(|_| {
+        self.queue.try_send(Member::File(PendingFile { data, results: sender })).map_err(|_| {
             error!(Overloaded, "{MAX_QUEUED_FILE_COUNT} files are waiting for the object store")
         })?;
         let mut last_result = Err(error!(
@@ -94,7 +144,7 @@ impl SharedUploader {
 
 struct Dispatcher {
     store: Arc<Store>,
-    queue: mpsc::Receiver<PendingFile>,
+    queue: mpsc::Receiver<Member>,
     node_count: Arc<AtomicUsize>,
     tokens: f64,
     refilled_at: Instant,
@@ -114,26 +164,31 @@ impl Dispatcher {
     /// Returns once the uploader is dropped.
     async fn dispatch_files(&mut self) {
         // The files of the last object that may get their second copy in the next one.
-        let mut last_files: Vec<PendingFile> = Vec::new();
+        let (mut last_files, mut group) = (Vec::<PendingFile>::new(), Group::default());
         loop {
             let expires_at = Instant::now() + MAX_SECOND_COPY_DELAY;
-            let first_file = loop {
+            while group.files.is_empty() && group.waiters.is_empty() {
                 tokio::select! {
-                    file = self.queue.recv() => break file,
+                    member = self.queue.recv() => match member {
+                        Some(member) => group.add_member(member),
+                        None => return,
+                    },
                     () = tokio::time::sleep_until(expires_at), if !last_files.is_empty() => last_files.clear(),
                 }
-            };
-            let Some(first_file) = first_file else { return };
-            let mut files = vec![first_file];
-            self.collect_files(&mut files).await;
+            }
+            self.collect_members(&mut group).await;
             // While the store throttles, this waits, and the object grows.
             let permit = self.store.writes.limiter.acquire_permit(Priority::Demand).await.ok();
-            let mut size_bytes = count_bytes(&files);
-            while size_bytes < MAX_OBJECT_BYTES
-                && let Ok(file) = self.queue.try_recv()
-            {
-                size_bytes += file.data.len();
-                files.push(file);
+            self.take_queued_members(&mut group);
+            if !group.waiters.is_empty() {
+                group.waiters.clear();
+                // The waiters run first, if they are on this thread.
+                tokio::task::yield_now().await;
+                self.take_queued_members(&mut group);
+            }
+            let (mut files, size_bytes) = (take(&mut group.files), take(&mut group.file_bytes));
+            if files.is_empty() {
+                continue;
             }
             self.refill_tokens();
             self.tokens = (self.tokens - 1.0).max(MIN_TOKENS);
@@ -170,8 +225,16 @@ impl Dispatcher {
         }
     }
 
-    /// Returns when there is a token for a PUT, or enough files or bytes for one.
-    async fn collect_files(&mut self, files: &mut Vec<PendingFile>) {
+    fn take_queued_members(&mut self, group: &mut Group) {
+        while group.file_bytes < MAX_OBJECT_BYTES
+            && let Ok(member) = self.queue.try_recv()
+        {
+            group.add_member(member);
+        }
+    }
+
+    /// Returns when there is a token for a PUT, or enough members or bytes for one.
+    async fn collect_members(&mut self, group: &mut Group) {
         self.refill_tokens();
         if self.tokens >= 1.0 {
             return;
@@ -179,11 +242,10 @@ impl Dispatcher {
         let config = &self.store.config;
         let deadline =
             self.refilled_at + Duration::from_secs_f64((1.0 - self.tokens) / self.get_puts_per_s());
-        while files.len() < config.shared_files_per_put
-            && count_bytes(files) < PROMPT_PUT_BYTES
-            && let Ok(Some(file)) = timeout_at(deadline, self.queue.recv()).await
+        while !group.is_full(config.shared_files_per_put)
+            && let Ok(Some(member)) = timeout_at(deadline, self.queue.recv()).await
         {
-            files.push(file);
+            group.add_member(member);
         }
     }
 
@@ -197,10 +259,6 @@ impl Dispatcher {
         let elapsed = now - std::mem::replace(&mut self.refilled_at, now);
         self.tokens = (self.tokens + elapsed.as_secs_f64() * self.get_puts_per_s()).min(MAX_TOKENS);
     }
-}
-
-fn count_bytes(files: &[PendingFile]) -> usize {
-    files.iter().map(|file| file.data.len()).sum()
 }
 
 async fn put_object(

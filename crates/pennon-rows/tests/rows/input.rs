@@ -11,7 +11,7 @@ use arrow::{
     },
 };
 use pennon_core::{ErrorKind, Result};
-use pennon_rows::{conform_batch, encode_keys, read_ipc_stream, write_ipc_stream};
+use pennon_rows::{conform_batch, encode_keys, read_ipc_stream, relabel_batch, write_ipc_stream};
 use proptest::{prelude::*, sample::Index};
 
 use crate::arbitrary::generate_batch;
@@ -120,8 +120,47 @@ fn stream_that_declares_huge_arrays_is_refused() {
     assert_eq!(read_ipc_stream(stream.into()).unwrap_err().kind, ErrorKind::LimitExceeded);
 }
 
+#[test]
+fn repeated_schema_is_decoded_once_and_only_at_the_start_of_a_stream() {
+    let column: ArrayRef = Arc::new(Int64Array::from(vec![7]));
+    let batch = RecordBatch::try_from_iter([("c", column)]).unwrap();
+    let stream = write_ipc_stream(&batch.schema(), std::slice::from_ref(&batch)).unwrap();
+    let [first, second] = [(); 2].map(|()| read_ipc_stream(stream.clone()).unwrap());
+    assert!(Arc::ptr_eq(&first.0, &second.0));
+    assert_eq!(second.1, [batch]);
+    for prefix in [&stream[..], &stream[..stream.len() - 8], &stream[stream.len() - 8..]] {
+        let error = read_ipc_stream([prefix, &stream].concat().into()).unwrap_err();
+        assert_eq!(error.kind, ErrorKind::InvalidInput);
+    }
+}
+
+#[test]
+fn only_plain_columns_without_nulls_skip_the_conversion() {
+    let relabel_column = |column: ArrayRef, metadata: &[(&str, &str)]| {
+        let metadata = metadata.iter().map(|&(key, value)| (key.into(), value.into())).collect();
+        let field = Field::new("c", column.data_type().clone(), true).with_metadata(metadata);
+        let batch = RecordBatch::try_from_iter([("c", column)]).unwrap();
+        relabel_batch(&batch, &Arc::new(Schema::new(vec![field]))).is_some()
+    };
+    let build_vectors = |value| {
+        Arc::new(FixedSizeListArray::from_iter_primitive::<Float64Type, _, _>([Some([value])], 1))
+    };
+    let text = Arc::new(StringArray::from(vec!["{"]));
+    assert!(relabel_column(build_vectors(Some(1.0)), &[]));
+    assert!(!relabel_column(build_vectors(None), &[]));
+    assert!(relabel_column(text.clone(), &[("lance-schema:unenforced-primary-key", "true")]));
+    assert!(!relabel_column(text, &[("ARROW:extension:name", "arrow.json")]));
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(1000))]
+
+    #[test]
+    fn relabeled_batch_equals_the_converted_one(batch in generate_batch()) {
+        if let Some(relabeled) = relabel_batch(&batch, batch.schema_ref()) {
+            assert_eq!(relabeled, conform_batch(&batch, batch.schema_ref()).unwrap());
+        }
+    }
 
     #[test]
     fn damaged_stream_gives_an_error_or_valid_batches(

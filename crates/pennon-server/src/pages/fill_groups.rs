@@ -15,7 +15,7 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 /// The least time between two messages to a peer, unless a commit waits for the second.
-const MIN_SEND_INTERVAL: Duration = Duration::from_millis(10);
+const MIN_SEND_INTERVAL: Duration = Duration::from_millis(25);
 const MAX_GROUP_BYTES: usize = 256 << 10;
 
 type Extents = Vec<(ExtentKey, Extent)>;

@@ -66,6 +66,10 @@ pub async fn write_rows(
                 .set_operation(operation.as_ref().map_or("delete", |(mode, _)| mode.get_name()));
             match operation {
                 Ok((mode, data)) => {
+                    if is_inline {
+                        let _upload_guard = writer.admission.record_upload(options.table_id);
+                        writer.shared_uploader.wait_for_next_put(data.len()).await;
+                    }
                     let input = Input::from_buffer(data, &writer.runtime.memory);
                     write_input(&writer, &transaction, options, mode, input).await
                 }

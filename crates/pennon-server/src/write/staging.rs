@@ -2,7 +2,7 @@
 
 use std::{pin::pin, sync::Arc};
 
-use arrow::{array::RecordBatch, datatypes::Schema};
+use arrow::{array::RecordBatch, compute::concat_batches, datatypes::Schema};
 use bytes::Bytes;
 use futures::TryStreamExt;
 use pennon_core::{DataFile, FileLocation, KeyList, NewFragment, Result, TableInfo, error, layout};
@@ -299,9 +299,14 @@ impl FileBuilder<'_> {
 }
 
 async fn encode_batches(schemas: Arc<Schemas>, batches: Vec<RecordBatch>) -> Result<EncodedFile> {
-    let batch = arrow::compute::concat_batches(schemas.lance.get_arrow_schema(), &batches)
+    let schema = schemas.lance.get_arrow_schema();
+    let batch = match <[_; 1]>::try_from(batches) {
+        Ok([batch]) if Arc::ptr_eq(batch.schema_ref(), schema) => Ok(batch),
+        Ok(batches) => concat_batches(schema, &batches),
+        Err(batches) => concat_batches(schema, &batches),
+    };
+    let batch = batch
         .map_err(|cause| error!(InvalidInput, "cannot concatenate the input batches: {cause}"))?;
-    drop(batches);
     let rows = schemas.codec.encode_batch(&batch)?;
     let (data, lance_metadata) = pennon_lance::encode_file(&schemas.lance, &[batch]).await?;
     Ok(EncodedFile { data, lance_metadata, rows })

@@ -182,6 +182,23 @@ async fn concurrent_files_share_puts_and_are_readable_where_reported() {
     assert!(store.get_statistics().write_count < 1000, "{:?}", store.get_statistics());
 }
 
+#[tokio::test(start_paused = true)]
+async fn callers_that_wait_for_a_put_are_woken_together_and_share_it() {
+    let uploader = SharedUploader::new(Arc::new(Store::new_in_memory()));
+    let run_writer = async |writer_index: u64| {
+        tokio::time::sleep(Duration::from_millis(writer_index)).await;
+        uploader.wait_for_next_put(4).await;
+        let woken_at = tokio::time::Instant::now();
+        let (object_id, _) = uploader.upload("data".into()).await.unwrap();
+        assert_eq!(woken_at.elapsed(), Duration::ZERO);
+        (woken_at, object_id)
+    };
+    let results = join_all((0..24).map(run_writer)).await;
+    let group_sizes: Vec<_> = results.chunk_by(PartialEq::eq).map(<[_]>::len).collect();
+    // The first writers spend the initial tokens.
+    assert_eq!(group_sizes, [1, 1, 1, 7, 7, 7]);
+}
+
 #[tokio::test]
 async fn multipart_completion_does_not_replace_an_object() {
     let (_directory, _simulator, store) = start_store(Behavior::IDEAL, 60_000).await;

@@ -94,7 +94,7 @@ impl RowReader {
         while self.batches.is_empty() && !self.messages.is_empty() {
             self.decode_messages(memory)?;
         }
-        if let Some(decoder) = self.decoder.as_mut().filter(|_| self.batches.is_empty()) {
+        if let Some(decoder) = self.decoder.as_ref().filter(|_| self.batches.is_empty()) {
             decoder.finish()?;
         }
         Ok(self.batches.front())
