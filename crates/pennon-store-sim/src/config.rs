@@ -14,6 +14,9 @@ pub struct StoreSimConfig {
     /// Allows `pennon store-sim` to listen off loopback. It has no TLS.
     pub allow_plaintext: bool,
     pub data_dir: PathBuf,
+    /// The `address` of each simulator that holds a share of the bucket, this one's included.
+    /// Empty for a single simulator.
+    pub members: Vec<SocketAddr>,
     /// The one bucket.
     pub bucket: String,
     pub access_key_id: String,
@@ -31,6 +34,7 @@ impl Default for StoreSimConfig {
             address: ([127, 0, 0, 1], 9000).into(),
             allow_plaintext: false,
             data_dir: "store-sim".into(),
+            members: Vec::new(),
             bucket: "pennon".into(),
             access_key_id: "pennon".into(),
             secret_access_key: String::new(),

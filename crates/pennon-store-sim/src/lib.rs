@@ -6,6 +6,7 @@ mod control;
 mod direct_writer;
 mod format_1;
 mod index_log;
+mod members;
 mod objects;
 mod s3;
 mod segments;

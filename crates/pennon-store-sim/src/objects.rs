@@ -74,13 +74,17 @@ pub(crate) fn sum_extent_bytes(extents: &[Arc<Extent>]) -> u64 {
     extents.iter().map(|extent| extent.address.size_bytes).sum()
 }
 
-#[derive(Default)]
-pub(crate) struct Listing {
-    pub objects: Vec<(String, ObjectMetadata)>,
-    pub common_prefixes: Vec<String>,
-    /// The `start_after` of the next page, if there is one.
-    pub next_start_after: Option<String>,
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct ListQuery {
+    pub prefix: String,
+    pub delimiter: String,
+    pub start_after: String,
+    pub max_count: usize,
 }
+
+/// One entry more than the query's `max_count` shows that a next page exists. By key or common
+/// prefix, with the `start_after` that follows the entry. A common prefix has no metadata.
+pub(crate) type Listing = BTreeMap<String, (Option<ObjectMetadata>, String)>;
 
 type Index = BTreeMap<String, Arc<Object>>;
 
@@ -227,42 +231,37 @@ impl Objects {
         self.index.read().get(key).map(|object| object.metadata)
     }
 
-    pub fn list_objects(
-        &self,
-        prefix: &str,
-        delimiter: &str,
-        start_after: &str,
-        max_count: usize,
-    ) -> Listing {
-        let index = self.index.read();
-        let mut listing = Listing::default();
-        let mut position = start_after.to_owned();
-        loop {
-            let start = if position.as_str() < prefix {
-                Bound::Included(prefix)
+    pub fn list_objects(&self, query: &ListQuery) -> Listing {
+        let ListQuery { prefix, delimiter, .. } = query;
+        let (index, mut listing) = (self.index.read(), Listing::new());
+        let mut position = query.start_after.clone();
+        while listing.len() <= query.max_count {
+            let start = if position < *prefix {
+                Bound::Included(prefix.as_str())
             } else {
                 Bound::Excluded(position.as_str())
             };
             let next = index.range::<str, _>((start, Bound::Unbounded)).next();
             let Some((key, object)) = next.filter(|(key, _)| key.starts_with(prefix)) else {
-                return listing;
+                break;
             };
-            if listing.objects.len() + listing.common_prefixes.len() >= max_count {
-                listing.next_start_after = Some(position);
-                return listing;
-            }
             match key[prefix.len()..].find(delimiter).filter(|_| !delimiter.is_empty()) {
                 Some(offset) => {
                     let common_prefix = &key[..prefix.len() + offset + delimiter.len()];
-                    listing.common_prefixes.push(common_prefix.into());
                     position = format!("{common_prefix}{}", char::MAX).max(key.clone());
+                    listing.insert(common_prefix.into(), (None, position.clone()));
                 }
                 None => {
-                    listing.objects.push((key.clone(), object.metadata));
                     position.clone_from(key);
+                    listing.insert(key.clone(), (Some(object.metadata), key.clone()));
                 }
             }
         }
+        listing
+    }
+
+    pub fn find_key(&self, is_match: impl Fn(&str) -> bool) -> Option<String> {
+        self.index.read().keys().find(|key| is_match(key)).cloned()
     }
 
     /// The number of objects, and their size.

@@ -11,10 +11,13 @@ use parking_lot::Mutex;
 use s3s::dto::*;
 use s3s::{S3, S3Error, S3Request, S3Response, S3Result, s3_error};
 
-use crate::Behavior;
 use crate::direct_writer::count_bytes;
-use crate::objects::{self, CHUNK_BYTES, ObjectMetadata, Objects, sum_extent_bytes};
+use crate::members::{MemberRequest, Members, UploadEntry, encode_json};
+use crate::objects::{
+    self, CHUNK_BYTES, ListQuery, Listing, ObjectMetadata, Objects, sum_extent_bytes,
+};
 use crate::segments::Extent;
+use crate::{Behavior, StoreSimConfig};
 
 /// A read of this size costs less than handing it to another thread.
 const MAX_INLINE_READ_BYTES: u64 = 64 << 10;
@@ -37,12 +40,15 @@ struct Part {
     extents: Vec<Arc<Extent>>,
 }
 
+/// Clones share the contents.
+#[derive(Clone)]
 pub(crate) struct Bucket {
     name: String,
     ignores_put_conditions: bool,
     objects: Arc<Objects>,
+    pub members: Arc<Members>,
     /// By upload id, which becomes the id of the object. As on S3, they do not expire.
-    uploads: Mutex<HashMap<u64, MultipartUpload>>,
+    uploads: Arc<Mutex<HashMap<u64, MultipartUpload>>>,
 }
 
 /// Lets `?` convert both kinds of error in a blocking task.
@@ -62,8 +68,41 @@ impl From<S3Error> for Failure {
 }
 
 impl Bucket {
-    pub fn new(name: String, objects: Arc<Objects>, ignores_put_conditions: bool) -> Self {
-        Self { name, objects, ignores_put_conditions, uploads: Mutex::default() }
+    pub fn new(config: &StoreSimConfig, objects: Arc<Objects>) -> Self {
+        Self {
+            name: config.bucket.clone(),
+            ignores_put_conditions: config.ignores_put_conditions,
+            objects,
+            members: Arc::new(Members::new(config)),
+            uploads: Arc::default(),
+        }
+    }
+
+    pub async fn answer_member(&self, request: MemberRequest) -> S3Result<s3s::Body> {
+        match request {
+            MemberRequest::ListObjects(query) => encode_json(&self.objects.list_objects(&query)),
+            MemberRequest::ListUploads => encode_json(&self.list_own_uploads()),
+            MemberRequest::DeleteObjects(keys) => {
+                encode_json(&self.delete_own_objects(keys).await?)
+            }
+            MemberRequest::ReadObject(key) => {
+                let object = self.objects.get_object(&key).ok_or_else(|| s3_error!(NoSuchKey))?;
+                let size_bytes = object.metadata.size_bytes;
+                self.run_blocking(move |_| Ok(stream_object(object, 0, size_bytes)?.into())).await
+            }
+        }
+    }
+
+    fn list_own_uploads(&self) -> Vec<UploadEntry> {
+        let uploads = self.uploads.lock();
+        uploads.iter().map(|(id, upload)| (upload.key.clone(), *id, upload.started_at)).collect()
+    }
+
+    async fn delete_own_objects(&self, keys: Vec<String>) -> S3Result {
+        self.run_blocking(move |objects| {
+            Ok(keys.iter().try_for_each(|key| objects.delete_object(key))?)
+        })
+        .await
     }
 
     fn check_name(&self, bucket: &str) -> S3Result {
@@ -235,8 +274,18 @@ impl S3 for Bucket {
             return Err(s3_error!(NotImplemented, "the copy source must be a bucket and a key"));
         };
         self.check_name(&bucket).and(self.check_name(&source_bucket))?;
-        let source = self.objects.get_object(&source_key).ok_or_else(|| s3_error!(NoSuchKey))?;
-        let (id, extents) = (self.objects.allocate_id(), source.extents.clone());
+        let extents = if let Some(owner) = self.members.find_other_owner(source_key.as_bytes()) {
+            let message = MemberRequest::ReadObject(source_key.into());
+            self.receive_body(Some(self.members.call_member(owner, &message).await?.into()), None)
+                .await?
+        } else {
+            self.objects
+                .get_object(&source_key)
+                .ok_or_else(|| s3_error!(NoSuchKey))?
+                .extents
+                .clone()
+        };
+        let id = self.objects.allocate_id();
         let metadata = self.commit_object(key, id, extents, (None, None)).await?;
         let result = CopyObjectResult {
             e_tag: Some(format_etag(metadata.id)),
@@ -255,7 +304,7 @@ impl S3 for Bucket {
     ) -> S3Result<S3Response<DeleteObjectOutput>> {
         let DeleteObjectInput { bucket, key, .. } = request.input;
         self.check_name(&bucket)?;
-        self.run_blocking(move |objects| Ok(objects.delete_object(&key)?)).await?;
+        self.delete_own_objects(vec![key]).await?;
         Ok(S3Response::new(Default::default()))
     }
 
@@ -281,14 +330,12 @@ impl S3 for Bucket {
             ..Default::default()
         };
         let errors = Some(failed_objects.into_iter().map(describe_failure).collect());
-        let deleted = self.run_blocking(move |objects| {
-            let delete_object = |identifier: ObjectIdentifier| {
-                objects.delete_object(&identifier.key)?;
-                Ok(DeletedObject { key: Some(identifier.key), ..Default::default() })
-            };
-            deleted_objects.into_iter().map(delete_object).collect()
-        });
-        let deleted = Some(deleted.await?).filter(|_| delete.quiet != Some(true));
+        let keys = Vec::from_iter(deleted_objects.into_iter().map(|identifier| identifier.key));
+        self.members.call_other_members::<()>(&MemberRequest::DeleteObjects(keys.clone())).await?;
+        self.delete_own_objects(keys.clone()).await?;
+        let describe_deletion = |key| DeletedObject { key: Some(key), ..Default::default() };
+        let deleted = Some(keys.into_iter().map(describe_deletion).collect());
+        let deleted = deleted.filter(|_| delete.quiet != Some(true));
         Ok(S3Response::new(DeleteObjectsOutput { deleted, errors, ..Default::default() }))
     }
 
@@ -299,39 +346,43 @@ impl S3 for Bucket {
         let input = request.input;
         self.check_name(&input.bucket)?;
         let max_count = limit_page_size(input.max_keys);
-        let listing = self.objects.list_objects(
-            input.prefix.as_deref().unwrap_or_default(),
-            input.delimiter.as_deref().unwrap_or_default(),
-            input
-                .continuation_token
-                .as_deref()
-                .or(input.start_after.as_deref())
-                .unwrap_or_default(),
+        let query = ListQuery {
+            prefix: input.prefix.clone().unwrap_or_default(),
+            delimiter: input.delimiter.clone().unwrap_or_default(),
+            start_after: input.continuation_token.or(input.start_after).unwrap_or_default(),
             max_count,
-        );
-        let describe_object = |(key, metadata): (String, ObjectMetadata)| Object {
-            key: Some(key),
-            size: Some(metadata.size_bytes as i64),
-            e_tag: Some(format_etag(metadata.id)),
-            last_modified: Some(get_timestamp(metadata)),
-            ..Default::default()
         };
+        let (mut listing, mut position) =
+            (self.objects.list_objects(&query), query.start_after.clone());
+        let message = MemberRequest::ListObjects(query);
+        listing.extend(
+            self.members.call_other_members::<Listing>(&message).await?.into_iter().flatten(),
+        );
+        let is_truncated = listing.len() > max_count;
+        let (mut contents, mut common_prefixes) = (Vec::new(), Vec::new());
+        for (key, (metadata, next_position)) in listing.into_iter().take(max_count) {
+            position = next_position;
+            match metadata {
+                None => common_prefixes.push(CommonPrefix { prefix: Some(key) }),
+                Some(metadata) => contents.push(Object {
+                    key: Some(key),
+                    size: Some(metadata.size_bytes as i64),
+                    e_tag: Some(format_etag(metadata.id)),
+                    last_modified: Some(get_timestamp(metadata)),
+                    ..Default::default()
+                }),
+            }
+        }
         Ok(S3Response::new(ListObjectsV2Output {
             name: Some(input.bucket),
             prefix: input.prefix,
             delimiter: input.delimiter,
             max_keys: Some(max_count as i32),
-            key_count: Some((listing.objects.len() + listing.common_prefixes.len()) as i32),
-            is_truncated: Some(listing.next_start_after.is_some()),
-            next_continuation_token: listing.next_start_after,
-            contents: Some(listing.objects.into_iter().map(describe_object).collect()),
-            common_prefixes: Some(
-                listing
-                    .common_prefixes
-                    .into_iter()
-                    .map(|prefix| CommonPrefix { prefix: Some(prefix) })
-                    .collect(),
-            ),
+            key_count: Some((contents.len() + common_prefixes.len()) as i32),
+            is_truncated: Some(is_truncated),
+            next_continuation_token: is_truncated.then_some(position),
+            contents: Some(contents),
+            common_prefixes: Some(common_prefixes),
             ..Default::default()
         }))
     }
@@ -367,8 +418,10 @@ impl S3 for Bucket {
         self.check_name(&input.bucket)?;
         let id_marker = input.upload_id_marker.and_then(|id| id.parse().ok()).unwrap_or(u64::MAX);
         let (prefix, key_marker) = (input.prefix.unwrap_or_default(), input.key_marker);
-        let mut entries: Vec<_> = (self.uploads.lock().iter())
-            .map(|(id, upload)| (upload.key.clone(), *id, upload.started_at))
+        let other_entries: Vec<Vec<_>> =
+            self.members.call_other_members(&MemberRequest::ListUploads).await?;
+        let mut entries: Vec<_> = (self.list_own_uploads().into_iter())
+            .chain(other_entries.into_iter().flatten())
             .filter(|(key, id, _)| {
                 key.starts_with(&prefix) && (Some(key), *id) > (key_marker.as_ref(), id_marker)
             })
@@ -376,13 +429,12 @@ impl S3 for Bucket {
         entries.sort();
         let max_count = limit_page_size(input.max_uploads);
         let is_truncated = Some(entries.len() > max_count);
-        let describe_upload =
-            |(key, id, started_at): (String, u64, SystemTime)| s3s::dto::MultipartUpload {
-                key: Some(key),
-                upload_id: Some(id.to_string()),
-                initiated: Some(started_at.into()),
-                ..Default::default()
-            };
+        let describe_upload = |(key, id, started_at): UploadEntry| s3s::dto::MultipartUpload {
+            key: Some(key),
+            upload_id: Some(id.to_string()),
+            initiated: Some(started_at.into()),
+            ..Default::default()
+        };
         let uploads: Vec<_> = entries.into_iter().take(max_count).map(describe_upload).collect();
         Ok(S3Response::new(ListMultipartUploadsOutput {
             bucket: Some(input.bucket),

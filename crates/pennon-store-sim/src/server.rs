@@ -17,9 +17,10 @@ use tokio::net::{TcpListener, TcpSocket};
 use tokio::task::{JoinHandle, JoinSet};
 
 use crate::control::{BEHAVIOR_PATH, COUNTERS_PATH};
+use crate::members::{MEMBER_PATH, decode_json};
 use crate::objects::Objects;
 use crate::s3::Bucket;
-use crate::simulation::Simulation;
+use crate::simulation::{Simulation, convert_error};
 use crate::{Behavior, Counters, StoreSimConfig};
 
 const LISTEN_BACKLOG: u32 = 4096;
@@ -28,6 +29,7 @@ const MAX_CONTROL_BODY_BYTES: usize = 4096;
 struct Server {
     config: StoreSimConfig,
     objects: Arc<Objects>,
+    bucket: Bucket,
     simulation: Simulation,
 }
 
@@ -46,6 +48,13 @@ impl StoreSim {
             InvalidInput,
             "the store simulator needs a secret_access_key"
         );
+        ensure!(
+            config.members.is_empty() || config.members.contains(&config.address),
+            InvalidInput,
+            "members {:?} must contain address {}",
+            config.members,
+            config.address
+        );
         let data_dir = config.data_dir.clone();
         let objects = tokio::task::spawn_blocking(move || Objects::open(&data_dir)).await;
         let objects =
@@ -55,15 +64,20 @@ impl StoreSim {
         let listener = bind_listener(&mut config).map_err(|cause| {
             error!(InvalidInput, "cannot listen on {}: {cause}", config.address)
         })?;
-        let mut builder = S3ServiceBuilder::new(Bucket::new(
-            config.bucket.clone(),
-            objects.clone(),
-            config.ignores_put_conditions,
-        ));
+        let bucket = Bucket::new(&config, objects.clone());
+        let is_misplaced = |key: &str| bucket.members.find_other_owner(key.as_bytes()).is_some();
+        if let Some(key) = objects.find_key(is_misplaced) {
+            return Err(error!(
+                InvalidInput,
+                "data_dir {} was written with other members: its object {key} belongs to another one",
+                config.data_dir.display()
+            ));
+        }
+        let mut builder = S3ServiceBuilder::new(bucket.clone());
         let secret_key = SecretKey::from(config.secret_access_key.as_str());
         builder.set_auth(SimpleAuth::from_single(&config.access_key_id, secret_key));
         let simulation = Simulation::new(builder.build(), config.behavior);
-        let server = Arc::new(Server { config, objects, simulation });
+        let server = Arc::new(Server { config, objects, bucket, simulation });
         Ok(Self {
             listener_task: tokio::spawn(server.clone().accept_connections(listener)),
             server,
@@ -151,14 +165,22 @@ impl Server {
     }
 
     async fn route_request(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        if ![BEHAVIOR_PATH, COUNTERS_PATH].contains(&request.uri().path()) {
+        let is_control =
+            [BEHAVIOR_PATH, COUNTERS_PATH, MEMBER_PATH].contains(&request.uri().path());
+        if let Some(owner) =
+            self.bucket.members.find_request_owner(request.uri()).filter(|_| !is_control)
+        {
+            let response = self.bucket.members.forward_request(owner, request).await;
+            return response.or_else(convert_error);
+        }
+        if !is_control {
             return self.simulation.serve_request(request).await;
         }
         let (status, body) = match self.serve_control_request(request).await {
-            Ok(json) => (StatusCode::OK, json),
-            Err(refusal) => refusal,
+            Ok(body) => (StatusCode::OK, body),
+            Err((status, message)) => (status, message.into()),
         };
-        let mut response = HttpResponse::new(body.into());
+        let mut response = HttpResponse::new(body);
         *response.status_mut() = status;
         Ok(response)
     }
@@ -166,7 +188,7 @@ impl Server {
     async fn serve_control_request(
         &self,
         mut request: HttpRequest,
-    ) -> Result<String, (StatusCode, String)> {
+    ) -> Result<s3s::Body, (StatusCode, String)> {
         let token = request
             .headers()
             .get(AUTHORIZATION)
@@ -177,6 +199,16 @@ impl Server {
                 StatusCode::UNAUTHORIZED,
                 "the bearer token must be the secret_access_key".into(),
             ));
+        }
+        if request.uri().path() == MEMBER_PATH {
+            let answer =
+                async { self.bucket.answer_member(decode_json(request.into_body()).await?).await };
+            return answer.await.map_err(|error| {
+                (
+                    error.status_code().unwrap_or(StatusCode::INTERNAL_SERVER_ERROR),
+                    error.to_string(),
+                )
+            });
         }
         let result: Result<String, s3s::StdError> = async {
             if request.uri().path() == COUNTERS_PATH {
@@ -189,7 +221,7 @@ impl Server {
             Ok(serde_json::to_string(&self.simulation.get_behavior())?)
         }
         .await;
-        result.map_err(|cause| (StatusCode::BAD_REQUEST, cause.to_string()))
+        result.map(Into::into).map_err(|cause| (StatusCode::BAD_REQUEST, cause.to_string()))
     }
 
     fn get_counters(&self) -> Counters {

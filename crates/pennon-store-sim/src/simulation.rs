@@ -143,6 +143,9 @@ fn get_content_length(headers: &HeaderMap) -> u64 {
 }
 
 fn build_error_response(code: S3ErrorCode) -> Result<HttpResponse, HttpError> {
-    let error = s3s::S3Error::with_message(code, "injected by the simulator");
+    convert_error(s3s::S3Error::with_message(code, "injected by the simulator"))
+}
+
+pub(crate) fn convert_error(error: s3s::S3Error) -> Result<HttpResponse, HttpError> {
     error.to_http_response().map_err(|cause| HttpError::new(cause.into()))
 }

@@ -5,7 +5,7 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::aws::AmazonS3;
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
@@ -14,7 +14,7 @@ use object_store::path::Path;
 use object_store::{Error, GetOptions, GetRange, ObjectStore, ObjectStoreExt, PutMode};
 use pennon_store::Priority::Demand;
 use pennon_store::{Store, StoreConfig};
-use pennon_store_sim::StoreSimConfig;
+use pennon_store_sim::{Behavior, StoreSim, StoreSimConfig};
 
 use crate::{build_client, start_simulator};
 
@@ -22,6 +22,37 @@ use crate::{build_client, start_simulator};
 async fn simulator_conforms() {
     let (_directory, simulator, _) = start_simulator().await;
     run_suite(simulator.get_config()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn three_simulators_conform_as_one_bucket_and_refuse_other_members() {
+    let directory = tempfile::tempdir().unwrap();
+    let listeners = [(); 3].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let members = listeners.map(|listener| listener.local_addr().unwrap());
+    let configs = members.map(|address| StoreSimConfig {
+        address,
+        members: members.into(),
+        data_dir: directory.path().join(address.port().to_string()),
+        secret_access_key: "conformance-secret".into(),
+        behavior: Behavior::IDEAL,
+        ..Default::default()
+    });
+    let simulators = try_join_all(configs.clone().map(StoreSim::start)).await.unwrap();
+    run_suite(&configs[0]).await;
+    let clients = configs.each_ref().map(build_client);
+    clients[0].put(&"copy/0".into(), "contents".into()).await.unwrap();
+    for index in 1..60 {
+        let [source, target] = [index - 1, index].map(|index| Path::from(format!("copy/{index}")));
+        clients[index % 3].copy(&source, &target).await.unwrap();
+        let error = clients[index % 3].copy(&"absent".into(), &target).await.unwrap_err();
+        assert!(matches!(error, Error::NotFound { .. }), "{error}");
+    }
+    assert_eq!(clients[1].get(&"copy/59".into()).await.unwrap().bytes().await.unwrap(), "contents");
+    assert!(simulators.iter().all(|simulator| simulator.get_counters().object_count > 0));
+
+    join_all(simulators.into_iter().map(StoreSim::stop)).await;
+    let config = StoreSimConfig { members: members[..2].into(), ..configs[0].clone() };
+    assert!(StoreSim::start(config).await.is_err_and(|it| it.message.contains("other members")));
 }
 
 /// Runs the binary that `PENNON_TEST_MINIO` names, else `minio` on `PATH` if there is one.
