@@ -53,10 +53,13 @@ pub enum BenchCommand {
     TableLoad(table_load::TableLoadArguments),
     /// Sends fetches for a `bench run --listen` on another machine
     Worker(worker::WorkerArguments),
-    #[command(hide = true)]
+    /// Serves rows from arrays, for a `bench run --peer bare --peer-address` on another machine
     BareServer {
         #[arg(long)]
         address: SocketAddr,
+        /// Allows an address off loopback. The server has no TLS and no authentication
+        #[arg(long)]
+        allow_plaintext: bool,
     },
 }
 
@@ -145,7 +148,11 @@ async fn execute_command(command: BenchCommand) -> Result<Verdict> {
         BenchCommand::Worker(arguments) => {
             worker::run_worker(arguments).await.map(|()| Verdict::Passed)
         }
-        BenchCommand::BareServer { address } => {
+        BenchCommand::BareServer { address, allow_plaintext } => {
+            anyhow::ensure!(
+                address.ip().is_loopback() || allow_plaintext,
+                "{address} is not a loopback address: pass --allow-plaintext on a private network"
+            );
             peers::serve_rows(address).await.map(|()| Verdict::Passed)
         }
     }

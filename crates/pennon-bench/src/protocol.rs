@@ -19,7 +19,7 @@ use crate::{
 };
 
 /// The first message of a worker. Its second is a [`Challenge`].
-pub const PROTOCOL_NAME: &str = "pennon bench worker 3";
+pub const PROTOCOL_NAME: &str = "pennon bench worker 4";
 const MAX_MESSAGE_BYTES: usize = 256 << 20;
 
 /// The servers that answer fetches.
@@ -50,6 +50,8 @@ pub struct WorkerSetup {
     pub options: ReadOptions,
     pub worker_index: u64,
     pub worker_count: u64,
+    /// The reader clients of this worker, and the connections of each.
+    pub client_count: usize,
     pub connections_per_node: usize,
     /// Table `t` is named `<prefix><t>`.
     pub table_name_prefix: String,
@@ -197,6 +199,7 @@ mod tests {
                 options: ReadOptions::default(),
                 worker_index: 0,
                 worker_count: 1,
+                client_count: 1,
                 connections_per_node: 1,
                 table_name_prefix: String::new(),
                 is_same_machine: false,

@@ -8,7 +8,7 @@ use rustls::pki_types::ServerName;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
-    net::{TcpListener, TcpSocket, TcpStream},
+    net::{TcpListener, TcpSocket, TcpStream, ToSocketAddrs},
 };
 use tokio_rustls::TlsConnector;
 
@@ -45,10 +45,7 @@ impl TcpConnector {
 impl Connector for TcpConnector {
     fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<BoxStream>> {
         Box::pin(async move {
-            let stream = TcpStream::connect(address).await?;
-            configure_socket(&stream)?;
-            #[cfg(target_os = "linux")]
-            grow_receive_buffer(&stream);
+            let stream = connect_socket(address).await?;
             let Some(tls) = &self.tls else { return Ok(Box::new(stream) as BoxStream) };
             let host = address.rsplit_once(':').map_or(address, |(host, _)| host);
             let host = host.trim_matches(['[', ']']).to_owned();
@@ -56,6 +53,15 @@ impl Connector for TcpConnector {
             Ok(Box::new(tls.connect(server_name, stream).await?))
         })
     }
+}
+
+/// Connects with the socket options of a caller.
+pub async fn connect_socket(address: impl ToSocketAddrs) -> io::Result<TcpStream> {
+    let stream = TcpStream::connect(address).await?;
+    configure_socket(&stream)?;
+    #[cfg(target_os = "linux")]
+    grow_receive_buffer(&stream);
+    Ok(stream)
 }
 
 /// Listens with a backlog for many clients that connect at once, and with `SO_REUSEADDR`.

@@ -5,6 +5,8 @@ mod process_usage;
 mod sampler;
 mod threads;
 
+use std::net::SocketAddr;
+
 pub use local::{ClusterArguments, LocalDeployment, LocalSettings};
 pub use process_usage::{
     count_own_sockets, describe_hardware, disable_own_huge_pages, drop_cached_pages,
@@ -13,12 +15,17 @@ pub use process_usage::{
 pub use sampler::{NodeRole, Sample, Sampler};
 pub use threads::ThreadTimes;
 
-use crate::{peers::PeerServers, protocol::Target, service::Endpoint};
+use crate::{
+    peers::{PeerKind, PeerServers},
+    protocol::Target,
+    service::Endpoint,
+};
 
 pub enum Deployment {
     Local(Box<LocalDeployment>),
     Remote { endpoint: Endpoint, metrics_urls: Vec<String> },
     Peer(PeerServers),
+    RemotePeer { kind: PeerKind, addresses: Vec<SocketAddr> },
 }
 
 impl Deployment {
@@ -27,7 +34,7 @@ impl Deployment {
         match self {
             Self::Local(local) => Some(&local.endpoint),
             Self::Remote { endpoint, .. } => Some(endpoint),
-            Self::Peer(_) => None,
+            Self::Peer(_) | Self::RemotePeer { .. } => None,
         }
     }
 
@@ -44,6 +51,9 @@ impl Deployment {
             Self::Remote { endpoint, .. } => Target::Pennon { urls: endpoint.urls.clone() },
             Self::Peer(servers) => {
                 Target::Peer { kind: servers.kind, addresses: servers.addresses.clone() }
+            }
+            Self::RemotePeer { kind, addresses } => {
+                Target::Peer { kind: *kind, addresses: addresses.clone() }
             }
         }
     }

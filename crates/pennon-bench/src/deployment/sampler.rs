@@ -183,7 +183,7 @@ impl Sampler {
                     data_dir: Some(data_dir.to_owned()),
                 },
             )),
-            Deployment::Remote { .. } => Vec::new(),
+            Deployment::Remote { .. } | Deployment::RemotePeer { .. } => Vec::new(),
         }
     }
 

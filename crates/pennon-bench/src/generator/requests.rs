@@ -84,6 +84,7 @@ impl Iterator for Arrivals {
 pub struct FetchPlan {
     hash: HashState,
     pub scheduled_s: f64,
+    pub agent: u64,
     pub table: u32,
     pub columns: Columns,
     /// `None` asks for the latest version.
@@ -132,6 +133,7 @@ impl Generator {
         FetchPlan {
             hash,
             scheduled_s: arrival.scheduled_s,
+            agent: arrival.client,
             table,
             columns: read.columns.pick_entry(hash.add_argument(5).draw_uniform(0)),
             pin_age_s: match read.version.pick_entry(version_hash.draw_uniform(0)) {

@@ -30,7 +30,6 @@ type Tables = Vec<Vec<Option<Box<[u8]>>>>;
 
 /// Serves until the process is killed. Call it on a `LocalRuntime`.
 pub async fn serve_rows(address: SocketAddr) -> anyhow::Result<()> {
-    anyhow::ensure!(address.ip().is_loopback(), "{address} is not a loopback address");
     let listener = pennon_transport::bind_listener(address)?;
     let tables = Rc::new(RefCell::new(Tables::new()));
     loop {

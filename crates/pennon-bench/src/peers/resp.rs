@@ -137,8 +137,7 @@ pub struct Connection {
 
 impl Connection {
     pub async fn connect(address: SocketAddr, parse_reply: ReplyParser) -> io::Result<Rc<Self>> {
-        let stream = TcpStream::connect(address).await?;
-        stream.set_nodelay(true)?;
+        let stream = pennon_transport::connect_socket(address).await?;
         let waiters = RefCell::new(Some(VecDeque::new()));
         let connection = Rc::new(Self {
             stream,

@@ -1,6 +1,6 @@
 //! The phases of one run, in order.
 
-use std::{sync::Arc, time::Duration};
+use std::{num::NonZeroUsize, sync::Arc, time::Duration};
 
 use anyhow::{Result, bail};
 use parking_lot::Mutex;
@@ -22,7 +22,7 @@ use crate::{
     clock::{RunClock, get_monotonic_s},
     deployment::{Deployment, Sample, Sampler, get_core_count, read_own_cpu_s},
     generator::Generator,
-    protocol::{LoadedTable, ToCoordinator, ToWorker, WorkerSetup},
+    protocol::{LoadedTable, Target, ToCoordinator, ToWorker, WorkerSetup},
     report::{Measurements, Report, Topology},
     service::{create_table_name_prefix, retry_transient, wait_for_voters},
     statistics::FetchStatistics,
@@ -65,11 +65,11 @@ pub async fn coordinate_run(
     let sampler = Arc::new(Sampler::new(deployment.clone(), client.clone())?);
     let sampling = AbortOnDropHandle::new(tokio::spawn(sampler.clone().record_samples()));
     let credentials =
-        deployment.get_endpoint().map(|endpoint| endpoint.credentials.clone()).unwrap_or_default();
+        deployment.get_endpoint().map_or(&arguments.remote.credentials, |it| &it.credentials);
     let (workload, is_closed_loop) = (&generator.workload, arguments.closed_loop_writers);
     let thread_count = sizing::count_writer_threads(workload, is_closed_loop, get_core_count());
     let commit_runtime = CommitRuntime::start(thread_count)?;
-    let workers = Workers::start(topology.worker_count, arguments.remote.listen, &credentials);
+    let workers = Workers::start(topology.worker_count, arguments.remote.listen, credentials);
     let workers = commit_runtime.run_in_context(workers).await?;
     let measurements = Measurements { topology, ..Measurements::default() };
     let mut coordinator = Coordinator {
@@ -105,18 +105,20 @@ async fn read_topology(
     generator: &Generator,
     deployment: &Deployment,
 ) -> Result<Topology> {
-    let (catalog_node_count, cache_node_count) = match (deployment, deployment.get_endpoint()) {
-        (Deployment::Peer(servers), _) => (0, servers.addresses.len()),
-        (_, Some(endpoint)) => {
-            let options = endpoint.build_options(1, CONTROL_TIMEOUT_S)?;
-            let status = retry_transient(|| fetch_cluster_status(&endpoint.urls, &options)).await?;
-            (
-                status.catalog_nodes.len(),
-                status.cache_nodes.iter().filter(|node| node.is_reachable).count(),
-            )
-        }
-        (_, None) => bail!("the deployment has no servers"),
-    };
+    let (catalog_node_count, cache_node_count) =
+        match (deployment.get_target(), deployment.get_endpoint()) {
+            (Target::Peer { addresses, .. }, _) => (0, addresses.len()),
+            (_, Some(endpoint)) => {
+                let options = endpoint.build_options(1, CONTROL_TIMEOUT_S)?;
+                let status =
+                    retry_transient(|| fetch_cluster_status(&endpoint.urls, &options)).await?;
+                (
+                    status.catalog_nodes.len(),
+                    status.cache_nodes.iter().filter(|node| node.is_reachable).count(),
+                )
+            }
+            (_, None) => bail!("the deployment has no servers"),
+        };
     let derived_count =
         sizing::count_workers(&generator.workload, cache_node_count, get_core_count());
     let worker_count = arguments.workers.unwrap_or(derived_count);
@@ -129,16 +131,18 @@ impl Coordinator<'_> {
         let data_gb = workload.data.rows as f64 * workload.get_mean_row_bytes() / 1e9;
         eprintln!("loading {data_gb:.2} GB in {} tables: {topology}", workload.data.tables);
         let started_s = get_monotonic_s();
+        let client_count = self.arguments.clients.map_or(topology.worker_count, NonZeroUsize::get);
         let mut setup = WorkerSetup {
             source,
             target: self.deployment.get_target(),
             options: self.arguments.read_options,
             worker_index: 0,
             worker_count: topology.worker_count as u64,
-            connections_per_node: sizing::count_worker_connections_per_node(
+            client_count: client_count.div_ceil(topology.worker_count),
+            connections_per_node: sizing::count_client_connections_per_node(
                 workload,
                 topology.cache_node_count,
-                topology.worker_count,
+                client_count.next_multiple_of(topology.worker_count),
             ),
             table_name_prefix: create_table_name_prefix("bench"),
             is_same_machine: self.arguments.remote.listen.is_none(),

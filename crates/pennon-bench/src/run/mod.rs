@@ -10,7 +10,7 @@ mod sizing;
 mod workers;
 mod writers;
 
-use std::{net::SocketAddr, path::PathBuf, sync::Arc};
+use std::{net::SocketAddr, num::NonZeroUsize, path::PathBuf, sync::Arc};
 
 use anyhow::{Result, ensure};
 
@@ -38,6 +38,10 @@ pub struct WorkloadArguments {
     /// Worker processes that send the fetches [default: derived from the rate]
     #[arg(long, value_name = "COUNT")]
     pub workers: Option<usize>,
+    /// Reader clients in all workers, each with its own routing map and connections [default: one
+    /// for each worker]
+    #[arg(long, value_name = "COUNT", conflicts_with = "peer")]
+    pub clients: Option<NonZeroUsize>,
     /// Keeps one commit in flight for each writer, ignoring write.rate's arrival times
     #[arg(long)]
     pub closed_loop_writers: bool,
@@ -54,10 +58,14 @@ pub struct WorkloadArguments {
 
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "Running cluster")]
+#[command(group(clap::ArgGroup::new("servers").args(["url", "peer_address"])))]
 pub struct RemoteArguments {
     /// URLs of cache nodes. Store and node events must then be injected from outside
     #[arg(long, value_delimiter = ',')]
     pub url: Vec<String>,
+    /// Addresses of running, empty servers of --peer. Their CPU time and memory are not measured
+    #[arg(long, value_delimiter = ',', value_name = "ADDRESS", requires = "peer")]
+    pub peer_address: Vec<SocketAddr>,
     #[command(flatten)]
     pub credentials: Credentials,
     /// The metrics URL of each catalog and cache node, for their CPU time and memory. Its token
@@ -65,7 +73,7 @@ pub struct RemoteArguments {
     #[arg(long, value_delimiter = ',', requires = "url")]
     pub metrics_url: Vec<String>,
     /// Waits here for --workers processes of `bench worker`, instead of starting them
-    #[arg(long, value_name = "ADDRESS", requires_all = ["url", "workers"])]
+    #[arg(long, value_name = "ADDRESS", requires_all = ["servers", "workers"])]
     pub listen: Option<SocketAddr>,
 }
 
@@ -115,6 +123,12 @@ impl WorkloadArguments {
 
     async fn start_deployment(&self, workload: &Workload) -> Result<Deployment> {
         if let Some(kind) = self.peer {
+            if !self.remote.peer_address.is_empty() {
+                return Ok(Deployment::RemotePeer {
+                    kind,
+                    addresses: self.remote.peer_address.clone(),
+                });
+            }
             let server_count = self.count_servers(workload, [kind]);
             let resources = PeerResources {
                 ram_bytes: workload.get_ram_budget_bytes() / server_count as u64,

@@ -75,12 +75,12 @@ fn count_connections_per_node(workload: &Workload, node_count: usize) -> u64 {
     workload.read.connections.div_ceil((node_count - count_lost_nodes(workload)).max(1) as u64)
 }
 
-pub fn count_worker_connections_per_node(
+pub fn count_client_connections_per_node(
     workload: &Workload,
     node_count: usize,
-    worker_count: usize,
+    client_count: usize,
 ) -> usize {
-    (count_connections_per_node(workload, node_count) as usize).div_ceil(worker_count)
+    (count_connections_per_node(workload, node_count) as usize).div_ceil(client_count)
 }
 
 pub fn count_workers(workload: &Workload, node_count: usize, core_count: usize) -> usize {
@@ -125,7 +125,7 @@ mod tests {
         let workload = WorkloadSource(text.into()).parse_workload().unwrap();
         let node_count = count_servers(&workload);
         let worker_count = count_workers(&workload, node_count, 2);
-        let per_node = count_worker_connections_per_node(&workload, node_count, worker_count);
+        let per_node = count_client_connections_per_node(&workload, node_count, worker_count);
         assert!(per_node * worker_count * (node_count - 1) >= 40_000);
         assert!(per_node * worker_count.max(node_count) <= MAX_CONNECTIONS_PER_PROCESS as usize);
     }

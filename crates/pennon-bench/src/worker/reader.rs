@@ -1,6 +1,7 @@
 //! Sends one fetch to Pennon or to a peer, and returns its rows undecoded.
 
 use anyhow::Result;
+use futures::{StreamExt, TryStreamExt, stream};
 use pennon_client::{ClientOptions, ExtraAttemptCounts, FetchedRows, Table};
 use pennon_core::{RowId, Version, error};
 use pennon_proto::service::{RowSelector, VersionSelector};
@@ -16,9 +17,12 @@ use crate::{
 /// A fetch that takes longer has failed.
 pub const FETCH_TIMEOUT_S: f64 = 1.0;
 
+const CONCURRENT_CONNECT_COUNT: usize = 4;
+
 pub enum Reader {
     Pennon {
-        tables: Vec<Table>,
+        /// The handles of each client.
+        clients: Vec<Vec<Table>>,
         /// To fetch by row id: the rows of a loaded fragment, and each table's first row ids.
         row_id_map: Option<(u64, Vec<Vec<u64>>)>,
     },
@@ -68,37 +72,50 @@ impl Reader {
             pipelines_reads: generator.workload.read.pipelining,
             ..endpoint.build_options(connections_per_node, FETCH_TIMEOUT_S)?
         };
-        let client = endpoint.connect_with_options(options).await?;
-        retry_transient(|| client.open_connections()).await?;
-        // The listing gives each handle its placement, which saves a lookup for each table.
-        let summaries = retry_transient(|| client.list_tables(Vec::new())).await?;
-        let listed_tables: Vec<_> =
-            summaries.into_iter().map(|summary| client.open_summarized_table(summary)).collect();
-        let handles = tables.iter().map(|table| client.get_table(table.id)).collect();
-        drop(listed_tables);
+        let clients = stream::iter(0..setup.client_count).map(async |_| {
+            let client = endpoint.connect_with_options(options.clone()).await?;
+            retry_transient(|| client.open_connections()).await?;
+            // The listing gives each handle its placement, which saves a lookup for each table.
+            let summaries = retry_transient(|| client.list_tables(Vec::new())).await?;
+            let _listed_tables: Vec<_> = summaries
+                .into_iter()
+                .map(|summary| client.open_summarized_table(summary))
+                .collect();
+            anyhow::Ok(tables.iter().map(|table| client.get_table(table.id)).collect())
+        });
+        let clients = clients.buffer_unordered(CONCURRENT_CONNECT_COUNT).try_collect().await?;
         let row_id_map = setup.options.take.then(|| {
             let first_row_ids = tables.iter().map(|table| table.first_row_ids.clone());
             (generator.workload.data.rows_per_fragment, first_row_ids.collect())
         });
-        Ok(Self::Pennon { tables: handles, row_id_map })
+        Ok(Self::Pennon { clients, row_id_map })
     }
 
     pub fn count_extra_attempts(&self) -> ExtraAttemptCounts {
         match self {
-            Self::Pennon { tables, .. } => tables[0].get_client().count_extra_attempts(),
+            Self::Pennon { clients, .. } => {
+                let counts =
+                    clients.iter().map(|tables| tables[0].get_client().count_extra_attempts());
+                counts.fold(ExtraAttemptCounts::default(), |total, counts| ExtraAttemptCounts {
+                    hedge_count: total.hedge_count + counts.hedge_count,
+                    retry_count: total.retry_count + counts.retry_count,
+                })
+            }
             Self::Peer(_) => ExtraAttemptCounts::default(),
         }
     }
 
+    /// `agent_index` counts the agents of this worker.
     pub async fn fetch_rows(
         &self,
+        agent_index: usize,
         table: u32,
         version: VersionSelector,
         ids: &[u64],
         columns: Columns,
     ) -> pennon_core::Result<Answer> {
         match self {
-            Self::Pennon { tables, row_id_map } => {
+            Self::Pennon { clients, row_id_map } => {
                 let rows = match row_id_map {
                     None => select_keys(ids),
                     Some((fragment_rows, first_row_ids)) => {
@@ -109,7 +126,7 @@ impl Reader {
                         RowSelector::RowIds(ids.iter().map(translate).collect())
                     }
                 };
-                tables[table as usize]
+                clients[agent_index % clients.len()][table as usize]
                     .fetch(version, rows, columns.get_projection())
                     .await
                     .map(Answer::Pennon)

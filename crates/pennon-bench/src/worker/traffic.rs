@@ -69,6 +69,7 @@ struct State {
 
 #[derive(Clone, Copy)]
 struct Request {
+    agent_index: usize,
     table: u32,
     pin: Option<Version>,
     columns: Columns,
@@ -80,7 +81,14 @@ struct Request {
 impl Request {
     fn for_scan(table: u32, index: usize) -> Self {
         let is_fully_checked = index.is_multiple_of(100);
-        Self { table, pin: None, columns: Columns::All, is_fully_checked, scheduled_s: None }
+        Self {
+            agent_index: index,
+            table,
+            pin: None,
+            columns: Columns::All,
+            is_fully_checked,
+            scheduled_s: None,
+        }
     }
 }
 
@@ -347,8 +355,15 @@ impl Traffic {
             (pin, self.generator.choose_ids(&plan, get_recent_id))
         };
         let (table, columns, is_fully_checked) = (plan.table, plan.columns, plan.is_fully_checked);
-        let request =
-            Request { table, pin, columns, is_fully_checked, scheduled_s: Some(scheduled_s) };
+        let agent_index = (plan.agent / self.setup.worker_count) as usize;
+        let request = Request {
+            agent_index,
+            table,
+            pin,
+            columns,
+            is_fully_checked,
+            scheduled_s: Some(scheduled_s),
+        };
         if let Err(error) = self.execute_fetch(request, &ids).await {
             let timing = Timing { scheduled_s, finished_s: self.clock.get_time_s() };
             let statistics = &mut self.state.borrow_mut().statistics;
@@ -367,7 +382,7 @@ impl Traffic {
 
     /// Queues the answer for its checks, which also record its latency.
     async fn execute_fetch(&self, request: Request, ids: &[u64]) -> pennon_core::Result<()> {
-        let Request { table, pin, columns, is_fully_checked, scheduled_s } = request;
+        let Request { agent_index, table, pin, columns, is_fully_checked, scheduled_s } = request;
         let seen_version = self.state.borrow().seen_versions[table as usize];
         let selector = match pin {
             Some(version) => VersionSelector::Pinned(version),
@@ -377,7 +392,7 @@ impl Traffic {
             None => VersionSelector::Latest,
         };
         let [min_sent_s, _] = self.get_coordinator_time_bounds();
-        let answer = self.reader.fetch_rows(table, selector, ids, columns).await?;
+        let answer = self.reader.fetch_rows(agent_index, table, selector, ids, columns).await?;
         let now_s = get_monotonic_s();
         let finished_s = now_s - self.clock.origin_s;
         let timing = scheduled_s.map(|scheduled_s| Timing { scheduled_s, finished_s });
