@@ -2,7 +2,11 @@
 
 use anyhow::{Result, ensure};
 
-use crate::{Verdict, report::Point, run::WorkloadArguments};
+use crate::{
+    Verdict,
+    report::{MAX_START_DELAY_SHARE, Point},
+    run::WorkloadArguments,
+};
 
 /// The rate before and after the overload, as a share of the capacity.
 const BASE_LOAD: f64 = 0.7;
@@ -44,17 +48,22 @@ pub async fn measure_overload(arguments: &OverloadArguments) -> Result<Verdict> 
     // The service has recovered once a second passes the latency limit.
     let is_healthy = |point: &Point| point.fetch_p99_ms < workload.pass.fetch_p99_ms;
     let recovery_s = report.series[2 * phase_s..].iter().position(is_healthy);
+    // A generator that falls behind offers less than the overload.
+    let start_delay_ms = report.fetches.start_delay.p99_ms;
+    let is_valid = start_delay_ms <= MAX_START_DELAY_SHARE * workload.pass.fetch_p99_ms;
     let has_passed = report.is_correct
+        && is_valid
         && answered_share >= MIN_ANSWERED_SHARE
         && recovery_s.is_some_and(|recovery_s| recovery_s <= MAX_RECOVERY_S);
     println!(
-        "{} overload: {:.0}% of {:.0} fetches/s answered at twice that rate; {}",
+        "{} overload: {:.0}% of {:.0} fetches/s answered at twice that rate; {}; {} run, p99 start delay {start_delay_ms:.2} ms",
         if has_passed { "PASS" } else { "FAIL" },
         answered_share * 100.0,
         arguments.capacity,
         recovery_s.map_or("no recovery".to_owned(), |recovery_s| format!(
             "p99 within its limit from {recovery_s} s after the end"
-        ))
+        )),
+        if is_valid { "valid" } else { "invalid" }
     );
     let json = serde_json::json!({
         "passed": has_passed, "answered_share": answered_share, "recovery_s": recovery_s, "report": report,

@@ -5,7 +5,7 @@ use crate::workload::Pass;
 
 const MAX_FAILED_FETCH_SHARE: f64 = 1e-4;
 /// The generator's p99 start delay may be at most this share of `fetch_p99_ms`.
-const MAX_START_DELAY_SHARE: f64 = 0.2;
+pub const MAX_START_DELAY_SHARE: f64 = 0.2;
 /// The blocks of the files that a cache node keeps without a disk tier, such as a lock.
 const DISK_SLACK_BYTES: u64 = 1 << 20;
 /// A run is disturbed if the hypervisor takes more cores than this on average.

@@ -8,6 +8,7 @@ mod text;
 
 use std::collections::BTreeMap;
 
+pub use criteria::MAX_START_DELAY_SHARE;
 use serde::Serialize;
 pub use series::Point;
 

@@ -11,11 +11,16 @@ use crate::scenario::{BINARY, reserve_cores};
 
 const SMOKE_WORKLOAD: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads/smoke.toml");
 
-async fn run_bench(directory: &Path, arguments: &[&str]) -> Result<Output> {
-    let _permit = reserve_cores().await;
+fn build_bench_command(directory: &Path, arguments: &[&str]) -> Command {
     let mut command = Command::new(BINARY);
     command.args(["bench", "run", SMOKE_WORKLOAD, "--json", "report.json", "--data-dir", "data"]);
-    Ok(command.args(arguments).current_dir(directory).output().await?)
+    command.args(arguments).current_dir(directory);
+    command
+}
+
+async fn run_bench(directory: &Path, arguments: &[&str]) -> Result<Output> {
+    let _permit = reserve_cores().await;
+    Ok(build_bench_command(directory, arguments).output().await?)
 }
 
 fn read_report(directory: &Path, output: &Output) -> Result<Value> {
@@ -68,6 +73,7 @@ async fn bare_server_take_and_unpipelined_reads_return_the_generated_rows() -> R
         "--peer=bare",
         "--take",
         "--set=read.pipelining=false",
+        "--clients=7",
         "--peer=bare --set=read.pipelining=false",
     ] {
         let directory = tempfile::tempdir()?;
@@ -88,6 +94,35 @@ async fn bare_server_take_and_unpipelined_reads_return_the_generated_rows() -> R
         assert!(report["fetches"]["rows_per_s"].as_f64() > Some(0.0), "{mode}");
         assert_eq!(report["fetches"]["absent_row_share"], 0.0, "{mode}");
     }
+    Ok(())
+}
+
+#[tokio::test]
+async fn separately_started_bare_server_and_worker_return_the_generated_rows() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let listeners = [(); 2].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let [server_address, coordinator_address] =
+        listeners.map(|listener| listener.local_addr().unwrap().to_string());
+    let spawn_bench = |arguments: [&str; 3]| {
+        Command::new(BINARY).arg("bench").args(arguments).kill_on_drop(true).spawn()
+    };
+    let mut server = spawn_bench(["bare-server", "--address", &server_address])?;
+    while tokio::net::TcpStream::connect(&server_address).await.is_err() {
+        assert!(server.try_wait()?.is_none(), "the bare server has exited");
+        tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+    }
+    let arguments = format!(
+        "--peer=bare --peer-address={server_address} --listen={coordinator_address} --workers=1 \
+         --set=write.rate=0 --set=read.columns=all --set=duration_s=1 --correctness-only"
+    );
+    let arguments = Vec::from_iter(arguments.split(' '));
+    // A worker stops trying to connect after two minutes.
+    let _permit = reserve_cores().await;
+    let _worker = spawn_bench(["worker", "--coordinator", &coordinator_address])?;
+    let output = build_bench_command(directory.path(), &arguments).output().await?;
+    let report = read_report(directory.path(), &output)?;
+    assert!(report["fetches"]["rows_per_s"].as_f64() > Some(0.0));
+    assert_eq!(report["fetches"]["absent_row_share"], 0.0);
     Ok(())
 }
 
