@@ -71,6 +71,22 @@ commit p99 rose from 117 to over 300 ms between 25 and 35 s, which is not traced
 The hot table at 5,000 commits/s, tripled for 5 s, does not recover: its commit p99 was still 21 s at the end, on
 7 busy cores, with 38,897 conflicts.
 
+## The release profile (9960872)
+
+Four builds took turns on the short form of the workload, three runs each. The host's speed drifted by 15%
+between runs, so each figure has the generator's cost beside it, which is built the same way.
+
+| Build | Build time (s) | Fetches a CPU-second | Generator's µs a fetch |
+|---|---|---|---|
+| Cargo's defaults | 391 | 14,117, 16,818, 17,080 | 32.7, 27.5, 26.8 |
+| **Thin LTO, one codegen unit** | 667 | 15,590, 15,088, 18,723 | 30.8, 31.5, 24.2 |
+| Fat LTO, one codegen unit | 1,111 | 14,840, 15,268, 18,918 | 31.8, 30.2, 23.6 |
+| Thin LTO and PGO | 636 and 787 | 15,778, 18,623, 16,389 | 28.9, 24.4, 28.2 |
+
+The ranges overlap. The estimate of 9% compares the runs in which nothing was stolen, of which there is one
+or two for each build. Fat LTO and PGO showed nothing beyond it, which fits a profile of kernel time and cache misses.
+The PGO profile came from an overloaded run at 30,000 fetches/s. The first three builds shared the machine.
+
 ## Earlier runs
 
 The whole workload, with its lost node, has not passed. These are all its runs since `b439692`:
