@@ -18,3 +18,16 @@ pub fn prefetch_line<T>(address: *const T) {
     };
     let _ = address;
 }
+
+/// Starts loading bytes that will be read once. The CPU evicts them before other lines.
+#[inline]
+pub fn prefetch_transient_bytes(bytes: &[u8]) {
+    #[cfg(target_arch = "x86_64")]
+    for line in bytes.chunks(64) {
+        // SAFETY: a prefetch has no effect but on the CPU's caches.
+        unsafe {
+            std::arch::x86_64::_mm_prefetch(line.as_ptr().cast(), std::arch::x86_64::_MM_HINT_NTA)
+        };
+    }
+    let _ = bytes;
+}

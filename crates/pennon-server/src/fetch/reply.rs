@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use pennon_cache::prefetch_line;
-use pennon_core::{Result, RowId, Version, ensure, limits::MAX_FETCH_REPLY_BYTES};
+use pennon_core::{
+    Result, RowId, Version, ensure, limits::MAX_FETCH_REPLY_BYTES, prefetch_transient_bytes,
+};
 use pennon_proto::service::{FetchHeader, FetchReplyEncoder, FetchRequest};
 use pennon_rows::Projection;
 use pennon_transport::Body;
@@ -12,9 +13,10 @@ use pennon_transport::Body;
 use super::Fetcher;
 use crate::pages::Schemas;
 
-const CACHE_LINE_BYTES: usize = 64;
-/// The CPU's own prefetcher follows a copy from here on.
-const MAX_PREFETCH_BYTES: usize = 8 << 10;
+/// A copy alternates with the prefetches of this many bytes, which the CPU can have in flight.
+const COPY_STEP_BYTES: usize = 512;
+/// For a next row that is longer than the copied one. The CPU's own prefetcher follows the rest.
+const MAX_EXTRA_STEP_COUNT: usize = 8;
 
 /// The rows of a reply, each whole.
 pub trait ReplyRows {
@@ -40,10 +42,11 @@ impl ReplyRows for std::slice::Iter<'_, &[u8]> {
         let row = *self.next().expect("each present row id has a row");
         let Some(projection) = projection else {
             let next_row = self.as_slice().first().copied().unwrap_or_default();
-            let lines =
-                next_row.chunks(CACHE_LINE_BYTES).take(MAX_PREFETCH_BYTES / CACHE_LINE_BYTES);
-            lines.for_each(|line| prefetch_line(line.as_ptr()));
-            encoder.copy_row_parts(row_id, [row]);
+            let mut next_parts = next_row.chunks(COPY_STEP_BYTES);
+            let prefetch_next_part =
+                |_: &_| prefetch_transient_bytes(next_parts.next().unwrap_or_default());
+            encoder.copy_row_parts(row_id, row.chunks(COPY_STEP_BYTES).inspect(prefetch_next_part));
+            next_parts.take(MAX_EXTRA_STEP_COUNT).for_each(prefetch_transient_bytes);
             return Ok(());
         };
         encoder.copy_row_parts(
