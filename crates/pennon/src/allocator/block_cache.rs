@@ -21,19 +21,19 @@ use super::LARGE_BLOCKS;
 const CLASS_STEP_BYTES: usize = 16;
 const CLASS_COUNT: usize = 64;
 /// Enough for the requests that one read barrier releases. A thread holds at most about 2 MiB.
-const MAX_BLOCK_COUNT: u8 = 64;
+const MAX_BLOCK_COUNT: usize = 64;
 
-/// For each class, a list that is linked through the first word of each block.
+/// For each class, a stack. With links in the blocks, an allocation would wait for its block's line.
 struct FreeLists {
-    heads: [Cell<*mut u8>; CLASS_COUNT],
     block_counts: [Cell<u8>; CLASS_COUNT],
+    blocks: [[Cell<*mut u8>; MAX_BLOCK_COUNT]; CLASS_COUNT],
 }
 
 thread_local! {
     static FREE_LISTS: FreeLists = const {
         FreeLists {
-            heads: [const { Cell::new(null_mut()) }; CLASS_COUNT],
             block_counts: [const { Cell::new(0) }; CLASS_COUNT],
+            blocks: [const { [const { Cell::new(null_mut()) }; MAX_BLOCK_COUNT] }; CLASS_COUNT],
         }
     };
 }
@@ -41,11 +41,9 @@ thread_local! {
 impl FreeLists {
     #[inline]
     fn pop_block(&self, class: usize) -> Option<*mut u8> {
-        let block = Some(self.heads[class].get()).filter(|block| !block.is_null())?;
-        // SAFETY: `push_block` wrote the link, and nothing else has used the block since.
-        self.heads[class].set(unsafe { block.cast::<*mut u8>().read() });
-        self.block_counts[class].update(|count| count - 1);
-        Some(block)
+        let index = self.block_counts[class].get().checked_sub(1)?;
+        self.block_counts[class].set(index);
+        Some(self.blocks[class][usize::from(index)].get())
     }
 
     /// Returns false if the list is full.
@@ -54,13 +52,12 @@ impl FreeLists {
     /// `block` must be an unused block of `class`.
     #[inline]
     unsafe fn push_block(&self, class: usize, block: *mut u8) -> bool {
-        let has_room = self.block_counts[class].get() < MAX_BLOCK_COUNT;
-        if has_room {
-            // SAFETY: a block of any class has the size and alignment of a pointer.
-            unsafe { block.cast::<*mut u8>().write(self.heads[class].replace(block)) };
-            self.block_counts[class].update(|count| count + 1);
-        }
-        has_room
+        let Some(slot) = self.blocks[class].get(usize::from(self.block_counts[class].get())) else {
+            return false;
+        };
+        slot.set(block);
+        self.block_counts[class].update(|count| count + 1);
+        true
     }
 }
 
