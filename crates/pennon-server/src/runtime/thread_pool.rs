@@ -22,12 +22,12 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 const SAMPLE_WEIGHT: f64 = 0.1;
 /// A utilization is the share of the time in which a thread has work.
 const SATURATED_UTILIZATION: f64 = 0.9;
-const MAX_UTILIZATION: f64 = 0.7;
+const MAX_UTILIZATION: f64 = 0.75;
 /// The pool shrinks to the count that would have at most this utilization.
-const TARGET_UTILIZATION: f64 = 0.6;
+const TARGET_UTILIZATION: f64 = 0.65;
 /// Busy threads that get less of a core than this are waiting for one. More threads would only
 /// lengthen the run queues and shrink the batches, so the pool keeps no more than get this share.
-const MIN_CPU_SHARE: f64 = 0.4;
+const MIN_CPU_SHARE: f64 = 0.6;
 const SAMPLES_BEFORE_SHRINKING: u32 = 20;
 
 pub struct ThreadPool {
@@ -214,7 +214,7 @@ mod tests {
             samples[0].cpu_share = 1.0;
             thread_count = scaler.compute_thread_count(&samples);
         }
-        assert_eq!(thread_count, 7);
+        assert_eq!(thread_count, 5);
     }
 
     /// The thread count after each sample, with `loads` in threads, spread evenly.
