@@ -136,6 +136,12 @@ impl Handler for RpcHandler {
     fn select_runtime(&self, index: u32, client: Option<&ClientState>) -> Option<&Handle> {
         match client.filter(|client| client.is_in_peer_pool.load(Ordering::Relaxed)) {
             Some(peer) => self.threads.peer_pool.select_runtime(peer.peer_index),
+            None if client
+                .and_then(|client| client.tenant.as_ref())
+                .is_some_and(Tenant::is_bulk) =>
+            {
+                self.threads.bulk_pool.select_runtime(index)
+            }
             None => self.threads.fetch_pool.select_runtime(index),
         }
     }

@@ -7,7 +7,7 @@
 use std::{
     cell::RefCell,
     collections::VecDeque,
-    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    sync::atomic::{AtomicU8, AtomicUsize, Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
@@ -24,12 +24,18 @@ const INITIAL_ROW_BYTES: usize = 4 << 10;
 const SHARING_DURATION: Duration = Duration::from_secs(600);
 /// A tenant whose oldest fetch has waited this long has its new ones refused.
 const MAX_QUEUEING_DELAY: Duration = Duration::from_millis(250);
+/// A larger fetch would delay the other connections of its thread for more than two rounds.
+const MAX_SMALL_FETCH_BYTES: usize = 2 * QUANTUM_BYTES;
+/// A connection is no longer bulk after this many small fetches in a row.
+const SMALL_FETCH_COUNT_AFTER_BULK: u8 = 8;
 
 /// One connection of a tenant, which is the namespace of an API key.
 pub struct Tenant {
     id: u64,
     /// In the connection's last reply.
     row_bytes: AtomicUsize,
+    /// The small fetches until the connection is no longer bulk.
+    bulk_countdown: AtomicU8,
 }
 
 #[derive(Default)]
@@ -61,7 +67,7 @@ thread_local! {
 impl Tenant {
     pub fn new(namespace: &[String]) -> Self {
         let id = namespace.iter().fold(0, |hash, name| xxh3_64_with_seed(name.as_bytes(), hash));
-        Self { id, row_bytes: INITIAL_ROW_BYTES.into() }
+        Self { id, row_bytes: INITIAL_ROW_BYTES.into(), bulk_countdown: 0.into() }
     }
 
     /// Call it on a thread with its own event loop, just before the work for `row_count` rows.
@@ -77,7 +83,7 @@ impl Tenant {
     /// Whether a fetch would delay the calling thread's other tenants for more than two rounds.
     #[inline]
     pub(super) fn is_too_large_for_thread(&self, row_count: usize) -> bool {
-        self.estimate_bytes(row_count) > 2 * QUANTUM_BYTES
+        self.estimate_bytes(row_count) > MAX_SMALL_FETCH_BYTES
             && SCHEDULER.with_borrow(|scheduler| scheduler.shared_at.is_some())
     }
 
@@ -89,6 +95,17 @@ impl Tenant {
     #[inline]
     pub fn record_reply(&self, row_count: usize, size_bytes: usize) {
         self.row_bytes.store(size_bytes / row_count.max(1), Relaxed);
+        if size_bytes > MAX_SMALL_FETCH_BYTES {
+            self.bulk_countdown.store(SMALL_FETCH_COUNT_AFTER_BULK, Relaxed);
+        } else if let countdown @ 1.. = self.bulk_countdown.load(Relaxed) {
+            self.bulk_countdown.store(countdown - 1, Relaxed);
+        }
+    }
+
+    /// Whether the connection has recently had a large reply.
+    #[inline]
+    pub fn is_bulk(&self) -> bool {
+        self.bulk_countdown.load(Relaxed) > 0
     }
 }
 
@@ -160,6 +177,18 @@ mod tests {
     use futures::{FutureExt, future::join_all};
 
     use super::*;
+
+    #[test]
+    fn connection_is_bulk_from_a_large_reply_until_several_small_ones() {
+        let tenant = Tenant::new(&[]);
+        let record_reply = |size_bytes| {
+            tenant.record_reply(10, size_bytes);
+            tenant.is_bulk()
+        };
+        assert!(!record_reply(MAX_SMALL_FETCH_BYTES) && record_reply(MAX_SMALL_FETCH_BYTES + 1));
+        assert!((1..SMALL_FETCH_COUNT_AFTER_BULK).all(|_| record_reply(100)));
+        assert!(!record_reply(100));
+    }
 
     #[tokio::test]
     async fn only_tenant_never_waits() {

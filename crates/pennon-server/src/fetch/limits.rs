@@ -13,6 +13,10 @@ const MIN_ROW_COUNT: u64 = 4096;
 const MAX_ROW_COUNT: u64 = 524_288;
 /// The task of a miss takes as much memory as the addresses of this many rows.
 const MIN_MISS_ROW_COUNT: usize = 8;
+/// Fetches of up to this many rows have a reserve, so that large ones cannot cause their refusal.
+const MAX_SMALL_ROW_COUNT: usize = 128;
+/// The size of that reserve, as a divisor of the limit.
+const RESERVE_DIVISOR: usize = 4;
 
 struct RowLimit {
     semaphore: Semaphore,
@@ -22,11 +26,18 @@ struct RowLimit {
 impl RowLimit {
     fn new(row_count: u64) -> Self {
         let max_row_count = row_count.clamp(MIN_ROW_COUNT, MAX_ROW_COUNT) as usize;
-        Self { semaphore: Semaphore::new(max_row_count), max_row_count }
+        Self {
+            semaphore: Semaphore::new(max_row_count + max_row_count / RESERVE_DIVISOR),
+            max_row_count,
+        }
     }
 
     fn try_acquire(&self, row_count: usize) -> Option<SemaphorePermit<'_>> {
-        self.semaphore.try_acquire_many(row_count.clamp(1, self.max_row_count / 2) as u32).ok()
+        let permit_count = row_count.clamp(1, self.max_row_count / 2) as u32;
+        self.semaphore.try_acquire_many(permit_count).ok().filter(|_| {
+            row_count <= MAX_SMALL_ROW_COUNT
+                || self.semaphore.available_permits() >= self.max_row_count / RESERVE_DIVISOR
+        })
     }
 }
 
@@ -82,5 +93,20 @@ impl FetchPermit<'_> {
 
     pub fn is_miss(&self) -> bool {
         self.state.lock().1
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn large_fetches_leave_permits_for_small_ones() {
+        let limits = FetchLimits::new(1 << 30);
+        let acquire_permits = |row_count| -> Vec<_> {
+            std::iter::from_fn(|| limits.acquire_permit(row_count).ok()).collect()
+        };
+        let (large_permits, small_permits) = (acquire_permits(20_000), acquire_permits(8));
+        assert_eq!((large_permits.len(), small_permits.len()), (2, 512));
     }
 }

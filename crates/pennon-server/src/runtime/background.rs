@@ -31,10 +31,7 @@ impl BackgroundRuntime {
         let runtime = Builder::new_multi_thread()
             .worker_threads((core_count / 2).clamp(2, MAX_THREAD_COUNT))
             .thread_name("background")
-            .on_thread_start(|| {
-                lower_thread_priority();
-                disable_wakeup_preemption();
-            })
+            .on_thread_start(yield_to_fetches)
             .enable_all()
             .build()
             .map_err(|cause| error!(Internal, "cannot start the background threads: {cause}"))?;
@@ -96,6 +93,12 @@ impl Drop for BackgroundRuntime {
 
 async fn join_task<T>(task: impl Future<Output = Result<Result<T>, JoinError>>) -> Result<T> {
     task.await.map_err(|cause| error!(Internal, "a background task failed: {cause}"))?
+}
+
+/// Lets the threads that answer small fetches go before the calling thread.
+pub(super) fn yield_to_fetches() {
+    lower_thread_priority();
+    disable_wakeup_preemption();
 }
 
 fn lower_thread_priority() {

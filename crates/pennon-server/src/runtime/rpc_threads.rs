@@ -18,7 +18,9 @@ use pennon_transport::set_poll_interval;
 use tokio::sync::SetOnce;
 
 pub use super::shedding::is_thread_overloaded;
-use super::{EventLoop, shedding::enable_shedding, thread_pool::ThreadPool};
+use super::{
+    EventLoop, background::yield_to_fetches, shedding::enable_shedding, thread_pool::ThreadPool,
+};
 
 /// A thread polls its sockets if it has at least this many connections and fetches a second. A few
 /// connections may each wait for one reply before they send again, and polling would limit their
@@ -48,6 +50,8 @@ thread_local! {
 pub struct RpcThreads {
     /// For clients, and for the fetches that other nodes forward.
     pub fetch_pool: ThreadPool,
+    /// For the connections of clients whose replies are large. They yield the CPU to the others.
+    pub bulk_pool: ThreadPool,
     pub peer_pool: ThreadPool,
 }
 
@@ -58,7 +62,11 @@ impl RpcThreads {
             IS_RPC_THREAD.set(true);
         })?;
         let peer_pool = ThreadPool::start("peer", max_thread_count, || {})?;
-        Ok(Self { fetch_pool, peer_pool })
+        let bulk_pool = ThreadPool::start("bulk", max_thread_count, || {
+            enable_shedding();
+            yield_to_fetches();
+        })?;
+        Ok(Self { fetch_pool, bulk_pool, peer_pool })
     }
 
     pub async fn follow_load(
@@ -79,6 +87,7 @@ impl RpcThreads {
         };
         tokio::select! {
             never = self.fetch_pool.follow_load(adapt_threads) => never,
+            never = self.bulk_pool.follow_load(|_| {}) => never,
             never = self.peer_pool.follow_load(|_| {}) => never,
         }
     }
