@@ -85,7 +85,7 @@ def measure_operations(cluster: Cluster, arguments: argparse.Namespace) -> bool:
         text=True,
     )
     # The Lance client stands for another machine.
-    os.nice(19)
+    os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
 
     def finish_phase() -> Any:
         assert load.stdin

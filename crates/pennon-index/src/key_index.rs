@@ -37,7 +37,7 @@ impl PagedFragment {
 }
 
 pub(crate) struct KeyIndex {
-    resident_keys: ResidentKeys,
+    pub resident_keys: ResidentKeys,
     /// Before this version, a row may have had another key than `resident_keys` holds for it.
     pub oldest_version: Version,
     /// From this version on, no row is located in a paged fragment.
@@ -151,21 +151,13 @@ impl KeyIndex {
         self.paging.swept_key_count = 0;
     }
 
-    /// Inserts keys of a paged fragment, each with its offset.
-    pub fn load_keys(
-        &mut self,
-        fragment: &Fragment,
-        keys: &[(KeyDigest, u32)],
-        locator: &RowLocator,
-    ) {
-        for &(key, offset) in keys {
-            let Some(row_id) = fragment.row_ids.get_row_id(offset) else { continue };
-            if (locator.iter_locations(row_id, self.oldest_version))
-                .any(|location| locator.is_at(location, fragment.id, offset))
-            {
-                self.resident_keys.insert_key(key, row_id, locator);
-            }
-        }
+    /// Takes over the resident keys of `parent`, whose head has the same keys in the same rows.
+    pub fn inherit_keys(&mut self, parent: &Self, locator: &RowLocator) {
+        self.resident_keys = parent.resident_keys.clone();
+        self.paging.fragments.retain(|&fragment_id, _| parent.is_paged(fragment_id));
+        self.paging.is_paging_compactions = parent.paging.is_paging_compactions;
+        self.paging.swept_key_count = parent.paging.swept_key_count;
+        self.update_end_versions(locator);
     }
 
     pub fn remove_paged_fragment(&mut self, fragment_id: FragmentId) {

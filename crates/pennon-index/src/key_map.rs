@@ -4,7 +4,10 @@
 //! readers while it rehashes. This one keeps its load factor between 0.68 and 0.85 (19 to 23.5
 //! bytes), and rehashes one shard of a few thousand entries at a time (linear hashing).
 
-use std::hash::{BuildHasher, Hash};
+use std::{
+    hash::{BuildHasher, Hash},
+    sync::Arc,
+};
 
 use foldhash::quality::RandomState;
 use pennon_core::RowId;
@@ -18,21 +21,27 @@ const RESIZED_LOAD_PERCENT: usize = 68;
 const NO_ROW_ID: RowId = RowId(u64::MAX);
 
 /// Open addressing with linear probing. At least one bucket is empty.
+#[derive(Clone)]
 struct Shard<K> {
-    buckets: Box<[(K, RowId)]>,
+    /// Copied by the first change after a clone.
+    buckets: Arc<[(K, RowId)]>,
     entry_count: usize,
 }
 
 impl<K: Copy + Default + Eq + Hash> Shard<K> {
     fn with_capacity(entry_count: usize) -> Self {
         let bucket_count = entry_count * 100 / RESIZED_LOAD_PERCENT + 2;
-        Self { buckets: vec![(K::default(), NO_ROW_ID); bucket_count].into(), entry_count: 0 }
+        Self {
+            buckets: std::iter::repeat_n((K::default(), NO_ROW_ID), bucket_count).collect(),
+            entry_count: 0,
+        }
     }
 
     fn from_entries(entries: &[(K, RowId)], hasher: &RandomState) -> Self {
         let mut shard = Self::with_capacity(entries.len());
+        let buckets = Arc::make_mut(&mut shard.buckets);
         for &(key, row_id) in entries {
-            shard.buckets[shard.find_bucket(key, hasher.hash_one(key))] = (key, row_id);
+            buckets[Self::find_bucket(buckets, key, hasher.hash_one(key))] = (key, row_id);
         }
         Self { entry_count: entries.len(), ..shard }
     }
@@ -43,26 +52,23 @@ impl<K: Copy + Default + Eq + Hash> Shard<K> {
 
     /// Uses the high half of the hash. The low half selects the shard.
     #[inline]
-    fn get_home_bucket(&self, hash: u64) -> usize {
-        (((hash >> 32) * self.buckets.len() as u64) >> 32) as usize
-    }
-
-    #[inline]
-    fn get_next_bucket(&self, index: usize) -> usize {
-        if index + 1 == self.buckets.len() { 0 } else { index + 1 }
+    fn get_home_bucket(buckets: &[(K, RowId)], hash: u64) -> usize {
+        (((hash >> 32) * buckets.len() as u64) >> 32) as usize
     }
 
     /// The bucket that holds `key`, or the empty one where it belongs.
     #[inline]
-    fn find_bucket(&self, key: K, hash: u64) -> usize {
-        let mut index = self.get_home_bucket(hash);
-        while self.buckets[index].1 != NO_ROW_ID && self.buckets[index].0 != key {
-            index = self.get_next_bucket(index);
+    fn find_bucket(buckets: &[(K, RowId)], key: K, hash: u64) -> usize {
+        let mut index = Self::get_home_bucket(buckets, hash);
+        while buckets[index].1 != NO_ROW_ID && buckets[index].0 != key {
+            index = if index + 1 == buckets.len() { 0 } else { index + 1 };
         }
         index
     }
 }
 
+/// A clone shares the shards.
+#[derive(Clone)]
 pub struct KeyMap<K> {
     /// Inline for a small table, whose lookup then has one dependent load less.
     shards: SmallVec<[Shard<K>; 1]>,
@@ -93,13 +99,18 @@ impl<K: Copy + Default + Eq + Hash> KeyMap<K> {
         self.bucket_count * size_of::<(K, RowId)>() + self.shards.capacity() * size_of::<Shard<K>>()
     }
 
+    pub fn iter_entries(&self) -> impl Iterator<Item = (K, RowId)> {
+        self.shards.iter().flat_map(Shard::list_entries)
+    }
+
     /// The addresses to prefetch for a lookup of `key`. A probe sequence often continues into the
     /// next cache line.
     #[inline]
     pub fn get_probe_addresses(&self, key: K) -> [*const u8; 2] {
         let hash = self.hasher.hash_one(key);
         let shard = &self.shards[self.get_shard_index(hash)];
-        let bucket = shard.buckets.as_ptr().wrapping_add(shard.get_home_bucket(hash));
+        let bucket =
+            shard.buckets.as_ptr().wrapping_add(Shard::get_home_bucket(&shard.buckets, hash));
         [bucket.cast(), bucket.wrapping_add(3).cast()]
     }
 
@@ -107,7 +118,8 @@ impl<K: Copy + Default + Eq + Hash> KeyMap<K> {
     pub fn get_row_id(&self, key: K) -> Option<RowId> {
         let hash = self.hasher.hash_one(key);
         let shard = &self.shards[self.get_shard_index(hash)];
-        Some(shard.buckets[shard.find_bucket(key, hash)].1).filter(|row_id| *row_id != NO_ROW_ID)
+        Some(shard.buckets[Shard::find_bucket(&shard.buckets, key, hash)].1)
+            .filter(|row_id| *row_id != NO_ROW_ID)
     }
 
     /// Returns the previous row id of `key`.
@@ -115,8 +127,11 @@ impl<K: Copy + Default + Eq + Hash> KeyMap<K> {
         let hash = self.hasher.hash_one(key);
         let shard_index = self.get_shard_index(hash);
         let shard = &mut self.shards[shard_index];
-        let bucket = &mut shard.buckets[shard.find_bucket(key, hash)];
-        let (_, previous_row_id) = std::mem::replace(bucket, (key, row_id));
+        let index = Shard::find_bucket(&shard.buckets, key, hash);
+        let (_, previous_row_id) = shard.buckets[index];
+        if previous_row_id != row_id {
+            Arc::make_mut(&mut shard.buckets)[index] = (key, row_id);
+        }
         if previous_row_id != NO_ROW_ID {
             return Some(previous_row_id);
         }
@@ -168,7 +183,7 @@ impl<K: Copy + Default + Eq + Hash> KeyMap<K> {
     fn split_next_shard(&mut self) {
         let new_index = self.shards.len();
         let old_index = new_index - (new_index + 1).next_power_of_two() / 2;
-        self.shards.push(Shard { buckets: Box::default(), entry_count: 0 });
+        self.shards.push(Shard { buckets: Arc::default(), entry_count: 0 });
         let (moved_entries, kept_entries): (Vec<_>, Vec<_>) = self.shards[old_index]
             .list_entries()
             .into_iter()

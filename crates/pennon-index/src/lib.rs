@@ -28,5 +28,6 @@ pub use key_run::{KeyRun, MAX_RUN_ROW_COUNT, Records};
 pub use layout::{FragmentPages, PageKeys, PageLayout, RecordAddress};
 pub use location_map::Location;
 pub use locator::{FRAGMENT_BYTES, LocatedRows, RowLocator};
+pub use resident_keys::StagedKeys;
 pub use row_index::{IndexGap, KeyLoad, RetiredFragment, RowIndex, have_same_rows};
 pub use snapshot::{SnapshotRows, locate_snapshot_keys, locate_snapshot_row_ids};

@@ -12,21 +12,50 @@ use smallvec::SmallVec;
 
 use crate::{KeyDigest, RowLocator, key_map::KeyMap};
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct ResidentKeys {
     integer_keys: KeyMap<i64>,
     hashed_keys: KeyMap<[u64; 2]>,
     displaced_rows: Option<Box<DisplacedRows>>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct DisplacedRows {
     /// In the order of `expiry_queue`.
     row_ids: HashMap<KeyDigest, VecDeque<RowId>>,
     expiry_queue: VecDeque<(Version, KeyDigest)>,
 }
 
+/// Keys that are collected outside an index, so that its lock is not held for each of them.
+#[derive(Default)]
+pub struct StagedKeys {
+    keys: ResidentKeys,
+    /// The other rows of keys that several rows have had.
+    duplicates: Vec<(KeyDigest, RowId)>,
+}
+
+impl StagedKeys {
+    pub fn add_keys(&mut self, keys: &[(KeyDigest, RowId)]) {
+        for &(key, row_id) in keys {
+            let other_row_id = self.keys.replace_row_id(key, row_id).filter(|id| *id != row_id);
+            self.duplicates.extend(other_row_id.map(|row_id| (key, row_id)));
+        }
+    }
+}
+
 impl ResidentKeys {
+    /// Takes time for each key that `self` has, and none for those of `staged`.
+    pub fn merge_keys(&mut self, staged: StagedKeys, locator: &RowLocator) {
+        let displaced_rows = self.displaced_rows.take();
+        let previous = std::mem::replace(self, Self { displaced_rows, ..staged.keys });
+        let integers =
+            previous.integer_keys.iter_entries().map(|it| (KeyDigest::Integer(it.0), it.1));
+        let hashes = previous.hashed_keys.iter_entries().map(|it| (KeyDigest::Hash(it.0), it.1));
+        for (key, row_id) in integers.chain(hashes).chain(staged.duplicates) {
+            self.insert_key(key, row_id, locator);
+        }
+    }
+
     /// Starts loading the buckets of `keys` into the CPU cache. The prefetches have a loop of their
     /// own, so that their TLB misses overlap.
     #[inline]

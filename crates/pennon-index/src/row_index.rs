@@ -10,11 +10,17 @@ use smallvec::SmallVec;
 
 use crate::{
     FragmentPages, KeyDigest, KeyLookup, LocatedRows, PageKeys, PagedFragment, RowLocator,
+    StagedKeys,
     key_index::{KeyIndex, count_live_rows, merge_hits},
 };
 
 /// The undo entries of this many rows take 10 MB, as the locator of 100 million rows does.
 const MAX_UNDO_ROW_COUNT: usize = 1 << 17;
+/// The same for a commit of a Lance client that changes over a quarter of the table's rows. Fetches
+/// wait for the index's lock meanwhile, and this many rows take a few milliseconds.
+const MAX_REWRITTEN_ROW_COUNT: usize = 1 << 13;
+/// An index with more resident keys than this does not stage a load.
+const MAX_MERGED_KEY_COUNT: usize = 4096;
 
 /// Why an index cannot answer a lookup.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -93,7 +99,11 @@ impl RowIndex {
             .filter_map(|&fragment_id| self.locator.find_fragment(fragment_id));
         let removed_row_count: usize =
             removed_fragments.map(|fragment| fragment.physical_row_count as usize).sum();
-        change.deleted_rows.len() + removed_row_count > MAX_UNDO_ROW_COUNT
+        let row_count = change.deleted_rows.len() + removed_row_count;
+        let max_rewritten_count =
+            MAX_REWRITTEN_ROW_COUNT.max(self.locator.get_live_row_count() as usize / 4);
+        row_count > MAX_UNDO_ROW_COUNT
+            || matches!(delta.operation, Operation::Lance { .. }) && row_count > max_rewritten_count
     }
 
     /// Advances to the next version. [`Self::can_apply`] must hold.
@@ -325,10 +335,53 @@ impl RowIndex {
             .collect()
     }
 
+    /// Call it on a new index. The head of `parent` must have the same fragments, with the same live
+    /// rows and keys. It takes time for each shard of keys, not for each key.
+    pub fn inherit_keys(&mut self, parent: &Self) {
+        if let Some((keys, parent_keys)) = self.keys.as_mut().zip(parent.keys.as_ref()) {
+            keys.inherit_keys(parent_keys, &self.locator);
+        }
+    }
+
+    /// Takes keys of the load's fragment with their offsets, and returns those that a version reads,
+    /// with their row ids.
+    pub fn select_keys(
+        &self,
+        load: &KeyLoad,
+        entries: &[(KeyDigest, u32)],
+    ) -> Vec<(KeyDigest, RowId)> {
+        let (Some(keys), locator) = (&self.keys, &self.locator) else { return Vec::new() };
+        let select_key = |&(key, offset): &(KeyDigest, u32)| {
+            let row_id = load.fragment.row_ids.get_row_id(offset)?;
+            (locator.iter_locations(row_id, keys.oldest_version))
+                .any(|location| locator.is_at(location, load.fragment.id, offset))
+                .then_some((key, row_id))
+        };
+        entries.iter().filter_map(select_key).collect()
+    }
+
     /// Makes some keys of the load's fragment resident, each given with its offset.
     pub fn load_keys(&mut self, load: &KeyLoad, entries: &[(KeyDigest, u32)]) {
-        if let Some(keys) = &mut self.keys {
-            keys.load_keys(&load.fragment, entries, &self.locator);
+        let entries = self.select_keys(load, entries);
+        let Some(keys) = &mut self.keys else { return };
+        for (key, row_id) in entries {
+            keys.resident_keys.insert_key(key, row_id, &self.locator);
+        }
+    }
+
+    /// `None` if [`Self::load_staged_keys`] would take long.
+    pub fn start_staging_keys(&self) -> Option<StagedKeys> {
+        let key_count = self.keys.as_ref()?.resident_keys.get_key_count();
+        (key_count <= MAX_MERGED_KEY_COUNT).then(StagedKeys::default)
+    }
+
+    /// As [`Self::load_keys`], for all results of [`Self::select_keys`] for `loads` at once.
+    pub fn load_staged_keys(&mut self, loads: &[KeyLoad], staged: StagedKeys) {
+        // Otherwise a row may have had another key since it was selected.
+        if let Some(keys) = &mut self.keys
+            && loads.iter().all(|load| load.oldest_version == keys.oldest_version)
+        {
+            keys.resident_keys.merge_keys(staged, &self.locator);
         }
     }
 

@@ -15,7 +15,7 @@ use crate::{
 /// The state of the one task that loads or sweeps keys.
 enum Maintenance {
     Idle,
-    Loading(Vec<KeyLoad>, Vec<(usize, Vec<(KeyDigest, u32)>)>),
+    Loading(Vec<KeyLoad>, Vec<(usize, Vec<(KeyDigest, u32)>)>, Option<pennon_index::StagedKeys>),
     Sweeping(usize),
 }
 
@@ -37,7 +37,7 @@ impl Simulation {
         let table = ModelTable::new(seed, has_stable_row_ids);
         Self {
             random: SmallRng::seed_from_u64(!seed),
-            index: RowIndex::new(table.history.get_head(), std::sync::Arc::new(1_u64)),
+            index: RowIndex::new(table.history.get_head(), Arc::new(1_u64)),
             table,
             cache: Mutex::default(),
             maintenance: Maintenance::Idle,
@@ -68,6 +68,8 @@ impl Simulation {
     pub fn run_step(&mut self) {
         if self.random.random_bool(0.01) {
             self.restart_node();
+        } else if self.random.random_bool(0.01) {
+            self.replace_index();
         }
         self.change_state();
         let version = self.choose_recent_version();
@@ -83,15 +85,20 @@ impl Simulation {
     /// Loses everything but the cache, and replays some of the history.
     fn restart_node(&mut self) {
         let first_version = self.choose_recent_version();
-        self.index = RowIndex::new(
-            &self.table.history.get_state(first_version).unwrap(),
-            std::sync::Arc::new(1_u64),
-        );
+        self.index =
+            RowIndex::new(&self.table.history.get_state(first_version).unwrap(), Arc::new(1_u64));
         self.maintenance = Maintenance::Idle;
         for delta in self.table.history.iter_deltas_after(first_version) {
             self.index.apply_delta(&delta);
             self.index.skip_pending_compactions();
         }
+    }
+
+    /// As after a change of other columns than the key.
+    fn replace_index(&mut self) {
+        let mut index = RowIndex::new(self.table.history.get_head(), Arc::new(1_u64));
+        index.inherit_keys(&self.index);
+        (self.index, self.maintenance) = (index, Maintenance::Idle);
     }
 
     fn choose_recent_version(&mut self) -> Version {
@@ -149,7 +156,11 @@ impl Simulation {
                 steps.extend(entries.chunks(500).map(|chunk| (load_index, chunk.to_vec())));
             }
         }
-        self.maintenance = Maintenance::Loading(loads, steps);
+        self.maintenance = Maintenance::Loading(
+            loads,
+            steps,
+            self.index.start_staging_keys().filter(|_| self.random.random()),
+        );
     }
 
     pub fn finish_maintenance(&mut self) {
@@ -165,15 +176,23 @@ impl Simulation {
                 1..3 => self.maintenance = Maintenance::Sweeping(0),
                 _ => self.start_key_loads(),
             },
-            Maintenance::Loading(loads, steps) if steps.is_empty() => {
+            Maintenance::Loading(loads, steps, staged_keys) if steps.is_empty() => {
+                if let Some(keys) = staged_keys.take() {
+                    self.index.load_staged_keys(loads, keys);
+                }
                 self.index.finish_key_loads(loads);
                 self.maintenance = Maintenance::Idle;
             }
-            Maintenance::Loading(loads, steps) => {
+            Maintenance::Loading(loads, steps, staged_keys) => {
                 for (load_index, entries) in
                     steps.split_off(self.random.random_range(0..steps.len()) / 2)
                 {
-                    self.index.load_keys(&loads[load_index], &entries);
+                    match staged_keys {
+                        Some(keys) => {
+                            keys.add_keys(&self.index.select_keys(&loads[load_index], &entries))
+                        }
+                        None => self.index.load_keys(&loads[load_index], &entries),
+                    }
                 }
             }
             Maintenance::Sweeping(shard_index) => match self.index.sweep_keys(*shard_index) {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use foldhash::HashMap;
 use parking_lot::RwLock;
-use pennon_core::{DataFile, Fragment, Result, TableId};
+use pennon_core::{DataFile, Fragment, Result, TableId, prefetch_line};
 use pennon_index::PageKeys;
 use pennon_lance::{ColumnGroups, group_columns};
 use pennon_rows::RowAssembler;
@@ -21,6 +21,8 @@ use super::{FragmentPages, PageLayout, RecordAddress, RowSource, Schemas};
 const MAX_ASSEMBLY_COUNT: usize = 256;
 /// Room for the null slots that an assembly adds to a record.
 const NULL_BYTES: usize = 64;
+const CACHE_LINE_BYTES: usize = 64;
+const MAX_PREFETCHED_LINE_COUNT: usize = 128;
 
 /// How the rows of a schema are built from the pages of fragments with the same fields in each file.
 pub struct RowAssembly {
@@ -169,6 +171,10 @@ impl RowAssemblies {
             let row_records;
             (row_records, records) =
                 records.split_at(assembly.as_ref().map_or(1, |it| it.groups.len()));
+            // Otherwise each slot's prefix would be a cache miss that depends on the one before.
+            let next_records = records.iter().take(row_records.len());
+            let lines = next_records.flat_map(|record| record.chunks(CACHE_LINE_BYTES));
+            lines.take(MAX_PREFETCHED_LINE_COUNT).for_each(|line| prefetch_line(line.as_ptr()));
             match assembly {
                 Some(assembly) => assembly.assembler.assemble_row(row_records, &mut data)?,
                 None => data.extend_from_slice(row_records[0]),

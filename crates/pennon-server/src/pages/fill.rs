@@ -47,9 +47,8 @@ impl RowFill {
         Self { table_id, extents, is_bulk: rows.data.len() >= MIN_BULK_BYTES }
     }
 
-    /// `rows` are all rows of the extent with `key`, which is not split.
-    pub(super) fn from_extent(table_id: TableId, key: ExtentKey, rows: EncodedRows) -> Self {
-        Self { table_id, extents: vec![(key, Extent::new(rows.data, rows.offsets))], is_bulk: true }
+    pub(super) fn from_extent(table_id: TableId, key: ExtentKey, extent: Extent) -> Self {
+        Self { table_id, extents: vec![(key, extent)], is_bulk: true }
     }
 }
 

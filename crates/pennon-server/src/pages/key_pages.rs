@@ -6,6 +6,7 @@ use std::{ops::Range, sync::Arc};
 use pennon_cache::{Admission, Extent};
 use pennon_core::{Fragment, KeyList, Result, error};
 use pennon_index::{KeyDigest, KeyRun, Records};
+use pennon_lance::{FileSource, read_fragment};
 use pennon_rows::encode_keys;
 use pennon_store::Priority;
 
@@ -18,6 +19,9 @@ const CHUNK_ROW_COUNT: usize = 1024;
 const MIN_COLUMN_READ_BYTES: u64 = 1 << 20;
 /// The memory of one key while its run is built: the column, the encoded key and two entries.
 const BUILD_BYTES_PER_ROW: usize = 160;
+/// The runs of a larger fragment stay cached while its keys are resident, for old versions and
+/// restarts. A smaller one's would take more space on the disk than they save time.
+pub const MIN_CACHED_RUN_ROW_COUNT: u32 = 1024;
 
 type KeyEntries = Vec<(KeyDigest, u32)>;
 
@@ -162,6 +166,21 @@ impl PageStore {
         let (offsets, columns) = (run.offsets.clone(), Some(source.get_key_column()?));
         let batch = self.read_from_store(source, &run.fragment, offsets, columns, priority).await?;
         Ok(encode_run(digest_keys(&encode_keys(batch.column(0))?, run.offsets.clone())))
+    }
+
+    /// Builds a run from the key column in `files`.
+    pub(super) async fn decode_key_run(
+        &self,
+        source: &RowSource,
+        run: &KeyRun,
+        files: Arc<dyn FileSource>,
+    ) -> Result<Extent> {
+        let size_bytes = run.get_row_count() as usize * BUILD_BYTES_PER_ROW;
+        let _memory = self.reserve_load(MemoryClass::Load, size_bytes, Priority::Prefetch).await?;
+        let (offsets, columns) = (run.offsets.clone(), Some(source.get_key_column()?));
+        let batch = read_fragment(&source.schemas.lance, &run.fragment, offsets, columns, files);
+        let keys = digest_keys(&encode_keys(batch.await?.column(0))?, run.offsets.clone());
+        Ok(convert_to_extent(run.encode_keys(keys.into_iter())))
     }
 
     /// Caches the run's rows and returns their keys, unless the rows decode to far more than their

@@ -34,7 +34,7 @@ pub use self::{
     byte_pages::{BYTE_EXTENT_BYTES, StoredFile},
     extent_load::LoadRowExtentRequest,
     fill::RowFill,
-    key_pages::convert_to_extent,
+    key_pages::{MIN_CACHED_RUN_ROW_COUNT, convert_to_extent},
     miss_signal::{signal_miss, watch_for_miss},
     row_buffer::RowBuffer,
     row_extent::{UNCOMMITTED_ROW, estimate_row_bytes},

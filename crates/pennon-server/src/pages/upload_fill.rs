@@ -14,7 +14,9 @@ use pennon_lance::{FileSource, read_file_definition, read_fragment_prefix};
 use pennon_store::Priority;
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::{PageStore, RowFill, RowSource, Schemas, row_extent::RowExtent};
+use super::{
+    MIN_CACHED_RUN_ROW_COUNT, PageStore, RowFill, RowSource, Schemas, row_extent::RowExtent,
+};
 use crate::runtime::MemoryClass;
 
 /// The reply to an upload waits this long for its rows. A Lance client's timeout is 30 s.
@@ -107,14 +109,26 @@ impl PageStore {
                 let rows = codec.encode_batch(&batch.await?)?;
                 // An extent that must be split is left to its first read.
                 if rows.get_row_count() == extent.offsets.len() {
-                    let fill = RowFill::from_extent(table_id, extent.get_key(), rows);
+                    let fill = RowFill::from_extent(
+                        table_id,
+                        extent.get_key(),
+                        Extent::new(rows.data, rows.offsets),
+                    );
                     self.fill_row_pages(fill, true, async {}).await;
                 }
                 Ok(())
             }
         };
         let extent_indexes = stream::iter(0..pages.count_extents()).map(Ok);
-        extent_indexes.try_for_each_concurrent(FILL_CONCURRENCY, fill_extent).await
+        extent_indexes.try_for_each_concurrent(FILL_CONCURRENCY, fill_extent).await?;
+        if physical_row_count >= MIN_CACHED_RUN_ROW_COUNT {
+            for run in source.list_key_runs(fragment) {
+                let keys = self.decode_key_run(&source, &run, reader.clone()).await?;
+                let fill = RowFill::from_extent(source.table_id, run.extent_key, keys);
+                self.fill_row_pages(fill, true, async {}).await;
+            }
+        }
+        Ok(())
     }
 }
 

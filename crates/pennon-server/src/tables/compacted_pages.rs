@@ -15,8 +15,10 @@ use pennon_core::{Delta, Fragment, FragmentId, FragmentState, Result, Version};
 use pennon_index::RowIndex;
 use pennon_store::Priority;
 
-use super::{SharedRowIndex, Table, TableRegistry, key_residency::MIN_CACHED_RUN_ROW_COUNT};
-use crate::pages::{FragmentPages, LoadOptions, RowSource, UNCOMMITTED_ROW};
+use super::{SharedRowIndex, Table, TableRegistry};
+use crate::pages::{
+    FragmentPages, LoadOptions, MIN_CACHED_RUN_ROW_COUNT, RowSource, UNCOMMITTED_ROW,
+};
 
 /// A fetch that located a row just before the switch reads the old page within this time.
 const REMOVAL_DELAY: Duration = Duration::from_millis(500);

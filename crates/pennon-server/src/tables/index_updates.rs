@@ -6,8 +6,9 @@
 
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
-use pennon_core::{Delta, Operation, Result, TableHistory, TableState, Version};
+use pennon_core::{Delta, FragmentState, Operation, Result, TableHistory, TableState, Version};
 use pennon_index::{MAX_INLINE_KEY_COUNT, PageKeys, RowIndex};
+use pennon_lance::find_key_column;
 
 use super::{SharedRowIndex, Table, TableRegistry, table::HistoryState};
 
@@ -76,7 +77,8 @@ impl Table {
                 // No row of a schema that cannot be parsed is read.
                 let page_keys =
                     schemas.clone().map_or(Arc::new(0_u64) as Arc<dyn PageKeys>, |it| it);
-                let index = SharedRowIndex::new(self.build_index(&history, page_keys), schemas);
+                let index = self.build_index(&history, page_keys).await;
+                let index = SharedRowIndex::new(index, schemas);
                 if let Some(previous_index) = self.head_index.swap(Some(index.clone())) {
                     self.add_old_index(previous_index);
                 }
@@ -143,7 +145,7 @@ impl Table {
     }
 
     /// Builds an index of the head of `history` and of as many versions before it as possible.
-    fn build_index(&self, history: &TableHistory, page_keys: Arc<dyn PageKeys>) -> RowIndex {
+    async fn build_index(&self, history: &TableHistory, page_keys: Arc<dyn PageKeys>) -> RowIndex {
         let definition = &history.get_head().definition;
         let last_break = history.iter_deltas_after(Version(0)).rev().find(|delta| {
             // A new definition may be the head's and still differ from the one before it.
@@ -162,6 +164,12 @@ impl Table {
             self.keys.is_used.store(true, Relaxed);
         }
         let mut index = RowIndex::new(&first_state, page_keys.clone());
+        if let Some(parent) = self.head_index.load_full()
+            && let Some(parent_state) = history.get_state(parent.read(RowIndex::get_version).await)
+            && self.has_same_keys(&parent_state, &first_state)
+        {
+            parent.read(|parent| index.inherit_keys(parent)).await;
+        }
         for delta in history.iter_deltas_after(first_state.version) {
             if !try_apply_delta(&mut index, &delta) {
                 let state = history.get_state(delta.version).expect("the history holds the delta");
@@ -171,6 +179,28 @@ impl Table {
         }
         index.truncate_before(Version::FIRST);
         index
+    }
+
+    /// Whether both states have the same live rows in the same fragments, and read their keys from
+    /// the same files. Only other columns differ then.
+    fn has_same_keys(&self, left: &TableState, right: &TableState) -> bool {
+        let [Ok(left_schemas), Ok(right_schemas)] =
+            [left, right].map(|state| self.get_schema(&state.definition))
+        else {
+            return false;
+        };
+        let schemas = [&left_schemas.lance, &right_schemas.lance];
+        let key_types = schemas.map(|it| it.get_primary_key_field().map(|it| it.data_type()));
+        let is_same_fragment = |(left, right): (&FragmentState, &FragmentState)| {
+            let offsets = [left, right].map(|it| it.deletions.as_ref().map(|it| &it.offsets));
+            let (left, right) = (&left.fragment, &right.fragment);
+            (left.id, &left.row_ids, offsets[0]) == (right.id, &right.row_ids, offsets[1])
+                && find_key_column(schemas[0], left) == find_key_column(schemas[1], right)
+        };
+        key_types[0].is_some()
+            && key_types[0] == key_types[1]
+            && left.fragments.len() == right.fragments.len()
+            && left.fragments.values().zip(right.fragments.values()).all(is_same_fragment)
     }
 }
 

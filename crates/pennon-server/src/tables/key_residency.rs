@@ -17,7 +17,7 @@ use pennon_core::{Delta, Result, Version};
 use pennon_index::{DirectoryBuilder, KeyDigest, KeyLoad, KeyRun, RowIndex};
 
 use super::{SharedRowIndex, Table, TableRegistry, key_directories::KeyDirectories};
-use crate::pages::{LoadOptions, RowSource};
+use crate::pages::{LoadOptions, MIN_CACHED_RUN_ROW_COUNT, RowSource};
 
 /// The most that a resident key takes: a 128-bit digest and a row id, at the lowest load factor.
 const RESIDENT_KEY_BYTES: usize = 36;
@@ -32,9 +32,6 @@ const MAX_RECENT_KEY_BYTES: usize = 4 << 20;
 const DIRECTORY_MEMORY_DIVISOR: usize = 24;
 /// A table with no fetch and no commit for this long gives up its resident keys to one in use.
 const IDLE_TIME: Duration = Duration::from_secs(120);
-/// The runs of a larger fragment stay cached while its keys are resident, for old versions and
-/// restarts. A smaller one's would take more space on the disk than they save time.
-pub(super) const MIN_CACHED_RUN_ROW_COUNT: u32 = 1024;
 /// After a failure, no maintenance of that table is scheduled for this long.
 const RETRY_DELAY: Duration = Duration::from_secs(5);
 const LOAD_STEP_KEY_COUNT: usize = 256;
@@ -264,6 +261,7 @@ impl TableRegistry {
     /// Makes the keys of the head's paged fragments resident.
     async fn load_keys(&self, index: &SharedRowIndex, source: &RowSource) -> Result<()> {
         let loads = index.read(RowIndex::list_key_loads).await;
+        let mut staged_keys = index.read(RowIndex::start_staging_keys).await;
         let runs: Vec<(&KeyLoad, KeyRun)> = (loads.iter())
             .flat_map(|load| {
                 source.list_key_runs(&load.fragment).into_iter().map(move |run| (load, run))
@@ -286,10 +284,19 @@ impl TableRegistry {
         while let Some((position, entries)) = reads.try_next().await? {
             self.table_memory.add_bytes(entries.len() * RESIDENT_KEY_BYTES);
             for chunk in entries.chunks(LOAD_STEP_KEY_COUNT) {
-                index.write(|index| index.load_keys(runs[position].0, chunk)).await;
+                let load = runs[position].0;
+                match &mut staged_keys {
+                    Some(keys) => {
+                        keys.add_keys(&index.read(|it| it.select_keys(load, chunk)).await)
+                    }
+                    None => index.write(|index| index.load_keys(load, chunk)).await,
+                }
                 tokio::task::yield_now().await;
             }
             metrics::counter!("pennon_loaded_keys_total").increment(entries.len() as u64);
+        }
+        if let Some(keys) = staged_keys.filter(|_| !loads.is_empty()) {
+            index.write(|index| index.load_staged_keys(&loads, keys)).await;
         }
         index.write(|index| index.finish_key_loads(&loads)).await;
         Ok(())
