@@ -19,6 +19,13 @@ pub fn prefetch_line<T>(address: *const T) {
     let _ = address;
 }
 
+/// Starts loading all cache lines of `value`, so that the misses of its fields overlap.
+#[inline]
+pub fn prefetch_value<T>(value: &T) {
+    let start = std::ptr::from_ref(value).cast::<u8>();
+    (0..size_of::<T>()).step_by(64).for_each(|offset| prefetch_line(start.wrapping_add(offset)));
+}
+
 /// Starts loading bytes that will be read once. The CPU evicts them before other lines.
 #[inline]
 pub fn prefetch_transient_bytes(bytes: &[u8]) {

@@ -8,7 +8,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use pennon_core::{Error, Result, ensure, error};
+use pennon_core::{Error, Result, ensure, error, prefetch_value};
 use tokio::{
     net::{TcpListener, TcpStream},
     runtime::Handle,
@@ -187,6 +187,9 @@ struct ConnectionTask<H: Handler, F> {
 
 impl<H: Handler, F: Future<Output = ()> + Send + 'static> MigratingTask for ConnectionTask<H, F> {
     fn select_runtime(&self) -> Option<&Handle> {
+        // Among thousands of connections, neither is still in the CPU's cache at a wake-up.
+        prefetch_value(&*self.connection);
+        prefetch_value(&*self.future);
         let AcceptedConnection { handler, state } = &*self.connection;
         handler.select_runtime(self.connection_index, state.get())
     }

@@ -12,7 +12,8 @@ use std::{
 
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
-use pennon_core::{Result, error};
+use pennon_core::{Result, error, prefetch_value};
+use smallvec::SmallVec;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
@@ -46,7 +47,7 @@ pub(super) async fn answer_requests<F: Future<Output = Result<Body>>>(
         options,
         reader: FrameReader::default(),
         send_queue: SendQueue::default(),
-        polled_calls: Vec::new(),
+        polled_calls: SmallVec::new(),
         other_calls: None,
         backlog: Backlog::default(),
         request_monitor: None,
@@ -93,7 +94,7 @@ struct ServerConnection<'a, S, H, F> {
     options: &'a ServerOptions,
     reader: FrameReader,
     send_queue: SendQueue,
-    polled_calls: Vec<Call<F>>,
+    polled_calls: SmallVec<[Call<F>; 1]>,
     other_calls: Option<FuturesUnordered<Call<F>>>,
     backlog: Backlog,
     /// Present while a large request is incomplete.
@@ -211,6 +212,7 @@ where
     }
 
     fn poll_polled_calls(&mut self, context: &mut Context<'_>) {
+        self.polled_calls.iter().for_each(|call| prefetch_value(&*call.future));
         self.polled_calls.retain_mut(|call| {
             let Poll::Ready((request_id, reply)) = call.poll_unpin(context) else { return true };
             queue_reply(&mut self.send_queue, &mut self.backlog, self.options, request_id, reply);
