@@ -90,6 +90,52 @@ What failed or was left:
 - **The coordinator** takes 0.24 cores at 700 commits/s. Polling would delay the times of the
   acknowledgements, and so weaken the check of `latest`.
 
+## A second round on the workers
+
+On 32 cores the workers still took 6.5 cores. On an 8-core VM a fetch cost a worker 23 µs, of which the kernel had
+36% and its copy 14%. The answers stream about 1 MB through a worker's core each millisecond, so whatever a fetch
+touched when it started is gone from the caches when its answer arrives. The profile is about 50 single loads of
+0.5% each.
+
+The host's speed drifts by 15% between runs. So these runs have two workers, one of each build, with equal shares
+of the same traffic: 20,000 fetches/s and 6,000 connections each. The table has the new worker's CPU time over the old one's.
+
+| Steps, each with the earlier ones | Pipelined | Not pipelined |
+|---|---|---|
+| No boxed future for an attempt on an open connection; fewer allocations behind a channel; reused read buffers and tasks; one scheduler for fetches and connections; one hash for a row's edges; the model's last version inline | 0.87, 0.87 | 0.90 |
+| Tables share equal placements and schemas; a receive window of 512 KiB | 0.84, 0.87, 0.85 | 0.89, 0.87, 0.84 |
+
+The steps within a row were not measured apart. With writes off, a pipelined fetch then costs a worker 19 to 22 µs through
+the Rust client, and 18 through the minimal client of the bare server.
+
+**Fewer workers are cheaper.** At 40,000 fetches/s, one worker took 17.9 µs a fetch, two 21.3 and four 28.5 (one run each).
+That is 14 µs a fetch and 140 µs for each tick, in which a worker wakes, writes to each node and reads. The RPC threads took
+1.73, 1.75 and 1.88 cores, and the p99 start delay was 2.5, 2.0 and 1.7 ms. So `hubline.toml` now gets 9 workers for 11, and 12
+without pipelining.
+
+**Without pipelining** a fetch is three packets on two cold sockets. The request's `writev` is a third of a worker's time, 11 µs,
+since on loopback it also runs the node's receive path. The node's `writev` runs the client's receive path and its ACK. The bare
+server pays the same: its cost rises from 28 to 38 µs a fetch and its client's from 18 to 30. Hedges were 0.1% of the fetches until
+the machine saturated. Using a few connections in bursts would keep them warm, but separate agents cannot do that.
+
+When a node returned to 7,300 new connections, the p99 of each second stayed between 7 and 9 ms, and `connect` was under 2% of the
+workers' samples. The only stall is in the second of the loss, inside the recovery window.
+
+What showed no gain, in one or two runs of each:
+
+| Option | Result |
+|---|---|
+| Reno in place of BBR | Within the drift: 20.4 and 18.8 µs a fetch against 22.3 and 17.9 |
+| The executable's code in huge pages | 1.01 and 1.02 for the worker, and no change for the service |
+| A larger receive window, for CPU time | None. It stays because hedges fell from 286 and 53 to 37 and 18, and the p99 by 0.2 to 0.5 ms: a batch of replies on a new connection had needed several polls |
+
+## The coordinator
+
+It took 1.1 cores for 4,000 commits/s on 32 cores, on four threads that woke 5,500 times a second. On an 8-core VM at that rate, one thread
+took 0.43 and 0.44 cores, and four took 0.55 and 0.55. The writers now have their own runtime, with threads by the peak
+rate. At 10,000 commits/s on one table, two threads took 1.0 cores, retries included. About half of the commits in `hubline.toml`
+are a writer's first to that table, and need a lookup of its placement. That stays, since 300 separate jobs would need it too.
+
 ## The catalog's reserve
 
 The bench took 96 MB and 2,500 bytes a commit from the cache for each catalog node, which used 960. With
