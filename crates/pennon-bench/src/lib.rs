@@ -14,6 +14,7 @@ pub mod history;
 mod latency;
 mod overload;
 mod peers;
+mod prefetch;
 mod protocol;
 mod report;
 mod run;

@@ -36,7 +36,7 @@ pub use connection::{Connection, PendingReply};
 pub use frame::MAX_MESSAGE_BYTES;
 pub use handshake::{ClientIdentity, Credential, RemoteIdentity, parse_hello_node_id};
 pub use memory::{MemoryGuard, MemoryLimiter};
-pub use polling::{restart_poll_interval, set_poll_interval, wait_for_next_poll};
+pub use polling::{schedule_next_poll, set_poll_interval, wait_for_next_poll};
 pub use redaction::redact_url;
 pub use send_queue::FRAME_PAYLOAD_BYTES;
 pub use server::{Handler, ServerOptions, run_detached, serve, serve_connection};

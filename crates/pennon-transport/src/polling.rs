@@ -19,9 +19,9 @@ pub fn set_poll_interval(interval: Duration) {
     SCHEDULE.set((!interval.is_zero()).then_some((interval, next_poll_at)));
 }
 
-/// Starts a full interval now, so that the polls keep the phase of the thread's own periodic work.
-pub fn restart_poll_interval() {
-    SCHEDULE.set(SCHEDULE.get().map(|(interval, _)| (interval, Instant::now() + interval)));
+/// Moves the next poll, so that the polls keep the phase of the thread's own periodic work.
+pub fn schedule_next_poll(delay: Duration) {
+    SCHEDULE.set(SCHEDULE.get().map(|(interval, _)| (interval, Instant::now() + delay)));
 }
 
 /// The callback for [`tokio::runtime::Builder::on_thread_park`], which runs when no task is ready.

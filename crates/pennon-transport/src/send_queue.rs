@@ -20,6 +20,9 @@ use super::{
 pub const FRAME_PAYLOAD_BYTES: usize = 512 << 10;
 /// Linux's `IOV_MAX`.
 const MAX_SLICE_COUNT: usize = 1024;
+/// Parts of at most this size in all are copied into one `send`. Unlike `writev`, it skips the
+/// kernel's file layer, which misses the CPU's cache on a connection that was idle.
+const MAX_COPIED_BYTES: usize = 1 << 10;
 const MAX_BACKLOG_BYTES: usize = 4 << 20;
 const MAX_BACKLOG_MESSAGE_COUNT: usize = 4 * MAX_INTERLEAVED_MESSAGE_COUNT;
 
@@ -85,10 +88,7 @@ impl SendQueue {
                 // Tokio wakes the task after it has polled the sockets.
                 ready!(std::pin::pin!(tokio::task::yield_now()).poll(context));
             }
-            let slices: SmallVec<[IoSlice; 32]> =
-                self.parts.iter().take(MAX_SLICE_COUNT).map(|part| IoSlice::new(part)).collect();
-            let size = ready!(Pin::new(&mut *stream).poll_write_vectored(context, &slices))?;
-            drop(slices);
+            let size = ready!(self.poll_write(context, Pin::new(&mut *stream)))?;
             if size == 0 {
                 return Poll::Ready(Err(io::ErrorKind::WriteZero.into()));
             }
@@ -99,6 +99,21 @@ impl SendQueue {
             *self = Self::default();
         }
         Poll::Ready(Ok(()))
+    }
+
+    fn poll_write(
+        &self,
+        context: &mut Context<'_>,
+        stream: Pin<&mut impl AsyncWrite>,
+    ) -> Poll<io::Result<usize>> {
+        if self.size <= MAX_COPIED_BYTES {
+            let mut bytes = SmallVec::<[u8; MAX_COPIED_BYTES]>::new();
+            self.parts.iter().for_each(|part| bytes.extend_from_slice(part));
+            return stream.poll_write(context, &bytes);
+        }
+        let slices: SmallVec<[IoSlice; 32]> =
+            self.parts.iter().take(MAX_SLICE_COUNT).map(|part| IoSlice::new(part)).collect();
+        stream.poll_write_vectored(context, &slices)
     }
 
     pub fn get_message_count(&self) -> usize {

@@ -11,6 +11,7 @@ use smallvec::SmallVec;
 
 use crate::{
     generator::{CommitPlan, Generation, Generator},
+    prefetch::{get_address_range, prefetch_range},
     workload::Operation,
 };
 
@@ -167,8 +168,7 @@ impl TableModel {
     }
 
     pub fn prefetch_header(&self) {
-        let address = std::ptr::from_ref(self).cast::<u8>();
-        (0..size_of::<Self>()).step_by(64).for_each(|it| prefetch_line(address.wrapping_add(it)));
+        prefetch_range(get_address_range(self));
     }
 
     pub fn prefetch_writes(&self, id: u64) {

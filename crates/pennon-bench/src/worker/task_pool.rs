@@ -6,9 +6,13 @@
 use std::{
     cell::{Cell, RefCell},
     future::poll_fn,
+    ops::Range,
+    pin::pin,
     rc::Rc,
     task::{Poll, Waker},
 };
+
+use crate::prefetch::{get_address_range, prefetch_range};
 
 /// Dropping it leaves the started jobs running.
 pub struct TaskPool<T, F> {
@@ -19,6 +23,8 @@ pub struct TaskPool<T, F> {
 struct JobSlot<T> {
     job: Cell<Option<T>>,
     waker: Cell<Option<Waker>>,
+    /// The memory of the task's future.
+    addresses: Cell<(usize, usize)>,
 }
 
 impl<T: 'static, F: AsyncFn(T) + Clone + 'static> TaskPool<T, F> {
@@ -31,26 +37,41 @@ impl<T: 'static, F: AsyncFn(T) + Clone + 'static> TaskPool<T, F> {
         let idle_slot = self.idle_slots.borrow_mut().pop();
         let slot = idle_slot.unwrap_or_else(|| self.spawn_task());
         slot.job.set(Some(job));
+        let (start, end) = slot.addresses.get();
+        prefetch_range(start..end);
         if let Some(waker) = slot.waker.take() {
             waker.wake();
         }
     }
 
     fn spawn_task(&self) -> Rc<JobSlot<T>> {
-        let slot = Rc::new(JobSlot { job: Cell::new(None), waker: Cell::new(None) });
+        let slot = Rc::new(JobSlot {
+            job: Cell::new(None),
+            waker: Cell::new(None),
+            addresses: Cell::new((0, 0)),
+        });
         let (run_job, idle_slots) = (self.run_job.clone(), self.idle_slots.clone());
         let own_slot = slot.clone();
         tokio::task::spawn_local(async move {
-            loop {
-                let job = poll_fn(|context| {
-                    own_slot.job.take().map(Poll::Ready).unwrap_or_else(|| {
-                        own_slot.waker.set(Some(context.waker().clone()));
-                        Poll::Pending
-                    })
-                });
-                run_job(job.await).await;
-                idle_slots.borrow_mut().push(own_slot.clone());
-            }
+            let mut future = pin!(async {
+                loop {
+                    let job = poll_fn(|context| {
+                        own_slot.job.take().map(Poll::Ready).unwrap_or_else(|| {
+                            own_slot.waker.set(Some(context.waker().clone()));
+                            Poll::Pending
+                        })
+                    });
+                    run_job(job.await).await;
+                    idle_slots.borrow_mut().push(own_slot.clone());
+                }
+            });
+            let Range { start, end } = get_address_range(&*future);
+            own_slot.addresses.set((start, end));
+            poll_fn(|context| {
+                prefetch_range(start..end);
+                future.as_mut().poll(context)
+            })
+            .await
         });
         slot
     }

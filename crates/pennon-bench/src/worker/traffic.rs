@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use pennon_core::{NodeId, Version};
 use pennon_proto::service::VersionSelector;
-use pennon_transport::{restart_poll_interval, set_poll_interval};
+use pennon_transport::{schedule_next_poll, set_poll_interval};
 use tokio::{
     sync::mpsc,
     task::{spawn_blocking, spawn_local, yield_now},
@@ -33,7 +33,7 @@ const MIN_TIMER_INTERVAL_S: f64 = 150e-6;
 /// a sleeping client pays for waking it, which a client on another machine would not cost it. The
 /// interval adds to the measured latency. See `journal/load-generator.md`.
 const MIN_POLLED_RATE: f64 = 4000.0;
-const MAX_POLL_INTERVAL: Duration = Duration::from_millis(1);
+const MAX_POLL_INTERVAL: Duration = Duration::from_micros(1200);
 /// Fetches started, or answers checked, before other tasks get a turn.
 const BATCH_SIZE: usize = 32;
 const CHECK_INTERVAL_S: f64 = 0.002;
@@ -231,7 +231,7 @@ impl Traffic {
         let mut start_interval_s = MIN_TIMER_INTERVAL_S;
         if self.generator.workload.read.rate / self.setup.worker_count as f64 >= MIN_POLLED_RATE {
             let limit_s = self.generator.workload.pass.fetch_p99_ms / 1000.0;
-            let poll_interval = MAX_POLL_INTERVAL.min(Duration::from_secs_f64(limit_s / 15.0));
+            let poll_interval = MAX_POLL_INTERVAL.min(Duration::from_secs_f64(limit_s / 12.5));
             set_poll_interval(poll_interval);
             // A busy worker also polls between its sleeps. Starting fetches then would shrink the
             // batches just when CPU time is short.
@@ -246,18 +246,20 @@ impl Traffic {
         });
         let mut started_count = 0;
         let mut now_s = self.clock.get_time_s();
+        let mut next_start_s = now_s;
         for arrival in arrivals.filter(|arrival| self.setup.owns_index(arrival.client)) {
             if arrival.scheduled_s > now_s {
-                timer
-                    .sleep_until(self.clock, arrival.scheduled_s.max(now_s + start_interval_s))
-                    .await?;
+                let start_s = arrival.scheduled_s.max(next_start_s);
+                timer.sleep_until(self.clock, start_s).await?;
                 (started_count, now_s) = (0, self.clock.get_time_s());
                 // A readiness event from an earlier setting can end the sleep early.
                 while arrival.scheduled_s > now_s {
                     timer.sleep_until(self.clock, arrival.scheduled_s).await?;
                     now_s = self.clock.get_time_s();
                 }
-                restart_poll_interval();
+                // Counted from `now_s`, the interval would grow by the time for reading the answers.
+                next_start_s = (start_s + start_interval_s).max(now_s + start_interval_s / 4.0);
+                schedule_next_poll(Duration::from_secs_f64(next_start_s - now_s));
             } else if started_count >= BATCH_SIZE {
                 yield_now().await;
                 (started_count, now_s) = (0, self.clock.get_time_s());
