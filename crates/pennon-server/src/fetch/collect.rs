@@ -81,7 +81,8 @@ pub async fn collect_reply(
             let (pages, source) = (pages.clone(), source.clone());
             let rows = missing_rows.into_iter().cloned().collect();
             // The copies into the cache must not delay the hits of this thread.
-            let load = async move { pages.cache_rows(&source, rows, unit).await };
+            let load =
+                async move { pages.cache_rows(&source, rows, LoadOptions::DEMAND, unit).await };
             runtime.background.run_until_dropped(Box::pin(load)).await?;
         }
     }

@@ -93,11 +93,13 @@ impl PageStore {
         self: &'a Arc<Self>,
         source: &'a RowSource,
         records: &'a [RowReference],
+        options: LoadOptions,
         unit: LoadUnit,
     ) -> BoxFuture<'a, Result<()>> {
         self.cache_rows(
             source,
             self.list_missing_rows(records).into_iter().cloned().collect(),
+            options,
             unit,
         )
         .boxed()

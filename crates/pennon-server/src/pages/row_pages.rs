@@ -182,15 +182,16 @@ impl PageStore {
         self: &Arc<Self>,
         source: &RowSource,
         mut references: Vec<RowReference>,
+        options: LoadOptions,
         unit: LoadUnit,
     ) -> Result<()> {
         let grouped_rows = source.group_rows(references.iter().enumerate());
         references.retain(|row| row.records.is_none());
         references.sort_unstable_by_key(|row| (row.fragment.id, row.offset));
         references.dedup_by_key(|row| row.address);
-        let (mut loads, options) = (FuturesUnordered::new(), LoadOptions::DEMAND);
+        let mut loads = FuturesUnordered::new();
         for (source, records) in grouped_rows.iter().flat_map(|rows| &rows.groups) {
-            loads.push(self.cache_group(source, records, unit));
+            loads.push(self.cache_group(source, records, options, unit));
         }
         for rows in references.chunk_by(|left, right| left.fragment.id == right.fragment.id) {
             if Self::should_take_rows(rows, unit) {

@@ -27,8 +27,8 @@ pub struct TableRegistry {
     /// A copy-on-write map, so that a lookup writes no shared memory.
     shards: [ArcSwap<HashMap<TableId, Arc<Table>>>; SHARD_COUNT],
     pub(super) cluster: Arc<ClusterView>,
-    pub(super) runtime: Arc<NodeRuntime>,
-    pub(super) pages: Arc<PageStore>,
+    pub(crate) runtime: Arc<NodeRuntime>,
+    pub(crate) pages: Arc<PageStore>,
     pub(super) key_budget: KeyBudget,
     pub(super) table_memory: TableMemory,
     schema_cache: Arc<SchemaCache>,

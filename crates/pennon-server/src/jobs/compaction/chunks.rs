@@ -7,12 +7,13 @@ use arrow::array::RecordBatch;
 use bytes::Bytes;
 use pennon_cache::Admission;
 use pennon_core::{FragmentState, Result, RowId, TableState, Version};
+use pennon_store::Priority;
 
-use super::{Compactor, store_rows::StoreRows};
+use super::store_rows::StoreRows;
 use crate::{
-    pages::RowSource,
+    pages::{LoadOptions, LoadUnit, RowReference, RowSource},
     runtime::{MemoryClass, Reservation},
-    tables::Table,
+    tables::{Table, TableRegistry},
 };
 
 /// The rows that are decoded and encoded at a time.
@@ -41,7 +42,7 @@ pub struct SourceRow {
 
 /// Holds the memory of one merge.
 pub struct ChunkReader<'a> {
-    compactor: &'a Compactor,
+    tables: &'a Arc<TableRegistry>,
     table: &'a Arc<Table>,
     source: RowSource,
     fragments: &'a [FragmentState],
@@ -56,7 +57,7 @@ pub struct ChunkReader<'a> {
 impl<'a> ChunkReader<'a> {
     /// Waits for the memory of a merge whose rows are as large as `estimated_bytes` says.
     pub async fn open(
-        compactor: &'a Compactor,
+        tables: &'a Arc<TableRegistry>,
         table: &'a Arc<Table>,
         state: &TableState,
         sources: &'a [FragmentState],
@@ -64,14 +65,14 @@ impl<'a> ChunkReader<'a> {
     ) -> Result<Self> {
         let source =
             RowSource { table_id: table.get_id(), schemas: table.get_schema(&state.definition)? };
-        let max_bytes = compactor.runtime.memory.get_max_bytes(MemoryClass::Merge) / POOL_DIVISOR;
+        let max_bytes = tables.runtime.memory.get_max_bytes(MemoryClass::Merge) / POOL_DIVISOR;
         let mut reader = Self {
-            compactor,
+            tables,
             table,
             fragments: sources,
-            store_rows: StoreRows::new(&compactor.pages, source.clone(), sources, max_bytes / 2),
+            store_rows: StoreRows::new(&tables.pages, source.clone(), sources, max_bytes / 2),
             source,
-            memory: compactor.runtime.memory.create_empty_reservation(MemoryClass::Merge),
+            memory: tables.runtime.memory.create_empty_reservation(MemoryClass::Merge),
             row_count: sources.iter().map(|source| source.get_live_row_count() as usize).sum(),
             read_row_count: FIRST_READ_ROW_COUNT,
             estimated_bytes,
@@ -123,7 +124,7 @@ impl<'a> ChunkReader<'a> {
             + self.decoded_bytes.max(self.estimated_bytes).min(MAX_OUTPUT_BUFFER_BYTES)
             + CHUNK_COPY_COUNT * chunk_bytes
             + self.store_rows.get_size_bytes();
-        let max_bytes = self.compactor.runtime.memory.get_max_bytes(MemoryClass::Merge);
+        let max_bytes = self.tables.runtime.memory.get_max_bytes(MemoryClass::Merge);
         size_bytes.min(max_bytes / POOL_DIVISOR)
     }
 
@@ -138,7 +139,12 @@ impl<'a> ChunkReader<'a> {
             // The pages of a source that was just compacted may not be built yet.
             drop(values);
             detach_rows(held_values);
-            self.compactor.tables.wait_for_compacted_pages(self.table).await;
+            self.tables.wait_for_compacted_pages(self.table).await;
+            values = self.read_cached_rows(rows).await;
+        }
+        if values.contains(&None) && self.store_rows.is_wasteful() {
+            drop(values);
+            self.cache_missing_rows(rows).await;
             values = self.read_cached_rows(rows).await;
         }
         if values.contains(&None) {
@@ -148,18 +154,81 @@ impl<'a> ChunkReader<'a> {
         Ok(values.into_iter().map_while(|value| value).collect())
     }
 
+    /// Uses the cache as the buffer of sources that are read in random order.
+    async fn cache_missing_rows(&self, rows: &[SourceRow]) {
+        let (pages, references) = (&self.tables.pages, self.reference_rows(rows));
+        let missing_rows = pages.list_missing_rows(&references).into_iter().cloned().collect();
+        let options = LoadOptions { priority: Priority::Maintenance, admission: Admission::Bulk };
+        if let Err(error) =
+            pages.cache_rows(&self.source, missing_rows, options, LoadUnit::Extent).await
+        {
+            tracing::debug!(%error, "cannot cache the sources of a merge");
+        }
+    }
+
     async fn read_cached_rows(&self, rows: &[SourceRow]) -> Vec<Option<Bytes>> {
+        self.tables.pages.read_cached_rows(&self.reference_rows(rows), Admission::Scan).await
+    }
+
+    fn reference_rows(&self, rows: &[SourceRow]) -> Vec<RowReference> {
         let reference_rows = |rows: &[SourceRow]| {
             let fragment = &self.fragments[rows[0].source_index as usize].fragment;
             self.source.reference_rows(fragment, rows.iter().map(|row| row.offset))
         };
         let runs = rows.chunk_by(|left, right| left.source_index == right.source_index);
-        let references: Vec<_> = runs.flat_map(reference_rows).collect();
-        self.compactor.pages.read_cached_rows(&references, Admission::Scan).await
+        runs.flat_map(reference_rows).collect()
     }
 }
 
 /// Copies `values`, which may keep segments of the cache from reuse.
 fn detach_rows(values: &mut [Bytes]) {
     values.iter_mut().for_each(|value| *value = Bytes::copy_from_slice(value));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::test_node::*;
+
+    const ROW_COUNT: u32 = 6000;
+
+    /// Reads the rows of an uncached fragment in the order of `offsets`.
+    async fn read_cold_rows(offsets: Vec<u32>) -> TestNode {
+        let texts = generate_texts(ROW_COUNT as usize, 4000);
+        let node = TestNode::start(&texts).await;
+        let table = node.tables.get_table(TABLE_ID).unwrap();
+        let state = table.get_head();
+        let sources: Vec<_> = state.fragments.values().cloned().collect();
+        let build_row = |&offset: &u32| SourceRow {
+            row_id: RowId(offset.into()),
+            source_index: 0,
+            offset,
+            created_at: Version::FIRST,
+            last_updated_at: Version::FIRST,
+        };
+        let rows: Vec<_> = offsets.iter().map(build_row).collect();
+        let mut reader =
+            ChunkReader::open(&node.tables, &table, &state, &sources, 0).await.unwrap();
+        let (mut remaining_rows, mut keys) = (&rows[..], offsets.into_iter().map(i64::from));
+        while let Some(batch) = reader.read_chunk(&mut remaining_rows).await.unwrap() {
+            check_rows(&batch, &texts, keys.by_ref().take(batch.num_rows()));
+        }
+        assert_eq!(keys.next(), None);
+        drop(reader);
+        node
+    }
+
+    #[tokio::test]
+    async fn cold_merge_in_file_order_caches_no_row() {
+        let node = read_cold_rows((0..ROW_COUNT).collect()).await;
+        assert!(!node.fragment_pages.iter_extent_keys().any(|key| node.pages.cache.contains(key)));
+    }
+
+    #[tokio::test]
+    async fn cold_merge_in_random_order_reads_each_extent_about_once() {
+        let node =
+            read_cold_rows((0..ROW_COUNT).map(|index| index * 2287 % ROW_COUNT).collect()).await;
+        let read_count = node.count_store_reads();
+        assert!(read_count < 4 * u64::from(node.fragment_pages.count_extents()), "{read_count}");
+    }
 }

@@ -49,7 +49,7 @@ async fn count_fitting_sources(
     let Some(mut budget) = DictionaryBudget::new(&schemas.lance)? else {
         return Ok(plan.sources.len());
     };
-    let mut reader = ChunkReader::open(compactor, table, state, &plan.sources, 0).await?;
+    let mut reader = ChunkReader::open(&compactor.tables, table, state, &plan.sources, 0).await?;
     let mut rows = list_source_rows(plan);
     rows.sort_by_key(|row| row.source_index);
     for mut source_rows in rows.chunk_by(|left, right| left.source_index == right.source_index) {
@@ -71,7 +71,7 @@ async fn commit_merge(
 ) -> Result<()> {
     let estimated_bytes = plan.estimated_bytes as usize;
     let mut reader =
-        ChunkReader::open(compactor, table, state, &plan.sources, estimated_bytes).await?;
+        ChunkReader::open(&compactor.tables, table, state, &plan.sources, estimated_bytes).await?;
     let rows = list_source_rows(plan);
     let mut fragment = Fragment {
         id: FragmentId::default(),

@@ -13,6 +13,8 @@ use crate::pages::{PageStore, RowSource, estimate_row_bytes};
 
 const MAX_READ_CONCURRENCY: usize = 32;
 const MAX_BUFFERED_BYTES: usize = 32 << 20;
+/// Exceeds that of a source with as many deleted rows as force its merge.
+const MAX_READ_AMPLIFICATION: usize = 8;
 /// The least that one read may decode.
 const MIN_READ_BYTES: usize = 256 << 10;
 
@@ -25,6 +27,9 @@ pub struct StoreRows<'a> {
     buffers: BTreeMap<(u32, u32), EncodedRows>,
     size_bytes: usize,
     max_bytes: usize,
+    /// The bytes of all buffers that were discarded, and of all rows that were returned.
+    discarded_bytes: usize,
+    returned_bytes: usize,
 }
 
 impl<'a> StoreRows<'a> {
@@ -36,11 +41,26 @@ impl<'a> StoreRows<'a> {
         max_bytes: usize,
     ) -> Self {
         let max_bytes = max_bytes.min(MAX_BUFFERED_BYTES);
-        Self { pages, source, fragments, buffers: BTreeMap::new(), size_bytes: 0, max_bytes }
+        Self {
+            pages,
+            source,
+            fragments,
+            buffers: BTreeMap::new(),
+            size_bytes: 0,
+            max_bytes,
+            discarded_bytes: 0,
+            returned_bytes: 0,
+        }
     }
 
     pub fn get_size_bytes(&self) -> usize {
         self.size_bytes
+    }
+
+    /// Whether most rows leave the buffers unused. The rows of upserts are not in the order of their
+    /// ids, and the merge would read such a source again for each of them.
+    pub fn is_wasteful(&self) -> bool {
+        self.discarded_bytes > MAX_READ_AMPLIFICATION * self.returned_bytes
     }
 
     /// Fills the first entry of `values`, which has one for each of `rows`, and as many of
@@ -55,7 +75,8 @@ impl<'a> StoreRows<'a> {
             return Ok(());
         }
         if self.size_bytes > self.max_bytes / 2 {
-            (self.buffers, self.size_bytes) = Default::default();
+            self.discarded_bytes += std::mem::take(&mut self.size_bytes);
+            self.buffers.clear();
         }
         let missing_rows = rows.iter().zip(&*values).filter(|row| row.1.is_none());
         let reads = self.plan_reads(missing_rows.map(|row| row.0));
@@ -68,7 +89,7 @@ impl<'a> StoreRows<'a> {
         Ok(())
     }
 
-    fn copy_buffered_rows(&self, rows: &[SourceRow], values: &mut [Option<Bytes>]) {
+    fn copy_buffered_rows(&mut self, rows: &[SourceRow], values: &mut [Option<Bytes>]) {
         for (row, value) in rows.iter().zip(values).filter(|row| row.1.is_none()) {
             let keys = (row.source_index, 0)..=(row.source_index, row.offset);
             *value = self.buffers.range(keys).rev().find_map(|((_, first_offset), buffer)| {
@@ -76,6 +97,7 @@ impl<'a> StoreRows<'a> {
                 (index < buffer.get_row_count())
                     .then(|| buffer.data.slice_ref(buffer.get_row(index)))
             });
+            self.returned_bytes += value.as_ref().map_or(0, Bytes::len);
         }
     }
 
