@@ -7,7 +7,7 @@ mod record_reads;
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::future::OptionFuture;
@@ -21,6 +21,7 @@ pub use self::record_reads::{DiskRead, RecordLookup};
 use crate::disk::{DiskTier, ReadPriority, WritePriority};
 use crate::policy::Queue;
 use crate::ram::{EntryId, RamTier};
+use crate::recent_evictions::RecentEvictions;
 use crate::threads::ThreadSupervisor;
 use crate::{Admission, CacheConfig, CacheStatistics, Extent, ExtentKey, Lookup};
 
@@ -141,6 +142,17 @@ impl PageCache {
         only_copy_share >= MIN_FULL_SHARE
     }
 
+    /// Call it when a request needs an extent that is not cached.
+    pub fn record_miss(&self, key: ExtentKey) {
+        self.get_recent_evictions().record_miss(key, Instant::now());
+    }
+
+    /// The share of the last evicted extents that missed within seconds. It is near 1 while the
+    /// data in use exceeds the cache.
+    pub fn get_refault_share(&self) -> f64 {
+        self.get_recent_evictions().get_refault_share()
+    }
+
     /// Whether either tier holds the whole extent.
     pub fn contains(&self, key: ExtentKey) -> bool {
         self.ram.contains_extent(key) || self.is_on_disk(key)
@@ -189,6 +201,10 @@ impl PageCache {
     fn set_queue(&self, key: ExtentKey, queue: Queue) {
         self.ram.set_queue(key, queue, self.is_on_disk(key));
         self.disk.iter().for_each(|disk| disk.set_queue(key, queue));
+    }
+
+    fn get_recent_evictions(&self) -> &RecentEvictions {
+        self.disk.as_ref().map_or(&self.ram.recent_evictions, |disk| disk.get_recent_evictions())
     }
 
     fn is_on_disk(&self, key: ExtentKey) -> bool {

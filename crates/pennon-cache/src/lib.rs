@@ -10,6 +10,7 @@ mod extent;
 mod holes;
 mod policy;
 mod ram;
+mod recent_evictions;
 mod threads;
 mod types;
 

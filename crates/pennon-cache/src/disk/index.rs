@@ -118,20 +118,20 @@ impl Index {
     }
 
     /// Evicts the entry that the queues gave as their victim, or moves it if it was hit. Returns
-    /// whether it was evicted.
-    pub fn process_victim(&self, key: ExtentKey, position: Position) -> bool {
-        let mut is_evicted = false;
+    /// its size if it was evicted.
+    pub fn process_victim(&self, key: ExtentKey, position: Position) -> Option<u64> {
+        let mut evicted_pages = None;
         self.update_entry(key, |entry| match entry? {
             entry if entry.position != position => Some(entry),
             entry => {
                 let successor = position.get_queue().get_successor(entry.hit_count.load(Relaxed));
-                is_evicted = successor.is_none();
+                evicted_pages = entry.get_allocated_pages().filter(|_| successor.is_none());
                 let (queue, hit_count) = successor?;
                 let position = self.queues.lock().create_position(queue, 0);
                 Some(Entry { position, hit_count: hit_count.into(), ..entry })
             }
         });
-        is_evicted
+        evicted_pages.map(|pages| (pages.end - pages.start) * PAGE_BYTES as u64)
     }
 
     pub fn read_entry<T>(&self, key: ExtentKey, read: impl FnOnce(&Entry) -> T) -> Option<T> {

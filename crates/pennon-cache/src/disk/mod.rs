@@ -38,6 +38,7 @@ pub(crate) use self::write_queue::WritePriority;
 use self::write_queue::WriteQueue;
 use self::writer::{BATCH_PAGE_COUNT, Command, Writer, compute_capacity_bytes};
 use crate::policy::Queue;
+use crate::recent_evictions::RecentEvictions;
 use crate::threads::ThreadSupervisor;
 use crate::{CacheConfig, CacheStatistics, Extent, ExtentKey};
 
@@ -62,6 +63,7 @@ struct Shared {
     device: Arc<Device>,
     index: Index,
     counters: Counters,
+    recent_evictions: RecentEvictions,
 }
 
 impl Shared {
@@ -117,8 +119,12 @@ impl DiskTier {
                 error!(InvalidInput, "cannot open the cache file {}: {cause}", path.display())
             })?;
         let index = Index::new(region_count as usize, (region_bytes / PAGE_BYTES as u64) as u32);
-        let shared =
-            Arc::new(Shared { device: Arc::new(device), index, counters: Counters::default() });
+        let shared = Arc::new(Shared {
+            device: Arc::new(device),
+            index,
+            counters: Counters::default(),
+            recent_evictions: RecentEvictions::new(),
+        });
         let writer = Writer::new(shared.clone(), recovery::recover_regions(&shared));
         let (commands, receiver) = mpsc::channel();
         let writer_thread = threads.spawn_thread("cache-write", || writer.run_commands(receiver));
@@ -138,6 +144,10 @@ impl DiskTier {
 
     pub fn is_overloaded(&self) -> bool {
         self.load.is_overloaded()
+    }
+
+    pub fn get_recent_evictions(&self) -> &RecentEvictions {
+        &self.shared.recent_evictions
     }
 
     pub fn get_only_copy_share(&self) -> f64 {

@@ -195,8 +195,11 @@ impl Writer {
                 has_copied = true;
             } else if is_outranked {
                 return None;
-            } else if index.process_victim(key, position) && victim_queue != Queue::Demoted {
+            } else if let Some(size_bytes) = index.process_victim(key, position)
+                && victim_queue != Queue::Demoted
+            {
                 shared.counters.eviction_count.fetch_add(1, Relaxed);
+                shared.recent_evictions.record_eviction(key, size_bytes, Instant::now());
             }
         }
     }

@@ -20,6 +20,7 @@ use self::segment::{CountedMapping, Reservation, Segment, compute_entry_bytes};
 use self::space::Space;
 use crate::disk::DiskTier;
 use crate::policy::Queue;
+use crate::recent_evictions::RecentEvictions;
 use crate::threads::ThreadSupervisor;
 use crate::{CacheStatistics, Extent, ExtentKey};
 
@@ -45,6 +46,7 @@ pub(crate) struct RamTier {
     mapped_bytes: Arc<AtomicUsize>,
     /// Fingerprints of entries that left probation without a hit. One that returns skips it.
     ghosts: Box<[AtomicU16]>,
+    pub recent_evictions: RecentEvictions,
     disk: Option<Arc<DiskTier>>,
     memory_bytes: usize,
     reclaim_signal: mpsc::SyncSender<()>,
@@ -81,6 +83,7 @@ impl RamTier {
             segment_bytes,
             mapped_bytes: Arc::default(),
             ghosts: (0..=ghost_count).map(|_| AtomicU16::new(0)).collect(),
+            recent_evictions: RecentEvictions::new(),
             disk,
             memory_bytes,
             reclaim_signal,

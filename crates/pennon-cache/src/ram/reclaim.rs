@@ -4,7 +4,7 @@
 use std::cmp::Reverse;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Weak, mpsc};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::MutexGuard;
 
@@ -126,6 +126,11 @@ impl Reclaim<'_> {
             if is_evicted {
                 evicted_bytes += entry.get_size_bytes() as u64;
                 tier.eviction_count.fetch_add((queue != Queue::Demoted).into(), Relaxed);
+                if queue != Queue::Demoted {
+                    let (key, size_bytes) =
+                        (entry.get_id().get_key(), entry.get_size_bytes() as u64);
+                    tier.recent_evictions.record_eviction(key, size_bytes, Instant::now());
+                }
                 if queue == Queue::Probation {
                     let (ghost, fingerprint) = tier.find_ghost(entry.get_id());
                     ghost.store(fingerprint, Relaxed);

@@ -2,7 +2,9 @@
 //!
 //! An extent costs a hundred times the bytes of a row, and in a full cache it evicts one that is
 //! about as useful. So each missing row earns credit, and a miss loads its extent only if the credit
-//! pays for that. Extents thus return in proportion to their misses. See journal/row-loads.md.
+//! pays for that. Extents thus return in proportion to their misses. The credit shrinks while evicted
+//! extents soon miss, because a load then only exchanges one extent in use for another.
+//! See journal/row-loads.md.
 
 use std::{sync::Arc, time::Instant};
 
@@ -12,14 +14,15 @@ use pennon_core::{Result, TableState};
 use pennon_lance::{WHOLE_FILE_BYTES, read_fragment_row, take_fragment_rows};
 
 use super::{
-    LoadOptions, PageStore, RowReference, RowSource, estimate_row_bytes,
-    read_ahead::is_small_table, row_extent::RowExtent,
+    LoadOptions, PageStore, RowReference, RowSource, estimate_row_bytes, read_ahead::is_small_table,
 };
 use crate::runtime::MemoryClass;
 
-const CREDIT_BYTES_PER_MISSING_ROW: usize = 16 << 10;
-/// With these two, a node that has few misses loads the extent of each.
-const CREDIT_BYTES_PER_S: f64 = (4 << 20) as f64;
+/// These two apply while the cache evicts only extents that are not in use.
+const CREDIT_BYTES_PER_MISSING_ROW: usize = 32 << 10;
+const CREDIT_BYTES_PER_S: f64 = (64 << 20) as f64;
+/// They fall to this share, which also applies to small tables, once half of the evicted extents miss.
+const MIN_CREDIT_SHARE: f64 = 1.0 / 16.0;
 const MAX_CREDIT_BYTES: usize = 64 << 20;
 /// A row takes about one request for each column, as a whole extent does.
 const MAX_SINGLE_ROW_COUNT: usize = 3;
@@ -47,12 +50,12 @@ impl ExtentCredit {
         Self { balance_bytes: MAX_CREDIT_BYTES as isize, updated_at: now }
     }
 
-    fn add_credit(&mut self, missing_row_count: usize, now: Instant) {
+    fn add_credit(&mut self, missing_row_count: usize, credit_share: f64, now: Instant) {
         let elapsed = now.saturating_duration_since(self.updated_at);
         self.updated_at += elapsed;
-        let added_bytes = (elapsed.as_secs_f64() * CREDIT_BYTES_PER_S) as usize
-            + missing_row_count * CREDIT_BYTES_PER_MISSING_ROW;
-        self.change_balance(added_bytes as isize);
+        let added_bytes = elapsed.as_secs_f64() * CREDIT_BYTES_PER_S
+            + (missing_row_count * CREDIT_BYTES_PER_MISSING_ROW) as f64;
+        self.change_balance((added_bytes * credit_share) as isize);
     }
 
     pub fn change_balance(&mut self, added_bytes: isize) {
@@ -96,8 +99,15 @@ impl PageStore {
     ) -> LoadUnit {
         let (is_small, is_full) = (is_small_table(&head), self.cache.is_full());
         let has_credit = !is_full || {
-            let mut credit = if is_small { &self.table_credit } else { &self.extent_credit }.lock();
-            credit.add_credit(if is_small { 0 } else { missing_row_count }, Instant::now());
+            let (mut credit, row_count, credit_share) = match is_small {
+                true => (self.table_credit.lock(), 0, MIN_CREDIT_SHARE),
+                false => (
+                    self.extent_credit.lock(),
+                    missing_row_count,
+                    (1.0 - self.cache.get_refault_share()).powi(4),
+                ),
+            };
+            credit.add_credit(row_count, credit_share.max(MIN_CREDIT_SHARE), Instant::now());
             credit.balance_bytes > 0
         };
         match is_small {
@@ -155,6 +165,7 @@ impl PageStore {
         unit: LoadUnit,
     ) -> bool {
         let key = row.address.0;
+        self.cache.record_miss(key);
         if unit == LoadUnit::Extent
             || row_count > MAX_SINGLE_ROW_COUNT
             || self.cache.is_loading(key)
@@ -162,17 +173,16 @@ impl PageStore {
         {
             return false;
         }
-        let size_bytes = match row.fragment.get_size_bytes() {
+        let (pages, row_bytes) =
+            (source.get_pages(&row.fragment), estimate_row_bytes(&row.fragment));
+        let extent_bytes =
+            pages.get_extent_offsets(pages.layout.get_extent_index(row.offset)).len() * row_bytes;
+        let load_bytes = match row.fragment.get_size_bytes() {
             size_bytes @ ..=WHOLE_FILE_BYTES => size_bytes as usize,
-            _ => {
-                let pages = source.get_pages(&row.fragment);
-                let extent =
-                    RowExtent::from_index(&pages, pages.layout.get_extent_index(row.offset));
-                extent.offsets.len() * estimate_row_bytes(&row.fragment)
-            }
+            _ => extent_bytes,
         };
-        size_bytes > MAX_FREE_LOAD_BYTES.max(2 * row_count * estimate_row_bytes(&row.fragment))
-            && !self.extent_credit.lock().try_spend_credit(size_bytes)
+        load_bytes > MAX_FREE_LOAD_BYTES.max(2 * row_count * row_bytes)
+            && !self.extent_credit.lock().try_spend_credit(load_bytes)
     }
 
     /// Reads one row from the store, and caches it in RAM. Concurrent calls share one load.
@@ -204,7 +214,7 @@ impl PageStore {
 
 #[cfg(test)]
 mod tests {
-    use std::{sync::atomic::Ordering::Relaxed, time::Duration};
+    use std::{ops::Range, sync::atomic::Ordering::Relaxed, time::Duration};
 
     use futures::future::try_join_all;
     use pennon_cache::{Admission, ExtentKey};
@@ -214,16 +224,20 @@ mod tests {
     use super::*;
     use crate::test_node::*;
 
+    async fn insert_other_extents(node: &TestNode, keys: Range<u128>, admission: Admission) {
+        let extent = Extent::from_chunks(vec![0; 500_000].into(), 4000);
+        for key in keys.map(ExtentKey) {
+            node.pages.cache.insert_with_backpressure(key, extent.clone(), admission).await;
+        }
+        node.pages.cache.flush().await;
+    }
+
     /// The node's cache is full of other data, and only misses earn credit.
     async fn start_full_node(row_count: usize) -> (TestNode, Vec<String>) {
         let texts = generate_texts(row_count, 4000);
         let node = TestNode::start(&texts).await;
         node.tables.get_table(TABLE_ID).unwrap().is_warm.store(true, Relaxed);
-        let extent = Extent::from_chunks(vec![0; 500_000].into(), 4000);
-        for key in (0..500).map(ExtentKey) {
-            node.pages.cache.insert_with_backpressure(key, extent.clone(), Admission::Normal).await;
-        }
-        node.pages.cache.flush().await;
+        insert_other_extents(&node, 0..500, Admission::Normal).await;
         let updated_at = Instant::now() + Duration::from_secs(3600);
         for credit in [&node.pages.extent_credit, &node.pages.table_credit] {
             *credit.lock() = ExtentCredit { balance_bytes: 0, updated_at };
@@ -294,13 +308,29 @@ mod tests {
         }
     }
 
+    #[tokio::test]
+    async fn misses_load_few_extents_while_evicted_extents_are_in_use() {
+        let (node, texts) = start_full_node(6000).await;
+        for key in 500..1000 {
+            insert_other_extents(&node, key..key + 1, Admission::Normal).await;
+            (0..key)
+                .map(ExtentKey)
+                .filter(|key| !node.pages.cache.contains(*key))
+                .for_each(|key| node.pages.cache.record_miss(key));
+        }
+        for row_id in (0..6000).step_by(60) {
+            check_fetch(&node, &texts, vec![row_id]).await.unwrap();
+        }
+        assert_eq!(count_cached_extents(&node), 0);
+    }
+
     #[test]
     fn credit_accrues_with_time_up_to_its_maximum() {
         let now = Instant::now();
         let mut credit = ExtentCredit::new(now);
-        credit.add_credit(1, now + Duration::from_secs(1000));
+        credit.add_credit(1, 1.0, now + Duration::from_secs(1000));
         assert!(credit.try_spend_credit(MAX_CREDIT_BYTES) && !credit.try_spend_credit(1));
-        credit.add_credit(0, now + Duration::from_secs(1002));
+        credit.add_credit(0, 1.0 / 16.0, now + Duration::from_secs(1002));
         assert!(credit.try_spend_credit(8 << 20) && !credit.try_spend_credit(1));
     }
 }
