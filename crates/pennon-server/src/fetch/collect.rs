@@ -19,7 +19,7 @@ use super::{
     reply::ProjectedRows,
 };
 use crate::{
-    pages::{LoadOptions, RowBuffer, RowReference, measure_chunk},
+    pages::{LoadOptions, LoadUnit, RowBuffer, RowReference, measure_chunk},
     runtime::MemoryClass,
     tables::{ReferencedRows, Table},
 };
@@ -83,7 +83,12 @@ pub async fn collect_reply(
             // The copies into the cache must not delay the hits of this thread.
             let load =
                 async move { pages.cache_rows(&source, rows, LoadOptions::DEMAND, unit).await };
-            runtime.background.run_until_dropped(Box::pin(load)).await?;
+            match unit {
+                LoadUnit::RowOrExtent => {
+                    runtime.load_threads.run_until_dropped(Box::pin(load)).await?
+                }
+                _ => runtime.background.run_until_dropped(Box::pin(load)).await?,
+            }
         }
     }
 

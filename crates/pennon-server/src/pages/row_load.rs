@@ -185,7 +185,8 @@ impl PageStore {
             && !self.extent_credit.lock().try_spend_credit(load_bytes)
     }
 
-    /// Reads one row from the store, and caches it in RAM. Concurrent calls share one load.
+    /// Reads one row from the store, and caches it in RAM. Concurrent calls share one load. Call it
+    /// on a load thread.
     pub(super) async fn load_row(
         self: &Arc<Self>,
         source: &RowSource,
@@ -206,9 +207,7 @@ impl PageStore {
             memory.shrink_to(row.len());
             Ok(memory.attach(row))
         };
-        let runtime = self.runtime.clone();
-        let start_load = || async move { runtime.background.run(read_row).await };
-        self.cache.get_or_load_record(row.address, options.admission, start_load).await
+        self.cache.get_or_load_record(row.address, options.admission, || Box::pin(read_row)).await
     }
 }
 

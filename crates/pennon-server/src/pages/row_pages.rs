@@ -242,7 +242,9 @@ impl PageStore {
                 self.should_load_singly(source, &references[positions[0]], positions.len(), unit)
             });
         let load_row = |position: usize| {
-            self.load_row(source, &references[position], options).map_ok(move |row| (position, row))
+            let (pages, source, row) = (self.clone(), source.clone(), references[position].clone());
+            let load = async move { Ok((position, pages.load_row(&source, &row, options).await?)) };
+            self.runtime.load_threads.run_until_dropped(load)
         };
         let mut rows = stream::iter(single_positions.concat())
             .map(load_row)

@@ -91,7 +91,9 @@ impl Drop for BackgroundRuntime {
     }
 }
 
-async fn join_task<T>(task: impl Future<Output = Result<Result<T>, JoinError>>) -> Result<T> {
+pub(super) async fn join_task<T>(
+    task: impl Future<Output = Result<Result<T>, JoinError>>,
+) -> Result<T> {
     task.await.map_err(|cause| error!(Internal, "a background task failed: {cause}"))?
 }
 

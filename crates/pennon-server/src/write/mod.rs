@@ -16,7 +16,6 @@ mod routing;
 mod staging;
 mod state;
 mod stored_keys;
-mod threads;
 mod transaction;
 
 use bytes::Bytes;

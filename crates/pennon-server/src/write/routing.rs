@@ -87,7 +87,7 @@ pub async fn write_rows(
     };
     // Each move of a future copies all of it.
     let run = run.boxed();
-    if is_inline { threads.run_write(run).await } else { background.run(run).await }
+    if is_inline { threads.run_task(run).await } else { background.run(run).await }
 }
 
 /// Commits the Arrow IPC stream `chunks`, of any size and at any rate, as one version. Call it on

@@ -20,14 +20,13 @@ use super::{
     arbiter::KeyArbiter,
     input::{Input, SegmentLimits, SpoolDirectory},
     memory::WorkingMemory,
-    threads::CommitThreads,
 };
 use crate::{
     CacheConfig,
     cluster::ClusterView,
     fetch::Fetcher,
     pages::PageStore,
-    runtime::{MemoryClass, NodeRuntime},
+    runtime::{MemoryClass, NodeRuntime, PolledThreads},
     tables::{Table, TableRegistry},
 };
 
@@ -64,7 +63,7 @@ pub struct Writer {
     pub(super) tables: Arc<TableRegistry>,
     pub(super) fetcher: Arc<Fetcher>,
     pub(super) admission: WriteAdmission,
-    pub(super) threads: CommitThreads,
+    pub(super) threads: PolledThreads,
     pub(super) shared_uploader: SharedUploader,
     pub(super) spools: Arc<SpoolDirectory>,
     /// A large write is split into files of at most this many bytes of rows.
@@ -89,7 +88,7 @@ impl Writer {
             true => std::env::temp_dir(),
             false => config.data_dir.clone(),
         };
-        let threads = CommitThreads::start()?;
+        let threads = PolledThreads::start("commit", || {})?;
         let shared_uploader = {
             let _context = threads.get_first_handle().enter();
             SharedUploader::new(store.clone())
