@@ -261,12 +261,14 @@ mod tests {
     #[tokio::test]
     async fn concurrent_misses_in_a_full_cache_load_and_cache_only_their_rows() {
         let (node, texts) = start_full_node(6000).await;
+        node.pages.extent_credit.lock().balance_bytes = isize::MIN;
         let fetch_rows = || check_fetch(&node, &texts, vec![5999, 0, 300, 0]);
         try_join_all((0..5).map(|_| fetch_rows())).await.unwrap();
         let read_count = node.count_store_reads();
         fetch_rows().await.unwrap();
         assert_eq!(node.count_store_reads(), read_count);
-        assert_eq!(node.pages.cache.get_statistics().load_count, 3);
+        // Three rows, and the one range of the key column that they share.
+        assert_eq!(node.pages.cache.get_statistics().load_count, 4);
         assert_eq!(count_cached_extents(&node), 0);
     }
 
@@ -285,6 +287,7 @@ mod tests {
     #[tokio::test]
     async fn large_fetch_from_a_full_cache_loads_the_extents_in_which_it_lacks_many_rows() {
         let (node, texts) = start_full_node(6000).await;
+        node.pages.extent_credit.lock().balance_bytes = isize::MIN;
         let row_ids = (0..200).chain((1000..6000).step_by(100)).collect();
         check_fetch(&node, &texts, row_ids).await.unwrap();
         assert!(node.pages.cache.contains(node.fragment_pages.layout.get_extent_key(0)));
