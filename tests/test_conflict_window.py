@@ -34,19 +34,36 @@ def counters(database: pennon.Database, unique_name: str) -> pennon.Table:
     return database.create_table(unique_name, rows, "id", schema=schema, retention_s=0)
 
 
+def is_expired(read: Callable[[], object]) -> bool:
+    try:
+        read()
+    except pennon.NotFoundError:
+        return True
+    return False
+
+
 def wait_for_truncation(table: pennon.Table) -> None:
     """Returns once the node has truncated every version so far. `table` must retain none."""
     snapshot = table.snapshot()
     table.delete(keys=[-1])
 
-    def is_truncated() -> bool:
-        try:
-            snapshot.get([0])
-        except pennon.NotFoundError:
-            return True
-        return False
+    wait_until(
+        lambda: is_expired(lambda: snapshot.get([0])), f"version {snapshot.version} is truncated"
+    )
 
-    wait_until(is_truncated, f"version {snapshot.version} is truncated")
+
+def test_last_written_version_outlasts_its_retention_until_the_next_write(
+    counters: pennon.Table,
+) -> None:
+    with counters.pause_compaction():
+        for key in range(3, 43):
+            counters.append([{"id": key, "count": key}])
+        snapshot = counters.snapshot()
+
+    wait_until(lambda: is_expired(snapshot.describe), "a compaction has replaced the version")
+    assert snapshot.get([0, 42]).to_pylist() == [{"id": 0, "count": 0}, {"id": 42, "count": 42}]
+    counters.delete(keys=[42])
+    wait_until(lambda: is_expired(lambda: snapshot.get([0])), "a write has replaced the version")
 
 
 def test_delete_by_row_id_conflicts_only_on_its_own_rows(counters: pennon.Table) -> None:

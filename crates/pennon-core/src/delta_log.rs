@@ -59,6 +59,10 @@ impl Entry {
         }
     }
 
+    pub fn is_compaction(&self) -> bool {
+        matches!(&self.delta, StoredDelta::Decoded(delta) if delta.operation == Operation::Compaction)
+    }
+
     /// The size of the entry, and the part of it that is a decoded delta.
     fn measure_bytes(&self) -> (usize, usize) {
         let (encoded_bytes, decoded_bytes) = match &self.delta {

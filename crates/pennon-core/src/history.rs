@@ -36,6 +36,8 @@ pub struct TableHistory {
     conflict_floor: Version,
     /// It outlasts its delta, because an upload may take far longer than the conflict window.
     last_backfill: Option<Backfill>,
+    /// How many consecutive versions up to `oldest` are known to be compactions.
+    truncated_compaction_count: u64,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -54,6 +56,7 @@ impl TableHistory {
             checkpoints: Vector::new(),
             relocations: Vector::new(),
             last_backfill: None,
+            truncated_compaction_count: 0,
         }
     }
 
@@ -142,6 +145,17 @@ impl TableHistory {
         })
     }
 
+    /// The newest version that differs from `version` only by compactions, so it has the same rows.
+    /// `version` may be older than the oldest held one.
+    pub fn find_equivalent_version(&self, version: Version) -> Version {
+        if version.0.saturating_add(self.truncated_compaction_count) < self.oldest.version.0 {
+            return version;
+        }
+        let entries = self.iter_entries_after(version);
+        let compaction_count = entries.take_while(|entry| entry.is_compaction()).count();
+        Version(version.max(self.oldest.version).0 + compaction_count as u64)
+    }
+
     /// The last version that was committed before `timestamp_ms`, or else the oldest version.
     pub fn find_version_before(&self, timestamp_ms: u64) -> Version {
         let (Version(mut low), Version(mut high)) = (self.oldest.version, self.head.version);
@@ -181,14 +195,16 @@ impl TableHistory {
             if entry.signature.intersects(&WriteSignature::FULL) {
                 self.conflict_floor = version;
             }
+            self.truncated_compaction_count =
+                if entry.is_compaction() { self.truncated_compaction_count + 1 } else { 0 };
         }
         while self.relocations.front().is_some_and(|delta| delta.version.0 <= version) {
             self.relocations.pop_front();
         }
         if version == self.head.version.0 {
             // An idle table then holds no list chunks.
-            let Self { conflict_floor, last_backfill, .. } = *self;
-            *self = Self { conflict_floor, last_backfill, ..Self::new(self.head.clone()) };
+            self.deltas = DeltaLog::new(self.head.version);
+            (self.checkpoints, self.relocations) = Default::default();
         }
     }
 
@@ -317,7 +333,14 @@ fn collect_member_hashes(
 impl Serialize for TableHistory {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let deltas = self.list_serializable_deltas(Version(0));
-        (&self.oldest, self.conflict_floor, deltas, self.last_backfill).serialize(serializer)
+        (
+            &self.oldest,
+            self.conflict_floor,
+            deltas,
+            self.last_backfill,
+            self.truncated_compaction_count,
+        )
+            .serialize(serializer)
     }
 }
 
@@ -329,10 +352,17 @@ impl<'de> Deserialize<'de> for TableHistory {
             Version,
             Vec<Arc<Delta>>,
             #[serde(deserialize_with = "added_in_version_3")] Option<Backfill>,
+            #[serde(deserialize_with = "added_in_version_3")] u64,
         );
-        let StoredHistory(oldest, conflict_floor, deltas, last_backfill) =
-            StoredHistory::deserialize(deserializer)?;
-        let mut history = Self { conflict_floor, last_backfill, ..Self::new(oldest) };
+        let StoredHistory(
+            oldest,
+            conflict_floor,
+            deltas,
+            last_backfill,
+            truncated_compaction_count,
+        ) = StoredHistory::deserialize(deserializer)?;
+        let mut history =
+            Self { conflict_floor, last_backfill, truncated_compaction_count, ..Self::new(oldest) };
         for delta in deltas {
             history.apply_delta(delta).map_err(serde::de::Error::custom)?;
         }

@@ -312,6 +312,27 @@ fn truncated_history_reconstructs_versions_and_expires_older_bases() {
 }
 
 #[test]
+fn version_is_equivalent_to_the_compactions_that_follow_it_until_a_later_write_is_truncated() {
+    let mut harness = Harness::new();
+    // Versions 2, 3 and 6 are writes.
+    for (key, is_write) in (0..).zip([true, true, false, false, true, false]) {
+        match is_write {
+            true => harness.write(&[key], false, 0).unwrap(),
+            false => harness.compact(u8::MAX, 0).unwrap(),
+        };
+    }
+    for oldest_version in 1..=7 {
+        harness.history.truncate_before(Version(oldest_version));
+        let history: TableHistory =
+            postcard::from_bytes(&postcard::to_stdvec(&harness.history).unwrap()).unwrap();
+        let expected =
+            if oldest_version < 6 { [1, 2, 5, 5, 5, 7, 7] } else { [1, 2, 3, 4, 5, 7, 7] };
+        let versions = (1..=7).map(|version| history.find_equivalent_version(Version(version)).0);
+        assert_eq!(Vec::from_iter(versions), expected, "oldest version {oldest_version}");
+    }
+}
+
+#[test]
 fn write_that_omits_columns_conflicts_with_a_later_backfill_that_was_truncated() {
     let mut harness = Harness::new();
     let change = Change { is_backfill: true, ..Change::default() };

@@ -90,7 +90,9 @@ pub async fn answer_fetch(
             .fetch_add((origin != FetchOrigin::Hedge).into(), Ordering::Relaxed);
     });
     let read = async {
-        let rows = fetcher.tables.reference_rows(&table, &request.rows, version);
+        // A version that only compactions have replaced thus outlasts its retention and its files.
+        let source_version = table.read_history(|history| history.find_equivalent_version(version));
+        let rows = fetcher.tables.reference_rows(&table, &request.rows, source_version);
         let rows = watch_for_miss(rows, || permit.record_miss()).await?;
         read_rows(fetcher, &table, request, origin, version, rows, permit).await
     };
