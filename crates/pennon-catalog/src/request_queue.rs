@@ -22,7 +22,7 @@ const TARGET_ENTRY_REQUEST_COUNT: usize = 48;
 pub(crate) const MAX_ENTRY_INTERVAL: Duration = Duration::from_millis(20);
 /// The least interval after an entry, for each of its requests and in total.
 const MIN_INTERVAL_PER_REQUEST: Duration = Duration::from_micros(1400);
-const BUSY_ENTRY_INTERVAL: Duration = Duration::from_millis(3);
+const BUSY_ENTRY_INTERVAL: Duration = Duration::from_millis(2);
 /// After an entry with this many requests that allow an interval, it applies to any request. One
 /// delete among many uploads thus does not make an entry of its own.
 const DOMINANT_REQUEST_COUNT: u32 = 16;

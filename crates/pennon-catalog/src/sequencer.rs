@@ -26,7 +26,7 @@ const MAX_IN_FLIGHT_ENTRY_COUNT: usize = 4;
 /// An entry takes no further record beyond this size.
 const TARGET_ENTRY_BYTES: usize = 1 << 20;
 /// Frequent ticks keep each one short, as it expires what arrived in one interval.
-const BUSY_TICK_INTERVAL: Duration = Duration::from_millis(25);
+const BUSY_TICK_INTERVAL: Duration = Duration::from_millis(8);
 const IDLE_TICK_INTERVAL: Duration = Duration::from_millis(250);
 /// Ticks visit each table once in this period.
 const TABLE_VISIT_PERIOD: Duration = Duration::from_secs(2);

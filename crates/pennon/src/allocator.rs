@@ -3,6 +3,8 @@
 mod block_cache;
 mod large_blocks;
 
+use std::time::Duration;
+
 use mimalloc::sys;
 
 #[global_allocator]
@@ -34,8 +36,31 @@ pub fn apply_memory_budget(budget_bytes: u64) {
     }
 }
 
-/// In some virtual machines, the first write to a huge page stalls its thread for 10 ms.
-pub fn disable_huge_pages() {
+/// Keeps the allocator from stalling a thread for 10 ms or more. See `journal/catalog-threads.md`.
+///
+/// Call it after [`apply_memory_budget`], before the process starts a thread.
+pub fn prevent_stalls() -> std::io::Result<()> {
+    /// A thread periodically visits all pages that it owns, which were otherwise most of the heap.
+    const MAX_OWNED_PAGES_PER_SIZE: std::ffi::c_long = 16;
+    const PURGE_INTERVAL: Duration = Duration::from_secs(10);
+    // In some virtual machines, the first write to a huge page takes that long.
     #[cfg(target_os = "linux")]
     let _ = nix::sys::prctl::set_thp_disable(true);
+    // SAFETY: the values are valid for their options, and no other thread reads those yet.
+    unsafe {
+        sys::mi_option_set_default(sys::mi_option_page_max_reclaim, MAX_OWNED_PAGES_PER_SIZE);
+        // Whichever thread allocates after this delay would return all free memory to the kernel.
+        sys::mi_option_set_default(
+            sys::mi_option_purge_delay,
+            10 * PURGE_INTERVAL.as_millis() as std::ffi::c_long,
+        );
+    }
+    let purge_periodically = || {
+        loop {
+            std::thread::sleep(PURGE_INTERVAL);
+            // SAFETY: it has no precondition, and any thread may call it.
+            unsafe { sys::mi_arenas_purge() };
+        }
+    };
+    std::thread::Builder::new().name("purge".into()).spawn(purge_periodically).map(drop)
 }

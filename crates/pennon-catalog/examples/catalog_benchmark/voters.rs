@@ -80,8 +80,10 @@ impl Voters {
             self.processes.push(
                 command
                     .env("TOKIO_WORKER_THREADS", self.thread_count.to_string())
-                    // As `pennon catalog` does.
+                    // As in `pennon catalog`, which also returns freed memory every 10 s.
                     .env("MIMALLOC_ALLOW_THP", "0")
+                    .env("MIMALLOC_PAGE_MAX_RECLAIM", "16")
+                    .env("MIMALLOC_PURGE_DELAY", "-1")
                     .kill_on_drop(true)
                     .spawn()?,
             );

@@ -27,8 +27,8 @@ const RUNTIME_SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
 pub trait Role: Default + Serialize + DeserializeOwned {
     /// Whether a panic in any task ends the process.
     const ABORTS_ON_PANIC: bool = false;
-    /// Whether fewer TLB misses are worth slower page faults.
-    const USES_HUGE_PAGES: bool = true;
+    /// Whether short stalls matter more than TLB misses and the prompt return of freed memory.
+    const PREVENTS_ALLOCATOR_STALLS: bool = false;
     /// Limits the default number of worker threads, which is the number of cores.
     const MAX_DEFAULT_WORKER_COUNT: usize = usize::MAX;
 
@@ -46,7 +46,7 @@ impl Role for CatalogConfig {
     // A voter that has lost a task could keep its leadership and decide nothing.
     const ABORTS_ON_PANIC: bool = true;
     // Every linearizable read of the cluster waits for a stalled leader.
-    const USES_HUGE_PAGES: bool = false;
+    const PREVENTS_ALLOCATOR_STALLS: bool = true;
     const MAX_DEFAULT_WORKER_COUNT: usize = 8;
 
     fn get_tls(&self) -> Option<&TlsConfig> {
@@ -140,8 +140,8 @@ pub fn run_node<R: Role>(arguments: NodeArguments<R>) -> Result<()> {
         return settings::print_config(&process, &config);
     }
     crate::allocator::apply_memory_budget(config.get_memory_budget_bytes());
-    if !R::USES_HUGE_PAGES {
-        crate::allocator::disable_huge_pages();
+    if R::PREVENTS_ALLOCATOR_STALLS {
+        crate::allocator::prevent_stalls()?;
     }
     initialize_logging(&process, R::ABORTS_ON_PANIC)?;
     let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
