@@ -177,7 +177,7 @@ impl CatalogClient {
 
     /// Afterwards the sink and the metadata hold everything committed before the call.
     pub async fn pass_read_barrier(&self) -> Result<()> {
-        self.shared.barrier_rounds.join_next_round().await
+        self.shared.barrier_rounds.join_next_round(None).await
     }
 
     /// Joining a round is the same as [`Self::pass_read_barrier`].
@@ -454,7 +454,7 @@ impl Shared {
     async fn refresh_metadata(&self) -> Result<Infallible> {
         let interval = (self.max_metadata_age / REFRESHES_PER_METADATA_AGE).max(RETRY_DELAY);
         loop {
-            let has_passed = self.barrier_rounds.join_next_round().await.is_ok();
+            let has_passed = self.barrier_rounds.join_next_round(None).await.is_ok();
             sleep(if has_passed { interval } else { RETRY_DELAY }).await;
         }
     }

@@ -24,7 +24,7 @@ impl LeaderHandle {
     /// Confirms with a quorum that this node leads, and returns an applied index that covers
     /// everything committed before the call.
     pub async fn confirm_leadership(&self) -> Result<u64> {
-        self.read_rounds.join_next_round().await
+        self.read_rounds.join_next_round(None).await
     }
 
     /// Serves [`Self::confirm_leadership`].

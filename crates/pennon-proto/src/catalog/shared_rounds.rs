@@ -6,7 +6,7 @@
 //! the caller, so one slow round delays nobody for longer than the interval.
 //!
 //! Several threads can run rounds, each on a [`RoundLane`]. The first to find a round due starts it
-//! for the callers of all, so a busy thread neither wakes another nor waits for a stalled one.
+//! for the callers of all, so a caller with a lane on its own thread wakes no other.
 //!
 //! Rounds are spaced only while callers are concurrent: a lone caller would gain nothing by waiting.
 
@@ -85,14 +85,30 @@ impl<T: Clone> SharedRounds<T> {
         self.has_concurrent_callers.store(true, Ordering::Relaxed);
     }
 
-    /// Wakes the default lane, unless another lane has a caller of the same round.
-    pub async fn join_next_round(&self) -> Result<T> {
-        self.join_round(None).await
-    }
-
-    /// As [`Self::join_next_round`], and `lane` starts the round unless another is faster.
-    pub async fn join_next_round_on(&self, lane: &RoundLane) -> Result<T> {
-        self.join_round(Some(lane)).await
+    /// Joins at the call, not at the first poll. `lane` starts the round unless another is faster.
+    /// Without one the default lane does, unless another lane already has a caller of the round.
+    pub fn join_next_round(
+        &self,
+        lane: Option<&RoundLane>,
+    ) -> impl Future<Output = Result<T>> + use<T> {
+        let (sender, receiver) = oneshot::channel();
+        let is_first = self.state.lock().as_mut().is_some_and(move |State { waiters, .. }| {
+            let last_round_number = waiters.back().map(|(number, _)| *number);
+            if last_round_number.is_some() {
+                self.report_concurrent_callers();
+            }
+            let round_number = self.get_round_count();
+            waiters.push_back((round_number, sender));
+            last_round_number != Some(round_number)
+        });
+        if let Some(lane) = lane.or(is_first.then_some(&self.default_lane)) {
+            lane.has_waiters.notify_one();
+        }
+        async {
+            receiver
+                .await
+                .unwrap_or_else(|_| Err(error!(Unavailable, "the read barrier has stopped")))
+        }
     }
 
     /// Runs the default lane. Once it is dropped, every caller fails.
@@ -115,6 +131,10 @@ impl<T: Clone> SharedRounds<T> {
         let _handover = OnDrop(|| self.hand_over_waiters());
         let round_numbers = stream::unfold((), |()| async {
             loop {
+                // A caller that joins during this sleep need not wake the thread.
+                if let Some(start_time) = self.compute_start_time(lane) {
+                    sleep_until(start_time).await;
+                }
                 lane.has_waiters.notified().await;
                 let round_number = self.get_round_count();
                 if let Some(start_time) = self.compute_start_time(lane) {
@@ -130,23 +150,6 @@ impl<T: Clone> SharedRounds<T> {
             async move { self.release_waiters(round_number, round.await) }
         };
         round_numbers.for_each_concurrent(MAX_CONCURRENT_ROUND_COUNT, run_round).await;
-    }
-
-    async fn join_round(&self, lane: Option<&RoundLane>) -> Result<T> {
-        let (sender, receiver) = oneshot::channel();
-        let is_first = self.state.lock().as_mut().is_some_and(move |State { waiters, .. }| {
-            let last_round_number = waiters.back().map(|(number, _)| *number);
-            if last_round_number.is_some() {
-                self.report_concurrent_callers();
-            }
-            let round_number = self.get_round_count();
-            waiters.push_back((round_number, sender));
-            last_round_number != Some(round_number)
-        });
-        if let Some(lane) = lane.or(is_first.then_some(&self.default_lane)) {
-            lane.has_waiters.notify_one();
-        }
-        receiver.await.unwrap_or_else(|_| Err(error!(Unavailable, "the read barrier has stopped")))
     }
 
     /// `None` if the next round may start now.
@@ -240,38 +243,38 @@ mod tests {
                 },
                 tokio::time::sleep_until,
             ));
-        let mut early_callers = Box::pin(join_all((0..3).map(|_| rounds.join_next_round())));
+        let mut early_callers = Box::pin(join_all((0..3).map(|_| rounds.join_next_round(None))));
         assert!(poll!(&mut early_callers).is_pending());
         assert!(poll!(&mut runner).is_pending());
         assert_eq!(round_count.load(Ordering::Relaxed), 1);
 
         completions.add_permits(1);
         let results = tokio::select! {
-            results = async { tokio::join!(early_callers, rounds.join_next_round()) } => results,
+            results = async { tokio::join!(early_callers, rounds.join_next_round(None)) } => results,
             () = &mut runner => unreachable!(),
         };
         assert_eq!(results, (vec![Ok(0); 3], Ok(1)));
 
         drop(runner);
-        assert!(rounds.join_next_round().await.is_err());
+        assert!(rounds.join_next_round(None).await.is_err());
     }
 
-    #[tokio::test]
+    #[tokio::test(start_paused = true)]
     async fn rounds_are_spaced_only_while_callers_are_concurrent() {
-        let (rounds, sleep_count) = (SharedRounds::<()>::default(), AtomicU32::new(0));
+        let rounds = SharedRounds::<()>::default();
         rounds.set_min_interval_us(u32::MAX);
-        let count_sleep = |_| async { _ = sleep_count.fetch_add(1, Ordering::Relaxed) };
         let callers = async {
-            let mut sleep_counts = Vec::new();
+            let mut have_waited = Vec::new();
             for caller_count in [1, 1, 2, 1, 1] {
-                join_all((0..caller_count).map(|_| rounds.join_next_round())).await;
-                sleep_counts.push(sleep_count.swap(0, Ordering::Relaxed));
+                let joined_at = Instant::now();
+                join_all((0..caller_count).map(|_| rounds.join_next_round(None))).await;
+                have_waited.push(!joined_at.elapsed().is_zero());
             }
-            sleep_counts
+            have_waited
         };
         tokio::select! {
-            sleep_counts = callers => assert_eq!(sleep_counts, [0, 0, 1, 1, 0]),
-            () = rounds.run(|| async { Ok(()) }, count_sleep) => unreachable!(),
+            have_waited = callers => assert_eq!(have_waited, [false, false, true, true, false]),
+            () = rounds.run(|| async { Ok(()) }, sleep_until) => unreachable!(),
         }
     }
 
@@ -281,12 +284,12 @@ mod tests {
         let results = Mutex::new(vec![Ok(7), Err(error!(Unavailable, "no quorum"))]);
         let mut stalled_runner = pin!(rounds.run_lane(&lane, pending, sleep_until));
         let mut runner = pin!(rounds.run(|| async { results.lock().pop().unwrap() }, sleep_until));
-        let mut early_caller = pin!(rounds.join_next_round_on(&lane));
+        let mut early_caller = pin!(rounds.join_next_round(Some(&lane)));
         assert!(poll!(&mut early_caller).is_pending());
         assert!(poll!(&mut stalled_runner).is_pending());
 
         for expected in [Poll::Pending, Poll::Ready(Ok(7))] {
-            let mut caller = pin!(rounds.join_next_round());
+            let mut caller = pin!(rounds.join_next_round(None));
             assert!(poll!(&mut caller).is_pending());
             assert!(poll!(&mut runner).is_pending());
             assert!(poll!(&mut caller).is_ready());
@@ -299,7 +302,7 @@ mod tests {
         let (rounds, lane) = (SharedRounds::<u32>::default(), RoundLane::default());
         let mut stopped_runner = Box::pin(rounds.run_lane(&lane, pending, sleep_until));
         let mut runner = pin!(rounds.run(|| async { Ok(7) }, sleep_until));
-        let mut caller = pin!(rounds.join_next_round_on(&lane));
+        let mut caller = pin!(rounds.join_next_round(Some(&lane)));
         assert!(poll!(&mut caller).is_pending());
         assert!(poll!(&mut stopped_runner).is_pending());
         assert!(poll!(&mut runner).is_pending());

@@ -28,7 +28,7 @@ use super::{
 const MIN_POLLED_CONNECTION_COUNT: u64 = 256;
 const MIN_POLLED_FETCHES_PER_S: f64 = 3000.0;
 /// A barrier costs as much as several fetches. Below this many fetches a second that need one, a
-/// node multiplies the interval between barriers, up to `MAX_BARRIER_INTERVAL_FACTOR`.
+/// node with one RPC thread multiplies the interval between barriers, up to `MAX_BARRIER_INTERVAL_FACTOR`.
 const MIN_BARRIER_FETCHES_PER_S: f64 = 2200.0;
 const MAX_BARRIER_INTERVAL_FACTOR: u32 = 3;
 /// With fewer connections, the rate may be low because each waits for its last reply.
@@ -41,7 +41,10 @@ thread_local! {
     static FETCH_COUNT: Cell<u32> = const { Cell::new(0) };
     static BARRIER_FETCH_COUNT: Cell<u32> = const { Cell::new(0) };
     static IS_RPC_THREAD: Cell<bool> = const { Cell::new(false) };
-    /// Starts with the thread's first barrier.
+    /// The only active RPC thread sends its barriers itself. Several leave that to the catalog
+    /// client's thread, which sees the replies at once and not after a pass.
+    static IS_ONLY_THREAD: Cell<bool> = const { Cell::new(true) };
+    /// Starts with the first barrier that the thread sends.
     static BARRIER_LANE: OnceCell<Arc<RoundLane>> = const { OnceCell::new() };
     /// The barrier count that this thread last saw, and the result of the barrier after it.
     static NEXT_BARRIER: RefCell<Option<(u64, BarrierResult)>> = const { RefCell::new(None) };
@@ -81,7 +84,8 @@ impl RpcThreads {
                 thread.handle.spawn(async move {
                     let elapsed = FETCHES_COUNTED_SINCE.replace(Instant::now()).elapsed();
                     adapt_polling(poll_interval, connection_count, elapsed);
-                    adapt_barrier_interval(thread_count, connection_count, elapsed);
+                    adapt_barrier_interval(connection_count, elapsed);
+                    IS_ONLY_THREAD.set(thread_count == 1);
                 });
             }
         };
@@ -102,8 +106,8 @@ fn adapt_polling(poll_interval: Duration, connection_count: u64, elapsed: Durati
 }
 
 /// See journal/read-barrier.md.
-fn adapt_barrier_interval(thread_count: usize, connection_count: u64, elapsed: Duration) {
-    let fetch_count = f64::from(BARRIER_FETCH_COUNT.take()) * thread_count as f64;
+fn adapt_barrier_interval(connection_count: u64, elapsed: Duration) {
+    let fetch_count = f64::from(BARRIER_FETCH_COUNT.take());
     let factor = match connection_count {
         ..MIN_IDLE_CONNECTION_COUNT => 1,
         _ => (MIN_BARRIER_FETCHES_PER_S * elapsed.as_secs_f64() / fetch_count).ceil() as u32,
@@ -118,8 +122,8 @@ pub fn count_fetch() {
     FETCH_COUNT.set(FETCH_COUNT.get().wrapping_add(1));
 }
 
-/// As [`CatalogClient::pass_read_barrier`]. The requests of one RPC thread wait as one caller, and
-/// the thread sends the barrier itself unless another is first.
+/// As [`CatalogClient::pass_read_barrier`]. The requests of one RPC thread wait as one caller, so a
+/// barrier costs one wake-up from another thread for each thread, and not for each request.
 pub async fn pass_read_barrier(catalog: &CatalogClient) -> Result<()> {
     if !IS_RPC_THREAD.get() {
         return catalog.pass_read_barrier().await;
@@ -135,13 +139,13 @@ pub async fn pass_read_barrier(catalog: &CatalogClient) -> Result<()> {
             rounds.report_concurrent_callers();
         }
         let join_barrier = || {
-            let (catalog, result) = (catalog.clone(), BarrierResult::default());
-            let shared_result = result.clone();
-            let lane =
-                BARRIER_LANE.with(|lane| lane.get_or_init(|| catalog.start_barrier_lane()).clone());
-            tokio::spawn(async move {
-                shared_result.set(catalog.get_barrier_rounds().join_next_round_on(&lane).await).ok()
+            let round = BARRIER_LANE.with(|lane| {
+                let get_lane = || &**lane.get_or_init(|| catalog.start_barrier_lane());
+                rounds.join_next_round(IS_ONLY_THREAD.get().then(get_lane))
             });
+            let result = BarrierResult::default();
+            let shared_result = result.clone();
+            tokio::spawn(async move { shared_result.set(round.await).ok() });
             (barrier_count, result)
         };
         next_barrier.get_or_insert_with(join_barrier).1.clone()
