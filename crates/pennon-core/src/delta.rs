@@ -6,8 +6,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CommitResult, FragmentId, FragmentState, Index, KeyList, Renumbering, RowAddress, RowId,
-    RowIdSequence, TableDefinition, TableId, TransactionId, Version,
+    CommitResult, FragmentId, FragmentState, Index, Renumbering, RowAddress, RowId, RowIdSequence,
+    TableDefinition, TableId, TransactionId, Version, WrittenKeys,
     stored_format::added_in_version_3,
 };
 
@@ -69,7 +69,7 @@ pub struct Change {
     pub next_row_id: u64,
     /// In a table with a primary key: the keys of the live rows of the fragments with new ids, in
     /// order, then the keys that the commit deletes, present or absent. Empty for a compaction.
-    pub written_keys: KeyList,
+    pub written_keys: WrittenKeys,
     /// Whether the commit changes the schema and brings values that the parent does not show: it
     /// adds a computed column, casts one, or restores or overwrites the table with other columns.
     #[serde(deserialize_with = "added_in_version_3")]

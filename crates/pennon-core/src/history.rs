@@ -220,8 +220,8 @@ impl TableHistory {
         if keys.is_empty() && row_ids.is_empty() {
             return Ok(());
         }
-        let hashes =
-            hash_members(keys, row_ids.iter().copied()).map(SmallVec::<[_; 16]>::from_iter);
+        let hashes = hash_members((keys.len(), keys.iter()), row_ids.iter().copied())
+            .map(SmallVec::<[_; 16]>::from_iter);
         let signature = WriteSignature::new(hashes.as_ref().map(|hashes| hashes.iter().copied()));
         let iter_candidates = || {
             let entries =
@@ -297,7 +297,11 @@ impl<'a> WriteSet<'a> {
 
     fn check_against(&self, delta: &Delta, base_version: Version) -> Result<()> {
         let change = &delta.change;
-        let key = change.written_keys.iter().find(|key| self.keys.contains(key)).map(format_key);
+        let key = change
+            .written_keys
+            .iter()
+            .find(|key| self.keys.contains(&**key))
+            .map(|key| format_key(&key));
         let row_id =
             change.deleted_rows.iter().map(|row| row.row_id).find(|id| self.row_ids.contains(id));
         let subject = match (&key, row_id) {
@@ -325,7 +329,9 @@ fn collect_member_hashes(
         if hashes.len() + keys.len() + rows.len() > max_count {
             return None;
         }
-        hashes.extend(keys.iter().map(xxh3_64).chain(rows.iter().map(|row| row.row_id.0)));
+        hashes.extend(
+            keys.iter().map(|key| xxh3_64(&key)).chain(rows.iter().map(|row| row.row_id.0)),
+        );
     }
     Some(hashes)
 }

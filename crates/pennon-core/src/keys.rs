@@ -81,18 +81,11 @@ impl KeyList {
     }
 
     pub fn push_integer(&mut self, value: impl Into<i128>) {
-        let value = value.into();
-        let zigzag = ((value << 1) ^ (value >> 127)) as u128;
-        let byte_count = 16 - zigzag.leading_zeros() as usize / 8;
-        self.push_tagged(INTEGER_TAG, &zigzag.to_le_bytes()[..byte_count]);
+        self.push_encoded(IntegerKey::new(value.into()).as_bytes());
     }
 
     pub fn push_bytes(&mut self, value: &[u8]) {
-        self.push_tagged(BYTES_TAG, value);
-    }
-
-    fn push_tagged(&mut self, tag: u8, value: &[u8]) {
-        self.bytes.push(tag);
+        self.bytes.push(BYTES_TAG);
         self.bytes.extend_from_slice(value);
         self.lengths.push(value.len() as u32 + 1);
     }
@@ -103,6 +96,28 @@ impl<'a> FromIterator<&'a [u8]> for KeyList {
         let mut list = Self::default();
         encoded_keys.into_iter().for_each(|key| list.push_encoded(key));
         list
+    }
+}
+
+/// An encoded integer key.
+#[derive(Clone, Copy)]
+pub struct IntegerKey {
+    bytes: [u8; 17],
+    length: u8,
+}
+
+impl IntegerKey {
+    #[inline]
+    pub(crate) fn new(value: i128) -> Self {
+        let zigzag = ((value << 1) ^ (value >> 127)) as u128;
+        let mut bytes = [INTEGER_TAG; 17];
+        bytes[1..].copy_from_slice(&zigzag.to_le_bytes());
+        Self { bytes, length: 17 - zigzag.leading_zeros() as u8 / 8 }
+    }
+
+    #[inline]
+    pub(crate) fn as_bytes(&self) -> &[u8] {
+        &self.bytes[..self.length.into()]
     }
 }
 

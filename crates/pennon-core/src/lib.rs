@@ -24,6 +24,7 @@ pub mod stored_format;
 mod table;
 mod version_sequence;
 mod write_filter;
+mod written_keys;
 
 pub use commit::*;
 pub use delta::*;
@@ -41,3 +42,4 @@ pub use resolve::*;
 pub use row_ids::*;
 pub use table::*;
 pub use version_sequence::*;
+pub use written_keys::{WrittenKey, WrittenKeys};

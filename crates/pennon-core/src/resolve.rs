@@ -274,7 +274,7 @@ fn add_fragments(
         InvalidInput,
         "the indexes of the replaced rows are not ascending indexes of new rows"
     );
-    change.written_keys = write.written_keys.clone();
+    change.written_keys = crate::WrittenKeys::new(&write.written_keys);
     Ok(())
 }
 

@@ -1,28 +1,29 @@
 //! Summaries of write sets. They let a conflict check skip most deltas without reading them.
 
-use std::sync::Arc;
+use std::{ops::Deref, sync::Arc};
 
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{Delta, KeyList, RowId};
+use crate::{Delta, RowId};
 
 /// With more members than this, nearly every bit of a signature would be set anyway.
 const MAX_MEMBER_COUNT: usize = 256;
 
 /// The hashes of the members of a write set, or `None` if there are too many to filter.
 pub(crate) fn hash_members(
-    keys: &KeyList,
+    (key_count, keys): (usize, impl Iterator<Item = impl Deref<Target = [u8]>>),
     row_ids: impl ExactSizeIterator<Item = RowId>,
 ) -> Option<impl Iterator<Item = u64>> {
-    let is_small = keys.len() + row_ids.len() <= MAX_MEMBER_COUNT;
+    let is_small = key_count + row_ids.len() <= MAX_MEMBER_COUNT;
     let row_hashes = row_ids.map(|row_id| xxh3_64(&row_id.0.to_le_bytes()));
-    is_small.then(|| keys.iter().map(xxh3_64).chain(row_hashes))
+    is_small.then(|| keys.map(|key| xxh3_64(&key)).chain(row_hashes))
 }
 
 /// `None` also if the delta conflicts with every write.
 pub(crate) fn hash_delta(delta: &Delta) -> Option<impl Iterator<Item = u64>> {
     let row_ids = delta.change.deleted_rows.iter().map(|row| row.row_id);
-    hash_members(&delta.change.written_keys, row_ids).filter(|_| !delta.is_table_level())
+    let keys = &delta.change.written_keys;
+    hash_members((keys.len(), keys.iter()), row_ids).filter(|_| !delta.is_table_level())
 }
 
 /// A filter of one hash function over one write set. Disjoint signatures prove disjoint sets.

@@ -7,7 +7,9 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use pennon_core::{Delta, Fragment, FragmentId, FragmentState, Operation, RowId, Version};
+use pennon_core::{
+    Delta, Fragment, FragmentId, FragmentState, Operation, RowId, Version, WrittenKey,
+};
 use smallvec::SmallVec;
 
 use crate::{KeyDigest, KeyHit, LocatedRows, RowLocator, resident_keys::ResidentKeys};
@@ -119,9 +121,9 @@ impl KeyIndex {
         };
         // A Lance client can give a row another key and keep its row id.
         let parent_row_id_limit = locator.get_row_id_limit(Version(delta.version.0 - 1));
-        let is_rekeyed = |(key, row_id): (&[u8], RowId)| {
+        let is_rekeyed = |(key, row_id): (WrittenKey, RowId)| {
             row_id.0 < parent_row_id_limit
-                && self.resident_keys.get_row_id(KeyDigest::new(key)) != Some(row_id)
+                && self.resident_keys.get_row_id(KeyDigest::new(&key)) != Some(row_id)
         };
         if matches!(delta.operation, Operation::Lance { .. })
             && (!has_keys || iter_new_rows().any(is_rekeyed))
@@ -131,7 +133,7 @@ impl KeyIndex {
             self.page_live_fragments(locator);
         } else if has_keys && row_count <= MAX_INLINE_KEY_COUNT {
             for (key, row_id) in iter_new_rows() {
-                self.resident_keys.insert_key(KeyDigest::new(key), row_id, locator);
+                self.resident_keys.insert_key(KeyDigest::new(&key), row_id, locator);
             }
         } else {
             new_fragments.for_each(|state| self.page_fragment(&state.fragment, true));

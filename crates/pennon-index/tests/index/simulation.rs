@@ -53,7 +53,7 @@ impl Simulation {
     pub fn apply_delta(&mut self, delta: &Arc<Delta>) {
         assert!(RowIndex::can_apply(self.index.get_definition(), delta));
         self.index.apply_delta(delta);
-        let mut keys = delta.change.written_keys.iter().map(KeyDigest::new);
+        let mut keys = delta.change.written_keys.iter().map(|key| KeyDigest::new(&key));
         for state in self.index.list_keyed_fragments(delta) {
             for run in
                 list_runs(&state.fragment).iter().filter(|_| self.index.is_paged(state.fragment.id))

@@ -163,7 +163,7 @@ pub async fn translate_manifest(
         match keys::list_changed_keys(parent, rows, &written.keys, row_ids, &schema, &source)
             .await?
         {
-            Some(keys) => change.written_keys = keys,
+            Some(keys) => change.written_keys = pennon_core::WrittenKeys::new(&keys),
             None => deleted_rows = None,
         }
     }

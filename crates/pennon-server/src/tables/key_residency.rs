@@ -213,7 +213,7 @@ impl TableRegistry {
             for run in source.list_key_runs(&state.fragment) {
                 let offsets = run.offsets.clone().filter(|&offset| !state.is_deleted(offset));
                 let mut entries = offsets.zip(&mut keys);
-                let digests = entries.by_ref().map(|(offset, key)| (KeyDigest::new(key), offset));
+                let digests = entries.by_ref().map(|(offset, key)| (KeyDigest::new(&key), offset));
                 self.pages.insert_key_run(&run, digests).await;
                 // A run that is cached already has not consumed its keys.
                 entries.for_each(drop);

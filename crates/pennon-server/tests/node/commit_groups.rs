@@ -40,7 +40,11 @@ async fn each_commit_of_a_group_has_its_own_outcome_version_and_fragment() {
         assert_eq!(error.kind, ErrorKind::DuplicateKey);
         assert!(versions.insert(result.version));
         let delta = nodes[0].cluster.catalog.get_delta(table_id, result.version).await.unwrap();
-        assert_eq!(RowSelector::Keys(delta.change.written_keys.clone()), select_keys([key as i64]));
+        let keys: Vec<_> = delta.change.written_keys.iter().collect();
+        assert_eq!(
+            RowSelector::Keys(keys.iter().map(|key| &**key).collect()),
+            select_keys([key as i64])
+        );
         assert_eq!(delta.change.added_fragments.len(), 1);
     }
 }
