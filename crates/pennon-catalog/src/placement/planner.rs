@@ -28,8 +28,10 @@ const FIRST_COPY_UTILIZATION: f64 = 0.8;
 const FIRST_COPY_MARGIN: f64 = 0.05;
 /// A transfer of less than this share of a node's capacity is not worth its placement change.
 const MIN_TRANSFER_SHARE: f64 = 1e-5;
-/// If first copies overfill the cluster, they count as their working sets, which fill this share of it.
-const WORKING_SET_UTILIZATION: f64 = FIRST_COPY_UTILIZATION - 2.0 * FIRST_COPY_MARGIN;
+/// If first copies overfill the cluster, their working sets are estimated to fill this share of it.
+const WORKING_SET_UTILIZATION: f64 = 0.92;
+/// Working sets count at this weight, so that transfers start at a node's whole capacity.
+const WORKING_SET_WEIGHT: f64 = FIRST_COPY_UTILIZATION + FIRST_COPY_MARGIN;
 /// The copies that hot shards need may take this share of the capacity even if first copies fill it.
 const HOT_CAPACITY_SHARE: f64 = 0.05;
 /// A shard above this share of a node's capacity rarely finds room on a nearly full one, so it
@@ -504,7 +506,7 @@ impl<'a> Planner<'a> {
         let working_sets = estimate_working_sets(&usages, capacity * WORKING_SET_UTILIZATION);
         for (shard, bytes) in shards.iter_mut().zip(working_sets) {
             self.charge_copies(shard, -1.0);
-            shard.bytes = bytes;
+            shard.bytes = WORKING_SET_WEIGHT * bytes;
             self.charge_copies(shard, 1.0);
         }
         self.max_first_copy_utilization = FIRST_COPY_UTILIZATION;

@@ -278,6 +278,21 @@ fn tables_in_use_are_spread_over_a_cluster_that_is_smaller_than_the_data() {
 }
 
 #[test]
+fn bytes_are_balanced_in_a_cluster_that_nearly_holds_the_tables_in_use() {
+    let mut model = Model::new(3, 0.95, 25, 400_000.0);
+    let node_ids = [0, 1, 1, 0].into_iter().chain(std::iter::repeat(2));
+    for (table, node_id) in model.tables.iter_mut().zip(node_ids) {
+        let shards = vec![vec![NodeId(node_id)]];
+        table.placement = Arc::new(TablePlacement { shards, ..Default::default() });
+        table.fetches_per_s = 100.0;
+    }
+    assert!(model.measure_nodes()[2].0 > 1.5);
+    model.converge();
+    let usage = model.measure_nodes();
+    assert!(usage.iter().all(|(utilization, _)| *utilization < 1.25), "{usage:?}");
+}
+
+#[test]
 fn table_that_is_too_large_for_a_node_is_split() {
     let model = Model::new(16, 3.0, 2, 1000.0);
     assert!(model.tables[0].placement.shards.len() >= 8);
