@@ -4,7 +4,7 @@
 //! [`KeyLookup::probe_runs`], without it. Rows may move meanwhile, but only to resident fragments
 //! or to paged ones of a later revision, which the next round probes.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use pennon_core::{Fragment, Result, Version};
 
@@ -16,6 +16,9 @@ use crate::{
 /// The first probe of a smaller lookup searches only cached runs, so that a key which they hold does
 /// not wait for the others. A larger one probably has an absent key, which needs all runs.
 const MIN_BULK_KEY_COUNT: usize = 1024;
+
+/// A lookup of this many keys first tries the runs of three of them.
+const GUESSED_KEY_COUNTS: Range<usize> = 32..4096;
 
 /// The runs of an index's paged fragments at one revision.
 pub struct PagedRuns {
@@ -52,6 +55,7 @@ pub struct KeyLookup {
     pub(crate) digests: Vec<KeyDigest>,
     /// In hash order. Empty until the first probe.
     sorted_keys: Vec<ProbeKey>,
+    has_searched_cached_runs: bool,
     /// For each key, the revision up to which the paged fragments were probed for it.
     probed_revisions: Vec<u64>,
     /// For each key, whether the next probe must search for it.
@@ -67,6 +71,7 @@ impl KeyLookup {
         Self {
             digests: encoded_keys.map(KeyDigest::new).collect(),
             sorted_keys: Vec::new(),
+            has_searched_cached_runs: false,
             probed_revisions: Vec::new(),
             is_pending: Vec::new(),
             hits: Vec::new(),
@@ -95,8 +100,8 @@ impl KeyLookup {
         version: Version,
         reader: &impl KeyPageReader,
     ) -> Result<()> {
-        let loads_runs = !self.sorted_keys.is_empty() || self.digests.len() >= MIN_BULK_KEY_COUNT;
-        if self.sorted_keys.is_empty() {
+        let is_first_probe = self.sorted_keys.is_empty();
+        if is_first_probe {
             self.sorted_keys = ProbeKey::sort_keys(&self.digests);
         }
         let mut keys = self.sorted_keys.clone();
@@ -108,6 +113,14 @@ impl KeyLookup {
             revision > probed_revision && version < end_version
         };
         let (digests, hits) = (&self.digests, &mut self.hits);
+        if is_first_probe
+            && GUESSED_KEY_COUNTS.contains(&keys.len())
+            && runs.plan.probe_common_runs(reader, digests, &keys, is_needed, hits).await?
+        {
+            return Ok(());
+        }
+        let loads_runs = std::mem::replace(&mut self.has_searched_cached_runs, true)
+            || digests.len() >= MIN_BULK_KEY_COUNT;
         if !runs.plan.probe_keys(reader, digests, &keys, is_needed, loads_runs, hits).await? {
             return Ok(());
         }

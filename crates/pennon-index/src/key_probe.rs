@@ -127,6 +127,37 @@ impl ProbePlan {
         Ok(loads_runs || missing_targets.is_empty())
     }
 
+    /// Keys that were written together are often requested together, as in a scan. If two of the
+    /// first, the middle and the last key share a run, this searches the runs of those three for all
+    /// `keys`, which saves a read of each directory for each key. Otherwise it returns false.
+    pub(crate) async fn probe_common_runs(
+        &self,
+        reader: &impl KeyPageReader,
+        digests: &[KeyDigest],
+        keys: &[ProbeKey],
+        is_needed: impl Fn(u32) -> bool + Sync,
+        hits: &mut Vec<KeyHit>,
+    ) -> Result<bool> {
+        let sampled_indexes = [0, digests.len() as u32 / 2, digests.len() as u32 - 1];
+        let (mut sampled_keys, mut sampled_hits) = (keys.to_vec(), Vec::new());
+        sampled_keys.retain(|key| sampled_indexes.contains(&key.key_index));
+        self.probe_keys(reader, digests, &sampled_keys, is_needed, false, &mut sampled_hits)
+            .await?;
+        let count_hits = |run: &KeyRun| {
+            let is_in_run = |hit: &&KeyHit| {
+                hit.fragment_id == run.fragment.id && run.offsets.contains(&hit.offset)
+            };
+            sampled_hits.iter().filter(is_in_run).count()
+        };
+        let runs = self.runs.iter().filter(|run| count_hits(run) > 0);
+        let targets: Vec<RunTarget> = runs.map(|run| (run, keys)).collect();
+        let has_common_run = targets.iter().any(|target| count_hits(target.0) > 1);
+        if has_common_run {
+            search_cached_runs(reader, digests, targets, hits).await;
+        }
+        Ok(has_common_run)
+    }
+
     /// Returns pairs of a run index and a key that the run may hold. The runs of a directory that
     /// lacks a page are added to `direct_run_indexes` instead.
     async fn search_directories(

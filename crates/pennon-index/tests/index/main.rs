@@ -82,6 +82,16 @@ fn lookup_reads_few_records_however_many_runs_the_table_has() {
 }
 
 #[test]
+fn keys_that_were_written_together_are_found_without_the_directories() {
+    let mut simulation = load_large_table(64, 1100);
+    let keys = Vec::from_iter((2100..2150).chain([60_000, 99_999]).chain(2150..2300));
+    let rows = simulation.look_up_keys(&keys, None, |_| {}).unwrap();
+    assert_eq!(rows, simulation.list_expected_rows(&keys, simulation.index.get_version()));
+    // Three samples, the 23 buckets of each of two runs, and the two other keys.
+    assert!(simulation.cache.lock().unwrap().record_read_count <= 6 + 2 * 23 + 3);
+}
+
+#[test]
 fn restart_and_old_versions_build_no_run() {
     let row_count = 4 * i64::from(MAX_RUN_ROW_COUNT) + 5;
     let mut simulation = load_large_table(2, row_count);
