@@ -17,6 +17,8 @@ use crate::runtime::MemoryClass;
 const CHUNK_ROW_COUNT: usize = 1024;
 /// Loading all rows of a smaller fragment costs about as much as reading its key column.
 const MIN_COLUMN_READ_BYTES: u64 = 1 << 20;
+/// With less of the memory for loads free, the rows would queue behind misses.
+const MIN_FREE_LOAD_SHARE: f32 = 0.25;
 /// The memory of one key while its run is built: the column, the encoded key and two entries.
 const BUILD_BYTES_PER_ROW: usize = 160;
 /// The runs of a larger fragment stay cached while its keys are resident, for old versions and
@@ -136,12 +138,14 @@ impl PageStore {
         run: &KeyRun,
         priority: Priority,
     ) -> Result<Extent> {
-        let reserve_memory = || {
-            self.reserve_load(
-                MemoryClass::Load,
-                run.get_row_count() as usize * BUILD_BYTES_PER_ROW,
-                Priority::Demand,
-            )
+        // A commit may wait for the run, so it must not queue behind the misses of fetches.
+        let reserve_memory = async || {
+            let size_bytes = run.get_row_count() as usize * BUILD_BYTES_PER_ROW;
+            tokio::select! {
+                biased;
+                memory = self.reserve_load(MemoryClass::Load, size_bytes, Priority::Demand) => memory,
+                memory = self.reserve_load(MemoryClass::PeerLoad, size_bytes, Priority::Demand) => memory,
+            }
         };
         let encode_run = |keys: KeyEntries| {
             metrics::counter!("pennon_key_run_builds_total").increment(1);
@@ -158,6 +162,7 @@ impl PageStore {
         // The holder of a reservation must not wait for the loads of row extents.
         drop(reservation);
         if run.fragment.get_size_bytes() < MIN_COLUMN_READ_BYTES
+            && self.runtime.memory.get_free_share(MemoryClass::Load) > MIN_FREE_LOAD_SHARE
             && let Some(keys) = self.load_row_keys(source, run, priority).await?
         {
             return Ok(encode_run(keys));

@@ -133,3 +133,13 @@ async fn queued_load_without_a_waiter_never_starts() {
     assert!(!memory.is_contended(MemoryClass::Load));
     assert!(!node.pages.cache.is_loading(node.fragment_pages.layout.get_extent_key(0)));
 }
+
+#[tokio::test]
+async fn key_run_is_built_while_misses_hold_all_memory_for_loads() {
+    let node = TestNode::start(&generate_texts(100, 1000)).await;
+    let memory = &node.runtime.memory;
+    let _pool = memory.reserve(MemoryClass::Load, memory.get_max_bytes(MemoryClass::Load)).await;
+    let run = &node.source.list_key_runs(&node.fragment_pages.fragment)[0];
+    let extent = node.pages.load_key_run(&node.source, run, LoadOptions::DEMAND).await.unwrap();
+    assert_eq!(run.decode_keys(extent.get_data()).count(), 100);
+}

@@ -62,7 +62,7 @@ pub enum MemoryClass {
     Miss,
     /// Rows that are being collected or sent.
     Reply,
-    /// An extent that another node is asked to load.
+    /// An extent that another node is asked to load, or a key run that finds no `Load` memory.
     PeerLoad,
     /// A read from the store or from the cache of a peer, and its decoding.
     Load,
