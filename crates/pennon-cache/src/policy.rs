@@ -24,7 +24,10 @@ pub(crate) enum Queue {
     Scanned,
     SecondCopy,
     Bulk,
+    /// As `Probation`, but the first hit is that of the fetch which loaded the entry.
+    Trial,
     Probation,
+    Unmerged,
     /// Single records in RAM that were loaded, and that the disk lacks. One of them costs a hundred
     /// times more to lose than a record of the next queue.
     Loaded,
@@ -37,6 +40,8 @@ impl From<Admission> for Queue {
             Admission::Scan => Self::Scan,
             Admission::SecondCopy => Self::SecondCopy,
             Admission::Bulk => Self::Bulk,
+            Admission::Trial => Self::Trial,
+            Admission::Unmerged => Self::Unmerged,
             Admission::Normal => Self::Probation,
             Admission::Protected => Self::Main,
         }
@@ -46,7 +51,7 @@ impl From<Admission> for Queue {
 impl Queue {
     const ALL: [Self; QUEUE_COUNT] = {
         use Queue::*;
-        [Demoted, Scan, Scanned, SecondCopy, Bulk, Probation, Loaded, Main]
+        [Demoted, Scan, Scanned, SecondCopy, Bulk, Trial, Probation, Unmerged, Loaded, Main]
     };
 
     /// The percentage of the capacity that the queue keeps at the expense of higher queues, so
@@ -56,7 +61,8 @@ impl Queue {
             Self::Demoted | Self::SecondCopy | Self::Main => 0,
             Self::Scan | Self::Scanned => 2,
             Self::Bulk => 5,
-            Self::Probation => 10,
+            Self::Trial | Self::Probation => 10,
+            Self::Unmerged => 40,
             Self::Loaded => 60,
         }
     }
@@ -71,10 +77,13 @@ impl Queue {
         match self {
             _ if hit_count == 0 => None,
             Self::Demoted => None,
+            Self::Trial if hit_count == 1 => None,
             Self::Scan => Some((Self::Scanned, 0)),
             Self::Scanned => Some((Self::Probation, 0)),
             Self::SecondCopy | Self::Loaded => Some((self, hit_count / 2)),
-            Self::Bulk | Self::Probation | Self::Main => Some((Self::Main, hit_count / 2)),
+            Self::Bulk | Self::Trial | Self::Probation | Self::Unmerged | Self::Main => {
+                Some((Self::Main, hit_count / 2))
+            }
         }
     }
 

@@ -48,9 +48,13 @@ pub enum Admission {
     SecondCopy,
     /// The primary copy of a bulk load. It becomes `Normal` once it is read.
     Bulk,
+    /// Loaded into a full cache for one fetch. It stays only if another one reads it soon.
+    Trial,
     Normal,
     /// It will be read, but perhaps not before a new extent of a full tier is evicted.
     Protected,
+    /// The rows of a small commit. Their merge would need a read of the store for each.
+    Unmerged,
 }
 
 /// Sizes now, and counts since the cache was opened.

@@ -95,7 +95,7 @@ impl PageCache {
         admission: Admission,
     ) {
         let queue = match admission {
-            Admission::Normal if self.disk.is_some() => Queue::Loaded,
+            Admission::Trial | Admission::Normal if self.disk.is_some() => Queue::Loaded,
             admission => admission.into(),
         };
         self.ram.insert_with_backpressure(EntryId::for_record(key, index), record, queue).await;

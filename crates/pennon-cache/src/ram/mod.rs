@@ -239,7 +239,7 @@ impl RamTier {
         let (ghost, fingerprint) = self.find_ghost(id);
         let queue = match queue {
             _ if is_duplicate => queue.min(Queue::SecondCopy),
-            Queue::Main if is_on_disk => Queue::Probation,
+            Queue::Unmerged | Queue::Main if is_on_disk => Queue::Probation,
             Queue::Probation if ghost.load(Relaxed) == fingerprint => Queue::Main,
             _ => queue,
         };

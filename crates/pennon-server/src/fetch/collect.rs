@@ -31,6 +31,10 @@ const MIN_SCAN_ROW_COUNT: usize = 128;
 const BYTES_PER_AWAITED_ROW: u64 = 8 * Extent::TARGET_BYTES as u64;
 /// A miss is refused while loads wait this long for memory. Otherwise all misses would time out.
 const MAX_LOAD_QUEUEING_DELAY: Duration = Duration::from_millis(500);
+/// With more waiting loads than a few scans have, the limit is divided among a fetch's missing rows,
+/// up to this many. The store then serves the misses that need the fewest reads, and few time out.
+const MAX_DELAY_DIVISOR: usize = 5;
+const MIN_OVERLOAD_WAITER_COUNT: usize = 128;
 /// Cached rows up to this size are sent with no copy. The transport copies a reply of one frame if
 /// the client does not read it, so that it does not keep the cache's memory from reuse.
 const MAX_UNCOPIED_BYTES: usize = pennon_transport::FRAME_PAYLOAD_BYTES / 16 * 15;
@@ -55,13 +59,18 @@ pub async fn collect_reply(
         Ok(())
     };
     let is_admitted = AtomicBool::new(false);
-    let admit_miss = |missing_row_count| {
+    let admit_miss = |missing_row_count: usize| {
         let unit = pages.select_load_unit(&source, table.get_head(), missing_row_count, is_scan);
         if is_admitted.swap(true, Relaxed) {
             return Ok(unit);
         }
         metrics::counter!("pennon_fetch_misses_total").increment(1);
-        if runtime.memory.get_queueing_delay(MemoryClass::Load) > MAX_LOAD_QUEUEING_DELAY {
+        let divisor = match runtime.memory.count_waiters(MemoryClass::Load) {
+            ..MIN_OVERLOAD_WAITER_COUNT => 1,
+            _ => MAX_DELAY_DIVISOR.min(1 + missing_row_count) as u32,
+        };
+        if runtime.memory.get_queueing_delay(MemoryClass::Load) > MAX_LOAD_QUEUEING_DELAY / divisor
+        {
             return Err(limits.refuse_fetch("too many loads are waiting for the object store"));
         }
         permit.record_miss().map(|()| unit)
@@ -81,8 +90,9 @@ pub async fn collect_reply(
             let (pages, source) = (pages.clone(), source.clone());
             let rows = missing_rows.into_iter().cloned().collect();
             // The copies into the cache must not delay the hits of this thread.
-            let load =
-                async move { pages.cache_rows(&source, rows, LoadOptions::DEMAND, unit).await };
+            let is_trial = unit == LoadUnit::SmallTableRows;
+            let options = if is_trial { LoadOptions::TRIAL } else { LoadOptions::DEMAND };
+            let load = async move { pages.cache_rows(&source, rows, options, unit).await };
             match unit {
                 LoadUnit::RowOrExtent => {
                     runtime.load_threads.run_until_dropped(Box::pin(load)).await?

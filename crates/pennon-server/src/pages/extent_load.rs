@@ -70,7 +70,9 @@ impl PageStore {
         let is_second_copy = !self.is_primary(&replicas)
             && self.cluster.is_second_copy(source.table_id, first_row_id, self.cluster.info.id);
         let admission = match options.admission {
-            Admission::Normal | Admission::Protected if is_second_copy => Admission::SecondCopy,
+            Admission::Trial | Admission::Normal | Admission::Protected if is_second_copy => {
+                Admission::SecondCopy
+            }
             admission => admission,
         };
         let (page_store, source, pages) = (self.clone(), source.clone(), pages.clone());

@@ -70,8 +70,7 @@ impl PageStore {
                 true => Admission::SecondCopy,
                 false if is_bulk && is_append => Admission::Bulk,
                 false if is_bulk => Admission::Normal,
-                // Each such file would otherwise cost its merge a read of the store.
-                false => Admission::Protected,
+                false => Admission::Unmerged,
             };
             (node_id, admission)
         });

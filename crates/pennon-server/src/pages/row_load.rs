@@ -134,7 +134,7 @@ impl PageStore {
         source: &RowSource,
         rows: &[RowReference],
     ) -> Result<()> {
-        let LoadOptions { priority, admission } = LoadOptions::DEMAND;
+        let LoadOptions { priority, admission } = LoadOptions::TRIAL;
         let pages = source.get_pages(&rows[0].fragment);
         let files = self.open_small_fragment(source.table_id, &pages, priority).await?;
         if files.read_files(self, &pages.fragment, priority).await? {

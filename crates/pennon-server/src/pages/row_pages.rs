@@ -30,6 +30,7 @@ pub struct LoadOptions {
 
 impl LoadOptions {
     pub const DEMAND: Self = Self { priority: Priority::Demand, admission: Admission::Normal };
+    pub const TRIAL: Self = Self { priority: Priority::Demand, admission: Admission::Trial };
     pub const SCAN: Self = Self { priority: Priority::Demand, admission: Admission::Scan };
     pub const PREFETCH: Self = Self { priority: Priority::Prefetch, admission: Admission::Normal };
 }

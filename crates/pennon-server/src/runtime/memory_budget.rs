@@ -257,6 +257,11 @@ impl MemoryBudget {
         }
     }
 
+    /// The waiters with [`Priority::Demand`] for a large reservation of `class`.
+    pub fn count_waiters(&self, class: MemoryClass) -> usize {
+        self.get_pool(self.select_pool(class, usize::MAX)).waiter_count.load(SeqCst)
+    }
+
     /// How long the first waiter for a large reservation of `class` has waited.
     pub fn get_queueing_delay(&self, class: MemoryClass) -> Duration {
         let pool = self.get_pool(self.select_pool(class, usize::MAX));

@@ -48,7 +48,7 @@ impl LargeBlockPool {
             && size_bytes <= self.capacity_bytes.load(Relaxed) / MAX_BLOCK_DIVISOR
     }
 
-    /// The newest block that has `size_bytes` and not much more.
+    /// The newest block that has `size_bytes` and at most a quarter more.
     #[inline]
     pub fn take_block(&self, size_bytes: usize, alignment: usize) -> Option<*mut u8> {
         if !self.is_pooled(size_bytes) {
@@ -56,7 +56,7 @@ impl LargeBlockPool {
         }
         // A thread must not wait for one of lower priority that was preempted.
         let blocks = &mut self.blocks.try_lock().ok()?.0;
-        let sizes = size_bytes..=size_bytes + size_bytes / 4 + MIN_BLOCK_BYTES;
+        let sizes = size_bytes..=size_bytes + size_bytes / 4;
         let index = blocks.iter().rposition(|block| {
             sizes.contains(&block.size_bytes) && block.pointer.addr().is_multiple_of(alignment)
         })?;

@@ -14,6 +14,9 @@ const MIN_URGENT_SOURCE_COUNT: usize = 256;
 const MAX_MERGE_COUNT: usize = 4;
 /// Merges that wait for a busy store must leave slots for those whose sources are cached.
 const MAX_URGENT_MERGE_COUNT: usize = 6;
+/// No cold merge starts while the outputs of those that run have this share of the memory for merges,
+/// as a divisor. A merge holds up to four times its output, and must leave memory to cached ones.
+const POOL_DIVISOR: u64 = 16;
 const BYTES_PER_S: f64 = 16e6;
 const SOURCES_PER_S: f64 = 400.0;
 /// Unused time is saved up to this, which spans the interval between two rounds of planning.
@@ -42,12 +45,21 @@ pub struct ColdQueue {
     /// The running merges that are paced, and those that are not.
     merge_count: usize,
     urgent_count: usize,
+    output_bytes: u64,
+    max_output_bytes: u64,
     next_start: Instant,
 }
 
 impl ColdQueue {
-    pub fn new(now: Instant) -> Self {
-        Self { table_ids: VecDeque::new(), merge_count: 0, urgent_count: 0, next_start: now }
+    pub fn new(now: Instant, pool_bytes: u64) -> Self {
+        Self {
+            table_ids: VecDeque::new(),
+            merge_count: 0,
+            urgent_count: 0,
+            output_bytes: 0,
+            max_output_bytes: pool_bytes / POOL_DIVISOR,
+            next_start: now,
+        }
     }
 
     pub fn count_tables(&self) -> usize {
@@ -69,7 +81,9 @@ impl ColdQueue {
     }
 
     fn has_budget(&self, now: Instant) -> bool {
-        self.merge_count < MAX_MERGE_COUNT && self.next_start <= now
+        self.merge_count < MAX_MERGE_COUNT
+            && self.output_bytes <= self.max_output_bytes
+            && self.next_start <= now
     }
 
     pub fn record_start(&mut self, plan: &CompactionPlan, now: Instant) {
@@ -78,16 +92,22 @@ impl ColdQueue {
         let start = self.next_start.max(now.checked_sub(MAX_CREDIT).unwrap_or(now));
         self.next_start = start + Duration::from_secs_f64(cost_s);
         self.merge_count += 1;
+        self.output_bytes += plan.estimated_bytes;
     }
 
     /// Counts an urgent merge, unless too many are running.
-    pub fn try_start_urgent_merge(&mut self) -> bool {
-        let is_admitted = self.urgent_count < MAX_URGENT_MERGE_COUNT;
-        self.urgent_count += usize::from(is_admitted);
+    pub fn try_start_urgent_merge(&mut self, plan: &CompactionPlan) -> bool {
+        let is_admitted = self.urgent_count < MAX_URGENT_MERGE_COUNT
+            && self.output_bytes <= self.max_output_bytes;
+        if is_admitted {
+            self.urgent_count += 1;
+            self.output_bytes += plan.estimated_bytes;
+        }
         is_admitted
     }
 
-    pub fn record_end(&mut self, urgency: Urgency) {
+    pub fn record_end(&mut self, urgency: Urgency, estimated_bytes: u64) {
+        self.output_bytes -= estimated_bytes;
         match urgency {
             Urgency::Immediate => self.urgent_count -= 1,
             Urgency::Paced | Urgency::Deferred => self.merge_count -= 1,
@@ -107,17 +127,29 @@ mod tests {
             reclaims_space: false,
         };
         let start = Instant::now();
-        let (mut queue, mut merge_counts) = (ColdQueue::new(start), [0; 10]);
+        let (mut queue, mut merge_counts) = (ColdQueue::new(start, 1 << 30), [0; 10]);
         (0..10).for_each(|id| queue.push_table(TableId(id)));
         for now in (0..500).map(|round| start + Duration::from_millis(200 * round)) {
             while let Some(table_id) = queue.pop_table(now) {
                 queue.record_start(&plan, now);
-                queue.record_end(Urgency::Paced);
+                queue.record_end(Urgency::Paced, plan.estimated_bytes);
                 merge_counts[table_id.0 as usize] += 1;
                 queue.push_table(table_id);
             }
         }
         assert_eq!(merge_counts, [40; 10]);
+    }
+
+    #[test]
+    fn cold_merges_leave_most_of_the_memory_to_cached_ones() {
+        let plan =
+            CompactionPlan { sources: Vec::new(), estimated_bytes: 3, reclaims_space: false };
+        let now = Instant::now();
+        let mut queue = ColdQueue::new(now, 5 * POOL_DIVISOR);
+        assert_eq!([0; 3].map(|_| queue.try_start_urgent_merge(&plan)), [true, true, false]);
+        assert!(!queue.is_idle(now));
+        queue.record_end(Urgency::Immediate, plan.estimated_bytes);
+        assert!(queue.is_idle(now));
     }
 
     #[test]

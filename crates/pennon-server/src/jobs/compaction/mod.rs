@@ -27,7 +27,7 @@ use self::{
 use crate::{
     cluster::ClusterView,
     pages::{FragmentPages, PageStore},
-    runtime::{NodeRuntime, catch_panic},
+    runtime::{MemoryClass, NodeRuntime, catch_panic},
     tables::Table,
     tables::TableRegistry,
     write::Writer,
@@ -58,7 +58,7 @@ const MAX_OUTPUT_LIMIT_BYTES: u64 = 128 << 20;
 /// Large merges have their own limit, so that they do not hold up the merges of small commits.
 const LARGE_MERGE_BYTES: u64 = 8 << 20;
 const MAX_LARGE_MERGE_COUNT: usize = 2;
-const MAX_MERGE_COUNT: usize = 24;
+const MAX_MERGE_COUNT: usize = 48;
 /// A table whose merges stall leaves the rest to the others.
 const MAX_TABLE_MERGE_COUNT: usize = 8;
 /// While Lance clients write to a table, a merge waits for this many sources.
@@ -107,7 +107,12 @@ impl TableSchedule {
     }
 
     /// Plans among the fragments of `state` that are neither busy nor full.
-    fn create_planner<'a>(&mut self, state: &'a TableState, now_ms: u64) -> Planner<'a> {
+    fn create_planner<'a>(
+        &mut self,
+        state: &'a TableState,
+        now_ms: u64,
+        is_cache_full: bool,
+    ) -> Planner<'a> {
         self.full_fragments.retain(|id, live_row_count| {
             state.fragments.get(id).is_some_and(|it| it.get_live_row_count() == *live_row_count)
         });
@@ -115,7 +120,7 @@ impl TableSchedule {
             let fragment_id = &state.fragment.id;
             self.busy_ids.contains(fragment_id) || self.full_fragments.contains_key(fragment_id)
         };
-        create_planner(state, is_excluded, now_ms)
+        create_planner(state, is_excluded, now_ms, is_cache_full)
     }
 
     fn record_failure(&mut self, error: &Error) {
@@ -130,7 +135,7 @@ impl TableSchedule {
 struct FinishedMerge {
     table_id: TableId,
     source_ids: Vec<FragmentId>,
-    is_large: bool,
+    estimated_bytes: u64,
     /// `None` unless the merge is cold.
     urgency: Option<Urgency>,
     /// A source that cannot be merged, if any.
@@ -144,17 +149,20 @@ struct Scheduler {
     large_merge_count: usize,
     cold_queue: ColdQueue,
     merges_per_s: f64,
+    is_cache_full: bool,
 }
 
 /// Runs until it is dropped.
 pub async fn run(compactor: Arc<Compactor>) {
+    let pool_bytes = compactor.runtime.memory.get_max_bytes(MemoryClass::Merge);
     let mut scheduler = Scheduler {
         compactor,
         schedules: HashMap::default(),
         merges: JoinSet::new(),
         large_merge_count: 0,
         merges_per_s: 0.0,
-        cold_queue: ColdQueue::new(Instant::now()),
+        is_cache_full: false,
+        cold_queue: ColdQueue::new(Instant::now(), pool_bytes as u64),
     };
     loop {
         tokio::time::sleep(PLANNING_INTERVAL).await;
@@ -198,6 +206,7 @@ impl Scheduler {
     /// Visits every table once, so that a backlog on some tables does not starve the others.
     async fn plan_tables(&mut self) {
         let registry = self.compactor.tables.clone();
+        self.is_cache_full = self.compactor.pages.cache.is_full();
         self.merges_per_s *= 1.0 - RATE_WEIGHT;
         while let Some(merge) = self.merges.try_join_next() {
             self.finish_merge(merge.expect("a merge does not panic"));
@@ -269,7 +278,8 @@ impl Scheduler {
         let (compactor, table_id, state) =
             (self.compactor.clone(), table.get_id(), table.get_head());
         let now_ms = compactor.cluster.catalog.new_transaction_id().get_timestamp_ms();
-        let mut planner = self.get_schedule(table_id).create_planner(&state, now_ms);
+        let is_cache_full = self.is_cache_full;
+        let mut planner = self.get_schedule(table_id).create_planner(&state, now_ms, is_cache_full);
         let is_cached = |source: &FragmentState| compactor.is_cached(table, &state, source);
         let mut has_cold_merge = false;
         while self.merges.len() < MAX_MERGE_COUNT
@@ -292,7 +302,7 @@ impl Scheduler {
                 false => Urgency::Deferred,
             };
             match urgency {
-                Urgency::Immediate if self.cold_queue.try_start_urgent_merge() => {
+                Urgency::Immediate if self.cold_queue.try_start_urgent_merge(&plan) => {
                     self.spawn_merge(table, &state, plan, Some(urgency));
                 }
                 Urgency::Immediate | Urgency::Paced
@@ -309,7 +319,7 @@ impl Scheduler {
                     }
                     // The cached fragments merge without the others.
                     has_cold_merge = true;
-                    planner = schedule.create_planner(&state, now_ms);
+                    planner = schedule.create_planner(&state, now_ms, is_cache_full);
                     planner.retain_fragments(is_cached);
                 }
             }
@@ -361,26 +371,26 @@ impl Scheduler {
         schedule.busy_ids.extend(&source_ids);
         schedule.merge_count += 1;
         self.merges_per_s += RATE_WEIGHT / PLANNING_INTERVAL.as_secs_f64();
-        let is_large = plan.estimated_bytes > LARGE_MERGE_BYTES;
-        self.large_merge_count += usize::from(is_large);
+        let estimated_bytes = plan.estimated_bytes;
+        self.large_merge_count += usize::from(estimated_bytes > LARGE_MERGE_BYTES);
         let (compactor, table, state) = (self.compactor.clone(), table.clone(), state.clone());
         let handle = compactor.runtime.background.select_merge_handle(plan.estimated_bytes).clone();
         let merge = async move {
             let merge = rewrite::merge_fragments(&compactor, &table, &state, plan);
             let result =
                 compactor.runtime.failures.run_table_job("compaction", table_id, merge).await;
-            FinishedMerge { table_id, source_ids, is_large, urgency, result }
+            FinishedMerge { table_id, source_ids, estimated_bytes, urgency, result }
         };
         self.merges.spawn_on(merge, &handle);
     }
 
     fn finish_merge(
         &mut self,
-        FinishedMerge { table_id, source_ids, is_large, urgency, result }: FinishedMerge,
+        FinishedMerge { table_id, source_ids, estimated_bytes, urgency, result }: FinishedMerge,
     ) {
-        self.large_merge_count -= usize::from(is_large);
+        self.large_merge_count -= usize::from(estimated_bytes > LARGE_MERGE_BYTES);
         if let Some(urgency) = urgency {
-            self.cold_queue.record_end(urgency);
+            self.cold_queue.record_end(urgency, estimated_bytes);
         }
         let Some(schedule) = self.schedules.get_mut(&table_id) else { return };
         for fragment_id in &source_ids {

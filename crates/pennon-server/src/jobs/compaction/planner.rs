@@ -20,6 +20,8 @@ const TINY_FRAGMENT_BYTES: u64 = 64 << 10;
 /// A file leaves its shared object at an age in this range, so that the object can be deleted. The
 /// age differs by table, or tables whose writes began together would all be compacted together.
 const SHARED_FILE_AGES_MS: Range<f64> = 30_000.0..120_000.0;
+/// A full cache has less room for such files, and one that it evicts costs a read of the store.
+const FULL_CACHE_AGE_DIVISOR: u64 = 2;
 /// The deleted share of a fragment that forces a rewrite, which then writes about half as many bytes
 /// as it frees. The cache does not wait for it: it prunes the deleted rows. The share differs by
 /// fragment, because uniform edits bring all fragments to any one share at the same time.
@@ -79,13 +81,15 @@ pub fn create_planner(
     table: &TableState,
     is_excluded: impl Fn(&FragmentState) -> bool,
     now_ms: u64,
+    is_cache_full: bool,
 ) -> Planner<'_> {
     // Without stable row ids, a merge would change the ids that readers hold.
     if !table.definition.has_stable_row_ids {
         return Planner::default();
     }
     let is_idle = now_ms.saturating_sub(table.timestamp_ms) >= IDLE_TIME_MS;
-    let shared_file_age_ms = select_by_hash(SHARED_FILE_AGES_MS, table.table_id.0) as u64;
+    let shared_file_age_ms = select_by_hash(SHARED_FILE_AGES_MS, table.table_id.0) as u64
+        / if is_cache_full { FULL_CACHE_AGE_DIVISOR } else { 1 };
     // Fragments merge only with those that the same indexes of row ids cover.
     let mut groups: BTreeMap<Vec<usize>, Vec<Candidate>> = BTreeMap::new();
     for (id, state) in &table.fragments {
@@ -220,7 +224,7 @@ mod tests {
 
     fn plan_source_ids(table: &TableState, now_ms: u64) -> Vec<u32> {
         let limits = PlanLimits { min_source_count: MIN_SOURCE_COUNT, max_output_bytes: 128 << 20 };
-        let plan = create_planner(table, |_| false, now_ms).take_plan(limits);
+        let plan = create_planner(table, |_| false, now_ms, false).take_plan(limits);
         plan.iter().flat_map(|plan| &plan.sources).map(|state| state.fragment.id.0).collect()
     }
 
@@ -270,7 +274,7 @@ mod tests {
         let mut count_due_fragments = |deleted_percent: u32| {
             (0..100).for_each(|id| delete_rows(&mut table, id, 40 * deleted_percent));
             let limits = PlanLimits { min_source_count: 32, max_output_bytes: 128 << 20 };
-            let mut planner = create_planner(&table, |_| false, 0);
+            let mut planner = create_planner(&table, |_| false, 0, false);
             std::iter::from_fn(|| planner.take_plan(limits)).flat_map(|plan| plan.sources).count()
         };
         assert_eq!([0, 10, 50, 71].map(&mut count_due_fragments), [0, 0, 0, 100]);
