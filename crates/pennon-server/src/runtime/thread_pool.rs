@@ -148,7 +148,8 @@ impl Scaler {
         self.busy_thread_count += SAMPLE_WEIGHT * (total - self.busy_thread_count);
         self.core_count += SAMPLE_WEIGHT * (core_count - self.core_count);
         self.peak_utilization += SAMPLE_WEIGHT * (peak - self.peak_utilization);
-        let max_count = ((core_count.max(self.core_count) / MIN_CPU_SHARE).ceil() as usize).max(1);
+        // The spare thread can take connections from one that is saturated while the others idle.
+        let max_count = (core_count.max(self.core_count) / MIN_CPU_SHARE).round() as usize + 1;
         let oversized_sample_count = std::mem::take(&mut self.oversized_sample_count);
         if thread_count < max_count {
             if total > SATURATED_UTILIZATION * thread_count as f64 {
