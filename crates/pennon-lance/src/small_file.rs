@@ -11,16 +11,9 @@ use arrow::{
 };
 use bytes::Bytes;
 use lance_core::datatypes::Schema;
-use lance_encoding::{
-    format::{
-        EncodingUtils,
-        metadata::{CompressiveEncoding, PageLayout},
-    },
-    repdef::DefinitionInterpretation::{self, AllValidItem, NullableItem},
-};
 use pennon_core::Result;
 
-use crate::small_footer::{FooterWriter, Page};
+use crate::small_footer::{FooterWriter, Page, PageFormat, ValueFormat};
 
 /// Beyond either limit, Lance's compression of narrow columns is worth its fixed cost.
 pub(crate) const MAX_ROW_COUNT: usize = 1024;
@@ -52,8 +45,10 @@ pub(crate) fn encode_small_file(
     let mut pages = Vec::with_capacity(batch.num_columns());
     for column in batch.columns() {
         let mut page = PageWriter { data: &mut data, column, buffers: Vec::new() };
-        let Some(layout) = page.write_column() else { return Ok(None) };
-        pages.push(Page { layout, buffers: page.buffers });
+        let Some(values) = page.write_column() else { return Ok(None) };
+        let (row_count, has_nulls) = (column.len() as u32, column.null_count() > 0);
+        let format = PageFormat { values, row_count, has_nulls };
+        pages.push(Page { format, buffers: page.buffers });
     }
     footer.append_footer(&mut data, pages, batch.num_rows() as u64)?;
     // A cache would keep the spare capacity allocated.
@@ -77,7 +72,7 @@ struct PageWriter<'a> {
 
 impl PageWriter<'_> {
     /// Returns `None` for a type that needs more than one flat page.
-    fn write_column(&mut self) -> Option<PageLayout> {
+    fn write_column(&mut self) -> Option<ValueFormat> {
         let column = self.column;
         match column.data_type() {
             DataType::Utf8 => self.write_variable_values(column.as_string::<i32>()),
@@ -88,46 +83,31 @@ impl PageWriter<'_> {
                 let elements = column.as_fixed_size_list().values();
                 let (values, width) =
                     get_fixed_values(elements).filter(|_| elements.null_count() == 0)?;
-                let encoding = EncodingUtils::fsl(size as u64, false, build_flat_encoding(width));
-                Some(self.write_fixed_values(&values, width * size as usize, encoding))
+                self.write_fixed_values(&values, width * size as usize);
+                Some(ValueFormat::FixedSizeList { width, size: size as usize })
             }
             _ => {
                 let (values, width) = get_fixed_values(column)?;
-                Some(self.write_fixed_values(&values, width, build_flat_encoding(width)))
+                self.write_fixed_values(&values, width);
+                Some(ValueFormat::Fixed { width })
             }
         }
     }
 
-    fn write_fixed_values(
-        &mut self,
-        values: &[u8],
-        width: usize,
-        encoding: CompressiveEncoding,
-    ) -> PageLayout {
+    fn write_fixed_values(&mut self, values: &[u8], width: usize) {
         let (start, row_count) = (self.data.len(), self.column.len());
         for (index, value) in values.chunks_exact(width).take(row_count).enumerate() {
             self.write_null_marker(index);
             self.data.extend_from_slice(value);
         }
         self.finish_buffer(start);
-        let (definition_bits, layer) = self.get_null_layer();
-        let (bits, count) = (8 * width as u32, row_count as u32);
-        EncodingUtils::fixed_full_zip_layout(
-            0,
-            definition_bits,
-            bits,
-            encoding,
-            &[layer],
-            count,
-            count,
-        )
     }
 
     /// Each value follows its length. A second buffer holds the offset of each row, and the end.
     fn write_variable_values<T: ByteArrayType>(
         &mut self,
         array: &GenericByteArray<T>,
-    ) -> Option<PageLayout> {
+    ) -> Option<ValueFormat> {
         let (start, length_bytes) = (self.data.len(), size_of::<T::Offset>());
         let mut row_offsets = Vec::with_capacity(array.len() + 1);
         row_offsets.push(0_u32);
@@ -144,28 +124,13 @@ impl PageWriter<'_> {
         let start = self.data.len();
         self.data.extend(row_offsets.into_iter().flat_map(u32::to_le_bytes));
         self.finish_buffer(start);
-        let (definition_bits, layer) = self.get_null_layer();
-        let encoding = EncodingUtils::variable(build_flat_encoding(length_bytes), None);
-        let (bits, count) = (8 * length_bytes as u32, array.len() as u32);
-        Some(EncodingUtils::variable_full_zip_layout(
-            0,
-            definition_bits,
-            bits,
-            encoding,
-            &[layer],
-            count,
-            count,
-        ))
+        Some(ValueFormat::Variable { length_bytes })
     }
 
     fn write_null_marker(&mut self, index: usize) {
         if self.column.null_count() > 0 {
             self.data.push(self.column.is_null(index).into());
         }
-    }
-
-    fn get_null_layer(&self) -> (u8, DefinitionInterpretation) {
-        if self.column.null_count() > 0 { (1, NullableItem) } else { (0, AllValidItem) }
     }
 
     fn finish_buffer(&mut self, start: usize) {
@@ -182,8 +147,4 @@ fn get_fixed_values(array: &ArrayRef) -> Option<(Buffer, usize)> {
     };
     let data = array.to_data();
     Some((data.buffers().first()?.slice(data.offset() * width), width))
-}
-
-fn build_flat_encoding(width: usize) -> CompressiveEncoding {
-    EncodingUtils::flat(8 * width as u64, None)
 }

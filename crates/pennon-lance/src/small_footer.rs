@@ -4,12 +4,18 @@
 //! into a buffer of a megabyte. Here the parts that depend only on the schema are encoded once:
 //! concatenated protobuf messages decode as one.
 
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, btree_map::Entry},
+};
+
 use arrow::datatypes::DataType;
 use bytes::BufMut;
 use lance_core::datatypes::Schema;
 use lance_encoding::{
     encoder::EncodedColumn,
-    format::{metadata::PageLayout, pb21},
+    format::{EncodingUtils, metadata::PageLayout, pb21},
+    repdef::DefinitionInterpretation::{AllValidItem, NullableItem},
 };
 use lance_file::{
     datatypes::FieldsWithMeta,
@@ -26,10 +32,72 @@ use crate::error::Context;
 const COLUMN_METADATA_BYTES: usize = 192;
 /// The row count, the offset of the descriptor and the footer.
 const FIXED_METADATA_BYTES: usize = 64;
+const MAX_CACHED_ENCODING_COUNT: usize = 512;
+
+thread_local! {
+    /// Building and encoding the descriptions of its pages takes half the time of a small file.
+    static ENCODINGS: RefCell<BTreeMap<PageFormat, pbfile::Encoding>> =
+        const { RefCell::new(BTreeMap::new()) };
+}
+
+/// Widths are in bytes.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum ValueFormat {
+    Fixed { width: usize },
+    FixedSizeList { width: usize, size: usize },
+    Variable { length_bytes: usize },
+}
+
+/// A page in Lance's full-zip layout.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct PageFormat {
+    pub values: ValueFormat,
+    pub row_count: u32,
+    pub has_nulls: bool,
+}
+
+impl PageFormat {
+    fn get_encoding(self) -> Result<pbfile::Encoding> {
+        ENCODINGS.with_borrow_mut(|encodings| {
+            if encodings.len() == MAX_CACHED_ENCODING_COUNT {
+                encodings.clear();
+            }
+            match encodings.entry(self) {
+                Entry::Occupied(entry) => Ok(entry.get().clone()),
+                Entry::Vacant(entry) => {
+                    let layout = pb21::PageLayout::try_from(self.build_layout());
+                    let encoding = build_encoding(&layout.or_internal("cannot encode a page")?)?;
+                    Ok(entry.insert(encoding).clone())
+                }
+            }
+        })
+    }
+
+    fn build_layout(self) -> PageLayout {
+        let build_flat = |width: usize| EncodingUtils::flat(8 * width as u64, None);
+        let (width, encoding) = match self.values {
+            ValueFormat::Fixed { width } => (width, build_flat(width)),
+            ValueFormat::FixedSizeList { width, size } => {
+                (width * size, EncodingUtils::fsl(size as u64, false, build_flat(width)))
+            }
+            ValueFormat::Variable { length_bytes } => {
+                (length_bytes, EncodingUtils::variable(build_flat(length_bytes), None))
+            }
+        };
+        let build_layout = match self.values {
+            ValueFormat::Variable { .. } => EncodingUtils::variable_full_zip_layout,
+            _ => EncodingUtils::fixed_full_zip_layout,
+        };
+        let (definition_bits, layer) =
+            if self.has_nulls { (1, NullableItem) } else { (0, AllValidItem) };
+        let count = self.row_count;
+        build_layout(0, definition_bits, 8 * width as u32, encoding, &[layer], count, count)
+    }
+}
 
 /// The only page of a column.
 pub(crate) struct Page {
-    pub layout: PageLayout,
+    pub format: PageFormat,
     /// The offset and the size of each buffer.
     pub buffers: Vec<(u64, u64)>,
 }
@@ -85,13 +153,12 @@ impl FooterWriter {
         let descriptor_position = append_message(file, &self.descriptor, &row_count_field);
         let columns_offset = file.len();
         let mut column_positions = Vec::with_capacity(pages.len());
-        for Page { layout, buffers } in pages {
-            let layout = pb21::PageLayout::try_from(layout).or_internal("cannot encode a page")?;
+        for Page { format, buffers } in pages {
             let (buffer_offsets, buffer_sizes) = buffers.into_iter().unzip();
             let page = pbfile::column_metadata::Page {
                 buffer_offsets,
                 buffer_sizes,
-                encoding: Some(build_encoding(&layout)?),
+                encoding: Some(format.get_encoding()?),
                 length: row_count,
                 priority: 0,
             };
