@@ -3,31 +3,57 @@
 //! An upload takes as long at any load, so it does not count. Every other step takes milliseconds
 //! unless it queues: for a thread, for memory, for keys or for the catalog. The limit on writes in
 //! those steps therefore bounds the queueing delay, whichever is the bottleneck.
+//!
+//! A wave of writes may exceed its table's limit for a short time. A refusal makes clients send fewer writes
+//! for seconds, although the node may have committed the wave before the next one arrives.
 
-use std::{collections::hash_map::Entry, sync::Arc};
+use std::{sync::Arc, time::Duration};
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use pennon_core::{Result, TableId, error};
+use tokio::time::Instant;
 
 const MAX_QUEUED_WRITE_COUNT: isize = 2048;
 /// An overloaded or paused table leaves the rest to the others.
 const MAX_TABLE_QUEUED_WRITE_COUNT: isize = MAX_QUEUED_WRITE_COUNT / 2;
+/// A table may reach `MAX_WAVE_WRITE_COUNT` for this long after it exceeds its limit, and again once
+/// it has fallen to half of the limit.
+const MAX_WAVE_DURATION: Duration = Duration::from_millis(250);
+const MAX_WAVE_WRITE_COUNT: isize = 4 * MAX_TABLE_QUEUED_WRITE_COUNT;
 
-/// The admitted writes less the uploads. A streamed write adds only its uploads.
+#[derive(Default)]
+struct TableQueue {
+    /// The admitted writes less the uploads. A streamed write adds only its uploads.
+    count: isize,
+    exceeded_at: Option<Instant>,
+}
+
+impl TableQueue {
+    fn has_room(&mut self) -> bool {
+        self.count < MAX_TABLE_QUEUED_WRITE_COUNT
+            || (self.exceeded_at.get_or_insert_with(Instant::now).elapsed() < MAX_WAVE_DURATION
+                && self.count < MAX_WAVE_WRITE_COUNT)
+    }
+}
+
 #[derive(Default)]
 struct QueuedCounts {
+    /// Counts each table up to its limit.
     total_count: isize,
     /// No count is 0.
-    table_counts: HashMap<TableId, isize>,
+    tables: HashMap<TableId, TableQueue>,
 }
 
 impl QueuedCounts {
     fn add_count(&mut self, table_id: TableId, count: isize) {
-        self.total_count += count;
-        match self.table_counts.entry(table_id) {
-            Entry::Occupied(entry) if *entry.get() == -count => drop(entry.remove()),
-            entry => *entry.or_default() += count,
+        let queue = self.tables.entry(table_id).or_default();
+        self.total_count -= queue.count.min(MAX_TABLE_QUEUED_WRITE_COUNT);
+        queue.count += count;
+        self.total_count += queue.count.min(MAX_TABLE_QUEUED_WRITE_COUNT);
+        queue.exceeded_at.take_if(|_| queue.count <= MAX_TABLE_QUEUED_WRITE_COUNT / 2);
+        if queue.count == 0 {
+            self.tables.remove(&table_id);
         }
     }
 }
@@ -52,11 +78,12 @@ impl Drop for CountGuard {
 impl WriteAdmission {
     /// Hold the result until the write has its outcome. Fails with `Overloaded`.
     pub fn admit_write(&self, table_id: TableId) -> Result<CountGuard> {
-        let counts = self.0.lock();
-        let (total_count, table_count) =
-            (counts.total_count, counts.table_counts.get(&table_id).copied().unwrap_or(0));
+        let mut counts = self.0.lock();
+        let (table_count, has_table_room) =
+            counts.tables.get_mut(&table_id).map_or((0, true), |it| (it.count, it.has_room()));
+        let total_count = counts.total_count;
         drop(counts);
-        if total_count < MAX_QUEUED_WRITE_COUNT && table_count < MAX_TABLE_QUEUED_WRITE_COUNT {
+        if total_count < MAX_QUEUED_WRITE_COUNT && has_table_room {
             return Ok(self.add_count(table_id, 1));
         }
         metrics::counter!("pennon_refused_writes_total").increment(1);
@@ -85,17 +112,29 @@ mod tests {
         std::iter::from_fn(|| admission.admit_write(TableId(table_id)).ok()).collect()
     }
 
+    #[tokio::test(start_paused = true)]
+    async fn wave_exceeds_the_limit_of_its_table_only_for_a_short_time() {
+        let admission = WriteAdmission::default();
+        let mut writes = admit_all(&admission, 1);
+        assert_eq!(writes.len(), 4096);
+        tokio::time::advance(MAX_WAVE_DURATION).await;
+        for (queued_count, expected_count) in [(2000, 0), (1000, 24), (512, 3584)] {
+            writes.truncate(queued_count);
+            assert_eq!(admit_all(&admission, 1).len(), expected_count);
+        }
+    }
+
     #[test]
     fn overloaded_table_leaves_room_for_another_and_uploads_do_not_count() {
         let admission = WriteAdmission::default();
         let writes = [1, 2, 3].map(|table_id| admit_all(&admission, table_id));
-        assert_eq!(writes.each_ref().map(Vec::len), [1024, 1024, 0]);
-        let upload = admission.record_upload(TableId(1));
-        assert_eq!(admit_all(&admission, 1).len(), 1);
+        assert_eq!(writes.each_ref().map(Vec::len), [4096, 1024, 0]);
+        let upload = admission.record_upload(TableId(2));
+        assert_eq!(admit_all(&admission, 2).len(), 1);
         drop(upload);
-        assert_eq!(admit_all(&admission, 1).len(), 0);
+        assert_eq!(admit_all(&admission, 2).len(), 0);
         drop(writes);
         let counts = admission.0.lock();
-        assert_eq!((counts.total_count, counts.table_counts.len()), (0, 0));
+        assert_eq!((counts.total_count, counts.tables.len()), (0, 0));
     }
 }
