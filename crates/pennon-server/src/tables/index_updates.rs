@@ -21,6 +21,7 @@ impl Table {
     ) {
         let mut state = self.state.lock();
         registry.table_memory.add_bytes(history.get_size_bytes());
+        self.publish_definition(&history);
         state.history = history;
         self.start_index_update(registry, &mut state);
         self.publish_version(state.history.get_head().version);
@@ -34,6 +35,7 @@ impl Table {
         let mut state = self.state.lock();
         let previous_bytes = state.history.get_size_bytes();
         state.history.apply_delta(delta.clone())?;
+        self.publish_definition(&state.history);
         let is_small = count_written_rows(delta) <= MAX_INLINE_KEY_COUNT;
         if !is_small {
             registry.table_memory.add_bytes(state.history.get_size_bytes() - previous_bytes);

@@ -10,7 +10,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use arc_swap::ArcSwapOption;
+use arc_swap::{ArcSwap, ArcSwapOption, Guard};
 use parking_lot::Mutex;
 use pennon_cache::prefetch_line;
 use pennon_core::{Error, Result, TableDefinition, TableHistory, TableId, TableState, Version};
@@ -59,6 +59,8 @@ pub struct Table {
     /// Set before the subscription ends: the error for requests that still hold this table.
     closing_error: OnceLock<Error>,
     pub(super) state: Mutex<HistoryState>,
+    /// It is stored under the lock of `state`, before the index applies the version that has it.
+    head_definition: ArcSwap<TableDefinition>,
     /// Former head indexes, the most recently replaced first.
     old_indexes: Mutex<VecDeque<Arc<SharedRowIndex>>>,
     pub(super) snapshots: SnapshotCache,
@@ -90,6 +92,7 @@ impl Table {
             lowest_pin: AtomicU64::new(u64::MAX),
             is_warm: AtomicBool::new(false),
             closing_error: OnceLock::new(),
+            head_definition: history.get_head().definition.clone().into(),
             state: Mutex::new(HistoryState { history, is_index_updating: false }),
             old_indexes: Mutex::default(),
             snapshots: SnapshotCache::default(),
@@ -166,6 +169,18 @@ impl Table {
     /// Cheaper than [`Self::get_history`] if `read` is short. The change feed waits for it.
     pub fn read_history<T>(&self, read: impl FnOnce(&TableHistory) -> T) -> T {
         read(&self.state.lock().history)
+    }
+
+    /// It takes no lock.
+    pub fn get_head_definition(&self) -> Guard<Arc<TableDefinition>> {
+        self.head_definition.load()
+    }
+
+    pub(super) fn publish_definition(&self, history: &TableHistory) {
+        let definition = &history.get_head().definition;
+        if !Arc::ptr_eq(&self.head_definition.load(), definition) {
+            self.head_definition.store(definition.clone());
+        }
     }
 
     pub fn get_head(&self) -> TableState {

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use pennon_core::{
     CommitRequest, CommitResult, DeletedRow, Error, ErrorKind, Intent, KeyList, NewFragment,
-    Result, RowId, Version, WriteIntent, ensure, error, format_key,
+    Result, RowId, TableHistory, Version, WriteIntent, ensure, error, format_key,
 };
 use pennon_proto::service::{FetchRequest, RowSelector, VersionSelector};
 use pennon_rows::{check_keys, convert_typed_keys, encode_keys};
@@ -28,6 +28,7 @@ use crate::{fetch::FetchedRows, pages::Schemas, tables::Table};
 const MAX_ATTEMPT_COUNT: usize = 32;
 /// The most rows that are read, or checked under the lock of the table's history, at a time.
 const BATCH_ROW_COUNT: usize = 8192;
+const MAX_LOCKED_CHECK_VERSION_COUNT: u64 = 256;
 /// The keys of rows that are not cached take a store request for each batch.
 const KEY_READ_CONCURRENCY: usize = 4;
 /// A delete of this many row ids reads their keys from the key column.
@@ -120,13 +121,11 @@ impl<'a> Write<'a> {
     }
 
     pub fn get_head_schemas(&self) -> Result<Arc<Schemas>> {
-        self.table
-            .get_schema(&self.table.read_history(|history| history.get_head().definition.clone()))
+        self.table.get_schema(&self.table.get_head_definition())
     }
 
     pub fn has_schema_changed(&self, schemas: &Schemas) -> bool {
-        let hash = self.table.read_history(|history| history.get_head().definition.schema_hash);
-        hash != schemas.definition.schema_hash
+        self.table.get_head_definition().schema_hash != schemas.definition.schema_hash
     }
 
     /// Fails if a commit between the base version and this node's head conflicts with the write.
@@ -146,12 +145,14 @@ impl<'a> Write<'a> {
     /// Rejects a write before its upload if a commit that this node holds conflicts with it.
     fn check_held_conflicts(&self, keys: &KeyList, row_ids: &[RowId]) -> Result<()> {
         let Some(base_version) = self.options.base_version else { return Ok(()) };
-        let result = match keys.len() + row_ids.len() {
-            ..=BATCH_ROW_COUNT => self
-                .table
-                .read_history(|history| history.check_conflicts(base_version, keys, row_ids)),
-            // A long check must not hold the lock that the change feed takes.
-            _ => self.table.get_history().check_conflicts(base_version, keys, row_ids),
+        let check = |history: &TableHistory| history.check_conflicts(base_version, keys, row_ids);
+        let version_count = self.table.get_version().0.saturating_sub(base_version.0);
+        // A long check must not hold the lock that the change feed and all writes take.
+        let is_short = keys.len() + row_ids.len() <= BATCH_ROW_COUNT
+            && version_count <= MAX_LOCKED_CHECK_VERSION_COUNT;
+        let result = match is_short {
+            true => self.table.read_history(check),
+            false => check(&self.table.get_history()),
         };
         match result {
             // The leader may hold a longer history.

@@ -28,7 +28,7 @@ pub fn warm_commit(
         Operation::Lance { .. } if table.fetch_count.load(Ordering::Relaxed) > 0 => false,
         _ => return,
     };
-    let definition = table.read_history(|history| history.get_head().definition.clone());
+    let definition = table.get_head_definition().clone();
     let Ok(source) = table.get_row_source(&definition) else { return };
     let is_missing = |(_, pages): &(RowSource, FragmentPages)| {
         pages.iter_extent_keys().any(|key| !page_store.cache.contains(key))
