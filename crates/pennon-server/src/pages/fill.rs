@@ -14,6 +14,8 @@ use crate::cluster::peers::{decode_extents, encode_extents, method};
 
 /// A replica that misses a fill copies the pages from a peer when it sees the commit.
 const FILL_TIMEOUT: Duration = Duration::from_millis(500);
+/// A small commit waits this long after its upload for a replica. The fill continues without it.
+const MAX_COMMIT_DELAY: Duration = Duration::from_millis(100);
 const MIN_BULK_BYTES: usize = 256 << 10;
 const MAX_FILL_EXTENT_COUNT: usize = 4;
 
@@ -54,7 +56,7 @@ impl RowFill {
 
 impl PageStore {
     /// Caches `fill` on the table's replicas, or on this node if it has none, while `upload` runs.
-    /// It is best effort, and a paused replica delays it by `FILL_TIMEOUT`.
+    /// It is best effort, and a paused replica delays it by at most `FILL_TIMEOUT`.
     pub async fn fill_row_pages<T>(
         self: &Arc<Self>,
         RowFill { table_id, extents, is_bulk }: RowFill,
@@ -86,13 +88,18 @@ impl PageStore {
                 continue;
             }
             let pages = self.clone();
-            let send = move |extents: Vec<_>| async move {
+            let send = move |extents: Vec<(_, Extent)>| async move {
+                let sizes = extents.iter().map(|(_, extent)| extent.get_data().len());
+                let _memory = pages.runtime.memory.track(sizes.sum());
                 pages.send_message(node_id, &extents, admission).await;
             };
             groups.push(self.fill_groups.add_extents((node_id, admission), &extents, send));
         }
         let (output, _) = tokio::join!(upload, OptionFuture::from(local_fill));
-        join_all(groups.iter().map(|group| group.wait_until_finished())).await;
+        let fills = join_all(groups.iter().map(|group| group.wait_until_finished()));
+        if tokio::time::timeout(MAX_COMMIT_DELAY, fills).await.is_err() {
+            metrics::counter!("pennon_late_fills_total").increment(1);
+        }
         output
     }
 
