@@ -1,8 +1,9 @@
 //! Refuses the writes that exceed what the node and the catalog can commit, before any work for them.
 //!
 //! An upload takes as long at any load, so it does not count. Every other step takes milliseconds
-//! unless it queues: for a thread, for memory, for keys or for the catalog. The limit on writes in
+//! unless it queues: for a thread, for memory or for the catalog. The limit on writes in
 //! those steps therefore bounds the queueing delay, whichever is the bottleneck.
+//! A wait for a contended key delays no other write, so it has a limit of its own.
 //!
 //! A wave of writes may exceed its table's limit for a short time. A refusal makes clients send fewer writes
 //! for seconds, although the node may have committed the wave before the next one arrives.
@@ -12,7 +13,10 @@ use std::{sync::Arc, time::Duration};
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use pennon_core::{Result, TableId, error};
-use tokio::time::Instant;
+use tokio::{
+    sync::{Semaphore, SemaphorePermit},
+    time::Instant,
+};
 
 const MAX_QUEUED_WRITE_COUNT: isize = 2048;
 /// An overloaded or paused table leaves the rest to the others.
@@ -21,6 +25,8 @@ const MAX_TABLE_QUEUED_WRITE_COUNT: isize = MAX_QUEUED_WRITE_COUNT / 2;
 /// it has fallen to half of the limit.
 const MAX_WAVE_DURATION: Duration = Duration::from_millis(250);
 const MAX_WAVE_WRITE_COUNT: isize = 4 * MAX_TABLE_QUEUED_WRITE_COUNT;
+/// Further writes that wait for keys count as queued.
+const MAX_KEY_WAITER_COUNT: usize = 4096;
 
 #[derive(Default)]
 struct TableQueue {
@@ -30,10 +36,13 @@ struct TableQueue {
 }
 
 impl TableQueue {
-    fn has_room(&mut self) -> bool {
-        self.count < MAX_TABLE_QUEUED_WRITE_COUNT
-            || (self.exceeded_at.get_or_insert_with(Instant::now).elapsed() < MAX_WAVE_DURATION
-                && self.count < MAX_WAVE_WRITE_COUNT)
+    fn has_room(&mut self, is_retry: impl FnOnce() -> bool) -> bool {
+        if self.count < MAX_TABLE_QUEUED_WRITE_COUNT {
+            return true;
+        }
+        let is_wave =
+            self.exceeded_at.get_or_insert_with(Instant::now).elapsed() < MAX_WAVE_DURATION;
+        self.count < MAX_WAVE_WRITE_COUNT && (is_wave || is_retry())
     }
 }
 
@@ -58,8 +67,16 @@ impl QueuedCounts {
     }
 }
 
-#[derive(Default)]
-pub struct WriteAdmission(Arc<Mutex<QueuedCounts>>);
+pub struct WriteAdmission {
+    counts: Arc<Mutex<QueuedCounts>>,
+    key_waiter_permits: Semaphore,
+}
+
+impl Default for WriteAdmission {
+    fn default() -> Self {
+        Self { counts: Arc::default(), key_waiter_permits: Semaphore::new(MAX_KEY_WAITER_COUNT) }
+    }
+}
 
 /// Dropping it reverses its change of the counts.
 #[must_use]
@@ -76,11 +93,18 @@ impl Drop for CountGuard {
 }
 
 impl WriteAdmission {
-    /// Hold the result until the write has its outcome. Fails with `Overloaded`.
-    pub fn admit_write(&self, table_id: TableId) -> Result<CountGuard> {
-        let mut counts = self.0.lock();
-        let (table_count, has_table_room) =
-            counts.tables.get_mut(&table_id).map_or((0, true), |it| (it.count, it.has_room()));
+    /// Hold the result until the write has its outcome. Fails with `Overloaded`. A write that
+    /// `is_retry` of a conflict may exceed its table's limit, because its keys are idle until it runs.
+    pub fn admit_write(
+        &self,
+        table_id: TableId,
+        is_retry: impl FnOnce() -> bool,
+    ) -> Result<CountGuard> {
+        let mut counts = self.counts.lock();
+        let (table_count, has_table_room) = counts
+            .tables
+            .get_mut(&table_id)
+            .map_or((0, true), |it| (it.count, it.has_room(is_retry)));
         let total_count = counts.total_count;
         drop(counts);
         if total_count < MAX_QUEUED_WRITE_COUNT && has_table_room {
@@ -98,9 +122,15 @@ impl WriteAdmission {
         self.add_count(table_id, -1)
     }
 
+    /// Hold the result during a wait for keys.
+    pub fn record_key_wait(&self, table_id: TableId) -> Option<(CountGuard, SemaphorePermit<'_>)> {
+        let permit = self.key_waiter_permits.try_acquire().ok()?;
+        Some((self.add_count(table_id, -1), permit))
+    }
+
     fn add_count(&self, table_id: TableId, count: isize) -> CountGuard {
-        self.0.lock().add_count(table_id, count);
-        CountGuard { counts: self.0.clone(), table_id, count }
+        self.counts.lock().add_count(table_id, count);
+        CountGuard { counts: self.counts.clone(), table_id, count }
     }
 }
 
@@ -109,7 +139,7 @@ mod tests {
     use super::*;
 
     fn admit_all(admission: &WriteAdmission, table_id: u64) -> Vec<CountGuard> {
-        std::iter::from_fn(|| admission.admit_write(TableId(table_id)).ok()).collect()
+        std::iter::from_fn(|| admission.admit_write(TableId(table_id), || false).ok()).collect()
     }
 
     #[tokio::test(start_paused = true)]
@@ -124,6 +154,21 @@ mod tests {
         }
     }
 
+    #[tokio::test(start_paused = true)]
+    async fn full_table_admits_a_retry_and_a_write_for_each_key_waiter() {
+        let (admission, table_id) = (WriteAdmission::default(), TableId(1));
+        let mut writes = admit_all(&admission, 1);
+        writes.truncate(1024);
+        tokio::time::advance(MAX_WAVE_DURATION).await;
+        assert!(admission.admit_write(table_id, || false).is_err());
+        assert!(admission.admit_write(table_id, || true).is_ok());
+        let wait_and_admit = || {
+            let wait = admission.record_key_wait(table_id)?;
+            Some((wait, admission.admit_write(table_id, || false).unwrap()))
+        };
+        assert_eq!(Vec::from_iter(std::iter::from_fn(wait_and_admit)).len(), MAX_KEY_WAITER_COUNT);
+    }
+
     #[test]
     fn overloaded_table_leaves_room_for_another_and_uploads_do_not_count() {
         let admission = WriteAdmission::default();
@@ -134,7 +179,7 @@ mod tests {
         drop(upload);
         assert_eq!(admit_all(&admission, 2).len(), 0);
         drop(writes);
-        let counts = admission.0.lock();
+        let counts = admission.counts.lock();
         assert_eq!((counts.total_count, counts.tables.len()), (0, 0));
     }
 }

@@ -8,7 +8,11 @@
 //! that loses again learns of it when it is first in the queue, or else each commit would make the
 //! whole queue retry. See journal/write-path.md.
 
-use std::{collections::hash_map::Entry, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeSet, hash_map::Entry},
+    sync::Arc,
+    time::Duration,
+};
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
@@ -88,6 +92,8 @@ struct State {
     /// The claims on each key: the one that has locked it, and then the others by age. None is empty.
     queues: HashMap<u32, SmallVec<[SequenceNumber; 2]>>,
     bulk_claims: Vec<SequenceNumber>,
+    /// The writer id of each reservation.
+    reservations: BTreeSet<(u64, SequenceNumber)>,
 }
 
 #[derive(Default)]
@@ -105,10 +111,7 @@ pub struct KeyClaim {
 impl KeyArbiter {
     pub fn claim_keys(self: &Arc<Self>, writer_id: u64, key_hashes: KeyHashes) -> KeyClaim {
         let mut state = self.0.lock();
-        let is_own_reservation = |number: &SequenceNumber| {
-            let claim = &state.claims[number];
-            claim.writer_id == writer_id && matches!(claim.status, Status::Reserved { .. })
-        };
+        let is_own_reservation = |number: &_| state.reservations.contains(&(writer_id, *number));
         // A writer may have several reservations on a key, and then other keys tell them apart.
         let reservation = (state.iter_overlaps(&key_hashes).filter(is_own_reservation))
             .min_by_key(|number| (state.claims[number].key_hashes.0 != key_hashes.0, *number));
@@ -125,6 +128,10 @@ impl KeyArbiter {
             rejected_rows = rows;
         }
         KeyClaim { arbiter: self.clone(), sequence_number, rejected_rows }
+    }
+
+    pub fn has_reservation(&self, writer_id: u64) -> bool {
+        self.0.lock().reservations.range((writer_id, 0)..=(writer_id, u64::MAX)).next().is_some()
     }
 
     fn expire_reservation(&self, sequence_number: SequenceNumber, expired_id: u64) {
@@ -184,6 +191,7 @@ impl State {
 
     fn remove_claim(&mut self, sequence_number: SequenceNumber) -> Claim {
         let claim = self.claims.remove(&sequence_number).expect("the claim exists");
+        self.reservations.remove(&(claim.writer_id, sequence_number));
         if claim.key_hashes.is_bulk() {
             self.bulk_claims.retain(|&other| other != sequence_number);
         } else {
@@ -243,6 +251,7 @@ impl KeyClaim {
             (self.arbiter.clone(), std::mem::take(&mut self.sequence_number));
         let mut state = arbiter.0.lock();
         let (reservation_id, mut claim) = (state.create_id(), state.remove_claim(sequence_number));
+        state.reservations.insert((claim.writer_id, sequence_number));
         claim.status = Status::Reserved { reservation_id, rows: rows.map(Box::new) };
         state.insert_claim(sequence_number, claim);
         // An older write may have been waiting for the lock.
@@ -255,7 +264,7 @@ impl KeyClaim {
     }
 
     /// If the keys cannot be locked, returns what to wait for, and whether the write is a retry.
-    fn try_lock(&mut self) -> Option<(Arc<Notify>, bool)> {
+    pub fn try_lock(&mut self) -> Option<(Arc<Notify>, bool)> {
         let (mut state, number) = (self.arbiter.0.lock(), self.sequence_number);
         let Claim { key_hashes, status, .. } = &state.claims[&number];
         let is_blocked = !matches!(status, Status::Locked)
@@ -381,7 +390,9 @@ mod tests {
         claim_keys(&arbiter, 2, &[1]).reserve_for_retry(None);
         let mut next_write = claim_keys(&arbiter, 1, &[1]);
         assert!(!try_lock(&mut next_write));
+        assert_eq!([1, 2].map(|writer_id| arbiter.has_reservation(writer_id)), [false, true]);
         assert!(try_lock(&mut claim_keys(&arbiter, 2, &[1])));
+        assert!(!arbiter.has_reservation(2));
         assert!(try_lock(&mut next_write));
     }
 

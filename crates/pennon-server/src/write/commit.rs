@@ -178,6 +178,8 @@ impl<'a> Write<'a> {
         row_ids: &[RowId],
         describe_rows: impl FnOnce() -> Option<RejectedRows>,
     ) -> Result<KeyClaim> {
+        let record_wait = || self.writer.admission.record_key_wait(self.options.table_id);
+        let _wait_guard = claim.try_lock().and_then(|_| record_wait());
         match claim.lock_keys(|| self.check_held_conflicts(keys, row_ids)).await {
             Ok(()) => Ok(claim),
             Err(error) => {

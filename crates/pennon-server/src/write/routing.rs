@@ -39,7 +39,9 @@ pub async fn write_rows(
     request: WriteRequest,
     destination: Destination,
 ) -> Result<CommitResult> {
-    let admission_guard = writer.admission.admit_write(request.table_id)?;
+    let is_retry =
+        || writer.get_table_state(request.table_id).arbiter.has_reservation(request.writer_id);
+    let admission_guard = writer.admission.admit_write(request.table_id, is_retry)?;
     let (_caller_guard, caller_left) = oneshot::channel::<()>();
     let is_inline = match &request.operation {
         WriteOperation::Append(data)
