@@ -3,6 +3,7 @@
 import os
 import signal
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -50,6 +51,18 @@ def test_plain_lance_reads_the_export_exactly_with_pennon_stopped(
     assert scan_with_lineage(dataset) == expected
     assert "ScalarIndexQuery" in dataset.scanner(filter="id = 2").explain_plan()
     assert dataset.to_table(filter="id = 2").to_pylist() == make_rows([2], revision=1).to_pylist()
+
+
+def test_export_does_not_read_small_files_whose_rows_are_cached(exporting_cluster: Cluster) -> None:
+    table = RemoteTable(exporting_cluster.api, "t").create(make_rows([0]))
+    table.post("lease/acquire", {"kind": "compaction", "duration_s": 300})
+    reads = 'pennon_store_requests_total{kind="read"}'
+    first_read_count = exporting_cluster.sum_metric(reads)
+    with ThreadPoolExecutor(16) as pool:
+        version = max(pool.map(lambda key: table.insert(make_rows([key])), range(1, 200)))
+    dataset = find_plain_table(exporting_cluster, table).wait_for_version(version)
+    assert sort_rows(dataset.to_table()) == sort_rows(make_rows(range(200)))
+    assert exporting_cluster.sum_metric(reads) - first_read_count < 100
 
 
 def test_writer_on_the_bucket_cannot_commit_on_an_export(exporting_cluster: Cluster) -> None:

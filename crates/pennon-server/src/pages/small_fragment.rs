@@ -11,17 +11,18 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
-use pennon_cache::ExtentKey;
+use pennon_cache::{Admission, ExtentKey};
 use pennon_core::{DataFile, FileId, Fragment, Result, TableId, error};
-use pennon_lance::FileSource;
+use pennon_lance::{FileSource, encode_file};
 use pennon_store::Priority;
 use tokio::sync::OnceCell;
 
-use super::{FragmentPages, PageStore, StoredFile};
+use super::{FragmentPages, PageStore, RowSource, StoredFile, UNCOMMITTED_ROW};
 use crate::runtime::{MemoryClass, Reservation};
 
 /// The tasks of a load, and its request to the store.
 const REQUEST_BYTES: usize = 16 << 10;
+const MAX_REBUILT_FILE_BYTES: u64 = 256 << 10;
 
 /// By the key of the fragment's first extent.
 #[derive(Default)]
@@ -36,6 +37,40 @@ pub(super) struct SmallFragment {
 }
 
 impl PageStore {
+    /// Encodes the only file of `fragment` again, if it is small and all its rows are cached. The
+    /// result has the file's size, fields and rows.
+    pub async fn rebuild_small_file(
+        &self,
+        source: &RowSource,
+        fragment: &Arc<Fragment>,
+    ) -> Option<Bytes> {
+        let ([file], row_count) = (&fragment.files[..], fragment.physical_row_count) else {
+            return None;
+        };
+        if file.size_bytes > MAX_REBUILT_FILE_BYTES
+            || source.get_pages(fragment).count_extents() > 1
+        {
+            return None;
+        }
+        let rows = self
+            .read_cached_rows(&source.reference_rows(fragment, 0..row_count), Admission::Scan)
+            .await;
+        let rows: Vec<_> = rows
+            .into_iter()
+            .map(|row| row.filter(|row| row != UNCOMMITTED_ROW))
+            .collect::<Option<_>>()?;
+        // The file may be compressed.
+        let size_bytes = rows.iter().map(Bytes::len).sum::<usize>();
+        if size_bytes as u64 > 2 * file.size_bytes {
+            return None;
+        }
+        let _memory = self.runtime.memory.try_reserve(MemoryClass::Merge, 2 * size_bytes).ok()?;
+        let batch = source.schemas.codec.decode_rows(&rows).ok()?;
+        let (data, lance_metadata) = encode_file(&source.schemas.lance, &[batch]).await.ok()?;
+        (data.len() as u64 == file.size_bytes && lance_metadata == file.lance_metadata)
+            .then_some(data)
+    }
+
     /// Waits for the memory of the files, unless another load holds them.
     pub(super) async fn open_small_fragment(
         &self,

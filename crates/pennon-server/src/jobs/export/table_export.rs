@@ -187,6 +187,11 @@ impl<'a> TableExport<'a> {
             if let Some(exported_keys) = self.writer.find_exported_keys(&state).await? {
                 object_keys = exported_keys;
             } else {
+                let tables = &self.exporter.tables;
+                let source = tables
+                    .get_table(table_id)
+                    .and_then(|table| table.get_row_source(&state.definition).ok());
+                self.writer.cached_rows = source.map(|source| (tables.pages.clone(), source));
                 let (state, object_keys) = self.writer.write_objects(state).await?;
                 let protect = Command::ProtectExportedObjects {
                     table_id,

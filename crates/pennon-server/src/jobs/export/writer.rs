@@ -1,12 +1,12 @@
-//! Writes versions of a table as plain Lance files. It uses only the store.
+//! Writes versions of a table as plain Lance files. It needs only the store.
 
 use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
 use futures::{StreamExt, TryStreamExt, stream};
 use pennon_core::{
-    DataFile, Deletions, Delta, FileId, FileLocation, FragmentId, Result, TableState, Version,
-    ensure,
+    DataFile, Deletions, Delta, FileId, FileLocation, Fragment, FragmentId, Result, TableState,
+    Version, ensure,
     layout::{FileNamer, get_object_key},
 };
 use pennon_lance::{
@@ -15,7 +15,10 @@ use pennon_lance::{
 };
 
 use super::{Directory, directory::ManifestKind};
-use crate::runtime::MemoryClass;
+use crate::{
+    pages::{PageStore, RowSource},
+    runtime::MemoryClass,
+};
 
 const WRITE_CONCURRENCY: usize = 16;
 
@@ -31,7 +34,8 @@ pub(super) type CopyIds = HashMap<Source, u128>;
 
 enum Contents {
     Deletions(Arc<Deletions>),
-    SharedFile(DataFile),
+    /// With the fragment that it belongs to.
+    SharedFile(DataFile, Arc<Fragment>),
 }
 
 /// One export of one table.
@@ -42,11 +46,13 @@ pub(super) struct ExportWriter {
     reusable_ids: CopyIds,
     /// The objects that the versions of this export need.
     pub copy_ids: CopyIds,
+    /// Saves the reads of the small files whose rows are cached.
+    pub cached_rows: Option<(Arc<PageStore>, RowSource)>,
 }
 
 impl ExportWriter {
     pub fn new(directory: Directory, namer: FileNamer, reusable_ids: CopyIds) -> Self {
-        Self { directory, namer, reusable_ids, copy_ids: CopyIds::default() }
+        Self { directory, namer, reusable_ids, copy_ids: CopyIds::default(), cached_rows: None }
     }
 
     /// Writes the objects that `state` needs. Returns the state that names them, and the keys to
@@ -71,8 +77,8 @@ impl ExportWriter {
                 objects.extend(is_first_use.then_some((source, key, contents)));
                 fragment_state.deletions = Some(Arc::new(copy));
             }
-            for index in 0..fragment_state.fragment.files.len() {
-                let file = fragment_state.fragment.files[index].clone();
+            let fragment = fragment_state.fragment.clone();
+            for (index, file) in fragment.files.iter().enumerate() {
                 if matches!(file.location, FileLocation::Shared { .. }) {
                     let source = Source::SharedFile(file.id);
                     let (copy_id, is_first_use) = self.choose_copy_id(source);
@@ -83,7 +89,7 @@ impl ExportWriter {
                     objects.extend(is_first_use.then_some((
                         source,
                         key,
-                        Contents::SharedFile(file),
+                        Contents::SharedFile(file.clone(), fragment.clone()),
                     )));
                 }
             }
@@ -92,13 +98,14 @@ impl ExportWriter {
         let mut keys: Vec<_> = objects.iter().map(|(_, key, _)| key.clone()).collect();
         keys.push(self.directory.format_manifest_key(state.version));
         objects.retain(|(source, ..)| !self.reusable_ids.contains_key(source));
-        self.directory.request_count +=
-            objects.iter().map(|(.., contents)| contents.count_requests()).sum::<usize>();
+        self.directory.request_count += objects.len();
         let writes: Vec<_> = objects
             .into_iter()
             .map(|(_, key, contents)| self.write_object(key, contents))
             .collect();
-        stream::iter(writes).buffer_unordered(WRITE_CONCURRENCY).try_collect::<()>().await?;
+        let writes = stream::iter(writes).buffer_unordered(WRITE_CONCURRENCY);
+        let read_counts: Vec<usize> = writes.try_collect().await?;
+        self.directory.request_count += read_counts.iter().sum::<usize>();
         Ok((state, keys))
     }
 
@@ -153,12 +160,19 @@ impl ExportWriter {
         Ok(())
     }
 
-    async fn write_object(&self, key: String, contents: Contents) -> Result<()> {
+    /// Returns the number of store reads.
+    async fn write_object(&self, key: String, contents: Contents) -> Result<usize> {
         let Directory { store, memory, location, .. } = &self.directory;
         let _reservation = memory.reserve(MemoryClass::Request, contents.get_size_bytes()).await?;
-        let data = match contents {
-            Contents::Deletions(deletions) => generate_deletion_file(&deletions),
-            Contents::SharedFile(file) => {
+        let (data, read_count) = match contents {
+            Contents::Deletions(deletions) => (generate_deletion_file(&deletions), 0),
+            Contents::SharedFile(_, fragment)
+                if let Some((pages, source)) = &self.cached_rows
+                    && let Some(data) = pages.rebuild_small_file(source, &fragment).await =>
+            {
+                (data, 0)
+            }
+            Contents::SharedFile(file, _) => {
                 let (object_key, offset) = get_object_key(location, &file);
                 let range = offset..offset + file.size_bytes;
                 let data = store.get_range(&object_key, range, self.directory.priority).await?;
@@ -167,22 +181,18 @@ impl ExportWriter {
                     Internal,
                     "{object_key:?} is truncated"
                 );
-                data
+                (data, 1)
             }
         };
-        store.put(&key, data, self.directory.priority).await
+        store.put(&key, data, self.directory.priority).await.map(|()| read_count)
     }
 }
 
 impl Contents {
-    fn count_requests(&self) -> usize {
-        if matches!(self, Self::SharedFile(_)) { 2 } else { 1 }
-    }
-
     fn get_size_bytes(&self) -> usize {
         match self {
             Self::Deletions(deletions) => deletions.offsets.serialized_size(),
-            Self::SharedFile(file) => file.size_bytes as usize,
+            Self::SharedFile(file, _) => file.size_bytes as usize,
         }
     }
 }
