@@ -55,7 +55,7 @@ impl BodySize {
         self.0.store(size_bytes, Ordering::Relaxed);
     }
 
-    fn get_bytes(&self) -> u64 {
+    pub fn get_bytes(&self) -> u64 {
         self.0.load(Ordering::Relaxed).min(u32::MAX.into())
     }
 

@@ -22,6 +22,7 @@ use crate::{Priority, StoreConfig};
 
 /// The most keys that S3 lists or deletes in one request.
 pub(crate) const MAX_KEY_COUNT: usize = 1000;
+const MAX_SMALL_READ_BYTES: u64 = 64 << 10;
 const MAX_REPLACEMENT_ATTEMPT_COUNT: usize = 4;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -56,6 +57,9 @@ pub struct Store {
     pub(crate) shared_upload_backend: Arc<dyn ObjectStore>,
     /// Has its own connections, so that no other request waits for a thread that maintenance uses.
     maintenance_backend: Arc<dyn ObjectStore>,
+    /// Has its own connections, so that the threads that load single rows, and poll at intervals,
+    /// do not receive large replies for other threads.
+    small_read_backend: Arc<dyn ObjectStore>,
     pub(crate) multipart_backend: Option<Arc<dyn MultipartStore>>,
     /// Sends `If-None-Match: *` with every request: object_store has no conditional completion.
     pub(crate) conditional_backend: Option<Arc<dyn MultipartStore>>,
@@ -73,6 +77,7 @@ impl Store {
             conditional_backend: Some(Arc::new(config.build_client(condition)?)),
             shared_upload_backend: Arc::new(config.build_client(HeaderMap::new())?),
             maintenance_backend: Arc::new(config.build_client(HeaderMap::new())?),
+            small_read_backend: Arc::new(config.build_client(HeaderMap::new())?),
             multipart_backend: Some(client.clone()),
             bucket_client: Some(BucketClient::new(&config, &client)?),
             ..Self::from_backend(client, config)
@@ -96,6 +101,7 @@ impl Store {
             config,
             shared_upload_backend: backend.clone(),
             maintenance_backend: backend.clone(),
+            small_read_backend: backend.clone(),
             backend,
             multipart_backend: None,
             conditional_backend: None,
@@ -248,9 +254,12 @@ impl Store {
         F: Future<Output = object_store::Result<T>> + Send + 'static,
     {
         let path = parse_key(key)?;
+        let backend = match (priority, body_size.get_bytes()) {
+            (Priority::Demand, 1..=MAX_SMALL_READ_BYTES) => &self.small_read_backend,
+            _ => self.get_backend(priority),
+        };
         let request =
             Request { description: ("GET", key), priority, body_size, is_hedgeable: true };
-        let backend = self.get_backend(priority);
         self.reads.execute_request(request, None, || send(backend.clone(), path.clone())).await
     }
 

@@ -207,6 +207,13 @@ impl PageStore {
                 }
                 let pages = source.get_pages(&rows[0].fragment);
                 let index = pages.layout.get_extent_index(rows[0].offset);
+                // In probation, it would be evicted by the next loads and not by idle extents.
+                let options = match unit {
+                    LoadUnit::RowOrExtent => {
+                        LoadOptions { admission: Admission::Protected, ..options }
+                    }
+                    _ => options,
+                };
                 loads.push(Box::pin(async move {
                     self.load_row_extent(source, &pages, index, options).await.map(drop)
                 }));
