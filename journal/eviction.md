@@ -100,7 +100,6 @@ fetches. With that of the third row it missed the limit narrowly: a p99 of 15.7 
 
 ## Limits
 
-- An extent is the unit of a miss, and popular rows are in every extent. With a disk smaller than the
-  data, most fetches of 10 rows miss one, although most rows hit. Keeping whole tables, or loading
-  single rows, would answer more. Neither is built.
+- An extent is the unit of eviction from the disk, and popular rows are in every extent. With a disk smaller than
+  the data, most fetches of 10 rows miss one, although most rows hit. [row-loads.md](row-loads.md) makes those misses cheap.
 - The gain of pacing the writes was not measured by itself.
