@@ -50,6 +50,7 @@ impl DiskRead {
         mut positions: Vec<usize>,
         priority: ReadPriority,
     ) -> Self {
+        disk.prefetch_entries(positions.iter().map(|position| requests[*position].0));
         positions.sort_unstable_by_key(|position| requests[*position]);
         let is_adjacent = |left: &usize, right: &usize| {
             requests[*left].0 == requests[*right].0 && requests[*right].1 - requests[*left].1 <= 1

@@ -66,6 +66,10 @@ impl Layout {
         Self(words.into())
     }
 
+    pub fn prefetch_words(&self) {
+        crate::prefetch_line(self.0.as_ptr());
+    }
+
     pub fn get_size_bytes(&self) -> usize {
         size_of_val(&*self.0)
     }

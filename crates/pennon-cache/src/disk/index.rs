@@ -8,14 +8,16 @@ use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64, Ordering::Relaxed};
 
 use foldhash::fast::RandomState;
 use parking_lot::{Mutex, RwLock};
+use smallvec::SmallVec;
 
 use super::format::{Layout, PAGE_BYTES, count_extent_pages};
 use crate::holes::Holes;
 use crate::policy::{EvictionQueues, Position, Queue};
-use crate::{Extent, ExtentKey};
+use crate::{Extent, ExtentKey, prefetch_line};
 
 /// Small shards keep the pause of a growing hash table short.
 const SHARD_COUNT: usize = 256;
+const MAX_PREFETCH_COUNT: usize = 16;
 /// The allocator's rounding of a layout, the key in its region's list with spare capacity, and the
 /// key in its queue.
 const STORED_OVERHEAD_BYTES: usize =
@@ -132,6 +134,21 @@ impl Index {
             }
         });
         evicted_pages.map(|pages| (pages.end - pages.start) * PAGE_BYTES as u64)
+    }
+
+    /// Starts loading the entries of the first `keys` into the CPU's cache. Taking a lock waits for
+    /// earlier loads, so all locks are taken first. None is waited for, so that cannot deadlock.
+    pub fn prefetch_entries(&self, keys: impl Iterator<Item = ExtentKey>) {
+        let shards: SmallVec<[_; MAX_PREFETCH_COUNT]> =
+            keys.take(MAX_PREFETCH_COUNT).map(|key| (self.get_shard(key), key)).collect();
+        shards.iter().for_each(|(shard, _)| prefetch_line(*shard));
+        let guards: SmallVec<[_; MAX_PREFETCH_COUNT]> =
+            shards.iter().filter_map(|(shard, key)| Some((shard.try_read()?, key))).collect();
+        for entry in guards.iter().filter_map(|(shard, key)| shard.get(key)) {
+            if let Location::Stored { layout, .. } = &entry.location {
+                layout.prefetch_words();
+            }
+        }
     }
 
     pub fn read_entry<T>(&self, key: ExtentKey, read: impl FnOnce(&Entry) -> T) -> Option<T> {

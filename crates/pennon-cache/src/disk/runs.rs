@@ -95,6 +95,10 @@ impl RecordRun {
 }
 
 impl DiskTier {
+    pub fn prefetch_entries(&self, keys: impl Iterator<Item = ExtentKey>) {
+        self.shared.index.prefetch_entries(keys);
+    }
+
     /// Looks the run up in the index. `records` of `None` is the whole extent.
     pub fn locate_run(
         &self,
