@@ -116,7 +116,20 @@ One tenant fetches 10 rows at a time while three processes of another run a batc
 | 48 tasks of 1,000 rows | 24.5 ms | 14.4 ms |
 | 24 tasks of 20,000 rows | 90.9 ms | 24.2 ms |
 
-The last misses the target of 15 ms, for a reason that was not traced. A tenant is the namespace of the API key,
+The last missed the target of 15 ms. On an 8-core VM that also ran the batch job, the RPC threads were
+runnable and waiting for a core about 40% of the time, because the large sends kept them busy. Connections
+with large replies now move to threads of lower priority. The p99 with 1,000 and 20,000 rows:
+
+| Variant | Runs |
+|---|---|
+| Before | 24.9 and 25.3 ms; 20.7 and 21.6 ms |
+| `bulk` threads | 11.8 and 11.6 ms; 10.2 and 10.2 ms. But 3 to 6% of the quiet fetches were refused |
+| Only one such thread | 7.1 and 10.5 ms, with refusals too. Rejected: it would cap a tenant whose fetches are all large |
+| `bulk` threads, and a reserve of permits | 8.3 and 12.2 ms; 8.1 and 10.3 ms, with no refusal |
+
+Two fetches of 20,000 rows had held all permits for waiting rows, so a small fetch that needed one failed.
+
+A tenant is the namespace of the API key,
 which a connection knows. The table's namespace would cost every fetch a lookup. A limit on a tenant's
 bytes in flight was rejected, because its misses would then block its hits.
 

@@ -26,17 +26,14 @@ struct RowLimit {
 impl RowLimit {
     fn new(row_count: u64) -> Self {
         let max_row_count = row_count.clamp(MIN_ROW_COUNT, MAX_ROW_COUNT) as usize;
-        Self {
-            semaphore: Semaphore::new(max_row_count + max_row_count / RESERVE_DIVISOR),
-            max_row_count,
-        }
+        Self { semaphore: Semaphore::new(max_row_count), max_row_count }
     }
 
     fn try_acquire(&self, row_count: usize) -> Option<SemaphorePermit<'_>> {
-        let permit_count = row_count.clamp(1, self.max_row_count / 2) as u32;
+        let reserved_count = self.max_row_count / RESERVE_DIVISOR;
+        let permit_count = row_count.clamp(1, (self.max_row_count - reserved_count) / 2) as u32;
         self.semaphore.try_acquire_many(permit_count).ok().filter(|_| {
-            row_count <= MAX_SMALL_ROW_COUNT
-                || self.semaphore.available_permits() >= self.max_row_count / RESERVE_DIVISOR
+            row_count <= MAX_SMALL_ROW_COUNT || self.semaphore.available_permits() >= reserved_count
         })
     }
 }
