@@ -272,3 +272,32 @@ def test_multipart_upload_fills_the_cache(cluster: Cluster, table: RemoteTable) 
     expected = rows.append_column("reversed", pc.binary_reverse(rows["data"]))
     assert table.take(row_ids=list(range(6000))).drop_columns("_rowid").equals(expected)
     assert cluster.sum_metric(STORE_LOADS) == load_count
+
+
+@pytest.mark.parametrize("file_version", ["legacy", "2.0", "2.1", "2.2"])
+def test_packed_struct_and_map_survive_changes_of_other_columns(
+    cluster: Cluster, table: RemoteTable, file_version: str
+) -> None:
+    pair = pa.struct({"low": pa.int32(), "high": pa.int64()})
+    metadata = {} if file_version == "legacy" else {"lance-encoding:packed": "true"}
+    fields = [SCHEMA.field("id"), ("a", pa.string()), pa.field("pair", pair, metadata=metadata)]
+    values = [{"id": key, "a": f"a{key}", "pair": {"low": key, "high": -key}} for key in range(30)]
+    rows = pa.Table.from_pylist(values, pa.schema(fields))
+    rows = rows.append_column("b", pa.array(range(100, 130)))
+    if file_version == "2.2":
+        entries = [[("k", key)] * (key % 2) for key in range(30)]
+        rows = rows.append_column("map", pa.array(entries, pa.map_(pa.string(), pa.int32())))
+    table.write_lance(rows, "create", data_storage_version=file_version)
+    changes = [drop("a"), add({"c": "b + 1"}), drop("pair"), alter(path="b", name="a"), drop("a")]
+    apply_changes(cluster, table, changes)
+
+
+def test_client_deletes_rows_after_a_replaced_column(cluster: Cluster, table: RemoteTable) -> None:
+    create_table(table)
+    table.upsert(pa.table({"id": [50, 3, 20, 9], "rank": [1, 2, 3, 4]}))
+    changes: list[Change] = [
+        replace_column("count", "count + 1"),
+        lambda dataset: dataset.delete("id IN (1, 3, 70)"),
+        lambda dataset: dataset.update({"rank": "0"}, "id IN (2, 9, 71)"),
+    ]
+    apply_changes(cluster, table, changes)

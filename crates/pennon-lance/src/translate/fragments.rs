@@ -38,7 +38,8 @@ use roaring::RoaringBitmap;
 
 use super::{TableSource, files::check_new_file};
 use crate::{
-    TableSchema, error::Context, names::GENERATED_DELETION_FILE_ID, source::FragmentStore,
+    TableSchema, error::Context, fragment::decode_file_message, names::GENERATED_DELETION_FILE_ID,
+    source::FragmentStore,
 };
 
 /// The fragments whose files are read at one time.
@@ -218,7 +219,13 @@ impl<'a> FragmentTranslator<'a> {
         if let Some(file) =
             base_files.iter().find(|file| file.id == id && file.location == location)
         {
-            return Ok(DataFile { lance_metadata, ..file.clone() });
+            // The metadata of `file` may have more than Lance's fields.
+            let is_unchanged = decode_file_message(&file.lance_metadata)? == metadata;
+            return Ok(if is_unchanged {
+                file.clone()
+            } else {
+                DataFile { lance_metadata, ..file.clone() }
+            });
         }
         // Cleanup may already have released such a file.
         ensure!(
