@@ -105,9 +105,10 @@ pub async fn take_fragment_rows(
         try_join_all(chunks.map(|offsets| reader.take_as_batch(offsets, None))).await
     };
     let row_count = offsets.len();
-    // A batch of all rows then differs from the selection in its row count.
-    let is_subset = row_count < fragment.physical_row_count as usize;
-    let max_whole_bytes = if is_subset { MAX_WHOLE_TAKE_BYTES } else { 0 };
+    // A batch of all rows must either be the selection, or differ from it in its row count.
+    let may_read_whole = row_count < fragment.physical_row_count as usize
+        || offsets.iter().copied().eq(0..fragment.physical_row_count);
+    let max_whole_bytes = if may_read_whole { MAX_WHOLE_TAKE_BYTES } else { 0 };
     let selection = RowSelection { row_count, end_offset, max_whole_bytes, is_sparse: false };
     let batch = read_with(schema, fragment, selection, columns, source, read_rows).await?;
     if batch.num_rows() == row_count {

@@ -173,7 +173,7 @@ pub(super) fn plan_placements(
     planner.drop_excess_copies(&mut shards);
     if is_rebalancing && planner.members.iter().all(|&node| nodes[node].state == NodeState::Serving)
     {
-        planner.transfer_first_copies(&mut shards);
+        planner.transfer_first_copies(&mut shards, |shard| shard.bytes);
         planner.move_shards(&mut shards);
         planner.transfer_working_sets(&mut shards);
     }
@@ -458,7 +458,7 @@ impl<'a> Planner<'a> {
 
     /// Transfers first copies from nodes that they nearly fill. The target drops second copies for
     /// them. One that is a replica already warms again, because it may have evicted part of its copy.
-    fn transfer_first_copies(&mut self, shards: &mut [Shard]) {
+    fn transfer_first_copies(&mut self, shards: &mut [Shard], get_benefit: fn(&Shard) -> f64) {
         for _ in 0..MAX_MOVES_PER_STEP {
             let get_utilization = |node: &usize| {
                 self.accounts[*node].first_copy_bytes / self.accounts[*node].capacity
@@ -487,7 +487,7 @@ impl<'a> Planner<'a> {
                     && source != target
                     && self.has_primary_room(shard, [target].into_iter())
             });
-            let get_rank = |shard: &&mut Shard| (shard.replicas.len(), shard.bytes as u64);
+            let get_rank = |shard: &&mut Shard| (shard.replicas.len(), get_benefit(shard) as u64);
             let Some(shard) = candidates.max_by_key(get_rank) else { return };
             shard.planned.clone().into_iter().for_each(|node| self.unplan_copy(shard, node));
             shard.replicas.truncate(1);
@@ -510,7 +510,10 @@ impl<'a> Planner<'a> {
             self.charge_copies(shard, 1.0);
         }
         self.max_first_copy_utilization = FIRST_COPY_UTILIZATION;
-        self.transfer_first_copies(shards);
+        // A hot shard may still be loading, and its move would delay the most fetches.
+        self.transfer_first_copies(shards, |shard| {
+            shard.bytes / shard.ongoing_load.max(1.0).powf(0.25)
+        });
     }
 
     /// Moves shards from the nodes of highest cost to those of lowest, by their gain for each byte moved.

@@ -269,7 +269,10 @@ fn tables_in_use_are_spread_over_a_cluster_that_is_smaller_than_the_data() {
     for indexes in [[3, 4], [0, 1], [6, 7]] {
         model.tables.iter_mut().for_each(|table| table.ongoing_fetches_per_s = 1.0);
         indexes.iter().for_each(|&index| model.tables[index].ongoing_fetches_per_s = 10_000.0);
+        model.tables[indexes[1]].ongoing_fetches_per_s = 500_000.0;
+        let hottest_placement = model.tables[indexes[1]].placement.clone();
         assert!(model.converge() <= 125 * GIB);
+        assert_eq!(model.tables[indexes[1]].placement, hottest_placement);
         let shards = indexes.iter().flat_map(|&index| &model.tables[index].placement.shards);
         let mut shard_counts = [0; 3];
         shards.flatten().for_each(|node_id| shard_counts[node_id.0 as usize] += 1);

@@ -94,10 +94,10 @@ pub async fn collect_reply(
             let options = if is_trial { LoadOptions::TRIAL } else { LoadOptions::DEMAND };
             let load = async move { pages.cache_rows(&source, rows, options, unit).await };
             match unit {
-                LoadUnit::RowOrExtent => {
+                LoadUnit::RowOrExtent | LoadUnit::SmallTableRows => {
                     runtime.load_threads.run_until_dropped(Box::pin(load)).await?
                 }
-                _ => runtime.background.run_until_dropped(Box::pin(load)).await?,
+                LoadUnit::Extent => runtime.background.run_until_dropped(Box::pin(load)).await?,
             }
         }
     }

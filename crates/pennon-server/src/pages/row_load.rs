@@ -28,8 +28,6 @@ const MAX_CREDIT_BYTES: usize = 64 << 20;
 const MAX_SINGLE_ROW_COUNT: usize = 3;
 /// A load of up to this size costs no more than that of a row.
 const MAX_FREE_LOAD_BYTES: usize = 128 << 10;
-/// A smaller file takes about as much of the cache as a few rows.
-const MIN_TAKEN_FILE_BYTES: u64 = 16 << 10;
 /// A small file that is read for a few rows earns this share of its cost, as a divisor. It bounds the
 /// share of whole tables in the reads of the store and in the writes of the disk.
 const TAKE_CREDIT_DIVISOR: isize = 4;
@@ -118,14 +116,6 @@ impl PageStore {
             true => LoadUnit::SmallTableRows,
             false => LoadUnit::RowOrExtent,
         }
-    }
-
-    /// Whether to load `rows`, which are of one fragment, with [`Self::cache_small_fragment_rows`].
-    pub(super) fn should_take_rows(rows: &[RowReference], unit: LoadUnit) -> bool {
-        let fragment = &rows[0].fragment;
-        unit == LoadUnit::SmallTableRows
-            && (MIN_TAKEN_FILE_BYTES..=WHOLE_FILE_BYTES).contains(&fragment.get_size_bytes())
-            && 2 * rows.len() < fragment.physical_row_count as usize
     }
 
     /// Reads the files of one fragment whole, and caches only `rows`, in RAM.

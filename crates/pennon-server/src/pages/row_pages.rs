@@ -7,6 +7,7 @@ use futures::{FutureExt, StreamExt, TryFutureExt, stream, stream::FuturesUnorder
 use pennon_cache::{Admission, ExtentKey, Lookup};
 use pennon_core::{Fragment, Result, TableId, ensure};
 use pennon_index::{Location, RowLocator};
+use pennon_lance::WHOLE_FILE_BYTES;
 use pennon_store::Priority;
 
 use super::{
@@ -195,7 +196,9 @@ impl PageStore {
             loads.push(self.cache_group(source, records, options, unit));
         }
         for rows in references.chunk_by(|left, right| left.fragment.id == right.fragment.id) {
-            if Self::should_take_rows(rows, unit) {
+            if unit == LoadUnit::SmallTableRows
+                && rows[0].fragment.get_size_bytes() <= WHOLE_FILE_BYTES
+            {
                 loads.push(self.cache_small_fragment_rows(source, rows).boxed());
                 continue;
             }
