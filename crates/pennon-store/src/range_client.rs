@@ -3,6 +3,8 @@
 //! A connection of object_store's client keeps a read buffer as large as its recent replies, up to
 //! 800 KB, and a node has hundreds. That client has no setting for it, so this one uses hyper directly.
 
+use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -17,10 +19,16 @@ use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpRequestBody,
     HttpResponse, HttpResponseBody, HttpService, ReqwestConnector,
 };
+use parking_lot::Mutex;
 use pennon_transport::TlsConfig;
+use tokio::runtime;
 
 pub(crate) const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 const READ_BUFFER_BYTES: usize = 32 << 10;
+/// For each runtime. A connection takes about 60 KB.
+const MAX_IDLE_CONNECTION_COUNT: usize = 128;
+
+type Connector = HttpsConnector<connect::HttpConnector>;
 
 #[derive(Debug)]
 pub(crate) struct RangeConnector;
@@ -37,14 +45,10 @@ impl HttpConnector for RangeConnector {
             .https_or_http()
             .enable_http1()
             .wrap_connector(tcp_connector);
-        let range_client = Client::builder(TokioExecutor::new())
-            .pool_timer(TokioTimer::new())
-            .pool_idle_timeout(POOL_IDLE_TIMEOUT)
-            .http1_max_buf_size(READ_BUFFER_BYTES)
-            .build(connector);
         let default_client = ReqwestConnector::default().connect(options)?;
         Ok(HttpClient::new(RangeService {
-            range_client,
+            connector,
+            range_clients: Mutex::default(),
             default_client,
             proxies: Matcher::from_system(),
         }))
@@ -53,10 +57,28 @@ impl HttpConnector for RangeConnector {
 
 #[derive(Debug)]
 struct RangeService {
-    range_client: Client<HttpsConnector<connect::HttpConnector>, HttpRequestBody>,
+    connector: Connector,
+    /// The runtime that opens a connection drives it. A request of another would wake both for each read.
+    range_clients: Mutex<HashMap<runtime::Id, Arc<Client<Connector, HttpRequestBody>>>>,
     /// For all other requests, and for those that the environment sends through a proxy.
     default_client: HttpClient,
     proxies: Matcher,
+}
+
+impl RangeService {
+    fn get_range_client(&self) -> Arc<Client<Connector, HttpRequestBody>> {
+        let build_client = || {
+            let mut builder = Client::builder(TokioExecutor::new());
+            builder
+                .pool_timer(TokioTimer::new())
+                .pool_idle_timeout(POOL_IDLE_TIMEOUT)
+                .pool_max_idle_per_host(MAX_IDLE_CONNECTION_COUNT)
+                .http1_max_buf_size(READ_BUFFER_BYTES);
+            Arc::new(builder.build(self.connector.clone()))
+        };
+        let runtime_id = runtime::Handle::current().id();
+        self.range_clients.lock().entry(runtime_id).or_insert_with(build_client).clone()
+    }
 }
 
 #[async_trait]
@@ -69,7 +91,7 @@ impl HttpService for RangeService {
             return self.default_client.execute(request).await;
         }
         request.headers_mut().insert(header::USER_AGENT, HeaderValue::from_static("pennon"));
-        let reply = self.range_client.request(request).await;
+        let reply = self.get_range_client().request(request).await;
         let reply = reply.map_err(|cause| HttpError::new(HttpErrorKind::Request, cause))?;
         let convert_error = |cause| HttpError::new(HttpErrorKind::Interrupted, cause);
         Ok(reply.map(|body| HttpResponseBody::new(body.map_err(convert_error))))
