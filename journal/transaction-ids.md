@@ -55,7 +55,8 @@ That lookup only read the catalog. A write that found no table got `TableNotFoun
 lands", and a delayed copy landed after an undrop. So did a drop, a change of a tag, and a write to a table
 that had been renamed out of the key's namespace and back. Each such refusal is now recorded first, and the
 lookup follows, so a copy that lands in between is found. A request that gave no table id is recorded under
-an id that no table has; its copies then get "already used". Resolving the name among the dropped tables
+an id that no table has, and its copies get the same refusal. At first they got "already used", which an
+independent history check reported as an unjustified rejection. Resolving the name among the dropped tables
 would not cover a rename or a later create.
 
 ## Creation

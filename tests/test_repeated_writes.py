@@ -158,7 +158,7 @@ def test_rest_request_that_found_no_table_never_lands_after_an_undrop(
         table.post(route, body, **query)
     run_command(cluster, "undrop", table.name)
 
-    with pytest.raises(ApiError, match=r"404 TableNotFound|400 .*already used"):
+    with pytest.raises(ApiError, match="404 TableNotFound"):
         table.post(route, body, **query)
     assert (table.get_version(), table.post("tags/list")["tags"]) == (1, {})
 

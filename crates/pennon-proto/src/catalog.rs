@@ -136,6 +136,9 @@ pub enum QueryResult {
     LandedCommit(Option<LandedCommit>),
 }
 
+/// The table of a rejection whose request found none. Every request with its id gets that rejection.
+pub const UNRESOLVED_TABLE_ID: TableId = TableId(u64::MAX);
+
 /// Where a recent transaction has committed. The table may have been dropped or renamed since.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LandedCommit {

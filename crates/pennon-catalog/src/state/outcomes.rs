@@ -6,7 +6,7 @@ use pennon_core::{
     CommitResult, RequestDigest, Result, TableId, TransactionId, ensure,
     stored_format::{FormatVersion, added_in_version_2},
 };
-use pennon_proto::catalog::LandedCommit;
+use pennon_proto::catalog::{LandedCommit, UNRESOLVED_TABLE_ID};
 use serde::{Deserialize, Serialize};
 
 use super::{CatalogState, Output};
@@ -131,6 +131,8 @@ impl CatalogState {
             );
             return Ok(None);
         };
+        let table_id =
+            if first_table_id == UNRESOLVED_TABLE_ID { first_table_id } else { table_id };
         let check_same_request = |is_same: bool, difference: &str| {
             ensure!(
                 is_same || self.is_replaying_version_1(),

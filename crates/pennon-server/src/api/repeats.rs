@@ -9,12 +9,12 @@ use std::{fmt::Display, sync::Arc};
 use pennon_core::{
     Error, ErrorKind, Permission, Result, TableDefinition, TableId, TableName, TransactionId, error,
 };
-use pennon_proto::{catalog::LandedCommit, service::WriteRequest};
+use pennon_proto::{
+    catalog::{LandedCommit, UNRESOLVED_TABLE_ID},
+    service::WriteRequest,
+};
 
 use super::{Services, auth::Principal};
-
-/// The table of a rejection whose request named no table by id.
-const UNRESOLVED_TABLE_ID: TableId = TableId(u64::MAX);
 
 /// Call it before a request is refused with `error` for the state of its table. Afterwards the
 /// transaction has an outcome, which may be an earlier one, so no delayed copy of it can land.
