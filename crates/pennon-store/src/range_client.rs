@@ -90,7 +90,9 @@ impl HttpService for RangeService {
         {
             return self.default_client.execute(request).await;
         }
-        request.headers_mut().insert(header::USER_AGENT, HeaderValue::from_static("pennon"));
+        request
+            .headers_mut()
+            .insert(header::USER_AGENT, HeaderValue::from_static("object_store/pennon"));
         let reply = self.get_range_client().request(request).await;
         let reply = reply.map_err(|cause| HttpError::new(HttpErrorKind::Request, cause))?;
         let convert_error = |cause| HttpError::new(HttpErrorKind::Interrupted, cause);
