@@ -84,6 +84,17 @@ process. The changes were not measured one by one: encoded deltas, the immediate
 source that no version reads, and one parsed schema for tables with equal definitions. With 2,000
 tables of 32 rows, the RSS for each went from 27 KB to 19 KB, of which the node counts 10.
 
+## 30 million narrow rows
+
+`narrow-rows.toml` met its latency limits and failed for two other reasons. Single runs on an 8-core VM:
+
+- **Each catalog node took 550 MB,** for the keys of the load in its history, log and snapshots. Dropping large deltas sooner
+  would refuse writes with old base versions. Consecutive integer keys are now stored as runs, and the nodes took 13 to 40 MB.
+  A bulk load with other keys still costs the catalog their size for minutes.
+- **The preload took 132 s,** so the version that finished the load had left its retention when the first fetch pinned it.
+  Each of 256 consecutive keys read a record of every directory. A lookup now tries the runs of three of its keys first.
+  The preload then took 80 s in one run, and 139 s in one that the hypervisor disturbed.
+
 ## Not solved
 
 - The locator is built from the whole table's metadata at a subscription and at a table-level commit,

@@ -135,6 +135,8 @@ bytes in flight was rejected, because its misses would then block its hits.
 
 ## Open
 
+[small-tables.md](small-tables.md) and [row-loads.md](row-loads.md) have later work on these.
+
 - With half of its cache and half of its rates, `cold-tables.toml` kept a commit p99 of 107 ms and failed no
   counted fetch. The p99 of hits, recovery window included, was 28 ms, and 19 ms with the refusal by delay and
   later changes elsewhere. Only the run with a purge delay, at 8.9 ms, was under the limit.
@@ -142,5 +144,4 @@ bytes in flight was rejected, because its misses would then block its hits.
   One node had six of the eight tables open and loaded 18,500 extents into a 950 MB disk, while another
   held 61 MB. In a later run, with the refusal by delay and newer placement, all three disks were full and it
   recovered in 15 s with no counted failure. It still fails: its p99 by 10 s was 22, 28, 12, 7 and 10 ms.
-- The build of a key run waits for memory behind the loads of fetches, so a commit that needs one can wait for misses.
 - On a 345 MB node under `small-commits.toml`, indexes and unexplained memory left the cache 12 MB.

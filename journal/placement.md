@@ -85,9 +85,20 @@ the primary of two replicas. Released clients decode placements strictly, so no 
 Nothing then reads a second copy, so no miss refills what it lost to eviction or never loaded. A paced sweep
 copies those extents from the other replica while the node has room.
 
-## Open
+## A cluster that is smaller than the data
 
-When the data exceeds the cache, the planner still balances the tables' whole sizes, and the fetches that were
-answered. With 8 tables of 650 MB on three nodes of 950 MB, the two tables in use did not fit their node
-after a shift of popularity, while another node stayed idle, and the cluster did not recover. It should
-balance the bytes that are being fetched, and count fetches that miss or are refused.
+No node then has room for a whole shard, so nothing moved. With 8 tables of 650 MB on three nodes of 950 MB, the two
+tables in use did not fit their node after a shift of popularity, while another node stayed idle.
+
+| Option | Verdict |
+|---|---|
+| Balance whole sizes regardless of room | Not built: two popular tables still share a node in a quarter of the cases |
+| Split large tables over all nodes in advance | Not built: every fetch of them would then need other nodes |
+| **Transfer shards by their working sets, estimated from size and load** | Chosen. Refused and abandoned misses count as load |
+
+- Working sets that filled 70% of the cache hid a node with many tables of few fetches each, which had three times the misses of
+  the others in a halved `bulk-edits.toml`. They now fill 92%.
+- The largest working set was often the table that had just become hot, and it moved while it was loading. Colder shards now move first.
+
+Only the planner's tests show the gain: the one run of `cold-large-tables.toml` without it happened to get a good placement, and passed.
+A node can still have twice the misses of the others, because misses are not reported to the planner.

@@ -31,3 +31,20 @@ node's CPU time at 14,000 fetches/s, before the buffers of disk reads were poole
 delay of 25 ms: see misses-and-warming.md. From 8 GiB the delay is 2 s. At 200,000 fetches/s that gave a
 p99 of 10.5 ms against 13.1, and 0.3 cores less, in one run each: on this VM the first write to a huge
 page can take 10 ms.
+
+## Page faults and unexplained memory under misses
+
+With no delay, page faults took about half of the loads' CPU time, and 60 to 130 MB of a 500 MB node were
+unexplained. One run each, on an 8-core VM:
+
+| Option | Verdict |
+|---|---|
+| A long delay, and a purge by the memory budget when freed memory exceeds half of the headroom | Rejected. The loads of a halved `cold-tables.toml` took 1.35 cores instead of 2.4, but 143 to 182 MB were unexplained after a purge. Presumably, sparse pages and buffers that reuse dirty memory are resident in full |
+| **No delay, and a pool of freed blocks of 32 KiB or more, in 1/32 of the budget** | Chosen. Page faults of the background threads fell to 1.7% of the machine's samples, against 3.0% with the first option, together with cheaper loads |
+
+mimalloc's heap profiler (`MIMALLOC_PROFILE`) showed 55 MB in the connections to the store. hyper grows each read buffer to
+the size of recent replies, and reqwest has no setting for it. Ranged reads now use hyper directly, with 32 KiB. A connection
+runs on the runtime that opened it, so a shared pool woke the workers 17,000 times a second. Each runtime now has its own pool.
+
+35 to 135 MB are still unexplained, most under overload. That includes the pool, and the 50 MB of the executable offset most of
+the base. The cache still has no floor against it, since a floor would let the process exceed `memory_bytes`.
