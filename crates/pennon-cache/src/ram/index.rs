@@ -314,3 +314,32 @@ impl IndexWriter {
             .filter(|_| !entry.is_retired())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::super::segment::{CountedMapping, Reservation, compute_entry_bytes};
+    use super::*;
+
+    #[test]
+    fn entries_with_one_tag_in_one_bucket_are_told_apart() {
+        let mut writer = IndexWriter::new(BUCKET_SLOT_COUNT, 1).unwrap();
+        let index = writer.index.clone();
+        let segment = Segment::new(0, CountedMapping::new(4096, Arc::default()).unwrap());
+        writer.add_segment(segment.clone());
+        let has_tag = |key: &_| get_tag(index.compute_hash(EntryId::for_extent(*key))) == 7;
+        let keys: Vec<_> = (0..).map(ExtentKey).filter(has_tag).take(4).collect();
+        let ids = [keys[0], keys[1]].map(EntryId::for_extent);
+        let size_bytes = compute_entry_bytes(2, 1);
+        for (number, id) in ids.into_iter().chain([EntryId::for_record(keys[2], 0)]).enumerate() {
+            // SAFETY: each range of the new segment is reserved once.
+            let range =
+                unsafe { Reservation::new(segment.clone(), number * size_bytes, size_bytes) };
+            writer.insert_entry(&range.write_entry(id, &[0, 1], &[number as u8], 0));
+        }
+        let requests: Vec<_> = keys.iter().map(|&key| (key, 0)).collect();
+        index.borrow_records(&requests, true, true, |records, absent_positions| {
+            assert_eq!(records, [&[0][..], &[1], &[2], &[]]);
+            assert_eq!(absent_positions, [3]);
+        });
+    }
+}
