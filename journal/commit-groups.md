@@ -66,6 +66,49 @@ that fits. At 2 ms the gain is in wake-ups, and none in CPU time was measured. T
 Little's law from a sample of the running writes. Waves of 100 ms aliased with that sample and turned polling off,
 so it now follows the measured durations.
 
+## The second step
+
+The load is the same at 3,000 commits/s on 1,800 tables, with `MIMALLOC_PURGE_DELAY=2000` as on large nodes. A call
+graph of the commit threads gave 19% to the PUTs, 11% each to decoding and encoding, 7% to fills and 5% to the
+digest. Rounding the arrivals up to 8 ms lowered their time from 295 to 252 µs a commit, and to 50 ms lowered
+it to 192. So cold CPU caches cost about a third, and groups that fit the latency recover part of that.
+
+| Change | Reason |
+|---|---|
+| A write waits for its PUT before it is decoded, instead of after it is encoded | It waits anyway, and the seven writes of a PUT then run one after another |
+| Each IPC header is verified once, and a thread keeps its last schemas | Decoding fell from 11% to 5% |
+| Plain columns without nulls skip the conversion | It took 3.5% |
+| Fills are up to 25 ms apart instead of 10 | The peer threads fell from 39 to 27 µs |
+| A thread keeps the encoded descriptions of pages | They took about 4%. The gain was below the noise |
+
+The first four were timed only together: the commit threads fell from 302 to 252 µs, and the mean latency of 220
+closed-loop writers went from 76.0 to 76.7 ms. The start and the end of the period were then run alternately, with all other
+work of that period. The host stole 0.0, 0.8 and 0.2 cores from the old build, and 0.6, 0.7 and 0.5 from the new:
+
+| µs a commit | Before | After |
+|---|---|---|
+| Commit threads | 234, 280, 257 | 226, 222, 221 |
+| Peer threads | 26, 35, 30 | 23, 24, 23 |
+| Compaction and other background work | 96, 106, 101 | 101, 101, 99 |
+| The change feed and barriers | 50, 63, 56 | 58, 57, 56 |
+| RPC threads, which have almost no fetches to share their wake-ups with | 90, 115, 102 | 113, 114, 109 |
+| The first write to the cache's new memory, whose work did not change | 87, 101, 93 | 109, 108, 107 |
+| All threads of the cache nodes | 600, 716, 653 | 644, 639, 628 |
+| Catalog nodes | 250, 299, 274 | 195, 192, 189 |
+
+Relative to the unchanged row, the commit threads take a quarter less. **A commit still costs 0.83 ms, twice the
+target.** The closed-loop mean is now 81 ms, above the 75 that 300 jobs need. It rose with the catalog's longer entry interval.
+
+| Not built | Estimate |
+|---|---|
+| A writer from the IPC body to the file and the row page, without Arrow | 25 µs, for a second copy of the hash, the row format and the validation |
+| An HTTP client of our own for shared PUTs | 17 µs |
+| Grouping on the RPC threads, so that commit threads need not poll | As many wake-ups, and 3 ms less latency |
+| Ten files to a PUT | 11 µs, for 2.5 ms more |
+
+Two runs of `hubline.toml` on 32 cores had a commit p99 of 557 and 561 ms, which fits the timeout of a fill. A small
+commit now waits for a replica for at most 100 ms after its upload. Why a peer was that slow is not traced.
+
 ## Overload
 
 The test is `hot-table-writers.toml` with five seconds at three times its rate. The collapse had three causes:
@@ -99,7 +142,7 @@ second node took a large share of the writes, apparently because the primary cha
 
 The last run had one primary and idle cores. Its commit p99 was back under 200 ms five seconds after the burst. From
 its 19th second on, many fetches missed (21% of all). The table had by then grown to about the memory of one node,
-which is the likely cause; it was not traced.
+which is the likely cause; it was not traced. [contended-keys.md](contended-keys.md) has the causes that remained.
 
 ## Bulk loads
 

@@ -87,6 +87,30 @@ to 14,900. The change feed was left alone: applying deltas is about a fifth of i
 the rest is mostly wake-ups. Retiring the sources takes the index's write lock once for 64 of them, where it
 took it for each. The time that fetches wait for that lock was not measured.
 
+## A wave of large merges
+
+About 45 s after the writes of `hubline.toml` began, the background threads and the store simulator took two more cores
+for several seconds. The first guess was that the small merges all started together. They did not: at a quarter of the
+size, the rate of store writes stayed flat while the bytes jumped.
+
+A fragment joined a merge if eight times its *live* size fitted an output of 128 MiB. The loaded fragments miss that by 5%.
+Edits replace the same share of every table, so all large tables qualified at once, and were rewritten whole. The rule now
+uses the size of the files, which edits do not change. The deleted share that forces a rewrite had the same fault
+in waiting, and now lies between 60 and 70%, by a hash of the fragment's id.
+
+| A quarter of `hubline.toml` | Busiest 3 s of the background and Lance threads | Write amplification |
+|---|---|---|
+| Before | 0.64 cores | 3.85 |
+| After | 0.14 cores | 3.35 |
+
+Two of those bytes are the copies in shared objects. Raising the growth factor from 8 to 12 saves the third rewrite
+of a busy node's rows, which a run of a minute barely shows: the amplification at 3,000 commits/s went from 3.27 to 3.2.
+With 16, a quiet node's fragments stopped growing at 9 MB, and the planner's test of their number failed.
+
+Most of a large merge's CPU time is page faults in fresh buffers of 8 MB and more. Smaller Lance pages would reuse their
+buffers, but cost every reader more requests, and were not tried. Planning less often on a busy node, and one
+cache lookup for several small fragments in the estimate of cached bytes, aim at 15% of the maintenance thread. Their gain was below the noise.
+
 ## The catalog's memory
 
 A heap profile of a follower after 59,000 one-row commits on 2,250 tables found 62 MB and no single waste.

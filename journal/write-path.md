@@ -49,7 +49,7 @@ Options, by reasoning and not by trial:
 | Reject one loser at a time, and hold the key for its retry | Losers that never retry delay the rest by one timeout each |
 | **Reject all at once, and keep each one's position for 100 ms** | The reservations expire together. One order over all writes means no deadlock between writes of several keys |
 
-The gain of the arbiter by itself was not measured.
+The gain of the arbiter by itself was not measured. [contended-keys.md](contended-keys.md) has its second form.
 
 ## Compaction
 
