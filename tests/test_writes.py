@@ -83,6 +83,24 @@ def test_retry_reuses_an_upload_only_if_its_rows_are_unchanged(
     assert (private_cluster.sum_metric("pennon_reused_uploads_total") > 0) == has_constant_rows
 
 
+def test_updates_that_wait_for_one_key_hold_little_memory(private_cluster: Cluster) -> None:
+    update_count, rows = 40, pa.table({"id": [0], "text": ["text"], "count": [0]})
+    database = pennon.connect(private_cluster.url, api_key=private_cluster.api_key)
+    table = database.create_table("queued", rows, "id")
+    private_cluster.set_store_behavior(latency_ms=[200, 200])
+    with ThreadPoolExecutor(update_count) as executor:
+        changes = [[{"id": 0, "count": count}] for count in range(update_count)]
+        updates = [executor.submit(table.update, change) for change in changes]
+        wait_until(lambda: sum(update.done() for update in updates) >= 5, "five updates land")
+        size_bytes = private_cluster.sum_metric('pennon_memory_reserved_bytes{pool="requests"}')
+        waiting_count = sum(not update.done() for update in updates)
+        private_cluster.set_store_behavior(latency_ms=[0, 0])
+    assert len({update.result().version for update in updates}) == update_count
+    # Each update starts with 256 KiB.
+    assert size_bytes < 1 << 20
+    assert waiting_count >= 8
+
+
 def test_blind_upserts_of_one_key_on_different_nodes_leave_the_last_row(
     cluster: Cluster, table: RemoteTable
 ) -> None:

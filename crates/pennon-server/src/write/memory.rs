@@ -35,6 +35,7 @@ pub struct WorkingMemory {
     /// What [`Self::acquire`] reserves.
     initial_bytes: usize,
     has_shortage: bool,
+    has_restarted: bool,
     retry_timeout: Duration,
     input_bytes: usize,
     row_bytes: usize,
@@ -48,6 +49,7 @@ impl WorkingMemory {
             reservations: Vec::new(),
             initial_bytes: estimated_bytes.min(budget.get_max_bytes(MemoryClass::Request)),
             has_shortage: false,
+            has_restarted: false,
             retry_timeout: Duration::ZERO,
             input_bytes: 0,
             row_bytes: 0,
@@ -108,6 +110,13 @@ impl WorkingMemory {
         }
     }
 
+    /// Releases what is not required yet. A step that has restarted keeps it, so that it finishes.
+    pub fn release_spare_bytes(&mut self) {
+        if !self.has_restarted {
+            self.shrink_to(self.input_bytes + self.row_bytes + self.key_bytes);
+        }
+    }
+
     fn grow(&mut self) -> Result<()> {
         let required_bytes = self.input_bytes.saturating_add(self.row_bytes + self.key_bytes);
         let held_bytes: usize = self.reservations.iter().map(Reservation::get_size_bytes).sum();
@@ -130,7 +139,7 @@ impl WorkingMemory {
         let reservation = self.budget.try_reserve(MemoryClass::Request, target_bytes - held_bytes);
         if reservation.is_err() {
             metrics::counter!("pennon_write_memory_restarts_total").increment(1);
-            self.has_shortage = true;
+            (self.has_shortage, self.has_restarted) = (true, true);
             self.initial_bytes = target_bytes.max(2 * self.initial_bytes).min(max_bytes);
         }
         reservation.map(|reservation| self.reservations.push(reservation))

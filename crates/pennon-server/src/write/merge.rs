@@ -72,7 +72,13 @@ impl Write<'_> {
         memory: &mut WorkingMemory,
     ) -> Result<CommitResult> {
         let keys = stager.read_keys(segments, memory).await?;
-        let (claim, key_size) = (self.lock_keys(&keys, &[]).await?, KeyListSize::measure(&keys));
+        let (mut claim, key_size) = (self.claim_keys(&keys, &[]), KeyListSize::measure(&keys));
+        if claim.try_lock().is_some() {
+            // The queue of one key must not hold the memory that other tables' writes need.
+            memory.require_commit(key_size.estimate_list_bytes())?;
+            memory.release_spare_bytes();
+        }
+        let claim = self.lock_claim(claim, &keys, &[], || None).await?;
         drop(keys);
         let mut merged: Vec<Option<MergedSegment>> = segments.iter().map(|_| None).collect();
         let (mut attempt_count, mut validated_at) = (0, Instant::now());
