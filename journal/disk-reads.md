@@ -71,6 +71,35 @@ The target of 10,000 fetches a CPU-second is missed. At 11,000 a second, the RPC
 fetch with a flat profile: wake-ups 11, copies 9, notifying the device 7, ext4's extent lookup 5, the
 disk's index 4. The catalog and the nodes' barrier threads took another 123 µs.
 
+## After cheaper barriers and commits
+
+1.2 million rows in 800 tables on an 8-core VM, one run each. A fetch reads the disk about 4 times. fio read 85,000 to 117,000 random 8 KiB blocks
+a second as the host's load varied.
+
+| Offered fetches/s | Commits/s | fio just before | Result | RPC threads a node | Fetches a CPU-second |
+|---|---|---|---|---|---|
+| 8,000 | 120 | | Passes | 1 | 5,104 |
+| 14,000, with a profiler | 120 | 111,000 | p99 8.8 ms, and 15.4 in the worst window | 1 | 6,817 |
+| 16,000 | 120 | | Passes, p99 10.0 ms | About 2 | 4,635 |
+| 19,000 | 380 | 92,000 | Fails | 2 | 4,532 |
+| 22,000, with a profiler | 440 | 117,000 | p99 of 8 to 19 ms for 12 s, then refusals | 2 to 3 | 5,869 |
+| 22,000 | 440 | 86,000 | 19,581 answered, at about 76,000 reads/s | 2 to 3 | 4,208 |
+| The same with `rpc_threads=1` | 440 | 85,000 | 19,972 answered | 1 | 4,846 |
+
+So both targets are missed: 10,000 fetches a CPU-second, and 80% of fio's reads within the latency limit. Submitting reads takes 28% of an RPC
+thread and sending replies 19%. No function of ours takes over 6%.
+
+Variants were switched inside one run, as in [fetch-hit-path.md](fetch-hit-path.md). The changes are in µs of RPC threads for a fetch, of 127 to 159:
+
+| Variant | Change | Kept |
+|---|---|---|
+| Taking the locks of all the fetch's shards of the disk's index, and prefetching its entries | −3.0 | Yes |
+| Prefetching the admission filter's counters | +0.5 | No |
+| Prefetching the next buffer during a checksum | +0.2 | No |
+| Submitting after one more poll of the sockets | +2.1 | No |
+| No admission to RAM, to see its cost | −6.3 | No |
+| No polling, and polling every 2 or 3 ms instead of 1 | +17, −10, −16 | No. A disk hit waits for two or three polls |
+
 ## Paged keys
 
 `narrow-rows.toml` **fails**. It was run twice, with 16 million rows in two tables, and both times the

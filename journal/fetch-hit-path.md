@@ -94,3 +94,73 @@ of 10 rows, in two runs:
 With six replies in one write, `writev` was ahead by 1.5 µs in two runs. The allocations of a hit remain.
 About two thirds of an RPC thread's time is in the kernel, and a sixth in the copy. The target of 90% of
 the bare server is not reached: one run gave 64% before these changes, and one on a slower host 58% after them.
+
+## Switching inside one run
+
+Between two runs on a shared host, the same build differs by up to 40%. So a throwaway build chose a variant at random
+every 23 ms and summed each RPC thread's CPU time and fetches for it. A difference under 1 µs can still be noise.
+All figures are µs of RPC threads for a fetch, on an 8-core VM with three nodes of two threads, 600 tables, 700,000 rows,
+300 commits/s, and 40,000 to 50,000 fetches/s. Each figure is the change from the baseline of one run of 20 to 50 s.
+
+| Variant | Pipelined (baseline 45 to 55) | Not pipelined, 40,000 connections (58) | Kept |
+|---|---|---|---|
+| Polling every 1 ms, not 500 µs | −1.6 | | Yes |
+| Every 2 ms, not 1 | −3.3 | −7%, −3% and −5% in pairs of runs, with a p50 that was 1 ms higher | No |
+| No polling, against 1 ms | 0.0 | | No. The generator's own ticks batch these requests |
+| Copying 512 bytes at a time, with non-temporal prefetches of the next row | −0.4 | −1.4 | Yes |
+| The same with AVX-512 and a prefetch for each line | −1.0 | | No: within the noise of that, and unsafe |
+| A non-temporal prefetch of the whole next row before the copy | +0.9 | | No |
+| `writev` from the cache, with no copy | +0.8 | | No |
+| `sendmsg` instead of `writev` | −0.1 | | No |
+| The allocator's free lists in arrays, against an added load of the block | +0.4 | −0.7 | Yes |
+| Prefetching a connection's state and waiting requests at a wake-up | +0.4 | +0.2, −1.5 | Yes |
+| Polling 8 waiting requests directly, not 4, and writing their replies at 256 KiB | +0.6 | | No |
+| The 512-byte copy, the arrays and the connection's prefetch together, and if pipelined also the line above | −0.7 | −1.6, −2.3 | |
+| Not checking for a shutdown at each wake-up | | 0.0 | No |
+| `latest` joins the barrier without first looking its table up | −0.3 | | No |
+| Pinned fetches also wait for the barrier, so that a batch takes one write | −1.9 | | No: they must not depend on the catalog |
+| Lookups batched across fetches | +3.2 | | No |
+
+My first result for the poll interval was −15%, and wrong. The experiment stored its doubled interval, which then doubled at
+each poll, up to tens of milliseconds. I should have traced that run's failed fetches before I believed its CPU time.
+
+### Why the lookup stays slow
+
+Independent random loads of one byte, in huge pages of the guest, took this many ns on that VM:
+
+| Range | 1 load | 8 | 64 |
+|---|---|---|---|
+| 8 MiB | 231 | 413 | 1,659 |
+| 512 MiB | 390 | 570 | 2,158 |
+| 4 GiB | 482 | 796 | 3,705 |
+
+So the shared L3 cache holds nearly nothing, and overlapped loads still cost 25 to 55 ns each. A `get` of 10 rows makes about 75
+of them in 12 dependent steps.
+
+- **Fewer steps.** The blocks of row ids are now in an array, a small table's keys have no array of shards, and only the first line of
+  a bucket of the RAM index is read. The lookup's share of the samples was about 20% before and 17 to 19% after, in separate
+  runs, which does not show a gain.
+- **Batches across fetches.** Each fetch waited for the end of the pass, and the first to continue prefetched for 16 of them, one step
+  at a time. The lookup then took about 7 µs instead of about 9. But each fetch polled its connection once more, and found its
+  socket and state evicted. Batching only the fetches that had waited for a barrier anyway lost 1.9 µs.
+
+### The kernel
+
+Without pipelining, 53% of an RPC thread's samples are in the kernel: 44 in the send, which on loopback includes the client's
+receive path and its acknowledgement, 3 in `recvfrom` and 2 in `epoll_wait`. So io_uring has little to save, and was not built. Of the
+rest, the lookup takes 13, the copy 11, the transport 8, Tokio 6 and the barrier 3.
+
+| Option | Result |
+|---|---|
+| `MSG_ZEROCOPY` | 31 µs a reply against 14 in a C program. On loopback the kernel copied every one. A network card was not tried |
+| `vmsplice` again | 47 µs |
+| Reno instead of BBR | 2.32 cores between 2.44 and 2.17 with BBR, on a drifting host. Pacing was not among the most frequent timers |
+| One RPC thread a node instead of two, at 45,000 fetches/s | 2.10 cores instead of 2.50, one run each. Every part of the profile shrank alike |
+
+The targets of 30 µs a fetch and of 90% of the bare server are missed. `bench peers --modes open-loop` at 40,000 fetches/s, with
+500,000 rows and 10,000 connections, on a quieter host and without link-time optimization. Fetches a CPU-second in three alternating runs:
+
+| | Bare | `get` | Ratio |
+|---|---|---|---|
+| Pipelined | 49,800, 44,400, 43,800 | 27,600, 29,900, 26,400 | 0.62 |
+| Not pipelined | 32,100, 30,900, 29,600 | 19,700, 20,400, 20,800 | 0.66 |
