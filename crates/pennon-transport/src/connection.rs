@@ -285,10 +285,6 @@ impl Driver {
                 // The caller may have stopped waiting.
                 let _ = sender.send(decode_reply(message));
             }
-            if state.reply_senders.is_empty() {
-                // An empty map keeps its node, which the next call would miss in the CPU's cache.
-                state.reply_senders.clear();
-            }
             MutexGuard::bump(&mut guard);
         }
         Poll::Ready(Ok(()))
