@@ -81,22 +81,36 @@ impl PeerClient {
         self.send_command(table, &command).await
     }
 
-    async fn set_memcached_row(&self, table: u32, id: u64, row: &[u8]) -> io::Result<()> {
+    /// Returns false if the row was present.
+    async fn set_memcached_row(&self, table: u32, id: u64, row: &[u8]) -> io::Result<bool> {
+        if self.get_rows(table, &[id]).await?.iter_strings().len() == 1 {
+            return Ok(false);
+        }
         let command = memcached::encode_set(table, id, row);
         for _ in 0..MAX_SET_ATTEMPT_COUNT {
             if self.send_command(table, &command).await?.iter_strings().len() == 0 {
-                return Ok(());
+                return Ok(true);
             }
             sleep_for(SET_RETRY_DELAY_S).await;
         }
         Err(io::Error::other("memcached has no memory for the rows: raise ram_ratio or disk_ratio"))
     }
 
-    pub async fn set_rows(&self, table: u32, first_id: u64, rows: &EncodedRows) -> io::Result<()> {
+    /// Returns whether the load must be repeated: memcached drops rows when it moves memory between
+    /// its size classes, even with evictions off.
+    pub async fn set_rows(
+        &self,
+        table: u32,
+        first_id: u64,
+        rows: &EncodedRows,
+    ) -> io::Result<bool> {
         if self.kind == PeerKind::Memcached {
             let sets = stream::iter((first_id..).zip(rows.iter_rows()))
                 .map(|(id, row)| self.set_memcached_row(table, id, row));
-            return sets.buffer_unordered(MAX_CONCURRENT_SET_COUNT).try_collect().await;
+            return sets
+                .buffer_unordered(MAX_CONCURRENT_SET_COUNT)
+                .try_fold(false, async |any, is_new| Ok(any || is_new))
+                .await;
         }
         let mut command = Vec::with_capacity(24 + rows.data.len() + 32 * rows.get_row_count());
         push_header(&mut command, b'*', 1 + 2 * rows.get_row_count());
@@ -105,6 +119,6 @@ impl PeerClient {
             push_string(&mut command, &encode_key(table, id));
             push_string(&mut command, row);
         }
-        self.send_command(table, &command).await.map(drop)
+        self.send_command(table, &command).await.map(|_| false)
     }
 }

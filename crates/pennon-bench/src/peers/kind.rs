@@ -75,7 +75,8 @@ impl PeerKind {
                 "kvrocks".into(),
                 format!(
                     "{resp_listener} --dir . --workers {KVROCKS_WORKER_COUNT} --rocksdb.compression no \
-                     --rocksdb.write_options.disable_wal yes --rocksdb.block_cache_size {row_memory_mib}"
+                     --rocksdb.block_size 4096 --rocksdb.write_options.disable_wal yes \
+                     --rocksdb.block_cache_size {row_memory_mib}"
                 ),
             ),
             // The user applies only to a server that is started as root.

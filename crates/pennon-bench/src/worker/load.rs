@@ -20,6 +20,7 @@ use crate::{
 const MAX_TABLES_IN_FLIGHT: usize = 256;
 const MAX_APPENDS_IN_FLIGHT: usize = 32;
 const LOAD_TIMEOUT_S: f64 = 90.0;
+const MAX_PEER_LOAD_COUNT: usize = 20;
 
 struct Loader<'a> {
     generator: &'a Arc<Generator>,
@@ -56,11 +57,18 @@ pub async fn load_tables(
         }
         Target::Peer { kind, addresses } => {
             let client = PeerClient::connect(*kind, addresses, 1, true).await?;
-            let loads = stream::iter(tables).map(async |table| {
-                loader.load_peer_table(&client, table).await?;
-                Ok((table, LoadedTable { version: Version::FIRST, ..LoadedTable::default() }))
-            });
-            loads.buffer_unordered(addresses.len()).try_collect().await
+            for _ in 0..MAX_PEER_LOAD_COUNT {
+                let loads = stream::iter(tables.clone())
+                    .map(|table| loader.load_peer_table(&client, table));
+                let must_repeat: Vec<_> =
+                    loads.buffer_unordered(addresses.len()).try_collect().await?;
+                if !must_repeat.contains(&true) {
+                    let loaded_table =
+                        LoadedTable { version: Version::FIRST, ..LoadedTable::default() };
+                    return Ok(tables.map(|table| (table, loaded_table.clone())).collect());
+                }
+            }
+            anyhow::bail!("the peer still drops rows after {MAX_PEER_LOAD_COUNT} loads")
         }
     }
 }
@@ -110,12 +118,13 @@ impl Loader<'_> {
         })
     }
 
-    async fn load_peer_table(&self, client: &PeerClient, table: u32) -> Result<()> {
-        let codec = RowCodec::new(self.generator.schema.clone())?;
+    /// Returns whether the load must be repeated.
+    async fn load_peer_table(&self, client: &PeerClient, table: u32) -> Result<bool> {
+        let (codec, mut must_repeat) = (RowCodec::new(self.generator.schema.clone())?, false);
         for ids in self.split_table(table) {
             let batch = self.generator.build_batch(table, &Vec::from_iter(ids.clone()), 0);
-            client.set_rows(table, ids.start, &codec.encode_batch(&batch)?).await?;
+            must_repeat |= client.set_rows(table, ids.start, &codec.encode_batch(&batch)?).await?;
         }
-        Ok(())
+        Ok(must_repeat)
     }
 }
