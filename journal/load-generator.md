@@ -104,6 +104,7 @@ of the same traffic: 20,000 fetches/s and 6,000 connections each. The table has 
 |---|---|---|
 | No boxed future for an attempt on an open connection; fewer allocations behind a channel; reused read buffers and tasks; one scheduler for fetches and connections; one hash for a row's edges; the model's last version inline | 0.87, 0.87 | 0.90 |
 | Tables share equal placements and schemas; a receive window of 512 KiB | 0.84, 0.87, 0.85 | 0.89, 0.87, 0.84 |
+| Against the row above: `send` for `writev` on small messages; a prefetch of each fetch's task | 0.97, 0.98, 0.97 | 0.97, 0.96, 0.98 |
 
 The steps within a row were not measured apart. With writes off, a pipelined fetch then costs a worker 19 to 22 µs through
 the Rust client, and 18 through the minimal client of the bare server.
@@ -115,8 +116,14 @@ without pipelining.
 
 **Without pipelining** a fetch is three packets on two cold sockets. The request's `writev` is a third of a worker's time, 11 µs,
 since on loopback it also runs the node's receive path. The node's `writev` runs the client's receive path and its ACK. The bare
-server pays the same: its cost rises from 28 to 38 µs a fetch and its client's from 18 to 30. Hedges were 0.1% of the fetches until
+server pays the same: its cost rises from 28 to 38 µs a fetch and its client's from 18 to 30, with three workers for two. Hedges were 0.1% of the fetches until
 the machine saturated. Using a few connections in bursts would keep them warm, but separate agents cannot do that.
+
+On 32 cores, with the first two rows, a fetch took a worker 25 µs with pipelining and 43 without, and the RPC threads
+46 and 63. The run without pipelining had 24.4 busy cores and failed. Its p99 start delay was 4 ms, since a worker's next
+tick was a millisecond after it had read its answers, and reading took 0.8 ms. Ticks are now on a fixed grid of 1.2 ms, which is about
+what a pipelined worker had before. At 20,000 fetches/s without pipelining on the 8-core VM, the p99 start delay went from 1.85 and
+1.99 ms to 1.70 and 1.66, with no clear change in CPU time.
 
 When a node returned to 7,300 new connections, the p99 of each second stayed between 7 and 9 ms, and `connect` was under 2% of the
 workers' samples. The only stall is in the second of the loss, inside the recovery window.
@@ -127,6 +134,7 @@ What showed no gain, in one or two runs of each:
 |---|---|
 | Reno in place of BBR | Within the drift: 20.4 and 18.8 µs a fetch against 22.3 and 17.9 |
 | The executable's code in huge pages | 1.01 and 1.02 for the worker, and no change for the service |
+| Freeing a connection's map of calls when it is empty, so that the next call gets a warm one | 1.00 |
 | A larger receive window, for CPU time | None. It stays because hedges fell from 286 and 53 to 37 and 18, and the p99 by 0.2 to 0.5 ms: a batch of replies on a new connection had needed several polls |
 
 ## The coordinator
@@ -135,6 +143,34 @@ It took 1.1 cores for 4,000 commits/s on 32 cores, on four threads that woke 5,5
 took 0.43 and 0.44 cores, and four took 0.55 and 0.55. The writers now have their own runtime, with threads by the peak
 rate. At 10,000 commits/s on one table, two threads took 1.0 cores, retries included. About half of the commits in `hubline.toml`
 are a writer's first to that table, and need a lookup of its placement. That stays, since 300 separate jobs would need it too.
+On 32 cores the writers' thread then took 0.54 cores.
+
+## Thousands of clients
+
+`--clients` gives each worker many clients, each with a handle to every table. On an 8-core VM with 600 tables, 6,000 fetches/s,
+four workers and a node lost for 5 s, one run each:
+
+| Clients | p99 ms of each second from the loss | RPC and background threads' cores |
+|---|---|---|
+| 4 | 8, 6, 6, 6, 6, 6, 6, 7, 6 | 0.78, 0.09 |
+| 5,000 | 14, 10, 7, 6, 6, 9, 9, 8, 7 | 1.01, 0.37 |
+
+So refreshes show, but within the limit. At 25,000 fetches/s two workers could not carry 2,500 clients each, and the run was
+invalid. It has not run on separate machines.
+
+## A valid overload run
+
+`bench overload` did not check the start delay, so a generator that offered less than twice the capacity could pass. With three nodes of one
+RPC thread on an 8-core VM, three workers fell 500 ms behind at 185,000 fetches/s. With two such nodes and four workers the capacity was 63,800. At twice
+that, 108% of it was answered, the p99 was back 1 s after the end, and the p99 start delay was 2.3 ms (one run):
+
+```sh
+flags="workloads/hubline.toml --set data.rows=300000 --set data.tables=600 --set cache.ram_ratio=5 --set warmup_s=3
+    --set read.connections=4000 --config cache.rpc_threads=1 --cache-nodes 2 --workers 4
+    --set read.rate=50000 --set write.rate=300"
+pennon bench capacity $flags --set duration_s=6 --seeds 1
+pennon bench overload $flags --set duration_s=18 --capacity 63814
+```
 
 ## The catalog's reserve
 

@@ -31,7 +31,8 @@ free memory to its host, so a new page of the page cache can cost a fault there.
 At 4,000 commits/s and 180 MB/s on an 8-core VM, alternating, its threads took 0.49 and 0.50 cores before. Afterwards
 its request threads took 0.19 and 0.19, and the whole process 0.23 in a profiled run. The commit p50 went from 90 and 93 ms to 86
 and 86. The three changes were not measured apart. At 10,000 commits/s on one table the first design took 0.47 cores on
-several threads, so it was no serial limit.
+several threads, so it was no serial limit. On 32 cores, a later `hubline.toml` had 0.26 cores in
+the request threads for 0.88. `store_benchmark capacity` gave 26,900 PUTs, 40,800 GETs and 1,780 MB/s on the 8-core VM.
 
 ## Several machines
 
