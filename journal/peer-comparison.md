@@ -44,3 +44,36 @@ Kvrocks to the budget.
   repeats a refused `set`. That load took 99 s for 4.3 GB, until a tenth of the memory was kept free.
 - **memcached at `disk_ratio=1.3`** gave answers that failed the checks. It probably drops rows once its
   file is three quarters full. This was not traced.
+
+## After the work on the hit path and the disk path
+
+An 8-core VM again, with builds that have no link-time or profile-guided optimization. Every client now has the same
+socket options, and the bare server polls every millisecond, as a cache node does. Figures are fetches a CPU-second.
+
+From RAM: `hubline.toml` with 500,000 rows in 600 tables, 40,000 fetches/s, 10,000 connections and 4 processes. The first
+two runs of each row alternated. The third is from a later build, and its host was faster.
+
+| Server | Pipelined | Not pipelined |
+|---|---|---|
+| Bare | 35,800, 35,700, 40,700 | 25,700, 26,600, 31,100 |
+| Valkey 9.1 | 30,700, 32,600, 36,300 | 22,600, 22,700, 26,400 |
+| Pennon `get` | 17,300, 15,100, 20,000 | 12,200, 12,100, 16,400 |
+
+So `get` reaches about half of the bare server and 55 to 60% of Valkey, where the target is 90% of the bare server. In the last
+pipelined run its RPC threads took 1.49 cores against the bare server's 0.98. The catalog took 0.26, and other threads 0.25.
+Much of those two does not grow with the rate, which here is a fifth of Hubline's.
+
+From disk: `disk-tier.toml` with 600,000 rows in 600 tables, `disk_ratio=2`, 6,000 fetches/s and 3 processes, one run with every answer correct. The RAM budget is 1,364 MB.
+
+| Server | Fetches a CPU-second | p99 ms | Peak RAM MB |
+|---|---|---|---|
+| memcached 1.6.18 with extstore | 2,240 | 26.4, with a start delay over its limit | 1,196 |
+| Kvrocks 2.14 | 2,140 | 11.7 | 1,723 |
+| Pennon `get` | 5,160 | 10.1 | 1,038 |
+
+That is 2.3 times the better peer. The peers' page cache was emptied, not capped, and Kvrocks exceeded both budgets.
+
+- **Kvrocks with blocks of 4 KiB** answered 1,750 against 1,530 with its default, in 450 MB less RAM (one run each at 4,000 fetches/s).
+- **memcached lost rows at `disk_ratio=2` too**, and a third of its fetches failed. Its counters showed that it evicts them when it moves
+  memory between size classes (`slab_reassign_evictions_nomem`), even with evictions off. Without that mover it refused the load. So the
+  loader now repeats until it finds every row. The failure at 1.3 may have had the same cause, and was not run again.
