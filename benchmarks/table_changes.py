@@ -74,12 +74,6 @@ def measure_operations(cluster: Cluster, arguments: argparse.Namespace) -> bool:
     batches = [build_rows(first_id) for first_id in range(0, arguments.rows, BATCH_ROW_COUNT)]
     rows = pa.concat_tables(batches)
     table = database.create_table(name, rows, primary_key="id")
-    # The cache keeps the memory of dropped tables, as that of a node that has been running does.
-    filler_names = [f"filler_{index}" for index in range(arguments.filler_tables)]
-    for filler_name in filler_names:
-        database.create_table(filler_name, rows)
-    for filler_name in filler_names:
-        database.drop_table(filler_name)
     options = {"url": cluster.url, "table": name, "row-count": len(rows)}
     options |= {"rate": arguments.rate, "threads": arguments.threads}
     load = subprocess.Popen(
@@ -132,7 +126,6 @@ def main() -> int:
     parser.add_argument("--rows", type=int, default=100_000)
     parser.add_argument("--rate", type=int, default=50_000)
     parser.add_argument("--threads", type=int, default=3, help="of the load generator")
-    parser.add_argument("--filler-tables", type=int, default=0, help="to load and drop first")
     arguments, dev_arguments = parser.parse_known_args()
     with (
         tempfile.TemporaryDirectory() as directory,

@@ -66,3 +66,44 @@ A new index now shares the key shards of the old one, copying each at its first 
 columns changed. Otherwise it collects the keys outside the lock. A Lance commit that rewrites over a
 quarter of the table gets a new index.
 
+## Results
+
+`benchmarks/table_changes.py`, on an 8-core VM that also ran the load, the store and the Lance client: 100,000
+rows of 4.3 KB, three cache nodes of 4 GiB, and 50,000 fetches a second. The p99 in ms covers an operation and
+the 3 s after it. No fetch missed in any of these runs.
+
+| Operation | Pages kept, keys loaded under the lock (2 runs, one under `perf`) | Keys kept too (2 runs) | The same, later, on a slower host (3 runs) |
+|---|---|---|---|
+| None | 4.5, 5.3 | 2.8, 4.1 | 5.8, 10.2, 7.8 |
+| Add | 28, 21 | 3.2, 3.0 | 4.2, 6.0, 7.8 |
+| Rename | 18, 22 | 3.9, 3.1 | 6.7, 7.1, 7.9 |
+| Drop | 32, 59 | 4.2, 3.5 | 5.9, 9.9, 10.2 |
+| Index build | 127, 212 | 140, 177 | 227, 121, 131 |
+| Backfill | 48, 39 | 3.6, 3.6 | 6.3, 22, 6.3 |
+| Compaction | 75, 102 | 35, 14 | 33, 79, 48 |
+| Restore | 71, 25 | 4.0, 4.2 | 14, 18, 9.0 |
+
+The second column also prefetches records before an assembly, and runs the Lance client at idle priority.
+The runs were not alternated. The cost of the change to an unassembled hit, one flag in a cache line that it
+reads anyway, was not measured.
+
+## Open
+
+The index build misses the target of 15 ms, and the compaction usually does. Their client reads or writes the
+whole table through the gateway within seconds, and the nodes' buffers and new pages are memory that the VM
+has not touched. Zeroing it took a fifth of all CPU samples. Single runs of the index build:
+
+| Tried | p99 |
+|---|---|
+| The gateway's threads at a lower priority; also the peer and reclaim threads | 86 ms; 118 ms |
+| Two worker threads | 91 ms |
+| Caches that had already been grown | 121 ms |
+| The same, and an allocator that never returns memory | 35 ms, and 6.9 ms for the compaction. It would break the memory budget |
+| At most 24, or 8, loads of byte pages at a time | 113 ms, or 37 ms. It slows every scan, so it was not kept |
+| Half of the fetch rate | 25 ms |
+
+Untried: reusing the buffers of byte pages, and a client and a store on other machines.
+
+With nodes of 1,900 MiB, the fetches after the compaction loaded 28% of the table from the store: the
+old pages, the uploaded parts and the new pages probably did not all fit. A restore finds no pages for
+fragments that Pennon has compacted since, because those are removed half a second after the compaction.
