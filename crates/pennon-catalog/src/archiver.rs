@@ -3,12 +3,13 @@
 //! It holds only committed state, under a key that a committed entry reserved. An object from a
 //! leader that was deposed meanwhile is therefore correct, though no state refers to it.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use imbl::OrdMap;
 use pennon_core::{Result, Version, error};
 use pennon_store::{Priority, Upload};
 use serde::Serialize;
+use tokio::time::{Instant, sleep_until};
 
 use crate::{
     archive::{ArchiveReader, Checkpoint, Trailer, encode_block, format_object_key},
@@ -29,7 +30,10 @@ const SEGMENT_COST_BYTES: u64 = 4 << 10;
 const MAX_SPAN_INTERVAL_COUNT: u64 = 360;
 const DIRECTORY_INTERVAL_OBJECT_COUNT: u32 = 64;
 const MAX_RECORD_TABLE_COUNT: usize = 128;
-const YIELD_INTERVAL_BYTES: u64 = 64 << 10;
+const PAUSE_INTERVAL_BYTES: u64 = 256 << 10;
+/// Parts that are uploaded together fill the leader's network queue, which commits and read barriers
+/// share. The deltas of 40,000 commits a second take a fifth of this.
+const MAX_UPLOAD_BYTES_PER_S: f64 = 40e6;
 
 /// Archives everything that is committed. The caller holds the leader's archive lock.
 pub(crate) async fn archive_state(leader: &LeaderHandle) -> Result<()> {
@@ -83,12 +87,13 @@ pub(crate) async fn archive_state(leader: &LeaderHandle) -> Result<()> {
             )
         };
         let (plans, mut trailer) = context.run_blocking(plan_object).await?;
-        let mut yielded_at_bytes = 0;
+        let (started_at, mut paused_at_bytes) = (Instant::now(), 0);
         for plan in plans {
             trailer.tables.push(plan.write_blocks(&context.archive, &mut writer).await?);
-            if writer.size_bytes - yielded_at_bytes >= YIELD_INTERVAL_BYTES {
-                yielded_at_bytes = writer.size_bytes;
-                tokio::task::yield_now().await;
+            if writer.size_bytes - paused_at_bytes >= PAUSE_INTERVAL_BYTES {
+                paused_at_bytes = writer.size_bytes;
+                let min_duration_s = writer.size_bytes as f64 / MAX_UPLOAD_BYTES_PER_S;
+                sleep_until(started_at + Duration::from_secs_f64(min_duration_s)).await;
             }
         }
         let (trailer_block, tables) =
