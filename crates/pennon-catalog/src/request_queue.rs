@@ -16,8 +16,8 @@ use tokio::{
 
 const MAX_QUEUED_REQUEST_COUNT: usize = 65_536;
 const MAX_ENTRY_REQUEST_COUNT: usize = 1024;
-/// An entry with this many requests waits for no more.
-const TARGET_ENTRY_REQUEST_COUNT: usize = 48;
+/// An entry with this many requests waits for no more. At 4,000 commits a second that takes 8 ms.
+const TARGET_ENTRY_REQUEST_COUNT: usize = 32;
 /// Tokio rounds each wait up to its next millisecond.
 pub(crate) const MAX_ENTRY_INTERVAL: Duration = Duration::from_millis(20);
 /// The least interval after an entry, for each of its requests and in total.
