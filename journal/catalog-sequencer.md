@@ -9,6 +9,8 @@ All figures come from `cargo run --release -p pennon-catalog --example catalog_b
 on a 32-core VM that other builds and benchmarks shared (load average 17 to 60), one run each. Tail
 latencies there vary severalfold between identical runs, so only large differences mean anything.
 
+[catalog-threads.md](catalog-threads.md) has the later work on threads, entry spacing and the tail.
+
 ## Speculation
 
 1. **A whole speculative copy of the state**, to which the leader applied every record, replaced by a

@@ -58,3 +58,31 @@ deletion file that a restore had named, in a form that cannot be decoded, betwee
 200 seeds). A repeated
 deregistration left the copies of an earlier attempt for as long as their tag lived (2 of 200 seeds). And the
 checker took a foreign directory that corruption had emptied for one that was still foreign (1 of 300).
+
+## Rounds that cost less
+
+From disk, at 6,000 fetches/s, barriers still took 41% of the service's CPU time: each node sent about 500 a
+second for two fetches each. [catalog-threads.md](catalog-threads.md) has the voters' side, where barriers
+got their own thread after all, since the other work no longer runs on a shared runtime.
+
+| Change | Result, one run each |
+|---|---|
+| Rounds start at multiples of the interval in Unix time, so that a voter answers several nodes in one wake-up. The clock affects only the cost | Not measured apart from the next row. Polling threads miss those times by up to a poll |
+| A node with many connections and under 2,200 such fetches a second doubles the interval, and under 1,100 triples it | At 4,000 fetches/s, the voters' barrier threads woke 890 times a second, not 2,460. From disk they take 0.08 cores, and the fetch p99 rose from 5.2 to 8.7 ms |
+| A round that succeeds also releases the callers of earlier rounds | Not measured. One slow round delays its callers by at most an interval |
+| A barrier no longer follows unconfirmed changes of subscriptions on the session's connection | Not measured. On a returning node, every barrier had queued behind the histories of tables |
+
+With few connections the interval stays short: their rate may be low only because each waits for its last
+reply, and a longer interval would lower it further.
+
+**Who sends.** I expected the hop through the catalog client's thread to be the largest cost, and let whichever
+RPC thread found a round due send it. Two nodes at 60,000 fetches/s, polling every 1 ms, alternately:
+
+| Sender | p50 (ms) | p99 (ms) | p99.9 (ms) | Service's cores |
+|---|---|---|---|---|
+| The first RPC thread | 3.52, 3.42 | 7.36, 6.97 | 9.3, 9.0 | 3.19, 3.01 |
+| The catalog client's thread | 3.21, 3.15 | 6.66, 6.82 | 9.8, 12.2 | 3.19, 3.15 |
+
+The system calls cost the same on either thread, and a polling thread sees the replies a whole pass later. On
+32 cores, `hubline.toml` had a p99 of 9 to 10 ms in quiet seconds with the first design (`127e6b9`), against 7.2
+before it. So only a lone RPC thread sends its own barriers, as before.
