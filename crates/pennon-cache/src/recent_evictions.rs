@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 
 use crate::ExtentKey;
 
-const MAX_REFAULT_DELAY: Duration = Duration::from_secs(10);
+const MAX_REFAULT_DELAY: Duration = Duration::from_secs(3);
 /// Smaller extents are mostly file metadata, and rows that only old versions read.
 const MIN_SAMPLED_BYTES: u64 = 128 << 10;
 const SLOT_COUNT: usize = 2048;
