@@ -665,6 +665,9 @@ impl<'a> Planner<'a> {
     /// The sum over the nodes is lowest when all have equal shares.
     fn compute_cost(&self, account: &Account) -> f64 {
         let (load_share, bytes_share) = self.get_shares(account);
+        // Otherwise a scan of one table after another would move each of them.
+        let is_lightly_loaded = self.mean_load <= MIN_FETCHES_PER_S;
+        let load_share = if is_lightly_loaded { (load_share - 1.0).max(0.0) } else { load_share };
         // Bytes matter more as the nodes fill.
         load_share.powi(2) + bytes_share.powi(2) * self.mean_utilization.powi(3).clamp(0.05, 1.0)
     }

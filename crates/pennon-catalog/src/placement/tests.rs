@@ -296,6 +296,25 @@ fn bytes_are_balanced_in_a_cluster_that_nearly_holds_the_tables_in_use() {
 }
 
 #[test]
+fn light_load_on_one_large_table_after_another_moves_none() {
+    let mut model = Model::new(3, 2.6, 4, 0.0);
+    model.nodes.iter_mut().for_each(|node| node.has_disk_tier = true);
+    for table in &mut model.tables {
+        table.placement = Arc::new(TablePlacement {
+            shards: vec![vec![NodeId(table.id.0 % 3), NodeId((table.id.0 + 1) % 3)]],
+            ..Default::default()
+        });
+    }
+    model.converge();
+    for index in (0..4).rev() {
+        model.tables[index].fetches_per_s = 1500.0;
+        assert_eq!(model.converge(), 0, "table {index}");
+        model.tables[index].fetches_per_s /= 2.0;
+        model.tables.iter_mut().skip(index + 1).for_each(|table| table.fetches_per_s = 0.0);
+    }
+}
+
+#[test]
 fn table_that_is_too_large_for_a_node_is_split() {
     let model = Model::new(16, 3.0, 2, 1000.0);
     assert!(model.tables[0].placement.shards.len() >= 8);
