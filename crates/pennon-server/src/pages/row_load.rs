@@ -183,8 +183,11 @@ impl PageStore {
         row: &RowReference,
         options: LoadOptions,
     ) -> Result<Bytes> {
-        // Each step of the decoding copies the row.
-        let size_bytes = READER_BYTES + 3 * estimate_row_bytes(&row.fragment);
+        // Each step of the decoding copies the row. The reader also holds the chunk table of each
+        // narrow column's page, at about a byte for each row.
+        let size_bytes = READER_BYTES
+            + 3 * estimate_row_bytes(&row.fragment)
+            + row.fragment.physical_row_count as usize;
         let mut memory = self.reserve_load(MemoryClass::Load, size_bytes, options.priority).await?;
         let (page_store, source, fragment, offset) =
             (self.clone(), source.clone(), row.fragment.clone(), row.offset);
