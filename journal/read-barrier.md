@@ -86,3 +86,14 @@ RPC thread found a round due send it. Two nodes at 60,000 fetches/s, polling eve
 The system calls cost the same on either thread, and a polling thread sees the replies a whole pass later. On
 32 cores, `hubline.toml` had a p99 of 9 to 10 ms in quiet seconds with the first design (`127e6b9`), against 7.2
 before it. So only a lone RPC thread sends its own barriers, as before.
+
+**All changes together**, with those of the catalog's threads, alternately with `9960872`. The host's speed varied.
+
+| Load | Old | New |
+|---|---|---|
+| One client in a closed loop: median `latest` fetch (ms) | 0.24, 0.23 | 0.25, 0.18 |
+| 4,000 fetches/s and 83 commits/s: the service's cores | 1.14, 0.91, 0.68 | 0.60, 0.72, 0.71 |
+| The same: fetch p99 (ms) | 3.9, 3.5, 3.2 | 7.2, 7.2, 7.2 |
+| The same: the generator's µs a fetch, which follows the host's speed | 50, 41, 31 | 31, 38, 37 |
+
+On a host of equal speed the gain is 12 to 20%, and the new commit includes other work on fetches and commits.
