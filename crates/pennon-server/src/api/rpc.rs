@@ -94,8 +94,6 @@ struct ClientState {
     tenant: Option<Tenant>,
     /// Older clients can change values and repeat transaction ids, so they may not write rows.
     is_outdated: bool,
-    /// Changes when the connection leaves an RPC thread that is behind.
-    index_offset: AtomicU32,
     /// For a node: the connection's index in the peer pool.
     peer_index: u32,
     /// A node sends its fetches and pings on connections that carry nothing else. They leave the
@@ -124,7 +122,6 @@ impl Handler for RpcHandler {
         };
         Ok(ClientState {
             tenant: principal.map(find_tenant).transpose()?,
-            index_offset: AtomicU32::new(0),
             peer_index: self.next_peer_index.fetch_add(is_peer.into(), Ordering::Relaxed),
             is_in_peer_pool: AtomicBool::new(is_peer),
             principal,
@@ -137,15 +134,15 @@ impl Handler for RpcHandler {
 
     #[inline]
     fn select_runtime(&self, index: u32, client: Option<&ClientState>) -> Option<&Handle> {
-        match client {
-            None => self.threads.fetch_pool.select_runtime(index),
-            Some(peer) if peer.is_in_peer_pool.load(Ordering::Relaxed) => {
-                self.threads.peer_pool.select_runtime(peer.peer_index)
-            }
-            Some(client) if client.tenant.as_ref().is_some_and(Tenant::is_bulk) => {
+        match client.filter(|client| client.is_in_peer_pool.load(Ordering::Relaxed)) {
+            Some(peer) => self.threads.peer_pool.select_runtime(peer.peer_index),
+            None if client
+                .and_then(|client| client.tenant.as_ref())
+                .is_some_and(Tenant::is_bulk) =>
+            {
                 self.threads.bulk_pool.select_runtime(index)
             }
-            Some(client) => self.threads.select_fetch_runtime(index, &client.index_offset),
+            None => self.threads.fetch_pool.select_runtime(index),
         }
     }
 

@@ -1,7 +1,6 @@
 //! A thread with a runtime of its own, whose tasks wait for no other thread's work.
 
 use std::{
-    cell::Cell,
     sync::Arc,
     thread::JoinHandle,
     time::{Duration, Instant},
@@ -12,16 +11,6 @@ use pennon_core::{Result, error};
 use pennon_transport::wait_for_next_poll;
 use tokio::runtime::{Builder, Handle};
 use tokio_util::sync::{CancellationToken, DropGuard};
-
-thread_local! {
-    static UNPARKED_AT: Cell<Option<Instant>> = const { Cell::new(None) };
-}
-
-/// How long the calling event loop has had work without a pause. It is zero on other threads.
-#[inline]
-pub fn measure_busy_duration() -> Duration {
-    UNPARKED_AT.get().map_or(Duration::ZERO, |unparked_at| unparked_at.elapsed())
-}
 
 /// The thread stops when it is dropped.
 pub struct EventLoop {
@@ -49,7 +38,6 @@ impl IdleTime {
         let now = Instant::now();
         self.total += self.parked_at.map_or(Duration::ZERO, |parked_at| now - parked_at);
         self.parked_at = is_parked.then_some(now);
-        UNPARKED_AT.set((!is_parked).then_some(now));
     }
 }
 
@@ -84,10 +72,6 @@ impl EventLoop {
     /// Drops the thread's tasks, also those that keep this value alive.
     pub fn stop(&self) {
         self.stop_guard.token().cancel();
-    }
-
-    pub fn is_parked(&self) -> bool {
-        self.idle_time.lock().parked_at.is_some()
     }
 
     pub fn get_times(&self) -> ThreadTimes {

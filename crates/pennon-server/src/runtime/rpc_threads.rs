@@ -7,10 +7,7 @@
 use std::{
     cell::{Cell, OnceCell, RefCell},
     convert::Infallible,
-    sync::{
-        Arc,
-        atomic::{AtomicU32, Ordering},
-    },
+    sync::{Arc, atomic::Ordering},
     time::{Duration, Instant},
 };
 
@@ -18,11 +15,11 @@ use pennon_catalog_client::CatalogClient;
 use pennon_core::Result;
 use pennon_proto::catalog::RoundLane;
 use pennon_transport::set_poll_interval;
-use tokio::{runtime::Handle, sync::SetOnce};
+use tokio::sync::SetOnce;
 
 pub use super::shedding::is_thread_overloaded;
 use super::{
-    EventLoop, background::yield_to_fetches, event_loop::measure_busy_duration, shedding::enable_shedding, thread_pool::ThreadPool,
+    EventLoop, background::yield_to_fetches, shedding::enable_shedding, thread_pool::ThreadPool,
 };
 
 /// A thread polls its sockets if it has at least this many connections and fetches a second. A few
@@ -36,8 +33,6 @@ const MIN_BARRIER_FETCHES_PER_S: f64 = 2200.0;
 const MAX_BARRIER_INTERVAL_FACTOR: u32 = 3;
 /// With fewer connections, the rate may be low because each waits for its last reply.
 const MIN_IDLE_CONNECTION_COUNT: u64 = 64;
-/// A thread that has been busy for longer gives each connection that wakes up to an idle thread.
-const MAX_BUSY_DURATION: Duration = Duration::from_millis(3);
 
 type BarrierResult = Arc<SetOnce<Result<()>>>;
 
@@ -45,8 +40,6 @@ thread_local! {
     static FETCHES_COUNTED_SINCE: Cell<Instant> = Cell::new(Instant::now());
     static FETCH_COUNT: Cell<u32> = const { Cell::new(0) };
     static BARRIER_FETCH_COUNT: Cell<u32> = const { Cell::new(0) };
-    /// A few connections would each keep a thread busy, and move from one to the next.
-    static HAS_MANY_CONNECTIONS: Cell<bool> = const { Cell::new(false) };
     static IS_RPC_THREAD: Cell<bool> = const { Cell::new(false) };
     /// The only active RPC thread sends its barriers itself. Several leave that to the catalog
     /// client's thread, which sees the replies at once and not after a pass.
@@ -79,23 +72,6 @@ impl RpcThreads {
         Ok(Self { fetch_pool, bulk_pool, peer_pool })
     }
 
-    /// The thread of a client's connection. `index_offset` is the connection's own, and starts at 0.
-    ///
-    /// A thread that shares its core falls behind while the others have time to spare, and the
-    /// kernel can take a second to move it.
-    #[inline]
-    pub fn select_fetch_runtime(&self, index: u32, index_offset: &AtomicU32) -> Option<&Handle> {
-        let mut index = index.wrapping_add(index_offset.load(Ordering::Relaxed));
-        if HAS_MANY_CONNECTIONS.get()
-            && measure_busy_duration() > MAX_BUSY_DURATION
-            && let Some(offset) = self.fetch_pool.find_parked_offset(index)
-        {
-            index_offset.fetch_add(offset, Ordering::Relaxed);
-            index = index.wrapping_add(offset);
-        }
-        self.fetch_pool.select_runtime(index)
-    }
-
     pub async fn follow_load(
         &self,
         poll_interval: Duration,
@@ -109,7 +85,6 @@ impl RpcThreads {
                     let elapsed = FETCHES_COUNTED_SINCE.replace(Instant::now()).elapsed();
                     adapt_polling(poll_interval, connection_count, elapsed);
                     adapt_barrier_interval(connection_count, elapsed);
-                    HAS_MANY_CONNECTIONS.set(connection_count >= MIN_POLLED_CONNECTION_COUNT);
                     IS_ONLY_THREAD.set(thread_count == 1);
                 });
             }
@@ -176,35 +151,4 @@ pub async fn pass_read_barrier(catalog: &CatalogClient) -> Result<()> {
         next_barrier.get_or_insert_with(join_barrier).1.clone()
     });
     result.wait().await.clone()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[tokio::test]
-    async fn only_a_thread_that_is_behind_gives_a_connection_to_a_parked_one() {
-        let threads = Arc::new(RpcThreads::start(2).unwrap());
-        threads.fetch_pool.set_active_count(2).unwrap();
-        let first_thread = threads.fetch_pool.select_runtime(0).unwrap().clone();
-        let select_threads = async move {
-            let index_offset = AtomicU32::new(0);
-            let stays = || {
-                threads.select_fetch_runtime(0, &index_offset).unwrap().id()
-                    == Handle::current().id()
-            };
-            tokio::time::sleep(Duration::from_millis(1)).await;
-            while threads.fetch_pool.find_parked_offset(0).is_none()
-                || measure_busy_duration() <= MAX_BUSY_DURATION
-            {
-                std::thread::sleep(Duration::from_millis(1));
-            }
-            let stays_among_few = stays();
-            HAS_MANY_CONNECTIONS.set(true);
-            let stays_among_many = stays();
-            HAS_MANY_CONNECTIONS.set(false);
-            [stays_among_few, stays_among_many, stays()]
-        };
-        assert_eq!(first_thread.spawn(select_threads).await.unwrap(), [true, false, false]);
-    }
 }

@@ -49,21 +49,9 @@ impl ThreadPool {
 
     #[inline]
     pub fn select_runtime(&self, connection_index: u32) -> Option<&Handle> {
-        self.get_thread(connection_index).map(|thread| &thread.handle)
-    }
-
-    #[inline]
-    fn get_thread(&self, connection_index: u32) -> Option<&EventLoop> {
         let active_count = self.active_count.load(Ordering::Acquire);
-        self.threads[select_thread(connection_index, active_count as u32) as usize].get()
-    }
-
-    /// The least offset from `connection_index` that selects a thread with no work.
-    pub fn find_parked_offset(&self, connection_index: u32) -> Option<u32> {
-        (0..2 * self.active_count.load(Ordering::Relaxed) as u32).find(|offset| {
-            let thread = self.get_thread(connection_index.wrapping_add(*offset));
-            thread.is_some_and(EventLoop::is_parked)
-        })
+        let thread_index = select_thread(connection_index, active_count as u32);
+        self.threads[thread_index as usize].get().map(|thread| &thread.handle)
     }
 
     /// Adjusts the number of active threads, and passes them to `on_sample` after each sample.
@@ -97,7 +85,7 @@ impl ThreadPool {
         }
     }
 
-    pub(super) fn set_active_count(&self, thread_count: usize) -> Result<()> {
+    fn set_active_count(&self, thread_count: usize) -> Result<()> {
         for slot in self.threads[..thread_count].iter().filter(|slot| slot.get().is_none()) {
             let _ = slot.set(EventLoop::start(self.name, self.initialize)?);
         }
