@@ -133,3 +133,47 @@ former limit of 4 threads a node (one run each). At 4,000 fetches/s each node us
 | Growing on busy wall time alone | On a saturated 8-core VM, threads that waited for a core looked busy. Nodes went from 2 threads to 3 or 4, and more threads waited. A pool now grows only while its threads get 40% of a core each. That rule was not measured by itself |
 | Testing the highest thread number first in the assignment | It was even, but moved nearly every connection at each change of size |
 | Shorter time slices for the RPC and catalog threads, alone or with `SCHED_BATCH` for the others | On 32 cores, 7 were idle while 12 threads waited for one. Switching every 3 s within one run showed no gain |
+
+### A pool that only grew
+
+On a host that stole 3 cores, nodes reached 30 RPC threads each, which got 3 cores in all. One thread with a whole
+core allowed growth, and threads that waited for a core looked too busy to retire. The pool now keeps no more threads
+than get 60% of a core each, plus one. On a host that stole 6 cores, nodes stayed at about 7. Both runs failed, so no
+gain in latency is shown. The target utilization went from 60-70% to 65-75% in the same period, also unmeasured by itself.
+
+## Threads that share a core
+
+At 240,000 fetches/s, the p99 stayed over 100 ms for seconds while 9 cores idled and 5 RPC threads waited for one.
+A thread that is behind never sleeps, so no wake-up places it on an idle core.
+
+**Moving its connections failed.** The commit "Move connections from an RPC thread that is behind to an idle one",
+reverted by the next, made a thread that had been busy for 3 ms give each connection that woke up to a parked
+thread. With two of three threads pinned to one core, the p99 of the second second was 6 to 9 ms, against 7 to 138.
+But with no pinning, on five 8-core VMs at 56,000 unpipelined fetches/s, alternately:
+
+| VM | p99 without (ms) | With | Fetches a CPU-second without | With |
+|---|---|---|---|---|
+| 1 | 6.2, 6.4 | 8.3, 6.3, 5.9 | 21,895, 20,930 | 19,497, 21,124, 23,175 |
+| 2 | 8.8, 8.2 | 14.5, 16.8 | 18,430, 18,522 | 18,529, 18,428 |
+| 3 | 11, 25 | 122, 246 | 18,171, 17,384 | 16,504, 13,219 |
+| 4 | 30, 37 | 346, 428 | 17,085, 16,629 | 12,160, 12,279 |
+| 5 | 222, 133 | 610, 786 | 14,651, 15,038 | 12,581, 12,545 |
+
+The likely cause is that a whole backlog lands on one thread, which then gives it back. A limit on the moves of
+one pass, or one epoll set for all threads, is untried.
+
+**Priorities and affinity**, switched every 2 s inside one run at 220,000 fetches/s on 32 cores, six samples each:
+
+| Setting | p99 of each sample (ms) | RPC threads waiting for a core |
+|---|---|---|
+| Default: the generator at niceness -10 | 10 15 11 17 10 12 | 0.95 |
+| No priority for the generator | 10 17 10 11 11 10 | 0.80 |
+| RPC, catalog and its client at -10 too | 9 9 10 10 10 10 | 0.57 |
+| The generator pinned to cores of its own | 9 10 9 19 14 8 | 1.22 |
+| Commit and background work confined to 8 cores | 9 9 9 16 11 9 | 0.72 |
+| The same, and the fetch path to the other 24 | 11 9 10 14 10 9 | 1.10 |
+| `SCHED_RR` for the fetch path and the generator | 10 8 8 8 11 10 | 0.11 |
+
+The host's speed varied by as much. Three more such runs were saturated in every setting, and in one that included `SCHED_RR`,
+commits waited 19 s. A higher priority for the fetch path had fewer waiting threads than the default in all four. None
+was adopted: they need privileges, and their cost to commits under overload is not measured.

@@ -60,6 +60,15 @@ zeroing the empty node's fresh pages, mostly on the reclaim thread. No protocol 
 pauses while its threads wait for a core, for up to twice its working time. A machine with idle cores is
 not slowed. The return still raises the p99 by about half when all nodes share one machine.
 
+On 32 cores at 110,000 fetches/s, that pace still added 3 to 4 cores for 400 MB/s, a third of it for first writes to
+fresh memory, which take 3 to 5 ms a MB in these VMs. That is enough to take the full workload over the machine's limit.
+
+| Pace, in the full `hubline.toml` | Result |
+|---|---|
+| Up to twice the working time, by the thread's wait for a core | Worst 10 s of 13 and 61 ms after the return |
+| Up to eight times, and subscriptions paced too | 9 to 11 ms in each second, with other changes. But only 90 MB/s with 14 cores idle: a background thread waits for a core there too |
+| **Up to eight times, by the machine's busy cores, from 55 to 70%** | Chosen. About 90 MB/s at 21 busy cores |
+
 Warming copied only the head, so after a move in `bulk-edits.toml` old pins read the store. It now also copies
 the fragments that only older versions read. That gain is not measured.
 
