@@ -36,7 +36,8 @@ the age of its commits, up to 20 ms or a number of commits, which was 48 in thes
 | Mean of 220 closed-loop writers | 76.5 ms | 81.1 ms |
 
 300 closed-loop jobs need a mean of 75 ms for 4,000 commits/s, so the number is now 32: entries at that rate are
-8 ms apart, as they were. Low rates keep the gain. From disk, at 120 commits/s, the voters fell from 0.66 to 0.36
+8 ms apart, as they were. 300 such writers then reached 3,857 and 3,950 commits/s, at 77.7 and 76.0 ms, against
+3,710 and 3,560 with `9960872`, which also lacks other work on commits. Low rates keep the gain. From disk, at 120 commits/s, the voters fell from 0.66 to 0.36
 cores of the service's 2.25.
 
 The first version took the shortest wait that any queued commit allowed. Deletes have no upload, so there were
