@@ -78,12 +78,21 @@ the fragments that only older versions read. That gain is not measured.
 had copied anything. It now waits until the node serves its tables. A node whose tables were taken away has
 none to wait for, so it also waits 2.5 s for the planner if any table has a single copy.
 
-`node-replacement.toml` loses three nodes in turn. It passed with no miss, at a p99 of 4.2 ms (one run).
-An earlier build and form of it missed the limit, at 19.7 ms, and lost the next node before the last had refilled.
-Its first version allowed 10 store reads a second, a wrong guess: background jobs alone make 11. With
-outages of 5 s and less even load, the action killed the same node twice.
+`node-replacement.toml` loses a node three times. An early build missed its p99, at 19.7 ms, and its limit of 10 store reads a
+second, which background jobs alone exceeded. The file was then eased, and has since been restored. Its action can kill
+the same node twice. On an 8-core VM, with no miss in any run:
 
-`disk-tier.toml` with 900,000 rows, 5,000 fetches/s and `disk_ratio=2.4` passed through a loss of 15 s with no
+| Build | Store reads/s | Worst 10 s, p99 in ms | Result |
+|---|---|---|---|
+| The exporter reads each shared file that it copies | 11.4 | 5.1 | Fails |
+| It encodes them from cached rows | 9.2 | 10.2 | Passes |
+| A later build | 9.0 | 36.1 | Fails in one window. The disk had stalled in the run before it, but the cause was not traced |
+
+`disk-tier.toml` with 1,500,000 rows passed for 30 s at 14,000 fetches/s and failed at 16,000, with three nodes on one disk. With
+`disk_ratio=2.4`, `recovery_s=2` and a loss of 15 s, it passed at 6,000 and at 9,000, and missed the limit in two windows at 11,000 (one run each).
+The survivors have none of the lost node's rows in RAM, so they refuse some fetches in the first second.
+
+An earlier run of `disk-tier.toml` with 900,000 rows, 5,000 fetches/s and `disk_ratio=2.4` passed through a loss of 15 s with no
 miss, at a p99 of at most 6.4 ms in any window. The empty node refilled 2.7 GB in about 20 s.
 
 ## Routing refreshes

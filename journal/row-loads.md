@@ -33,6 +33,18 @@ The store allows 22,000 reads a second. The nodes managed 500 extents a second, 
 
 In the last two runs half of the fetches missed, with a median of 94 ms and a p99 of 274 and 432 ms.
 
+The margin on 8 cores is small. Later runs:
+
+| Run | Failed | Hits' p99, ms | Commit p99, ms | Note |
+|---|---|---|---|---|
+| Seed 13 | 7,682 | 8.6 | 387 | All on one node in the last 20 s. The planner had given it 23 of the 25 tables, and it loaded 2.2 times the rows of each other |
+| 170 s, with the same bytes of cache | 2,362 | 10.2 | 365 | The latency of misses levelled off, and it ended with 1,231 fragments |
+| A later build, with a window of 3 s for refaults | 43,247 | 20.5 | 1,704 | The generator's cost for a fetch was 35% higher, so the host was slower. Tables also moved 1.9 GB. The causes were not separated |
+
+With its whole cache, the workload passed with seeds 11, 12 and 13, at a p99 of 4.0, 5.3 and 6.7 ms. A later build failed once, with
+9,196 fetches refused in two stalls of the disk of 6 s each, and passed the next run at 9.5 ms. Its disk traffic was that of the passing runs, and
+the idle disk later took 20 ms for a read. So I suspect the host, and did not prove it.
+
 ## When to load the extent
 
 | Option | Verdict |
@@ -43,7 +55,8 @@ In the last two runs half of the fetches missed, with a median of 94 ms and a p9
 | The same, with a penalty of two extents when an evicted one misses within 10 s | 55 extents a second. Warming stayed too slow, and a faster bucket would oscillate, because the penalties arrive a second after the loads |
 | **Scale the bucket by the share of evicted extents that miss within 10 s** | Chosen. The share does not depend on the rate of loads. 90 extents a second here, and 16 times the credit when the victims are idle |
 
-Uniform reads of data far larger than the cache evict extents that miss only after more than 10 s. A node then
+The window is now 3 s: with 10 s, a table that still had three fetches a second counted as in use, and slowed the warming of `cold-large-tables.toml`.
+Uniform reads of data far larger than the cache evict extents that miss only after the window. A node then
 spends the full credit, 64 MiB/s and 32 KiB a row, for no gain. That case was not run.
 
 ## What went wrong
