@@ -93,7 +93,12 @@ tables of 32 rows, the RSS for each went from 27 KB to 19 KB, of which the node 
   A bulk load with other keys still costs the catalog their size for minutes.
 - **The preload took 132 s,** so the version that finished the load had left its retention when the first fetch pinned it.
   Each of 256 consecutive keys read a record of every directory. A lookup now tries the runs of three of its keys first.
-  The preload then took 80 s in one run, and 139 s in one that the hypervisor disturbed.
+  The preload then took 80 s. Three later builds took 122 to 151 s, for a reason that was not traced.
+
+Of those three, two missed only the worst 10 s, at 15.2 ms, while the hypervisor stole 0.5 and 0.8 cores. The third failed 2,992
+fetches: the planner had moved 13 GB, and only copies were evicted (see [placement.md](placement.md)). One of its nodes reached
+944 MB of 490 before the measured period. The load of a single row now reserves a byte for each row of its fragment, for the
+reader's chunk tables. That cause is inferred, and no run has tested the change.
 
 ## Not solved
 

@@ -99,6 +99,9 @@ tables in use did not fit their node after a shift of popularity, while another 
 - Working sets that filled 70% of the cache hid a node with many tables of few fetches each, which had three times the misses of
   the others in a halved `bulk-edits.toml`. They now fill 92%.
 - The largest working set was often the table that had just become hot, and it moved while it was loading. Colder shards now move first.
+- Load far below a node's capacity still moved shards. One run of `narrow-rows.toml`, whose preload reads one table after another,
+  copied 13 GB. Such load no longer counts, and the next run copied 5.9 GB. Another run before the change had copied 7.2 GB.
 
 Only the planner's tests show the gain: the one run of `cold-large-tables.toml` without it happened to get a good placement, and passed.
+The transfers have a cost: one run of the halved `bulk-edits.toml` moved 1.9 GB, against 0.4 to 0.8 GB, and refused more fetches.
 A node can still have twice the misses of the others, because misses are not reported to the planner.

@@ -65,6 +65,10 @@ An eighth of the fetches and a third of the commits, with 620 MB a node and no l
 
 ## Open
 
+- The last build was run once on a host that was slower: the change feed took 0.26 cores where it had taken 0.14. The whole
+  `cold-tables.toml` failed, with a p99 of 23.7 ms and 0.7% misses. Half of it collapsed, with 1.05 cores stolen: 36% of the
+  counted fetches failed, and hits had a p99 of 868 ms. I did not separate the host from the last changes. Loads have low
+  priority, so on a saturated machine popular tables may never return.
 - 3,000 tables of 3,000 rows of 170 bytes, with `ram_ratio=0.5` and 10,000 fetches/s, failed half of the fetches with
   all cores busy. Resident keys and indexes took 140 MB of a 540 MB node, unexplained memory 200 MB, and the cache 11 MB.
   The keys of tables whose rows are not cached should leave RAM. It was not run again after the five changes.
