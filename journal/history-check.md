@@ -71,6 +71,11 @@ Two checks that share no code with the project ran for 300 s a seed, each on an 
 | 00afe38 | Seeds 1 to 3 pass | All fail: 10 rejections named the wrong cause |
 | 424a1e0 | Seeds 2 and 3 pass. Seed 1 reports 22 wrong answers | All pass |
 | 039bc7b | Seeds 1 to 4 pass | Seed 12 passes. Seed 11 reports 51 wrong answers, and seed 13 an internal error |
+| 34ba2f8, both checks on one VM | Seed 1 passes | Seed 12 reports 3 wrong errors, and a cache node that did not start |
+| 9850c3a | Seeds 1 and 2 pass | All pass |
+
+The 3 wrong errors were a fault: the copy of a write that a drop had refused got `InvalidInput` after the undrop,
+and not its first outcome. The node that did not start left no log. A port taken by the other check is a guess.
 
 The 10 rejections were faults of the product. A write that a drop had rejected became a `Conflict` after an
 undrop, and a conflict named a row's newest commit although that was under another key. The other reports

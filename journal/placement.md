@@ -105,3 +105,8 @@ tables in use did not fit their node after a shift of popularity, while another 
 Only the planner's tests show the gain: the one run of `cold-large-tables.toml` without it happened to get a good placement, and passed.
 The transfers have a cost: one run of the halved `bulk-edits.toml` moved 1.9 GB, against 0.4 to 0.8 GB, and refused more fetches.
 A node can still have twice the misses of the others, because misses are not reported to the planner.
+
+`hot-table-writers.toml` ends with a table that fills its one node, because a table of under two million rows is not split.
+On 8-core VMs, 9850c3a failed it in three of four runs, twice seen to be in the last 10 s, and passed once with evictions and 0.03%
+misses. 9960872 passed two of three, and missed on a slow host with no such end. Suspects are the protection of small commits from eviction, and the end of the moves between nodes, which
+left dead rows behind. Smaller blocks of row ids, so that such a table can be split, are untried.
