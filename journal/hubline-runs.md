@@ -87,9 +87,33 @@ The ranges overlap. The estimate of 9% compares the runs in which nothing was st
 or two for each build. Fat LTO and PGO showed nothing beyond it, which fits a profile of kernel time and cache misses.
 The PGO profile came from an overloaded run at 30,000 fetches/s. The first three builds shared the machine.
 
+## The first passes
+
+These are all whole runs after 9960872, in order. The commits between differ in many steps, so no row shows one step's gain.
+
+| Build | Form | Stolen cores | Busy cores | Generator's µs a fetch | Fetch p99 | Worst 10 s |
+|---|---|---|---|---|---|---|
+| 9960872, two runs | Default | 2.9, 3.2 | 24.0 | 46, 44 | Failures | Failures |
+| 9960872 | 110,000/s | 0.2 | 18.9 | 40 | 8.1 | Passes |
+| Smoother merges, paced warming, a cheaper generator and catalog; no LTO | Default | 0.2 | 18.0 | 25 | 10.9 | 13.1 |
+| The same | No pipelining | 0.1 | 24.4 | 43 | 35.6 | 59.4 |
+| With LTO | No pipelining | 6.0 | 24.5 | 54 | Failures | Failures |
+| The same | 240,000/s | 2.8 | 20.8 | 26 | 157 | 203 |
+| No LTO, a poll every 2 ms | No pipelining | 0 | 24.6 | 45 | 104 | 159 |
+| 34138e9 | Default | 0.64, 0.06, 0.04, 0.01, 0.01 | 16.0, 15.5, 15.6, 14.2, 15.0 | 19 to 23 | 21.3, 7.8, 7.8, 7.9, 7.9 | 48.1, 8.4, 9.5, 11.5, 10.0 |
+| 34138e9 | No pipelining | 0.12, 0, 0 | 21.4, 20.7, 21.5 | 37 to 38 | 9.6, 9.2, 11.9 | 11.5, 10.6, 21.1 |
+| 34138e9 | 240,000/s | 0.02 | 18.8 | 22 | 8.8 | 9.3 |
+
+The third run without pipelining missed although nothing was stolen, so the goal that only a disturbed run may miss
+does not hold yet. That form runs at 21 cores, and runs fail from about 22. The last host may also have been a fast one.
+
+A trace of each second showed that the jump of the commit p99 at 30 s is the kill itself. What raised the fetch
+p99 were short peaks of CPU time: a wave of large merges (2 cores), the voters' simultaneous snapshots (2 cores) and
+warming (3 to 4). Two runs with no event had a commit p99 of about 560 ms, which matches the former timeout of a fill, and is not traced further.
+
 ## Earlier runs
 
-The whole workload, with its lost node, has not passed. These are all its runs since `b439692`:
+These are all runs of the whole workload from `b439692` to `164b02b`:
 
 | Commit | Fetches/s | Fetch p99 | Worst 10 s | Failed, of 12 million | Commit p99 | Fetches a CPU-second |
 |---|---|---|---|---|---|---|

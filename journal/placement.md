@@ -108,5 +108,5 @@ A node can still have twice the misses of the others, because misses are not rep
 
 `hot-table-writers.toml` ends with a table that fills its one node, because a table of under two million rows is not split.
 On 8-core VMs, 9850c3a failed it in three of four runs, twice seen to be in the last 10 s, and passed once with evictions and 0.03%
-misses. 9960872 passed two of three, and missed on a slow host with no such end. Suspects are the protection of small commits from eviction, and the end of the moves between nodes, which
+misses. 9960872 passed two of three, and missed on a slow host with no such end. On 32 cores, 9850c3a failed twice in the last 20 s, with 0.3 and 4.2% misses. Suspects are the protection of small commits from eviction, and the end of the moves between nodes, which
 left dead rows behind. Smaller blocks of row ids, so that such a table can be split, are untried.
