@@ -123,6 +123,8 @@ These are all runs of the whole workload from `b439692` to `164b02b`:
 | `164b02b` | 199,939 | 46 | 74 | 1,686 | 146 | 13,196 |
 | `164b02b` | 199,032 | 143 | Failures | 51,890 | 186 | 13,518 |
 
-All carry 4,000 commits/s. In the second and the last, the generator itself was too late for a valid
+With no event, the capacity at `7187768` was 154,000 fetches/s, for four seeds, at 12,150 fetches a CPU-second.
+
+All runs in the table carry 4,000 commits/s. In the second and the last, the generator itself was too late for a valid
 run. The service takes 15 cores and the generator 8.5, so a busy thread often waits for a CPU. The worst
 periods follow the lost node's return. [fetch-threads.md](fetch-threads.md) has the analysis.
