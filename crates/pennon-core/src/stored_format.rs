@@ -17,6 +17,7 @@ pub enum FormatVersion {
     V1 = 1,
     V2 = 2,
     V3 = 3,
+    V4 = 4,
 }
 
 thread_local! {
@@ -34,11 +35,11 @@ impl Drop for VersionGuard {
 }
 
 impl FormatVersion {
-    pub const CURRENT: Self = Self::V3;
+    pub const CURRENT: Self = Self::V4;
 
     /// `subject` names the versioned value in the error.
     pub fn parse_version(subject: &str, number: u8) -> Result<Self> {
-        [Self::V1, Self::V2, Self::V3]
+        [Self::V1, Self::V2, Self::V3, Self::V4]
             .into_iter()
             .find(|version| *version as u8 == number)
             .ok_or_else(|| {
@@ -51,7 +52,7 @@ impl FormatVersion {
     }
 
     /// The version of the value that this thread is decoding.
-    pub(crate) fn get_decoded_version() -> Self {
+    pub fn get_decoded_version() -> Self {
         DECODED_VERSION.get()
     }
 
@@ -78,6 +79,13 @@ pub fn added_in_version_3<'de, D: Deserializer<'de>, T: Deserialize<'de> + Defau
     deserializer: D,
 ) -> Result<T, D::Error> {
     deserialize_added_field(FormatVersion::V3, deserializer)
+}
+
+/// Deserializes a field that versions 1 to 3 lack. In their values it has its default.
+pub fn added_in_version_4<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
+    deserializer: D,
+) -> Result<T, D::Error> {
+    deserialize_added_field(FormatVersion::V4, deserializer)
 }
 
 fn deserialize_added_field<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(

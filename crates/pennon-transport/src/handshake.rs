@@ -17,9 +17,9 @@ const MAGIC: [u8; 4] = *b"PNON";
 /// of clients up to release 8f4e5eb.
 const BASE_PROTOCOL_VERSION: u16 = 1;
 /// The version of a client's hello message. Clients and nodes take theirs from one sequence.
-const CLIENT_PROTOCOL_VERSION: u16 = 4;
+const CLIENT_PROTOCOL_VERSION: u16 = 6;
 /// The version of a node's hello message, which stands for all messages between nodes.
-const NODE_PROTOCOL_VERSION: u16 = 3;
+const NODE_PROTOCOL_VERSION: u16 = 5;
 /// The magic, the protocol version and the size of the message.
 const PREFIX_BYTES: usize = 8;
 /// Bounds what a remote side can make the server allocate before it is authenticated.
@@ -47,8 +47,10 @@ pub enum RemoteIdentity {
 pub struct ClientIdentity {
     /// The handler must check it.
     pub api_key: String,
-    /// Whether the client's protocol version is older than that of this build.
+    /// Whether the client has protocol version 1.
     pub is_outdated: bool,
+    /// Whether the client has the protocol version of this build. Release 16d2364 has version 4.
+    pub is_current: bool,
 }
 
 impl fmt::Debug for Credential {
@@ -154,8 +156,10 @@ async fn identify_remote(
     let (version, hello) = read_versioned_message(stream).await?;
     let (id, nonce) = match hello {
         Hello::ApiKey(api_key) => {
-            let is_outdated = version < CLIENT_PROTOCOL_VERSION;
-            return Ok((RemoteIdentity::ApiKey(ClientIdentity { api_key, is_outdated }), None));
+            let is_outdated = version == BASE_PROTOCOL_VERSION;
+            let is_current = version == CLIENT_PROTOCOL_VERSION;
+            let identity = ClientIdentity { api_key, is_outdated, is_current };
+            return Ok((RemoteIdentity::ApiKey(identity), None));
         }
         Hello::Node { id, nonce } => (id, nonce),
     };
@@ -198,9 +202,10 @@ fn parse_prefix(prefix: &[u8; PREFIX_BYTES]) -> Result<(u16, usize)> {
     );
     let version = u16::from_le_bytes([prefix[4], prefix[5]]);
     ensure!(
-        [BASE_PROTOCOL_VERSION, CLIENT_PROTOCOL_VERSION, NODE_PROTOCOL_VERSION].contains(&version),
+        (BASE_PROTOCOL_VERSION..=CLIENT_PROTOCOL_VERSION.max(NODE_PROTOCOL_VERSION))
+            .contains(&version),
         Unsupported,
-        "transport version {version} is unknown; this build supports versions {BASE_PROTOCOL_VERSION} and {CLIENT_PROTOCOL_VERSION} for clients and {NODE_PROTOCOL_VERSION} for nodes"
+        "transport version {version} is unknown; this build supports versions {BASE_PROTOCOL_VERSION} to {CLIENT_PROTOCOL_VERSION} for clients and {NODE_PROTOCOL_VERSION} for nodes"
     );
     let size = usize::from(u16::from_le_bytes([prefix[6], prefix[7]]));
     check_message_size(size)?;

@@ -31,6 +31,13 @@ impl CatalogState {
         if previous_version < FormatVersion::V3 && version >= FormatVersion::V3 {
             self.migrate_name_history();
         }
+        if previous_version < FormatVersion::V4 && !self.is_replaying_version_3() {
+            self.migrate_from_version_3();
+        }
+    }
+
+    fn migrate_from_version_3(&mut self) {
+        tracing::debug!(table_count = self.tables.len(), "migrating to catalog format version 4");
     }
 
     /// Whether the records being applied were logged in format version 1. Their results have been
@@ -42,6 +49,11 @@ impl CatalogState {
     /// Whether the records being applied were logged in format version 1 or 2.
     pub fn is_replaying_version_2(&self) -> bool {
         self.log_format_version < FormatVersion::V3
+    }
+
+    /// Whether the records being applied were logged in format version 1, 2 or 3.
+    pub fn is_replaying_version_3(&self) -> bool {
+        self.log_format_version < FormatVersion::V4
     }
 }
 

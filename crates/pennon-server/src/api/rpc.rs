@@ -109,7 +109,7 @@ impl Handler for RpcHandler {
 
     async fn authenticate(&self, identity: RemoteIdentity) -> Result<ClientState> {
         let (principal, is_outdated) = match identity {
-            RemoteIdentity::ApiKey(ClientIdentity { api_key, is_outdated }) => {
+            RemoteIdentity::ApiKey(ClientIdentity { api_key, is_outdated, .. }) => {
                 (Some(self.services.authorizer.authenticate(&api_key).await?), is_outdated)
             }
             RemoteIdentity::Node(_) => (None, false),
