@@ -1,0 +1,79 @@
+# expected-failure: strict
+"""Four large REST takes miss on another shard of a large table, while the store is slow. With
+--control the same takes miss on the node's own shard.
+"""
+
+import collections
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pyarrow as pa
+import requests
+from support.harness import FAST_STORE, IS_CONTROL, Cluster, finish
+
+BLOCK_ROW_COUNT, BATCH_ROW_COUNT, LARGE_TAKE_ROW_COUNT = 1 << 20, 1 << 17, 5000
+generator = np.random.default_rng(0)
+
+
+def build_rows(row_count, dimension):
+    return pa.table(
+        {
+            "vector": pa.FixedSizeListArray.from_arrays(
+                generator.random(row_count * dimension, dtype=np.float32), dimension
+            )
+        }
+    )
+
+
+with Cluster(
+    "--catalog-nodes", 1, "--cache-nodes", 2, "--memory-bytes", "320MiB", *FAST_STORE
+) as cluster:
+
+    def take_rows(node, name, row_ids):
+        return cluster.post(f"/v1/table/{name}/take", {"row_ids": list(row_ids)}, url=node["url"])
+
+    def is_forwarded(node, name, row_id):
+        count = cluster.metric(node, "pennon_forwarded_fetches_total")
+        take_rows(node, name, [row_id]).raise_for_status()
+        return cluster.metric(node, "pennon_forwarded_fetches_total") > count
+
+    database = cluster.connect()
+    database.create_table("small", build_rows(200, 768))
+    large_table = database.create_table("large", build_rows(BATCH_ROW_COUNT, 24))
+    for _ in range(16):
+        large_table.append(build_rows(BATCH_ROW_COUNT, 24))
+    time.sleep(15)
+    for node in cluster.caches:
+        cluster.kill(node)
+    for node in cluster.caches:
+        cluster.start(node, wait=False)
+    time.sleep(10)
+    node = next(node for node in cluster.caches if not is_forwarded(node, "small", 0))
+    is_remote = [is_forwarded(node, "large", block * BLOCK_ROW_COUNT) for block in range(2)]
+    assert sorted(is_remote) == [False, True], f"the node must hold one of two shards: {is_remote}"
+    take_rows(node, "small", range(200)).raise_for_status()
+    store = cluster.ready["store"]
+    requests.put(
+        f"{store['endpoint']}/_control/behavior",
+        json={"latency_ms": [200, 200], "error_rate": 0.0},
+        headers={"Authorization": f"Bearer {store['secret_access_key']}"},
+    ).raise_for_status()
+    first_id = is_remote.index(not IS_CONTROL) * BLOCK_ROW_COUNT
+    outcomes = collections.Counter()
+    with ThreadPoolExecutor() as executor:
+        misses = []
+        for index in range(1, 5):
+            start = first_id + index * BATCH_ROW_COUNT
+            misses.append(
+                executor.submit(
+                    take_rows, node, "large", range(start, start + LARGE_TAKE_ROW_COUNT)
+                )
+            )
+            time.sleep(0.05)
+        while not all(miss.done() for miss in misses):
+            response = take_rows(node, "small", range(200))
+            outcomes["answered" if response.ok else response.json()["message"]] += 1
+            time.sleep(0.01)
+    print("status codes of the large takes:", [miss.result().status_code for miss in misses])
+finish(set(outcomes) == {"answered"}, "every take of cached rows is answered", dict(outcomes))

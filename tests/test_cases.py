@@ -1,0 +1,76 @@
+"""Runs the programs in cases/. See cases/README.md."""
+
+import os
+import re
+import signal
+import subprocess
+import sys
+import tempfile
+from contextlib import suppress
+from pathlib import Path
+
+import pytest
+from cases.support.exit_status import FAILURE_EXIT_STATUS
+from cluster import BINARY, REPOSITORY_ROOT
+
+CASES_DIRECTORY = Path(__file__).parent / "cases"
+TIMEOUT_S = 900
+
+
+class BrokenPromiseError(Exception):
+    """A case ran to its end, and the system did not do what the case expects."""
+
+
+def collect_cases():
+    for path in sorted(CASES_DIRECTORY.glob("*/*.py")):
+        if path.parent.name == "support":
+            continue
+        marker = re.match(r"# expected-failure: (strict|race)\n", path.read_text())
+        marks = []
+        if marker:
+            is_strict = marker[1] == "strict"
+            marks.append(
+                pytest.mark.xfail(raises=BrokenPromiseError, strict=is_strict, reason="known issue")
+            )
+        yield pytest.param(path, id=f"{path.parent.name}-{path.stem}", marks=marks)
+
+
+def run_case(path, variables):
+    """Returns the exit status and the output, and leaves no process or file behind."""
+    with tempfile.TemporaryDirectory() as directory, tempfile.TemporaryFile() as output_file:
+        environment = {
+            **os.environ,
+            "PENNON_BINARY": str(BINARY),
+            "PYTHONPATH": str(CASES_DIRECTORY),
+            "TMPDIR": directory,
+            **variables,
+        }
+        process = subprocess.Popen(
+            [sys.executable, path],
+            cwd=REPOSITORY_ROOT,
+            env=environment,
+            stdout=output_file,
+            stderr=subprocess.STDOUT,
+            start_new_session=True,
+        )
+        try:
+            with suppress(subprocess.TimeoutExpired):
+                process.wait(TIMEOUT_S)
+        finally:
+            with suppress(ProcessLookupError):
+                os.killpg(process.pid, signal.SIGKILL)
+        output_file.seek(0)
+        return process.wait(), output_file.read().decode(errors="replace")
+
+
+@pytest.mark.parametrize("path", list(collect_cases()))
+def test_case(path, request):
+    variables = {}
+    if "# needs: cluster\n" in path.read_text():
+        cluster = request.getfixturevalue("private_cluster")
+        variables = {"PENNON_URL": cluster.url, "PENNON_API_KEY": cluster.api_key}
+    exit_status, output = run_case(path, variables)
+    print(output)
+    if exit_status == FAILURE_EXIT_STATUS:
+        raise BrokenPromiseError(output[-1000:])
+    assert exit_status == 0, f"the set-up failed, or took over {TIMEOUT_S} s"
