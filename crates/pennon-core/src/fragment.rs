@@ -29,6 +29,17 @@ pub struct DataFile {
     pub lance_metadata: Bytes,
 }
 
+impl DataFile {
+    /// Distinguishes the files of a table in caches. The id of an external file is a hash of its
+    /// path that a client could make collide, so the path is included.
+    pub fn get_identity(&self) -> (FileId, Option<&str>) {
+        match &self.location {
+            FileLocation::External { path } => (self.id, Some(path)),
+            _ => (self.id, None),
+        }
+    }
+}
+
 /// The version at which each row was created and last updated.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lineage {

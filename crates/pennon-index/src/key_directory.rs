@@ -9,12 +9,11 @@ use std::sync::Arc;
 use foldhash::{HashMap, HashSet};
 use pennon_core::{ExtentKey, TableId};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::{
     KeyRun, RecordAddress, Records,
     key_run::{KEY_PAGE_FORMAT, select_bucket},
-    layout::derive_extent_key,
+    layout::{compute_extent_key, derive_extent_key},
 };
 
 const RUN_INDEX_BITS: u32 = 9;
@@ -36,18 +35,14 @@ impl KeyDirectory {
     fn new(runs: &[KeyRun]) -> Self {
         assert!(runs.len() <= MAX_RUN_COUNT, "a directory cannot name {} runs", runs.len());
         let run_keys: Vec<_> = runs.iter().map(|run| run.extent_key.0).collect();
-        let mut hasher = Xxh3Default::new();
-        run_keys.iter().for_each(|key| hasher.update(&key.to_le_bytes()));
+        let ExtentKey(first_key) = compute_extent_key(&("key directory", &run_keys));
         let row_count = runs.iter().map(KeyRun::get_row_count).sum();
-        Self { first_key: hasher.digest128(), row_count, run_keys }
+        Self { first_key, row_count, run_keys }
     }
 
     /// Where the cache holds the list of a table's directories. Any earlier list is valid too.
     pub fn get_list_key(table_id: TableId) -> ExtentKey {
-        let mut hasher = Xxh3Default::new();
-        hasher.update(KEY_PAGE_FORMAT);
-        hasher.update(&table_id.0.to_le_bytes());
-        ExtentKey(hasher.digest128())
+        compute_extent_key(&(KEY_PAGE_FORMAT, table_id))
     }
 
     pub fn iter_extent_keys(&self) -> impl Iterator<Item = ExtentKey> + use<> {

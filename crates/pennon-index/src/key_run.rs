@@ -8,9 +8,8 @@ use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use pennon_core::{ExtentKey, Fragment, TableId};
-use xxhash_rust::xxh3::Xxh3Default;
 
-use crate::{KeyDigest, RecordAddress};
+use crate::{KeyDigest, RecordAddress, compute_extent_key};
 
 /// Part of every key. Change it with the format of a run, a directory or a digest.
 pub(crate) const KEY_PAGE_FORMAT: &[u8] = b"pennon key pages 1";
@@ -52,13 +51,8 @@ impl KeyRun {
         fragment: &Arc<Fragment>,
     ) -> Vec<Self> {
         let row_count = fragment.physical_row_count;
-        let mut hasher = Xxh3Default::new();
-        hasher.update(KEY_PAGE_FORMAT);
-        for word in [table_id.0, row_count.into()] {
-            hasher.update(&word.to_le_bytes());
-        }
-        hasher.update(column_id);
-        let first_key = hasher.digest128();
+        let ExtentKey(first_key) =
+            compute_extent_key(&(KEY_PAGE_FORMAT, table_id, row_count, column_id));
         let name_run = |start: u32| Self {
             extent_key: crate::layout::derive_extent_key(first_key, start / MAX_RUN_ROW_COUNT),
             fragment: fragment.clone(),

@@ -7,11 +7,12 @@ use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use pennon_core::{DataFile, ExtentKey, Fragment, TARGET_EXTENT_BYTES, TableId};
-use xxhash_rust::xxh3::Xxh3Default;
+use serde::Serialize;
+use smallvec::SmallVec;
 
 /// Part of every key. Change it with the row format or with the rows in an extent, so that a disk
 /// tier or a peer of another release is not misread.
-const ROW_PAGE_FORMAT: &[u8] = b"pennon row pages 2";
+const ROW_PAGE_FORMAT: &[u8] = b"rows 3";
 /// Bounds an extent whose rows are much larger than their compressed form.
 const MAX_EXTENT_BITS: u32 = 12;
 /// An odd constant with mixed bits, so that the keys of a fragment's extents differ in all bits.
@@ -45,6 +46,14 @@ fn get_rows_per_extent(size_bytes: u64, row_count: u32) -> u32 {
     1 << target_row_count.max(1).ilog2().min(MAX_EXTENT_BITS)
 }
 
+/// The key of the extent that `identity` describes, which starts with a tag for the kind of extent.
+/// The hash is cryptographic, because all tenants share the cache and choose parts of identities.
+pub fn compute_extent_key(identity: &impl Serialize) -> ExtentKey {
+    let encoded = postcard::to_extend(identity, SmallVec::<[u8; 256]>::new());
+    let hash = blake3::hash(&encoded.expect("an identity consists of strings and integers"));
+    ExtentKey(u128::from_le_bytes(hash.as_bytes().as_chunks().0[0]))
+}
+
 /// The key of one of a series of extents, whose identity has the hash `first_key`.
 #[inline]
 pub(crate) fn derive_extent_key(first_key: u128, extent_index: u32) -> ExtentKey {
@@ -71,20 +80,13 @@ impl PageLayout {
         files: impl Iterator<Item = (&'a DataFile, &'a Bytes)>,
         row_count: u32,
     ) -> Self {
-        let (mut hasher, mut size_bytes) = (Xxh3Default::new(), 0);
-        hasher.update(ROW_PAGE_FORMAT);
-        hasher.update(
-            [table_id.0, layout_hash, row_count.into()].map(u64::to_le_bytes).as_flattened(),
-        );
-        for (file, lance_metadata) in files {
-            hasher.update(file.id.0.as_bytes());
-            let sizes = [file.size_bytes, lance_metadata.len() as u64];
-            hasher.update(sizes.map(u64::to_le_bytes).as_flattened());
-            hasher.update(lance_metadata);
-            size_bytes += file.size_bytes;
-        }
+        let files: SmallVec<[_; 2]> = files
+            .map(|(file, lance_metadata)| (file.size_bytes, file.get_identity(), lance_metadata))
+            .collect();
+        let size_bytes = files.iter().map(|file| file.0).sum();
         let extent_bits = get_rows_per_extent(size_bytes, row_count).ilog2();
-        let hash = hasher.digest128();
+        let ExtentKey(hash) =
+            compute_extent_key(&(ROW_PAGE_FORMAT, table_id, layout_hash, row_count, &files[..]));
         Self { first_key: [(hash >> 64) as u64, hash as u64], extent_bits }
     }
 
@@ -141,5 +143,23 @@ impl FragmentPages {
     pub fn iter_extent_keys(&self) -> impl Iterator<Item = ExtentKey> + use<> {
         let layout = self.layout;
         (0..self.count_extents()).map(move |extent_index| layout.get_extent_key(extent_index))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pennon_core::FileLocation;
+
+    use super::*;
+
+    #[test]
+    fn files_whose_ids_collide_have_different_pages() {
+        let [first_key, second_key] = ["a.lance", "b.lance"].map(|path| {
+            let (id, size_bytes, lance_metadata) = Default::default();
+            let location = FileLocation::External { path: path.into() };
+            let file = DataFile { id, location, size_bytes, lance_metadata };
+            PageLayout::new(TableId(1), 0, &[file], 1).get_extent_key(0)
+        });
+        assert_ne!(first_key, second_key);
     }
 }

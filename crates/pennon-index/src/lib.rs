@@ -25,7 +25,7 @@ pub use key_index::{MAX_INLINE_KEY_COUNT, PagedFragment};
 pub use key_lookup::{KeyLookup, PagedRuns};
 pub use key_probe::{KeyHit, KeyPageReader, ProbePlan};
 pub use key_run::{KeyRun, MAX_RUN_ROW_COUNT, Records};
-pub use layout::{FragmentPages, PageKeys, PageLayout, RecordAddress};
+pub use layout::{FragmentPages, PageKeys, PageLayout, RecordAddress, compute_extent_key};
 pub use location_map::Location;
 pub use locator::{FRAGMENT_BYTES, LocatedRows, RowLocator};
 pub use resident_keys::StagedKeys;

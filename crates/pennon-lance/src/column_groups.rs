@@ -71,8 +71,17 @@ fn decode_dropped_fields(definition: &TableDefinition) -> Result<Vec<Field>> {
 
 /// The columns of the schema with the fields that were dropped from it.
 fn build_known_columns(definition: &TableDefinition) -> Result<Vec<FieldTree>> {
-    let fields = decode_definition(definition)?.fields.into_iter();
-    Ok(FieldTree::build_columns(fields.chain(decode_dropped_fields(definition)?)))
+    let (fields, mut dropped_fields) =
+        (decode_definition(definition)?.fields, decode_dropped_fields(definition)?);
+    let parent_ids: HashSet<_> = fields.iter().map(|field| field.parent_id).collect();
+    let leaf_ids = &collect_field_ids(&fields) - &parent_ids;
+    // A definition of catalog format 3 may keep the children of a field whose id was reused.
+    dropped_fields.retain(|field| !leaf_ids.contains(&field.parent_id));
+    Ok(FieldTree::build_columns(fields.into_iter().chain(dropped_fields)))
+}
+
+fn collect_field_ids(fields: &[Field]) -> HashSet<i32> {
+    fields.iter().map(|field| field.id).collect()
 }
 
 /// The parts of `trees` that a file holds, in its order.
@@ -238,7 +247,7 @@ pub(crate) fn keep_stored_fields(base: &TableState, state: &mut TableState) -> R
     Arc::make_mut(&mut state.definition).dropped_fields =
         match base.definition.schema_hash == state.definition.schema_hash {
             true => base.definition.dropped_fields.clone(),
-            false => encode_dropped_fields(&known_columns, state)?,
+            false => encode_dropped_fields(&known_columns, base, state)?,
         };
     Ok(())
 }
@@ -254,8 +263,12 @@ fn has_only_replaced_fields(mut original: pb::DataFile, new: &pb::DataFile) -> b
     is_changed && original == *new
 }
 
-/// The parts of `known_columns` that the schema of `state` lacks and its files hold.
-fn encode_dropped_fields(known_columns: &[FieldTree], state: &TableState) -> Result<Bytes> {
+/// The parts of the `known_columns` of `base` that the schema of `state` lacks and its files hold.
+fn encode_dropped_fields(
+    known_columns: &[FieldTree],
+    base: &TableState,
+    state: &TableState,
+) -> Result<Bytes> {
     let files = state.fragments.values().flat_map(|state| &state.fragment.files);
     let get_metadata = |file: &DataFile| {
         decode_original_file(file).map_or(file.lance_metadata.clone(), |it| it.lance_metadata)
@@ -264,11 +277,12 @@ fn encode_dropped_fields(known_columns: &[FieldTree], state: &TableState) -> Res
     for lance_metadata in files.map(get_metadata).collect::<HashSet<_>>() {
         stored_ids.extend(decode_field_positions(&lance_metadata)?.into_keys());
     }
-    let live_ids: HashSet<_> =
-        decode_definition(&state.definition)?.fields.iter().map(|field| field.id).collect();
+    let live_ids = collect_field_ids(&decode_definition(&state.definition)?.fields);
+    let base_ids = collect_field_ids(&decode_definition(&base.definition)?.fields);
     let (mut trees, mut fields) = (known_columns.iter().collect::<Vec<_>>(), Vec::new());
     while let Some(tree) = trees.pop() {
-        if live_ids.contains(&tree.field.id) {
+        // A new field may have the id of a dropped one, but has none of its children.
+        if live_ids.contains(&tree.field.id) && base_ids.contains(&tree.field.id) {
             trees.extend(&tree.children);
         } else if tree.contains_id(&|id| stored_ids.contains(&id))
             && !tree.contains_id(&|id| live_ids.contains(&id))

@@ -24,7 +24,7 @@ use prost::{Message, encoding};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
-    encode::FileLayout,
+    encode::{FileLayout, check_compression},
     error::Context,
     field_tree::compute_layout_hash,
     flags::{FLAG_EXPORTED, FRAGMENT_FLAGS, check_feature_flags},
@@ -65,6 +65,7 @@ pub fn build_definition(
         DataStorageFormat::new(stable_file_version()),
         HashMap::new(),
     );
+    manifest.schema.fields_pre_order().try_for_each(check_compression)?;
     manifest.reader_feature_flags = FLAG_STABLE_ROW_IDS;
     manifest.writer_feature_flags = FLAG_STABLE_ROW_IDS;
     let definition = extract_definition(&pb::Manifest::from(&manifest))?;
@@ -215,7 +216,8 @@ pub(crate) fn decode_definition(definition: &TableDefinition) -> Result<pb::Mani
 /// A parsed [`TableDefinition`]. It depends only on what `schema_hash` covers.
 #[derive(Clone, Debug)]
 pub struct TableSchema {
-    /// For the Lance reader. Has no fragments and no feature flags, and some columns are renamed.
+    /// For the Lance reader. Has no fragments and no feature flags, some columns are renamed, and
+    /// the fields are nullable.
     pub(crate) manifest: Arc<Manifest>,
     pub(crate) file_layout: Arc<FileLayout>,
     arrow_schema: SchemaRef,
@@ -254,6 +256,10 @@ impl TableSchema {
             if field.name.is_empty() || field.name.contains('`') {
                 field.name = format!("pennon column {}", field.id);
             }
+        }
+        // In the legacy format, the empty strings of a nullable field are read as nulls.
+        if manifest.data_storage_format.lance_file_format() != ConcreteFileVersion::V1 {
+            manifest.schema.fields.iter_mut().for_each(allow_nulls);
         }
         Ok(Self {
             primary_key_index,
@@ -301,6 +307,18 @@ impl TableSchema {
     pub fn conform_partial_batch(&self, batch: &RecordBatch) -> Result<PartialBatch> {
         PartialBatch::new(batch, &self.arrow_schema)?
             .try_map_batch(|batch| convert_from_stored_types(encode_json_columns(&batch)?))
+    }
+}
+
+/// A deleted row or a replaced value may be null in a field that is no longer nullable.
+fn allow_nulls(field: &mut lance_core::datatypes::Field) {
+    field.nullable = true;
+    match &mut field.children[..] {
+        // Arrow forbids nullable entries and keys.
+        [entries] if field.logical_type.is_map() => {
+            entries.children.iter_mut().skip(1).for_each(allow_nulls)
+        }
+        children => children.iter_mut().for_each(allow_nulls),
     }
 }
 

@@ -1,6 +1,7 @@
 //! Record batches to Lance data files.
 
 use std::{
+    borrow::Cow,
     io,
     panic::AssertUnwindSafe,
     pin::Pin,
@@ -15,8 +16,12 @@ use arrow::{
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::FutureExt;
+use lance_arrow::RecordBatchExt;
 use lance_core::datatypes::{Field, Schema};
-use lance_encoding::constants::COMPRESSION_META_KEY;
+use lance_encoding::{
+    constants::{COMPRESSION_META_KEY, PACKED_STRUCT_META_KEY, PCODEC_COMPRESSION},
+    encodings::physical::block::CompressionScheme,
+};
 use lance_file::{
     version::ConcreteFileVersion,
     versions::{create_writer, data_file_columns},
@@ -36,8 +41,11 @@ use crate::{
     small_decode::decode_small_file,
     small_file::{encode_small_file, measure_batch},
     small_footer::FooterWriter,
+    storable_fields::{OmittableField, check_storable_field, list_omittable_fields, remove_fields},
     stored_types::{convert_to_stored_types, encode_json_columns, find_narrow_schema},
 };
+
+const OPTION_PREFIX: &str = "lance-encoding:";
 
 /// What all the files that Pennon writes for one schema have in common.
 #[derive(Debug)]
@@ -47,6 +55,9 @@ pub(crate) struct FileLayout {
     schema: Arc<Schema>,
     pub lance_metadata: Bytes,
     pub narrow_schema: Option<SchemaRef>,
+    pub omittable_fields: Vec<OmittableField>,
+    /// The fields that are written, if the files omit some.
+    projection: Option<SchemaRef>,
     /// Whether the user chose encoding options. Lance checks them only when it encodes rows, so
     /// every file then goes through its writer, as the files of a compaction do.
     has_encoding_options: bool,
@@ -58,12 +69,22 @@ impl FileLayout {
     pub fn new(manifest: &Manifest) -> Self {
         let mut schema = manifest.schema.clone();
         let has_encoding_options = (schema.fields_pre_order())
-            .any(|field| field.metadata.keys().any(|key| key.starts_with("lance-encoding:")));
+            .any(|field| field.metadata.keys().any(|key| key.starts_with(OPTION_PREFIX)));
         schema.fields.iter_mut().for_each(disable_text_compression);
         Self {
             narrow_schema: find_narrow_schema((&manifest.schema).into()),
             has_encoding_options,
             ..Self::from_schema(manifest.data_storage_format.lance_file_format(), schema)
+        }
+    }
+
+    /// The layout of files that store the same batches with `schema`.
+    fn with_schema(&self, schema: Schema) -> Self {
+        Self {
+            narrow_schema: self.narrow_schema.clone(),
+            projection: self.projection.clone(),
+            has_encoding_options: self.has_encoding_options,
+            ..Self::from_schema(self.version, schema)
         }
     }
 
@@ -87,6 +108,8 @@ impl FileLayout {
         };
         Self {
             version,
+            omittable_fields: list_omittable_fields(&schema.fields, &[], version),
+            projection: None,
             schema: Arc::new(schema),
             lance_metadata: file.encode_to_vec().into(),
             narrow_schema: None,
@@ -112,9 +135,47 @@ impl TableSchema {
         decode_small_file(&layout.schema, footer, self.get_arrow_schema(), contents, row_count)
     }
 
+    /// A schema for encoding the same batches to files without the fields `field_ids`.
+    pub fn omit_fields(&self, field_ids: &[i32]) -> Cow<'_, Self> {
+        let mut schema = Cow::Borrowed(self);
+        if !field_ids.is_empty() {
+            let mut file_schema = Schema::clone(&self.file_layout.schema);
+            remove_fields(&mut file_schema.fields, field_ids);
+            let projection = Some(SchemaRef::new((&file_schema).into()));
+            let layout = FileLayout { projection, ..self.file_layout.with_schema(file_schema) };
+            schema.to_mut().file_layout = layout.into();
+        }
+        schema
+    }
+
+    /// A schema for encoding the same batches without the user's encoding options, if it has any.
+    pub fn remove_encoding_options(&self) -> Option<Self> {
+        fn remove_options(field: &mut Field) {
+            field.children.iter_mut().for_each(remove_options);
+            (field.metadata)
+                .retain(|key, _| !key.starts_with(OPTION_PREFIX) || key == PACKED_STRUCT_META_KEY);
+        }
+        self.file_layout.has_encoding_options.then(|| {
+            let (mut schema, mut file_schema) =
+                (self.clone(), Schema::clone(&self.file_layout.schema));
+            file_schema.fields.iter_mut().for_each(remove_options);
+            schema.file_layout = self.file_layout.with_schema(file_schema).into();
+            schema
+        })
+    }
+
     /// Whether the table's files are in the legacy format, which Pennon reads but does not write.
     pub fn has_legacy_format(&self) -> bool {
         self.file_layout.version == ConcreteFileVersion::V1
+    }
+}
+
+/// Lance checks the name of a compression only for a page whose values differ.
+pub(crate) fn check_compression(field: &Field) -> Result<()> {
+    match field.metadata.get(COMPRESSION_META_KEY).filter(|name| *name != PCODEC_COMPRESSION) {
+        Some(name) => (name.parse::<CompressionScheme>().map(drop))
+            .or_invalid(&format!("cannot compress the field {:?}", field.name)),
+        None => Ok(()),
     }
 }
 
@@ -172,11 +233,7 @@ impl FileEncoder {
         };
         let mut file_schema = Schema::clone(&schema.file_layout.schema);
         file_schema.fields.extend(SpilledLineage::build_fields()?);
-        let layout = FileLayout {
-            narrow_schema: schema.file_layout.narrow_schema.clone(),
-            ..FileLayout::from_schema(schema.file_layout.version, file_schema)
-        };
-        Self::from_layout(Arc::new(layout), Some(lineage))
+        Self::from_layout(Arc::new(schema.file_layout.with_schema(file_schema)), Some(lineage))
     }
 
     fn from_layout(
@@ -188,6 +245,7 @@ impl FileEncoder {
             Unsupported,
             "Pennon does not write the legacy Lance file format: write with a Lance client, or overwrite the table with data_storage_version=\"stable\""
         );
+        layout.schema.fields.iter().try_for_each(|it| check_storable_field(it, layout.version))?;
         let output = SharedBuffer::default();
         let sink = Box::new(FileSink { output: output.clone(), size_bytes: 0 });
         // The input arrays are immutable, so Lance need not copy the ones that it buffers.
@@ -212,6 +270,9 @@ impl FileEncoder {
 
     async fn encode_batch(&mut self, batch: &RecordBatch) -> Result<()> {
         let mut batch = convert_to_stored_types(batch, self.layout.narrow_schema.as_ref())?;
+        if let Some(projection) = &self.layout.projection {
+            batch = batch.project_by_schema(projection).or_internal("cannot omit null fields")?;
+        }
         if let Some(lineage) = &mut self.spilled_lineage {
             batch = lineage.append_columns(&batch)?;
         }

@@ -13,14 +13,14 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use lance_core::cache::{CacheBackend, CacheCodec, CacheEntry, CacheLoader, InternalCacheKey};
 use parking_lot::Mutex;
-use pennon_core::{DataFile, FileId, TableId};
+use pennon_core::{DataFile, FileId, FileLocation, TableId};
 use quick_cache::{OptionsBuilder, Weighter, sync::Cache};
 
 const DEFAULT_CAPACITY_BYTES: u64 = 64 << 20;
 /// The allocations around one entry, which Lance does not count.
 const ENTRY_OVERHEAD_BYTES: usize = 256;
 
-type FragmentKey = (TableId, Vec<FileId>);
+type FragmentKey = (TableId, Vec<(FileId, FileLocation)>);
 type WeightedFragment = (Arc<Mutex<FragmentEntries>>, u64);
 
 static CACHE: LazyLock<Cache<FragmentKey, WeightedFragment, StoredWeight>> = LazyLock::new(|| {
@@ -74,7 +74,7 @@ impl AsRef<[u8]> for TrackedBuffer {
 
 impl FragmentMetadata {
     pub fn open(table_id: TableId, files: &[DataFile]) -> Self {
-        let key = (table_id, files.iter().map(|file| file.id).collect());
+        let key = (table_id, files.iter().map(|file| (file.id, file.location.clone())).collect());
         let fragment = CACHE.get(&key).map(|(fragment, _)| fragment).unwrap_or_default();
         Self { key, fragment, recent_buffers: Mutex::default() }
     }

@@ -3,8 +3,9 @@
 use std::{ops::Range, sync::Arc};
 
 use arrow::{
-    array::{RecordBatch, RecordBatchOptions, UInt32Array},
+    array::{ArrayRef, RecordBatch, RecordBatchOptions, UInt32Array},
     compute::{concat_batches, take_record_batch},
+    datatypes::{Field, FieldRef, Fields, Schema as ArrowSchema},
 };
 use futures::{StreamExt, future::try_join_all};
 use lance_core::datatypes::Schema;
@@ -20,6 +21,7 @@ use crate::{
     FileSource, TableSchema,
     error::Context,
     source::{FragmentStore, MIN_BLOCK_BYTES},
+    split_lists::{merge_file_batches, split_projection},
     stored_types::convert_from_stored_types,
 };
 
@@ -34,7 +36,8 @@ const NARROW_COLUMNS_DIVISOR: u64 = 16;
 const NARROW_BATCH_ROW_COUNT: u32 = 127;
 
 /// Reads physical rows, deleted ones included. `columns` are top-level names; `None` selects all.
-/// A column that no file of the fragment holds is null.
+/// A column that no file of the fragment holds is null. The values of a deleted row are undefined,
+/// so a field of the result may be nullable although the table's is not.
 pub async fn read_fragment(
     schema: &TableSchema,
     fragment: &Fragment,
@@ -62,8 +65,9 @@ pub async fn read_fragment_prefix(
         _ => row_count.div_ceil(MAX_BATCH_COUNT).max(MIN_BATCH_ROW_COUNT),
     };
     let batch_row_count = limit_batch_row_count(schema, batch_row_count);
-    let read_rows = async move |reader: FragmentReader| {
-        let mut tasks = reader.take_range(offsets, batch_row_count).await?;
+    let start_offset = offsets.start;
+    let read_rows = |reader: FragmentReader| async move {
+        let mut tasks = reader.take_range(start_offset..end_offset, batch_row_count).await?;
         let (mut batches, mut remaining_bytes) = (Vec::new(), max_bytes);
         while let Some(task) = tasks.next().await {
             let batch = task.await?;
@@ -100,8 +104,8 @@ pub async fn take_fragment_rows(
     source: Arc<dyn FileSource>,
 ) -> Result<RecordBatch> {
     let end_offset = offsets.iter().max().map_or(0, |offset| offset.saturating_add(1));
-    let chunks = offsets.chunks(limit_batch_row_count(schema, u32::MAX) as usize);
     let read_rows = |reader: FragmentReader| async move {
+        let chunks = offsets.chunks(limit_batch_row_count(schema, u32::MAX) as usize);
         try_join_all(chunks.map(|offsets| reader.take_as_batch(offsets, None))).await
     };
     let row_count = offsets.len();
@@ -126,8 +130,9 @@ pub async fn read_fragment_row(
     offset: u32,
     source: Arc<dyn FileSource>,
 ) -> Result<RecordBatch> {
-    let read_rows =
-        async move |reader: FragmentReader| Ok(vec![reader.take_as_batch(&[offset], None).await?]);
+    let read_rows = |reader: FragmentReader| async move {
+        Ok(vec![reader.take_as_batch(&[offset], None).await?])
+    };
     let end_offset = offset.saturating_add(1);
     let selection = RowSelection { row_count: 1, end_offset, max_whole_bytes: 0, is_sparse: true };
     read_with(schema, fragment, selection, None, source, read_rows).await
@@ -157,7 +162,7 @@ async fn read_with<F: Future<Output = lance_core::Result<Vec<RecordBatch>>>>(
     RowSelection { row_count, end_offset, max_whole_bytes, is_sparse }: RowSelection,
     columns: Option<&[String]>,
     source: Arc<dyn FileSource>,
-    read_rows: impl FnOnce(FragmentReader) -> F,
+    read_rows: impl Fn(FragmentReader) -> F,
 ) -> Result<RecordBatch> {
     let physical_row_count = fragment.physical_row_count;
     ensure!(
@@ -197,7 +202,14 @@ async fn read_with<F: Future<Output = lance_core::Result<Vec<RecordBatch>>>>(
             let config = FragReadConfig::default()
                 .with_ignore_deletions(true)
                 .with_scan_scheduler(scheduler);
-            read_rows(fragment.open(&projection, config).await?).await
+            match split_projection(&fragment, &projection) {
+                None => read_rows(fragment.open(&projection, config).await?).await,
+                Some(parts) => {
+                    let readers = parts.iter().map(|(file, part)| file.open(part, config.clone()));
+                    let reads = try_join_all(readers).await?.into_iter().map(read_rows);
+                    Ok(vec![merge_file_batches(&projection, &try_join_all(reads).await?)?])
+                }
+            }
         });
         let batches = batches.await?.into_iter().map(convert_from_stored_types);
         let batches = batches.collect::<Result<Vec<_>>>()?;
@@ -206,8 +218,14 @@ async fn read_with<F: Future<Output = lance_core::Result<Vec<RecordBatch>>>>(
         let (_, arrays, row_count) = batch.or_internal("cannot join the batches")?.into_parts();
         (arrays, row_count)
     };
+    let describe_array = |(field, array): (&FieldRef, &ArrayRef)| {
+        let is_nullable = field.is_nullable() || array.is_nullable();
+        Field::clone(field).with_nullable(is_nullable).with_data_type(array.data_type().clone())
+    };
+    let fields: Fields = output_schema.fields().iter().zip(&arrays).map(describe_array).collect();
+    let output_schema = ArrowSchema::new_with_metadata(fields, output_schema.metadata().clone());
     let options = RecordBatchOptions::new().with_row_count(Some(row_count));
-    RecordBatch::try_new_with_options(output_schema, arrays, &options.with_match_field_names(false))
+    RecordBatch::try_new_with_options(output_schema.into(), arrays, &options)
         .or_internal("a data file does not match the table's schema")
 }
 

@@ -4,19 +4,21 @@
 use std::{panic::AssertUnwindSafe, sync::Arc};
 
 use arrow::{
-    array::{ArrayData, AsArray, RecordBatch, make_array},
+    array::{Array, ArrayData, AsArray, RecordBatch, StringArray, StructArray, make_array},
     compute::cast,
     datatypes::{DataType, Field, FieldRef, Schema, SchemaRef},
 };
 use lance_arrow::json::{
-    JsonEncoding, convert_lance_json_to_arrow, has_arrow_json_fields, has_json_fields,
-    lance_json_to_arrow_json,
+    JsonEncoding, has_arrow_json_fields, has_json_fields, is_json_field, lance_json_to_arrow_json,
 };
 use lance_table_runtime::write::SchemaAdapter;
 use pennon_core::{Result, ensure, error};
 use pennon_rows::{MAX_JSON_DEPTH, widen_dictionaries};
 
-use crate::error::Context;
+use crate::{
+    error::Context,
+    jsonb::{format_jsonb, measure_jsonb_depth, measure_text_depth},
+};
 
 /// Pennon refuses JSON deeper than [`MAX_JSON_DEPTH`], but a Lance client does not. Lance's codec is
 /// recursive, so such values are converted on a thread with a stack for this many levels.
@@ -69,7 +71,9 @@ pub(crate) fn encode_json_columns(batch: &RecordBatch) -> Result<RecordBatch> {
 pub(crate) fn convert_from_stored_types(mut batch: RecordBatch) -> Result<RecordBatch> {
     if batch.schema_ref().fields().iter().any(|field| has_json_fields(field)) {
         batch = run_json_codec(&batch, || {
-            convert_lance_json_to_arrow(&batch).or_internal("cannot decode a JSON column")
+            let rows = StructArray::from(batch.clone()).into_data();
+            let rows = format_json_values(&Field::new("", rows.data_type().clone(), false), rows);
+            Ok(StructArray::from(rows.or_internal("cannot decode a JSON column")?).into())
         })?;
     }
     let fields: Vec<_> = batch.schema_ref().fields().iter().map(widen_dictionaries).collect();
@@ -109,67 +113,43 @@ fn run_json_codec(
     result.unwrap_or_else(|_| Err(error!(Internal, "a stored JSON value is corrupt")))
 }
 
-fn measure_json_depth(field: &Field, data: ArrayData) -> usize {
+fn get_child_fields(data_type: &DataType) -> &[FieldRef] {
     use DataType::*;
-    let children = match (JsonEncoding::of_field(field), field.data_type()) {
-        (Some(_), _) => {
-            let array = make_array(data);
-            let small_texts = array.as_string_opt::<i32>().into_iter().flatten();
-            let large_texts = array.as_string_opt::<i64>().into_iter().flatten();
-            let text_depths = small_texts.chain(large_texts).flatten().map(measure_text_depth);
-            let values = array.as_binary_opt::<i64>().into_iter().flatten().flatten();
-            return text_depths.chain(values.map(measure_jsonb_depth)).max().unwrap_or(0);
-        }
-        (_, Struct(fields)) => &fields[..],
-        (_, List(field) | LargeList(field) | FixedSizeList(field, _) | Map(field, _)) => {
+    match data_type {
+        Struct(fields) => fields,
+        List(field) | LargeList(field) | FixedSizeList(field, _) | Map(field, _) => {
             std::slice::from_ref(field)
         }
         _ => &[],
-    };
-    let children = children.iter().zip(data.child_data());
+    }
+}
+
+/// Converts the JSONB values of `data` to text, at any depth.
+fn format_json_values(field: &Field, data: ArrayData) -> arrow::error::Result<ArrayData> {
+    if is_json_field(field) {
+        let array = make_array(data);
+        let texts = array.as_binary::<i64>().iter().map(|value| value.map(format_jsonb));
+        return Ok(texts.collect::<StringArray>().into_data());
+    }
+    if !has_json_fields(field) {
+        return Ok(data);
+    }
+    let children = get_child_fields(field.data_type()).iter().zip(data.child_data());
+    let children = children.map(|(field, data)| format_json_values(field, data.clone()));
+    let children = children.collect::<Result<_, _>>()?;
+    let data_type = lance_json_to_arrow_json(field).data_type().clone();
+    data.into_builder().data_type(data_type).child_data(children).build()
+}
+
+fn measure_json_depth(field: &Field, data: ArrayData) -> usize {
+    if JsonEncoding::of_field(field).is_some() {
+        let array = make_array(data);
+        let small_texts = array.as_string_opt::<i32>().into_iter().flatten();
+        let large_texts = array.as_string_opt::<i64>().into_iter().flatten();
+        let text_depths = small_texts.chain(large_texts).flatten().map(measure_text_depth);
+        let values = array.as_binary_opt::<i64>().into_iter().flatten().flatten();
+        return text_depths.chain(values.map(measure_jsonb_depth)).max().unwrap_or(0);
+    }
+    let children = get_child_fields(field.data_type()).iter().zip(data.child_data());
     children.map(|(field, data)| measure_json_depth(field, data.clone())).max().unwrap_or(0)
-}
-
-/// `text` is valid JSON.
-fn measure_text_depth(text: &str) -> usize {
-    let (mut bytes, mut is_in_string) = (text.bytes(), false);
-    let (mut depth, mut max_depth) = (0_usize, 0);
-    while let Some(byte) = bytes.next() {
-        match (byte, is_in_string) {
-            (b'"', _) => is_in_string = !is_in_string,
-            (b'\\', true) => drop(bytes.next()),
-            (b'[' | b'{', false) => (depth, max_depth) = (depth + 1, max_depth.max(depth + 1)),
-            (b']' | b'}', false) => depth = depth.saturating_sub(1),
-            _ => {}
-        }
-    }
-    max_depth
-}
-
-/// A JSONB container is a header with its kind and size, a header with the type and length of each
-/// entry, and the entries. The crate `lance-jsonb` documents the format.
-fn measure_jsonb_depth(value: &[u8]) -> usize {
-    const SIZE_MASK: u32 = (1 << 29) - 1;
-    const LENGTH_MASK: u32 = (1 << 28) - 1;
-    const SCALAR_KIND: u32 = 1;
-    const OBJECT_KIND: u32 = 2;
-    const CONTAINER_TYPE: u32 = 5;
-    let (mut containers, mut max_depth) = (vec![(value, 1)], 0);
-    while let Some((container, depth)) = containers.pop() {
-        max_depth = max_depth.max(depth);
-        let mut words = container.as_chunks().0.iter().map(|word| u32::from_be_bytes(*word));
-        let entry_count = words.next().map_or(0, |header| match header >> 29 {
-            SCALAR_KIND => 1,
-            OBJECT_KIND => 2 * (header & SIZE_MASK) as usize,
-            _ => (header & SIZE_MASK) as usize,
-        });
-        let mut entries = container.get(4 * (1 + entry_count)..).unwrap_or_default();
-        for header in words.take(entry_count) {
-            let Some(entry) = entries.split_off(..(header & LENGTH_MASK) as usize) else { break };
-            if header >> 28 & 7 == CONTAINER_TYPE {
-                containers.push((entry, depth + 1));
-            }
-        }
-    }
-    max_depth
 }

@@ -8,12 +8,12 @@ use arrow::{
         make_array,
     },
     buffer::{MutableBuffer, NullBuffer},
-    compute::{CastOptions, cast_with_options},
     datatypes::{BinaryType, ByteArrayType, DataType, LargeBinaryType, LargeUtf8Type, Utf8Type},
     error::{ArrowError, Result},
 };
 
 use crate::{
+    convert::cast_exactly,
     layout::{Layout, Shape, Value, split_u32},
     lists::{build_lists, build_offsets},
 };
@@ -77,7 +77,7 @@ fn restore_type(layout: &Layout, array: ArrayRef) -> Result<ArrayRef> {
     if std::mem::discriminant(&layout.data_type) == std::mem::discriminant(&layout.stored_type) {
         return Ok(array);
     }
-    cast_with_options(&array, &layout.data_type, &CastOptions { safe: false, ..Default::default() })
+    cast_exactly(&array, &layout.data_type)
 }
 
 fn build_fixed_array(

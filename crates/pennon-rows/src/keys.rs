@@ -4,7 +4,8 @@ use std::ops::RangeInclusive;
 
 use arrow::{
     array::{Array, AsArray, Int64Array, RecordBatch, downcast_integer_array, make_array},
-    compute::cast,
+    buffer::BooleanBuffer,
+    compute::{cast, filter, is_not_null},
     datatypes::{DataType, Field, Schema},
 };
 use bytes::Bytes;
@@ -155,6 +156,24 @@ fn check_no_nulls(array: &dyn Array) -> Result<()> {
         Some(index) => Err(error!(InvalidInput, "the primary key of row {index} is null")),
         None => Ok(()),
     }
+}
+
+/// As [`encode_keys`], for physical rows. It omits the values that are null or too long, which only
+/// deleted rows have, and also returns whether each row has a key.
+pub fn encode_valid_keys(array: &dyn Array) -> Result<(KeyList, BooleanBuffer)> {
+    let select_keys = || {
+        let is_key = if get_integer_range(get_value_type(array.data_type())).is_some() {
+            is_not_null(array)?
+        } else {
+            let values = cast(array, &DataType::LargeBinary)?;
+            let is_key = |value: Option<&[u8]>| value.is_some_and(|it| it.len() < MAX_KEY_BYTES);
+            values.as_binary::<i64>().iter().map(is_key).collect()
+        };
+        filter(array, &is_key).map(|keys| (keys, is_key))
+    };
+    let (keys, is_key) =
+        select_keys().map_err(|cause| error!(Internal, "cannot select the keys: {cause}"))?;
+    Ok((encode_keys(&keys)?, is_key.into_parts().0))
 }
 
 /// Encodes the values of a table's key column. A null key is refused. Repeated keys are kept.

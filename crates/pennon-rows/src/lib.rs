@@ -18,6 +18,7 @@ mod assemble;
 mod codec;
 mod convert;
 mod decode;
+mod dictionary;
 mod encode;
 mod extension;
 mod hash;
@@ -40,7 +41,8 @@ pub use ipc::{
     measure_ipc_messages, read_ipc_stream, write_ipc_stream,
 };
 pub use keys::{
-    check_keys, convert_json_keys, convert_keys, convert_typed_keys, encode_keys, is_key_type,
+    check_keys, convert_json_keys, convert_keys, convert_typed_keys, encode_keys,
+    encode_valid_keys, is_key_type,
 };
 pub use measure::{MAX_DECODED_BYTES, count_rows_within, measure_rows};
 pub use omitted::{PartialBatch, check_no_omitted_fields, conform_batch, relabel_batch};

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """pylance creates a table from a data frame with a categorical of booleans. With --control the
 categories are strings.
 """

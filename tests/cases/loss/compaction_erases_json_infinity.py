@@ -1,4 +1,3 @@
-# expected-failure: strict
 """pylance stores JSON numbers that are infinite or NaN, as `json.dumps` writes them. Pennon's
 compaction, and a native update of another column, turn them into null, so filters and
 `json_get_float` change their answers. With --control the numbers are finite.

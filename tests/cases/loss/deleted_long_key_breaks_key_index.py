@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A registration is refused because one key has over 1,023 bytes. The user deletes that row, and
 the registration succeeds. Then every get, upsert, append and delete by key fails with the deleted
 key's error. With --control the deleted key is short.

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A row with a null struct is updated, and pylance then adds a field to that struct, which has a
 required field.
 """

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A row is deleted, and pylance then casts a field of a list of structs. Lance scans the table, but
 a native get or update of a live row of that fragment fails with Internal. With --control no row is
 deleted.

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A Lance client fills the nulls of a column with merge_insert and then makes it non-nullable. With
 --control the column stays nullable.
 """

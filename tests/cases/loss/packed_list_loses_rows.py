@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A table is created with Lance's `lance-encoding:packed=true` on a list of structs instead of on
 its element. The write is acknowledged and readable from the cache, but after a restart of the cache
 nodes no row can be read, and pylance returns another column's values. `--control` packs the

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A list column is rewritten in place and dropped, and a new column gets its field id. With
 --control the list is not rewritten.
 """

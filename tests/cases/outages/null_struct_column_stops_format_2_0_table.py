@@ -1,4 +1,3 @@
-# expected-failure: strict
 """pylance adds a nullable struct column to a table in file format 2.0. Native writers that omit it
 are then refused, and compaction fails for good, although pylance's append of the same rows lands.
 With --control the table has format 2.1.

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """One accepted row holds 70,000 empty lists, and 300 ordinary rows follow. The control has 700
 empty lists.
 """

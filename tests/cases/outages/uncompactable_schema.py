@@ -1,4 +1,3 @@
-# expected-failure: strict
 """create accepts schemas that only the small-file encoder can write: compaction then fails every 2
 s for ever.
 """

@@ -17,6 +17,7 @@ pub use json::MAX_JSON_DEPTH;
 use pennon_core::{Result, ensure, error};
 
 use crate::{
+    dictionary::build_dictionary,
     measure::{MAX_DECODED_BYTES, measure_rows},
     path::Path,
     types::{self, OmittedFields, get_value_type},
@@ -113,9 +114,16 @@ fn unpack_values(array: &ArrayRef) -> arrow::error::Result<ArrayRef> {
 }
 
 /// Fails where Arrow's default cast gives a null.
-fn cast_exactly(array: &ArrayRef, target: &DataType) -> arrow::error::Result<ArrayRef> {
+pub(crate) fn cast_exactly(array: &ArrayRef, target: &DataType) -> arrow::error::Result<ArrayRef> {
     if array.data_type() == target {
         return Ok(array.clone());
     }
-    cast_with_options(array, target, &CastOptions { safe: false, ..Default::default() })
+    let options = CastOptions { safe: false, ..Default::default() };
+    cast_with_options(array, target, &options).or_else(|error| match target {
+        DataType::Dictionary(_, value_type) => {
+            let dictionary = build_dictionary(&cast_exactly(array, value_type)?)?;
+            cast_with_options(&dictionary, target, &options).or(Err(error))
+        }
+        _ => Err(error),
+    })
 }

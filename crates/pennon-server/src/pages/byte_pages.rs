@@ -12,10 +12,11 @@ use pennon_cache::{Admission, Extent, ExtentKey};
 use pennon_core::{
     DataFile, Error, ErrorKind, NodeId, Result, TableId, TableInfo, ensure, layout::get_object_key,
 };
+use pennon_index::compute_extent_key;
 use pennon_store::Priority;
 use pennon_transport::{Body, decode_message, encode_message};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128_with_seed};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{LoadOptions, PageStore};
 use crate::{
@@ -28,9 +29,6 @@ pub const BYTE_EXTENT_BYTES: u64 = Extent::TARGET_BYTES as u64;
 /// The unit of disk reads.
 const PAGE_BYTES: u64 = 16 << 10;
 const READ_CONCURRENCY: usize = 16;
-/// Hash seeds that separate the kinds of cache keys.
-const BYTE_EXTENT_SEED: u64 = 1;
-const OBJECT_SIZE_SEED: u64 = 2;
 
 /// A whole store object, or a file inside a shared one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,11 +49,9 @@ impl StoredFile {
         Self { table_id: table.id, key, offset, size_bytes: file.size_bytes }
     }
 
-    /// The key of an extent that holds exactly `range` of the file.
-    pub(super) fn get_range_key(&self, range: &Range<u64>, seed: u64) -> ExtentKey {
-        let numbers = [self.table_id.0, self.offset, self.size_bytes, range.start, range.end]
-            .map(u64::to_le_bytes);
-        ExtentKey(xxh3_128_with_seed(&[numbers.as_flattened(), self.key.as_bytes()].concat(), seed))
+    /// The key of an extent of `kind` that holds exactly `range` of the file.
+    pub(super) fn get_range_key(&self, range: &Range<u64>, kind: &str) -> ExtentKey {
+        compute_extent_key(&(kind, self, range))
     }
 
     pub(crate) fn get_extent_range(&self, extent_index: u64) -> Range<u64> {
@@ -64,7 +60,7 @@ impl StoredFile {
     }
 
     pub(crate) fn get_extent_key(&self, extent_index: u64) -> ExtentKey {
-        self.get_range_key(&self.get_extent_range(extent_index), BYTE_EXTENT_SEED)
+        self.get_range_key(&self.get_extent_range(extent_index), "byte extent")
     }
 
     pub(crate) fn get_extent_indexes(range: &Range<u64>) -> Range<u64> {
@@ -92,8 +88,7 @@ fn redact_store_error(cause: Error) -> Error {
 }
 
 fn get_object_size_key(table_id: TableId, key: &str) -> ExtentKey {
-    let identity = [&table_id.0.to_le_bytes(), key.as_bytes()].concat();
-    ExtentKey(xxh3_128_with_seed(&identity, OBJECT_SIZE_SEED))
+    compute_extent_key(&("object size", table_id, key))
 }
 
 fn encode_object_size(size_bytes: u64) -> Extent {

@@ -3,11 +3,12 @@
 
 use std::{ops::Range, sync::Arc};
 
+use arrow::array::RecordBatch;
 use pennon_cache::{Admission, Extent};
-use pennon_core::{Fragment, KeyList, Result, error};
+use pennon_core::{Fragment, Result, error};
 use pennon_index::{KeyDigest, KeyRun, Records};
 use pennon_lance::{FileSource, read_fragment};
-use pennon_rows::encode_keys;
+use pennon_rows::encode_valid_keys;
 use pennon_store::Priority;
 
 use super::{FragmentPages, LoadOptions, PageStore, RowSource, UNCOMMITTED_ROW, signal_miss};
@@ -59,21 +60,22 @@ impl RowSource {
         group.unwrap_or_else(|| (self.clone(), self.get_pages(fragment)))
     }
 
-    /// The keys of `rows`, which are at `offsets`. `None` if one of them was pruned.
+    /// The keys of `rows`, which are at `offsets`. `None` if one of them was pruned, or is a
+    /// deleted row whose key is null.
     fn extract_keys(&self, rows: &[&[u8]], offsets: Range<u32>) -> Result<Option<KeyEntries>> {
         if rows.iter().any(|row| row.is_empty()) {
             return Ok(None);
         }
         let rows = rows.iter().copied().zip(offsets).filter(|row| row.0 != UNCOMMITTED_ROW);
-        let keys = self.schemas.with_projection(self.get_key_column()?, |projection| {
+        self.schemas.with_projection(self.get_key_column()?, |projection| {
             let get_key = |(row, _): (_, u32)| {
                 let row: &[u8] = row;
                 Ok(&row[projection.find_ranges(row)?[0].clone()])
             };
             let key_rows = rows.clone().map(get_key).collect::<Result<Vec<_>>>()?;
-            encode_keys(projection.get_codec().decode_rows(&key_rows)?.column(0))
-        })?;
-        Ok(Some(digest_keys(&keys, rows.map(|row| row.1))))
+            let batch = projection.get_codec().decode_rows(&key_rows).ok();
+            batch.map(|batch| digest_keys(&batch, rows.map(|row| row.1))).transpose()
+        })
     }
 }
 
@@ -170,7 +172,7 @@ impl PageStore {
         let _reservation = reserve_memory().await?;
         let (offsets, columns) = (run.offsets.clone(), Some(source.get_key_column()?));
         let batch = self.read_from_store(source, &run.fragment, offsets, columns, priority).await?;
-        Ok(encode_run(digest_keys(&encode_keys(batch.column(0))?, run.offsets.clone())))
+        Ok(encode_run(digest_keys(&batch, run.offsets.clone())?))
     }
 
     /// Builds a run from the key column in `files`.
@@ -184,7 +186,7 @@ impl PageStore {
         let _memory = self.reserve_load(MemoryClass::Load, size_bytes, Priority::Prefetch).await?;
         let (offsets, columns) = (run.offsets.clone(), Some(source.get_key_column()?));
         let batch = read_fragment(&source.schemas.lance, &run.fragment, offsets, columns, files);
-        let keys = digest_keys(&encode_keys(batch.await?.column(0))?, run.offsets.clone());
+        let keys = digest_keys(&batch.await?, run.offsets.clone())?;
         Ok(convert_to_extent(run.encode_keys(keys.into_iter())))
     }
 
@@ -214,6 +216,9 @@ impl PageStore {
     }
 }
 
-fn digest_keys(keys: &KeyList, offsets: impl Iterator<Item = u32>) -> KeyEntries {
-    keys.iter().map(KeyDigest::new).zip(offsets).collect()
+/// `batch` has the key column of the rows at `offsets`.
+fn digest_keys(batch: &RecordBatch, offsets: impl Iterator<Item = u32>) -> Result<KeyEntries> {
+    let (keys, has_key) = encode_valid_keys(batch.column(0))?;
+    let offsets = offsets.zip(&has_key).filter_map(|(offset, has_key)| has_key.then_some(offset));
+    Ok(keys.iter().map(KeyDigest::new).zip(offsets).collect())
 }

@@ -14,7 +14,6 @@ use super::{PageStore, RowSource, StoredFile};
 
 /// Reads up to this size are cached, because every extent of a file repeats those of its metadata.
 const MAX_CACHED_READ_BYTES: u64 = 64 << 10;
-const EXACT_RANGE_SEED: u64 = 3;
 
 impl PageStore {
     pub(crate) async fn read_from_store(
@@ -86,7 +85,7 @@ impl StoreReader {
         range: Range<u64>,
         admission: Admission,
     ) -> Result<Bytes> {
-        let key = file.get_range_key(&range, EXACT_RANGE_SEED);
+        let key = file.get_range_key(&range, "exact range");
         let (page_store, priority) = (self.page_store.clone(), self.priority);
         let start_load = || async move {
             page_store.read_store_range(&file, range, priority).await.map(Extent::from_record)

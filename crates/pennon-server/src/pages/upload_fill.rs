@@ -10,9 +10,9 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use pennon_cache::{Admission, Extent, ExtentKey};
 use pennon_core::{DataFile, Fragment, Result, TableId, error};
+use pennon_index::compute_extent_key;
 use pennon_lance::{FileSource, read_file_definition, read_fragment_prefix};
 use pennon_store::Priority;
-use xxhash_rust::xxh3::xxh3_128;
 
 use super::{
     MIN_CACHED_RUN_ROW_COUNT, PageStore, RowFill, RowSource, Schemas, row_extent::RowExtent,
@@ -38,9 +38,7 @@ pub enum UploadContents {
 impl UploadPart {
     /// `part_id` is the store's, which differs for other contents.
     pub fn new(table_id: TableId, key: &str, upload_id: &str, index: usize, part_id: &str) -> Self {
-        let identity =
-            postcard::to_stdvec(&("upload part", table_id, key, upload_id, index, part_id));
-        Self(xxh3_128(&identity.expect("strings and integers can be encoded")))
+        Self(compute_extent_key(&("upload part", table_id, key, upload_id, index, part_id)).0)
     }
 
     fn get_size_key(self) -> ExtentKey {
@@ -48,7 +46,7 @@ impl UploadPart {
     }
 
     fn get_extent_key(self, extent_index: u64) -> ExtentKey {
-        ExtentKey(xxh3_128([self.0, extent_index.into()].map(u128::to_le_bytes).as_flattened()))
+        compute_extent_key(&("upload extent", self.0, extent_index))
     }
 }
 

@@ -140,8 +140,8 @@ impl Write<'_> {
             Some(fragment) => files.reuse_fragment(fragment),
             None => files.finish_segment(memory).boxed().await?,
         };
-        let describe_rows =
-            || Some(RejectedRows { hash, fragment: staged.fragments.first().cloned() });
+        let only_fragment = staged.fragments.first().filter(|_| staged.fragments.len() == 1);
+        let describe_rows = || Some(RejectedRows { hash, fragment: only_fragment.cloned() });
         Ok((self.lock_claim(claim, &staged.keys, &[], describe_rows).await?, staged))
     }
 }

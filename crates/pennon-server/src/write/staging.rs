@@ -4,8 +4,11 @@ use std::{pin::pin, sync::Arc};
 
 use arrow::{array::RecordBatch, compute::concat_batches, datatypes::Schema};
 use bytes::Bytes;
-use futures::TryStreamExt;
-use pennon_core::{DataFile, FileLocation, KeyList, NewFragment, Result, TableInfo, error, layout};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use pennon_core::{
+    DataFile, FileLocation, KeyList, NewFragment, Result, TableInfo, ensure, error, layout,
+};
+use pennon_lance::TableSchema;
 use pennon_rows::{EncodedRows, conform_batch, encode_keys, measure_rows};
 use pennon_store::{Priority, SharedUploader};
 use pennon_transport::{decode_message, encode_message};
@@ -26,6 +29,9 @@ pub const MAX_SLICE_ROW_COUNT: usize = MAX_FILE_ROW_COUNT / SLICE_DIVISOR;
 const ROW_COPY_COUNT: usize = 4;
 /// The segments of one write that are staged at a time.
 const SEGMENT_CONCURRENCY: usize = 8;
+/// The rows of one file are split into at most this many, where the format has no null structs.
+const MAX_SPLIT_FILE_COUNT: usize = 1024;
+const SPLIT_FILE_CONCURRENCY: usize = 64;
 /// More rows than this are encoded on the background threads.
 pub const MAX_INLINE_BYTES: usize = 256 << 10;
 
@@ -266,10 +272,10 @@ impl FileBuilder<'_> {
     pub async fn finish_segment(mut self, memory: &mut WorkingMemory) -> Result<StagedRows> {
         let (stager, key_size) = (self.stager, self.get_key_size());
         let commit_bytes = key_size.estimate_commit_bytes(key_size.key_count);
-        if let Some(file) = self.encode_file().await? {
-            memory.shrink_to(file.data.len() + file.rows.data.len() + commit_bytes);
-            self.staged.fragments.push(stager.upload_file(file, stager.is_single_segment).await?);
-        }
+        let files = self.encode_files().await?;
+        let file_bytes: usize = files.iter().map(|it| it.data.len() + it.rows.data.len()).sum();
+        memory.shrink_to(file_bytes + commit_bytes);
+        self.upload_files(files, stager.is_single_segment).await?;
         memory.shrink_to(commit_bytes);
         Ok(self.staged)
     }
@@ -279,26 +285,40 @@ impl FileBuilder<'_> {
     }
 
     async fn upload_rows(&mut self, may_share: bool) -> Result<()> {
-        if let Some(file) = self.encode_file().await? {
-            self.staged.fragments.push(self.stager.upload_file(file, may_share).await?);
+        let files = self.encode_files().await?;
+        self.upload_files(files, may_share).await
+    }
+
+    async fn upload_files(&mut self, files: Vec<EncodedFile>, may_share: bool) -> Result<()> {
+        let stager = self.stager;
+        let upload_file = move |file| stager.upload_file(file, may_share);
+        match <[_; 1]>::try_from(files) {
+            Ok([file]) => self.staged.fragments.push(upload_file(file).await?),
+            Err(files) => {
+                let uploads = stream::iter(files).map(upload_file).buffered(SPLIT_FILE_CONCURRENCY);
+                self.staged.fragments.extend(uploads.try_collect::<Vec<_>>().boxed().await?);
+            }
         }
         Ok(())
     }
 
     /// Takes the collected rows, if there are any.
-    async fn encode_file(&mut self) -> Result<Option<EncodedFile>> {
+    async fn encode_files(&mut self) -> Result<Vec<EncodedFile>> {
         let is_inline = self.size_bytes <= MAX_INLINE_BYTES;
         (self.size_bytes, self.row_count) = (0, 0);
         if self.batches.is_empty() {
-            return Ok(None);
+            return Ok(Vec::new());
         }
         let encode = encode_batches(self.stager.schemas.clone(), std::mem::take(&mut self.batches));
         let background = &self.stager.writer.runtime.background;
-        if is_inline { encode.await } else { background.run(encode).await }.map(Some)
+        if is_inline { encode.await } else { background.run(encode).await }
     }
 }
 
-async fn encode_batches(schemas: Arc<Schemas>, batches: Vec<RecordBatch>) -> Result<EncodedFile> {
+async fn encode_batches(
+    schemas: Arc<Schemas>,
+    batches: Vec<RecordBatch>,
+) -> Result<Vec<EncodedFile>> {
     let schema = schemas.lance.get_arrow_schema();
     let batch = match <[_; 1]>::try_from(batches) {
         Ok([batch]) if Arc::ptr_eq(batch.schema_ref(), schema) => Ok(batch),
@@ -307,7 +327,30 @@ async fn encode_batches(schemas: Arc<Schemas>, batches: Vec<RecordBatch>) -> Res
     };
     let batch = batch
         .map_err(|cause| error!(InvalidInput, "cannot concatenate the input batches: {cause}"))?;
+    let Some(runs) = schemas.lance.split_by_omitted_fields(&batch) else {
+        return Ok(vec![encode_batch(&schemas, &schemas.lance, batch).await?]);
+    };
+    // The rows keep their order, which is that of the ids in the commit's result.
+    let runs: Vec<_> = runs.take(MAX_SPLIT_FILE_COUNT + 1).collect();
+    ensure!(
+        runs.len() <= MAX_SPLIT_FILE_COUNT,
+        LimitExceeded,
+        "rows with and without null structs alternate more than {MAX_SPLIT_FILE_COUNT} times, and file format 2.0 needs a file for each run; group such rows, or write fewer at a time"
+    );
+    let mut files = Vec::new();
+    for (offsets, field_ids) in runs {
+        let rows = batch.slice(offsets.start, offsets.len());
+        files.push(encode_batch(&schemas, &schemas.lance.omit_fields(&field_ids), rows).await?);
+    }
+    Ok(files)
+}
+
+async fn encode_batch(
+    schemas: &Schemas,
+    file_schema: &TableSchema,
+    batch: RecordBatch,
+) -> Result<EncodedFile> {
     let rows = schemas.codec.encode_batch(&batch)?;
-    let (data, lance_metadata) = pennon_lance::encode_file(&schemas.lance, &[batch]).await?;
+    let (data, lance_metadata) = pennon_lance::encode_file(file_schema, &[batch]).await?;
     Ok(EncodedFile { data, lance_metadata, rows })
 }

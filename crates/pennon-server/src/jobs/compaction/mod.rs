@@ -80,8 +80,10 @@ pub struct Compactor {
 struct TableSchedule {
     /// The sources of the merges in flight.
     busy_ids: HashSet<FragmentId>,
-    /// The fragments whose dictionary values fill a file, with their live row counts at the time.
+    /// The fragments that cannot share a file with others, with their live row counts at the time.
     full_fragments: HashMap<FragmentId, u32>,
+    /// Of the schema under which `full_fragments` were found.
+    schema_hash: u64,
     /// The newest version that had nothing to merge, and when that was found.
     planned_at: Option<(Version, Instant)>,
     /// Since when the table has had a merge to do whose sources are not cached.
@@ -97,6 +99,7 @@ impl TableSchedule {
         Self {
             busy_ids: HashSet::default(),
             full_fragments: HashMap::default(),
+            schema_hash: 0,
             planned_at: None,
             cold_since: None,
             is_queued: false,
@@ -109,10 +112,15 @@ impl TableSchedule {
     /// Plans among the fragments of `state` that are neither busy nor full.
     fn create_planner<'a>(
         &mut self,
+        table: &Table,
         state: &'a TableState,
         now_ms: u64,
         is_cache_full: bool,
     ) -> Planner<'a> {
+        let schema_hash = state.definition.schema_hash;
+        if std::mem::replace(&mut self.schema_hash, schema_hash) != schema_hash {
+            self.full_fragments.clear();
+        }
         self.full_fragments.retain(|id, live_row_count| {
             state.fragments.get(id).is_some_and(|it| it.get_live_row_count() == *live_row_count)
         });
@@ -120,7 +128,12 @@ impl TableSchedule {
             let fragment_id = &state.fragment.id;
             self.busy_ids.contains(fragment_id) || self.full_fragments.contains_key(fragment_id)
         };
-        create_planner(state, is_excluded, now_ms, is_cache_full)
+        // The merge reports a schema that cannot be parsed.
+        let schemas = table.get_schema(&state.definition);
+        let list_omitted_field_ids = |fragment: &_| {
+            schemas.as_ref().map_or(Vec::new(), |it| it.lance.list_omitted_field_ids(fragment))
+        };
+        create_planner(state, is_excluded, list_omitted_field_ids, now_ms, is_cache_full)
     }
 
     fn record_failure(&mut self, error: &Error) {
@@ -138,8 +151,8 @@ struct FinishedMerge {
     estimated_bytes: u64,
     /// `None` unless the merge is cold.
     urgency: Option<Urgency>,
-    /// A source that cannot be merged, if any.
-    result: Result<Option<FragmentState>>,
+    /// The sources that cannot be merged.
+    result: Result<Vec<FragmentState>>,
 }
 
 struct Scheduler {
@@ -279,7 +292,8 @@ impl Scheduler {
             (self.compactor.clone(), table.get_id(), table.get_head());
         let now_ms = compactor.cluster.catalog.new_transaction_id().get_timestamp_ms();
         let is_cache_full = self.is_cache_full;
-        let mut planner = self.get_schedule(table_id).create_planner(&state, now_ms, is_cache_full);
+        let mut planner =
+            self.get_schedule(table_id).create_planner(table, &state, now_ms, is_cache_full);
         let is_cached = |source: &FragmentState| compactor.is_cached(table, &state, source);
         let mut has_cold_merge = false;
         while self.merges.len() < MAX_MERGE_COUNT
@@ -319,7 +333,7 @@ impl Scheduler {
                     }
                     // The cached fragments merge without the others.
                     has_cold_merge = true;
-                    planner = schedule.create_planner(&state, now_ms, is_cache_full);
+                    planner = schedule.create_planner(table, &state, now_ms, is_cache_full);
                     planner.retain_fragments(is_cached);
                 }
             }
@@ -402,11 +416,11 @@ impl Scheduler {
         schedule.planned_at = None;
         schedule.merge_count -= 1;
         match result {
-            Ok(full_source) => {
+            Ok(full_sources) => {
                 schedule.retry_delay = RETRY_DELAY;
-                let full_fragment =
-                    full_source.map(|source| (source.fragment.id, source.get_live_row_count()));
-                schedule.full_fragments.extend(full_fragment);
+                for source in full_sources {
+                    schedule.full_fragments.insert(source.fragment.id, source.get_live_row_count());
+                }
             }
             Err(error) => schedule.record_failure(&error),
         }

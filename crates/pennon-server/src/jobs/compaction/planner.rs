@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, ops::Range};
 
-use pennon_core::{FileLocation, FragmentState, TableState};
+use pennon_core::{FileLocation, Fragment, FragmentState, TableState};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// A merge that nothing forces makes its largest source at least this many times larger, so a row
@@ -76,10 +76,12 @@ impl Planner<'_> {
     }
 }
 
-/// Plans merges among the fragments that are not `is_excluded`.
+/// Plans merges among the fragments that are not `is_excluded`. The sources of a merge have the same
+/// result of `list_omitted_field_ids`.
 pub fn create_planner(
     table: &TableState,
     is_excluded: impl Fn(&FragmentState) -> bool,
+    list_omitted_field_ids: impl Fn(&Fragment) -> Vec<i32>,
     now_ms: u64,
     is_cache_full: bool,
 ) -> Planner<'_> {
@@ -91,7 +93,7 @@ pub fn create_planner(
     let shared_file_age_ms = select_by_hash(SHARED_FILE_AGES_MS, table.table_id.0) as u64
         / if is_cache_full { FULL_CACHE_AGE_DIVISOR } else { 1 };
     // Fragments merge only with those that the same indexes of row ids cover.
-    let mut groups: BTreeMap<Vec<usize>, Vec<Candidate>> = BTreeMap::new();
+    let mut groups: BTreeMap<_, Vec<Candidate>> = BTreeMap::new();
     for (id, state) in &table.fragments {
         let fragment = &state.fragment;
         if is_excluded(state) {
@@ -121,14 +123,16 @@ pub fn create_planner(
         };
         let size_bytes = fragment.get_size_bytes();
         let is_sparse = 1.0 - live_share >= max_deleted_share;
-        groups.entry(row_id_indexes).or_default().push(Candidate {
-            state,
-            size_bytes,
-            live_bytes: (size_bytes as f64 * live_share) as u64,
-            is_shared: shared_file.is_some(),
-            is_sparse,
-            is_forced: is_overdue || is_sparse,
-        });
+        groups.entry((row_id_indexes, list_omitted_field_ids(fragment))).or_default().push(
+            Candidate {
+                state,
+                size_bytes,
+                live_bytes: (size_bytes as f64 * live_share) as u64,
+                is_shared: shared_file.is_some(),
+                is_sparse,
+                is_forced: is_overdue || is_sparse,
+            },
+        );
     }
     for candidates in groups.values_mut() {
         // Small commits merge in their order, so that consecutive row ids stay together.
@@ -224,7 +228,8 @@ mod tests {
 
     fn plan_source_ids(table: &TableState, now_ms: u64) -> Vec<u32> {
         let limits = PlanLimits { min_source_count: MIN_SOURCE_COUNT, max_output_bytes: 128 << 20 };
-        let plan = create_planner(table, |_| false, now_ms, false).take_plan(limits);
+        let plan =
+            create_planner(table, |_| false, |_| Vec::new(), now_ms, false).take_plan(limits);
         plan.iter().flat_map(|plan| &plan.sources).map(|state| state.fragment.id.0).collect()
     }
 
@@ -274,7 +279,7 @@ mod tests {
         let mut count_due_fragments = |deleted_percent: u32| {
             (0..100).for_each(|id| delete_rows(&mut table, id, 40 * deleted_percent));
             let limits = PlanLimits { min_source_count: 32, max_output_bytes: 128 << 20 };
-            let mut planner = create_planner(&table, |_| false, 0, false);
+            let mut planner = create_planner(&table, |_| false, |_| Vec::new(), 0, false);
             std::iter::from_fn(|| planner.take_plan(limits)).flat_map(|plan| plan.sources).count()
         };
         assert_eq!([0, 10, 50, 71].map(&mut count_due_fragments), [0, 0, 0, 100]);

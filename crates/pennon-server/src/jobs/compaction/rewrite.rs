@@ -4,10 +4,11 @@ use std::{iter, sync::Arc};
 
 use bytes::Bytes;
 use pennon_core::{
-    CommitRequest, CompactionIntent, DataFile, FileLocation, Fragment, FragmentId, FragmentState,
-    Intent, Lineage, Result, TableState, Version, VersionSequence, layout,
+    CommitRequest, CompactionIntent, DataFile, Error, ErrorKind, FileLocation, Fragment,
+    FragmentId, FragmentState, Intent, Lineage, Result, TableState, Version, VersionSequence,
+    layout,
 };
-use pennon_lance::{DictionaryBudget, FileEncoder, encode_file, has_long_lineage};
+use pennon_lance::{DictionaryBudget, FileEncoder, TableSchema, encode_file, has_long_lineage};
 use pennon_store::Priority;
 
 use super::{
@@ -17,26 +18,63 @@ use super::{
 };
 use crate::tables::Table;
 
-/// Merges the leading sources of `plan` that fit in one file, which are all of them unless the table
-/// has a dictionary with narrow keys. Returns the first source if that leaves nothing to gain.
+/// Merges the sources of `plan`, into one file unless their dictionary values exceed its keys or Lance
+/// cannot encode their rows together. Returns the sources that cannot be merged with others.
 pub async fn merge_fragments(
     compactor: &Arc<Compactor>,
     table: &Arc<Table>,
     state: &TableState,
     mut plan: CompactionPlan,
-) -> Result<Option<FragmentState>> {
-    let source_count = count_fitting_sources(compactor, table, state, &plan).await?;
-    if source_count < plan.sources.len() {
-        let first_source = &plan.sources[0];
-        let is_shared = |file: &DataFile| matches!(file.location, FileLocation::Shared { .. });
-        let frees_storage =
-            first_source.deletions.is_some() || first_source.fragment.files.iter().any(is_shared);
-        if source_count == 0 || (source_count == 1 && !frees_storage) {
-            return Ok(Some(first_source.clone()));
-        }
-        plan.sources.truncate(source_count);
+) -> Result<Vec<FragmentState>> {
+    let planned_count = plan.sources.len();
+    match count_fitting_sources(compactor, table, state, &plan).await? {
+        0 => return Ok(plan.sources[..1].to_vec()),
+        source_count => plan.sources.truncate(source_count),
     }
-    commit_merge(compactor, table, state, &plan).await.map(|()| None)
+    let schemas = table.get_schema(&state.definition)?;
+    let omitted_field_ids = schemas.lance.list_omitted_field_ids(&plan.sources[0].fragment);
+    let schema = schemas.lance.omit_fields(&omitted_field_ids);
+    let (mut plans, mut unmergeable_sources) = (vec![plan], Vec::new());
+    while let Some(mut plan) = plans.pop() {
+        if matches!(&plan.sources[..], [source] if planned_count > 1 && !frees_storage(source)) {
+            unmergeable_sources.append(&mut plan.sources);
+            continue;
+        }
+        let mut result = write_fragment(compactor, table, state, &schema, &plan).await;
+        if result.as_ref().is_err_and(is_encoding_error)
+            && let Some(schema) = schema.remove_encoding_options()
+        {
+            result = write_fragment(compactor, table, state, &schema, &plan).await;
+        }
+        match result {
+            Ok(fragment) => commit_merge(compactor, table, state, &plan, fragment).await?,
+            Err(error) if !is_encoding_error(&error) => return Err(error),
+            Err(error) if plan.sources.len() == 1 => {
+                compactor.runtime.failures.record_failure(
+                    "compaction",
+                    Some(state.table_id),
+                    error,
+                );
+                unmergeable_sources.append(&mut plan.sources);
+            }
+            Err(_) => {
+                plan.estimated_bytes /= 2;
+                let sources = plan.sources.split_off(plan.sources.len() / 2);
+                plans.extend([CompactionPlan { sources, ..plan }, plan]);
+            }
+        }
+    }
+    Ok(unmergeable_sources)
+}
+
+fn is_encoding_error(error: &Error) -> bool {
+    error.kind == ErrorKind::InvalidInput
+}
+
+/// Whether a rewrite of `source` alone gains anything.
+fn frees_storage(source: &FragmentState) -> bool {
+    let is_shared = |file: &DataFile| matches!(file.location, FileLocation::Shared { .. });
+    source.deletions.is_some() || source.fragment.files.iter().any(is_shared)
 }
 
 async fn count_fitting_sources(
@@ -63,12 +101,13 @@ async fn count_fitting_sources(
     Ok(plan.sources.len())
 }
 
-async fn commit_merge(
+async fn write_fragment(
     compactor: &Arc<Compactor>,
     table: &Arc<Table>,
     state: &TableState,
+    schema: &TableSchema,
     plan: &CompactionPlan,
-) -> Result<()> {
+) -> Result<Fragment> {
     let estimated_bytes = plan.estimated_bytes as usize;
     let mut reader =
         ChunkReader::open(&compactor.tables, table, state, &plan.sources, estimated_bytes).await?;
@@ -84,9 +123,18 @@ async fn commit_merge(
         },
         lance_metadata: Bytes::new(),
     };
-    let file = write_file(compactor, table, state, &mut reader, &rows, &mut fragment).await?;
+    let file = write_file(compactor, schema, state, &mut reader, &rows, &mut fragment).await?;
     fragment.files.push(file);
-    drop(reader);
+    Ok(fragment)
+}
+
+async fn commit_merge(
+    compactor: &Compactor,
+    table: &Arc<Table>,
+    state: &TableState,
+    plan: &CompactionPlan,
+    fragment: Fragment,
+) -> Result<()> {
     let size_bytes = fragment.get_size_bytes();
     let intent = Intent::Compaction(CompactionIntent {
         read_version: state.version,
@@ -132,13 +180,12 @@ fn list_source_rows(plan: &CompactionPlan) -> Vec<SourceRow> {
 
 async fn write_file(
     compactor: &Compactor,
-    table: &Table,
+    schema: &TableSchema,
     state: &TableState,
     reader: &mut ChunkReader<'_>,
     mut rows: &[SourceRow],
     fragment: &mut Fragment,
 ) -> Result<DataFile> {
-    let schema = &table.get_schema(&state.definition)?.lance;
     let info = compactor.cluster.get_table_info(state.table_id).await?;
     let id = compactor.cluster.create_file_id();
     let key = layout::get_standalone_object_key(&info.location, id);
