@@ -338,6 +338,11 @@ impl CatalogClient {
         )
     }
 
+    /// As [`pennon_core::TableHistory::check_backfills`], with the dates that only the catalog has.
+    pub async fn check_backfills(&self, table_id: TableId, sent_at_ms: u64) -> Result<()> {
+        send_query!(self, Backfills { table_id, sent_at_ms })
+    }
+
     /// Includes tagged, leased and exported versions.
     pub async fn list_versions(
         &self,
@@ -367,11 +372,19 @@ impl CatalogClient {
         lifetime_s.map_or(DEFAULT_TRANSACTION_LIFETIME, Duration::from_secs)
     }
 
-    /// Stamped with the leader's time where it is known.
+    /// Catalog time, less a network delay. It goes on while the catalog is unreachable.
+    pub fn get_time_ms(&self) -> u64 {
+        self.shared.sessions.catalog_time.get_time_ms()
+    }
+
+    /// [`Self::get_time_ms`] as a value that keeps no task of the client running.
+    pub fn build_clock(&self) -> Clock {
+        let catalog_time = self.shared.sessions.catalog_time.clone();
+        Arc::new(move || catalog_time.get_time_ms())
+    }
+
     pub fn new_transaction_id(&self) -> TransactionId {
-        let sessions = &self.shared.sessions;
-        let leader_time_ms = sessions.get_session().map(|open| open.get_leader_time_ms());
-        TransactionId::new(leader_time_ms.unwrap_or_else(|| (sessions.clock)()), rand::random())
+        TransactionId::new(self.get_time_ms(), rand::random())
     }
 
     /// Afterwards the metadata holds the command's effect.

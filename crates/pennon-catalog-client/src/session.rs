@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use pennon_core::{CacheNodeInfo, Error, ErrorKind, Result, TableId, Version, error};
 use pennon_proto::catalog::{
     ChangeSubscriptions, Clock, ClusterIdentity, FeedBatch, Heartbeat, HeartbeatReply, LoadReport,
-    SessionId, SessionPosition, method,
+    SessionId, SessionPosition, TimeEstimate, method,
 };
 use pennon_transport::{Connection, PendingReply, encode_message};
 use tokio::{
@@ -58,17 +58,11 @@ pub(crate) struct Session {
     /// The outcomes of those changes, in order. The connection bounds their number.
     change_replies: mpsc::UnboundedSender<Result<PendingReply>>,
     pub closed: CancellationToken,
-    /// The leader's Unix time and when it arrived. Each heartbeat renews it, so that a clock which
-    /// was wrong at the handshake does not spoil transaction ids after it has been corrected.
-    leader_time: Mutex<(u64, Instant)>,
+    /// When the leader last answered a heartbeat.
+    answered_at: Mutex<Instant>,
 }
 
 impl Session {
-    pub fn get_leader_time_ms(&self) -> u64 {
-        let (time_ms, received_at) = *self.leader_time.lock();
-        time_ms + received_at.elapsed().as_millis() as u64
-    }
-
     /// Queues the request before it returns. The feed carries the answer. The caller holds the
     /// lock of the subscriptions. Returns the request's `change_count`.
     pub fn change_subscriptions(
@@ -112,7 +106,8 @@ enum SessionState {
 pub(crate) struct SessionManager {
     pub discovery: Discovery,
     pub replica: Replica,
-    pub clock: Clock,
+    clock: Clock,
+    pub catalog_time: Arc<TimeEstimate>,
     pub load_report: Mutex<Option<Arc<LoadReport>>>,
     /// `None` until the first heartbeat.
     pub transaction_lifetime_s: Mutex<Option<u64>>,
@@ -135,6 +130,7 @@ impl SessionManager {
         Self {
             discovery,
             replica,
+            catalog_time: Arc::new(TimeEstimate::new(clock.clone())),
             clock,
             load_report,
             transaction_lifetime_s,
@@ -217,7 +213,7 @@ impl SessionManager {
                 SessionState::Open(session) => {
                     tracing::info!(%cause, "closed the session with the catalog leader");
                     session.closed.cancel();
-                    session.leader_time.lock().1
+                    *session.answered_at.lock()
                 }
                 SessionState::Closed { since, .. } => *since,
             };
@@ -239,14 +235,15 @@ impl SessionManager {
         let connection = channel.get_connection().await?;
         let join_request = (leader.cluster.cluster_id, self.build_heartbeat(None));
         let metadata_version = self.replica.get_metadata_version();
+        let sent_at = Instant::now();
         let open = futures::future::try_join(
             connection.call_message(method::JOIN_CLUSTER, &join_request),
             connection.call_message(method::OPEN_SESSION, &metadata_version),
         );
-        let ((), id) = self.wait_unless_deposed(open, &connection, term, OPEN_TIMEOUT).await?;
+        let (time_ms, id) = self.wait_unless_deposed(open, &connection, term, OPEN_TIMEOUT).await?;
+        self.catalog_time.record_reply(sent_at, time_ms);
         let (barrier_senders, applied_event_count, change_count, closed) = Default::default();
         let (change_replies, mut reply_receiver) = mpsc::unbounded_channel();
-        let leader_time = Mutex::new((connection.get_server_time_ms(), Instant::now()));
         let session = Arc::new(Session {
             id,
             leader_address: channel.get_address().to_owned(),
@@ -257,7 +254,7 @@ impl SessionManager {
             change_count,
             change_replies,
             closed,
-            leader_time,
+            answered_at: Mutex::new(Instant::now()),
         });
         self.replica.attach_session(&session);
         // Without the renewal, barriers would pass while the installed tables get no deltas.
@@ -296,11 +293,13 @@ impl SessionManager {
             let is_new = report.as_ref().map(Arc::as_ptr) != sent_report.as_ref().map(Arc::as_ptr);
             let heartbeat = self.build_heartbeat(report.as_deref().filter(|_| is_new));
             sent_report = report;
+            let sent_at = Instant::now();
             let call = session.connection.call_message(method::HEARTBEAT, &heartbeat);
             let HeartbeatReply { timestamp_ms, member_addresses, transaction_lifetime_s } = self
                 .wait_unless_deposed(call, &session.connection, term, HEARTBEAT_TIMEOUT)
                 .await?;
-            *session.leader_time.lock() = (timestamp_ms, Instant::now());
+            *session.answered_at.lock() = Instant::now();
+            self.catalog_time.record_reply(sent_at, timestamp_ms);
             *self.transaction_lifetime_s.lock() = Some(transaction_lifetime_s);
             self.discovery.add_addresses(&member_addresses);
             sleep(HEARTBEAT_INTERVAL).await;

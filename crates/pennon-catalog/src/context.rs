@@ -1,18 +1,16 @@
 //! The parts of a catalog node that every period of leadership uses.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicU64, Ordering},
-};
+use std::{collections::BTreeMap, sync::Arc};
 
-use pennon_core::{Result, TransactionId, error};
+use pennon_core::{NodeId, Result, TransactionId, error};
 use pennon_proto::catalog::Clock;
-use pennon_raft::{FileSystem, RaftNode};
+use pennon_raft::{FileSystem, Network, RaftNode};
 use pennon_store::Store;
 
 use crate::{
     archive::ArchiveReader,
     bucket_state::BucketState,
+    clock::CatalogClock,
     config::CatalogConfig,
     machine::{Machine, Replica},
     threads::Threads,
@@ -21,7 +19,10 @@ use crate::{
 /// What outlives a period of leadership.
 pub(crate) struct Context {
     pub config: CatalogConfig,
+    /// The local wall clock.
     pub clock: Clock,
+    pub catalog_clock: CatalogClock,
+    pub network: Arc<dyn Network>,
     pub file_system: Arc<dyn FileSystem>,
     pub store: Arc<Store>,
     pub bucket: BucketState,
@@ -29,14 +30,18 @@ pub(crate) struct Context {
     pub replica: Arc<Replica>,
     pub raft: Arc<RaftNode<Machine>>,
     pub threads: Threads,
-    /// A recent value of the committed clock, which spares requests the lock of the state.
-    pub committed_time_ms: AtomicU64,
 }
 
 impl Context {
-    /// The wall clock, unless that is behind the committed clock.
+    /// Catalog time.
     pub fn get_unix_time_ms(&self) -> u64 {
-        (self.clock)().max(self.committed_time_ms.load(Ordering::Relaxed))
+        self.catalog_clock.get_time_ms()
+    }
+
+    /// Converts a catalog time for a comparison with the store's timestamps. Catalog time stays
+    /// ahead of the wall clocks for good if a quorum of them has once been ahead.
+    pub fn convert_to_store_time_ms(&self, time_ms: u64) -> u64 {
+        time_ms.saturating_sub(self.get_unix_time_ms().saturating_sub((self.clock)()))
     }
 
     pub fn get_cluster_id(&self) -> Result<u64> {
@@ -68,6 +73,11 @@ impl Context {
 
     pub fn list_member_addresses(&self) -> Vec<String> {
         self.raft.get_members().into_iter().map(|(_, address)| address).collect()
+    }
+
+    /// The address of each member but this node.
+    pub fn list_other_members(&self) -> BTreeMap<NodeId, String> {
+        self.raft.get_members().into_iter().filter(|(id, _)| *id != self.config.node_id).collect()
     }
 
     pub fn new_transaction_id(&self) -> TransactionId {

@@ -22,7 +22,7 @@ use tokio::{
 use crate::{
     archiver::archive_state,
     cleanup::{find_newest_manifest_time_ms, run_cleanup},
-    clock::LeaderClock,
+    clock::sample_voter_clocks,
     context::Context,
     leader_handle::LeaderHandle,
     ownership::{claim_bucket, needs_ownership_lease},
@@ -44,12 +44,13 @@ const MIN_BARRIER_INTERVAL_US: u32 = 1800;
 const BARRIER_INTERVAL_PER_SESSION_US: u32 = 60;
 /// A larger commit or feed batch is not coded on the connection's task, which has other requests.
 const MAX_INLINE_BYTES: usize = 1 << 20;
+/// How far a lease's start may be ahead of catalog time, which lags the wall clocks slightly.
+const MAX_LEASE_LEAD_MS: u64 = 1000;
 
 pub(crate) struct Leader {
     pub context: Arc<Context>,
     pub term: Term,
     pub handle: Arc<LeaderHandle>,
-    pub clock: Arc<LeaderClock>,
     pub nodes: Arc<NodeMonitor>,
     archive_lock: tokio::sync::Mutex<()>,
     /// Lets concurrent declarations of the first tables share one claim of the bucket.
@@ -60,9 +61,12 @@ impl Leader {
     /// Dropping the tasks ends the period. One finishes only if leadership is lost.
     pub fn start(context: Arc<Context>, term: Term) -> (Arc<Self>, JoinSet<()>) {
         let (sequencer, queue) = Sequencer::new();
-        let clock = Arc::new(LeaderClock::new(context.clock.clone()));
+        let (clock, state) = (&context.catalog_clock, context.replica.clone_state());
+        clock.observe_committed_time(state.floors.clock_ms);
+        clock.start_leading(context.list_other_members().into_keys().collect(), &state.metadata);
         let mut tasks = JoinSet::new();
-        let sequencer_task = queue.run(context.clone(), clock.clone(), term);
+        tasks.spawn(sample_voter_clocks(context.clone()));
+        let sequencer_task = queue.run(context.clone(), term);
         let Threads { raft, sequencer: sequencer_thread, background, .. } = context.threads.clone();
         let run_sequencer = async {
             if let Err(error) = sequencer_task.await {
@@ -72,10 +76,9 @@ impl Leader {
         tasks.spawn_on(run_sequencer, &sequencer_thread);
         let handle = Arc::new(LeaderHandle::new(context.clone(), sequencer));
         let (nodes, archive_lock, first_claim) = Default::default();
-        let leader =
-            Arc::new(Self { context, term, handle, clock, nodes, archive_lock, first_claim });
+        let leader = Arc::new(Self { context, term, handle, nodes, archive_lock, first_claim });
         tasks.spawn_on(leader.handle.clone().run_read_rounds(), &raft);
-        tasks.spawn(leader.nodes.clone().run(leader.handle.clone(), leader.clock.clone()));
+        tasks.spawn(leader.nodes.clone().run(leader.handle.clone()));
         tasks.spawn_on(run_renumbering(leader.handle.clone()), &background);
         tasks.spawn_on(leader.clone().run_archiver(), &background);
         tasks.spawn_on(run_cleanup(leader.handle.clone()), &background);
@@ -110,7 +113,9 @@ impl Leader {
             }
             method::HEARTBEAT => {
                 if let Some(heartbeat) = decode_message::<Option<Heartbeat>>(&body)? {
+                    let (node_id, wall_time_ms) = (heartbeat.node.id, heartbeat.timestamp_ms);
                     self.nodes.record_heartbeat(heartbeat)?;
+                    self.context.catalog_clock.record_sample(node_id, wall_time_ms);
                 }
                 encode_message(&HeartbeatReply {
                     timestamp_ms: self.context.get_unix_time_ms(),
@@ -163,7 +168,9 @@ impl Leader {
             }
             _ => None,
         };
-        let now_ms = self.clock.get_lease_start_ms(&self.context.replica.state.lock());
+        self.context.catalog_clock.wait_for_confirmation().await;
+        let time_ms = self.context.get_unix_time_ms();
+        let now_ms = (self.context.clock)().clamp(time_ms, time_ms + MAX_LEASE_LEAD_MS);
         let mut context = CommandContext {
             now_ms,
             default_retention_s: self.context.config.default_retention_s,
@@ -238,12 +245,13 @@ impl Leader {
     }
 
     async fn decide_large_commits(self: Arc<Self>, body: Bytes) -> Result<Body> {
+        self.context.catalog_clock.wait_for_confirmation().await;
         let leader = self.clone();
         let prepare = move || {
             let operations: Vec<CommitOperation> = decode_message(&body)?;
             let prepare_commit = |operation| {
                 let state = leader.context.replica.clone_state();
-                let now_ms = leader.clock.get_commit_time_ms(&state);
+                let now_ms = leader.context.get_unix_time_ms();
                 let prepared = PreparedCommit::prepare(&operation, state, now_ms);
                 (operation, prepared)
             };

@@ -1,16 +1,10 @@
 //! A catalog node: its Raft node, its applied state and its request handler.
 
-use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering},
-    },
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
 use arc_swap::ArcSwapOption;
 use bytes::Bytes;
-use pennon_core::{Error, Result, ensure, error};
+use pennon_core::{Error, NodeId, Result, ensure, error};
 use pennon_proto::catalog::{
     CatalogMemberStatus, CatalogSettings, CatalogStatus, Clock, ClusterIdentity, Heartbeat,
     LeaderReply, method,
@@ -29,6 +23,7 @@ use crate::{
     archive::ArchiveReader,
     bucket_guard::guard_bucket,
     bucket_state::BucketState,
+    clock::CatalogClock,
     config::CatalogConfig,
     context::Context,
     leader::Leader,
@@ -107,7 +102,7 @@ impl NodeState {
         for round_number in (0..BACKLOG_METRICS_PERIOD).cycle() {
             self.context.replica.feed.close_idle_sessions();
             let clock_ms = self.context.replica.state.lock().floors.clock_ms;
-            self.context.committed_time_ms.store(clock_ms, Ordering::Relaxed);
+            self.context.catalog_clock.observe_committed_time(clock_ms);
             metrics::gauge!("pennon_ready").set(u8::from(self.is_ready()));
             metrics::gauge!("pennon_catalog_ownership_lease_seconds")
                 .set(self.context.bucket.get_remaining_lease());
@@ -165,15 +160,17 @@ impl NodeState {
                 let (cluster_id, heartbeat): (u64, Option<Heartbeat>) = decode_message(&body)?;
                 self.check_cluster_id(cluster_id)?;
                 if let Some(heartbeat) = heartbeat {
-                    let node_id = heartbeat.node.id;
+                    let (node_id, wall_time_ms) = (heartbeat.node.id, heartbeat.timestamp_ms);
                     ensure!(
                         raft.get_members().iter().all(|(member_id, _)| *member_id != node_id),
                         AlreadyExists,
                         "a catalog node has node_id {node_id}; give each node its own node_id"
                     );
                     Box::pin(leader.nodes.register_node(heartbeat, connection)).await?;
+                    self.context.catalog_clock.record_sample(node_id, wall_time_ms);
                 }
-                encode_message(&())
+                Box::pin(self.context.catalog_clock.wait_for_confirmation()).await;
+                encode_message(&self.context.get_unix_time_ms())
             }
             method::COMMIT => {
                 self.context.run_under_lease(leader.handle_request(method, body)).await
@@ -257,6 +254,7 @@ impl<'a> LeadershipPeriod<'a> {
 impl Drop for LeadershipPeriod<'_> {
     fn drop(&mut self) {
         self.0.leader.store(None);
+        self.0.context.catalog_clock.stop_leading();
         self.0.context.replica.feed.close_sessions();
     }
 }
@@ -287,14 +285,15 @@ impl CatalogNode {
         let context = Arc::new(Context {
             config,
             bucket: BucketState::new(clock.clone()),
+            catalog_clock: CatalogClock::new(clock.clone()),
             clock,
+            network: network.clone(),
             file_system,
             store,
             archive,
             replica,
             raft,
             threads,
-            committed_time_ms: AtomicU64::default(),
         });
         let (leader, failure) = Default::default();
         let state = Arc::new(NodeState { context: context.clone(), leader, failure });
@@ -359,6 +358,16 @@ impl Handler for CatalogNode {
                 self.state.check_cluster_id(decode_message(&body)?)?;
                 encode_message(&context.bucket.lend_lease()?)
             }
+            method::GET_WALL_TIME => {
+                let (cluster_id, node_id): (u64, NodeId) = decode_message(&body)?;
+                self.state.check_cluster_id(cluster_id)?;
+                ensure!(
+                    node_id == context.config.node_id,
+                    Unavailable,
+                    "this is not node {node_id}"
+                );
+                encode_message(&(context.clock)())
+            }
             method::GET_STATUS => encode_message(&Box::pin(self.state.get_status()).await),
             method::FORCE_ADMISSION => {
                 context.raft.force_admission();
@@ -366,10 +375,6 @@ impl Handler for CatalogNode {
             }
             _ => self.state.handle_leader_request(&connection.lifetime, method, body).await,
         }
-    }
-
-    fn get_unix_time_ms(&self) -> u64 {
-        self.context.get_unix_time_ms()
     }
 }
 

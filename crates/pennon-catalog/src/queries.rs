@@ -46,6 +46,16 @@ pub(crate) async fn answer_query(context: &Context, query: Query) -> Result<Quer
             let check_conflicts = move || history.check_conflicts(base_version, &keys, &row_ids);
             QueryResult::Conflicts(context.run_blocking(check_conflicts).await??)
         }
+        Query::Backfills { table_id, sent_at_ms } => {
+            let view = TableView::new(context, table_id)?;
+            let history = &view.table.history;
+            ensure!(
+                history.get_last_backfill().is_none_or(|backfill| backfill.visible_at_ms.is_some()),
+                Unavailable,
+                "a change of the table's columns is being committed"
+            );
+            QueryResult::Backfills(history.check_backfills(sent_at_ms)?)
+        }
         Query::ForeignRef { table_id } => {
             QueryResult::ForeignRef(find_foreign_ref_of_table(context, table_id).await?)
         }

@@ -7,12 +7,11 @@
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesOrdered};
-use pennon_core::{CommitRequest, RequestDigest, Result, TableId, error};
+use pennon_core::{CommitRequest, RequestDigest, Result, TableId, Version, error};
 use pennon_raft::{Proposal, Term};
 use tokio::{sync::oneshot, time::Instant};
 
 use crate::{
-    clock::LeaderClock,
     context::Context,
     machine::EntryEncoder,
     prepared_commit::PreparedCommit,
@@ -74,6 +73,7 @@ struct Batch {
     records: Vec<(Option<Reply>, Vec<TableId>)>,
     /// The requests that added no record.
     decided_replies: Vec<(Reply, Result<Output>)>,
+    backfills: Vec<(TableId, Version)>,
 }
 
 struct Pipeline {
@@ -96,7 +96,7 @@ impl Pipeline {
         self.proposals.len() < MAX_IN_FLIGHT_ENTRY_COUNT && !self.is_speculation_void
     }
 
-    fn decide_requests(&mut self, requests: Vec<(Request, Reply)>, clock: &LeaderClock) {
+    fn decide_requests(&mut self, requests: Vec<(Request, Reply)>) {
         // The lock is held for lookups only, so that applying and resolving run in parallel.
         let state = self.context.replica.state.lock();
         let (mut records, mut commits) = (Vec::new(), Vec::new());
@@ -109,8 +109,9 @@ impl Pipeline {
                 }
             }
         }
-        let tick = self.build_tick(&state, clock);
-        let (floors, now_ms) = (state.floors, clock.get_commit_time_ms(&state));
+        let floors = state.floors;
+        let now_ms = self.context.get_unix_time_ms().max(floors.clock_ms);
+        let tick = self.build_tick(&state, now_ms);
         drop(state);
 
         if let Some(tick) = tick {
@@ -154,12 +155,12 @@ impl Pipeline {
         self.propose_open_batch();
     }
 
-    fn build_tick(&self, state: &CatalogState, clock: &LeaderClock) -> Option<Tick> {
+    fn build_tick(&self, state: &CatalogState, now_ms: u64) -> Option<Tick> {
         let tick_age =
             self.ticked_at.map_or(IDLE_TICK_INTERVAL, |at| at.elapsed().min(IDLE_TICK_INTERVAL));
         let table_share = tick_age.div_duration_f64(TABLE_VISIT_PERIOD);
         (tick_age >= BUSY_TICK_INTERVAL).then(|| Tick {
-            now_ms: clock.get_confirmed_time_ms(state),
+            now_ms,
             transaction_lifetime_ms: self.context.config.transaction_lifetime_s * 1000,
             orphan_age_ms: self.context.config.orphan_age_s * 1000,
             table_count: (state.tables.len() as f64 * table_share) as usize + 16,
@@ -179,11 +180,22 @@ impl Pipeline {
             Some(encoded_record) => self.encoder.push_encoded_record(&encoded_record),
             None => self.encoder.push_record(record),
         }
-        let table_ids = match record {
-            Record::Commit(deltas, _) => deltas.iter().map(|delta| delta.table_id).collect(),
-            _ => Vec::new(),
-        };
-        self.open_batch.records.push((reply, table_ids));
+        let deltas = if let Record::Commit(deltas, _) = record { &deltas[..] } else { &[] };
+        let backfills = deltas.iter().filter(|delta| delta.change.is_backfill);
+        self.open_batch.backfills.extend(backfills.map(|delta| (delta.table_id, delta.version)));
+        self.open_batch.records.push((reply, deltas.iter().map(|delta| delta.table_id).collect()));
+    }
+
+    /// Logs that the applied `backfills` are visible by now. Later requests wait for that entry,
+    /// because a backfill without a date conflicts with every write that omits columns.
+    fn date_backfills(&mut self, backfills: Vec<(TableId, Version)>) {
+        if backfills.is_empty() {
+            return;
+        }
+        let visible_at_ms = self.context.get_unix_time_ms();
+        self.add_record(&Record::DateBackfills { backfills, visible_at_ms }, None, None);
+        self.propose_open_batch();
+        self.is_speculation_void = true;
     }
 
     fn propose_open_batch(&mut self) {
@@ -197,7 +209,7 @@ impl Pipeline {
 
     /// Answers the requests of the oldest entry. A requester that has gone repeats its request.
     fn answer_batch(&mut self, outputs: Vec<Result<Output>>) {
-        let Batch { records, decided_replies } =
+        let Batch { records, decided_replies, backfills } =
             self.proposed_batches.pop_front().unwrap_or_default();
         for ((reply, table_ids), output) in records.into_iter().zip(outputs) {
             self.is_speculation_void |= output.is_err() && !table_ids.is_empty();
@@ -215,20 +227,17 @@ impl Pipeline {
             let _ = reply.send(output);
         }
         self.is_speculation_void &= !self.proposals.is_empty();
+        self.date_backfills(backfills);
     }
 }
 
 impl SequencerTask {
     /// Returns the error of the first proposal that fails, which ends the term.
-    pub async fn run(
-        self,
-        context: Arc<Context>,
-        clock: Arc<LeaderClock>,
-        term: Term,
-    ) -> Result<()> {
-        clock.wait_for_confirmation(&context.replica.clone_state()).await;
+    pub async fn run(self, context: Arc<Context>, term: Term) -> Result<()> {
+        let clock = &context.catalog_clock;
+        clock.wait_for_confirmation().await;
         let mut pipeline = Pipeline {
-            context,
+            context: context.clone(),
             term,
             speculation: Speculation::default(),
             encoder: EntryEncoder::new(),
@@ -239,15 +248,17 @@ impl SequencerTask {
             ticked_at: None,
         };
         // Requests are resolved against the applied clock, so the first tick must be applied first.
-        pipeline.decide_requests(Vec::new(), &clock);
+        pipeline.decide_requests(Vec::new());
         pipeline.is_speculation_void = true;
+        pipeline.date_backfills(context.replica.clone_state().list_undated_backfills());
         loop {
             let has_room = pipeline.has_room();
             tokio::select! {
                 biased;
                 Some(outputs) = pipeline.proposals.next() => pipeline.answer_batch(outputs?),
                 requests = self.0.wait_for_requests(IDLE_TICK_INTERVAL), if has_room => {
-                    pipeline.decide_requests(requests, &clock);
+                    clock.wait_for_confirmation().await;
+                    pipeline.decide_requests(requests);
                 }
             }
         }

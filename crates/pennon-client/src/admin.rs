@@ -18,7 +18,7 @@ impl Client {
     /// keys, draining, catalog membership, archive and restore.
     pub async fn execute(&self, command: Command) -> Result<CommandResult> {
         let request =
-            AdminRequest::Execute { transaction_id: self.create_transaction_id(), command };
+            AdminRequest::Execute { transaction_id: self.start_transaction().await, command };
         Request::new_write(&self.router, method::ADMINISTER, &request)?.send_and_decode().await
     }
 

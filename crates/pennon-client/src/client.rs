@@ -101,6 +101,12 @@ impl Client {
         TransactionId::new(self.router.estimate_cluster_time_ms(), generate_id())
     }
 
+    /// As [`Self::create_transaction_id`], and right even if the local clock was just set forward.
+    pub async fn start_transaction(&self) -> TransactionId {
+        self.router.synchronize_time().await;
+        self.create_transaction_id()
+    }
+
     /// Commits `batches`, which may be empty, as version 1.
     pub async fn create_table(
         &self,
@@ -111,7 +117,7 @@ impl Client {
     ) -> Result<Table> {
         let request = CreateTableRequest {
             name: TableName::parse_identifier(identifier, TableName::DELIMITER),
-            transaction_id: self.create_transaction_id(),
+            transaction_id: self.start_transaction().await,
             primary_key: options.primary_key,
             retention_s: options.retention_s,
             data: encode_rows(schema, batches).await?,

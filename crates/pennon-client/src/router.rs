@@ -15,8 +15,10 @@ use arc_swap::{ArcSwap, ArcSwapOption};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use pennon_core::{NodeId, Result, TableId, TablePlacement, TransactionId, ensure};
-use pennon_proto::service::{CacheNodeStatus, RoutingMap, RoutingMapRequest, method};
-use pennon_transport::read_unix_time_ms;
+use pennon_proto::{
+    catalog::{TimeEstimate, build_system_clock},
+    service::{CacheNodeStatus, RoutingMap, RoutingMapRequest, method},
+};
 use pennon_transport::{Connector, Credential, TcpConnector};
 use tokio::{
     sync::watch,
@@ -42,6 +44,8 @@ const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(100);
 /// The reply to a write has no placement epoch, so a writer refreshes a map of this age.
 const MAX_MAP_AGE: Duration = Duration::from_secs(1);
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(2);
+/// A smaller lead of the wall clock over the monotonic clock is ignored.
+const MIN_SUSPENSION_MS: u64 = 100;
 
 pub(crate) type NodeMap = BTreeMap<NodeId, Arc<Node>>;
 
@@ -97,8 +101,7 @@ pub(crate) struct Router {
     placements: WeakMap<TablePlacement, TablePlacement>,
     schemas: WeakMap<(u64, Bytes), TableSchema>,
     placement_epoch: AtomicU64,
-    /// The cluster's wall clock minus the local one, which also advances during a suspension.
-    clock_offset_ms: AtomicU64,
+    cluster_time: TimeEstimate,
     is_refreshing: AtomicBool,
     /// The calls of `start_refresh` since the last refresh.
     outdated_request_count: AtomicU64,
@@ -126,7 +129,7 @@ impl Router {
             placements: Mutex::default(),
             schemas: Mutex::default(),
             placement_epoch: 0.into(),
-            clock_offset_ms: 0.into(),
+            cluster_time: TimeEstimate::new(build_system_clock()),
             has_disk_tier: false.into(),
             is_refreshing: false.into(),
             outdated_request_count: 0.into(),
@@ -178,8 +181,23 @@ impl Router {
         Ok(placement.unwrap_or_default())
     }
 
+    /// The monotonic clock stops while the host is suspended, so a lead of the wall clock counts.
     pub fn estimate_cluster_time_ms(&self) -> u64 {
-        read_unix_time_ms().wrapping_add(self.clock_offset_ms.load(Relaxed))
+        self.cluster_time.get_time_ms() + self.find_suspension_ms().unwrap_or(0)
+    }
+
+    fn find_suspension_ms(&self) -> Option<u64> {
+        Some(self.cluster_time.get_wall_clock_lead_ms()).filter(|ms| *ms >= MIN_SUSPENSION_MS)
+    }
+
+    /// Asks a node for the time if the local clocks disagree: a suspension of the host looks the
+    /// same as a wall clock that was set forward.
+    pub async fn synchronize_time(self: &Arc<Self>) {
+        if self.find_suspension_ms().is_some()
+            && let Err(error) = Box::pin(self.fetch_map(Vec::new(), None, REFRESH_TIMEOUT)).await
+        {
+            tracing::debug!(%error, "cannot read the cluster's time");
+        }
     }
 
     pub fn observe_epoch(self: &Arc<Self>, placement_epoch: u64) {
@@ -286,8 +304,9 @@ impl Router {
     ) -> Result<RoutingMap> {
         let message = RoutingMapRequest { table_ids, known_epoch };
         let request = Request::new_read(self, method::GET_ROUTING_MAP, &message)?;
+        let sent_at = Instant::now();
         let map: RoutingMap = Request { timeout, ..request }.send_and_decode().await?;
-        self.clock_offset_ms.store(map.unix_time_ms.wrapping_sub(read_unix_time_ms()), Relaxed);
+        self.cluster_time.record_reply(sent_at, map.unix_time_ms);
         Ok(map)
     }
 

@@ -55,7 +55,7 @@ impl Table {
         base_version: Option<Version>,
         operation: WriteOperation,
     ) -> Result<CommitResult> {
-        self.write(self.client.create_transaction_id(), base_version, operation).await
+        self.write(self.client.start_transaction().await, base_version, operation).await
     }
 
     /// Commits at most once. After `OutcomeUnknown`, call it again with the same arguments.

@@ -34,8 +34,9 @@ pub struct WriteIntent {
     pub deleted_rows: Vec<DeletedRow>,
     /// As [`Change::written_keys`].
     pub written_keys: KeyList,
-    /// If set, the commit conflicts with a backfill that is not older than its transaction id.
-    pub may_omit_columns: bool,
+    /// For a write that may omit columns, the catalog time at which it started. It conflicts with
+    /// a backfill that was not visible by then.
+    pub omits_columns_since_ms: Option<u64>,
 }
 
 /// Replaces fragments by one that holds the rows that were live in them at `read_version`.

@@ -9,10 +9,10 @@ use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
-    Conflict, Delta, Error, KeyList, Result, RowId, TableState, TransactionId, Version,
+    Conflict, Delta, Error, KeyList, Result, RowId, TableState, Version,
     delta_log::{DeltaLog, Entry},
     ensure, format_key,
-    stored_format::added_in_version_3,
+    stored_format::{added_in_version_3, added_in_version_4},
     write_filter::{WriteSignature, hash_members},
 };
 
@@ -40,10 +40,14 @@ pub struct TableHistory {
     truncated_compaction_count: u64,
 }
 
+/// A commit with [`crate::Change::is_backfill`].
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-struct Backfill {
-    version: Version,
-    timestamp_ms: u64,
+pub struct Backfill {
+    pub version: Version,
+    pub timestamp_ms: u64,
+    /// A catalog time at which the commit had been applied. Only the catalog sets it.
+    #[serde(deserialize_with = "added_in_version_4")]
+    pub visible_at_ms: Option<u64>,
 }
 
 impl TableHistory {
@@ -71,7 +75,7 @@ impl TableHistory {
         }
         if delta.change.is_backfill {
             let Delta { version, timestamp_ms, .. } = *delta;
-            self.last_backfill = Some(Backfill { version, timestamp_ms });
+            self.last_backfill = Some(Backfill { version, timestamp_ms, visible_at_ms: None });
         }
         self.deltas.push_back(delta);
         Ok(())
@@ -251,12 +255,23 @@ impl TableHistory {
         Ok(())
     }
 
-    /// Fails with `Conflict` if a backfill was committed after `transaction_id` was generated. Its
+    pub fn get_last_backfill(&self) -> Option<Backfill> {
+        self.last_backfill
+    }
+
+    /// Dates the last backfill, unless it has a date or is newer than `version`.
+    pub fn date_backfill(&mut self, version: Version, visible_at_ms: u64) {
+        if let Some(backfill) = self.last_backfill.as_mut().filter(|it| it.version <= version) {
+            backfill.visible_at_ms.get_or_insert(visible_at_ms);
+        }
+    }
+
+    /// Fails with `Conflict` unless every backfill was visible before a write's `sent_at_ms`. Its
     /// values were computed without the rows of that write, whose sender could not supply them, so
     /// a write that omits columns would leave them null or stale.
-    pub fn check_backfills(&self, transaction_id: TransactionId) -> Result<()> {
-        let sent_at_ms = transaction_id.get_timestamp_ms();
-        let backfill = self.last_backfill.filter(|backfill| backfill.timestamp_ms >= sent_at_ms);
+    pub fn check_backfills(&self, sent_at_ms: u64) -> Result<()> {
+        let is_concurrent = |it: &Backfill| it.visible_at_ms.is_none_or(|ms| ms >= sent_at_ms);
+        let backfill = self.last_backfill.filter(is_concurrent);
         let Some(Backfill { version, .. }) = backfill else { return Ok(()) };
         Err(Error::from_conflict(
             Conflict { winning_version: version, key: None, row_id: None },
@@ -372,6 +387,7 @@ impl<'de> Deserialize<'de> for TableHistory {
         for delta in deltas {
             history.apply_delta(delta).map_err(serde::de::Error::custom)?;
         }
+        history.last_backfill = last_backfill.or(history.last_backfill);
         Ok(history)
     }
 }

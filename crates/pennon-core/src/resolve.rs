@@ -39,8 +39,8 @@ pub fn resolve_commit(
             return Err(error!(TableNotFound, "table {} has no version", head.table_id));
         }
         Intent::Write(write) => {
-            if write.may_omit_columns {
-                history.check_backfills(request.transaction_id)?;
+            if let Some(sent_at_ms) = write.omits_columns_since_ms {
+                history.check_backfills(sent_at_ms)?;
             }
             resolve_write(history, write)?
         }

@@ -6,6 +6,7 @@ mod feed;
 mod identity;
 mod new_names;
 mod shared_rounds;
+mod time_estimate;
 
 use std::{sync::Arc, time::SystemTime};
 
@@ -19,6 +20,7 @@ use pennon_core::{
 };
 use serde::{Deserialize, Serialize};
 pub use shared_rounds::{RoundLane, SharedRounds};
+pub use time_estimate::TimeEstimate;
 
 /// The transport methods of a catalog node. Only the leader answers those not marked otherwise.
 pub mod method {
@@ -44,11 +46,13 @@ pub mod method {
     pub const GET_STATUS: u8 = 137;
     /// Any node. `()` to `()`: the operator's override of the restart rule.
     pub const FORCE_ADMISSION: u8 = 138;
-    /// The cluster id that the client has verified and its `Option<Heartbeat>`, to `()`. It fails
-    /// with `AlreadyExists` if another running node has the heartbeat's node id.
+    /// The cluster id that the client has verified and its `Option<Heartbeat>`, to catalog time. It
+    /// fails with `AlreadyExists` if another running node has the heartbeat's node id.
     pub const JOIN_CLUSTER: u8 = 150;
     /// Any node. A cluster id to the `Duration` that remains of the node's ownership lease.
     pub const GET_OWNERSHIP_LEASE: u8 = 151;
+    /// Any node. A cluster id and the node's id, to the Unix time of its wall clock.
+    pub const GET_WALL_TIME: u8 = 160;
 }
 
 /// Returns the Unix time in milliseconds. The simulation injects its own.
@@ -69,7 +73,7 @@ pub struct LeaderReply {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct HeartbeatReply {
-    /// The leader's Unix time.
+    /// Catalog time.
     pub timestamp_ms: u64,
     /// Every member that the client knows may be replaced during one session.
     pub member_addresses: Vec<String>,
@@ -121,6 +125,11 @@ pub enum Query {
     LandedCommit {
         transaction_id: TransactionId,
     },
+    /// Fails as [`TableHistory::check_backfills`] does.
+    Backfills {
+        table_id: TableId,
+        sent_at_ms: u64,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -134,6 +143,7 @@ pub enum QueryResult {
     Conflicts(()),
     ForeignRef(Option<String>),
     LandedCommit(Option<LandedCommit>),
+    Backfills(()),
 }
 
 /// The table of a rejection whose request found none. Every request with its id gets that rejection.

@@ -224,7 +224,7 @@ pub struct RoutingMapRequest {
 /// A node answers it from its own metadata, with no read barrier.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RoutingMap {
-    /// The node's clock, with which a client stamps its transaction ids.
+    /// Catalog time, with which a client stamps its transaction ids.
     pub unix_time_ms: u64,
     pub placement_epoch: u64,
     pub cache_nodes: Vec<CacheNodeStatus>,
@@ -236,6 +236,7 @@ pub struct RoutingMap {
 
 impl RoutingMap {
     pub fn new(
+        unix_time_ms: u64,
         metadata: &ClusterMetadata,
         table_ids: &[TableId],
         mut moved_table_ids: Option<Vec<TableId>>,
@@ -249,7 +250,7 @@ impl RoutingMap {
             Some((*table_id, TablePlacement::clone(metadata.placements.get(table_id)?)))
         };
         Self {
-            unix_time_ms: pennon_transport::read_unix_time_ms(),
+            unix_time_ms,
             placement_epoch: metadata.placement_epoch,
             cache_nodes: CacheNodeStatus::list_nodes(metadata),
             placements: table_ids

@@ -184,10 +184,6 @@ impl Handler for FrontEnd {
         }
         if is_reply_lost { Err(error!(OutcomeUnknown, "the reply was lost")) } else { result }
     }
-
-    fn get_unix_time_ms(&self) -> u64 {
-        self.node.get_unix_time_ms()
-    }
 }
 
 fn is_refusal_ignored(refusal: &Error) -> bool {

@@ -139,6 +139,10 @@ pub struct Isolation {
 pub struct History {
     timestamp_count: u64,
     pub has_clock_jumps: bool,
+    /// Whether the wall clocks of a majority of the voters were ahead at about the same time.
+    pub has_fast_clock_quorum: bool,
+    /// Whether two wall clocks were wrong at about the same time.
+    pub has_two_wrong_clocks: bool,
     pub tables: BTreeMap<TableId, Table>,
     pub writes: BTreeMap<(TransactionId, TableId), Write>,
     /// The key and the value of each row of each data file.

@@ -8,7 +8,7 @@
 use std::mem::take;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -35,6 +35,9 @@ const MIN_TOKENS: f64 = -2.0;
 const MAX_SECOND_COPY_DELAY: Duration = Duration::from_millis(30);
 /// Bounds [`SharedUploader::wait_for_next_put`] while the store throttles or PUTs are rare.
 const MAX_GROUP_WAIT: Duration = Duration::from_millis(30);
+
+/// Returns a Unix time in milliseconds.
+type Clock = Arc<dyn Fn() -> u64 + Send + Sync>;
 
 enum Member {
     File(PendingFile),
@@ -90,11 +93,17 @@ impl SharedUploader {
 
     /// Must be called inside a Tokio runtime.
     pub fn new(store: Arc<Store>) -> Self {
+        Self::with_clock(store, Arc::new(pennon_transport::read_unix_time_ms))
+    }
+
+    /// `clock` gives the upload epochs of the objects.
+    pub fn with_clock(store: Arc<Store>, clock: Clock) -> Self {
         let (queue, receiver) = mpsc::channel(MAX_QUEUED_FILE_COUNT);
         let upload_timeout = Duration::from_millis(store.config.retry_timeout_ms) * 2;
         let node_count = Arc::new(AtomicUsize::new(1));
         let dispatcher = Dispatcher {
             store,
+            clock,
             queue: receiver,
             node_count: node_count.clone(),
             tokens: MAX_TOKENS,
@@ -143,6 +152,7 @@ impl SharedUploader {
 }
 
 struct Dispatcher {
+    clock: Clock,
     store: Arc<Store>,
     queue: mpsc::Receiver<Member>,
     node_count: Arc<AtomicUsize>,
@@ -209,9 +219,7 @@ impl Dispatcher {
             if files.is_empty() {
                 continue;
             }
-            let now_ms =
-                SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
-            let object_id = SharedObjectId::new(now_ms, rand::random());
+            let object_id = SharedObjectId::new((self.clock)(), rand::random());
             if spare_permit.is_some() {
                 self.tokens -= 1.0;
                 tokio::spawn(put_object(

@@ -44,8 +44,6 @@ struct Shared {
     batched_request_count: AtomicUsize,
     /// The clones of the [`Connection`]. The driver is not one.
     handle_count: AtomicUsize,
-    server_time_ms: u64,
-    opened_at: Instant,
 }
 
 struct State {
@@ -89,7 +87,7 @@ impl Connection {
     }
 
     pub(super) async fn open_boxed(mut stream: BoxStream, credential: &Credential) -> Result<Self> {
-        let server_time_ms = perform_client_handshake(&mut stream, credential).await?;
+        perform_client_handshake(&mut stream, credential).await?;
         let state = State {
             stream,
             send_queue: SendQueue::default(),
@@ -103,8 +101,6 @@ impl Connection {
             is_closed: false.into(),
             batched_request_count: 0.into(),
             handle_count: 1.into(),
-            server_time_ms,
-            opened_at: Instant::now(),
         });
         let mut driver = Driver { shared: shared.clone(), reader: FrameReader::default() };
         tokio::spawn(async move {
@@ -113,11 +109,6 @@ impl Connection {
             }
         });
         Ok(Self(shared))
-    }
-
-    /// The server's Unix time at the handshake plus the time since then.
-    pub fn get_server_time_ms(&self) -> u64 {
-        self.0.server_time_ms.saturating_add(self.0.opened_at.elapsed().as_millis() as u64)
     }
 
     pub fn is_closed(&self) -> bool {

@@ -70,6 +70,7 @@ enum Hello {
 
 #[derive(Serialize, Deserialize)]
 struct Welcome {
+    /// Unused, but part of the message that every release reads.
     unix_time_ms: u64,
     /// The server's proof, for a node.
     proof: Option<Proof>,
@@ -87,11 +88,10 @@ pub fn parse_hello_node_id(bytes: &[u8]) -> Result<Option<NodeId>> {
     })
 }
 
-/// Returns the server's Unix time in milliseconds.
 pub(super) async fn perform_client_handshake(
     stream: &mut impl Stream,
     credential: &Credential,
-) -> Result<u64> {
+) -> Result<()> {
     let expected_proof = match credential {
         Credential::ApiKey(api_key) => {
             let hello = Hello::ApiKey(api_key.clone());
@@ -114,7 +114,7 @@ pub(super) async fn perform_client_handshake(
         Unauthenticated,
         "the server does not hold the same cluster_secret"
     );
-    Ok(welcome.unix_time_ms)
+    Ok(())
 }
 
 pub(super) async fn perform_server_handshake<H: Handler>(
@@ -128,7 +128,7 @@ pub(super) async fn perform_server_handshake<H: Handler>(
     };
     match authenticate.await {
         Ok((state, proof)) => {
-            let welcome = Welcome { unix_time_ms: handler.get_unix_time_ms(), proof };
+            let welcome = Welcome { unix_time_ms: crate::read_unix_time_ms(), proof };
             write_message(stream, &Ok::<_, Error>(welcome)).await?;
             Ok(state)
         }

@@ -67,11 +67,6 @@ pub trait Handler: Send + Sync + 'static {
     ) -> Option<&Handle> {
         None
     }
-
-    /// The time that the handshake reports.
-    fn get_unix_time_ms(&self) -> u64 {
-        crate::read_unix_time_ms()
-    }
 }
 
 /// Runs `future` on its own task, which continues if the returned future is dropped.

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """The cache nodes lose the catalog for 10 s while pylance commits `add_columns`. An update that
 omits the new column starts during the partition, and lands after the backfill.
 """

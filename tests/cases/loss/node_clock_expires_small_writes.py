@@ -1,4 +1,3 @@
-# expected-failure: strict
 """The wall clock of one of three cache nodes is 300 s behind. A row is appended over REST to each
 of 12 tables through a healthy node.
 """

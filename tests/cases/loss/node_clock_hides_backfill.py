@@ -1,4 +1,3 @@
-# expected-failure: strict
 """The clock of one of three cache nodes is 3 s ahead. An update that omits a column is in flight
 while pylance backfills that column. --control has no offset.
 """

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """The clock of one of three cache nodes is 3 minutes behind. With `--control` the clock is right."""
 
 from support.fault_cluster import start_fault_cluster

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """The clock of one host, with one of 3 voters and one of 3 cache nodes, jumps 30 days ahead, and
 its voter becomes the leader. Catalog time jumps for good: retained versions and dropped tables are
 deleted, and no write lands, also once the clock is corrected. With `--control` the host has only

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """The cache nodes are cut off from the catalog for 40 s. `--control` leaves out the partition."""
 
 import time

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """Registers a Lance table whose first version was written on a host with a clock one day ahead.
 After one `add_columns`, each `update` then gets `Conflict` with nothing concurrent. With
 `--control` that clock is right.

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """The clock of one of two cache nodes is 100 s behind for 70 s. A version with a retention of 60 s
 is then replaced, and the clock is corrected. The version expires within seconds. With --control the
 clock is right.

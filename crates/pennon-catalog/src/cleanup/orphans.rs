@@ -45,7 +45,8 @@ impl Cleaner<'_> {
     ) -> Result<()> {
         let store = &self.leader.context.store;
         let directory = Directory::list(store, &state.get_table_info(table_id)?.location).await?;
-        let mut orphans = list_old_objects(state, table, &directory);
+        let end_ms = self.leader.context.convert_to_store_time_ms(state.floors.upload_ms);
+        let mut orphans = list_old_objects(state, table, &directory, end_ms);
         let manifests = directory.iter_manifests().filter(|(_, entry)| {
             !table.retention.precedes_registration(entry.first_modified_at_ms)
         });
@@ -98,11 +99,13 @@ impl Cleaner<'_> {
     }
 }
 
-/// The Lance files that were written after the registration and before the upload floor.
+/// The Lance files that were written after the registration and before the upload floor, which is
+/// `end_ms` by the store's clock.
 fn list_old_objects(
     state: &CatalogState,
     table: &TableRecord,
     directory: &Directory,
+    end_ms: u64,
 ) -> BTreeSet<StoredObject> {
     // No list holds the files that were replaced before a restore, so their versions must have expired.
     let start_ms = if state.has_expired_imported_versions(table) { 0 } else { table.added_at_ms };
@@ -112,7 +115,7 @@ fn list_old_objects(
             && !matches!(object, StoredObject::Standalone(id) if id.get_timestamp_ms() >= upload_floor_ms)
             && !table.retention.precedes_registration(entry.first_modified_at_ms)
             && entry.first_modified_at_ms >= start_ms
-            && entry.last_modified_at_ms < upload_floor_ms
+            && entry.last_modified_at_ms < end_ms
     });
     entries.map(|(object, _)| object.clone()).collect()
 }

@@ -23,7 +23,9 @@ impl Cleaner<'_> {
             return Ok(());
         }
         self.uploads_listed_at_ms = state.floors.clock_ms;
-        let uploads = context.store.list_multipart_uploads("", Priority::Maintenance).await?;
+        let mut uploads = context.store.list_multipart_uploads("", Priority::Maintenance).await?;
+        let end_ms = context.convert_to_store_time_ms(state.floors.upload_ms);
+        uploads.retain(|upload| upload.started_at_ms < end_ms);
         let uploads = select_abandoned_uploads(&state, uploads);
         if !uploads.is_empty() {
             claim_bucket(self.leader).await?;
@@ -67,6 +69,6 @@ fn select_abandoned_uploads(
                         })
             })
     };
-    uploads.retain(|upload| upload.started_at_ms < state.floors.upload_ms && is_own_upload(upload));
+    uploads.retain(is_own_upload);
     uploads
 }

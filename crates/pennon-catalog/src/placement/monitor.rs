@@ -19,7 +19,6 @@ use super::{
     planner::{Departures, NodeInput, NodeState, TableInput, plan_placements},
 };
 use crate::{
-    clock::LeaderClock,
     context::Context,
     leader_handle::LeaderHandle,
     state::{CatalogState, Record, TableRecord},
@@ -56,7 +55,6 @@ struct NodeReport {
     heartbeat_count: u64,
     /// Lives as long as the connection on which the process joined, if that is known.
     connection: Option<Weak<()>>,
-    timestamp_ms: u64,
     received_at: Instant,
     load: Arc<LoadReport>,
 }
@@ -95,7 +93,7 @@ impl NodeMonitor {
 
     /// Fails while another process has the node id.
     pub fn record_heartbeat(&self, heartbeat: Heartbeat) -> Result<()> {
-        let Heartbeat { node: info, incarnation, timestamp_ms, report } = heartbeat;
+        let Heartbeat { node: info, incarnation, report, .. } = heartbeat;
         let mut reports = self.reports.lock();
         if let Some(holder) = reports.get(&info.id).filter(|it| it.incarnation != incarnation) {
             let is_restart = holder.info.rpc_address == info.rpc_address;
@@ -119,15 +117,7 @@ impl NodeMonitor {
         let received_at = Instant::now();
         reports.insert(
             info.id,
-            NodeReport {
-                info,
-                incarnation,
-                heartbeat_count,
-                connection,
-                timestamp_ms,
-                received_at,
-                load,
-            },
+            NodeReport { info, incarnation, heartbeat_count, connection, received_at, load },
         );
         Ok(())
     }
@@ -144,12 +134,11 @@ impl NodeMonitor {
         reports.values().map(build_usage).collect()
     }
 
-    pub async fn run(self: Arc<Self>, leader: Arc<LeaderHandle>, clock: Arc<LeaderClock>) {
+    pub async fn run(self: Arc<Self>, leader: Arc<LeaderHandle>) {
         let started_at = Instant::now();
         let mut controller = Controller {
             context: leader.context.clone(),
             nodes: self.clone(),
-            clock,
             started_at,
             listening_since: started_at + ELECTION_GRACE,
             planned_at: started_at,
@@ -183,7 +172,6 @@ impl NodeMonitor {
 struct Controller {
     context: Arc<Context>,
     nodes: Arc<NodeMonitor>,
-    clock: Arc<LeaderClock>,
     started_at: Instant,
     /// Silence before this time does not count against a node.
     listening_since: Instant,
@@ -219,7 +207,6 @@ impl Controller {
         };
         let fresh_reports =
             || reports.values().filter(|report| report.received_at.elapsed() < node_timeout);
-        self.clock.set_node_times(fresh_reports().map(|report| report.timestamp_ms).collect());
 
         let (mut changes, mut incarnations) = (Vec::new(), Vec::new());
         let mut restarted_nodes = BTreeSet::new();

@@ -4,6 +4,7 @@
 //! [`Record::Tick`], which moves the committed clock and the floors that derive from it.
 
 mod archive_index;
+mod backfills;
 mod chunked_queue;
 mod commands;
 mod commits;
@@ -110,6 +111,11 @@ pub(crate) enum Record {
         owned_since_ms: u64,
     },
     RenewTransaction(TransactionId),
+    /// Every read that starts after `visible_at_ms` sees these versions.
+    DateBackfills {
+        backfills: Vec<(TableId, pennon_core::Version)>,
+        visible_at_ms: u64,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -209,6 +215,9 @@ impl CatalogState {
                 return self.apply_once(*transaction_id, COMMAND_SCOPE, *digest, |state| {
                     state.apply_command(command, context).map(Output::Command)
                 });
+            }
+            Record::DateBackfills { backfills, visible_at_ms } => {
+                self.date_backfills(backfills, *visible_at_ms)
             }
             Record::ImportTable(import) => self.import_table(TableImport::clone(import))?,
             Record::Placement { changes, incarnations } => {

@@ -55,7 +55,16 @@ impl CatalogState {
         self.check_location(location)?;
         ensure!(oldest_state.version >= Version::FIRST, InvalidInput, "the table has no version");
         let (table_id, clock_ms) = (TableId(self.next_table_id), self.floors.clock_ms);
-        let state = TableState { table_id, ..oldest_state.clone() };
+        // Later commits inherit a timestamp from the future, and would stay in memory until then.
+        let max_timestamp_ms = match self.is_replaying_version_3() {
+            true => u64::MAX,
+            false => clock_ms.max(context.now_ms),
+        };
+        let import_state = |state: &TableState| {
+            let timestamp_ms = state.timestamp_ms.min(max_timestamp_ms);
+            TableState { table_id, timestamp_ms, ..state.clone() }
+        };
+        let state = import_state(oldest_state);
         let retention_s = context.default_retention_s;
         let mut table = TableRecord::new(state, Retention::new(retention_s, clock_ms), clock_ms);
         table.retention.manifest_time_ms = context.manifest_time_ms;
@@ -68,16 +77,18 @@ impl CatalogState {
             );
             table.garbage.record_gap(state, successor);
             table.pins.insert(state.version, Pin::from_state(state));
-            table
-                .unarchived_excerpts
-                .insert(state.version, TableState { table_id, ..state.clone() });
+            table.unarchived_excerpts.insert(state.version, import_state(state));
         }
         for delta in deltas {
+            let timestamp_ms = delta.timestamp_ms.min(max_timestamp_ms);
             let result = table.apply_delta(
-                Arc::new(Delta { table_id, ..delta.clone() }),
+                Arc::new(Delta { table_id, timestamp_ms, ..delta.clone() }),
                 self.is_replaying_version_1(),
             );
             result.map_err(|cause| error!(InvalidInput, "the history is inconsistent: {cause}"))?;
+        }
+        if !self.is_replaying_version_3() {
+            table.history.date_backfill(table.get_version(), 0);
         }
         if !self.is_replaying_version_1() {
             table.retention.fence_version = table.get_version();

@@ -344,15 +344,21 @@ fn write_that_omits_columns_conflicts_with_a_later_backfill_that_was_truncated()
     let backfill = Intent::Lance { parent_version, change, transaction, is_row_level: false };
     let backfill = resolve_intent(&harness.history, backfill, 0).unwrap();
     harness.history.apply_delta(Arc::new(backfill)).unwrap();
+    assert!(harness.history.check_backfills(u64::MAX).is_err());
+    harness.history.date_backfill(Version(2), 60);
     harness.write(&[1], false, 0).unwrap();
     harness.history.truncate_before(Version(3));
     let history: TableHistory =
         postcard::from_bytes(&postcard::to_stdvec(&harness.history).unwrap()).unwrap();
 
-    for (may_omit_columns, sent_at_ms, expected) in
-        [(true, 49, Some(Version(2))), (true, 51, None), (false, 49, None)]
-    {
-        let write = WriteIntent { may_omit_columns, ..WriteIntent::default() };
+    for (may_omit_columns, sent_at_ms, expected) in [
+        (true, 49, Some(Version(2))),
+        (true, 59, Some(Version(2))),
+        (true, 61, None),
+        (false, 49, None),
+    ] {
+        let omits_columns_since_ms = may_omit_columns.then_some(sent_at_ms);
+        let write = WriteIntent { omits_columns_since_ms, ..WriteIntent::default() };
         let error = resolve_intent(&history, Intent::Write(write), sent_at_ms).err();
         assert_eq!(error.map(|error| error.conflict.unwrap().winning_version), expected);
     }

@@ -87,7 +87,7 @@ impl ModelTable {
                 .collect(),
             deleted_rows: deleted_keys.iter().filter_map(resolve_key).collect(),
             written_keys: encode_keys(keys.iter().chain(listed_keys).copied()),
-            may_omit_columns: false,
+            omits_columns_since_ms: None,
         }));
         rows.retain(|key, _| !deleted_keys.contains(key));
         let row_ids = delta.get_commit_result().row_ids;
@@ -124,7 +124,7 @@ impl ModelTable {
             replaced_rows: vec![(0, DeletedRow { row_id, address })],
             deleted_rows: Vec::new(),
             written_keys: encode_keys([key]),
-            may_omit_columns: false,
+            omits_columns_since_ms: None,
         }));
         let row = (delta.get_commit_result().row_ids.get_row_id(0)?, delta.version);
         delta.operation = Operation::Lance { transaction: Default::default(), is_row_level: true };

@@ -110,7 +110,7 @@ pub async fn translate_row_transaction(
         replaced_rows,
         deleted_rows: deleted_rows.iter().filter(is_unreplaced).copied().collect(),
         written_keys,
-        may_omit_columns: false,
+        omits_columns_since_ms: None,
     };
     deleted_rows.sort_unstable_by_key(|row| row.row_id);
     let released_rows = ReleasedRows::Listed(deleted_rows);

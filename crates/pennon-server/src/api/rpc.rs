@@ -309,6 +309,7 @@ impl RpcHandler {
                         .map(|principal| principal.get_grant(&metadata))
                         .transpose()?;
                     encode_message(&RoutingMap::new(
+                        catalog.get_time_ms(),
                         &metadata,
                         &request.table_ids,
                         moved_ids,

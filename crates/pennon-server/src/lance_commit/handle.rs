@@ -16,7 +16,7 @@ use std::{
 
 use parking_lot::Mutex;
 use pennon_core::{TableId, Version};
-use pennon_transport::{read_unix_time_ms, run_detached};
+use pennon_transport::run_detached;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
@@ -161,7 +161,7 @@ impl Handle {
             state.uncommitted_keys.insert(key.to_owned());
         }
         let (committer, table_id) = (committer.clone(), self.table_id);
-        let (key, confirmed_at_ms) = (key.to_owned(), read_unix_time_ms());
+        let (key, confirmed_at_ms) = (key.to_owned(), committer.cluster.catalog.get_time_ms());
         let request = PeerRequest::RecordUpload { table_id, key, size_bytes, confirmed_at_ms };
         tokio::spawn(async move {
             send_request(&committer, committer.cluster.find_primary(table_id), request).await

@@ -12,7 +12,6 @@ use pennon_core::{
 use pennon_lance::{FileSource, TableSource};
 use pennon_proto::catalog::{Command, LeaseKind};
 use pennon_store::Priority;
-use pennon_transport::read_unix_time_ms;
 
 use super::LanceCommitter;
 use crate::{
@@ -43,9 +42,9 @@ impl RecentUploads {
         self.0.insert((table_id, key), (size_bytes, confirmed_at_ms));
     }
 
-    fn find_size_bytes(&self, table_id: TableId, key: &str) -> Option<u64> {
+    fn find_size_bytes(&self, table_id: TableId, key: &str, now_ms: u64) -> Option<u64> {
         let (size_bytes, confirmed_at_ms) = self.0.get(&(table_id, key.to_owned()))?;
-        let age_ms = read_unix_time_ms().abs_diff(confirmed_at_ms);
+        let age_ms = now_ms.abs_diff(confirmed_at_ms);
         (age_ms < UPLOAD_CONFIRMATION_LIFETIME_MS).then_some(size_bytes)
     }
 }
@@ -117,7 +116,9 @@ impl TableSource for CommitSource {
 
     async fn get_object_size(&self, path: &str) -> Result<u64> {
         let key = format!("{}/{path}", self.info.location);
-        let recent_size_bytes = self.committer.recent_uploads.find_size_bytes(self.info.id, &key);
+        let now_ms = self.committer.cluster.catalog.get_time_ms();
+        let recent_size_bytes =
+            self.committer.recent_uploads.find_size_bytes(self.info.id, &key, now_ms);
         if let Some(size_bytes) = recent_size_bytes.filter(|_| self.accepts_recent_uploads) {
             return Ok(size_bytes);
         }

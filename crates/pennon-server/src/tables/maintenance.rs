@@ -43,7 +43,7 @@ impl TableRegistry {
         let mut budget =
             HistoryBudget::new(self.runtime.memory.get_total_bytes() as usize, retention);
         for round in 0u64.. {
-            let now_ms = pennon_transport::read_unix_time_ms();
+            let now_ms = self.cluster.catalog.get_time_ms();
             let tables = self.list_open_tables();
             let (mut usage, mut resident_keys) = (MemoryUsage::default(), Vec::new());
             let pin_age = tables.iter().map(|table| table.take_pin_age(now_ms)).max();

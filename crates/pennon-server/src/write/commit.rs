@@ -26,6 +26,8 @@ use crate::{fetch::FetchedRows, pages::Schemas, tables::Table};
 
 /// A write without a base version is resolved again after a conflict with another node's commit.
 const MAX_ATTEMPT_COUNT: usize = 32;
+/// A backfill is normally visible within this time of its timestamp. The commit checks older ones.
+const BACKFILL_QUERY_WINDOW_MS: u64 = 10_000;
 /// The most rows that are read, or checked under the lock of the table's history, at a time.
 const BATCH_ROW_COUNT: usize = 8192;
 const MAX_LOCKED_CHECK_VERSION_COUNT: u64 = 256;
@@ -135,11 +137,18 @@ impl<'a> Write<'a> {
     }
 
     /// Fails if the catalog is certain to reject the write because of a backfill.
-    pub fn check_backfills(&self) -> Result<()> {
+    pub async fn check_backfills(&self) -> Result<()> {
         if !self.may_omit_columns {
             return Ok(());
         }
-        self.table.read_history(|history| history.check_backfills(self.transaction.get_id()))
+        let started_at_ms = self.transaction.started_at_ms;
+        let backfill = self.table.read_history(TableHistory::get_last_backfill);
+        let min_timestamp_ms = started_at_ms.saturating_sub(BACKFILL_QUERY_WINDOW_MS);
+        if backfill.is_none_or(|backfill| backfill.timestamp_ms < min_timestamp_ms) {
+            return Ok(());
+        }
+        let catalog = &self.writer.cluster.catalog;
+        Box::pin(catalog.check_backfills(self.options.table_id, started_at_ms)).await
     }
 
     /// Rejects a write before its upload if a commit that this node holds conflicts with it.
@@ -220,7 +229,7 @@ impl<'a> Write<'a> {
     /// the winner.
     pub async fn may_retry(&self, schemas: Option<&Schemas>, attempt_count: usize) -> Result<bool> {
         self.pass_read_barrier().await?;
-        self.check_backfills()?;
+        self.check_backfills().await?;
         Ok(self.options.base_version.is_none()
             && attempt_count < MAX_ATTEMPT_COUNT
             && !schemas.is_some_and(|schemas| self.has_schema_changed(schemas)))
@@ -246,7 +255,8 @@ impl<'a> Write<'a> {
         };
         write.base_version = base_version.unwrap_or(write.resolved_version);
         write.schema_hash = schemas.definition.schema_hash;
-        write.may_omit_columns = self.may_omit_columns;
+        write.omits_columns_since_ms =
+            self.may_omit_columns.then_some(self.transaction.started_at_ms);
         write.fragments = fragments.to_vec();
         let (table_id, intent) = (self.options.table_id, Intent::Write(write));
         let submit = |transaction_id| {

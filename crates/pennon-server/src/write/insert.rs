@@ -34,7 +34,7 @@ impl Write<'_> {
             let schemas = self.get_head_schemas()?;
             self.may_omit_columns =
                 !has_same_columns(&*input.decode_schema()?, schemas.lance.get_arrow_schema());
-            self.check_backfills()?;
+            self.check_backfills().await?;
             ensure!(
                 !input.is_consumed() && conversion_count <= MAX_CONVERSION_COUNT,
                 Unavailable,

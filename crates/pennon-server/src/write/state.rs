@@ -91,7 +91,7 @@ impl Writer {
         let threads = PolledThreads::start("commit", || {})?;
         let shared_uploader = {
             let _context = threads.get_first_handle().enter();
-            SharedUploader::new(store.clone())
+            SharedUploader::with_clock(store.clone(), cluster.catalog.build_clock())
         };
         Ok(Arc::new(Self {
             fence_new_table,

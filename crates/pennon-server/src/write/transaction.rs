@@ -43,6 +43,8 @@ impl SharedDigest {
 pub struct Transaction {
     catalog: CatalogClient,
     id: TransactionId,
+    /// The time of `id`, or of the arrival at this node if a wrong clock has made `id` newer.
+    pub(super) started_at_ms: u64,
     digest: SharedDigest,
     may_have_landed: AtomicBool,
 }
@@ -50,7 +52,8 @@ pub struct Transaction {
 impl Transaction {
     pub fn new(catalog: &CatalogClient, id: TransactionId) -> Self {
         let (digest, may_have_landed) = Default::default();
-        Self { catalog: catalog.clone(), id, digest, may_have_landed }
+        let started_at_ms = id.get_timestamp_ms().min(catalog.get_time_ms());
+        Self { catalog: catalog.clone(), id, started_at_ms, digest, may_have_landed }
     }
 
     pub fn get_id(&self) -> TransactionId {
@@ -150,7 +153,7 @@ impl Transaction {
     }
 
     async fn renew_until_expired(&self) {
-        let get_time_ms = || self.catalog.new_transaction_id().get_timestamp_ms();
+        let get_time_ms = || self.catalog.get_time_ms();
         let mut renewed_at_ms = self.id.get_timestamp_ms();
         loop {
             let lifetime_ms = self.catalog.get_transaction_lifetime().as_millis() as u64;

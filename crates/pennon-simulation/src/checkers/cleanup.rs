@@ -16,13 +16,13 @@ fn get_expiry_ms(history: &History, table_id: TableId, version: Version, order: 
     let table = &history.tables[&table_id];
     let retained_until_ms = match table.applied_deltas.get(&version.get_next()) {
         None => u64::MAX,
-        // Retention and leases are measured on a clock, so wrong clocks can shorten them.
-        Some(_) if history.has_clock_jumps => 0,
+        Some(_) if history.has_fast_clock_quorum => 0,
         Some(deltas) => convert_to_elapsed_ms(deltas[0].timestamp_ms) + RETENTION_S * 1000,
     };
     let pins = history.pins.iter().filter(|pin| (pin.table_id, pin.version) == (table_id, version));
-    let pins = pins
-        .filter(|pin| pin.granted_at.order < order && !(pin.is_lease && history.has_clock_jumps));
+    let pins = pins.filter(|pin| {
+        pin.granted_at.order < order && !(pin.is_lease && history.has_two_wrong_clocks)
+    });
     let expiry_ms = pins.map(|pin| pin.until_ms).fold(retained_until_ms, u64::max);
     expiry_ms.min(table.drop_sent_at.map_or(u64::MAX, |sent_at| sent_at.time_ms))
 }

@@ -65,6 +65,8 @@ struct Injector<'a> {
     undo_actions: Vec<(u64, Undo)>,
     disk_images: BTreeMap<HostId, Vec<DiskImage>>,
     replacement: Option<Replacement>,
+    /// Each jump of a wall clock: its host, its offset and when its readings cease to count.
+    clock_jumps: Vec<(HostId, i64, u64)>,
 }
 
 pub fn inject_faults(cluster: &mut Cluster, foreign_images: &ForeignImages) -> Result<()> {
@@ -84,6 +86,7 @@ pub fn inject_faults(cluster: &mut Cluster, foreign_images: &ForeignImages) -> R
         undo_actions,
         disk_images,
         replacement,
+        clock_jumps: Vec::new(),
     };
 
     let (end_ms, mut next_fault_ms) = (get_elapsed_ms() + DURATION_MS, 0);
@@ -135,11 +138,23 @@ impl Injector<'_> {
         others.count() < self.max_damaged_count
     }
 
+    fn record_clock_jump(&mut self, host_id: HostId, offset_ms: i64, duration_ms: u64) {
+        const SAMPLE_LIFETIME_MS: u64 = 3000;
+        let now_ms = get_elapsed_ms();
+        self.clock_jumps.retain(|(_, _, end_ms)| *end_ms > now_ms);
+        self.clock_jumps.push((host_id, offset_ms, now_ms + duration_ms + SAMPLE_LIFETIME_MS));
+        let is_ahead = |id: &&HostId| self.clock_jumps.iter().any(|it| it.0 == **id && it.1 > 0);
+        let (voter_ids, mut history) = (&self.cluster.catalog_ids, HISTORY.lock());
+        history.has_fast_clock_quorum |=
+            voter_ids.iter().filter(is_ahead).count() > voter_ids.len() / 2;
+        history.has_two_wrong_clocks |= self.clock_jumps.iter().any(|it| it.0 != host_id);
+    }
+
     fn inject_fault(&mut self, fault: Fault) {
         let duration_ms = random_range(0..6000) >> random_range(0..6);
         let host_id = match fault {
             Fault::CacheNodeCrash | Fault::CacheNodePause => CACHE_IDS[random_range(0..3)],
-            // Cache nodes bound the leader's clock by their median, so only one may be wrong.
+            // The cache nodes' clocks count towards a step of catalog time. Only one is wrong.
             Fault::WallClockJump if random_bool(0.3) => CACHE_IDS[0],
             Fault::ForeignDirectory => random_range(1..=self.foreign_images.len() as HostId),
             _ => self.choose_voter(),
@@ -262,6 +277,7 @@ impl Injector<'_> {
             Fault::WallClockJump => {
                 let offset_ms = random_range(-3_600_000..3_600_000) >> random_range(0..12);
                 self.cluster.get_host(host_id).clock_offset_ms = offset_ms;
+                self.record_clock_jump(host_id, offset_ms, duration_ms);
                 self.schedule_undo(duration_ms, move |cluster| {
                     cluster.get_host(host_id).clock_offset_ms = 0
                 });

@@ -27,7 +27,9 @@ pub fn issue_storage_options(
         .catalog
         .read_metadata(|metadata| Ok(principal.get_grant(metadata)?.permission))?;
     let lifetime_ms = services.config.gateway_credential_lifetime_s.saturating_mul(1000);
-    let expires_at_ms = read_unix_time_ms().saturating_add(lifetime_ms);
+    let expires_at_ms = services.cluster.catalog.get_time_ms().saturating_add(lifetime_ms);
+    // The client compares this with its wall clock, which catalog time may be ahead of.
+    let refresh_by_ms = expires_at_ms.min(read_unix_time_ms().saturating_add(lifetime_ms));
     let credentials =
         GatewayCredentials::new(principal, info.id, granted.min(Permission::Write), expires_at_ms);
     let endpoint = services.cluster.info.url.clone();
@@ -41,7 +43,7 @@ pub fn issue_storage_options(
             credentials.derive_secret_key(principal, &services.cluster.secret),
         ),
         ("aws_virtual_hosted_style_request", "false".into()),
-        ("expires_at_millis", expires_at_ms.to_string()),
+        ("expires_at_millis", refresh_by_ms.to_string()),
         ("refresh_offset_millis", (lifetime_ms / 4).to_string()),
         // A writer may wait for its commit lock for longer than the default of 30 s.
         ("timeout", "180s".into()),
@@ -59,9 +61,10 @@ pub(super) async fn identify_caller(
     access_key_id: &str,
 ) -> Result<(GatewayCredentials, Principal)> {
     let credentials = GatewayCredentials::parse_access_key_id(access_key_id)?;
+    let now_ms = services.cluster.catalog.get_time_ms();
     let find_principal = || {
         services.cluster.catalog.read_metadata(|metadata| {
-            credentials.find_principal(metadata, &services.config.root_api_key, read_unix_time_ms())
+            credentials.find_principal(metadata, &services.config.root_api_key, now_ms)
         })
     };
     if find_principal().is_err() {

@@ -290,7 +290,7 @@ impl Scheduler {
     fn start_merges(&mut self, table: &Arc<Table>, mut is_dequeued: bool, now: Instant) {
         let (compactor, table_id, state) =
             (self.compactor.clone(), table.get_id(), table.get_head());
-        let now_ms = compactor.cluster.catalog.new_transaction_id().get_timestamp_ms();
+        let now_ms = compactor.cluster.catalog.get_time_ms();
         let is_cache_full = self.is_cache_full;
         let mut planner =
             self.get_schedule(table_id).create_planner(table, &state, now_ms, is_cache_full);
