@@ -24,7 +24,7 @@ use pennon_transport::{
 };
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::{
-    sync::{Semaphore, SetOnce, watch},
+    sync::{Semaphore, SemaphorePermit, SetOnce, watch},
     time::{Instant, sleep, timeout, timeout_at},
 };
 use tokio_util::task::AbortOnDropHandle;
@@ -41,6 +41,8 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Further requests wait here, where they cost a slow leader nothing and cannot take the
 /// connection's capacity from heartbeats and polls of the feed.
 const MAX_CONCURRENT_REQUEST_COUNT: usize = 1024;
+/// The share of those requests that reads of old versions may take from commits.
+const MAX_CONCURRENT_VERSION_READ_COUNT: usize = 32;
 /// An idle node passes this many read barriers in `max_metadata_age`.
 const REFRESHES_PER_METADATA_AGE: u32 = 100;
 const SUBSCRIPTION_LOCK_COUNT: usize = 1024;
@@ -74,6 +76,7 @@ struct Shared {
     /// Includes the default lane, which has index 0.
     lane_count: AtomicUsize,
     request_permits: Semaphore,
+    version_read_permits: Semaphore,
     /// By table id. One call at a time asks for a table's history.
     subscription_locks: Box<[tokio::sync::Mutex<()>]>,
     barrier_timeout: Duration,
@@ -125,6 +128,7 @@ impl CatalogClient {
             barrier_rounds: Default::default(),
             lane_count: AtomicUsize::new(1),
             request_permits: Semaphore::new(MAX_CONCURRENT_REQUEST_COUNT),
+            version_read_permits: Semaphore::new(MAX_CONCURRENT_VERSION_READ_COUNT),
             subscription_locks: (0..SUBSCRIPTION_LOCK_COUNT).map(|_| Default::default()).collect(),
             barrier_timeout: config.barrier_timeout,
             request_timeout: config.request_timeout,
@@ -316,11 +320,13 @@ impl CatalogClient {
 
     /// Any retained version, from the archive if necessary.
     pub async fn get_table_state(&self, table_id: TableId, version: Version) -> Result<TableState> {
+        let _permit = self.shared.acquire_version_read_permit().await?;
         send_query!(self, TableState { table_id, version })
     }
 
     /// The oldest version of a registered table has no delta, which is reported as `NotFound`.
     pub async fn get_delta(&self, table_id: TableId, version: Version) -> Result<Arc<Delta>> {
+        let _permit = self.shared.acquire_version_read_permit().await?;
         send_query!(self, Delta { table_id, version })
     }
 
@@ -462,6 +468,16 @@ impl Shared {
             shared.sessions.close_session(failure.clone());
             let _ = shared.failure.set(failure);
         }))
+    }
+
+    async fn acquire_version_read_permit(&self) -> Result<SemaphorePermit<'_>> {
+        let permit = timeout(QUERY_TIMEOUT, self.version_read_permits.acquire()).await;
+        permit.ok().and_then(Result::ok).ok_or_else(|| {
+            error!(
+                Overloaded,
+                "a read of an old version has waited {QUERY_TIMEOUT:?} behind others"
+            )
+        })
     }
 
     async fn refresh_metadata(&self) -> Result<Infallible> {

@@ -68,12 +68,18 @@ pub(crate) async fn answer_query(context: &Context, query: Query) -> Result<Quer
         Query::TableState { table_id, version } => {
             let view = TableView::new(context, table_id)?;
             view.check_retained(version).await?;
-            QueryResult::TableState(view.reader.load_state(&view.table, version).await?)
+            let history = view.reader.load_history(&view.table, version).await?;
+            let state = context.run_blocking(move || history.get_state(version)).await?;
+            QueryResult::TableState(state.expect("the history holds the version"))
         }
         Query::Delta { table_id, version } => {
             let view = TableView::new(context, table_id)?;
             view.check_retained(version).await?;
-            let delta = view.reader.load_delta(&view.table, version).await?;
+            let delta =
+                match view.reader.load_history(&view.table, version).await?.get_delta(version) {
+                    None => view.reader.load_delta(&view.table, version).await?,
+                    delta => delta,
+                };
             QueryResult::Delta(delta.ok_or_else(|| {
                 error!(NotFound, "version {version} was registered with no delta")
             })?)

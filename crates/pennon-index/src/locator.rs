@@ -237,6 +237,14 @@ impl RowLocator {
             .is_some_and(|&slot| self.get_slot(slot).reference_count > 0)
     }
 
+    /// Whether `fragment` has the id of one that left the head, and that older versions still read.
+    pub(crate) fn is_id_reused(&self, fragment: &Arc<Fragment>) -> bool {
+        let slot = self.slots_by_fragment.get(&fragment.id).map(|&slot| self.get_slot(slot));
+        slot.is_some_and(|slot| {
+            slot.reference_count == 0 || slot.successor.is_some() || slot.fragment != *fragment
+        })
+    }
+
     /// The rows that were replaced or deleted after the oldest version.
     pub(crate) fn count_changed_rows(&self) -> usize {
         self.undo_log.get_key_count()

@@ -106,7 +106,14 @@ impl RowIndex {
             || matches!(delta.operation, Operation::Lance { .. }) && row_count > max_rewritten_count
     }
 
-    /// Advances to the next version. [`Self::can_apply`] must hold.
+    /// Whether a Lance client gave a new fragment an id that the index holds for another one.
+    pub fn reuses_fragment_id(&self, delta: &Delta) -> bool {
+        let mut fragments = delta.change.added_fragments.iter().map(|state| &state.fragment);
+        matches!(delta.operation, Operation::Lance { .. })
+            && fragments.any(|fragment| self.locator.is_id_reused(fragment))
+    }
+
+    /// Advances to the next version. [`Self::can_apply`] must hold, and [`Self::reuses_fragment_id`] not.
     pub fn apply_delta(&mut self, delta: &Arc<Delta>) {
         self.locator.apply_delta(delta);
         if delta.operation == Operation::Compaction {

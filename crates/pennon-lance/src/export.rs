@@ -5,7 +5,7 @@ use lance_table::{
     format::{DeletionFile, pb},
     io::deletion::relative_deletion_file_path,
 };
-use pennon_core::{Deletions, FragmentId, Result};
+use pennon_core::{Deletions, FragmentId, Result, TableId};
 use prost::Message;
 
 use crate::{error::Context, fragment::build_deletion_message, translate::ParsedManifest};
@@ -17,7 +17,8 @@ pub fn rename_deletion_file(
     deletions: &Deletions,
     file_id: u64,
 ) -> Result<(Deletions, String)> {
-    let message = pb::DeletionFile { id: file_id, ..build_deletion_message(deletions)? };
+    let message =
+        pb::DeletionFile { id: file_id, ..build_deletion_message(TableId::default(), deletions)? };
     let lance_metadata = message.encode_to_vec().into();
     let path = format_deletion_path(fragment_id.0.into(), message)?;
     Ok((Deletions { lance_metadata, ..deletions.clone() }, path))

@@ -1,5 +1,6 @@
 //! The Lance features that Pennon reads, writes and preserves.
 
+use lance_file::version::ConcreteFileVersion;
 use lance_table::{feature_flags::*, format::pb};
 use pennon_core::{Result, error};
 
@@ -59,4 +60,22 @@ pub(crate) fn compute_fragment_flags(fragment: &pb::DataFragment) -> u64 {
             Some(ColumnLastUpdatedAtVersions(_))
         );
     deletion_flags | if is_spilled { FLAG_SPILLED_ROW_LINEAGE } else { 0 }
+}
+
+pub(crate) fn parse_file_version(file: &pb::DataFile) -> Option<ConcreteFileVersion> {
+    ConcreteFileVersion::from_data_file_numbers(file.file_major_version, file.file_minor_version)
+        .ok()
+}
+
+/// The flag without which Lance refuses to open a table that has a file of another format than the
+/// one in its `definition`. A rebased commit adds such a file and keeps the definition.
+pub(crate) fn compute_file_version_flag(
+    definition: &pb::Manifest,
+    fragments: &[pb::DataFragment],
+) -> u64 {
+    let Some(format) = &definition.data_format else { return 0 };
+    let mut versions = fragments.iter().flat_map(|it| &it.files).filter_map(parse_file_version);
+    let is_mixed = format.version != ConcreteFileVersion::V1.to_manifest_string()
+        && versions.any(|version| version.to_manifest_string() != format.version);
+    if is_mixed { FLAG_MIXED_DATA_FILE_VERSIONS } else { 0 }
 }

@@ -13,11 +13,12 @@ use lance_table::{
     rowids::{RowIdSequence as LanceRowIds, segment::U64Segment},
 };
 use pennon_core::{
-    DataFile, Deletions, FragmentState, Result, RowIdSequence, VersionSequence, layout::FileNamer,
+    DataFile, Deletions, FragmentState, Result, RowIdSequence, TableId, VersionSequence,
+    layout::FileNamer,
 };
 use prost::Message;
 
-use crate::{error::Context, names::GENERATED_DELETION_FILE_ID};
+use crate::{error::Context, names::compute_deletion_file_id};
 
 /// The approximate size of a range segment. A bitmap takes one bit for each id that it spans.
 const RANGE_SEGMENT_BYTES: u64 = 12;
@@ -25,6 +26,7 @@ const RANGE_SEGMENT_BYTES: u64 = 12;
 pub(crate) const REPLACED_FIELD_ID: i32 = -2;
 
 pub(crate) fn build_fragment_message(
+    table_id: TableId,
     state: &FragmentState,
     has_stable_row_ids: bool,
     namer: &FileNamer,
@@ -38,7 +40,8 @@ pub(crate) fn build_fragment_message(
     let files = fragment.files.iter();
     let files = files.map(|file| build_file_message(file, namer.format_file_name(file)));
     message.files = files.collect::<Result<_>>()?;
-    message.deletion_file = state.deletions.as_deref().map(build_deletion_message).transpose()?;
+    let deletions = state.deletions.as_deref();
+    message.deletion_file = deletions.map(|it| build_deletion_message(table_id, it)).transpose()?;
     if has_stable_row_ids {
         let lineage = &fragment.lineage;
         message
@@ -63,7 +66,10 @@ pub(crate) fn build_file_message(file: &DataFile, path: String) -> Result<pb::Da
     Ok(pb::DataFile { path, file_size_bytes: file.size_bytes, ..message })
 }
 
-pub(crate) fn build_deletion_message(deletions: &Deletions) -> Result<pb::DeletionFile> {
+pub(crate) fn build_deletion_message(
+    table_id: TableId,
+    deletions: &Deletions,
+) -> Result<pb::DeletionFile> {
     if !deletions.lance_metadata.is_empty() {
         return pb::DeletionFile::decode(deletions.lance_metadata.clone())
             .or_internal("cannot decode a deletion file's metadata");
@@ -71,7 +77,7 @@ pub(crate) fn build_deletion_message(deletions: &Deletions) -> Result<pb::Deleti
     Ok(pb::DeletionFile {
         file_type: DeletionFileType::Bitmap.into(),
         read_version: deletions.version.0,
-        id: GENERATED_DELETION_FILE_ID,
+        id: compute_deletion_file_id(table_id),
         num_deleted_rows: deletions.offsets.len(),
         ..Default::default()
     })

@@ -56,6 +56,6 @@ pub use read::{
 pub use source::{FileSource, WHOLE_FILE_BYTES};
 pub use translate::{
     HistoryTranslator, RowTransaction, TableSource, TranslatedCommit,
-    build_registered_transaction_id, check_unique_keys, translate_manifest,
+    build_registered_transaction_id, check_data_replacement, check_unique_keys, translate_manifest,
     translate_row_transaction,
 };

@@ -6,12 +6,12 @@
 
 use bytes::{BufMut, Bytes};
 use lance_table::format::{MAGIC, MAJOR_VERSION, MINOR_VERSION, pb};
-use pennon_core::{Delta, Result, TableState, error, layout::FileNamer};
+use pennon_core::{Delta, Fragment, Result, TableState, error, layout::FileNamer};
 use prost::Message;
 
 use crate::{
     definition::decode_definition,
-    flags::{FLAG_EXPORTED, compute_fragment_flags},
+    flags::{FLAG_EXPORTED, compute_file_version_flag, compute_fragment_flags},
     fragment::build_fragment_message,
     index::build_index_message,
     transaction::generate_transaction,
@@ -25,15 +25,46 @@ pub const DECODED_MANIFEST_FACTOR: usize = 6;
 pub fn estimate_manifest_memory_bytes(state: &TableState) -> usize {
     /// The message of a fragment and of its files, with their names.
     const FRAGMENT_BYTES: usize = 1024;
-    /// A range of row ids, with the versions of its rows, in the message and in the file.
-    const RANGE_BYTES: usize = 64;
-    let fragments = state.fragments.values().map(|state| &state.fragment);
-    let fragment_bytes = fragments.map(|fragment| {
+    /// A run of row versions, in the message and in the file.
+    const VERSION_RUN_BYTES: usize = 64;
+    /// The message, its encoding, the transaction and the file.
+    const ROW_ID_COPY_COUNT: usize = 4;
+    /// The memory that encodes the row ids of one fragment, as a multiple of the result.
+    const ROW_ID_ENCODING_FACTOR: usize = 6;
+    let fragments = || state.fragments.values().map(|state| &state.fragment);
+    let fragment_bytes = fragments().map(|fragment| {
         let file_bytes: usize = fragment.files.iter().map(|file| file.lance_metadata.len()).sum();
-        let range_count = fragment.row_ids.iter_ranges().count();
-        FRAGMENT_BYTES + DECODED_MANIFEST_FACTOR * file_bytes + RANGE_BYTES * range_count
+        let sequences = [&fragment.lineage.created_at, &fragment.lineage.last_updated_at];
+        let inline_sequences = sequences.iter().filter(|_| fragment.lance_metadata.is_empty());
+        let run_count: usize = inline_sequences.map(|it| it.iter_runs().count()).sum();
+        FRAGMENT_BYTES
+            + DECODED_MANIFEST_FACTOR * file_bytes
+            + VERSION_RUN_BYTES * run_count
+            + ROW_ID_COPY_COUNT * estimate_row_id_bytes(state, fragment)
     });
-    fragment_bytes.sum::<usize>() + DECODED_MANIFEST_FACTOR * state.definition.lance_manifest.len()
+    let max_row_id_bytes = fragments().map(|it| estimate_row_id_bytes(state, it)).max();
+    fragment_bytes.sum::<usize>()
+        + ROW_ID_ENCODING_FACTOR * max_row_id_bytes.unwrap_or_default()
+        + DECODED_MANIFEST_FACTOR * state.definition.lance_manifest.len()
+}
+
+/// The memory that checks a manifest file of `size_bytes`: its message, that of `parent` and the new
+/// state. The row ids of the fragments that it keeps are not decoded.
+pub(crate) fn estimate_translation_memory_bytes(parent: &TableState, size_bytes: usize) -> usize {
+    let fragments = parent.fragments.values();
+    let kept_bytes = fragments.map(|state| estimate_row_id_bytes(parent, &state.fragment)).sum();
+    let new_bytes = 2 * DECODED_MANIFEST_FACTOR * size_bytes.saturating_sub(kept_bytes);
+    (new_bytes + estimate_manifest_memory_bytes(parent))
+        .min(2 * DECODED_MANIFEST_FACTOR * size_bytes)
+}
+
+/// The size of the row ids of `fragment` in a manifest, as ranges or as an array of offsets.
+fn estimate_row_id_bytes(state: &TableState, fragment: &Fragment) -> usize {
+    const RANGE_BYTES: usize = 16;
+    let offset_bytes =
+        if state.next_row_id >> 32 == 0 { size_of::<u32>() } else { size_of::<u64>() };
+    (RANGE_BYTES * fragment.row_ids.iter_ranges().len())
+        .min(offset_bytes * fragment.physical_row_count as usize)
 }
 
 /// The version is that of the manifest format, so that two releases generate the same bytes.
@@ -115,10 +146,11 @@ pub(crate) fn build_state_message(state: &TableState, namer: &FileNamer) -> Resu
     let has_stable_row_ids = state.definition.has_stable_row_ids;
     let fragments = state.fragments.values();
     let fragments = fragments
-        .map(|fragment| build_fragment_message(fragment, has_stable_row_ids, namer))
+        .map(|fragment| build_fragment_message(state.table_id, fragment, has_stable_row_ids, namer))
         .collect::<Result<Vec<_>>>()?;
     let flags = fragments.iter().map(compute_fragment_flags).fold(0, |all, flags| all | flags);
     let definition = decode_definition(&state.definition)?;
+    let flags = flags | compute_file_version_flag(&definition, &fragments);
     Ok(pb::Manifest {
         fragments,
         version: state.version.0,

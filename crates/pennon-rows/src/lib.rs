@@ -47,6 +47,7 @@ pub use keys::{
 pub use measure::{MAX_DECODED_BYTES, count_rows_within, measure_rows};
 pub use omitted::{PartialBatch, check_no_omitted_fields, conform_batch, relabel_batch};
 pub use schema::{
-    MAX_FIELD_COUNT, MAX_TYPE_DEPTH, build_table_schema, check_schema_size, widen_dictionaries,
+    MAX_FIELD_COUNT, MAX_TYPE_DEPTH, build_table_schema, check_null_row_size, check_schema_size,
+    widen_dictionaries,
 };
 pub use types::MIN_FLOAT_BITS_METADATA;

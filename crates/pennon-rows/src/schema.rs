@@ -56,14 +56,21 @@ pub fn build_table_schema(schema: &Schema) -> Result<Schema> {
     check_schema_size(schema)?;
     let fields = schema.fields().iter().map(|field| build_table_field(field, &Path::new(field)));
     let fields: Vec<_> = fields.collect::<Result<_>>()?;
-    let null_row_bytes = measure_null(&DataType::Struct(fields.clone().into()));
+    let schema = Schema::new_with_metadata(fields, schema.metadata().clone());
+    check_null_row_size(&schema)?;
+    Ok(schema)
+}
+
+/// Refuses a schema whose fixed-size values take more than `MAX_NULL_ROW_BYTES` in each row.
+pub fn check_null_row_size(schema: &Schema) -> Result<()> {
+    let null_row_bytes = measure_null(&DataType::Struct(schema.fields().clone()));
     if null_row_bytes > MAX_NULL_ROW_BYTES {
         return Err(error!(
             LimitExceeded,
             "a row of this schema takes at least {null_row_bytes} bytes, and the limit is {MAX_NULL_ROW_BYTES}"
         ));
     }
-    Ok(Schema::new_with_metadata(fields, schema.metadata().clone()))
+    Ok(())
 }
 
 fn build_table_field(field: &FieldRef, path: &Path) -> Result<FieldRef> {

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A pylance 14 handle (the Lance of LanceDB 0.41) edits a row that a native commit wrote over 256
 versions ago. Its acknowledged delete leaves the row, and its update revives a deleted row. With
 --control the handle is only 200 versions behind.

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A pylance handle that is 4,000 versions behind appends after its credentials were refreshed, by
 default every 45 minutes. It reads every manifest, although docs/engines.md (Contention) says that
 it "commits at once". With --control the credentials do not expire.

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A Lance session reads a version that `pennon restore` then loses, and a new upsert uses the
 number again. A dataset that is opened anew in the session lacks a live row, and its delete of
 another key removes that row for good. --control loses no version.

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A pylance handle writes a fragment, and lists the newest 5 versions before it commits. The table
 has had 260 native appends since the handle was opened, and the listing has version 1 in second
 position and omits one of the 5. With --control the handle writes no fragment.

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A pylance handle at the head reads version 1 of 271, and commits a prepared delete after two
 unrelated appends. It gets a conflict that says versions were cleaned up. With --control the handle
 reads no old version.

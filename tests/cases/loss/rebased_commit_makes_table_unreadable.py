@@ -1,4 +1,3 @@
-# expected-failure: strict
 """`table.commit` acknowledges a fragment of `LanceFragment.create`, which has format 2.2 by
 default, in a table of format 2.0. pylance can then open neither the head nor the deregistered
 table. With --control pylance commits the same transaction through the gateway.

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """One connection to the catalog stalls with a pylance append in it, and the table is dropped. The
 node repeats the commit and answers 404. After an undrop the stalled connection delivers, and the
 refused commit lands. With --control the connection delivers before the undrop.

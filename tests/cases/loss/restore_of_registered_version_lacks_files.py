@@ -1,4 +1,3 @@
-# expected-failure: strict
 """Cleanup deletes the files of a registered table's expired versions. After a deregistration and a
 second registration, those versions are listed again, and a restore of one is acknowledged, which
 makes the head unreadable. With --control the retention is not set, so the files exist.

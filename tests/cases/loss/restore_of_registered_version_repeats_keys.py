@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A table is deduplicated, as registration demands, and registered. A restore of the version before
 the deduplication is accepted, so a key has two live rows, and an acknowledged delete of that key
 leaves one. With --control the old version has no repeated key.

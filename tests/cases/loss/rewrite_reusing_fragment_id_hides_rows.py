@@ -1,4 +1,3 @@
-# expected-failure: strict
 """pylance commits a Rewrite whose new fragment has the id of a fragment that an earlier version
 removed. It lands, and a scan returns the rows, but take and get do not, and an append of a live key
 lands. `--control` lets Lance assign the id.

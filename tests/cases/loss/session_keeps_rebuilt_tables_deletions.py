@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A table is deregistered, rebuilt at its location and registered again. A LanceDB connection with
 a `Session` then applies the earlier table's deletions: it returns a deleted row and omits a live
 one. Plain Lance does not. With --control pylance makes the deletes, so their files have random ids.

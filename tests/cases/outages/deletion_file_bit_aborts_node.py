@@ -1,4 +1,3 @@
-# expected-failure: strict
 """One bit of a 700-byte deletion file from pylance is flipped: in the declared size of its
 compressed buffer. Its commit must be refused. It instead aborts each cache node that gets it.
 `--control` leaves the file intact.

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A write key commits a manifest that changes the recorded size of a file of an existing index.
 `--control` keeps the size.
 """

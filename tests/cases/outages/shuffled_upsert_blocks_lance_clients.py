@@ -1,4 +1,3 @@
-# expected-failure: strict
 """Rows upserted in random order take 4 bytes each in the manifest. At 9.6 million rows, pylance
 commits and the export exceed the pool `large`.
 """

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """pylance's versions() over 6,000 archived versions replays the archive once for each version, and
 slows other tables' latest reads.
 """

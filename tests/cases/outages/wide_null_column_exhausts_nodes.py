@@ -1,4 +1,3 @@
-# expected-failure: strict
 """pylance adds a null column whose fixed size is 4 GiB a row. `--control` adds a column of 768
 floats.
 """

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """After a fragment renumbering, a recursive gateway listing omits the deletion files of the moved
 fragments, so a copy of every listed key cannot be read, at the head or at a tag. With --control the
 last fragment id is below the renumbering threshold.

@@ -4,6 +4,7 @@
 //! it, each a block of some object. The replicated state holds the open span and one pointer for
 //! each closed span, so reading any version takes two rounds of store requests.
 
+mod decoded_cache;
 mod format;
 mod reader;
 

@@ -13,7 +13,9 @@ use std::{
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use pennon_core::{Delta, Error, ErrorKind, Result, TableState, Version, error};
+use pennon_core::{
+    Delta, Error, ErrorKind, Result, TableHistory, TableId, TableState, Version, error,
+};
 use pennon_proto::catalog::VersionInfo;
 use pennon_store::{Priority, Store};
 use serde::de::DeserializeOwned;
@@ -21,6 +23,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{
     Checkpoint,
+    decoded_cache::DecodedCache,
     format::{decode_block, format_object_key},
 };
 use crate::state::{BlockAddress, Pin, Span, TableRecord};
@@ -30,6 +33,10 @@ const CACHE_BYTES: u64 = 32 << 20;
 const CHUNK_BYTES: u64 = 128 << 10;
 const CHUNK_LOCK_COUNT: usize = 64;
 const MAX_CONCURRENT_READ_COUNT: usize = 64;
+const REPLAYED_SPAN_CACHE_BYTES: u64 = 64 << 20;
+const TIMESTAMP_CACHE_BYTES: u64 = 4 << 20;
+/// The memory of a replayed span, as a multiple of the size of its blocks.
+const REPLAYED_SPAN_FACTOR: u64 = 6;
 
 /// First in, first out.
 #[derive(Default)]
@@ -61,6 +68,10 @@ pub(crate) struct ArchiveReader {
     store: Arc<Store>,
     priority: Priority,
     cache: Mutex<BlockCache>,
+    /// By table, checkpoint and last version. Clients read one version many times, or each in turn.
+    replayed_spans: DecodedCache<(TableId, BlockAddress, Version), Arc<TableHistory>>,
+    /// The commit times in a segment. Each check of a table's retention reads the same one.
+    segment_timestamps: DecodedCache<BlockAddress, Arc<[u64]>>,
     /// Concurrent readers of a chunk share one request.
     chunk_locks: Vec<tokio::sync::Mutex<()>>,
     read_count: AtomicU64,
@@ -74,6 +85,8 @@ impl ArchiveReader {
             priority,
             chunk_locks,
             cache: Mutex::default(),
+            replayed_spans: DecodedCache::new(REPLAYED_SPAN_CACHE_BYTES),
+            segment_timestamps: DecodedCache::new(TIMESTAMP_CACHE_BYTES),
             read_count: AtomicU64::default(),
         }
     }
@@ -134,6 +147,41 @@ impl ArchiveReader {
             Some(state) => Ok(state),
             None => Ok(self.load_checkpoint(table, version).await?.state),
         }
+    }
+
+    /// A history that holds `version`, and its delta unless it is the first version of that history.
+    pub async fn load_history(
+        &self,
+        table: &TableRecord,
+        version: Version,
+    ) -> Result<Arc<TableHistory>> {
+        if version >= table.history.get_oldest_version() {
+            return Ok(Arc::new(table.history.clone()));
+        }
+        if table.unarchived_excerpts.contains_key(&version)
+            || table.archive.excerpts.contains_key(&version)
+        {
+            return Ok(Arc::new(TableHistory::new(self.load_state(table, version).await?)));
+        }
+        let span = self.load_span(table, version).await?;
+        let (table_id, last_version) = (table.history.get_head().table_id, span.get_last_version());
+        let replay_span = async {
+            let (checkpoint, deltas): (Checkpoint, _) = futures::try_join!(
+                self.read_block(span.checkpoint),
+                self.read_deltas(table, &span, span.first_version.get_next()..=last_version)
+            )?;
+            let mut history = TableHistory::new(TableState { table_id, ..checkpoint.state });
+            for delta in deltas {
+                history.apply_delta(delta)?;
+                tokio::task::consume_budget().await;
+            }
+            let addresses = span.segments.iter().map(|it| it.address).chain([span.checkpoint]);
+            let size_bytes: u64 = addresses.map(|address| address.size_bytes).sum();
+            Ok((Arc::new(history), REPLAYED_SPAN_FACTOR * size_bytes))
+        };
+        self.replayed_spans
+            .get_or_load((table_id, span.checkpoint, last_version), replay_span)
+            .await
     }
 
     /// The deltas of a prefix of `versions`: those in memory, or those of one span.
@@ -222,9 +270,15 @@ impl ArchiveReader {
         else {
             return Ok(None);
         };
-        let deltas: Vec<Delta> = self.read_block(segment.address).await?;
-        let successor = deltas.iter().find(|delta| delta.timestamp_ms >= horizon_ms);
-        Ok(successor.map(|delta| Version(delta.version.0 - 1)))
+        let read_timestamps = async {
+            let deltas: Vec<Delta> = self.read_block(segment.address).await?;
+            let timestamps: Arc<[u64]> = deltas.iter().map(|delta| delta.timestamp_ms).collect();
+            Ok((timestamps.clone(), size_of_val(&*timestamps) as u64))
+        };
+        let timestamps =
+            self.segment_timestamps.get_or_load(segment.address, read_timestamps).await?;
+        let later_count = timestamps.len() - timestamps.partition_point(|time| *time < horizon_ms);
+        Ok(Some(Version(segment.last_version.0 - later_count as u64)))
     }
 
     /// The deltas of `versions` that one span holds. It is empty if the first is in no segment.

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{GarbageBatch, ID_BITS_PER_SECOND};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct BlockAddress {
     pub object_id: u64,
     pub offset: u64,

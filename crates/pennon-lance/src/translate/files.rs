@@ -1,5 +1,7 @@
 //! Checks that the store holds the files that a commit adds.
 
+use std::collections::HashSet;
+
 use futures::{StreamExt, TryStreamExt, stream};
 use pennon_core::{ErrorKind, Result, TableState, ensure, error};
 
@@ -29,7 +31,7 @@ pub(super) async fn check_new_file(
     Ok(size_bytes)
 }
 
-/// Checks the files of the indexes that `state` has and `base` has not.
+/// Checks the index files that `state` records and `base` does not.
 pub(super) async fn check_index_files(
     base: &TableState,
     state: &TableState,
@@ -37,10 +39,35 @@ pub(super) async fn check_index_files(
 ) -> Result<()> {
     let mut files = Vec::new();
     for index in state.indices.iter() {
-        if base.indices.iter().all(|old| old.uuid != index.uuid) {
-            files.extend(list_index_files(index)?);
+        let old = base.indices.iter().find(|old| old.uuid == index.uuid);
+        if old.is_none_or(|old| old.lance_metadata != index.lance_metadata) {
+            let old_files = old.map(list_index_files).transpose()?;
+            let old_files: HashSet<_> = old_files.into_iter().flatten().collect();
+            files.extend(list_index_files(index)?.into_iter().filter(|it| !old_files.contains(it)));
         }
     }
+    check_files(&files, source).await
+}
+
+/// Checks the data and index files that `state` records and `parent` does not. Registration does not
+/// check them, and an earlier cleanup may have deleted them and left their manifest.
+pub(super) async fn check_registered_files(
+    parent: &TableState,
+    state: &TableState,
+    source: &dyn TableSource,
+) -> Result<()> {
+    let [parent_files, files] = [parent, state]
+        .map(|it| it.fragments.values().flat_map(|it| &it.fragment.files).collect::<Vec<_>>());
+    let parent_file_ids: HashSet<_> = parent_files.iter().map(|file| file.id).collect();
+    let namer = source.get_file_namer();
+    let files: Vec<_> = (files.iter().filter(|file| !parent_file_ids.contains(&file.id)))
+        .map(|file| (format!("data/{}", namer.format_file_name(file)), file.size_bytes))
+        .collect();
+    check_files(&files, source).await?;
+    check_index_files(parent, state, source).await
+}
+
+async fn check_files(files: &[(String, u64)], source: &dyn TableSource) -> Result<()> {
     let checks: Vec<_> =
         files.iter().map(|(path, size_bytes)| check_new_file(source, path, *size_bytes)).collect();
     stream::iter(checks).buffer_unordered(CHECK_CONCURRENCY).map_ok(drop).try_collect().await

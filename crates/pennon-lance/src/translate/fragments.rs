@@ -1,23 +1,20 @@
 //! Lance's `DataFragment` messages to fragments.
 
-use std::{io::Cursor, sync::Arc};
+use std::sync::Arc;
 
-use arrow::{array::AsArray, datatypes::UInt32Type, ipc::reader::FileReader};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use imbl::OrdMap;
 use lance_table::{
     format::{
-        DeletionFile, ROW_CREATED_AT_VERSION_FIELD_ID, ROW_LAST_UPDATED_AT_VERSION_FIELD_ID,
+        ROW_CREATED_AT_VERSION_FIELD_ID, ROW_LAST_UPDATED_AT_VERSION_FIELD_ID,
         pb::{
             self,
             data_fragment::{
                 CreatedAtVersionSequence::*, LastUpdatedAtVersionSequence::*, RowIdSequence::*,
             },
-            deletion_file::DeletionFileType,
         },
     },
-    io::deletion::relative_deletion_file_path,
     rowids::{
         RowIdSequence as LanceRowIds, read_row_ids,
         segment::U64Segment,
@@ -31,19 +28,20 @@ use lance_table_runtime::{
 use pennon_core::{
     DataFile, Deletions, Error, ErrorKind, FileLocation, Fragment, FragmentId, FragmentState,
     Lineage, Result, RowAddress, RowId, RowIdSequence, TableState, Version, VersionSequence,
-    ensure, error,
+    ensure,
 };
 use prost::Message;
-use roaring::RoaringBitmap;
 
-use super::{TableSource, files::check_new_file};
+use super::{TableSource, deletion_files::read_deleted_offsets, files::check_new_file};
 use crate::{
-    TableSchema, error::Context, fragment::decode_file_message, names::GENERATED_DELETION_FILE_ID,
-    source::FragmentStore,
+    TableSchema, error::Context, fragment::decode_file_message,
+    names::is_generated_deletion_file_id, source::FragmentStore,
 };
 
 /// The fragments whose files are read at one time.
 pub(super) const FRAGMENT_CONCURRENCY: usize = 32;
+/// The rows of a new fragment that take one byte of a row index, whatever the size of their file.
+const ROW_COUNT_PER_INDEX_BYTE: u32 = 16;
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Trust {
@@ -198,6 +196,7 @@ impl<'a> FragmentTranslator<'a> {
         let row_count = u32::try_from(message.physical_rows).or_invalid("it has too many rows")?;
         ensure!(row_count > 0, InvalidInput, "it has no rows, or does not record their number");
         if self.trust == Trust::Untrusted && files != base_files {
+            self.source.reserve_memory((row_count / ROW_COUNT_PER_INDEX_BYTE).into()).await?;
             // Reads each footer, so a file that is missing or of another length is refused.
             let store = FragmentStore::new(&files, self.source.clone());
             let validate = |fragment: FileFragment| async move { fragment.validate().await };
@@ -254,7 +253,8 @@ impl<'a> FragmentTranslator<'a> {
         }
         let Some(file) = &message.deletion_file else { return Ok(None) };
         let offsets = read_deleted_offsets(self.source.as_ref(), message.id, file).await?;
-        let is_generated = file.id == GENERATED_DELETION_FILE_ID && file.inline.is_none();
+        let is_generated = is_generated_deletion_file_id(self.source.get_table_id(), file.id)
+            && file.inline.is_none();
         if is_generated && base_deletions.as_ref().is_some_and(|base| base.offsets == offsets) {
             return Ok(base_deletions);
         }
@@ -384,38 +384,4 @@ fn convert_versions(
     }
     sequence.push_run(Version::FIRST, row_count - sequence.get_row_count());
     Ok(sequence)
-}
-
-pub(super) async fn read_deleted_offsets(
-    source: &dyn TableSource,
-    fragment_id: u64,
-    file: &pb::DeletionFile,
-) -> Result<RoaringBitmap> {
-    ensure!(
-        file.base_id.is_none() && file.path.is_none(),
-        InvalidInput,
-        "its deletion file is outside the table's _deletions directory"
-    );
-    let action = "cannot decode its deletion file";
-    let contents = match &file.inline {
-        Some(contents) => contents.clone(),
-        None => {
-            let file = DeletionFile::try_from(file.clone()).or_invalid(action)?;
-            source.read_object(&relative_deletion_file_path(fragment_id, &file)).await?
-        }
-    };
-    if file.inline.is_some() || file.file_type() == DeletionFileType::Bitmap {
-        return RoaringBitmap::deserialize_from(contents.as_ref()).or_invalid(action);
-    }
-    let decode_array_file = || {
-        let mut offsets = RoaringBitmap::new();
-        for batch in FileReader::try_new(Cursor::new(contents.as_ref()), None).ok()? {
-            let batch = batch.ok()?;
-            offsets.extend(batch.columns().first()?.as_primitive_opt::<UInt32Type>()?.values());
-        }
-        Some(offsets)
-    };
-    // Arrow's reader panics on some malformed files.
-    let offsets = std::panic::catch_unwind(std::panic::AssertUnwindSafe(decode_array_file));
-    offsets.ok().flatten().ok_or_else(|| error!(InvalidInput, "{action}"))
 }

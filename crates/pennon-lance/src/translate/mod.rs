@@ -5,6 +5,7 @@
 //! does not depend on the operation. The transaction only limits what the difference may be.
 
 mod change;
+mod deletion_files;
 mod files;
 mod fragments;
 mod history;
@@ -24,17 +25,20 @@ use pennon_core::{
     DeletedRow, FragmentId, Intent, KeyList, Result, TableState, Version, ensure, error,
     format_key, layout::FileNamer,
 };
+pub use permissions::check_data_replacement;
 pub use rebase::{RowTransaction, translate_row_transaction};
 
 use self::{
     change::{check_distinct_files, check_row_ids, compute_change, is_backfill, list_deleted_rows},
-    files::check_index_files,
+    files::{check_index_files, check_registered_files},
     fragments::{FragmentTranslator, Trust},
     permissions::{Base, Permissions},
 };
 use crate::{
-    DECODED_MANIFEST_FACTOR, FileSource, TableSchema, column_groups::keep_stored_fields,
-    index::check_index_numbering, manifest::build_state_message,
+    FileSource, TableSchema,
+    column_groups::keep_stored_fields,
+    index::check_index_numbering,
+    manifest::{build_state_message, estimate_translation_memory_bytes},
 };
 
 /// Reads the objects and versions of one table. Paths are relative to the table's location.
@@ -100,8 +104,9 @@ pub async fn translate_manifest(
     manifest_file: Bytes,
     source: Arc<dyn TableSource>,
 ) -> Result<TranslatedCommit> {
-    // The messages of the manifest and of its parent, and the new state.
-    source.reserve_memory((2 * DECODED_MANIFEST_FACTOR * manifest_file.len()) as u64).await?;
+    source
+        .reserve_memory(estimate_translation_memory_bytes(parent, manifest_file.len()) as u64)
+        .await?;
     let mut manifest = ParsedManifest::parse(&manifest_file)?;
     let (version, expected_version) = (manifest.message.version, parent.version.get_next());
     ensure!(
@@ -124,6 +129,7 @@ pub async fn translate_manifest(
     permissions.check_definition(&base, &state)?;
     permissions.check_fragment_messages(&base_messages, &manifest.message.fragments)?;
     let schema = TableSchema::new(&state.definition)?;
+    pennon_rows::check_null_row_size(schema.get_arrow_schema())?;
     let translator = FragmentTranslator::new(&state, &schema, source.clone(), Trust::Untrusted);
     (state.fragments, ()) = futures::try_join!(
         translator.translate_all(&base, &base_messages, &manifest.message.fragments),
@@ -148,7 +154,15 @@ pub async fn translate_manifest(
         Base::Parent => list_deleted_rows(parent, &state, &change),
         _ => None,
     };
-    // A restored version had unique keys.
+    // Every other version was checked when it was committed.
+    if is_restore && base.transaction_id == build_registered_transaction_id(base.version) {
+        let check = async {
+            check_registered_files(parent, &state, source.as_ref()).await?;
+            check_unique_keys(&state, source.clone()).await
+        };
+        let name_version = || format!("cannot restore version {}", base.version);
+        check.await.map_err(|cause| cause.add_context(name_version()))?;
+    }
     let mut written = keys::WrittenKeys::default();
     if !is_restore {
         let is_row_level = deleted_rows.is_some();

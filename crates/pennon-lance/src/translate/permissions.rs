@@ -9,11 +9,11 @@ use lance_table::{
     },
     system_index::{frag_reuse::FRAG_REUSE_INDEX_NAME, mem_wal::MEM_WAL_INDEX_NAME},
 };
-use pennon_core::{FragmentId, Result, TableState, Version, ensure, error};
+use pennon_core::{Error, FragmentId, Intent, Result, TableState, Version, ensure, error};
 use prost::Message;
 
 use super::fragments::find_message;
-use crate::{definition::decode_definition, error::Context};
+use crate::{definition::decode_definition, error::Context, fragment::build_deletion_message};
 
 /// The version that a manifest is compared with.
 #[derive(Clone, Copy, Default)]
@@ -31,6 +31,8 @@ pub(super) struct Permissions {
     data_file_paths: HashSet<String>,
     deletion_file_ids: HashSet<u64>,
     removed_fragment_ids: HashSet<u64>,
+    /// The fragments whose rows a Delete or an Update has read, and deletes or changes.
+    edited_fragment_ids: Vec<u64>,
     index_uuids: HashSet<Vec<u8>>,
     can_add_fragments: bool,
     /// Compaction reserves the ids of its fragments in an earlier version.
@@ -68,13 +70,13 @@ impl Permissions {
             }
             Operation::Delete(delete) => {
                 delete.updated_fragments.iter().for_each(|fragment| self.allow_deletions(fragment));
-                self.removed_fragment_ids.extend(delete.deleted_fragment_ids);
+                self.allow_edits(&delete.updated_fragments, &delete.deleted_fragment_ids);
                 "Delete"
             }
             Operation::Update(update) => {
                 self.allow_new_fragments(update.new_fragments);
+                self.allow_edits(&update.updated_fragments, &update.removed_fragment_ids);
                 self.allow_new_fragments(update.updated_fragments);
-                self.removed_fragment_ids.extend(update.removed_fragment_ids);
                 self.can_replace_columns = true;
                 "Update"
             }
@@ -179,6 +181,12 @@ impl Permissions {
         Ok(())
     }
 
+    fn allow_edits(&mut self, updated_fragments: &[pb::DataFragment], removed_ids: &[u64]) {
+        self.removed_fragment_ids.extend(removed_ids);
+        self.edited_fragment_ids.extend(removed_ids);
+        self.edited_fragment_ids.extend(updated_fragments.iter().map(|fragment| fragment.id));
+    }
+
     fn allow_new_fragments(&mut self, fragments: Vec<pb::DataFragment>) {
         self.can_add_fragments = true;
         for fragment in fragments {
@@ -209,6 +217,16 @@ impl Permissions {
             self.operation_name
         );
         Ok(())
+    }
+
+    /// Lance finds such a conflict by itself, unless the other commit was omitted from its listing or
+    /// has expired. It would repeat the same transaction after a lost race, so this is no `Conflict`.
+    fn build_conflict_error(&self, fragment_id: u64) -> Error {
+        error!(
+            InvalidInput,
+            "the {} conflicts with a later write to fragment {fragment_id}, and has not landed; repeat it on the latest version",
+            self.operation_name
+        )
     }
 
     /// Checks the schema, the configuration and the indexes.
@@ -247,8 +265,16 @@ impl Permissions {
         base_messages: &[pb::DataFragment],
         messages: &[pb::DataFragment],
     ) -> Result<()> {
+        let is_removed = |id: &&u64| find_message(base_messages, **id).is_none();
+        if let Some(id) = self.edited_fragment_ids.iter().find(is_removed) {
+            return Err(self.build_conflict_error(*id));
+        }
         for message in messages {
             let base_message = find_message(base_messages, message.id);
+            // Nothing would confirm its row count.
+            self.require(base_message.is_some() || !message.files.is_empty(), || {
+                format!("adds fragment {} with no data file", message.id)
+            })?;
             let base_files = base_message.map_or(&[][..], |message| &message.files);
             for pb::DataFile { path, .. } in &message.files {
                 let is_kept = base_files.iter().any(|file| &file.path == path);
@@ -291,15 +317,18 @@ impl Permissions {
             }
             let (old_count, new_count) = (old.get_live_row_count(), new.get_live_row_count());
             if old.deletions != new.deletions {
+                let file = new.deletions.as_deref();
+                let file = file.map(|it| build_deletion_message(state.table_id, it)).transpose()?;
+                if let Some((old, file)) = old.deletions.as_ref().zip(file.as_ref())
+                    && (1..old.version.0).contains(&file.read_version)
+                    && file.id != build_deletion_message(state.table_id, old)?.id
+                {
+                    return Err(self.build_conflict_error(id.0.into()));
+                }
                 let keeps_deletions = old.deletions.as_ref().is_none_or(|old| {
                     new.deletions.as_ref().is_some_and(|new| old.offsets.is_subset(&new.offsets))
                 });
                 self.require(keeps_deletions, || format!("undeletes a row of fragment {id}"))?;
-                let file = new
-                    .deletions
-                    .as_deref()
-                    .map(crate::fragment::build_deletion_message)
-                    .transpose()?;
                 let is_named = file.is_some_and(|file| self.deletion_file_ids.contains(&file.id));
                 self.require(old_count == new_count || is_named, || {
                     format!("deletes rows of fragment {id}")
@@ -308,4 +337,20 @@ impl Permissions {
         }
         Ok(())
     }
+}
+
+/// Refuses a DataReplacement whose client may not have seen a version below `end_version`. It conflicts
+/// with every upsert of its fragments, of which an abridged listing shows at most the newest.
+pub fn check_data_replacement(intent: &Intent, end_version: Version) -> Result<()> {
+    let (Intent::Lance { transaction, .. }, Version(1..)) = (intent, end_version) else {
+        return Ok(());
+    };
+    let pb::Transaction { read_version, operation, .. } =
+        pb::Transaction::decode(transaction.clone()).or_invalid("cannot decode the transaction")?;
+    ensure!(
+        read_version >= end_version.0 || !matches!(operation, Some(Operation::DataReplacement(_))),
+        InvalidInput,
+        "the DataReplacement may conflict with a write after version {read_version}, and has not landed; repeat it on the latest version"
+    );
+    Ok(())
 }

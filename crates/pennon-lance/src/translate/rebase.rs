@@ -13,9 +13,8 @@ use serde::{Deserialize, Serialize};
 use super::{
     ReleasedRows, TableSource, TranslatedCommit,
     change::{check_distinct_files, find_deleted_offsets, iter_rows},
-    fragments::{
-        FRAGMENT_CONCURRENCY, FragmentTranslator, Trust, name_fragment, read_deleted_offsets,
-    },
+    deletion_files::read_deleted_offsets,
+    fragments::{FRAGMENT_CONCURRENCY, FragmentTranslator, Trust, name_fragment},
     keys::{LISTED_ROW_BYTES, list_changed_keys, read_unique_keys},
 };
 use crate::TableSchema;
@@ -124,6 +123,7 @@ async fn translate_new_fragment(
 ) -> Result<FragmentState> {
     let translate = async {
         ensure!(message.deletion_file.is_none(), Unsupported, "a new fragment has a deletion file");
+        ensure!(!message.files.is_empty(), InvalidInput, "a new fragment has no data file");
         let (files, physical_row_count) = translator.translate_files(&message, &[]).await?;
         let (id, row_ids, lineage, lance_metadata) = Default::default();
         let mut fragment =

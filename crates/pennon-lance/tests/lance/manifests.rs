@@ -115,8 +115,10 @@ impl TestTable {
             .unwrap();
         for (id, state) in &self.history.get_head().fragments {
             if let Some(deletions) = &state.deletions {
-                let path =
-                    format!("_deletions/{}", format_deletion_file_name(*id, deletions.version));
+                let path = format!(
+                    "_deletions/{}",
+                    format_deletion_file_name(self.get_table_id(), *id, deletions.version)
+                );
                 self.objects.insert(path, generate_deletion_file(deletions));
             }
         }
@@ -279,7 +281,8 @@ fn names_parse_back_and_other_names_do_not() {
     assert_eq!(parse_manifest_name("18446744073709551614.manifest"), Some(Version(1)));
     assert_eq!(parse_manifest_name("7.manifest"), Some(Version(7)));
     assert_eq!(parse_manifest_name("d9223372036854775809.manifest"), None);
-    let name = format_deletion_file_name(FragmentId(3), Version(9));
-    assert_eq!(parse_deletion_file_name(&name), Some((FragmentId(3), Version(9))));
-    assert_eq!(parse_deletion_file_name("3-9-12345.bin"), None);
+    let name = format_deletion_file_name(TableId(1), FragmentId(3), Version(9));
+    assert_eq!(parse_deletion_file_name(TableId(1), &name), Some((FragmentId(3), Version(9))));
+    assert_eq!(parse_deletion_file_name(TableId(1), "3-9-12345.bin"), None);
+    assert_eq!(parse_deletion_file_name(TableId(2), &name), None);
 }

@@ -11,8 +11,8 @@ use pennon_core::{
     layout::{FileNamer, get_object_key},
 };
 use pennon_lance::{
-    DECODED_MANIFEST_FACTOR, FileSource, HistoryTranslator, TableSource, check_unique_keys,
-    find_outdated_metadata, generate_next_fence,
+    DECODED_MANIFEST_FACTOR, FileSource, HistoryTranslator, TableSchema, TableSource,
+    check_unique_keys, find_outdated_metadata, generate_next_fence,
 };
 use pennon_proto::catalog::{Command, Registration};
 use pennon_store::{ObjectInfo, Priority, Store};
@@ -172,6 +172,8 @@ async fn read_registration(
         states.push((translator.get_state().clone(), delta));
         head_file = file;
     }
+    let schema = TableSchema::new(&translator.get_state().definition)?;
+    pennon_rows::check_null_row_size(schema.get_arrow_schema())?;
     // Lance declares primary keys but does not enforce them.
     check_unique_keys(translator.get_state(), source.clone()).await?;
     let version = Version(head_version.0.saturating_add(1));

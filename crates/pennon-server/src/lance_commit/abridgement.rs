@@ -1,59 +1,102 @@
 //! The listing of versions for a committing client that is too far behind to read them all.
 //!
-//! Its first pass keeps only the newest native append, upsert and delete after the client's version.
-//! The client sees a gap, as after Lance's own cleanup, and redoes any operation that depends on
-//! particular fragments or keys. Its other conflict rules depend only on the kind of a row write,
-//! and it still sees each kind, every compaction and every Lance commit.
+//! After its newest versions, the listing omits native appends, upserts and deletes. Lance 14 does
+//! not notice the gap, so the listing keeps what its conflict rules depend on: the newest write of
+//! each kind, the newest write to each live fragment, every compaction and every Lance commit. The
+//! commit's translation refuses an edit of a fragment that an omitted version removed.
 //!
-//! `versions()` sends the same request, but reads on past the client's version, where a commit
-//! stops. So a second pass, after the oldest version, lists what the first omitted.
+//! `versions()` sends the same request, but reads no manifest until it has its last page, so only a
+//! client that reads manifests between pages gets an abridged listing. In case those reads are
+//! another thread's, a second pass after the oldest version lists what the first omitted.
 
-use pennon_core::Version;
+use std::collections::HashSet;
+
+use pennon_core::{TableState, Version};
 use pennon_proto::catalog::{OperationKind, VersionInfo};
 use serde::{Deserialize, Serialize};
 
-/// A committing client reads every manifest after its own, about 500 a second. If it is further
-/// behind than this, it could not catch up within a commit lock.
-const MAX_CATCH_UP_VERSION_COUNT: u64 = 256;
+/// The manifests that a committing client reads in a second.
+pub(super) const CATCH_UP_VERSIONS_PER_S: f64 = 500.0;
+/// A client can read this many manifests within its first commit lock.
+pub(super) const MIN_CATCH_UP_VERSION_COUNT: u64 = 256;
+pub(super) const MAX_CATCH_UP_VERSION_COUNT: u64 = 8192;
+/// The manifest reads during a listing that identify a commit.
+const MIN_MANIFEST_READ_COUNT: u64 = 64;
 
 /// It travels in the continuation token.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Abridgement {
+    /// This version and the older ones are never omitted. It is 0 if the client's version is unknown.
     pub known_version: Version,
-    /// The first version of the listing.
-    newest_version: Version,
-    /// The newest row write of each kind.
-    kept_writes: Vec<(OperationKind, Version)>,
+    /// At least this many of the newest versions are listed.
+    pub catch_up_version_count: u64,
+    /// The handle's count at the start of the listing.
+    manifest_read_count: u64,
+    /// Once it is set, versions below it are omitted.
+    pub(super) end_version: Option<Version>,
+    /// The kinds of row write that the current pass has met.
+    kept_operations: Vec<OperationKind>,
+    /// The head whose fragments select the kept writes, so that both passes agree.
+    pub head_version: Version,
     pub is_second_pass: bool,
 }
 
 impl Abridgement {
-    /// `None` if the client can catch up.
-    pub fn new(known_version: Version, head_version: Version) -> Option<Self> {
-        (head_version.0.saturating_sub(known_version.0) > MAX_CATCH_UP_VERSION_COUNT)
-            .then(|| Self { known_version, ..Self::default() })
+    pub(super) fn new(
+        known_version: Version,
+        catch_up_version_count: u64,
+        manifest_read_count: u64,
+    ) -> Self {
+        Self { known_version, catch_up_version_count, manifest_read_count, ..Self::default() }
     }
 
-    /// Keeps the versions that the current pass lists.
-    pub fn filter_versions(&mut self, newest_first: &mut Vec<VersionInfo>) {
+    pub fn is_started(&self) -> bool {
+        self.end_version.is_some()
+    }
+
+    /// Call this before the page that follows `last_version`.
+    pub(super) fn start_if_committing(
+        &mut self,
+        last_version: Version,
+        head_version: Version,
+        manifest_read_count: u64,
+    ) {
+        if !self.is_started()
+            && head_version.0.saturating_sub(last_version.0) >= self.catch_up_version_count
+            && manifest_read_count.saturating_sub(self.manifest_read_count)
+                >= MIN_MANIFEST_READ_COUNT
+        {
+            (self.end_version, self.head_version) = (Some(last_version), head_version);
+        }
+    }
+
+    /// Keeps the versions that the current pass lists. `head` is the state of `head_version`.
+    pub fn filter_versions(&mut self, newest_first: &mut Vec<VersionInfo>, head: &TableState) {
+        let Some(end_version) = self.end_version else { return };
+        let deletions = head.fragments.values().filter_map(|state| state.deletions.as_ref());
+        let deletion_versions: HashSet<_> = deletions.map(|deletions| deletions.version).collect();
         newest_first.retain(|&VersionInfo { version, operation, .. }| {
-            self.newest_version = self.newest_version.max(version);
-            let mut is_omitted = version > self.known_version
+            let mut is_omitted = (self.known_version < version && version < end_version)
                 && matches!(
                     operation,
                     OperationKind::Append | OperationKind::Upsert | OperationKind::Delete
                 );
-            if is_omitted && self.kept_writes.iter().all(|(kind, _)| *kind != operation) {
-                self.kept_writes.push((operation, version));
+            if is_omitted && !self.kept_operations.contains(&operation) {
+                self.kept_operations.push(operation);
+                is_omitted = false;
             }
-            is_omitted &= !self.kept_writes.contains(&(operation, version));
+            // A client stops only at a listed version that is not after its own, which may be unknown.
+            is_omitted = is_omitted
+                && !(end_version.0 - version.0).is_power_of_two()
+                && !deletion_versions.contains(&version);
             is_omitted == self.is_second_pass
         });
     }
 
     /// Call this at the end of a pass. Returns the version after which the next pass starts, if any.
     pub fn start_second_pass(&mut self) -> Option<Version> {
+        self.kept_operations.clear();
         let was_second_pass = std::mem::replace(&mut self.is_second_pass, true);
-        (!was_second_pass).then(|| Version(self.newest_version.0.saturating_add(1)))
+        self.end_version.filter(|_| !was_second_pass)
     }
 }

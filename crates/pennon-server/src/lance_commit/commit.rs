@@ -9,8 +9,9 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use pennon_core::{
-    CommitRequest, ErrorKind, Intent, NodeId, Result, TableId, Version, ensure, error,
+    CommitRequest, Error, ErrorKind, Intent, NodeId, Result, TableId, Version, ensure, error,
 };
+use pennon_lance::check_data_replacement;
 use pennon_transport::run_detached;
 use tokio::time::{Instant, sleep};
 
@@ -60,7 +61,10 @@ pub async fn stage_manifest(
         }
     });
     let commit = commit.await.and_then(|commit| {
-        commit.ok_or_else(|| error!(Internal, "the primary answered a manifest with no intent"))
+        let commit = commit
+            .ok_or_else(|| error!(Internal, "the primary answered a manifest with no intent"))?;
+        check_data_replacement(&commit.intent, handle.get_abridgement_end_version())?;
+        Ok(commit)
     });
     if let Err(error) = &commit
         && error.kind != ErrorKind::Conflict
@@ -121,13 +125,35 @@ async fn submit_commits(
         requests.push(CommitRequest { transaction_id, table_id, intent: commit.intent });
         leases.push(release_lease(committer, table_id, commit.lease_id));
     }
-    // A rejection needs no record: a delayed copy names the same parent, and meets the same check.
-    let result = retry_transient_errors(|| catalog.commit_atomically(requests.clone())).await;
+    let result = match retry_transient_errors(|| catalog.commit_atomically(requests.clone())).await
+    {
+        Err(error) if !error.kind.is_transient() => {
+            record_rejection(committer, &requests[0], error).await
+        }
+        result => result.map(drop),
+    };
     if !matches!(&result, Err(error) if error.kind.is_transient()) {
         join_all(leases).await;
     }
     let is_backfill = |request: &CommitRequest| matches!(&request.intent, Intent::Lance { change, .. } if change.is_backfill);
     result.map(|_| requests.iter().any(is_backfill))
+}
+
+/// A delayed copy of the batch could otherwise land after an undrop or a thaw. A batch lands whole,
+/// so the outcome of one `request` decides it. Succeeds if such a copy has landed already.
+async fn record_rejection(
+    committer: &LanceCommitter,
+    request: &CommitRequest,
+    error: Error,
+) -> Result<()> {
+    let catalog = &committer.cluster.catalog;
+    let reject = || catalog.reject(request.transaction_id, request.table_id, error.clone());
+    match retry_transient_errors(reject).await {
+        Err(cause) if cause.kind.is_transient() => {
+            Err(error!(OutcomeUnknown, "{error}, and that rejection is not recorded: {cause}"))
+        }
+        outcome => outcome.map(drop),
+    }
 }
 
 async fn get_prepared_commit(

@@ -22,6 +22,9 @@ use tokio::time::Instant;
 
 use super::{
     Abridgement, LanceCommitter,
+    abridgement::{
+        CATCH_UP_VERSIONS_PER_S, MAX_CATCH_UP_VERSION_COUNT, MIN_CATCH_UP_VERSION_COUNT,
+    },
     commit_lock::{Activity, CommitLock, Holder},
     lock_queue::LockRequest,
     peer::{PeerRequest, send_request},
@@ -41,6 +44,8 @@ const RETRY_WINDOW: Duration = Duration::from_secs(30);
 const RESERVATION_WAIT_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a reserved commit lock waits for a retrying handle.
 const CLAIM_TIMEOUT: Duration = Duration::from_millis(60);
+/// A read of a data file after this long without one starts another operation of the client.
+const MAX_DATA_READ_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) enum CommitOutcome {
@@ -118,6 +123,26 @@ struct HandleState {
     known_version: Option<Version>,
     /// Whether the handle has begun a commit since its last commit lock ended.
     has_begun_commit: bool,
+    /// Since the last commit.
+    has_uploaded_deletions: bool,
+    /// The first and the last read of a data file by the client's current operation.
+    data_read_times: Option<(Instant, Instant)>,
+    manifest_read_count: u64,
+    /// No listing has omitted this version or a later one.
+    abridgement_end_version: Version,
+}
+
+impl HandleState {
+    /// Lance 15 redoes an edit after any gap, so an edit may catch up for as long as its work took.
+    fn compute_catch_up_version_count(&self) -> u64 {
+        let duration = self.data_read_times.map_or(Duration::ZERO, |(first, _)| first.elapsed());
+        match (self.has_uploaded_deletions, self.failed_attempt_count) {
+            (false, _) => MIN_CATCH_UP_VERSION_COUNT,
+            (true, 0) => ((duration.as_secs_f64() * CATCH_UP_VERSIONS_PER_S) as u64)
+                .clamp(MIN_CATCH_UP_VERSION_COUNT, MAX_CATCH_UP_VERSION_COUNT),
+            (true, _) => MAX_CATCH_UP_VERSION_COUNT,
+        }
+    }
 }
 
 /// Keeps the commit lock of a handle alive during one request.
@@ -154,9 +179,24 @@ impl Handle {
         self.state.lock().known_version = Some(version);
     }
 
+    pub(super) fn get_abridgement_end_version(&self) -> Version {
+        self.state.lock().abridgement_end_version
+    }
+
+    pub fn record_manifest_read(&self) {
+        self.state.lock().manifest_read_count += 1;
+    }
+
+    pub fn record_data_read(&self) {
+        let (times, now) = (&mut self.state.lock().data_read_times, Instant::now());
+        let recent_times = times.filter(|(_, last)| now - *last < MAX_DATA_READ_INTERVAL);
+        *times = Some((recent_times.map_or(now, |(first, _)| first), now));
+    }
+
     pub fn record_upload(&self, committer: &Arc<LanceCommitter>, key: &str, size_bytes: u64) {
         let mut state = self.state.lock();
         state.needs_lock = true;
+        state.has_uploaded_deletions |= key.rsplit('/').nth(1) == Some("_deletions");
         if state.uncommitted_keys.len() < MAX_UNCOMMITTED_KEY_COUNT {
             state.uncommitted_keys.insert(key.to_owned());
         }
@@ -185,7 +225,28 @@ impl Handle {
         let mut state = self.state.lock();
         state.has_begun_commit |= is_commit;
         let head_version = committer.tables.get_table(self.table_id)?.get_version();
-        Abridgement::new(state.known_version.filter(|_| is_commit)?, head_version)
+        let lag = state.known_version.map(|version| head_version.0.saturating_sub(version.0));
+        let version_count = match (lag, state.compute_catch_up_version_count()) {
+            (Some(lag), version_count) if lag <= version_count => return None,
+            (Some(_), _) => MIN_CATCH_UP_VERSION_COUNT,
+            // Refreshed credentials name a new handle.
+            (None, version_count) => version_count,
+        };
+        let known_version = state.known_version.unwrap_or_default();
+        is_commit.then(|| Abridgement::new(known_version, version_count, state.manifest_read_count))
+    }
+
+    /// Call this before each further page of that listing, which follows `last_version`.
+    pub fn continue_listing(
+        &self,
+        abridgement: &mut Abridgement,
+        last_version: Version,
+        head_version: Version,
+    ) {
+        let mut state = self.state.lock();
+        abridgement.start_if_committing(last_version, head_version, state.manifest_read_count);
+        state.abridgement_end_version =
+            state.abridgement_end_version.max(abridgement.end_version.unwrap_or_default());
     }
 
     async fn wait_for_commit_lock(self: &Arc<Self>, committer: &Arc<LanceCommitter>) {
@@ -226,6 +287,7 @@ impl Handle {
             CommitOutcome::Refused => {}
         }
         (state.failed_attempt_count, state.has_begun_commit) = (0, false);
+        (state.has_uploaded_deletions, state.data_read_times) = (false, None);
         state.lock.take().inspect(|lock| lock.end());
     }
 

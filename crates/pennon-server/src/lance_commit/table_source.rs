@@ -103,7 +103,7 @@ impl TableSource for CommitSource {
     async fn read_object(&self, path: &str) -> Result<Bytes> {
         let key = format!("{}/{path}", self.info.location);
         if let ObjectPath::GeneratedDeletionFile(fragment_id, version) =
-            ObjectPath::parse(&self.info.location, &key)?
+            ObjectPath::parse(self.info.id, &self.info.location, &key)?
         {
             return get_deletion_file(&self.committer.files, self.info.id, fragment_id, version)
                 .await;

@@ -151,7 +151,7 @@ pub(super) async fn load_cached_file<F: Future<Output = Result<Bytes>> + Send + 
     identity: String,
     generate: impl FnOnce(Arc<GeneratedFiles>) -> F,
 ) -> Result<Bytes> {
-    const CONTEXT: &str = concat!("pennon generated file ", env!("CARGO_PKG_VERSION"));
+    const CONTEXT: &str = concat!("pennon generated file 2 ", env!("CARGO_PKG_VERSION"));
     let hash =
         blake3::derive_key(CONTEXT, format!("{identity} {}", files.cluster.secret).as_bytes());
     let key = ExtentKey(u128::from_le_bytes(std::array::from_fn(|index| hash[index])));

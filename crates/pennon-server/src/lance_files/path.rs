@@ -1,6 +1,8 @@
 //! What each key in a table's directory means.
 
-use pennon_core::{FragmentId, NodeId, Result, Version, ensure, error, layout::FILE_NAME_PREFIX};
+use pennon_core::{
+    FragmentId, NodeId, Result, TableId, Version, ensure, error, layout::FILE_NAME_PREFIX,
+};
 use pennon_lance::{parse_deletion_file_name, parse_manifest_name};
 
 pub const VERSIONS_DIRECTORY: &str = "_versions/";
@@ -29,7 +31,7 @@ pub enum ObjectPath<'a> {
 
 impl<'a> ObjectPath<'a> {
     /// Refuses a key outside `location`.
-    pub fn parse(location: &str, key: &'a str) -> Result<Self> {
+    pub fn parse(table_id: TableId, location: &str, key: &'a str) -> Result<Self> {
         let path = strip_location(location, key)?;
         ensure!(
             path.split('/').all(|component| !matches!(component, "" | "." | ".."))
@@ -49,7 +51,7 @@ impl<'a> ObjectPath<'a> {
             Some(("data", name)) if name.starts_with(FILE_NAME_PREFIX) => {
                 Self::GeneratedDataFile(name)
             }
-            Some(("_deletions", name)) => match parse_deletion_file_name(name) {
+            Some(("_deletions", name)) => match parse_deletion_file_name(table_id, name) {
                 Some((fragment_id, version)) => Self::GeneratedDeletionFile(fragment_id, version),
                 None => Self::ClientFile,
             },
@@ -90,7 +92,7 @@ mod tests {
     #[test]
     fn keys_outside_the_location_are_refused() {
         for key in ["t", "t2/data/a", "t/../u/data/a", "t/data/../../u", "t//a", "t/", "t/a\\b"] {
-            assert!(ObjectPath::parse("t", key).is_err(), "{key}");
+            assert!(ObjectPath::parse(TableId(1), "t", key).is_err(), "{key}");
         }
     }
 
@@ -107,7 +109,7 @@ mod tests {
             ("t/_deletions/1-2-3.arrow", ObjectPath::ClientFile),
             ("t/tree/branch/data/a.lance", ObjectPath::ReadOnlyFile),
         ] {
-            assert_eq!(ObjectPath::parse("t", key), Ok(expected));
+            assert_eq!(ObjectPath::parse(TableId(1), "t", key), Ok(expected));
         }
     }
 }

@@ -71,8 +71,11 @@ async fn collect_files(
 ) -> Result<Bytes> {
     let table = files.tables.open_table(table_id).await?;
     let mut reservation = files.runtime.memory.create_empty_reservation(MemoryClass::Request);
-    let mut collector =
-        Collector { namer: files.cluster.create_file_namer(table_id), entries: BTreeMap::new() };
+    let mut collector = Collector {
+        table_id,
+        namer: files.cluster.create_file_namer(table_id),
+        entries: BTreeMap::new(),
+    };
     let (mut state, mut after) = (None::<TableState>, None);
     while after.is_none_or(|version| version < max_version) {
         let range = VersionRange { after, limit: VersionRange::MAX_LIMIT, is_descending: false };
@@ -112,22 +115,16 @@ async fn collect_files(
 }
 
 struct Collector {
+    table_id: TableId,
     namer: FileNamer,
     /// The size and the time of each path.
     entries: BTreeMap<String, (u64, u64)>,
 }
 
 impl Collector {
-    fn add_changed_fragments(&mut self, state: &TableState, Delta { change, .. }: &Delta) {
-        let added_ids = change.added_fragments.iter().map(|added| added.fragment.id);
-        let mut ids: Vec<_> = change
-            .deleted_rows
-            .iter()
-            .map(|row| row.address.fragment_id)
-            .chain(added_ids)
-            .collect();
-        ids.dedup();
-        for fragment in ids.iter().filter_map(|id| state.fragments.get(id)) {
+    fn add_changed_fragments(&mut self, state: &TableState, delta: &Delta) {
+        for fragment in delta.iter_touched_fragment_ids().filter_map(|id| state.fragments.get(&id))
+        {
             self.add_fragment(fragment, state.timestamp_ms);
         }
     }
@@ -149,7 +146,7 @@ impl Collector {
         if let Some(deletions) =
             deletions.as_ref().filter(|deletions| deletions.lance_metadata.is_empty())
         {
-            let name = format_deletion_file_name(fragment.id, deletions.version);
+            let name = format_deletion_file_name(self.table_id, fragment.id, deletions.version);
             let measure_file = || (generate_deletion_file(deletions).len() as u64, timestamp_ms);
             self.entries.entry(format!("{deletion_directory}{name}")).or_insert_with(measure_file);
         }

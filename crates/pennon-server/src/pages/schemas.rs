@@ -31,6 +31,8 @@ pub struct Schemas {
 impl Schemas {
     pub fn new(definition: &TableDefinition) -> Result<Self> {
         let lance = TableSchema::new(definition)?;
+        // An earlier release accepted any size from Lance clients.
+        pennon_rows::check_null_row_size(lance.get_arrow_schema())?;
         Ok(Self {
             codec: RowCodec::new(lance.get_arrow_schema().clone())?,
             ipc: write_ipc_stream(lance.get_arrow_schema(), &[])?,

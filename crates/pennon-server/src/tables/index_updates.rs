@@ -6,7 +6,9 @@
 
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
-use pennon_core::{Delta, FragmentState, Operation, Result, TableHistory, TableState, Version};
+use pennon_core::{
+    Delta, FragmentState, Operation, Result, TableHistory, TableState, Version, ensure,
+};
 use pennon_index::{MAX_INLINE_KEY_COUNT, PageKeys, RowIndex};
 use pennon_lance::find_key_column;
 
@@ -74,7 +76,11 @@ impl Table {
     async fn update_index(self: Arc<Self>, registry: Arc<TableRegistry>) {
         loop {
             let history = self.get_history();
-            if !self.advance_index(&registry, &history).await {
+            let size_check = check_index_size(&registry, history.get_head());
+            self.index_error.store(size_check.clone().err().map(Arc::new));
+            if size_check.is_err() {
+                self.head_index.store(None);
+            } else if !self.advance_index(&registry, &history).await {
                 let schemas = self.get_schema(&history.get_head().definition);
                 // No row of a schema that cannot be parsed is read.
                 let page_keys =
@@ -206,9 +212,25 @@ impl Table {
     }
 }
 
+/// A small file of constant values can hold billions of rows, and the index takes 0.1 bytes for each.
+fn check_index_size(registry: &TableRegistry, state: &TableState) -> Result<()> {
+    const MAX_ROW_COUNT_PER_MEMORY_BYTE: u64 = 3;
+    let max_row_count = registry.runtime.memory.get_total_bytes() * MAX_ROW_COUNT_PER_MEMORY_BYTE;
+    let fragments = state.fragments.values();
+    let row_count: u64 = fragments.map(|it| u64::from(it.fragment.physical_row_count)).sum();
+    ensure!(
+        row_count <= max_row_count,
+        LimitExceeded,
+        "table {} has {row_count} rows, and this node's memory_bytes allows an index of {max_row_count}",
+        state.table_id
+    );
+    Ok(())
+}
+
 fn try_apply_delta(index: &mut RowIndex, delta: &Arc<Delta>) -> bool {
-    let can_apply =
-        RowIndex::can_apply(index.get_definition(), delta) && !index.is_too_large(delta);
+    let can_apply = RowIndex::can_apply(index.get_definition(), delta)
+        && !index.is_too_large(delta)
+        && !index.reuses_fragment_id(delta);
     if can_apply {
         index.apply_delta(delta);
     }

@@ -22,6 +22,7 @@ use super::{
     history_budget::{HistoryLimits, MemoryUsage},
     key_residency::TableKeys,
     snapshots::SnapshotCache,
+    versions::StateQueries,
 };
 use crate::pages::{RowSource, SchemaCache, Schemas};
 
@@ -48,6 +49,8 @@ pub struct Table {
     version: AtomicU64,
     /// The index of the newest versions. It may lag behind `version`.
     pub(crate) head_index: ArcSwapOption<SharedRowIndex>,
+    /// Why the head has no index.
+    pub(super) index_error: ArcSwapOption<Error>,
     /// Fetches that this node answered from its own cache.
     pub(crate) fetch_count: AtomicU64,
     /// Fetches refused for lack of CPU time since the last load report.
@@ -64,6 +67,7 @@ pub struct Table {
     /// Former head indexes, the most recently replaced first.
     old_indexes: Mutex<VecDeque<Arc<SharedRowIndex>>>,
     pub(super) snapshots: SnapshotCache,
+    pub(super) state_queries: StateQueries,
     pub(super) keys: TableKeys,
     schemas: Mutex<VecDeque<Arc<Schemas>>>,
     schema_cache: Arc<SchemaCache>,
@@ -87,6 +91,7 @@ impl Table {
             id: history.get_head().table_id,
             version: AtomicU64::new(history.get_head().version.0),
             head_index: ArcSwapOption::empty(),
+            index_error: ArcSwapOption::empty(),
             fetch_count: AtomicU64::new(0),
             refused_fetch_count: AtomicU64::new(0),
             lowest_pin: AtomicU64::new(u64::MAX),
@@ -96,6 +101,7 @@ impl Table {
             state: Mutex::new(HistoryState { history, is_index_updating: false }),
             old_indexes: Mutex::default(),
             snapshots: SnapshotCache::default(),
+            state_queries: StateQueries::default(),
             keys: TableKeys::default(),
             schemas: Mutex::default(),
             schema_cache,

@@ -1,18 +1,39 @@
 //! Resolves version selectors, and finds the state of a version.
 
 use std::{
-    sync::{Arc, atomic::Ordering::Relaxed},
+    collections::BTreeMap,
+    sync::{Arc, Weak, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
+use parking_lot::Mutex;
 use pennon_core::{ErrorKind, KeyList, Result, RowId, TableId, TableState, Version, ensure};
 use pennon_index::RowIndex;
 use pennon_proto::service::{TableDescription, VersionSelector};
+use tokio::sync::OnceCell;
 
 use super::{SharedRowIndex, Table, TableRegistry};
 
 /// A session read needs a read barrier that was sent this recently.
 const MAX_SESSION_STALENESS: Duration = Duration::from_millis(50);
+
+type StateQuery = OnceCell<Result<TableState>>;
+
+/// The catalog queries in flight for one table's old versions. Concurrent readers share one.
+#[derive(Default)]
+pub(super) struct StateQueries(Mutex<BTreeMap<Version, Weak<StateQuery>>>);
+
+impl StateQueries {
+    fn join_query(&self, version: Version) -> Arc<StateQuery> {
+        let mut queries = self.0.lock();
+        queries.get(&version).and_then(Weak::upgrade).unwrap_or_else(|| {
+            queries.retain(|_, query| query.strong_count() > 0);
+            let query = Arc::default();
+            queries.insert(version, Arc::downgrade(&query));
+            query
+        })
+    }
+}
 
 impl TableRegistry {
     /// Whether a read of a table that the node holds at `head_version` must pass a read barrier.
@@ -54,7 +75,10 @@ impl TableRegistry {
         table.check_open()?;
         match table.get_history().get_state(version) {
             Some(state) => Ok(state),
-            None => self.cluster.catalog.get_table_state(table.get_id(), version).await,
+            None => {
+                let query = || self.cluster.catalog.get_table_state(table.get_id(), version);
+                table.state_queries.join_query(version).get_or_init(query).await.clone()
+            }
         }
     }
 
@@ -162,6 +186,9 @@ impl Table {
                 return Ok(index);
             }
             self.check_open()?;
+            if let Some(error) = self.index_error.load_full() {
+                return Err(Arc::unwrap_or_clone(error));
+            }
             changed.await;
         }
     }

@@ -213,7 +213,8 @@ async fn commit_versions(
             (call.find_table(&name, Permission::Write)?, parse_version(request.version)?);
         let key = request.manifest_path;
         ensure!(
-            ObjectPath::parse(&info.location, &key)? == ObjectPath::StagedManifest(version),
+            ObjectPath::parse(info.id, &info.location, &key)?
+                == ObjectPath::StagedManifest(version),
             InvalidInput,
             "manifest_path {key:?} is not a staged manifest of version {version}"
         );

@@ -110,7 +110,7 @@ impl Caller {
     }
 
     pub fn parse_path<'a>(&self, key: &'a str) -> Result<ObjectPath<'a>> {
-        ObjectPath::parse(&self.info.location, key)
+        ObjectPath::parse(self.info.id, &self.info.location, key)
     }
 
     pub fn get_writer(&self) -> Result<&Arc<Handle>> {

@@ -251,13 +251,18 @@ async fn list_tags(caller: &Caller, max_version: Option<Version>) -> Result<Page
 async fn list_manifests(
     caller: &Caller,
     start_after: Option<&str>,
-    abridgement: Option<&mut Abridgement>,
+    mut abridgement: Option<&mut Abridgement>,
 ) -> Result<Page> {
     let Caller { services, info, .. } = caller;
     if !info.is_created && !caller.read_current_info().await?.is_created {
         return Ok(Page::default());
     }
-    let head_version = services.tables.open_table(info.id).await?.get_version();
+    let table = services.tables.open_table(info.id).await?;
+    // The first page came from the leader, and the head must include its versions.
+    if start_after.is_some() && abridgement.is_some() {
+        services.cluster.catalog.pass_read_barrier().await?;
+    }
+    let head_version = table.get_version();
     let directory = format!("{}/{VERSIONS_DIRECTORY}", info.location);
     let after = start_after.and_then(|key| find_last_listed_version(&directory, key));
     let handle = caller.handle.as_ref();
@@ -265,20 +270,28 @@ async fn list_manifests(
     let count_newer_versions = |version: Option<Version>| {
         version.map_or(0, |version| head_version.0.saturating_sub(version.0))
     };
-    let limit = match &abridgement {
-        Some(Abridgement { known_version, is_second_pass: false, .. })
-            if after.is_none_or(|after| after > *known_version) =>
-        {
-            count_newer_versions(Some(*known_version)) - count_newer_versions(after)
+    if let (Some(handle), Some(abridgement), Some(after)) = (handle, &mut abridgement, after) {
+        handle.continue_listing(abridgement, after, head_version);
+    }
+    let max_limit = match &abridgement {
+        Some(abridgement) if !abridgement.is_started() => {
+            abridgement.catch_up_version_count.min(MAX_PAGE_KEY_COUNT as u64)
         }
-        _ => count_newer_versions(after.or(known_version)).min(MAX_PAGE_KEY_COUNT as u64),
+        Some(Abridgement { known_version, is_second_pass: false, .. })
+            if let Some(after) = after.filter(|after| after > known_version) =>
+        {
+            after.0 - known_version.0
+        }
+        _ => MAX_PAGE_KEY_COUNT as u64,
     };
+    let limit = count_newer_versions(after.or(known_version)).min(max_limit);
     let limit = ((limit + MIN_VERSION_PAGE_KEY_COUNT) as usize).min(VersionRange::MAX_LIMIT);
     let range = VersionRange { after, limit, is_descending: true };
     let mut versions = services.cluster.catalog.list_versions(info.id, range).await?;
     let mut last_version = versions.get(limit - 1).map(|last| last.version);
-    if let Some(abridgement) = abridgement {
-        abridgement.filter_versions(&mut versions);
+    if let Some(abridgement) = abridgement.filter(|abridgement| abridgement.is_started()) {
+        let head = services.tables.get_table_state(&table, abridgement.head_version).await?;
+        abridgement.filter_versions(&mut versions, &head);
         last_version
             .take_if(|last| abridgement.is_second_pass && *last <= abridgement.known_version);
     }

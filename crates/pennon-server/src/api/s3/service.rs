@@ -179,6 +179,13 @@ impl S3 for Gateway {
         let (caller, S3Request { input, headers, .. }) = (take_caller(&mut request), request);
         let (object, range, content_range) =
             open_range(&caller, &input.key, input.range, &headers).await?;
+        if let Some(handle) = &caller.handle {
+            if write::find_data_path(&caller, &input.key).is_some() {
+                handle.record_data_read();
+            } else if let Ok(ObjectPath::Manifest(_)) = caller.parse_path(&input.key) {
+                handle.record_manifest_read();
+            }
+        }
         let (e_tag, size_bytes) = (object.e_tag.clone(), range.end - range.start);
         let pieces = start_download(object, range, &self.services.runtime.memory)
             .await

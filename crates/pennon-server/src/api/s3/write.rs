@@ -68,7 +68,7 @@ pub(super) async fn put_object(
 }
 
 /// The path below `data/`, if `key` is a data file.
-fn find_data_path<'a>(caller: &Caller, key: &'a str) -> Option<&'a str> {
+pub(super) fn find_data_path<'a>(caller: &Caller, key: &'a str) -> Option<&'a str> {
     key.strip_prefix(&caller.info.location)?.strip_prefix("/data/")
 }
 

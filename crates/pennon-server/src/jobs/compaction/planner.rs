@@ -31,6 +31,11 @@ const MAX_IDLE_DELETED_SHARE: f64 = 0.1;
 const IDLE_TIME_MS: u64 = 300_000;
 /// An index of row addresses keeps its coverage of a fragment with this many live rows.
 const MIN_ADDRESS_INDEXED_ROW_COUNT: u32 = 1024;
+/// A manifest takes 4 bytes for each row whose id is out of order. Once a table has this many such
+/// rows, their fragments are rewritten, which sorts them.
+const MAX_UNSORTED_ROW_COUNT: u64 = 4 << 20;
+/// The row id ranges at the start of a fragment that show whether it is sorted.
+const SAMPLED_RANGE_COUNT: usize = 64;
 
 /// Fragments to merge into one.
 pub struct CompactionPlan {
@@ -92,6 +97,10 @@ pub fn create_planner(
     let is_idle = now_ms.saturating_sub(table.timestamp_ms) >= IDLE_TIME_MS;
     let shared_file_age_ms = select_by_hash(SHARED_FILE_AGES_MS, table.table_id.0) as u64
         / if is_cache_full { FULL_CACHE_AGE_DIVISOR } else { 1 };
+    let unsorted_fragments = table.fragments.values().filter(|state| is_unsorted(state));
+    let needs_sorting =
+        unsorted_fragments.map(|it| u64::from(it.fragment.physical_row_count)).sum::<u64>()
+            > MAX_UNSORTED_ROW_COUNT;
     // Fragments merge only with those that the same indexes of row ids cover.
     let mut groups: BTreeMap<_, Vec<Candidate>> = BTreeMap::new();
     for (id, state) in &table.fragments {
@@ -130,7 +139,7 @@ pub fn create_planner(
                 live_bytes: (size_bytes as f64 * live_share) as u64,
                 is_shared: shared_file.is_some(),
                 is_sparse,
-                is_forced: is_overdue || is_sparse,
+                is_forced: is_overdue || is_sparse || needs_sorting && is_unsorted(state),
             },
         );
     }
@@ -142,6 +151,12 @@ pub fn create_planner(
         });
     }
     Planner(groups.into_values().collect())
+}
+
+fn is_unsorted(FragmentState { fragment, .. }: &FragmentState) -> bool {
+    let ranges = fragment.row_ids.iter_ranges();
+    ranges.len() > SAMPLED_RANGE_COUNT.max(fragment.physical_row_count as usize / 4)
+        && !ranges.take(SAMPLED_RANGE_COUNT).is_sorted_by_key(|range| range.start)
 }
 
 fn select_by_hash(range: Range<f64>, id: u64) -> f64 {

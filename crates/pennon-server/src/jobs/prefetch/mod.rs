@@ -94,10 +94,16 @@ impl Prefetcher {
 async fn warm_metadata(prefetcher: &Arc<Prefetcher>, table: &Table) {
     let state = table.get_head();
     let Ok(info) = prefetcher.cluster.get_table_info(state.table_id).await else { return };
+    let statistics = prefetcher.pages.cache.get_statistics();
+    let capacity_bytes = statistics.memory_capacity_bytes.max(statistics.disk_capacity_bytes);
+    let max_extent_count =
+        (capacity_bytes / OPEN_BUDGET_DIVISOR / crate::pages::BYTE_EXTENT_BYTES) as usize;
     let mut extents = Vec::new();
     for index in state.indices.iter() {
         for file in plan::list_index_files(prefetcher, &info, index).await.unwrap_or_default() {
-            let extent_indexes = StoredFile::get_extent_indexes(&(0..file.size_bytes));
+            // A registered manifest may record any size.
+            let extent_indexes = StoredFile::get_extent_indexes(&(0..file.size_bytes))
+                .take(max_extent_count - extents.len());
             extents.extend(extent_indexes.map(|extent_index| (file.clone(), extent_index)));
         }
     }
@@ -108,11 +114,7 @@ async fn warm_metadata(prefetcher: &Arc<Prefetcher>, table: &Table) {
         let footer_index = file.size_bytes.saturating_sub(1) / crate::pages::BYTE_EXTENT_BYTES;
         extents.push((file, footer_index));
     }
-    let statistics = prefetcher.pages.cache.get_statistics();
-    let capacity_bytes = statistics.memory_capacity_bytes.max(statistics.disk_capacity_bytes);
-    extents.truncate(
-        (capacity_bytes / OPEN_BUDGET_DIVISOR / crate::pages::BYTE_EXTENT_BYTES) as usize,
-    );
+    extents.truncate(max_extent_count);
     let warm_extent = async |(file, extent_index): (StoredFile, u64)| {
         if !prefetcher.pages.cache.contains(file.get_extent_key(extent_index)) {
             prefetcher

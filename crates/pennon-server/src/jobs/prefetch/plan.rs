@@ -150,9 +150,19 @@ impl Planner {
         let whole_fragments = self.resolve_ranges().await?;
         let mut report = PrefetchReport { version: self.state.version, ..Default::default() };
         let mut extents = Vec::new();
-        let files = std::mem::take(&mut *self.files.lock());
+        let mut files = std::mem::take(&mut *self.files.lock());
+        files.values_mut().for_each(|(_, ranges)| *ranges = merge_ranges(std::mem::take(ranges)));
+        report.total_bytes = (files.values().flat_map(|(_, ranges)| ranges))
+            .fold(0, |total_bytes, range| total_bytes.saturating_add(range.end - range.start));
+        let statistics = self.prefetcher.pages.cache.get_statistics();
+        let capacity_bytes = statistics.memory_capacity_bytes.max(statistics.disk_capacity_bytes);
+        ensure!(
+            report.total_bytes <= capacity_bytes,
+            LimitExceeded,
+            "the plan reads {} bytes, and this node caches {capacity_bytes}; name fewer columns or fragments",
+            report.total_bytes
+        );
         for (path, (file, ranges)) in files {
-            let ranges = merge_ranges(ranges);
             let extent_indexes: BTreeSet<_> =
                 ranges.iter().flat_map(StoredFile::get_extent_indexes).collect();
             for extent_index in extent_indexes {
@@ -170,15 +180,6 @@ impl Planner {
                 ranges: ranges.iter().map(|range| (range.start, range.end)).collect(),
             });
         }
-        report.total_bytes = extents.iter().map(|extent| extent.2).sum();
-        let statistics = self.prefetcher.pages.cache.get_statistics();
-        let capacity_bytes = statistics.memory_capacity_bytes.max(statistics.disk_capacity_bytes);
-        ensure!(
-            report.total_bytes <= capacity_bytes,
-            LimitExceeded,
-            "the plan reads {} bytes, and this node caches {capacity_bytes}; name fewer columns or fragments",
-            report.total_bytes
-        );
         // Row pages are a second copy, which must not evict the first.
         let needs_row_pages =
             self.plan.columns.is_none() && 2 * report.total_bytes <= capacity_bytes;
