@@ -3,9 +3,9 @@
 use std::{ops::Range, sync::Arc};
 
 use arrow::{
-    array::{ArrayRef, RecordBatch, RecordBatchOptions, UInt32Array},
+    array::{ArrayRef, RecordBatch, RecordBatchOptions, UInt32Array, make_array},
     compute::{concat_batches, take_record_batch},
-    datatypes::{Field, FieldRef, Fields, Schema as ArrowSchema},
+    datatypes::{Field, FieldRef, Schema as ArrowSchema},
 };
 use futures::{StreamExt, future::try_join_all};
 use lance_core::datatypes::Schema;
@@ -22,7 +22,7 @@ use crate::{
     error::Context,
     source::{FragmentStore, MIN_BLOCK_BYTES},
     split_lists::{merge_file_batches, split_projection},
-    stored_types::convert_from_stored_types,
+    stored_types::{convert_from_stored_types, restore_nullability},
 };
 
 /// A bounded read decodes this many rows at a time, or more if that makes too many batches.
@@ -218,11 +218,14 @@ async fn read_with<F: Future<Output = lance_core::Result<Vec<RecordBatch>>>>(
         let (_, arrays, row_count) = batch.or_internal("cannot join the batches")?.into_parts();
         (arrays, row_count)
     };
-    let describe_array = |(field, array): (&FieldRef, &ArrayRef)| {
-        let is_nullable = field.is_nullable() || array.is_nullable();
-        Field::clone(field).with_nullable(is_nullable).with_data_type(array.data_type().clone())
+    let build_column = |(field, array): (&FieldRef, ArrayRef)| {
+        let array =
+            restore_nullability(array.to_data(), field.data_type()).map_or(array, make_array);
+        let field = Field::clone(field).with_nullable(field.is_nullable() || array.is_nullable());
+        (field.with_data_type(array.data_type().clone()), array)
     };
-    let fields: Fields = output_schema.fields().iter().zip(&arrays).map(describe_array).collect();
+    let (fields, arrays): (Vec<_>, _) =
+        output_schema.fields().iter().zip(arrays).map(build_column).unzip();
     let output_schema = ArrowSchema::new_with_metadata(fields, output_schema.metadata().clone());
     let options = RecordBatchOptions::new().with_row_count(Some(row_count));
     RecordBatch::try_new_with_options(output_schema.into(), arrays, &options)

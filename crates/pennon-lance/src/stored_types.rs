@@ -124,6 +124,18 @@ fn get_child_fields(data_type: &DataType) -> &[FieldRef] {
     }
 }
 
+/// Gives `data` a type that differs from its own in nullability. `None` if the values do not fit.
+pub(crate) fn restore_nullability(data: ArrayData, data_type: &DataType) -> Option<ArrayData> {
+    if data.data_type() == data_type {
+        return Some(data);
+    }
+    let children = get_child_fields(data_type).iter().zip(data.child_data());
+    let children =
+        children.map(|(field, data)| restore_nullability(data.clone(), field.data_type()));
+    let children = children.collect::<Option<_>>()?;
+    data.into_builder().data_type(data_type.clone()).child_data(children).build().ok()
+}
+
 /// Converts the JSONB values of `data` to text, at any depth.
 fn format_json_values(field: &Field, data: ArrayData) -> arrow::error::Result<ArrayData> {
     if is_json_field(field) {
