@@ -39,6 +39,11 @@ pub mod method {
     pub const WAIT_FOR_UPLOAD: u8 = 10;
     /// As [`FETCH`], but a miss is refused, so that a hedge does not repeat a load from the store.
     pub const FETCH_CACHED: u8 = 11;
+    /// A transaction id to an empty body. The client no longer waits for the writes that it sent
+    /// with that id on this connection. They may still land.
+    pub const CANCEL_WRITE: u8 = 12;
+    /// [`super::CommitTransactionRequest`] to [`pennon_core::CommitResult`].
+    pub const COMMIT_TRANSACTION: u8 = 13;
 }
 
 /// The version that a read pins.
@@ -100,6 +105,15 @@ pub struct WriteRequest {
     /// keys. Without one, it applies to whatever the table holds when it lands.
     pub base_version: Option<Version>,
     pub operation: WriteOperation,
+}
+
+/// Commits an append, delete or update whose files a Lance client has written.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CommitTransactionRequest {
+    pub table_id: TableId,
+    pub transaction_id: TransactionId,
+    /// The `transaction` of the REST route `commit_transaction`.
+    pub transaction_json: Bytes,
 }
 
 /// Answered with a [`TableDescription`].

@@ -135,10 +135,11 @@ impl SharedUploader {
         self.queue.try_send(Member::File(PendingFile { data, results: sender })).map_err(|_| {
             error!(Overloaded, "{MAX_QUEUED_FILE_COUNT} files are waiting for the object store")
         })?;
-        let mut last_result = Err(error!(
+        let error = error!(
             Unavailable,
             "the object store confirmed no upload within {:?}", self.upload_timeout
-        ));
+        );
+        let mut last_result = Err(pennon_core::Error { is_from_store: true, ..error });
         let _ = timeout(self.upload_timeout, async {
             while last_result.is_err()
                 && let Some(result) = results.recv().await

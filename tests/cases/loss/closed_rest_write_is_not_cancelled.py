@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A REST upsert times out and closes its connection while the store delays its PUT by 3 s. A newer
 value is then acknowledged. The control closes a native client.
 """

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """Two REST takes name one version of one table name, and a rebuilt table is renamed to that name
 between them. The second returns the other table's row, although a write with that base version is
 refused. With --control the take also sends `table_id`.

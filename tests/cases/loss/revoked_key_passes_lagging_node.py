@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A key is revoked while a cache node is cut off from the catalog. Requests that the key's client
 starts 3 s after `keys revoke` has returned wait for that node. When its link returns, a `latest`
 read returns a row that was committed after the revocation, and a delete is committed. With

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """In a table without a primary key, a snapshot deletes the id of a row that was appended after it.
 With a primary key (--control) it is.
 """

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """An update of one small column rewrites 60 MB over a store with 4 MB/s, which outlasts
 transaction_lifetime_s=8. The control has an input over 2 MiB. With --default-lifetime it rewrites
 300 MB at 2 MB/s.

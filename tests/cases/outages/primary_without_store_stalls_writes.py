@@ -1,4 +1,3 @@
-# expected-failure: strict
 """One of three cache nodes, a table's primary, cannot reach the store. Nine updates of one key
 start together. One lands every 10 s, and the rest fail after write_timeout.
 """

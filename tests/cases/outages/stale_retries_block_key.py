@@ -1,4 +1,3 @@
-# expected-failure: strict
 """One client retries a rejected upsert every 20 ms through the same snapshot, so it can never win.
 Another upserts that key. The control retries every 150 ms.
 """

@@ -24,12 +24,8 @@ pub(crate) async fn answer_request(
             &services.authorizer.execute_command(principal, transaction_id, command).await?,
         ),
         AdminRequest::ResolveTable(name) => {
-            principal.check_permission(
-                &catalog.get_metadata(),
-                &name.namespace,
-                Permission::Read,
-            )?;
-            let info = services.cluster.resolve_table(&name).await?;
+            catalog.pass_read_barrier().await?;
+            let info = services.authorizer.find_table(principal, &name, Permission::Read)?;
             encode_message(&summarize_table(&catalog.get_metadata(), &info))
         }
         AdminRequest::ListTables(namespace) => {
@@ -38,11 +34,15 @@ pub(crate) async fn answer_request(
         }
         AdminRequest::ListVersions { table_id, range } => {
             services.authorizer.authorize_table(principal, table_id, Permission::Read).await?;
-            encode_message(&catalog.list_versions(table_id, range).await?)
+            let versions = catalog.list_versions(table_id, range).await?;
+            services.authorizer.confirm_read(principal, table_id)?;
+            encode_message(&versions)
         }
         AdminRequest::GetTableStatus(table_id) => {
             services.authorizer.authorize_table(principal, table_id, Permission::Read).await?;
-            encode_message(&catalog.get_table_status(table_id).await?)
+            let status = catalog.get_table_status(table_id).await?;
+            services.authorizer.confirm_read(principal, table_id)?;
+            encode_message(&status)
         }
         AdminRequest::GetCachedBytes(table_id) => {
             services.authorizer.authorize_table(principal, table_id, Permission::Read).await?;

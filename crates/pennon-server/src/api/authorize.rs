@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use pennon_core::{
-    ApiKeyInfo, ClusterMetadata, Permission, Result, TableId, TableInfo, TableName, TransactionId,
-    ensure, error,
+    ApiKeyInfo, ClusterMetadata, ErrorKind, Permission, Result, TableId, TableInfo, TableName,
+    TransactionId, ensure, error,
 };
 use pennon_proto::catalog::{Command, CommandResult, LeaseKind};
 
@@ -97,6 +97,21 @@ impl Authorizer {
         self.cluster.catalog.read_metadata(|metadata| {
             principal.get_grant(metadata).is_ok_and(|grant| grant.is_allowed(&[], Permission::Read))
                 || check_table(metadata, principal, table_id, Permission::Read).is_ok()
+        })
+    }
+
+    /// Call it after a read. The read barrier that brought its version may also have brought the
+    /// revocation of the key, or the move of the table to another namespace.
+    #[inline]
+    pub fn confirm_read(&self, principal: &Principal, table_id: TableId) -> Result<()> {
+        if principal.is_root() {
+            return Ok(());
+        }
+        self.cluster.catalog.read_metadata(|metadata| {
+            match check_table(metadata, principal, table_id, Permission::Read) {
+                Err(error) if error.kind != ErrorKind::TableNotFound => Err(error),
+                _ => Ok(()),
+            }
         })
     }
 

@@ -11,6 +11,7 @@ mod peer;
 mod repeats;
 pub mod rest;
 pub mod rpc;
+mod running_writes;
 mod s3;
 mod transfer;
 mod upload;

@@ -12,7 +12,6 @@ use crate::{
     cluster::peers::{self, encode_extents},
     lance_commit,
     pages::LoadRowExtentRequest,
-    write,
 };
 
 pub async fn handle_peer_method(services: &Arc<Services>, method: u8, body: Bytes) -> Result<Body> {
@@ -48,10 +47,6 @@ pub async fn handle_peer_method(services: &Arc<Services>, method: u8, body: Byte
             encode_message(&keys.map(|key| services.pages.cache.contains(key)).collect::<Vec<_>>())
         }
         GET_LOAD_REPORT => encode_message(&*services.cluster.catalog.get_load_report()),
-        FORWARD_WRITE => {
-            let (request, destination) = (decode_message(&body)?, write::Destination::ThisNode);
-            encode_message(&write::write_rows(&services.writer, request, destination).await?)
-        }
         LANCE_COMMIT => lance_commit::handle_peer_request(&services.committer, body).await,
         _ => Err(error!(Unsupported, "method {method} is not served by a cache node")),
     }

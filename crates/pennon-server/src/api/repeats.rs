@@ -9,10 +9,7 @@ use std::{fmt::Display, sync::Arc};
 use pennon_core::{
     Error, ErrorKind, Permission, Result, TableDefinition, TableId, TableName, TransactionId, error,
 };
-use pennon_proto::{
-    catalog::{LandedCommit, UNRESOLVED_TABLE_ID},
-    service::WriteRequest,
-};
+use pennon_proto::catalog::{LandedCommit, UNRESOLVED_TABLE_ID};
 
 use super::{Services, auth::Principal};
 
@@ -35,7 +32,8 @@ pub async fn record_refusal(
 pub async fn authorize_write(
     services: &Services,
     principal: &Principal,
-    &WriteRequest { table_id, transaction_id, .. }: &WriteRequest,
+    table_id: TableId,
+    transaction_id: TransactionId,
 ) -> Result<()> {
     match services.authorizer.authorize_table(principal, table_id, Permission::Write).await {
         // The table may be undropped, or renamed back into the key's namespace.

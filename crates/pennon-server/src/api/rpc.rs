@@ -9,11 +9,11 @@ use std::{
 };
 
 use bytes::Bytes;
-use pennon_core::{Error, Permission, Result, TableId, error};
+use pennon_core::{Error, Permission, Result, TableId, TransactionId, ensure, error};
 use pennon_proto::service::{
-    CreateTableRequest, DescribeTableRequest, FetchRequest, PrefetchRequest, RoutingMap,
-    RoutingMapRequest, TableSelector, UploadRequest, UploadTarget, WriteRequest, method,
-    set_miss_flag,
+    CommitTransactionRequest, CreateTableRequest, DescribeTableRequest, FetchRequest,
+    PrefetchRequest, RoutingMap, RoutingMapRequest, TableSelector, UploadRequest, UploadTarget,
+    WriteRequest, method, set_miss_flag,
 };
 use pennon_transport::{
     Body, ClientIdentity, Handler, RemoteIdentity, ServerOptions, decode_message, encode_message,
@@ -26,16 +26,18 @@ use super::{
     auth::Principal,
     peer::handle_peer_method,
     repeats::authorize_write,
+    running_writes::{RunningWrite, RunningWrites},
     upload::{Uploads, write_upload},
 };
 use crate::{
     cluster::peers,
     fetch::{FetchOrigin, Tenant, count_rows},
+    lance_commit,
     runtime::{
         MemoryClass, TrackedMemory, TransportMemory,
         rpc_threads::{RpcThreads, count_fetch},
     },
-    write,
+    write::{self, Caller},
 };
 
 /// The memory of a connection and its task.
@@ -43,6 +45,9 @@ const CONNECTION_BYTES: usize = 4 << 10;
 /// A routing map of thousands of tables takes milliseconds, and is built on a background thread.
 const MAX_INLINE_MAP_TABLE_COUNT: u64 = 64;
 const MAX_REQUEST_BYTES: usize = 256 << 20;
+const MAX_TRANSACTION_JSON_BYTES: usize = 8 << 20;
+/// A bound on the size of a parsed transaction, as a multiple of its JSON.
+const TRANSACTION_EXPANSION_FACTOR: usize = 16;
 
 pub async fn serve(
     services: Arc<Services>,
@@ -66,6 +71,7 @@ pub async fn serve(
         worker_runtime: Handle::current(),
         connections: Arc::new(()),
         next_peer_index: AtomicU32::new(0),
+        forwarded_writes: RunningWrites::default(),
     });
     let get_connection_count = || {
         let connection_count = Arc::strong_count(&handler.connections) as u64 - 1;
@@ -86,6 +92,8 @@ struct RpcHandler {
     /// Each connection holds a clone.
     connections: Arc<()>,
     next_peer_index: AtomicU32,
+    /// A node may cancel a write on another of its connections.
+    forwarded_writes: RunningWrites,
 }
 
 struct ClientState {
@@ -100,8 +108,16 @@ struct ClientState {
     /// peer pool after the first.
     is_in_peer_pool: AtomicBool,
     uploads: Uploads,
+    writes: RunningWrites,
     _connection: Arc<()>,
     _memory: TrackedMemory,
+}
+
+impl ClientState {
+    fn register_write(&self, transaction_id: TransactionId) -> (RunningWrite<'_>, Caller) {
+        let caller = self.principal.as_ref().map(Principal::create_caller).unwrap_or_default();
+        self.writes.register_write(transaction_id, caller)
+    }
 }
 
 impl Handler for RpcHandler {
@@ -127,6 +143,7 @@ impl Handler for RpcHandler {
             principal,
             is_outdated,
             uploads: Uploads::default(),
+            writes: RunningWrites::default(),
             _connection: self.connections.clone(),
             _memory: self.services.runtime.memory.track(CONNECTION_BYTES),
         })
@@ -180,6 +197,7 @@ impl Handler for RpcHandler {
         }
         let tenant = client.tenant.as_ref();
         let mut reply = self.services.fetcher.answer_fetch(&request, origin, tenant).await?;
+        self.confirm_read(client, request.table_id)?;
         tenant.inspect(|tenant| tenant.record_reply(count_rows(&request.rows), reply.get_size()));
         if client.is_outdated {
             set_miss_flag(&mut reply, false);
@@ -217,21 +235,80 @@ impl RpcHandler {
         self.services.authorizer.authorize_table(principal, table_id, permission).await.map(drop)
     }
 
+    #[inline]
+    fn confirm_read(&self, client: &ClientState, table_id: TableId) -> Result<()> {
+        let Some(principal) = &client.principal else { return Ok(()) };
+        self.services.authorizer.confirm_read(principal, table_id)
+    }
+
     async fn check_write_permission(
         &self,
         client: &ClientState,
-        request: &WriteRequest,
+        table_id: TableId,
+        transaction_id: TransactionId,
     ) -> Result<()> {
         let Some(principal) = &client.principal else { return Ok(()) };
-        authorize_write(&self.services, principal, request).await
+        authorize_write(&self.services, principal, table_id, transaction_id).await
+    }
+
+    async fn run_forwarded_write(&self, body: Bytes) -> Result<Body> {
+        let (request, key_hash): (WriteRequest, _) = decode_message(&body)?;
+        let (_write, caller) =
+            self.forwarded_writes.register_write(request.transaction_id, Caller::new(key_hash));
+        let Services { cluster, writer, .. } = &*self.services;
+        if caller.check_permission(&cluster.catalog, Some(request.table_id)).is_err() {
+            // The other node may know a newer key or table name.
+            cluster.catalog.pass_read_barrier().await?;
+        }
+        encode_message(
+            &write::write_rows(writer, request, write::Destination::ThisNode, caller).await?,
+        )
+    }
+
+    async fn commit_transaction(
+        &self,
+        client: &ClientState,
+        request: CommitTransactionRequest,
+    ) -> Result<Body> {
+        let CommitTransactionRequest { table_id, transaction_id, transaction_json } = request;
+        let (_write, caller) = client.register_write(transaction_id);
+        self.check_write_permission(client, table_id, transaction_id).await?;
+        let (Services { runtime, committer, .. }, size_bytes) =
+            (&*self.services, transaction_json.len());
+        ensure!(
+            size_bytes <= MAX_TRANSACTION_JSON_BYTES,
+            LimitExceeded,
+            "the transaction has {size_bytes} bytes of JSON, and the limit is {MAX_TRANSACTION_JSON_BYTES}"
+        );
+        let memory = runtime
+            .memory
+            .reserve(MemoryClass::Request, TRANSACTION_EXPANSION_FACTOR * size_bytes)
+            .await?;
+        let parse = async move {
+            let _memory = memory;
+            serde_json::from_slice(&transaction_json)
+                .map_err(|cause| error!(InvalidInput, "the transaction is not valid: {cause}"))
+        };
+        let transaction = runtime.background.run(parse).await?;
+        let commit = lance_commit::commit_transaction(
+            committer,
+            table_id,
+            transaction_id,
+            transaction,
+            caller,
+        );
+        encode_message(&commit.await?)
     }
 
     async fn run_upload(&self, client: &ClientState, request: UploadRequest) -> Result<Body> {
         // Before the first await, because the connection's next request is the first chunk.
         let (_registration, rows) =
             client.uploads.register(request.upload_id, request.size_bytes)?;
+        let (_write, caller) = client.register_write(request.target.get_transaction_id());
         match &request.target {
-            UploadTarget::Write(write) => self.check_write_permission(client, write).await?,
+            UploadTarget::Write(write) => {
+                self.check_write_permission(client, write.table_id, write.transaction_id).await?
+            }
             UploadTarget::CreateTable(create) => {
                 self.check_permission(client, &create.name.namespace, Permission::Write)?
             }
@@ -239,7 +316,7 @@ impl RpcHandler {
         self.services
             .runtime
             .background
-            .run(write_upload(self.services.clone(), request.target, rows))
+            .run(write_upload(self.services.clone(), request.target, rows, caller))
             .await
     }
 
@@ -261,15 +338,41 @@ impl RpcHandler {
                 let request: WriteRequest = decode_message(&body)?;
                 // It may be a slice of a much larger read buffer.
                 drop(body);
-                self.check_write_permission(client, &request).await?;
+                let (_write, caller) = client.register_write(request.transaction_id);
+                self.check_write_permission(client, request.table_id, request.transaction_id)
+                    .await?;
                 let destination = write::Destination::ThisNode;
-                encode_message(&write::write_rows(&services.writer, request, destination).await?)
+                encode_message(
+                    &write::write_rows(&services.writer, request, destination, caller).await?,
+                )
             }
             method::CREATE_TABLE => {
                 let request: CreateTableRequest = decode_message(&body)?;
                 self.check_permission(client, &request.name.namespace, Permission::Write)?;
-                let create = async move { write::create_table(&services.writer, request).await };
+                let (_write, caller) = client.register_write(request.transaction_id);
+                let create =
+                    async move { write::create_table(&services.writer, request, caller).await };
                 encode_message(&self.run_detached(create).await?)
+            }
+            method::COMMIT_TRANSACTION => {
+                self.commit_transaction(client, decode_message(&body)?).await
+            }
+            peers::method::FORWARD_WRITE if client.principal.is_none() => {
+                self.run_forwarded_write(body).await
+            }
+            method::CANCEL_WRITE => {
+                let id = decode_message(&body)?;
+                match client.principal {
+                    Some(_) => {
+                        client.writes.list_callers(id).iter().for_each(Caller::record_cancellation)
+                    }
+                    None => self
+                        .forwarded_writes
+                        .list_callers(id)
+                        .iter()
+                        .for_each(Caller::record_disconnection),
+                }
+                Ok(Body::default())
             }
             method::START_UPLOAD => self.run_upload(client, decode_message(&body)?).await,
             method::UPLOAD_CHUNK => client.uploads.receive_chunk(body).await,
@@ -280,7 +383,9 @@ impl RpcHandler {
                 let request: DescribeTableRequest = decode_message(&body)?;
                 let describe = |table_id| async move {
                     self.check_table_permission(client, table_id, Permission::Read).await?;
-                    self.services.tables.describe_table(table_id, request.version).await
+                    let description =
+                        self.services.tables.describe_table(table_id, request.version).await?;
+                    self.confirm_read(client, table_id).map(|()| description)
                 };
                 encode_message(&match request.table {
                     TableSelector::Id(table_id) => describe(table_id).await?,

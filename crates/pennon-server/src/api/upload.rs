@@ -14,7 +14,7 @@ use pennon_transport::{Body, encode_message};
 use tokio::sync::{mpsc, watch};
 
 use super::Services;
-use crate::write::{self, Destination, Transaction, WriteMode, WriteOptions};
+use crate::write::{self, Caller, Destination, Transaction, WriteMode, WriteOptions};
 
 const MAX_UPLOAD_COUNT: usize = 64;
 
@@ -107,9 +107,13 @@ pub async fn write_upload(
     services: Arc<Services>,
     target: UploadTarget,
     chunks: Chunks,
+    caller: Caller,
 ) -> Result<Body> {
     let writer = &services.writer;
-    let transaction = Transaction::new(&services.cluster.catalog, target.get_transaction_id());
+    let table_id =
+        if let UploadTarget::Write(request) = &target { Some(request.table_id) } else { None };
+    let transaction =
+        Transaction::new(&services.cluster.catalog, target.get_transaction_id(), caller, table_id);
     match target {
         UploadTarget::Write(request) => {
             let options = WriteOptions::from_request(&request);

@@ -34,7 +34,7 @@ pub mod method {
     pub const HAS_EXTENTS: u8 = 76;
     /// An empty body to the node's last `LoadReport`.
     pub const GET_LOAD_REPORT: u8 = 77;
-    /// A `WriteRequest` to its `CommitResult`.
+    /// A `WriteRequest` and the hash of its API key, if that is revocable, to its `CommitResult`.
     pub const FORWARD_WRITE: u8 = 80;
     /// Served by `lance_commit::handle_peer_request`.
     pub const LANCE_COMMIT: u8 = 95;

@@ -20,7 +20,7 @@ use super::{
     staged_commits::PreparedCommit,
     table_source::{CommitSource, release_lease},
 };
-use crate::write::Transaction;
+use crate::write::{Caller, Transaction};
 
 /// An append reads nothing, so it is checked again after a commit that wrote one of its keys.
 const MAX_APPEND_ATTEMPT_COUNT: usize = 3;
@@ -76,13 +76,23 @@ pub async fn commit_transaction(
     table_id: TableId,
     transaction_id: TransactionId,
     transaction: RowTransaction,
+    caller: Caller,
 ) -> Result<CommitResult> {
+    let _connection_guard = caller.watch_connection();
     let (background, committer) = (&committer.runtime.background, committer.clone());
     let commit = async move {
-        let write = Transaction::new(&committer.cluster.catalog, transaction_id);
+        let write =
+            Transaction::new(&committer.cluster.catalog, transaction_id, caller, Some(table_id));
         write.set_operation("commit");
         write.set_content(transaction.compute_hash());
-        let attempt = || Box::pin(submit_transaction(&committer, table_id, &write, &transaction));
+        let attempt = || {
+            Box::pin(write.supervise(submit_transaction(
+                &committer,
+                table_id,
+                &write,
+                &transaction,
+            )))
+        };
         let mut outcome = attempt().await;
         for _ in 1..MAX_APPEND_ATTEMPT_COUNT {
             if transaction.is_append()
@@ -102,6 +112,7 @@ async fn submit_transaction(
     write: &Transaction,
     transaction: &RowTransaction,
 ) -> Result<CommitResult> {
+    write.start_attempt()?;
     let table = committer.tables.open_table(table_id).await?;
     let mut base = committer.tables.get_table_state(&table, transaction.read_version).await?;
     if transaction.is_append() {
@@ -119,11 +130,8 @@ async fn submit_transaction(
         }
         result => result?,
     }
-    let build_request =
-        |transaction_id| CommitRequest { transaction_id, table_id, intent: commit.intent };
-    write
-        .submit(|id| committer.writer.submit_commit(&table, build_request(id), write.get_digest()))
-        .await
+    let request = CommitRequest { transaction_id: write.get_id(), table_id, intent: commit.intent };
+    committer.writer.submit_commit(&table, request, Some(write)).await
 }
 
 /// Looks up the new keys at the head, which may be later than the commit's parent or base.

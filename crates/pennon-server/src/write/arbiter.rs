@@ -16,7 +16,7 @@ use std::{
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use pennon_core::{KeyList, NewFragment, RowId};
+use pennon_core::{KeyList, NewFragment, RowId, Version};
 use smallvec::SmallVec;
 use tokio::{sync::Notify, time::timeout};
 use xxhash_rust::xxh3::xxh3_64;
@@ -74,6 +74,8 @@ enum Status {
     /// The write was rejected, and its retry has not arrived.
     Reserved {
         reservation_id: u64,
+        /// A retry with an older base version would lose again, and so hold the keys for ever.
+        min_base_version: Version,
         rows: Option<Box<RejectedRows>>,
     },
 }
@@ -109,9 +111,18 @@ pub struct KeyClaim {
 }
 
 impl KeyArbiter {
-    pub fn claim_keys(self: &Arc<Self>, writer_id: u64, key_hashes: KeyHashes) -> KeyClaim {
+    pub fn claim_keys(
+        self: &Arc<Self>,
+        writer_id: u64,
+        base_version: Option<Version>,
+        key_hashes: KeyHashes,
+    ) -> KeyClaim {
         let mut state = self.0.lock();
-        let is_own_reservation = |number: &_| state.reservations.contains(&(writer_id, *number));
+        let is_own_reservation = |number: &_| {
+            state.reservations.contains(&(writer_id, *number))
+                && matches!(state.claims[number].status, Status::Reserved { min_base_version, .. }
+                    if base_version.is_none_or(|version| version >= min_base_version))
+        };
         // A writer may have several reservations on a key, and then other keys tell them apart.
         let reservation = (state.iter_overlaps(&key_hashes).filter(is_own_reservation))
             .min_by_key(|number| (state.claims[number].key_hashes.0 != key_hashes.0, *number));
@@ -246,13 +257,14 @@ impl KeyClaim {
     }
 
     /// Keeps the write's position, and `rows`, for its writer's next write to one of the keys.
-    pub fn reserve_for_retry(mut self, rows: Option<RejectedRows>) {
+    pub fn reserve_for_retry(mut self, min_base_version: Version, rows: Option<RejectedRows>) {
         let (arbiter, sequence_number) =
             (self.arbiter.clone(), std::mem::take(&mut self.sequence_number));
         let mut state = arbiter.0.lock();
         let (reservation_id, mut claim) = (state.create_id(), state.remove_claim(sequence_number));
         state.reservations.insert((claim.writer_id, sequence_number));
-        claim.status = Status::Reserved { reservation_id, rows: rows.map(Box::new) };
+        claim.status =
+            Status::Reserved { reservation_id, min_base_version, rows: rows.map(Box::new) };
         state.insert_claim(sequence_number, claim);
         // An older write may have been waiting for the lock.
         state.wake_waiters(&state.claims[&sequence_number].key_hashes, |_| false);
@@ -303,11 +315,16 @@ mod tests {
 
     use super::*;
 
+    const BASE_VERSION: Version = Version(5);
     const COMMIT_DURATION: Duration = Duration::from_millis(10);
 
     fn claim_keys(arbiter: &Arc<KeyArbiter>, writer_id: u64, hashes: &[u64]) -> KeyClaim {
         let row_ids: Vec<_> = hashes.iter().copied().map(RowId).collect();
-        arbiter.claim_keys(writer_id, KeyHashes::new(&KeyList::default(), &row_ids))
+        arbiter.claim_keys(
+            writer_id,
+            Some(BASE_VERSION),
+            KeyHashes::new(&KeyList::default(), &row_ids),
+        )
     }
 
     fn try_lock(claim: &mut KeyClaim) -> bool {
@@ -329,7 +346,7 @@ mod tests {
                     return winners.lock().push(writer_id);
                 }
                 conflict_count.fetch_add(1, Relaxed);
-                claim.reserve_for_retry(None);
+                claim.reserve_for_retry(BASE_VERSION, None);
                 sleep(COMMIT_DURATION).await;
             }
         };
@@ -387,7 +404,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn retry_of_a_loser_precedes_the_next_write_of_the_winner() {
         let arbiter = Arc::default();
-        claim_keys(&arbiter, 2, &[1]).reserve_for_retry(None);
+        claim_keys(&arbiter, 2, &[1]).reserve_for_retry(BASE_VERSION, None);
         let mut next_write = claim_keys(&arbiter, 1, &[1]);
         assert!(!try_lock(&mut next_write));
         assert_eq!([1, 2].map(|writer_id| arbiter.has_reservation(writer_id)), [false, true]);
@@ -399,7 +416,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn retry_with_another_key_waits_for_a_newer_write_that_has_locked_it() {
         let arbiter = Arc::default();
-        claim_keys(&arbiter, 2, &[1]).reserve_for_retry(None);
+        claim_keys(&arbiter, 2, &[1]).reserve_for_retry(BASE_VERSION, None);
         let mut holder = claim_keys(&arbiter, 1, &[2]);
         assert!(try_lock(&mut holder));
         let mut retry = claim_keys(&arbiter, 2, &[1, 2]);
@@ -409,9 +426,21 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn retry_that_has_not_seen_the_winner_inherits_no_position() {
+        let arbiter = Arc::default();
+        claim_keys(&arbiter, 2, &[1]).reserve_for_retry(BASE_VERSION.get_next(), None);
+        let mut next_write = claim_keys(&arbiter, 1, &[1]);
+        for _ in 0..3 {
+            sleep(RESERVATION_TIMEOUT / 2).await;
+            claim_keys(&arbiter, 2, &[1]).reserve_for_retry(BASE_VERSION.get_next(), None);
+        }
+        assert!(try_lock(&mut next_write));
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn reservation_without_a_retry_expires() {
         let (arbiter, started_at) = (Arc::default(), Instant::now());
-        claim_keys(&arbiter, 2, &[1]).reserve_for_retry(None);
+        claim_keys(&arbiter, 2, &[1]).reserve_for_retry(BASE_VERSION, None);
         let mut next_write = claim_keys(&arbiter, 1, &[1]);
         assert_eq!(next_write.lock_keys(|| Ok::<_, ()>(())).await, Ok(()));
         assert_eq!(started_at.elapsed(), RESERVATION_TIMEOUT);

@@ -37,6 +37,7 @@ const KEY_READ_CONCURRENCY: usize = 4;
 const MIN_BULK_ROW_COUNT: usize = 8 * BATCH_ROW_COUNT;
 const FETCH_RETRY_DELAY: Duration = Duration::from_millis(20);
 const FETCH_RETRY_TIMEOUT: Duration = Duration::from_secs(10);
+const KEY_WAIT_TIMEOUT: Duration = Duration::from_secs(120);
 /// The size of an integer key, until the keys of the rows to delete have been read.
 const ESTIMATED_KEY_BYTES: usize = 4;
 
@@ -55,6 +56,8 @@ pub struct Write<'a> {
     pub transaction: &'a Transaction,
     /// Whether a row may lack a column of the schema that the write is being converted to.
     pub may_omit_columns: bool,
+    /// The size of the request's message, if the write keeps it in memory.
+    pub message_bytes: usize,
 }
 
 impl<'a> Write<'a> {
@@ -67,7 +70,7 @@ impl<'a> Write<'a> {
         let table = writer.tables.open_table(options.table_id).await?;
         let version = options.base_version.unwrap_or(Version::FIRST);
         writer.tables.resolve_version(&table, VersionSelector::Pinned(version)).await?;
-        Ok(Self { writer, table, options, transaction, may_omit_columns: false })
+        Ok(Self { writer, table, options, transaction, may_omit_columns: false, message_bytes: 0 })
     }
 
     /// Without `key_schema`, keys are in the table's type.
@@ -172,7 +175,11 @@ impl<'a> Write<'a> {
 
     pub fn claim_keys(&self, keys: &KeyList, row_ids: &[RowId]) -> KeyClaim {
         let state = self.writer.get_table_state(self.options.table_id);
-        state.arbiter.claim_keys(self.options.writer_id, KeyHashes::new(keys, row_ids))
+        state.arbiter.claim_keys(
+            self.options.writer_id,
+            self.options.base_version,
+            KeyHashes::new(keys, row_ids),
+        )
     }
 
     pub async fn lock_keys(&self, keys: &KeyList, row_ids: &[RowId]) -> Result<KeyClaim> {
@@ -187,15 +194,42 @@ impl<'a> Write<'a> {
         row_ids: &[RowId],
         describe_rows: impl FnOnce() -> Option<RejectedRows>,
     ) -> Result<KeyClaim> {
-        let record_wait = || self.writer.admission.record_key_wait(self.options.table_id);
-        let _wait_guard = claim.try_lock().and_then(|_| record_wait());
-        match claim.lock_keys(|| self.check_held_conflicts(keys, row_ids)).await {
-            Ok(()) => Ok(claim),
-            Err(error) => {
-                claim.reserve_for_retry(describe_rows());
+        let admission = &self.writer.admission;
+        let _wait_guards = match claim.try_lock() {
+            None => None,
+            Some((_, is_retry)) => {
+                // A refusal would cost a retry its position.
+                let size_bytes = if is_retry { 0 } else { self.message_bytes };
+                let memory_guard = admission.admit_waiting_message(size_bytes)?;
+                Some((memory_guard, admission.record_key_wait(self.options.table_id)))
+            }
+        };
+        let lock = claim.lock_keys(|| self.check_held_conflicts(keys, row_ids));
+        match tokio::time::timeout(KEY_WAIT_TIMEOUT, lock).await {
+            Ok(Ok(())) => self.transaction.start_attempt().map(|()| claim),
+            Ok(Err(error)) => {
+                self.reserve_for_retry(claim, &error, describe_rows());
                 Err(error)
             }
+            Err(_) => Err(error!(
+                Overloaded,
+                "older writes held the keys of this write for {KEY_WAIT_TIMEOUT:?}"
+            )),
         }
+    }
+
+    /// Keeps the position of `claim` for a retry that has seen the cause of `rejection`.
+    pub fn reserve_for_retry(
+        &self,
+        claim: KeyClaim,
+        rejection: &Error,
+        rows: Option<RejectedRows>,
+    ) {
+        let min_base_version = match &rejection.conflict {
+            Some(conflict) => conflict.winning_version,
+            None => self.options.base_version.unwrap_or_default().get_next(),
+        };
+        claim.reserve_for_retry(min_base_version, rows);
     }
 
     /// Commits rows that depend on no stored value, so that their files outlast a conflict.
@@ -216,7 +250,7 @@ impl<'a> Write<'a> {
                     // A delete has no files, which another schema could invalidate.
                     let schemas = (effect != Effect::Delete).then_some(schemas);
                     if !self.may_retry(schemas, attempt_count).await? {
-                        claim.reserve_for_retry(None);
+                        self.reserve_for_retry(claim, &error, None);
                         return Err(error);
                     }
                 }
@@ -229,6 +263,7 @@ impl<'a> Write<'a> {
     /// the winner.
     pub async fn may_retry(&self, schemas: Option<&Schemas>, attempt_count: usize) -> Result<bool> {
         self.pass_read_barrier().await?;
+        self.transaction.start_attempt()?;
         self.check_backfills().await?;
         Ok(self.options.base_version.is_none()
             && attempt_count < MAX_ATTEMPT_COUNT
@@ -259,14 +294,8 @@ impl<'a> Write<'a> {
             self.may_omit_columns.then_some(self.transaction.started_at_ms);
         write.fragments = fragments.to_vec();
         let (table_id, intent) = (self.options.table_id, Intent::Write(write));
-        let submit = |transaction_id| {
-            self.writer.submit_commit(
-                &self.table,
-                CommitRequest { transaction_id, table_id, intent },
-                self.transaction.get_digest(),
-            )
-        };
-        self.transaction.submit(submit).await
+        let request = CommitRequest { transaction_id: self.transaction.get_id(), table_id, intent };
+        self.writer.submit_commit(&self.table, request, Some(self.transaction)).await
     }
 
     /// The resolved version, rows and keys of the intent, at this node's head.
@@ -318,6 +347,11 @@ impl<'a> Write<'a> {
                             "a row with primary key {key} already exists"
                         ));
                     }
+                }
+                (_, RowSelector::RowIds(_)) if schemas.definition.primary_key.is_none() => {
+                    let rows = Vec::from_iter(live_rows.map(|(_, row)| row));
+                    Box::pin(self.check_inserted_rows(version, &rows)).await?;
+                    write.deleted_rows.extend(rows);
                 }
                 _ => write.deleted_rows.extend(live_rows.map(|(_, row)| row)),
             }

@@ -18,7 +18,7 @@ use pennon_proto::{
 use pennon_rows::write_ipc_stream;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::{Transaction, Writer, input::Input, staging::FileStager};
+use super::{Caller, Transaction, Writer, input::Input, staging::FileStager};
 use crate::pages::Schemas;
 
 /// Permits a creation to replace the table that has its name.
@@ -30,8 +30,10 @@ pub struct Overwrite {
 pub async fn create_table(
     writer: &Arc<Writer>,
     request: CreateTableRequest,
+    caller: Caller,
 ) -> Result<CreatedTable> {
-    let transaction = Transaction::new(&writer.cluster.catalog, request.transaction_id);
+    let transaction =
+        Transaction::new(&writer.cluster.catalog, request.transaction_id, caller, None);
     let input = Input::from_buffer(request.data.clone(), &writer.runtime.memory);
     create_table_from_input(writer, &transaction, request, None, None, input).await
 }
@@ -46,7 +48,7 @@ pub async fn create_table_from_stream<E: Display>(
     expected_table_id: Option<TableId>,
     chunks: impl Stream<Item = Result<Bytes, E>> + Send + 'static,
 ) -> Result<CreatedTable> {
-    let input = transaction.keep_alive(writer.open_input(chunks)).await?;
+    let input = transaction.supervise(writer.open_input(chunks)).await?;
     create_table_from_input(writer, transaction, request, overwrite, expected_table_id, input).await
 }
 
@@ -73,6 +75,9 @@ async fn create_table_from_input(
 
     let catalog = &writer.cluster.catalog;
     let execute_step = |step_id: TransactionId, command| async move {
+        // The namespace may have passed to another tenant, which revoked the caller's key.
+        transaction.get_caller().refresh_grants(catalog).await?;
+        transaction.check_caller()?;
         let result = catalog.execute_once(step_id, command).await.map_err(|error| {
             let message = error.message.replace(&step_id.to_string(), &transaction_id.to_string());
             Error { message, ..error }
@@ -108,13 +113,12 @@ async fn create_table_from_input(
             table_id,
             intent: Intent::Create { definition, write },
         };
-        let commit = |_| catalog.commit_with_digest(request, transaction.get_digest());
-        transaction.submit(commit).await.map_err(|error| match error.kind {
+        transaction.submit(request).await.map_err(|error| match error.kind {
             ErrorKind::AlreadyExists => build_exists_error(),
             _ => error,
         })
     };
-    transaction.run(table_id, transaction.keep_alive(commit.boxed())).await?;
+    transaction.run(table_id, transaction.supervise(commit.boxed())).await?;
     let command = Command::PublishTable { table_id, is_overwrite, expected_table_id };
     let info = execute_step(transaction_id.get_publishing_id(), command).await?;
     (writer.fence_new_table)(table_id).await;

@@ -28,6 +28,9 @@ impl Write<'_> {
             // The segments may not be kept for a second conversion.
             self.pass_read_barrier().await?;
         }
+        if let Some(Segment::Buffered(message, _)) = input.get_only_segment() {
+            self.message_bytes = message.len();
+        }
         let mut conversion_count = 0;
         loop {
             conversion_count += 1;

@@ -102,7 +102,7 @@ impl Write<'_> {
             match result {
                 Err(error) if is_lost_race(&error) => {
                     if !self.may_retry(Some(stager.schemas), attempt_count).await? {
-                        claim.reserve_for_retry(None);
+                        self.reserve_for_retry(claim, &error, None);
                         return Err(error);
                     }
                     // `Expired` may refer to a file, so it keeps no segment.

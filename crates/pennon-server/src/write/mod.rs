@@ -5,16 +5,19 @@
 
 mod admission;
 mod arbiter;
+mod caller;
 mod commit;
 mod create;
 mod input;
 mod insert;
+mod inserted_rows;
 mod keys;
 mod memory;
 mod merge;
 mod routing;
 mod staging;
 mod state;
+mod store_outage;
 mod stored_keys;
 mod transaction;
 
@@ -23,6 +26,7 @@ use pennon_core::{TableId, TransactionId, Version};
 use pennon_proto::service::{RowSelector, WriteOperation, WriteRequest};
 
 pub use self::{
+    caller::Caller,
     create::{Overwrite, create_table, create_table_from_stream},
     routing::{Destination, write_rows, write_stream},
     state::{CommitPause, Writer},

@@ -4,14 +4,14 @@ use std::{fmt::Display, pin::pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{FutureExt, Stream};
-use pennon_core::{CommitResult, Result, error};
-use pennon_proto::service::{RowSelector, WriteOperation, WriteRequest};
+use pennon_core::{CommitResult, NodeId, Result, TransactionId, error};
+use pennon_proto::service::{RowSelector, WriteOperation, WriteRequest, method::CANCEL_WRITE};
 use pennon_transport::{decode_message, encode_message};
-use tokio::sync::oneshot;
+use tokio::time::Instant;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::{
-    Transaction, WriteMode, WriteOptions, Writer,
+    Caller, Transaction, WriteMode, WriteOptions, Writer,
     commit::Write,
     input::{Input, Segment},
     staging::MAX_INLINE_BYTES,
@@ -38,11 +38,12 @@ pub async fn write_rows(
     writer: &Arc<Writer>,
     request: WriteRequest,
     destination: Destination,
+    caller: Caller,
 ) -> Result<CommitResult> {
     let is_retry =
         || writer.get_table_state(request.table_id).arbiter.has_reservation(request.writer_id);
     let admission_guard = writer.admission.admit_write(request.table_id, is_retry)?;
-    let (_caller_guard, caller_left) = oneshot::channel::<()>();
+    let _connection_guard = caller.watch_connection();
     let is_inline = match &request.operation {
         WriteOperation::Append(data)
         | WriteOperation::Upsert(data)
@@ -55,15 +56,22 @@ pub async fn write_rows(
     let writer = writer.clone();
     let run = async move {
         let _admission_guard = admission_guard;
-        let transaction = Transaction::new(&writer.cluster.catalog, request.transaction_id);
         let options = WriteOptions::from_request(&request);
+        let transaction = Transaction::new(
+            &writer.cluster.catalog,
+            request.transaction_id,
+            caller,
+            Some(options.table_id),
+        );
+        let mut forwarder = Forwarder::new(&writer, &transaction);
         if destination == Destination::Primary
-            && let Some(outcome) = forward_write(&writer, &transaction, &request).await
+            && let Some(outcome) = forwarder.forward_write(&request).boxed().await
         {
             return outcome;
         }
+        let operation = WriteMode::split_operation(request.operation);
+        let (has_rows, started_at) = (operation.is_ok(), Instant::now());
         let write = async {
-            let operation = WriteMode::split_operation(request.operation);
             transaction
                 .set_operation(operation.as_ref().map_or("delete", |(mode, _)| mode.get_name()));
             match operation {
@@ -83,8 +91,9 @@ pub async fn write_rows(
                 }
             }
         };
+        let check_store = || if has_rows { writer.check_store(started_at) } else { Ok(()) };
         transaction
-            .run(options.table_id, transaction.run_for_caller(caller_left, pin!(write)))
+            .run(options.table_id, transaction.supervise_with_check(pin!(write), check_store))
             .await
     };
     // Each move of a future copies all of it.
@@ -108,18 +117,22 @@ pub async fn write_stream<E: Display>(
         let mut input = writer.open_input(chunks).await?;
         input.receive_segment().await.map(|_| input)
     };
-    let input = match transaction.keep_alive(receive_first_segment).await {
+    let input = match transaction.supervise(receive_first_segment).await {
         Ok(input) => input,
         Err(error) => return transaction.run(table_id, async { Err(error) }).await,
     };
+    let mut forwarder = Forwarder::new(writer, transaction);
     let segment = input.get_only_segment().filter(|it| it.get_size_bytes() <= MAX_FORWARDED_BYTES);
     if let Some(segment) = segment.filter(|_| destination == Destination::Primary)
-        && let Some(outcome) = forward_segment(writer, transaction, options, mode, segment).await?
+        && let Some(outcome) = forwarder.forward_segment(options, mode, segment).await?
     {
         return outcome;
     }
-    let write = write_input(writer, transaction, options, mode, input);
-    transaction.run(table_id, transaction.keep_alive(write)).await
+    // A long upload may not need the store until an outage is over.
+    let (is_received, started_at) = (input.get_only_segment().is_some(), Instant::now());
+    let check_store = || if is_received { writer.check_store(started_at) } else { Ok(()) };
+    let write = pin!(write_input(writer, transaction, options, mode, input));
+    transaction.run(table_id, transaction.supervise_with_check(write, check_store)).await
 }
 
 async fn write_input(
@@ -131,7 +144,12 @@ async fn write_input(
 ) -> Result<CommitResult> {
     input.start_hashing(writer, transaction, hash_options(options)).await?;
     transaction.skip_landed_input(&mut input).boxed().await?;
-    Write::start(writer, transaction, options).await?.insert_rows(mode, input).boxed().await
+    let write = Write::start(writer, transaction, options).await?;
+    write
+        .insert_rows(mode, input)
+        .boxed()
+        .await
+        .inspect_err(|error| writer.record_write_error(error))
 }
 
 /// The writer id is left out: it only orders writes, and a repeat may come from another client.
@@ -151,44 +169,79 @@ fn hash_selector(rows: &RowSelector, seed: u64) -> u64 {
     }
 }
 
-async fn forward_segment(
-    writer: &Writer,
-    transaction: &Transaction,
-    options: WriteOptions,
-    mode: WriteMode,
-    segment: &Segment,
-) -> Result<Option<Result<CommitResult>>> {
-    if writer.cluster.find_primary(options.table_id) == writer.cluster.info.id {
-        return Ok(None);
-    }
-    let memory = writer.runtime.memory.reserve(MemoryClass::Request, 2 * segment.get_size_bytes());
-    // This node may have the memory to make the write itself, in parts.
-    let Ok(_memory) = memory.await else { return Ok(None) };
-    let request =
-        options.build_request(transaction.get_id(), mode.build_operation(segment.load().await?));
-    Ok(forward_write(writer, transaction, &request).await)
+/// Sends a write to the primary of its table. Dropping it cancels a copy that is still there.
+struct Forwarder<'a> {
+    writer: &'a Arc<Writer>,
+    transaction: &'a Transaction,
+    /// The node that was sent the write and has not given its outcome.
+    pending_node_id: Option<NodeId>,
 }
 
-/// Returns `None` if this node must make the write itself. The primary may still commit it then,
-/// which `transaction` takes into account.
-async fn forward_write(
-    writer: &Writer,
-    transaction: &Transaction,
-    request: &WriteRequest,
-) -> Option<Result<CommitResult>> {
-    let primary = writer.cluster.find_primary(request.table_id);
-    if primary == writer.cluster.info.id {
-        return None;
+impl<'a> Forwarder<'a> {
+    fn new(writer: &'a Arc<Writer>, transaction: &'a Transaction) -> Self {
+        Self { writer, transaction, pending_node_id: None }
     }
-    let forward = |_| async {
-        let body = encode_message(request)?;
-        let reply =
-            writer.cluster.peers.call(primary, method::FORWARD_WRITE, body, FORWARD_TIMEOUT);
-        decode_message(&reply.await?)
-            .map_err(|cause| error!(OutcomeUnknown, "cannot decode the primary's reply: {cause}"))
-    };
-    match transaction.submit(forward).await {
-        Err(error) if error.kind.is_transient() => None,
-        outcome => Some(outcome),
+
+    async fn forward_segment(
+        &mut self,
+        options: WriteOptions,
+        mode: WriteMode,
+        segment: &Segment,
+    ) -> Result<Option<Result<CommitResult>>> {
+        let writer = self.writer;
+        if writer.cluster.find_primary(options.table_id) == writer.cluster.info.id {
+            return Ok(None);
+        }
+        let memory =
+            writer.runtime.memory.reserve(MemoryClass::Request, 2 * segment.get_size_bytes());
+        // This node may have the memory to make the write itself, in parts.
+        let Ok(_memory) = memory.await else { return Ok(None) };
+        let request = options
+            .build_request(self.transaction.get_id(), mode.build_operation(segment.load().await?));
+        Ok(self.forward_write(&request).await)
     }
+
+    /// Returns `None` if this node must make the write itself. The primary may still commit it then,
+    /// which the transaction takes into account.
+    async fn forward_write(&mut self, request: &WriteRequest) -> Option<Result<CommitResult>> {
+        let (cluster, transaction) = (&self.writer.cluster, self.transaction);
+        let primary = cluster.find_primary(request.table_id);
+        if primary == cluster.info.id {
+            return None;
+        }
+        let forward = async {
+            let body = encode_message(&(request, transaction.get_caller().get_key_hash()))?;
+            let reply = cluster.peers.call(primary, method::FORWARD_WRITE, body, FORWARD_TIMEOUT);
+            decode_message(&reply.await?).map_err(|cause| {
+                error!(OutcomeUnknown, "cannot decode the primary's reply: {cause}")
+            })
+        };
+        self.pending_node_id = Some(primary);
+        let forward = async {
+            transaction.check_caller()?;
+            Ok(transaction.track_request(forward).await)
+        };
+        match transaction.supervise(forward).await {
+            Ok(Err(error)) if error.kind.is_transient() => None,
+            Ok(outcome) => {
+                self.pending_node_id = None;
+                Some(outcome)
+            }
+            Err(error) => Some(transaction.run(request.table_id, async { Err(error) }).await),
+        }
+    }
+}
+
+impl Drop for Forwarder<'_> {
+    fn drop(&mut self) {
+        if let Some(node_id) = self.pending_node_id {
+            let cancel = cancel_write(self.writer.clone(), node_id, self.transaction.get_id());
+            // A copy that is not cancelled lands or fails as it would have.
+            self.writer.runtime.background.spawn(cancel.map(drop));
+        }
+    }
+}
+
+async fn cancel_write(writer: Arc<Writer>, node_id: NodeId, id: TransactionId) -> Result<Bytes> {
+    writer.cluster.peers.call(node_id, CANCEL_WRITE, encode_message(&id)?, FORWARD_TIMEOUT).await
 }

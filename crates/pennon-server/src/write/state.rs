@@ -11,11 +11,12 @@ use foldhash::HashMap;
 use futures::Stream;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use pennon_core::{CommitRequest, CommitResult, RequestDigest, Result, TableId};
+use pennon_core::{CommitRequest, CommitResult, Result, TableId};
 use pennon_store::{SharedUploader, Store};
 use tokio::sync::{OwnedRwLockWriteGuard, RwLock};
 
 use super::{
+    Transaction,
     admission::WriteAdmission,
     arbiter::KeyArbiter,
     input::{Input, SegmentLimits, SpoolDirectory},
@@ -68,6 +69,7 @@ pub struct Writer {
     pub(super) spools: Arc<SpoolDirectory>,
     /// A large write is split into files of at most this many bytes of rows.
     pub(super) max_file_bytes: usize,
+    pub(super) store_outage_started_at: Mutex<Option<tokio::time::Instant>>,
     table_states: Mutex<HashMap<TableId, Arc<TableWriteState>>>,
 }
 
@@ -95,7 +97,7 @@ impl Writer {
         };
         Ok(Arc::new(Self {
             fence_new_table,
-            admission: WriteAdmission::default(),
+            admission: WriteAdmission::new(runtime.memory.get_total_bytes()),
             threads,
             shared_uploader,
             spools: SpoolDirectory::new(
@@ -104,6 +106,7 @@ impl Writer {
                 runtime.memory.clone(),
             ),
             max_file_bytes: MAX_FILE_BYTES.min(max_request_bytes / FILE_MEMORY_DIVISOR),
+            store_outage_started_at: Mutex::default(),
             table_states: Mutex::default(),
             cluster,
             runtime,
@@ -174,15 +177,19 @@ impl TableWriteState {
 
 impl Writer {
     /// Commits outside any [`CommitPause`]. Afterwards `table` normally holds the new version.
+    /// A commit that a client asked for has a `transaction`.
     pub(crate) async fn submit_commit(
         &self,
         table: &Table,
         request: CommitRequest,
-        digest: RequestDigest,
+        transaction: Option<&Transaction>,
     ) -> Result<CommitResult> {
         let state = self.get_table_state(request.table_id);
         let _gate_guard = state.commit_gate.read().await;
-        let result = self.cluster.catalog.commit_with_digest(request, digest).await?;
+        let result = match transaction {
+            Some(transaction) => transaction.submit(request).await?,
+            None => self.cluster.catalog.commit(request).await?,
+        };
         // The commit has landed whether or not the feed delivers it in time.
         let _ = tokio::time::timeout(FEED_TIMEOUT, table.wait_for_version(result.version)).await;
         Ok(result)

@@ -4,29 +4,36 @@
 //! transaction, or else records the rejection so that a delayed copy never lands. Any other failure
 //! is reported as definite only if no request has left this node that could commit the write.
 //!
-//! The catalog refuses an id after `transaction_lifetime_s`, so a slow upload has it renewed.
+//! The catalog refuses an id after `transaction_lifetime_s`, so a slow write has it renewed.
+//!
+//! A write stops, and so releases its keys and memory, once its id has expired or its caller has
+//! left or lost its permission.
 
 use std::{
-    pin::pin,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
 
+use futures::future::join_all;
 use parking_lot::Mutex;
 use pennon_catalog_client::CatalogClient;
 use pennon_core::{
-    CommitResult, Error, ErrorKind, RequestDigest, Result, TableId, TransactionId, ensure, error,
+    CommitRequest, CommitResult, Error, ErrorKind, RequestDigest, Result, TableId, TransactionId,
+    ensure, error,
 };
 
-use super::input::Input;
+use super::{Caller, input::Input};
 use crate::runtime::catch_panic;
 
 /// An id is renewed at this fraction of its lifetime, as a divisor. The rest covers an election.
 const RENEWAL_AGE_DIVISOR: u64 = 3;
-const RENEWAL_RETRY_DELAY: Duration = Duration::from_millis(250);
+/// Most writes have finished before their first check.
+const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// A long attempt asks, once in this many checks, whether an earlier request has committed its id.
+const CHECKS_PER_COMMIT_QUERY: u32 = 20;
 
 /// What is known of a request so far. Its input completes it when the last rows arrive.
 #[derive(Clone, Default)]
@@ -47,13 +54,38 @@ pub struct Transaction {
     pub(super) started_at_ms: u64,
     digest: SharedDigest,
     may_have_landed: AtomicBool,
+    caller: Caller,
+    /// `None` for the creation of a table.
+    table_id: Option<TableId>,
+    renewed_at_ms: AtomicU64,
+    has_started_attempt: AtomicBool,
+    /// Whether the catalog has the commit, or has acknowledged it.
+    is_submitted: AtomicBool,
 }
 
 impl Transaction {
-    pub fn new(catalog: &CatalogClient, id: TransactionId) -> Self {
-        let (digest, may_have_landed) = Default::default();
-        let started_at_ms = id.get_timestamp_ms().min(catalog.get_time_ms());
-        Self { catalog: catalog.clone(), id, started_at_ms, digest, may_have_landed }
+    pub fn new(
+        catalog: &CatalogClient,
+        id: TransactionId,
+        caller: Caller,
+        table_id: Option<TableId>,
+    ) -> Self {
+        Self {
+            catalog: catalog.clone(),
+            id,
+            started_at_ms: id.get_timestamp_ms().min(catalog.get_time_ms()),
+            digest: SharedDigest::default(),
+            may_have_landed: false.into(),
+            caller,
+            table_id,
+            renewed_at_ms: id.get_timestamp_ms().into(),
+            has_started_attempt: false.into(),
+            is_submitted: false.into(),
+        }
+    }
+
+    pub(super) fn get_caller(&self) -> &Caller {
+        &self.caller
     }
 
     pub fn get_id(&self) -> TransactionId {
@@ -88,16 +120,52 @@ impl Transaction {
         }
         self.may_have_landed.store(true, Relaxed);
         input.discard_segments().await?;
-        Err(error!(InvalidInput, "transaction id {} was already used", self.id))
+        Err(self.build_landed_error())
+    }
+
+    fn build_landed_error(&self) -> Error {
+        error!(InvalidInput, "transaction id {} was already used", self.id)
+    }
+
+    /// Fails if the caller has left or lost its permission.
+    pub(super) fn check_caller(&self) -> Result<()> {
+        if self.caller.has_disconnected()
+            || (self.caller.has_stopped_waiting() && !self.has_started_attempt.load(Relaxed))
+        {
+            metrics::counter!("pennon_cancelled_writes_total").increment(1);
+            return Err(error!(
+                Unavailable,
+                "the caller of the write has cancelled it or disconnected"
+            ));
+        }
+        self.caller.check_permission(&self.catalog, self.table_id)
+    }
+
+    /// Call it once the write precedes or conflicts with every newer write of its rows. The attempt
+    /// then outlasts its caller's timeout, or else work that takes longer could never land.
+    pub(crate) fn start_attempt(&self) -> Result<()> {
+        self.has_started_attempt.store(false, Relaxed);
+        self.check_caller().map(|()| self.has_started_attempt.store(true, Relaxed))
+    }
+
+    /// Sends the commit to the catalog, which ends the attempt.
+    pub(super) async fn submit(&self, request: CommitRequest) -> Result<CommitResult> {
+        self.caller.refresh_grants(&self.catalog).await?;
+        self.check_caller()?;
+        self.is_submitted.store(true, Relaxed);
+        let commit = self.catalog.commit_with_digest(request, self.get_digest());
+        let result = self.track_request(commit).await;
+        self.is_submitted.store(result.is_ok(), Relaxed);
+        result
     }
 
     /// Makes a request that may commit the write.
-    pub(crate) async fn submit<F: Future<Output = Result<CommitResult>>>(
+    pub(super) async fn track_request(
         &self,
-        send_request: impl FnOnce(TransactionId) -> F,
+        request: impl Future<Output = Result<CommitResult>>,
     ) -> Result<CommitResult> {
         let may_have_landed = self.may_have_landed.swap(true, Relaxed);
-        let result = send_request(self.id).await;
+        let result = request.await;
         if result.as_ref().is_err_and(has_no_effect) {
             self.may_have_landed.store(may_have_landed, Relaxed);
         }
@@ -123,51 +191,74 @@ impl Transaction {
         })
     }
 
-    /// Runs `write`, and cancels it if `caller_left` finishes before any request that may commit it.
-    pub(super) async fn run_for_caller(
-        &self,
-        caller_left: impl Future,
-        mut write: impl Future<Output = Result<CommitResult>> + Unpin,
-    ) -> Result<CommitResult> {
-        tokio::select! {
-            biased;
-            _ = caller_left => {}
-            result = &mut write => return result,
-        }
-        if self.may_have_landed.load(Relaxed) {
-            return write.await;
-        }
-        metrics::counter!("pennon_cancelled_writes_total").increment(1);
-        Err(error!(Unavailable, "the caller of the write has disconnected"))
+    /// Runs `work`, renews the id meanwhile, and stops the work if the write must not continue.
+    pub(crate) async fn supervise<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
+        self.supervise_with_check(std::pin::pin!(work), || Ok(())).await
     }
 
-    /// Renews the id for as long as `work` runs.
-    pub(super) async fn keep_alive<T>(&self, work: impl Future<Output = T>) -> T {
-        let mut work = pin!(work);
+    /// As [`Self::supervise`]. An error of `check` also stops a write that has not been submitted.
+    pub(super) async fn supervise_with_check<T>(
+        &self,
+        mut work: impl Future<Output = Result<T>> + Unpin,
+        check: impl Fn() -> Result<()>,
+    ) -> Result<T> {
+        let wait_for_failure = async {
+            let mut check_count = 0;
+            loop {
+                tokio::time::sleep(CHECK_INTERVAL).await;
+                check_count += 1;
+                if !self.is_submitted.load(Relaxed) {
+                    self.check_caller()?;
+                    check()?;
+                    if check_count % CHECKS_PER_COMMIT_QUERY == 0 {
+                        Box::pin(self.check_not_landed()).await?;
+                    }
+                }
+                Box::pin(self.renew_id_if_due()).await?;
+            }
+        };
         tokio::select! {
             biased;
             result = &mut work => result,
-            // The commit then reports that the outcome is unknown.
-            () = self.renew_until_expired() => work.await,
+            failure = wait_for_failure => failure,
         }
     }
 
-    async fn renew_until_expired(&self) {
-        let get_time_ms = || self.catalog.get_time_ms();
-        let mut renewed_at_ms = self.id.get_timestamp_ms();
-        loop {
-            let lifetime_ms = self.catalog.get_transaction_lifetime().as_millis() as u64;
-            let due_ms = renewed_at_ms + lifetime_ms / RENEWAL_AGE_DIVISOR;
-            tokio::time::sleep(Duration::from_millis(due_ms.saturating_sub(get_time_ms()))).await;
-            let sent_at_ms = get_time_ms();
-            match self.catalog.renew_transaction(self.id).await {
-                Ok(()) => renewed_at_ms = sent_at_ms,
-                Err(error) if error.kind.is_transient() => {
-                    tokio::time::sleep(RENEWAL_RETRY_DELAY).await
-                }
-                Err(_) => return,
-            }
+    /// After a failure, [`Self::run`] returns the first outcome.
+    async fn check_not_landed(&self) -> Result<()> {
+        if self.has_started_attempt.load(Relaxed)
+            && let Ok(Some(_)) = self.catalog.find_commit(self.id).await
+        {
+            self.may_have_landed.store(true, Relaxed);
+            return Err(self.build_landed_error());
         }
+        Ok(())
+    }
+
+    async fn renew_id_if_due(&self) -> Result<()> {
+        let now_ms = self.catalog.get_time_ms();
+        let lifetime_ms = self.catalog.get_transaction_lifetime().as_millis() as u64;
+        if now_ms < self.renewed_at_ms.load(Relaxed) + lifetime_ms / RENEWAL_AGE_DIVISOR {
+            return Ok(());
+        }
+        if self.table_id.is_none() {
+            // A step whose id has expired reports that itself.
+            let step_ids = [self.id.get_staging_id(), self.id.get_publishing_id()];
+            join_all(step_ids.map(|id| self.catalog.renew_transaction(id))).await;
+        }
+        match self.catalog.renew_transaction(self.id).await {
+            Ok(()) => self.renewed_at_ms.store(now_ms, Relaxed),
+            // It may have committed before the catalog forgot it.
+            Err(error) if error.kind == ErrorKind::Expired => {
+                return Err(error!(
+                    OutcomeUnknown,
+                    "transaction {} is older than the transaction floor", self.id
+                ));
+            }
+            // The next check repeats the renewal.
+            Err(_) => {}
+        }
+        Ok(())
     }
 
     async fn reject(&self, table_id: TableId, error: Error) -> Result<CommitResult> {

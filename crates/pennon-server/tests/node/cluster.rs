@@ -153,7 +153,11 @@ impl Cluster {
     pub async fn create_table_with_key(&self, primary_key: Option<String>) -> TableId {
         let node = self.get_node(NODE_IDS[0]);
         let request = build_create_request(node, primary_key);
-        let table_id = write::create_table(&node.writer, request).await.unwrap().info.id;
+        let table_id = write::create_table(&node.writer, request, write::Caller::default())
+            .await
+            .unwrap()
+            .info
+            .id;
         for node in self.iter_nodes() {
             node.tables.describe_table(table_id, VersionSelector::Latest).await.unwrap();
         }
@@ -165,10 +169,15 @@ impl Cluster {
         let transaction_id = node.cluster.catalog.new_transaction_id();
         let request =
             WriteRequest { table_id, transaction_id, writer_id: 1, base_version: None, operation };
-        write::write_rows(&node.writer, request, write::Destination::ThisNode)
-            .await
-            .unwrap()
-            .version
+        write::write_rows(
+            &node.writer,
+            request,
+            write::Destination::ThisNode,
+            write::Caller::default(),
+        )
+        .await
+        .unwrap()
+        .version
     }
 }
 

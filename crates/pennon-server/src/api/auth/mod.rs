@@ -10,6 +10,8 @@ pub use credentials::GatewayCredentials;
 use pennon_core::{ApiKeyHash, ClusterMetadata, Grant, Permission, Result, TableName};
 use pennon_core::{ensure, error};
 
+use crate::write::Caller;
+
 pub const API_KEY_PREFIX: &str = "pennon_";
 
 /// The holder of an API key that was valid when it was presented.
@@ -29,6 +31,11 @@ impl Principal {
 
     pub fn is_root(&self) -> bool {
         self.is_root
+    }
+
+    /// Lets a write that has been authorized check the key again.
+    pub fn create_caller(&self) -> Caller {
+        Caller::new((!self.is_root).then_some(self.key_hash))
     }
 
     /// Fails if the key has been revoked.

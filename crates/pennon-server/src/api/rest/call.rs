@@ -288,19 +288,23 @@ impl Call {
     /// `depends_on_read` through them must identify the table that it read.
     pub async fn resolve_written_table(&self, depends_on_read: bool) -> Result<Arc<TableInfo>> {
         let info = self.resolve_table(Permission::Write).await?;
-        let is_identified = || {
-            let catalog = &self.services.cluster.catalog;
-            self.expected_table_id.is_some()
-                || catalog
-                    .read_metadata(|metadata| metadata.is_name_unambiguous(&info.name, info.id))
-        };
+        if depends_on_read {
+            self.check_table_identified(&info)?;
+        }
+        Ok(info)
+    }
+
+    /// Fails if a version or a row id of the request may belong to an earlier table of the name.
+    pub fn check_table_identified(&self, info: &TableInfo) -> Result<()> {
+        let catalog = &self.services.cluster.catalog;
         ensure!(
-            !depends_on_read || is_identified(),
+            self.expected_table_id.is_some()
+                || catalog.read_metadata(|it| it.is_name_unambiguous(&info.name, info.id)),
             InvalidInput,
-            "the name {} may have meant another table, so a write with a base version or row ids needs {TABLE_ID}: the {TABLE_ID_HEADER} header of the read that gave them",
+            "the name {} may have meant another table, so a request with a version, or a write with row ids, needs {TABLE_ID}: the {TABLE_ID_HEADER} header of the read that gave them",
             info.name
         );
-        Ok(info)
+        Ok(())
     }
 
     /// For a route that needs no existing table: fails if the call expects another table.

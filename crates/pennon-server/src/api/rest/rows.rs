@@ -109,7 +109,10 @@ async fn write_new_table(
         retention_s: call.get_parameter("retention_s")?,
         data: Bytes::new(),
     };
-    let transaction = Transaction::new(&call.services.cluster.catalog, request.transaction_id);
+    let caller = call.principal.create_caller();
+    let _connection_guard = caller.watch_connection();
+    let transaction =
+        Transaction::new(&call.services.cluster.catalog, request.transaction_id, caller, None);
     let (writer, chunks) = (call.services.writer.clone(), body.into_data_stream());
     let expected_table_id = call.expected_table_id;
     let create = async move {
@@ -224,7 +227,10 @@ async fn write_body(
     body: Body,
 ) -> Result<(TransactionId, CommitResult)> {
     let options = build_write_options(call, table_id)?;
-    let transaction = Transaction::new(&call.services.cluster.catalog, call.get_transaction_id()?);
+    let (caller, transaction_id) = (call.principal.create_caller(), call.get_transaction_id()?);
+    let _connection_guard = caller.watch_connection();
+    let transaction =
+        Transaction::new(&call.services.cluster.catalog, transaction_id, caller, Some(table_id));
     // A client that does not declare a length is likely to stream many rows.
     let destination = if body.size_hint().upper().is_some() {
         Destination::Primary
@@ -311,7 +317,9 @@ pub(super) async fn delete_rows(
     call.body_reservation = None;
     let (writer, transaction_id) = (call.services.writer.clone(), call.get_transaction_id()?);
     let request = options.build_request(transaction_id, operation);
-    let result = write::write_rows(&writer, request, Destination::Primary).await;
+    let result =
+        write::write_rows(&writer, request, Destination::Primary, call.principal.create_caller())
+            .await;
     let result = result.map_err(|error| add_retry_hint(error, transaction_id))?;
     Ok(Json(json!({"version": result.version, "transaction_id": transaction_id})))
 }
@@ -335,6 +343,7 @@ pub(super) async fn commit_transaction(
         table_id,
         transaction_id,
         request.transaction,
+        call.principal.create_caller(),
     )
     .await?;
     Ok(Json(json!({"version": result.version, "transaction_id": transaction_id})))
@@ -368,6 +377,9 @@ async fn take_from_table(
     request: &TakeRequest,
     info: Arc<TableInfo>,
 ) -> Result<Response> {
+    if request.version.is_some() {
+        call.check_table_identified(&info)?;
+    }
     let mut rows = parse_row_selector(request.row_ids.clone(), request.keys.as_deref())?;
     if let RowSelector::Keys(keys) = &rows {
         rows = convert_keys(call, keys, &*get_schemas(call, &info, request.version).await?)?;
@@ -382,6 +394,7 @@ async fn take_from_table(
     };
     let batches = call.services.fetcher.fetch_batches(request).await?;
     let (version, body) = encode_batches(batches, call.services.runtime.memory.clone()).await?;
+    call.services.authorizer.confirm_read(&call.principal, info.id)?;
     let headers = [
         (CONTENT_TYPE.as_str(), "application/vnd.apache.arrow.stream".to_owned()),
         ("x-pennon-version", version.to_string()),

@@ -153,7 +153,11 @@ pub(super) async fn count_rows(
         .into());
     }
     let version = request.version.map(parse_version).transpose()?;
-    Ok(Json(read_table_state(&call, version).await?.1.count_live_rows()))
+    let (info, state) = read_table_state(&call, version).await?;
+    if version.is_some() {
+        call.check_table_identified(&info)?;
+    }
+    Ok(Json(state.count_live_rows()))
 }
 
 pub(super) async fn drop_table(

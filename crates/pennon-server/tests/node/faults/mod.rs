@@ -46,7 +46,7 @@ async fn run_seed(seed: u64, overlap_count: usize) {
     let request = auditor.send_request(build_request).await.unwrap();
     let create_table = |node: Arc<Services>| {
         let request = request.clone();
-        async move { write::create_table(&node.writer, request).await }
+        async move { write::create_table(&node.writer, request, write::Caller::default()).await }
     };
     let table_id = auditor.send_request(create_table).await.unwrap().info.id;
     auditor.table_id = table_id;

@@ -84,7 +84,10 @@ impl Client {
         };
         let write = |node: Arc<Services>| {
             let request = request.clone();
-            async move { write::write_rows(&node.writer, request, destination).await }
+            async move {
+                write::write_rows(&node.writer, request, destination, write::Caller::default())
+                    .await
+            }
         };
         match (self.send_request(write).await, base_version) {
             (Ok(result), _) => {
