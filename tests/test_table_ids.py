@@ -213,13 +213,17 @@ def test_table_id_is_reported_and_never_ignored(cluster: Cluster, target: Remote
             cluster.api.post(other_path, table_id=table_id)
 
 
-@pytest.mark.parametrize(
-    "operation",
-    [lance.LanceOperation.Delete([], [0], "true"), lance.LanceOperation.Restore(1)],
-    ids=["rebased", "committed_by_pylance"],
-)
+def test_rebased_python_commit_follows_its_table_through_a_rename(
+    cluster: Cluster, target: RemoteTable
+) -> None:
+    table = pennon.connect(cluster.url, cluster.api_key).open_table(target.name)
+    replace_by_renames(cluster, target)
+    assert table.commit(lance.Transaction(1, lance.LanceOperation.Delete([], [0], "true"))) == 2
+    assert (table.describe().row_count, target.get_version()) == (0, 1)
+
+
 def test_python_commit_fails_if_the_name_passes_to_another_table(
-    cluster: Cluster, target: RemoteTable, monkeypatch: pytest.MonkeyPatch, operation: Any
+    cluster: Cluster, target: RemoteTable, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     table = pennon.connect(cluster.url, cluster.api_key).open_table(target.name)
     commit_transaction = _lance.commit_transaction
@@ -230,7 +234,7 @@ def test_python_commit_fails_if_the_name_passes_to_another_table(
 
     monkeypatch.setattr(_lance, "commit_transaction", commit_after_renames)
     with pytest.raises(pennon.NotFoundError):
-        table.commit(lance.Transaction(1, operation))
+        table.commit(lance.Transaction(1, lance.LanceOperation.Restore(1)))
     assert target.get_version() == 1
 
 

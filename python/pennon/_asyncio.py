@@ -1,6 +1,6 @@
 """The asyncio API. Each method behaves as its namesake in the synchronous API.
 
-Cancelling a write does not cancel its commit.
+Cancelling a write does not cancel its commit, once its rows have been copied.
 """
 
 from __future__ import annotations
@@ -24,6 +24,7 @@ from ._requests import (
     PrefetchPlan,
     SnapshotBase,
     TableBase,
+    WriteMode,
     import_rows,
     parse_versions,
     prepare_connect,
@@ -60,12 +61,10 @@ class AsyncDatabase(DatabaseBase):
         schema: pa.Schema | None = None,
         retention_s: int | None = None,
     ) -> AsyncTable:
-        rows = convert_initial_rows(data, schema)
-        return AsyncTable(
-            name,
-            await run_call(self._client.create_table(name, rows, primary_key, retention_s)),
-            self._credentials,
-        )
+        with convert_initial_rows(data, schema) as source:
+            rows = await source.encode_rows_async()
+            call = self._client.create_table(name, rows, primary_key, retention_s)
+            return AsyncTable(name, await run_call(call), self._credentials)
 
     async def open_table(self, name: str) -> AsyncTable:
         return AsyncTable(name, await run_call(self._client.open_table(name)), self._credentials)
@@ -85,23 +84,25 @@ class AsyncDatabase(DatabaseBase):
 
 class AsyncTable(TableBase):
     async def append(self, data: Rows, *, transaction_id: str | None = None) -> CommitResult:
-        return CommitResult(
-            *await run_call(self._prepare_write(data, "append", None, transaction_id))
-        )
+        return await self._write_rows(data, "append", None, transaction_id)
 
     async def upsert(
         self, data: Rows, base_version: int | None = None, *, transaction_id: str | None = None
     ) -> CommitResult:
-        return CommitResult(
-            *await run_call(self._prepare_write(data, "upsert", base_version, transaction_id))
-        )
+        return await self._write_rows(data, "upsert", base_version, transaction_id)
 
     async def update(
         self, data: Rows, base_version: int | None = None, *, transaction_id: str | None = None
     ) -> CommitResult:
-        return CommitResult(
-            *await run_call(self._prepare_write(data, "update", base_version, transaction_id))
-        )
+        return await self._write_rows(data, "update", base_version, transaction_id)
+
+    async def _write_rows(
+        self, data: Rows, mode: WriteMode, base_version: int | None, transaction_id: str | None
+    ) -> CommitResult:
+        with self._open_rows(data, mode) as source:
+            rows = await source.encode_rows_async()
+            call = self._prepare_write(rows, mode, base_version, transaction_id)
+            return CommitResult(*await run_call(call))
 
     async def delete(
         self,
@@ -118,15 +119,11 @@ class AsyncTable(TableBase):
     async def commit(
         self, transaction: lance.Transaction, *, transaction_id: str | None = None
     ) -> int:
-        with self._report_as_write_error(transaction_id):
-            description = await self.describe()
+        if call := _lance.prepare_rebased_commit(self._table, transaction, transaction_id):
+            return (await run_call(call))[0]
+        description = await self.describe()
         return await asyncio.to_thread(
-            _lance.commit_transaction,
-            self._table,
-            description,
-            self._credentials,
-            transaction,
-            transaction_id,
+            _lance.commit_transaction, self._table, description, self._credentials, transaction
         )
 
     async def snapshot(self, version: int | None = None) -> AsyncSnapshot:
@@ -156,7 +153,7 @@ class AsyncTable(TableBase):
         return _hold_lease(self._table.pause_compaction())
 
 
-class AsyncSnapshot(SnapshotBase):
+class AsyncSnapshot(SnapshotBase[AsyncTable]):
     async def take(
         self, row_ids: Values, columns: Sequence[str] | None = None, *, with_row_id: bool = False
     ) -> pa.Table:
@@ -174,12 +171,10 @@ class AsyncSnapshot(SnapshotBase):
         )
 
     async def upsert(self, data: Rows, *, transaction_id: str | None = None) -> CommitResult:
-        call = self._writer._prepare_write(data, "upsert", self.version, transaction_id)
-        return CommitResult(*await run_call(call))
+        return await self._writer.upsert(data, self.version, transaction_id=transaction_id)
 
     async def update(self, data: Rows, *, transaction_id: str | None = None) -> CommitResult:
-        call = self._writer._prepare_write(data, "update", self.version, transaction_id)
-        return CommitResult(*await run_call(call))
+        return await self._writer.update(data, self.version, transaction_id=transaction_id)
 
     async def delete(
         self,

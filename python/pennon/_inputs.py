@@ -8,6 +8,7 @@ from typing import Any, Protocol, TypeAlias
 import pyarrow as pa
 
 from . import _native
+from ._encoding import RowSource
 from ._errors import InvalidInputError
 from ._values import Target, build_array, classify_value, list_names, report_conversion_errors
 
@@ -23,14 +24,18 @@ Values: TypeAlias = Iterable[Any]
 """A list, or a pyarrow, NumPy, pandas or Polars array."""
 
 
-def convert_rows(data: Rows, schema: pa.Schema | None, keeps_omitted: bool = False) -> pa.Table:
+def convert_rows(
+    data: Rows, schema: pa.Schema | None, keeps_omitted: bool = False
+) -> pa.Table | pa.RecordBatchReader:
     """The server converts the result to the table's types, so `schema` may be stale.
 
     A value that a dict omits is null. With `keeps_omitted`, an omitted column is marked as such,
     and an omitted field of a struct is refused.
     """
-    if isinstance(data, pa.Table):
-        list_names([data.column_names], "")
+    if isinstance(data, pa.RecordBatch):
+        data = pa.Table.from_batches([data])
+    if isinstance(data, (pa.Table, pa.RecordBatchReader)):
+        list_names([data.schema.names], "")
         return data
     kind = classify_value(data)
     if kind == "pandas.DataFrame":
@@ -38,7 +43,7 @@ def convert_rows(data: Rows, schema: pa.Schema | None, keeps_omitted: bool = Fal
     if kind == "polars.DataFrame":
         return _convert_polars_frame(data)
     if hasattr(data, "__arrow_c_stream__"):
-        return pa.RecordBatchReader.from_stream(data).read_all()
+        return _open_stream(data)
     if not isinstance(data, Sequence) or not all(isinstance(row, Mapping) for row in data):
         raise InvalidInputError(
             f"data must be Arrow data, a data frame or a list of dicts, not {type(data).__name__}"
@@ -46,18 +51,17 @@ def convert_rows(data: Rows, schema: pa.Schema | None, keeps_omitted: bool = Fal
     return _convert_dicts(list(data), schema, keeps_omitted)
 
 
-def convert_initial_rows(data: Rows | pa.Schema, schema: pa.Schema | None) -> pa.Table:
+def convert_initial_rows(data: Rows | pa.Schema, schema: pa.Schema | None) -> RowSource:
     if isinstance(data, pa.Schema):
-        return pa.Table.from_batches([], data)
+        return RowSource(pa.Table.from_batches([], data))
     table = convert_rows(data, schema)
     has_python_values = isinstance(data, Sequence) or hasattr(data, "iloc")
     if schema is None and has_python_values:
+        table = table if isinstance(table, pa.Table) else table.read_all()
         schema = _infer_vector_schema(table)
         # Integers among the floats of a vector must fit its type.
         table = table if schema is None else convert_rows(data, schema)
-    if schema is None:
-        return table
-    return pa.Table.from_batches(map(pa.record_batch, _native.convert_table(table, schema)))
+    return RowSource(table, schema)
 
 
 def convert_row_ids(row_ids: Values) -> list[int]:
@@ -134,22 +138,33 @@ def _convert_dicts(
     return pa.table(arrays, schema=pa.schema(fields))
 
 
-def _convert_polars_frame(frame: Any) -> pa.Table:
+def _open_stream(data: Any) -> pa.RecordBatchReader:
+    reader = pa.RecordBatchReader.from_stream(data)
+    if any(base.__module__.partition(".")[0] == "polars" for base in type(data).__mro__):
+        # No other Polars type is exported as this one.
+        _refuse_object_columns(field.name for field in reader.schema if field.type == pa.binary(8))
+    return reader
+
+
+def _refuse_object_columns(names: Iterable[str]) -> None:
     # Polars exports such a column as the addresses of its Python objects. It cannot be nested.
-    for name, data_type in frame.schema.items():
-        if data_type.is_object():
-            raise InvalidInputError(
-                f'column "{name}" has the Polars type Object; convert it, or pass a list of dicts'
-            )
+    for name in names:
+        raise InvalidInputError(
+            f'column "{name}" has the Polars type Object; convert it, or pass a list of dicts'
+        )
+
+
+def _convert_polars_frame(frame: Any) -> pa.Table:
+    _refuse_object_columns(name for name, dtype in frame.schema.items() if dtype.is_object())
     return frame.to_arrow()
 
 
 def _convert_pandas_frame(frame: Any, schema: pa.Schema | None, keeps_omitted: bool) -> pa.Table:
     """A named index holds columns. What pandas counts as missing, NaN included, is null."""
-    index_names = [name for name in frame.index.names if name is not None]
-    index_names = [name for name in index_names if name not in frame.columns]
-    if index_names:
-        frame = frame.reset_index(index_names)
+    for name in reversed(frame.index.names):
+        if name is not None:
+            with report_conversion_errors(name):
+                frame = _move_index_to_column(frame, name)
     list_names([frame.columns], "")
     arrays, fields = [], []
     targets = _build_targets(frame.columns, schema, keeps_omitted)
@@ -157,6 +172,15 @@ def _convert_pandas_frame(frame: Any, schema: pa.Schema | None, keeps_omitted: b
         arrays.append(_convert_pandas_series(series, target))
         fields.append(target.build_field(name, arrays[-1]))
     return pa.table(arrays, schema=pa.schema(fields))
+
+
+def _move_index_to_column(frame: Any, name: str) -> Any:
+    if name not in frame.columns:
+        return frame.reset_index([name])
+    # `set_index(name, drop=False)` leaves the same values in both.
+    if not frame[[name]].set_index(name).index.equals(frame.index.get_level_values(name)):
+        raise ValueError("the data frame's index has the same name and other values")
+    return frame
 
 
 def _convert_pandas_series(series: Any, target: Target) -> pa.Array | pa.ChunkedArray:
@@ -170,9 +194,13 @@ def _convert_pandas_series(series: Any, target: Target) -> pa.Array | pa.Chunked
                 [None if is_missing else value for value, is_missing in pairs], target
             )
         categories = getattr(series.dtype, "categories", None)
-        if categories is not None and categories.dtype == object and len(categories) > 0:
+        if categories is not None and (len(categories) > 0 or categories.dtype != object):
+            # Some releases of pyarrow drop the zone of categorical timestamps.
+            values = _convert_pandas_series(categories.to_series(), target)
+            if isinstance(values, pa.ChunkedArray):
+                values = values.combine_chunks()
             indices = pa.array(series.cat.codes.to_numpy(), mask=series.isna().to_numpy())
-            return pa.DictionaryArray.from_arrays(indices, build_array(list(categories), target))
+            return pa.DictionaryArray.from_arrays(indices, values)
         return pa.array(series)
 
 

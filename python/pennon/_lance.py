@@ -2,12 +2,10 @@
 
 from __future__ import annotations
 
-import http.client
 import json
-import ssl
-import urllib.error
+import os
+import threading
 import urllib.parse
-import urllib.request
 from typing import TYPE_CHECKING
 
 from . import _native
@@ -18,7 +16,24 @@ from ._results import TableDescription
 if TYPE_CHECKING:
     import lance
 
-_REQUEST_TIMEOUT_S = 120
+_PROXY_VARIABLES = ("HTTP_PROXY", "HTTPS_PROXY", "ALL_PROXY")
+_environment_lock = threading.Lock()
+
+
+def _exclude_from_proxy(url: str) -> None:
+    """Keeps the API key and the rows from a proxy. pylance has no option that disables one."""
+    if not any(os.environ.get(name) or os.environ.get(name.lower()) for name in _PROXY_VARIABLES):
+        return
+    host = urllib.parse.urlsplit(url).hostname or ""
+    with _environment_lock:
+        # Libraries differ in which of the two variables they read first.
+        for name in ("NO_PROXY", "no_proxy"):
+            text = os.environ.get(name) or os.environ.get(name.swapcase(), "")
+            hosts = [entry.strip() for entry in text.split(",") if entry.strip()]
+            # Python and curl, which prefer the lower case, accept `*` only as the whole value.
+            if name.isupper() or hosts != ["*"]:
+                hosts.append(host)
+            os.environ[name] = ",".join(dict.fromkeys(hosts))
 
 
 def open_dataset(
@@ -28,6 +43,7 @@ def open_dataset(
     import lance_namespace
 
     table.register_external_client()
+    _exclude_from_proxy(description.url)
     properties = {
         "uri": description.url,
         "header.x-api-key": credentials.api_key,
@@ -52,9 +68,18 @@ def commit_transaction(
     description: TableDescription,
     credentials: Credentials,
     transaction: lance.Transaction,
-    transaction_id: str | None,
 ) -> int:
-    """The server rebases appends, deletes and whole-row updates. pylance commits the others."""
+    """Commits, with pylance, an operation that the server does not rebase."""
+    import lance
+
+    dataset = open_dataset(table, description, credentials)
+    return lance.LanceDataset.commit(dataset, transaction).version
+
+
+def prepare_rebased_commit(
+    table: _native.Table, transaction: lance.Transaction, transaction_id: str | None
+) -> _native.Call[tuple[int, list[int]]] | None:
+    """The server rebases appends, deletes and whole-row updates. Returns None for the others."""
     import lance
 
     operation = transaction.operation
@@ -72,9 +97,7 @@ def commit_transaction(
             f"transaction_id is not supported for {type(operation).__name__}, which pylance commits"
         )
     else:
-        return lance.LanceDataset.commit(
-            open_dataset(table, description, credentials), transaction
-        ).version
+        return None
     row_transaction = {
         "read_version": transaction.read_version,
         "new_fragments": [fragment.to_json() for fragment in new_fragments],
@@ -82,36 +105,4 @@ def commit_transaction(
         "removed_fragment_ids": removed_ids,
         "is_update": isinstance(operation, lance.LanceOperation.Update),
     }
-    transaction_id = transaction_id or table.create_transaction_id()
-    return _post_transaction(table, description, credentials, row_transaction, transaction_id)
-
-
-def _post_transaction(
-    table: _native.Table,
-    description: TableDescription,
-    credentials: Credentials,
-    transaction: object,
-    transaction_id: str,
-) -> int:
-    name = urllib.parse.quote(description.name, safe="")
-    query = urllib.parse.urlencode(
-        {"transaction_id": transaction_id, "table_id": description.table_id}
-    )
-    url = f"{description.url}/v1/table/{name}/commit_transaction?{query}"
-    request = urllib.request.Request(url, json.dumps({"transaction": transaction}).encode())
-    request.add_header("content-type", "application/json")
-    request.add_unredirected_header("x-api-key", credentials.api_key)
-    tls_handler = urllib.request.HTTPSHandler(
-        context=ssl.create_default_context(cafile=credentials.ca_file)
-    )
-    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}), tls_handler)
-    try:
-        try:
-            with opener.open(request, timeout=_REQUEST_TIMEOUT_S) as response:
-                version = int(json.load(response)["version"])
-        except urllib.error.HTTPError as error:
-            table.raise_write_error(error.read().decode(errors="replace"), transaction_id)
-    except (OSError, http.client.HTTPException, json.JSONDecodeError) as error:
-        table.raise_write_error(f"{description.url}: {error}", transaction_id)
-    table.record_version(version)
-    return version
+    return table.commit_transaction(json.dumps(row_transaction), transaction_id)

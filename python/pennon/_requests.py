@@ -5,17 +5,17 @@ from __future__ import annotations
 import json
 import operator
 import os
-from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from functools import cached_property
 from numbers import Integral
-from typing import Literal, TypedDict
+from typing import Generic, Literal, TypedDict, TypeVar
 
 import pyarrow as pa
 
 from . import _native
-from ._errors import InvalidInputError, PennonError
+from ._encoding import RowSource
+from ._errors import InvalidInputError
 from ._inputs import Rows, Values, convert_keys, convert_row_ids, convert_rows, find_key_field
 from ._results import VersionInfo
 
@@ -117,10 +117,17 @@ class TableBase:
     def _prepare_snapshot(self, version: int | None) -> _native.Call[_native.Snapshot]:
         return self._table.open_snapshot(_check_version(version, "version"))
 
+    def _open_rows(self, data: Rows, mode: WriteMode) -> RowSource:
+        schema = self._get_cached_schema()
+        return RowSource(convert_rows(data, schema, keeps_omitted=mode != "append"))
+
     def _prepare_write(
-        self, data: Rows, mode: WriteMode, base_version: int | None, transaction_id: str | None
+        self,
+        rows: _native.EncodedRows,
+        mode: WriteMode,
+        base_version: int | None,
+        transaction_id: str | None,
     ) -> _native.Call[tuple[int, list[int]]]:
-        rows = convert_rows(data, self._get_cached_schema(), keeps_omitted=mode != "append")
         base_version = _check_version(base_version, "base_version")
         return self._table.write_rows(rows, mode, base_version, transaction_id)
 
@@ -142,20 +149,12 @@ class TableBase:
             rows, _check_version(base_version, "base_version"), transaction_id
         )
 
-    @contextmanager
-    def _report_as_write_error(self, transaction_id: str | None) -> Iterator[None]:
-        """A failure before a repeated write is sent says nothing about the earlier call."""
-        try:
-            yield
-        except PennonError as error:
-            if transaction_id is None:
-                raise
-            reply = json.dumps({"kind": error.kind, "message": str(error)})
-            self._table.raise_write_error(reply, transaction_id)
+
+TableType = TypeVar("TableType", bound=TableBase)
 
 
-class SnapshotBase:
-    def __init__(self, table: TableBase, snapshot: _native.Snapshot) -> None:
+class SnapshotBase(Generic[TableType]):
+    def __init__(self, table: TableType, snapshot: _native.Snapshot) -> None:
         self.version = snapshot.get_version()
         self._writer = table
         self._table = table._table

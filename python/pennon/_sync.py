@@ -19,6 +19,7 @@ from ._requests import (
     PrefetchPlan,
     SnapshotBase,
     TableBase,
+    WriteMode,
     import_rows,
     parse_versions,
     prepare_connect,
@@ -68,12 +69,9 @@ class Database(DatabaseBase):
         Without `schema`, the types of dicts and pandas columns are inferred, and float lists named
         `vector` become fixed-size lists of float32.
         """
-        rows = convert_initial_rows(data, schema)
-        return Table(
-            name,
-            self._client.create_table(name, rows, primary_key, retention_s).wait(),
-            self._credentials,
-        )
+        with convert_initial_rows(data, schema) as source:
+            call = self._client.create_table(name, source.encode_rows(), primary_key, retention_s)
+            return Table(name, call.wait(), self._credentials)
 
     def open_table(self, name: str) -> Table:
         return Table(name, self._client.open_table(name).wait(), self._credentials)
@@ -98,7 +96,7 @@ class Table(TableBase):
 
     def append(self, data: Rows, *, transaction_id: str | None = None) -> CommitResult:
         """An omitted column is null. Raises `DuplicateKeyError` if one of the keys is live."""
-        return CommitResult(*self._prepare_write(data, "append", None, transaction_id).wait())
+        return self._write_rows(data, "append", None, transaction_id)
 
     def upsert(
         self, data: Rows, base_version: int | None = None, *, transaction_id: str | None = None
@@ -108,17 +106,20 @@ class Table(TableBase):
         The last writer wins. To write values that derive from a read, use `Snapshot.upsert`.
         Raises `ConflictError` if a commit after `base_version` wrote one of the keys.
         """
-        return CommitResult(
-            *self._prepare_write(data, "upsert", base_version, transaction_id).wait()
-        )
+        return self._write_rows(data, "upsert", base_version, transaction_id)
 
     def update(
         self, data: Rows, base_version: int | None = None, *, transaction_id: str | None = None
     ) -> CommitResult:
         """Sets the given columns of the rows with these keys. An absent key is skipped."""
-        return CommitResult(
-            *self._prepare_write(data, "update", base_version, transaction_id).wait()
-        )
+        return self._write_rows(data, "update", base_version, transaction_id)
+
+    def _write_rows(
+        self, data: Rows, mode: WriteMode, base_version: int | None, transaction_id: str | None
+    ) -> CommitResult:
+        with self._open_rows(data, mode) as source:
+            call = self._prepare_write(source.encode_rows(), mode, base_version, transaction_id)
+            return CommitResult(*call.wait())
 
     def delete(
         self,
@@ -135,10 +136,10 @@ class Table(TableBase):
 
     def commit(self, transaction: lance.Transaction, *, transaction_id: str | None = None) -> int:
         """Commits uncommitted pylance work, which the server rebases. Returns the new version."""
-        with self._report_as_write_error(transaction_id):
-            description = self.describe()
+        if call := _lance.prepare_rebased_commit(self._table, transaction, transaction_id):
+            return call.wait()[0]
         return _lance.commit_transaction(
-            self._table, description, self._credentials, transaction, transaction_id
+            self._table, self.describe(), self._credentials, transaction
         )
 
     def snapshot(self, version: int | None = None) -> Snapshot:
@@ -169,7 +170,7 @@ class Table(TableBase):
         return _hold_lease(self._table.pause_compaction())
 
 
-class Snapshot(SnapshotBase):
+class Snapshot(SnapshotBase[Table]):
     """A table at one `version`, with its `schema`.
 
     Its writes commit to the table, and leave the snapshot unchanged. They raise `ConflictError` if
@@ -194,13 +195,11 @@ class Snapshot(SnapshotBase):
 
     def upsert(self, data: Rows, *, transaction_id: str | None = None) -> CommitResult:
         """As `Table.upsert`, with this version as the base version."""
-        call = self._writer._prepare_write(data, "upsert", self.version, transaction_id)
-        return CommitResult(*call.wait())
+        return self._writer.upsert(data, self.version, transaction_id=transaction_id)
 
     def update(self, data: Rows, *, transaction_id: str | None = None) -> CommitResult:
         """As `Table.update`, with this version as the base version."""
-        call = self._writer._prepare_write(data, "update", self.version, transaction_id)
-        return CommitResult(*call.wait())
+        return self._writer.update(data, self.version, transaction_id=transaction_id)
 
     def delete(
         self,

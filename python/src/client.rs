@@ -8,8 +8,8 @@ use pennon_proto::catalog::Command;
 use pyo3::{exceptions::PyValueError, prelude::*};
 
 use crate::{
-    arrow_capsules::import_table,
     call::{Attached, Call, Executor},
+    encoding::EncodedRows,
     table::Table,
 };
 
@@ -65,16 +65,16 @@ impl Client {
     fn create_table(
         &self,
         name: String,
-        data: &Bound<'_, PyAny>,
+        rows: &EncodedRows,
         primary_key: Option<String>,
         retention_s: Option<u64>,
     ) -> PyResult<Call> {
-        let ((schema, batches), executor) = (import_table(data)?, self.0.executor);
+        let (rows, executor) = (rows.0.clone(), self.0.executor);
         let options = CreateTableOptions { primary_key, retention_s };
         self.0.prepare_call(|client| async move {
             Ok(Table(Attached::new(
                 executor,
-                client.create_table(&name, &schema, &batches, options).await?,
+                client.create_table_from_encoded_rows(&name, rows, options).await?,
             )))
         })
     }

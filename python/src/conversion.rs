@@ -1,7 +1,4 @@
-//! The conversions of `pennon_rows` that cannot be left to the server: of keys, which are sent
-//! encoded, and of a new table's rows, whose schema defines the table.
-
-use std::sync::Arc;
+//! Keys and row ids. Keys are sent encoded, so their conversion cannot be left to the server.
 
 use arrow::{
     array::RecordBatch,
@@ -9,21 +6,16 @@ use arrow::{
 };
 use pennon_client::{RowSelector, WriteOperation};
 use pennon_core::{KeyList, Result, RowId, error};
-use pennon_rows::{
-    build_table_schema, conform_batch, count_rows_within, encode_keys, write_ipc_stream,
-};
+use pennon_rows::{encode_keys, read_ipc_stream, write_ipc_stream};
 use pyo3::{
     prelude::*,
     types::{PyBool, PyList},
 };
 
 use crate::{
-    arrow_capsules::{ArrowBatch, import_schema, import_table},
+    arrow_import::{import_field, import_table},
     call::convert_error,
 };
-
-/// The rows that are converted at a time.
-const BATCH_BYTES: usize = 64 << 20;
 
 const PRIMARY_KEY_METADATA: &str = "lance-schema:unenforced-primary-key";
 
@@ -75,14 +67,16 @@ pub fn convert_keys(
     keys: &Bound<'_, PyAny>,
     key_field: Option<Bound<'_, PyAny>>,
 ) -> PyResult<Keys> {
-    let key_field: Option<Field> = key_field.as_ref().map(import_schema).transpose()?;
+    let key_field: Option<Field> = key_field.as_ref().map(import_field).transpose()?;
     let (schema, batches) = import_table(keys)?;
     let encoded = encode_batches(&batches, key_field.as_ref()).map_err(convert_error)?;
     let has_unit = schema.fields().iter().map(AsRef::as_ref).chain(&key_field).any(|field| {
         field.data_type().is_temporal()
             || field.extension_type_metadata().is_some_and(|text| !text.is_empty())
     });
-    Ok(Keys { encoded, tick_keys: has_unit.then_some(TickKeys(batches)) })
+    // The request outlives this call, so it must not share Python's buffers.
+    let copy_keys = || Ok(TickKeys(read_ipc_stream(write_ipc_stream(&schema, &batches)?)?.1));
+    Ok(Keys { encoded, tick_keys: has_unit.then(copy_keys).transpose().map_err(convert_error)? })
 }
 
 /// `rows` is [`Keys`] or a list of row ids.
@@ -105,28 +99,4 @@ pub fn import_row_selector(rows: &Bound<'_, PyAny>) -> PyResult<RowSelector> {
         })
     };
     row_ids.iter().map(convert_row_id).collect::<PyResult<_>>().map(RowSelector::RowIds)
-}
-
-/// The rows of a new table with `schema`, in at least one batch.
-#[pyfunction]
-pub fn convert_table(
-    table: &Bound<'_, PyAny>,
-    schema: &Bound<'_, PyAny>,
-) -> PyResult<Vec<ArrowBatch>> {
-    let (source_schema, batches) = import_table(table)?;
-    let schema: Schema = import_schema(schema)?;
-    let convert = || -> Result<_> {
-        let schema = Arc::new(build_table_schema(&schema)?);
-        let empty_batch = conform_batch(&RecordBatch::new_empty(source_schema), &schema)?;
-        let mut converted_batches = vec![ArrowBatch(empty_batch)];
-        for mut batch in batches {
-            while let row_count @ 1.. = count_rows_within(&batch, &schema, BATCH_BYTES) {
-                let converted_batch = conform_batch(&batch.slice(0, row_count), &schema)?;
-                converted_batches.push(ArrowBatch(converted_batch));
-                batch = batch.slice(row_count, batch.num_rows() - row_count);
-            }
-        }
-        Ok(converted_batches)
-    };
-    table.py().detach(convert).map_err(convert_error)
 }

@@ -4,9 +4,11 @@
 //! and the asyncio API starts. No thread of this module ever takes the GIL.
 
 mod arrow_capsules;
+mod arrow_import;
 mod call;
 mod client;
 mod conversion;
+mod encoding;
 mod table;
 
 #[pyo3::pymodule]
@@ -16,7 +18,8 @@ mod _native {
         arrow_capsules::{ArrowBatch, ArrowSchema},
         call::{Call, CompletionQueue},
         client::{Client, connect},
-        conversion::{Keys, convert_keys, convert_table},
+        conversion::{Keys, convert_keys},
+        encoding::{EncodedRows, encode_rows},
         table::{Lease, Snapshot, Table},
     };
 

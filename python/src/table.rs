@@ -1,17 +1,18 @@
 //! Tables, snapshots and leases.
 
 use parking_lot::Mutex;
-use pennon_client::{FetchedRows, WriteOperation, encode_rows, run_computation};
-use pennon_core::{Result, TransactionId, Version, error};
+use pennon_client::{FetchedRows, WriteOperation, run_computation};
+use pennon_core::{CommitResult, Result, TransactionId, Version, error};
 use pennon_proto::{catalog::VersionRange, service::VersionSelector};
 use pyo3::prelude::*;
 use serde_json::json;
 
 use crate::{
-    arrow_capsules::{ArrowBatch, ArrowSchema, import_table},
+    arrow_capsules::{ArrowBatch, ArrowSchema},
     call::{Attached, Call, convert_error},
     client::{convert_timeout, encode_json},
     conversion::{get_tick_keys, import_row_selector},
+    encoding::EncodedRows,
 };
 
 fn parse_transaction_id(text: &str) -> PyResult<TransactionId> {
@@ -32,21 +33,18 @@ async fn export_rows(rows: FetchedRows, with_row_id: bool) -> Result<ArrowBatch>
 pub struct Table(pub Attached<pennon_client::Table>);
 
 impl Table {
-    /// The operation is built by the call, so that encoding it does not hold the GIL.
-    fn prepare_write(
+    fn prepare_write<F: Future<Output = Result<CommitResult>> + Send>(
         &self,
-        base_version: Option<u64>,
         transaction_id: Option<&str>,
-        operation: impl Future<Output = Result<WriteOperation>> + Send + 'static,
+        write: impl FnOnce(pennon_client::Table, TransactionId) -> F + Send + 'static,
     ) -> PyResult<Call> {
-        let transaction_id = match transaction_id {
-            None => self.0.get_value()?.get_client().create_transaction_id(),
-            Some(text) => parse_transaction_id(text)?,
-        };
+        let transaction_id = transaction_id.map(parse_transaction_id).transpose()?;
         self.0.prepare_call(|table| async move {
-            let operation =
-                operation.await.map_err(|error| table.record_write_error(error, transaction_id))?;
-            let result = table.write(transaction_id, base_version.map(Version), operation).await?;
+            let transaction_id = match transaction_id {
+                Some(transaction_id) => transaction_id,
+                None => table.get_client().start_transaction().await,
+            };
+            let result = write(table, transaction_id).await?;
             Ok((result.version.0, result.row_ids.iter().map(|row_id| row_id.0).collect::<Vec<_>>()))
         })
     }
@@ -58,26 +56,22 @@ impl Table {
         Ok(self.0.get_value()?.get_cached_schema().map(ArrowSchema))
     }
 
-    fn create_transaction_id(&self) -> PyResult<String> {
-        Ok(self.0.get_value()?.get_client().create_transaction_id().to_string())
-    }
-
     fn write_rows(
         &self,
-        data: &Bound<'_, PyAny>,
+        rows: &EncodedRows,
         mode: &str,
         base_version: Option<u64>,
         transaction_id: Option<&str>,
     ) -> PyResult<Call> {
-        let (schema, batches) = import_table(data)?;
+        let rows = rows.0.clone();
         let wrap = match mode {
             "append" => WriteOperation::Append,
             "upsert" => WriteOperation::Upsert,
             "update" => WriteOperation::Update,
             _ => return Err(convert_error(error!(InvalidInput, "unknown write mode {mode:?}"))),
         };
-        self.prepare_write(base_version, transaction_id, async move {
-            encode_rows(&schema, &batches).await.map(wrap)
+        self.prepare_write(transaction_id, move |table, transaction_id| async move {
+            table.write_encoded_rows(transaction_id, base_version.map(Version), wrap, rows).await
         })
     }
 
@@ -88,26 +82,25 @@ impl Table {
         transaction_id: Option<&str>,
     ) -> PyResult<Call> {
         let (tick_keys, rows) = (get_tick_keys(rows), import_row_selector(rows)?);
-        self.prepare_write(base_version, transaction_id, async move {
-            tick_keys.map_or(Ok(WriteOperation::Delete(rows)), |keys| keys.build_delete())
+        self.prepare_write(transaction_id, move |table, transaction_id| async move {
+            let operation =
+                tick_keys.map_or(Ok(WriteOperation::Delete(rows)), |keys| keys.build_delete())?;
+            table.write(transaction_id, base_version.map(Version), operation).await
+        })
+    }
+
+    fn commit_transaction(
+        &self,
+        transaction: String,
+        transaction_id: Option<&str>,
+    ) -> PyResult<Call> {
+        self.prepare_write(transaction_id, |table, transaction_id| async move {
+            table.commit_transaction(transaction_id, transaction.into()).await
         })
     }
 
     fn register_external_client(&self) -> PyResult<()> {
         self.0.get_value().map(pennon_client::Table::register_external_client)
-    }
-
-    fn record_version(&self, version: u64) -> PyResult<()> {
-        self.0.get_value().map(|table| table.record_version(Version(version)))
-    }
-
-    /// Raises the exception for `error`, the JSON error of a write over the REST API.
-    fn raise_write_error(&self, error: &str, transaction_id: &str) -> PyResult<()> {
-        let transaction_id = parse_transaction_id(transaction_id)?;
-        let error = serde_json::from_str(error).unwrap_or_else(|_| {
-            error!(OutcomeUnknown, "the commit got no reply from a cache node: {error}")
-        });
-        Err(convert_error(self.0.get_value()?.record_write_error(error, transaction_id)))
     }
 
     fn open_snapshot(&self, version: Option<u64>) -> PyResult<Call> {

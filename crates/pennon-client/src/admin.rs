@@ -1,11 +1,14 @@
 //! Listings, and changes to the catalog other than commits.
 
 use pennon_core::{
-    ApiKeyInfo, ErrorKind, NamespacePath, NodeId, Result, TableName, follow_table_name,
+    ApiKeyInfo, ErrorKind, NamespacePath, NodeId, Result, TableId, TableInfo, TableName, Version,
+    follow_table_name,
 };
 use pennon_proto::{
     admin::{AdminRequest, DroppedIndex, TableSummary},
-    catalog::{CatalogStatus, Command, CommandResult, TableStatus, VersionInfo, VersionRange},
+    catalog::{
+        CatalogStatus, Command, CommandResult, LeaseKind, TableStatus, VersionInfo, VersionRange,
+    },
     service::method,
 };
 
@@ -17,9 +20,39 @@ impl Client {
     /// Applies a command at most once: namespaces, drop, rename, tags, retention, leases, API
     /// keys, draining, catalog membership, archive and restore.
     pub async fn execute(&self, command: Command) -> Result<CommandResult> {
+        let named_version = match command {
+            Command::CreateTag { table_id, version, .. }
+            | Command::UpdateTag { table_id, version, .. }
+            | Command::AcquireLease { table_id, kind: LeaseKind::Reader(version), .. } => {
+                Some((table_id, version))
+            }
+            _ => None,
+        };
         let request =
             AdminRequest::Execute { transaction_id: self.start_transaction().await, command };
-        Request::new_write(&self.router, method::ADMINISTER, &request)?.send_and_decode().await
+        let request = Request::new_write(&self.router, method::ADMINISTER, &request)?;
+        let result = request.send_and_decode().await?;
+        if let Some((table_id, version)) = named_version {
+            self.record_table_version(table_id, version);
+        }
+        if let CommandResult::Table(info) = &result {
+            self.record_tags(info);
+        }
+        Ok(result)
+    }
+
+    /// A tag shows its version to the client, so no later session read may be older.
+    pub(crate) fn record_tags(&self, info: &TableInfo) {
+        if let Some(&version) = info.tags.values().max() {
+            self.record_table_version(info.id, version);
+        }
+    }
+
+    /// A table with no handle needs no record, because a handle's first read is linearizable.
+    fn record_table_version(&self, table_id: TableId, version: Version) {
+        for entry in self.router.find_table_entries(Some(&[table_id])).into_values() {
+            Table { client: self.clone(), entry }.record_version(version);
+        }
     }
 
     pub async fn drop_table(&self, identifier: &str) -> Result<()> {
@@ -45,7 +78,9 @@ impl Client {
 
     pub async fn resolve_table(&self, identifier: &str) -> Result<TableSummary> {
         let name = TableName::parse_identifier(identifier, TableName::DELIMITER);
-        self.query(AdminRequest::ResolveTable(name)).await
+        let table: TableSummary = self.query(AdminRequest::ResolveTable(name)).await?;
+        self.record_tags(&table.info);
+        Ok(table)
     }
 
     /// Calls `run` with the table that has the name, and again each time that it fails because an
@@ -61,7 +96,9 @@ impl Client {
 
     /// The tables in and below `namespace` that the API key may read, sorted by name.
     pub async fn list_tables(&self, namespace: NamespacePath) -> Result<Vec<TableSummary>> {
-        self.query(AdminRequest::ListTables(namespace)).await
+        let tables: Vec<TableSummary> = self.query(AdminRequest::ListTables(namespace)).await?;
+        tables.iter().for_each(|table| self.record_tags(&table.info));
+        Ok(tables)
     }
 
     /// The indexes that must be built again, because a renumbering of fragment ids dropped them.

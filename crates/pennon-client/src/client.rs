@@ -20,7 +20,8 @@ use rand::{
 };
 
 use crate::{
-    ClientOptions, Table, bootstrap::SeedUrls, encode_rows, request::Request, router::Router,
+    ClientOptions, EncodedRows, Table, bootstrap::SeedUrls, encode_rows, request::Request,
+    router::Router,
 };
 
 /// Asks the operating system each time. A generator in the process, such as that of
@@ -115,14 +116,26 @@ impl Client {
         batches: &[RecordBatch],
         options: CreateTableOptions,
     ) -> Result<Table> {
+        let rows = encode_rows(schema, batches).await?.into();
+        self.create_table_from_encoded_rows(identifier, rows, options).await
+    }
+
+    /// As [`Self::create_table`].
+    pub async fn create_table_from_encoded_rows(
+        &self,
+        identifier: &str,
+        rows: EncodedRows,
+        options: CreateTableOptions,
+    ) -> Result<Table> {
         let request = CreateTableRequest {
             name: TableName::parse_identifier(identifier, TableName::DELIMITER),
             transaction_id: self.start_transaction().await,
             primary_key: options.primary_key,
             retention_s: options.retention_s,
-            data: encode_rows(schema, batches).await?,
+            data: rows.suffix,
         };
-        let request = Request::new_row_write(&self.router, UploadTarget::CreateTable(request))?;
+        let request =
+            Request::new_row_write(&self.router, UploadTarget::CreateTable(request), rows.prefix)?;
         let CreatedTable { info, placement, schema, schema_hash } =
             request.send_and_decode().await?;
         let table = self.open_summarized_table(TableSummary { info, placement });
@@ -138,6 +151,7 @@ impl Client {
 
     pub fn open_summarized_table(&self, summary: TableSummary) -> Table {
         let table = self.get_table(summary.info.id);
+        self.record_tags(&summary.info);
         table.entry.placement.store(Some(self.router.intern_placement(summary.placement)));
         table
     }

@@ -17,6 +17,7 @@ mod admin;
 mod bootstrap;
 mod client;
 mod computation;
+mod encoding;
 mod fetched_rows;
 mod hedging;
 mod index_pool;
@@ -26,15 +27,18 @@ mod node_queries;
 mod options;
 mod request;
 mod router;
+mod sent_writes;
 mod snapshot;
 mod table;
 mod upload;
 mod write;
+mod write_channel;
 mod write_window;
 
 pub use bootstrap::fetch_cluster_status;
 pub use client::{Client, CreateTableOptions, ExtraAttemptCounts};
 pub use computation::run_computation;
+pub use encoding::{EncodedRows, RowEncoder, encode_rows};
 pub use fetched_rows::FetchedRows;
 #[doc(hidden)]
 pub use index_pool::IndexPool;
@@ -50,4 +54,3 @@ pub use pennon_proto::service::{
 pub use pennon_transport::TlsConfig;
 pub use snapshot::Snapshot;
 pub use table::Table;
-pub use upload::encode_rows;

@@ -16,14 +16,15 @@ use futures::{
     future::{BoxFuture, OptionFuture},
     stream,
 };
-use pennon_core::{ErrorKind, NodeId, Result};
+use pennon_core::{ErrorKind, NodeId, Result, TransactionId};
 use pennon_proto::service::{CacheNodeStatus, method};
 use pennon_transport::{Channel, Connector, Credential, PendingReply};
 
 use crate::{
     ClientOptions,
     index_pool::{IndexGuard, IndexPool},
-    upload::Upload,
+    upload::{CHUNK_BYTES, Upload},
+    write_channel::{PendingWrite, WriteChannel},
     write_window::WriteWindow,
 };
 
@@ -58,7 +59,7 @@ pub(crate) struct Node {
     idle_channels: Option<Arc<IndexPool>>,
     /// Reads use this many of `read_channels`. It is lower only while they are being reopened.
     usable_channel_count: AtomicUsize,
-    write_channel: Channel,
+    write_channel: Arc<WriteChannel>,
     pub write_window: WriteWindow,
     channel_index: AtomicUsize,
     in_flight_count: AtomicUsize,
@@ -88,7 +89,7 @@ impl Node {
             read_channels: std::iter::repeat_with(build_channel).take(connection_count).collect(),
             idle_channels: (!options.pipelines_reads).then(|| IndexPool::new(connection_count)),
             usable_channel_count: connection_count.into(),
-            write_channel: build_channel(),
+            write_channel: WriteChannel::new(build_channel()),
             write_window: WriteWindow::default(),
             channel_index: 0.into(),
             in_flight_count: 0.into(),
@@ -102,7 +103,7 @@ impl Node {
     }
 
     pub fn get_address(&self) -> &str {
-        self.write_channel.get_address()
+        self.write_channel.channel.get_address()
     }
 
     pub fn get_in_flight_count(&self) -> usize {
@@ -146,7 +147,19 @@ impl Node {
     }
 
     /// Makes one attempt, with no timeout.
-    pub fn call(self: Arc<Self>, traffic: Traffic, payload: Payload) -> Call {
+    pub fn call(
+        self: Arc<Self>,
+        traffic: Traffic,
+        payload: Payload,
+        transaction_id: Option<TransactionId>,
+    ) -> Call {
+        let write = (traffic == Traffic::Write).then(|| {
+            let size_bytes = match &payload {
+                Payload::Message { body, .. } => body.len(),
+                Payload::Upload(_) => CHUNK_BYTES,
+            };
+            Box::new(self.write_channel.register_write(size_bytes, transaction_id))
+        });
         // With no other request in flight, none is likely to join a batch.
         let has_other_requests = self.in_flight_count.fetch_add(1, Relaxed) > 0;
         let pool = self.idle_channels.as_ref().filter(|_| traffic == Traffic::Read);
@@ -166,7 +179,7 @@ impl Node {
                 false => connection.send(*method, body.clone()),
             }
         {
-            return Call { node: self, state: CallState::Sent(reply), exclusive_index };
+            return Call { node: self, state: CallState::Sent(reply), exclusive_index, write };
         }
         let (node, pool) = (self.clone(), pool.filter(|_| must_wait).cloned());
         let reply = async move {
@@ -182,11 +195,11 @@ impl Node {
             };
             (reply, connection.is_closed())
         };
-        Call { node: self, state: CallState::Deferred(reply.boxed()), exclusive_index }
+        Call { node: self, state: CallState::Deferred(reply.boxed()), exclusive_index, write }
     }
 
     fn get_channel(&self, read_index: Option<usize>) -> &Channel {
-        read_index.map_or(&self.write_channel, |index| &self.read_channels[index])
+        read_index.map_or(&self.write_channel.channel, |index| &self.read_channels[index])
     }
 
     fn record_reply(self: &Arc<Self>, reply: &Result<Bytes>, is_disconnected: bool) {
@@ -275,6 +288,15 @@ pub(crate) struct Call {
     pub node: Arc<Node>,
     state: CallState,
     exclusive_index: Option<IndexGuard>,
+    write: Option<Box<PendingWrite>>,
+}
+
+impl Call {
+    /// Checks in the background that the node answers, also on the connection of a write.
+    pub fn start_probe(&self) {
+        self.node.start_probe();
+        self.write.iter().for_each(|write| write.channel.start_probe());
+    }
 }
 
 enum CallState {
@@ -294,6 +316,12 @@ impl Future for Call {
             CallState::Deferred(reply) => ready!(reply.poll_unpin(context)),
         };
         self.exclusive_index = None;
+        // An upload can fail while the node still waits for its next chunk.
+        if (reply.is_ok() || matches!(self.state, CallState::Sent(_)))
+            && let Some(write) = &mut self.write
+        {
+            write.transaction_id = None;
+        }
         self.node.record_reply(&reply, is_disconnected);
         Poll::Ready(reply)
     }

@@ -29,7 +29,7 @@ impl Client {
         let nodes = &self.router.nodes.load_full();
         let query_node = |node_id| async move {
             let node = nodes.get(node_id).filter(|node| node.is_healthy())?;
-            let reply = node.clone().call(Traffic::Read, request.payload.clone());
+            let reply = node.clone().call(Traffic::Read, request.payload.clone(), None);
             decode_message(&tokio::time::timeout(request.timeout, reply).await.ok()?.ok()?).ok()
         };
         Ok(join_all(node_ids.iter().map(query_node)).await)

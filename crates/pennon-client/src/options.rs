@@ -4,6 +4,9 @@ use std::{path::PathBuf, time::Duration};
 
 use pennon_transport::TlsConfig;
 
+/// A longer timeout, such as `Duration::MAX`, is reduced to this, so that no deadline overflows.
+pub(crate) const MAX_TIMEOUT: Duration = Duration::from_secs(365 * 86_400);
+
 /// What a read without a version number sees. Either way, a client never sees an older version of
 /// a table than one it has seen or written.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -17,7 +17,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::FutureExt;
-use pennon_core::{Error, ErrorKind, NodeId, Result, error};
+use pennon_core::{Error, ErrorKind, NodeId, Result, TransactionId, error};
 use pennon_proto::service::method;
 use pennon_transport::{decode_message, encode_message};
 use serde::{Serialize, de::DeserializeOwned};
@@ -84,6 +84,8 @@ pub(crate) struct Request<'a> {
     pub timeout: Duration,
     /// `None` unless the request is a fetch.
     pub hedging: Option<&'a HedgePolicy>,
+    /// The id of a write that a node should cancel when its attempt is dropped.
+    pub transaction_id: Option<TransactionId>,
 }
 
 struct Attempt {
@@ -114,6 +116,7 @@ impl<'a> Request<'a> {
             affinity,
             timeout,
             hedging: None,
+            transaction_id: None,
         })
     }
 
@@ -297,7 +300,8 @@ impl<'a> Request<'a> {
             (*method, attempts.has_hedged) = (method::FETCH_CACHED, true);
         }
         attempts.tried_node_ids.push(node.id);
-        let (started_at, call) = (Instant::now(), node.call(self.traffic, payload));
+        let (started_at, call) =
+            (Instant::now(), node.call(self.traffic, payload, self.transaction_id));
         attempts.pending.push(Attempt { call, started_at, is_cached_hedge });
         true
     }
@@ -306,7 +310,7 @@ impl<'a> Request<'a> {
     fn check_attempts(&self, attempts: &mut Attempts, elapsed: Duration) {
         attempts.tried_node_ids =
             attempts.pending.iter().map(|attempt| attempt.call.node.id).collect();
-        attempts.pending.iter().for_each(|attempt| attempt.call.node.start_probe());
+        attempts.pending.iter().for_each(|attempt| attempt.call.start_probe());
         let Some(node) = self.select_node(&attempts.tried_node_ids) else { return };
         let has_room = attempts.pending.len() < MAX_CONCURRENT_ATTEMPT_COUNT;
         let is_failover = attempts.pending.iter().all(|attempt| !attempt.call.node.is_healthy());

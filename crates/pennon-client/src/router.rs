@@ -1,7 +1,7 @@
 //! The cached routing map. It is only a hint, since any node answers any request correctly.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, HashMap, HashSet},
+    collections::{BTreeMap, HashMap, HashSet},
     convert::Infallible,
     hash::Hash,
     sync::{
@@ -14,7 +14,7 @@ use std::{
 use arc_swap::{ArcSwap, ArcSwapOption};
 use bytes::Bytes;
 use parking_lot::Mutex;
-use pennon_core::{NodeId, Result, TableId, TablePlacement, TransactionId, ensure};
+use pennon_core::{NodeId, Result, TableId, TablePlacement, ensure};
 use pennon_proto::{
     catalog::{TimeEstimate, build_system_clock},
     service::{CacheNodeStatus, RoutingMap, RoutingMapRequest, method},
@@ -30,7 +30,9 @@ use crate::{
     bootstrap::SeedUrls,
     fetched_rows::TableSchema,
     node::Node,
+    options::MAX_TIMEOUT,
     request::{Request, RetryState},
+    sent_writes::SentWrites,
 };
 
 /// Every client learns of a placement change or a failed node at the same time, so each waits a
@@ -78,8 +80,11 @@ pub(crate) struct TableEntry {
     pub schema: ArcSwapOption<TableSchema>,
     /// The highest version read or written, or 0.
     pub seen_version: AtomicU64,
-    /// Until a linearizable read, `seen_version` may be below what a dropped handle has seen.
-    pub has_read_latest: AtomicBool,
+    /// Counts the replies that may have shown a version above `seen_version`.
+    pub unknown_version_count: AtomicU64,
+    /// One more than `unknown_version_count` at the start of the last linearizable read. It is 0
+    /// before the first, when `seen_version` may be below what a dropped handle has seen.
+    pub linearized_count: AtomicU64,
     /// Whether the table's id is in `Router::external_table_ids`.
     pub has_external_client: AtomicBool,
 }
@@ -88,8 +93,7 @@ pub(crate) struct Router {
     pub options: ClientOptions,
     pub nodes: ArcSwap<NodeMap>,
     pub retry_state: RetryState,
-    /// The newest transactions whose outcome was reported as unknown.
-    pub unresolved_transaction_ids: Mutex<BTreeSet<TransactionId>>,
+    pub sent_writes: Mutex<SentWrites>,
     /// See [`crate::Table::register_external_client`]. Such a client can outlive every handle.
     pub external_table_ids: Mutex<HashSet<TableId>>,
     /// Whether the cluster keeps second copies on disk, so that they should not be read.
@@ -110,12 +114,14 @@ pub(crate) struct Router {
 }
 
 impl Router {
-    pub async fn connect(seed_urls: SeedUrls, options: ClientOptions) -> Result<Arc<Self>> {
+    pub async fn connect(seed_urls: SeedUrls, mut options: ClientOptions) -> Result<Arc<Self>> {
         ensure!(
             options.connections_per_node > 0,
             InvalidInput,
             "connections_per_node must be at least 1"
         );
+        options.read_timeout = options.read_timeout.min(MAX_TIMEOUT);
+        options.write_timeout = options.write_timeout.min(MAX_TIMEOUT);
         let tls = seed_urls.uses_tls.then(|| options.build_tls_config());
         let router = Arc::new(Self {
             connector: Arc::new(TcpConnector::new(tls.as_ref())?),
@@ -123,7 +129,7 @@ impl Router {
             seed_urls,
             nodes: ArcSwap::default(),
             retry_state: RetryState::default(),
-            unresolved_transaction_ids: Mutex::default(),
+            sent_writes: Mutex::default(),
             external_table_ids: Mutex::default(),
             tables: Mutex::default(),
             placements: Mutex::default(),
@@ -284,7 +290,7 @@ impl Router {
     }
 
     /// The tables with a handle: all of them, or those of `table_ids`.
-    fn find_table_entries(
+    pub fn find_table_entries(
         &self,
         table_ids: Option<&[TableId]>,
     ) -> HashMap<TableId, Arc<TableEntry>> {

@@ -9,7 +9,9 @@ use pennon_proto::service::{
     PrefetchPlan, PrefetchReport, PrefetchRequest, RowSelector, VersionSelector, method,
 };
 
-use crate::{FetchedRows, Table, fetched_rows::TableSchema, request::Request};
+use crate::{
+    FetchedRows, Table, fetched_rows::TableSchema, options::MAX_TIMEOUT, request::Request,
+};
 
 /// Cheap to clone. It is readable for the table's retention after a newer version is committed.
 #[derive(Clone)]
@@ -60,6 +62,7 @@ impl Snapshot {
     /// to follow the progress.
     pub async fn prefetch(&self, plan: PrefetchPlan, wait: Duration) -> Result<PrefetchReport> {
         let (router, table_id) = (&self.table.client.router, self.table.get_id());
+        let wait = wait.min(MAX_TIMEOUT);
         let plan = PrefetchPlan { version: Some(self.version), ..plan };
         let message = &PrefetchRequest { table_id, plan, wait_ms: wait.as_millis() as u64 };
         let placement = router.get_placement(&self.table.entry).await?;

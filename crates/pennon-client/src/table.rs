@@ -49,9 +49,11 @@ impl Table {
     /// Selects the latest version under the client's [`Consistency`].
     pub fn select_latest_version(&self) -> VersionSelector {
         let is_session = self.client.router.options.consistency == Consistency::Session;
-        if !(is_session && self.entry.has_read_latest.load(Acquire))
-            || self.entry.has_external_client.load(Relaxed)
-        {
+        let knows_seen_version = || {
+            self.entry.linearized_count.load(Acquire)
+                > self.entry.unknown_version_count.load(Relaxed)
+        };
+        if !(is_session && knows_seen_version()) || self.entry.has_external_client.load(Relaxed) {
             return VersionSelector::Latest;
         }
         VersionSelector::Session { min_version: Version(self.entry.seen_version.load(Relaxed)) }
@@ -97,6 +99,7 @@ impl Table {
         let placement = self.client.router.intern_placement(description.placement.clone());
         self.entry.placement.store(Some(placement));
         self.record_version(description.version);
+        self.client.record_tags(&description.info);
         self.record_schema(description.schema_hash, &description.schema).map(drop)
     }
 
@@ -122,6 +125,11 @@ impl Table {
         }
     }
 
+    /// Reads of the latest version are linearizable until one that starts after this call succeeds.
+    pub(crate) fn require_linearizable_read(&self) {
+        self.entry.unknown_version_count.fetch_add(1, Relaxed);
+    }
+
     pub(crate) async fn fetch_with_schema(
         &self,
         version: VersionSelector,
@@ -129,6 +137,7 @@ impl Table {
         columns: Option<Vec<String>>,
         known_schema: Option<Arc<TableSchema>>,
     ) -> Result<FetchedRows> {
+        let unknown_version_count = self.entry.unknown_version_count.load(Relaxed);
         let known_schema_hash = known_schema.as_ref().map(|schema| schema.hash);
         let request =
             FetchRequest { table_id: self.get_id(), version, rows, columns, known_schema_hash };
@@ -146,8 +155,10 @@ impl Table {
         };
         let header = &reply.header;
         self.record_version(header.version);
-        if version == VersionSelector::Latest && !self.entry.has_read_latest.load(Relaxed) {
-            self.entry.has_read_latest.store(true, Release);
+        if version == VersionSelector::Latest
+            && self.entry.linearized_count.load(Relaxed) <= unknown_version_count
+        {
+            self.entry.linearized_count.fetch_max(unknown_version_count + 1, Release);
         }
         let schema = match (known_schema, &header.schema) {
             (Some(schema), _) if schema.hash == header.schema_hash => schema,

@@ -1,15 +1,22 @@
 //! Writes of rows. A write of a [`Snapshot`] has the snapshot's version as its base version.
 
-use arrow::{array::RecordBatch, datatypes::Schema};
-use pennon_core::{CommitResult, Error, ErrorKind, Result, TransactionId, Version, error};
-use pennon_proto::service::{RowSelector, UploadTarget, WriteOperation, WriteRequest};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 
-use crate::{
-    Snapshot, Table, encode_rows,
-    request::{Request, qualify_retry_error},
+use arrow::{array::RecordBatch, datatypes::Schema};
+use bytes::Bytes;
+use pennon_core::{CommitResult, ErrorKind, Result, TransactionId, Version, ensure, error};
+use pennon_proto::service::{
+    CommitTransactionRequest, RowSelector, UploadTarget, WriteOperation, WriteRequest, method,
 };
 
-const MAX_UNRESOLVED_TRANSACTION_COUNT: usize = 65_536;
+use crate::{
+    EncodedRows, Snapshot, Table, encode_rows, encoding::Spool, request::Request, run_computation,
+    upload::get_operation_rows,
+};
+
+fn hash_parameters(parameters: impl Hash) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::new().hash_one(parameters)
+}
 
 impl Table {
     /// A column that the rows omit is null. Fails with `DuplicateKey` if one of the keys is live.
@@ -65,34 +72,101 @@ impl Table {
         base_version: Option<Version>,
         operation: WriteOperation,
     ) -> Result<CommitResult> {
-        let (table_id, writer_id) = (self.get_id(), self.client.writer_id);
-        let message = WriteRequest { table_id, transaction_id, writer_id, base_version, operation };
-        let request = Request::new_row_write(&self.client.router, UploadTarget::Write(message))?;
-        self.client.router.refresh_if_old();
-        let result = self.send_to_first_shard::<CommitResult>(request).await;
-        result
-            .inspect(|commit| self.record_version(commit.version))
-            .map_err(|error| self.record_write_error(error, transaction_id))
+        self.write_operation(transaction_id, base_version, operation, Spool::default()).await
     }
 
-    /// Returns the error to report for a write that was sent as `transaction_id`, by any route.
-    /// It is a definite failure only if no call can have committed.
-    pub fn record_write_error(&self, mut error: Error, transaction_id: TransactionId) -> Error {
-        if let Some(conflict) = &error.conflict {
-            self.record_version(conflict.winning_version);
+    /// As [`Self::write`]. `build_operation` is a variant such as [`WriteOperation::Append`].
+    pub async fn write_encoded_rows(
+        &self,
+        transaction_id: TransactionId,
+        base_version: Option<Version>,
+        build_operation: fn(Bytes) -> WriteOperation,
+        rows: EncodedRows,
+    ) -> Result<CommitResult> {
+        let operation = build_operation(rows.suffix);
+        self.write_operation(transaction_id, base_version, operation, rows.prefix).await
+    }
+
+    async fn write_operation(
+        &self,
+        transaction_id: TransactionId,
+        base_version: Option<Version>,
+        mut operation: WriteOperation,
+        prefix: Spool,
+    ) -> Result<CommitResult> {
+        let (table_id, writer_id) = (self.get_id(), self.client.writer_id);
+        let parameters = (table_id, base_version, std::mem::discriminant(&operation));
+        let rows = get_operation_rows(&mut operation)
+            .map(|suffix| EncodedRows { prefix: prefix.clone(), suffix: suffix.clone() });
+        let hash_request = move || match rows {
+            Ok(rows) => rows.compute_hash(hash_parameters(parameters)),
+            Err(deleted_count) => Ok(hash_parameters((parameters, deleted_count))),
+        };
+        let message = WriteRequest { table_id, transaction_id, writer_id, base_version, operation };
+        let request =
+            Request::new_row_write(&self.client.router, UploadTarget::Write(message), prefix)?;
+        self.send_write(transaction_id, request, hash_request).await
+    }
+
+    /// As [`Self::write`], for an append, delete or update whose files a Lance client has written.
+    /// `transaction_json` is the `transaction` of the REST route `commit_transaction`.
+    pub async fn commit_transaction(
+        &self,
+        transaction_id: TransactionId,
+        transaction_json: Bytes,
+    ) -> Result<CommitResult> {
+        let message =
+            CommitTransactionRequest { table_id: self.get_id(), transaction_id, transaction_json };
+        let request =
+            Request::new_write(&self.client.router, method::COMMIT_TRANSACTION, &message)?;
+        let request = Request { transaction_id: Some(transaction_id), ..request };
+        let hash_request =
+            move || Ok(hash_parameters((message.table_id, message.transaction_json)));
+        self.send_write(transaction_id, request, hash_request).await
+    }
+
+    /// An error is a definite failure only if no call with `transaction_id` can have committed.
+    async fn send_write(
+        &self,
+        transaction_id: TransactionId,
+        request: Request<'_>,
+        hash_request: impl FnOnce() -> Result<u64> + Clone + Send + 'static,
+    ) -> Result<CommitResult> {
+        let sent_writes = &self.client.router.sent_writes;
+        // The catalog cannot compare a repeat with a request that never reached it.
+        let expected_hash = sent_writes.lock().get_request_hash(transaction_id);
+        if let Some(expected_hash) = expected_hash {
+            ensure!(
+                run_computation(usize::MAX, hash_request.clone()).await? == expected_hash,
+                InvalidInput,
+                "transaction id {transaction_id} was already used for another operation, target or set of rows, and that write may have committed; repeat it with its original arguments"
+            );
         }
-        let mut unresolved_ids = self.client.router.unresolved_transaction_ids.lock();
-        if unresolved_ids.contains(&transaction_id) {
-            error = qualify_retry_error(error);
+        let is_repeat = sent_writes.lock().record_call(transaction_id);
+        self.client.router.refresh_if_old();
+        let error = match self.send_to_first_shard::<CommitResult>(request).await {
+            Ok(commit) => {
+                self.record_version(commit.version);
+                return Ok(commit);
+            }
+            Err(error) => sent_writes.lock().record_failure(transaction_id, is_repeat, error),
+        };
+        match &error.conflict {
+            Some(conflict) => self.record_version(conflict.winning_version),
+            // A rejection such as `DuplicateKey` shows a version without naming it.
+            None if !error.kind.is_transient() => self.require_linearizable_read(),
+            None => {}
         }
         if error.kind != ErrorKind::OutcomeUnknown {
-            return error;
+            return Err(error);
         }
-        unresolved_ids.insert(transaction_id);
-        while unresolved_ids.len() > MAX_UNRESOLVED_TRANSACTION_COUNT {
-            unresolved_ids.pop_first();
+        if !is_repeat && let Ok(hash) = run_computation(usize::MAX, hash_request).await {
+            sent_writes.lock().set_request_hash(transaction_id, hash);
         }
-        error!(OutcomeUnknown, "{error}; repeat the call with transaction_id=\"{transaction_id}\"")
+        Err(error!(
+            OutcomeUnknown,
+            "{error}; repeat the call with transaction_id=\"{transaction_id}\""
+        ))
     }
 }
 

@@ -15,6 +15,7 @@
 //! is null. Other elements are slots. A dictionary is stored as its values.
 
 mod assemble;
+mod batch_schema;
 mod codec;
 mod convert;
 mod decode;
@@ -33,6 +34,7 @@ mod schema;
 mod types;
 
 pub use assemble::{RowAssembler, SlotSource};
+pub use batch_schema::check_batch_schema;
 pub use codec::{EncodedRows, Projection, RowCodec};
 pub use convert::MAX_JSON_DEPTH;
 pub use hash::hash_rows;

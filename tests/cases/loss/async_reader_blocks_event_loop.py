@@ -1,4 +1,3 @@
-# expected-failure: strict
 # needs: cluster
 """AsyncTable.append gets a RecordBatchReader that blocks 0.4 s for each of 5 batches. Other tasks
 must keep running.

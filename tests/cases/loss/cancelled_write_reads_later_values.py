@@ -1,4 +1,3 @@
-# expected-failure: strict
 """An asyncio upsert of a pandas frame times out. After the call has raised, the caller edits its
 own frame in place. It holds values that no call was given.
 """

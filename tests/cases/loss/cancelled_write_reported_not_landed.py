@@ -1,4 +1,3 @@
-# expected-failure: strict
 """An asyncio append with a transaction_id is cancelled by a timeout and lands. Its repeat meets a
 restart of the cache node. The repeat raises it, and a new attempt stores the row twice.
 """

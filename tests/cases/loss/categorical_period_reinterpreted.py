@@ -1,4 +1,3 @@
-# expected-failure: strict
 """Monthly pandas periods in a categorical column are upserted into a table keyed by daily periods.
 The months' ordinals are stored as days, and replace and delete other rows.
 """

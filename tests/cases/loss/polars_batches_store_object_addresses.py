@@ -1,4 +1,3 @@
-# expected-failure: strict
 """Polars gives a column of `uuid.UUID` the type Object. A DataFrame with one is refused, but the
 same rows from `LazyFrame.collect_batches()`, Polars' streaming output, are committed as 8-byte
 addresses: a create stores them, and an upsert replaces the stored values of a binary column. With

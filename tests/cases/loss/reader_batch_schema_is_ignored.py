@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A RecordBatchReader over two Parquet files has the first file's schema. The second has another
 column order, or a float column. The values are swapped or reinterpreted, although the reader's own
 read_all() refuses them. With --control the files agree.

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A RecordBatchReader computes each batch's embeddings into one preallocated NumPy array. Every
 batch gets the last one's vectors.
 """

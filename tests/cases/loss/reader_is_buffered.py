@@ -1,4 +1,3 @@
-# expected-failure: strict
 # needs: cluster
 """A RecordBatchReader of 400 MiB is appended. docs/clients.md says that a write over 2 MiB is
 streamed.

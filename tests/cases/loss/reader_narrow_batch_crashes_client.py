@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A RecordBatchReader declares int64 and yields an int32 batch. The client reads past the buffer: a
 small batch commits bytes of the client's heap as values, and a large one ends the process with
 SIGSEGV. With --control the batch is int64.

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """An append of a RecordBatchReader gets OutcomeUnknown while the cache node hangs. The call is
 repeated as docs/clients.md says. It is acknowledged with a version and stores no row.
 """

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """`table.commit(transaction, transaction_id=...)` lands, the table is dropped or overwritten, and
 the call is repeated. It raises `NotFoundError`, which means "did not land", although the row is
 there after an undrop.

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """Get-or-create with consistency="session": an append gets DuplicateKey, and the next get of that
 key finds no row. One replica is 20 ms behind the catalog.
 """

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """With HTTP_PROXY set, to_lance must reach the cluster as the connection's other calls do:
 directly. The proxy is a mock on loopback that refuses every request, as one without a route to the
 cluster does.

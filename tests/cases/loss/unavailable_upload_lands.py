@@ -1,4 +1,3 @@
-# expected-failure: strict
 """The only cache node gets SIGTERM after the last chunk of a 3 MB append, while the network delays
 the client's next packet. The control delays no packet.
 """

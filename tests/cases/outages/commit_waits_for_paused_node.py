@@ -1,4 +1,3 @@
-# expected-failure: strict
 """The table's primary is paused for 30 s while four threads call table.commit, with
 write_timeout_s=5. The calls wait for the whole pause.
 """

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A client's open connections to a table's primary go silent, as when a NAT or firewall loses its
 state. New connections work. It reopens only the read connection, counts the node as healthy, and
 every write then times out.

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A child process creates a table from an Arrow schema that is nested 6,000 levels deep, which
 pyarrow exports without a fault. The client process gets SIGSEGV.
 """

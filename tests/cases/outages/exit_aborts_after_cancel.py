@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A process that exits after cancelling asyncio writes of NumPy-backed rows must exit with code 0."""
 
 import collections

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A client sends 2,500 updates of one row at once, and all its calls have returned after 60 s. The
 control sends 250.
 """

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A write of an Arrow slice with a non-zero offset panics in the client if a column is a struct
 that contains a struct.
 """

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """Six updates a second, of 60 vectors each, share one row while the store fails for 140 s. So the
 node keeps refusing other tables' writes. The control's updates share no row.
 """

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """Threads of the Python client call `table.commit` with prepared appends while the cache nodes
 restart one at a time, each after `/ready` of the last. With --control the threads call
 `table.append`.

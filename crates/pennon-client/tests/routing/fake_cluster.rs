@@ -182,6 +182,7 @@ impl FakeNode {
                 transaction_id: TransactionId::default(),
                 operation: OperationKind::Append,
             }]),
+            method::PREFETCH => encode_message(&PrefetchReport::default()),
             method::GET_ROUTING_MAP => {
                 state.map_request_count += 1;
                 encode_message(&state.map)

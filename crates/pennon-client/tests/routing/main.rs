@@ -1,6 +1,7 @@
 //! Routing, failover, hedging and retries, against scripted nodes.
 
 mod fake_cluster;
+mod writes;
 
 use std::{collections::BTreeSet, time::Duration};
 

@@ -4,4 +4,5 @@ mod commands;
 mod configuration;
 mod failover;
 mod fixture;
+mod sessions;
 mod uploads;

@@ -96,3 +96,20 @@ async fn broken_upload_commits_nothing_and_can_be_repeated_under_its_transaction
     assert_eq!(table.describe(None).await.unwrap().row_count, 200);
     assert_row(&table, 199, "a").await;
 }
+
+#[tokio::test]
+async fn dropped_uploads_release_their_slots() {
+    let fixture = Fixture::start(|_| {}).await;
+    let table = fixture.create_table("memories").await;
+    let batch = build_rows(1..200, "a");
+    let operation = WriteOperation::Upsert(encode_rows(&batch.schema(), &[batch]).await.unwrap());
+    let write = || table.write(table.get_client().create_transaction_id(), None, operation.clone());
+    write().await.unwrap();
+    for _ in 0..100 {
+        // The first poll starts the upload and sends one chunk.
+        assert!(futures::FutureExt::now_or_never(write()).is_none());
+        tokio::task::yield_now().await;
+    }
+    // A slot that is not released is held for the node's stall timeout of 60 s.
+    tokio::time::timeout(Duration::from_secs(45), write()).await.unwrap().unwrap();
+}

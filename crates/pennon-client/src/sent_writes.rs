@@ -1,0 +1,78 @@
+//! The transaction ids under which a call of this client may have committed.
+//!
+//! A failure of a later call with such an id is not the outcome of the write. That holds whether
+//! the earlier call is running, was cancelled, got no answer, or got one that its caller never saw.
+
+use std::collections::{BTreeMap, btree_map::Entry};
+
+use pennon_core::{Error, ErrorKind, TransactionId};
+
+use crate::request::qualify_retry_error;
+
+const MAX_TRANSACTION_COUNT: usize = 65_536;
+
+#[derive(Default)]
+struct SentWrite {
+    /// The calls that have not failed for certain.
+    call_count: usize,
+    /// The hash of the first call's request, once its outcome was reported as unknown.
+    request_hash: Option<u64>,
+}
+
+#[derive(Default)]
+pub(crate) struct SentWrites {
+    writes: BTreeMap<TransactionId, SentWrite>,
+    /// Any id up to this one may have been sent.
+    max_evicted_id: Option<TransactionId>,
+}
+
+impl SentWrites {
+    pub fn get_request_hash(&self, id: TransactionId) -> Option<u64> {
+        self.writes.get(&id)?.request_hash
+    }
+
+    pub fn set_request_hash(&mut self, id: TransactionId, hash: u64) {
+        self.writes.entry(id).and_modify(|write| write.request_hash = Some(hash));
+    }
+
+    /// Returns whether an earlier call with `id` may have committed.
+    pub fn record_call(&mut self, id: TransactionId) -> bool {
+        if self.writes.len() >= MAX_TRANSACTION_COUNT {
+            let evicted_id = self.writes.pop_first().map(|(id, _)| id);
+            self.max_evicted_id = self.max_evicted_id.max(evicted_id);
+        }
+        let write = self.writes.entry(id).or_default();
+        write.call_count += 1;
+        write.call_count > 1 || Some(id) <= self.max_evicted_id
+    }
+
+    /// Returns the error to report. `is_repeat` is the result of [`Self::record_call`].
+    pub fn record_failure(&mut self, id: TransactionId, is_repeat: bool, error: Error) -> Error {
+        let mut has_other_call = is_repeat;
+        if let Entry::Occupied(mut write) = self.writes.entry(id)
+            && error.kind != ErrorKind::OutcomeUnknown
+        {
+            write.get_mut().call_count -= 1;
+            match write.get().call_count {
+                0 => drop(write.remove()),
+                _ => has_other_call = true,
+            }
+        }
+        if has_other_call { qualify_retry_error(error) } else { error }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn evicted_id_still_counts_as_sent() {
+        let mut writes = SentWrites::default();
+        for timestamp_ms in 0..=MAX_TRANSACTION_COUNT as u64 {
+            assert!(!writes.record_call(TransactionId::new(timestamp_ms, 0)));
+        }
+        assert_eq!(writes.writes.len(), MAX_TRANSACTION_COUNT);
+        assert!(writes.record_call(TransactionId::new(0, 0)));
+    }
+}

@@ -1,0 +1,141 @@
+"""The Python client commits the values that its input had when the client read them."""
+
+import asyncio
+import threading
+
+import numpy as np
+import pandas as pd
+import pyarrow as pa
+import pytest
+
+import pennon
+
+SCHEMA = pa.schema({"id": pa.int64(), "value": pa.int64()})
+
+
+@pytest.fixture
+def database(cluster):
+    return pennon.connect(cluster.url, api_key=cluster.api_key)
+
+
+def build_batch(key):
+    return pa.record_batch([[key], [key]], schema=SCHEMA)
+
+
+def build_periods(frequency):
+    return pa.array(pd.period_range("2020-01-01", periods=1, freq=frequency).to_series())
+
+
+@pytest.mark.parametrize(
+    ("declared", "actual"),
+    [
+        (pa.array([{"a": 1, "b": 2}]), pa.StructArray.from_arrays([[2], [1]], ["b", "a"])),
+        (pa.array([[1]]), pa.array([[1.0]])),
+        (pa.array([1], pa.timestamp("s")), pa.array([1000], pa.timestamp("ms"))),
+        (build_periods("D"), build_periods("M")),
+    ],
+    ids=["field_order", "element_type", "time_unit", "extension"],
+)
+def test_batch_that_differs_from_its_reader_is_refused(database, unique_name, declared, actual):
+    schema = pa.schema({"value": declared.type})
+    for options in [{}, {"schema": schema}]:
+        reader = pa.RecordBatchReader.from_batches(schema, [pa.record_batch({"value": actual})])
+        with pytest.raises(pennon.InvalidInputError, match="declared schema"):
+            database.create_table(unique_name, reader, **options)
+
+
+def test_batch_may_differ_in_nullability_and_metadata(database, unique_name):
+    rows = pa.record_batch({"id": [1], "tags": [["a"]]})
+    schema = pa.schema({"id": pa.int64(), "tags": pa.list_(pa.field("element", pa.string()))})
+    table = database.create_table(unique_name, schema, primary_key="id")
+    table.append(pa.RecordBatchReader.from_batches(table.snapshot().schema, [rows]))
+    assert table.get([1]).to_pylist() == rows.to_pylist()
+
+
+@pytest.mark.parametrize("directory_name", [".", "absent"])
+def test_long_reader_is_stored_whole_with_or_without_a_temporary_directory(
+    database, unique_name, tmp_path, monkeypatch, directory_name
+):
+    monkeypatch.setenv("TMPDIR", str(tmp_path / directory_name))
+    generator = np.random.default_rng(0)
+    rows = pa.table({"id": range(700), "data": [generator.bytes(100_001) for _ in range(700)]})
+    table = database.create_table(unique_name, rows.to_reader(30), primary_key="id")
+    assert table.get(range(700))["data"].equals(rows["data"])
+
+
+def test_retry_with_the_same_reader_writes_its_rows(database, unique_name):
+    table = database.create_table(unique_name, SCHEMA, primary_key="id")
+    snapshot, reader = table.snapshot(), pa.table({"id": [1], "value": [7]}).to_reader()
+    table.append(build_batch(1))
+    with pytest.raises(pennon.ConflictError):
+        snapshot.upsert(reader)
+    table.snapshot().upsert(reader)
+    assert table.get([1]).to_pylist() == [{"id": 1, "value": 7}]
+
+
+def test_reader_of_a_cancelled_write_is_not_written_in_part(cluster, unique_name):
+    is_reading, is_cancelled = threading.Event(), threading.Event()
+
+    def generate_batches():
+        yield build_batch(0)
+        is_reading.set()
+        is_cancelled.wait(60)
+        yield from map(build_batch, range(1, 5))
+
+    async def cancel_and_repeat():
+        database = await pennon.connect_async(cluster.url, cluster.api_key)
+        table = await database.create_table(unique_name, SCHEMA)
+        reader = pa.RecordBatchReader.from_batches(SCHEMA, generate_batches())
+        task = asyncio.create_task(table.append(reader))
+        await asyncio.to_thread(is_reading.wait, 60)
+        task.cancel()
+        await asyncio.wait([task])
+        is_cancelled.set()
+        with pytest.raises(pennon.InvalidInputError, match="new reader"):
+            await table.append(reader)
+        assert (await table.describe()).row_count == 0
+
+    asyncio.run(cancel_and_repeat())
+
+
+def test_slices_of_nested_types_keep_their_values(database, unique_name):
+    point = pa.struct({"inner": pa.struct({"x": pa.int64(), "flag": pa.bool_()})})
+    points = [{"inner": {"x": x, "flag": x % 3 == 0}} if x % 5 else None for x in range(24)]
+    pairs = [points[index : index + 2] for index in range(0, 24, 2)]
+    columns = {
+        "point": pa.array(points, point).slice(7, 12),
+        "fixed": pa.array(pairs, pa.list_(point, 2)),
+        "list": pa.ListArray.from_arrays(list(range(13)), pa.array(points, point).slice(3)),
+        "map": pa.array([[("key", pair[0])] for pair in pairs], pa.map_(pa.string(), point)),
+    }
+    nested = pa.StructArray.from_arrays(list(columns.values()), list(columns))
+    rows = pa.table({"id": range(12), **columns, "nested": nested})
+    table = database.create_table(unique_name, rows.to_reader(5), primary_key="id")
+    assert table.get(range(12)).to_pylist() == rows.to_pylist()
+
+
+def test_dictionary_keeps_the_extension_type_of_its_values_at_any_depth(database, unique_name):
+    def build_rows(frequency):
+        periods = pa.DictionaryArray.from_arrays([0], build_periods(frequency))
+        return pa.table({"value": pa.StructArray.from_arrays([periods], ["period"])})
+
+    table = database.create_table(unique_name, build_rows("D"))
+    assert table.snapshot().schema.field("value").type[0].type == build_periods("D").type
+    table.append(build_rows("D"))
+    with pytest.raises(pennon.InvalidInputError, match="extension type"):
+        table.append(build_rows("M"))
+
+
+def test_categorical_timestamps_keep_their_zone(database, unique_name):
+    times = pd.Series(pd.date_range("2020-01-01", periods=2, tz="Asia/Tokyo"))
+    table = database.create_table(unique_name, pd.DataFrame({"time": times.astype("category")}))
+    assert table.take([0, 1])["time"].to_pylist() == list(times)
+
+
+def test_index_with_the_name_of_a_column_must_have_its_values(database, unique_name):
+    frame = pd.DataFrame({"id": [1, 2], "name": ["a", "b"], "value": [3, 4]})
+    table = database.create_table(unique_name, frame.set_index(["id", "name"]), primary_key="id")
+    assert table.snapshot().schema.names == ["id", "name", "value"]
+    table.upsert(frame.set_index(["id", "name"], drop=False))
+    with pytest.raises(pennon.InvalidInputError, match="index"):
+        table.upsert(frame.set_index(pd.Index([8, 9], name="id")))
