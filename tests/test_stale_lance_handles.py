@@ -3,6 +3,7 @@
 from concurrent.futures import ThreadPoolExecutor
 
 import lance
+import pyarrow as pa
 import pytest
 from cluster import RemoteTable
 from rows import make_rows, scan_keys
@@ -35,3 +36,24 @@ def test_delete_that_missed_an_upsert_of_its_row_is_refused(
         lance.LanceDataset.commit(table.open_lance(), operation, read_version=version)
     table.open_lance().delete("id = 1")
     assert scan_keys(table) == [0, 2]
+
+
+def test_append_lands_after_its_column_was_renamed_twice(table: RemoteTable) -> None:
+    stale_dataset = table.create(pa.table({"id": [0], "first": ["a"]})).open_lance()
+    table.open_lance().alter_columns({"path": "first", "name": "second"})
+    table.open_lance().alter_columns({"path": "second", "name": "third"})
+    stale_dataset.insert(pa.table({"id": [1], "first": ["b"]}))
+    assert table.open_lance().to_table()["third"].to_pylist() == ["a", "b"]
+
+
+@pytest.mark.parametrize("value", [["a"], {"child": "a"}])
+def test_append_of_a_dropped_nested_column_does_not_fill_a_new_one(
+    table: RemoteTable, value: object
+) -> None:
+    rows = pa.table({"id": [0], "dropped": [value]})
+    stale_dataset = table.create(rows).open_lance()
+    table.open_lance().drop_columns(["dropped"])
+    table.open_lance().delete("true")
+    table.open_lance().add_columns(rows.field("dropped").with_name("added"))
+    with pytest.raises(LANCE_ERRORS, match="conflicts with a schema change"):
+        stale_dataset.insert(rows)

@@ -103,6 +103,7 @@ def prepare_rebased_commit(
         "new_fragments": [fragment.to_json() for fragment in new_fragments],
         "updated_fragments": [fragment.to_json() for fragment in updated_fragments],
         "removed_fragment_ids": removed_ids,
+        "properties": transaction.transaction_properties or {},
         "is_update": isinstance(operation, lance.LanceOperation.Update),
     }
     return table.commit_transaction(json.dumps(row_transaction), transaction_id)

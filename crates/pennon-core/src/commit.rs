@@ -1,6 +1,6 @@
 //! Commit requests: what a writer intends, before the leader rebases it.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -37,6 +37,8 @@ pub struct WriteIntent {
     /// For a write that may omit columns, the catalog time at which it started. It conflicts with
     /// a backfill that was not visible by then.
     pub omits_columns_since_ms: Option<u64>,
+    /// As [`Change::transaction_properties`].
+    pub transaction_properties: BTreeMap<String, String>,
 }
 
 /// Replaces fragments by one that holds the rows that were live in them at `read_version`.

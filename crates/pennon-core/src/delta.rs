@@ -1,6 +1,6 @@
 //! Deltas: commits as the leader resolved them.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -77,6 +77,14 @@ pub struct Change {
     /// Whether the commit restores a version from before a renumbering, with its indexes.
     #[serde(deserialize_with = "crate::stored_format::added_in_version_3")]
     pub restores_old_numbering: bool,
+    /// Those of a Lance transaction that the leader rebased.
+    #[serde(deserialize_with = "crate::stored_format::added_in_version_4")]
+    pub transaction_properties: BTreeMap<String, String>,
+}
+
+/// An estimate of the memory of [`Change::transaction_properties`].
+pub fn measure_transaction_properties(properties: &BTreeMap<String, String>) -> usize {
+    properties.iter().map(|(key, value)| size_of::<[String; 2]>() + key.len() + value.len()).sum()
 }
 
 /// One version of one table.
@@ -126,6 +134,7 @@ impl Delta {
         };
         DELTA_BYTES
             + operation_bytes
+            + measure_transaction_properties(&change.transaction_properties)
             + fragment_bytes.sum::<usize>()
             + change.written_keys.get_size_bytes()
             + size_of_val(change.deleted_rows.as_slice())

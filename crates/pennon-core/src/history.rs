@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
-    Conflict, Delta, Error, KeyList, Result, RowId, TableState, Version,
+    Conflict, DeletionRestores, Delta, Error, KeyList, Result, RowId, TableState, Version,
     delta_log::{DeltaLog, Entry},
     ensure, format_key,
     stored_format::{added_in_version_3, added_in_version_4},
@@ -38,6 +38,8 @@ pub struct TableHistory {
     last_backfill: Option<Backfill>,
     /// How many consecutive versions up to `oldest` are known to be compactions.
     truncated_compaction_count: u64,
+    /// They outlast their deltas, so that a search for a deletion file need not read the archive.
+    deletion_restores: DeletionRestores,
 }
 
 /// A commit with [`crate::Change::is_backfill`].
@@ -54,6 +56,7 @@ impl TableHistory {
     pub fn new(state: TableState) -> Self {
         Self {
             conflict_floor: state.version,
+            deletion_restores: DeletionRestores { floor: state.version, versions: Vec::new() },
             deltas: DeltaLog::new(state.version),
             oldest: state.clone(),
             head: state,
@@ -66,7 +69,11 @@ impl TableHistory {
 
     /// Fails, and changes nothing, as [`TableState::apply_delta`] does.
     pub fn apply_delta(&mut self, delta: Arc<Delta>) -> Result<()> {
+        let is_restore = DeletionRestores::is_restore(&self.head, &delta);
         self.head.apply_delta(&delta)?;
+        if is_restore {
+            self.deletion_restores.record_restore(delta.version);
+        }
         if delta.version.0.is_multiple_of(CHECKPOINT_INTERVAL) {
             self.checkpoints.push_back(Arc::new(self.head.clone()));
         }
@@ -84,6 +91,10 @@ impl TableHistory {
     /// The memory of the deltas, without that of the states.
     pub fn get_size_bytes(&self) -> usize {
         self.deltas.size_bytes
+    }
+
+    pub fn get_deletion_restores(&self) -> &DeletionRestores {
+        &self.deletion_restores
     }
 
     pub fn get_head(&self) -> &TableState {
@@ -360,6 +371,7 @@ impl Serialize for TableHistory {
             deltas,
             self.last_backfill,
             self.truncated_compaction_count,
+            Some(&self.deletion_restores),
         )
             .serialize(serializer)
     }
@@ -374,6 +386,8 @@ impl<'de> Deserialize<'de> for TableHistory {
             Vec<Arc<Delta>>,
             #[serde(deserialize_with = "added_in_version_3")] Option<Backfill>,
             #[serde(deserialize_with = "added_in_version_3")] u64,
+            #[serde(deserialize_with = "crate::stored_format::added_in_version_4")]
+            Option<DeletionRestores>,
         );
         let StoredHistory(
             oldest,
@@ -381,6 +395,7 @@ impl<'de> Deserialize<'de> for TableHistory {
             deltas,
             last_backfill,
             truncated_compaction_count,
+            deletion_restores,
         ) = StoredHistory::deserialize(deserializer)?;
         let mut history =
             Self { conflict_floor, last_backfill, truncated_compaction_count, ..Self::new(oldest) };
@@ -388,6 +403,9 @@ impl<'de> Deserialize<'de> for TableHistory {
             history.apply_delta(delta).map_err(serde::de::Error::custom)?;
         }
         history.last_backfill = last_backfill.or(history.last_backfill);
+        if let Some(deletion_restores) = deletion_restores {
+            history.deletion_restores = deletion_restores;
+        }
         Ok(history)
     }
 }

@@ -141,6 +141,12 @@ impl Grant {
 
 /// The BLAKE3 hash of an API key. The catalog does not store the key.
 pub type ApiKeyHash = [u8; 32];
+/// Gateway credentials name their API key by it, so no two keys may share one.
+pub type ApiKeyHashPrefix = [u8; 12];
+
+pub fn get_api_key_hash_prefix(hash: &ApiKeyHash) -> ApiKeyHashPrefix {
+    std::array::from_fn(|index| hash[index])
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ApiKeyInfo {
@@ -169,6 +175,13 @@ pub struct ClusterMetadata {
 }
 
 impl ClusterMetadata {
+    pub fn find_api_key_hash(&self, prefix: &ApiKeyHashPrefix) -> Option<ApiKeyHash> {
+        let mut lower_bound = ApiKeyHash::default();
+        lower_bound[..prefix.len()].copy_from_slice(prefix);
+        let (hash, _) = self.api_keys.get_next(&lower_bound)?;
+        hash.starts_with(prefix).then_some(*hash)
+    }
+
     pub fn has_namespace(&self, path: &[String]) -> bool {
         path.is_empty() || self.namespaces.contains_key(path)
     }

@@ -26,6 +26,9 @@ pub const URGENT_RENUMBERING_FRAGMENT_ID: FragmentId = FragmentId(u32::MAX - (1 
 
 /// Lance's record of the compactions whose index remap was deferred. Its files name fragment ids.
 const FRAGMENT_REUSE_INDEX_NAME: &str = "__lance_frag_reuse";
+/// The leader plans a renumbering id by id, and a small bitmap can hold billions. An index is dropped
+/// if it takes the covered ids that name no fragment past this count.
+const MAX_ABSENT_ID_COUNT: u64 = 1 << 20;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Renumbering {
@@ -89,9 +92,9 @@ impl Renumbering {
             head.table_id,
             head.next_fragment_id
         );
-        let (mut indices, dropped_index_names) = partition_indices(&head.indices);
+        let (mut indices, dropped_index_names) = partition_indices(head);
         let mut renumbering = Self {
-            moves: if is_exhausted { Self::plan_moves(head)? } else { Vec::new() },
+            moves: if is_exhausted { Self::plan_moves(head, &indices)? } else { Vec::new() },
             changes_row_ids: false,
             dropped_index_names: Some(dropped_index_names),
         };
@@ -114,11 +117,14 @@ impl Renumbering {
         Ok((renumbering, change))
     }
 
-    fn plan_moves(head: &TableState) -> Result<Vec<(FragmentId, FragmentId)>> {
+    fn plan_moves(
+        head: &TableState,
+        kept_indices: &[Index],
+    ) -> Result<Vec<(FragmentId, FragmentId)>> {
         let first_recycled_id = FIRST_RECYCLED_FRAGMENT_ID.0;
         // An index may cover removed fragments, which tells Lance to filter its results.
         let mut used_ids: RoaringBitmap = head.fragments.keys().map(|id| id.0).collect();
-        head.indices.iter().flat_map(|index| &index.fragment_ids).for_each(|ids| used_ids |= ids);
+        kept_indices.iter().flat_map(|index| &index.fragment_ids).for_each(|ids| used_ids |= ids);
         let old_ids = used_ids.range(first_recycled_id..).map(FragmentId);
         let unused_ids = (0..first_recycled_id).rev().filter(|id| !used_ids.contains(*id));
         let mut moves: Vec<_> = old_ids.rev().zip(unused_ids.map(FragmentId)).collect();
@@ -163,12 +169,19 @@ impl Renumbering {
 
 /// The indexes that outlive a renumbering, and the names of the others. One that is kept stores
 /// stable row ids, and has a known coverage that can be moved to the new fragment ids.
-fn partition_indices(indices: &[Index]) -> (Vec<Index>, Vec<String>) {
+fn partition_indices(head: &TableState) -> (Vec<Index>, Vec<String>) {
+    let (indices, mut remaining_id_count) = (&head.indices, MAX_ABSENT_ID_COUNT);
+    let mut try_count_ids = |ids: &RoaringBitmap| {
+        let absent_id_count = ids.len().saturating_sub(head.fragments.len() as u64);
+        remaining_id_count.checked_sub(absent_id_count).map(|it| remaining_id_count = it).is_some()
+    };
     // Lance would translate recycled ids through it, and without it all coverage is outdated.
     let has_reuse_index = indices.iter().any(|index| index.name == FRAGMENT_REUSE_INDEX_NAME);
     let (kept_indices, dropped_indices): (Vec<_>, Vec<_>) =
         indices.iter().cloned().partition(|index| {
-            !index.stores_row_addresses && index.fragment_ids.is_some() && !has_reuse_index
+            !index.stores_row_addresses
+                && !has_reuse_index
+                && index.fragment_ids.as_ref().is_some_and(&mut try_count_ids)
         });
     let mut names: BTreeSet<_> = dropped_indices.into_iter().map(|index| index.name).collect();
     names.remove(FRAGMENT_REUSE_INDEX_NAME);

@@ -144,6 +144,7 @@ fn resolve_write(history: &TableHistory, write: &WriteIntent) -> Result<(Operati
         (false, false) => Operation::Upsert,
     };
     change.deleted_rows = rows;
+    change.transaction_properties = write.transaction_properties.clone();
     Ok((operation, change))
 }
 

@@ -28,6 +28,10 @@ pub struct TableDefinition {
     /// Row pages keep their values, so a read needs their types.
     #[serde(deserialize_with = "crate::stored_format::added_in_version_3")]
     pub dropped_fields: Bytes,
+    /// The id and an earlier name of each renamed field, oldest first. Lance reuses the id of a
+    /// dropped field, so only the name in an uncommitted file says which field it holds.
+    #[serde(deserialize_with = "crate::stored_format::added_in_version_4")]
+    pub former_field_names: Vec<(i32, String)>,
 }
 
 /// One segment of a Lance index.
@@ -58,6 +62,9 @@ pub struct TableState {
     pub next_row_id: u64,
     #[serde(deserialize_with = "crate::stored_format::added_in_version_3")]
     pub numbering: Arc<Numbering>,
+    /// Lance's `Transaction` message, if the version was registered without a delta to hold it.
+    #[serde(deserialize_with = "crate::stored_format::added_in_version_4")]
+    pub registered_transaction: Option<Arc<[u8]>>,
 }
 
 impl TableState {
@@ -69,6 +76,7 @@ impl TableState {
             primary_key: None,
             has_stable_row_ids: false,
             dropped_fields: Default::default(),
+            former_field_names: Vec::new(),
         };
         Self {
             table_id,
@@ -81,6 +89,7 @@ impl TableState {
             next_fragment_id: FragmentId(0),
             next_row_id: 0,
             numbering: Arc::default(),
+            registered_transaction: None,
         }
     }
 
@@ -138,6 +147,7 @@ impl TableState {
         }
         self.next_fragment_id = change.next_fragment_id;
         self.next_row_id = change.next_row_id;
+        self.registered_transaction = None;
         self.version = delta.version;
         self.transaction_id = delta.transaction_id;
         self.timestamp_ms = delta.timestamp_ms;

@@ -114,6 +114,7 @@ pub(crate) fn extract_definition(manifest: &pb::Manifest) -> Result<TableDefinit
         primary_key: find_primary_key(&parsed_manifest.schema)?,
         has_stable_row_ids: manifest.reader_feature_flags & FLAG_STABLE_ROW_IDS != 0,
         dropped_fields: Default::default(),
+        former_field_names: Vec::new(),
     })
 }
 
@@ -194,9 +195,13 @@ pub(crate) fn append_schema(
 }
 
 /// prost encodes a `HashMap` in iteration order, which differs between processes.
-fn append_sorted_map(tag: u32, map: &HashMap<String, impl AsRef<[u8]>>, output: &mut Vec<u8>) {
+pub(crate) fn append_sorted_map<'a>(
+    tag: u32,
+    map: impl IntoIterator<Item = (&'a String, impl AsRef<[u8]>)>,
+    output: &mut Vec<u8>,
+) {
     let entries: BTreeMap<String, Vec<u8>> =
-        map.iter().map(|(key, value)| (key.clone(), value.as_ref().to_vec())).collect();
+        map.into_iter().map(|(key, value)| (key.clone(), value.as_ref().to_vec())).collect();
     encoding::btree_map::encode(
         encoding::string::encode,
         encoding::string::encoded_len,

@@ -21,6 +21,24 @@ pub async fn read_file_definition(
     file: &mut DataFile,
     source: &dyn FileSource,
 ) -> Result<(TableDefinition, u32)> {
+    let (descriptor, version) = read_file_descriptor(file, source).await?;
+    let data_format = pb::manifest::DataStorageFormat {
+        file_format: "lance".into(),
+        version: version.to_manifest_string().into(),
+    };
+    let definition = extract_definition(&pb::Manifest {
+        fields: descriptor.schema.unwrap_or_default().fields,
+        data_format: Some(data_format),
+        ..Default::default()
+    })?;
+    file.lance_metadata = TableSchema::new(&definition)?.get_file_metadata().clone();
+    Ok((definition, descriptor.length.try_into().or_invalid("the file has too many rows")?))
+}
+
+pub(crate) async fn read_file_descriptor(
+    file: &DataFile,
+    source: &dyn FileSource,
+) -> Result<(FileDescriptor, ConcreteFileVersion)> {
     let read_bytes = async |offset: u64, size_bytes: u64| -> Result<Bytes> {
         let end = offset.saturating_add(size_bytes);
         ensure!(end <= file.size_bytes, InvalidInput, "the file ends before offset {end}");
@@ -42,15 +60,5 @@ pub async fn read_file_definition(
     ensure!(size_bytes <= MAX_DESCRIPTOR_BYTES, LimitExceeded, "its schema has {size_bytes} bytes");
     let descriptor = FileDescriptor::decode(read_bytes(offset, size_bytes).await?)
         .or_invalid("cannot decode the file's schema")?;
-    let data_format = pb::manifest::DataStorageFormat {
-        file_format: "lance".into(),
-        version: version.to_manifest_string().into(),
-    };
-    let definition = extract_definition(&pb::Manifest {
-        fields: descriptor.schema.unwrap_or_default().fields,
-        data_format: Some(data_format),
-        ..Default::default()
-    })?;
-    file.lance_metadata = TableSchema::new(&definition)?.get_file_metadata().clone();
-    Ok((definition, descriptor.length.try_into().or_invalid("the file has too many rows")?))
+    Ok((descriptor, version))
 }

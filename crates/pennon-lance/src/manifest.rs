@@ -122,9 +122,11 @@ fn encode_manifest_file(
         message.index_section = Some(append_section(&mut file, &[&section])?);
     }
     let transaction = delta.map(|delta| generate_transaction(state, delta, &message.fragments));
+    let transaction = transaction.transpose()?;
+    let transaction = transaction.as_deref().or(state.registered_transaction.as_deref());
     // A registered version may have no transaction.
-    if let Some(transaction) = transaction.transpose()?.filter(|bytes| !bytes.is_empty()) {
-        message.transaction_section = Some(append_section(&mut file, &[&transaction])?);
+    if let Some(transaction) = transaction.filter(|bytes| !bytes.is_empty()) {
+        message.transaction_section = Some(append_section(&mut file, &[transaction])?);
     }
     // Protobuf merges concatenated messages, and the later value of a scalar wins.
     let parts = [state.definition.lance_manifest.as_ref(), &message.encode_to_vec()];

@@ -10,9 +10,10 @@ use lance_table::format::pb::{
 use pennon_core::{Delta, FragmentId, Operation, Renumbering, Result, TableState};
 use prost::{Message, encoding};
 
-use crate::definition::{append_schema, decode_definition};
+use crate::definition::{append_schema, append_sorted_map, decode_definition};
 
 // Field numbers of Lance's `Transaction` and `Overwrite` messages.
+const TRANSACTION_PROPERTIES_TAG: u32 = 4;
 const TRANSACTION_OVERWRITE_TAG: u32 = 102;
 const OVERWRITE_SCHEMA_TAG: u32 = 2;
 const OVERWRITE_SCHEMA_METADATA_TAG: u32 = 3;
@@ -73,7 +74,9 @@ pub(crate) fn generate_transaction(
             build_rewrite(moves.iter().map(|(id, _)| *id), new_fragments)
         }
     });
-    Ok(message.encode_to_vec().into())
+    let mut encoded = message.encode_to_vec();
+    append_sorted_map(TRANSACTION_PROPERTIES_TAG, &change.transaction_properties, &mut encoded);
+    Ok(encoded.into())
 }
 
 /// A delta holds only the ids of the old fragments, which is all that a conflict check reads.

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A presigned PUT that has `x-amz-checksum-crc32` in its signed query is stored although the
 body has another checksum. With --control the checksum is a header, and the completion lists its
 part.

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """`table.commit` acknowledges an append and discards its `transaction_properties`, in which jobs
 record a commit message or a source offset. With --control pylance commits the same transaction.
 """

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A table is registered after Lance's cleanup has left only its head and a tagged version. The
 head's transaction, with its properties, is then missing, and an append from a handle on the tag
 fails with an internal error. With --control there is no cleanup, so that version is not the oldest.

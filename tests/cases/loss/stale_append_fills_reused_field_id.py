@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A column is dropped, Pennon compacts, and a new column gets the dropped field id. An append from
 an older pylance handle then lands with the dropped column's values in the new one, or makes the
 head unreadable if the types differ. With --control a lease suspends compaction.

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A GET of a generated deletion file that no retained version has loads the state of every later
 Lance commit. A handle on an expired version sends such a GET. The time to `NoSuchKey`, most of it
 on the catalog's leader, grows with the retained history. The short timers only move that history

@@ -77,6 +77,7 @@ pub fn build_definition() -> Arc<TableDefinition> {
         primary_key,
         has_stable_row_ids: true,
         dropped_fields: Default::default(),
+        former_field_names: Vec::new(),
     })
 }
 

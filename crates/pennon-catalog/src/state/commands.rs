@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use pennon_core::{
     ApiKeyHash, ApiKeyInfo, CacheNodeInfo, Error, LeaseId, NamespacePath, NodeId, Result, TableId,
-    TableInfo, TableName, Version, ensure, error, limits::MAX_NAME_BYTES,
+    TableInfo, TableName, Version, ensure, error, get_api_key_hash_prefix, limits::MAX_NAME_BYTES,
 };
 use pennon_proto::catalog::{Command, CommandResult, LeaseKind, MetadataChange};
 use serde::{Deserialize, Serialize};
@@ -313,6 +313,13 @@ impl CatalogState {
         let is_new =
             self.find_api_key(&info.name).is_none() && !self.metadata.api_keys.contains_key(hash);
         ensure!(is_new, AlreadyExists, "API key {:?} already exists", info.name);
+        ensure!(
+            self.is_replaying_version_3()
+                || self.metadata.find_api_key_hash(&get_api_key_hash_prefix(hash)).is_none(),
+            InvalidInput,
+            "the hash of API key {:?} starts as that of another key does; generate a random key",
+            info.name
+        );
         self.change_metadata(MetadataChange::ApiKey(*hash, Some(info.clone())));
         Ok(())
     }

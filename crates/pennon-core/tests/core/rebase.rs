@@ -38,6 +38,7 @@ impl Harness {
             primary_key: Some("id".into()),
             has_stable_row_ids: true,
             dropped_fields: Default::default(),
+            former_field_names: Vec::new(),
         });
         harness.commit(Intent::Create { definition, write: WriteIntent::default() }, &[]).unwrap();
         harness

@@ -40,6 +40,7 @@ impl ModelTable {
             primary_key: Some("id".into()),
             has_stable_row_ids,
             dropped_fields: Default::default(),
+            former_field_names: Vec::new(),
         };
         let state = TableState {
             version: Version::FIRST,
@@ -88,6 +89,7 @@ impl ModelTable {
             deleted_rows: deleted_keys.iter().filter_map(resolve_key).collect(),
             written_keys: encode_keys(keys.iter().chain(listed_keys).copied()),
             omits_columns_since_ms: None,
+            transaction_properties: Default::default(),
         }));
         rows.retain(|key, _| !deleted_keys.contains(key));
         let row_ids = delta.get_commit_result().row_ids;
@@ -125,6 +127,7 @@ impl ModelTable {
             deleted_rows: Vec::new(),
             written_keys: encode_keys([key]),
             omits_columns_since_ms: None,
+            transaction_properties: Default::default(),
         }));
         let row = (delta.get_commit_result().row_ids.get_row_id(0)?, delta.version);
         delta.operation = Operation::Lance { transaction: Default::default(), is_row_level: true };

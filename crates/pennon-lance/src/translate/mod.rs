@@ -6,6 +6,7 @@
 
 mod change;
 mod deletion_files;
+mod file_fields;
 mod files;
 mod fragments;
 mod history;
@@ -30,6 +31,7 @@ pub use rebase::{RowTransaction, translate_row_transaction};
 
 use self::{
     change::{check_distinct_files, check_row_ids, compute_change, is_backfill, list_deleted_rows},
+    file_fields::{check_file_fields, list_former_field_names},
     files::{check_index_files, check_registered_files},
     fragments::{FragmentTranslator, Trust},
     permissions::{Base, Permissions},
@@ -138,6 +140,14 @@ pub async fn translate_manifest(
     permissions.check_state(&base, &state, parent.next_fragment_id)?;
     check_distinct_files(state.fragments.values())?;
     keep_stored_fields(&base, &mut state)?;
+    Arc::make_mut(&mut state.definition).former_field_names =
+        list_former_field_names(&base.definition, &state.definition)?;
+    if matches!(permissions.base, Base::Parent) {
+        let fragments = state.fragments.values();
+        let new_fragments =
+            fragments.filter(|it| !base.fragments.contains_key(&it.fragment.id)).collect();
+        check_file_fields(&state.definition, new_fragments, source.as_ref()).await?;
+    }
 
     let mut change = compute_change(parent, &state);
     change.is_backfill = is_backfill(parent, &state)?;

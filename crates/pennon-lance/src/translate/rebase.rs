@@ -1,12 +1,16 @@
 //! Uncommitted transactions of Lance clients to native writes, which the leader rebases.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, HashMap},
+    sync::Arc,
+};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use lance_table::format::{Fragment as LanceFragment, pb};
 use pennon_core::{
     DeletedRow, Fragment, FragmentId, FragmentState, Intent, NewFragment, Result, RowId,
     TableState, Version, WriteIntent, ensure, error, limits::MAX_COMMIT_KEY_COUNT,
+    measure_transaction_properties,
 };
 use serde::{Deserialize, Serialize};
 
@@ -14,10 +18,13 @@ use super::{
     ReleasedRows, TableSource, TranslatedCommit,
     change::{check_distinct_files, find_deleted_offsets, iter_rows},
     deletion_files::read_deleted_offsets,
+    file_fields::check_file_fields,
     fragments::{FRAGMENT_CONCURRENCY, FragmentTranslator, Trust, name_fragment},
     keys::{LISTED_ROW_BYTES, list_changed_keys, read_unique_keys},
 };
 use crate::TableSchema;
+
+const MAX_PROPERTY_BYTES: usize = 1 << 20;
 
 /// An Append, Delete or row-rewriting Update, with fragments in Lance's JSON form.
 #[derive(Debug, Serialize, Deserialize)]
@@ -33,6 +40,8 @@ pub struct RowTransaction {
     /// Whether the operation is an Update. One that only inserts has still read its keys.
     #[serde(default)]
     is_update: bool,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    properties: BTreeMap<String, String>,
 }
 
 impl RowTransaction {
@@ -54,6 +63,11 @@ pub async fn translate_row_transaction(
     transaction: &RowTransaction,
     source: Arc<dyn TableSource>,
 ) -> Result<TranslatedCommit> {
+    ensure!(
+        measure_transaction_properties(&transaction.properties) <= MAX_PROPERTY_BYTES,
+        LimitExceeded,
+        "the transaction's properties take more than {MAX_PROPERTY_BYTES} bytes"
+    );
     let schema = TableSchema::new(&base.definition)?;
     let translator = FragmentTranslator::new(base, &schema, source.clone(), Trust::Untrusted);
     let translations: Vec<_> = (transaction.new_fragments.iter())
@@ -64,6 +78,7 @@ pub async fn translate_row_transaction(
     let (new_fragments, mut deleted_rows) =
         futures::try_join!(new_fragments, list_deleted_rows(base, transaction, source.as_ref()))?;
     check_distinct_files(base.fragments.values().chain(&new_fragments))?;
+    check_file_fields(&base.definition, new_fragments.iter().collect(), source.as_ref()).await?;
     let row_count: usize =
         new_fragments.iter().map(|new| new.fragment.physical_row_count as usize).sum();
     ensure!(
@@ -109,6 +124,7 @@ pub async fn translate_row_transaction(
         replaced_rows,
         deleted_rows: deleted_rows.iter().filter(is_unreplaced).copied().collect(),
         written_keys,
+        transaction_properties: transaction.properties.clone(),
         omits_columns_since_ms: None,
     };
     deleted_rows.sort_unstable_by_key(|row| row.row_id);

@@ -6,8 +6,8 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use pennon_core::{
-    DataFile, Error, ErrorKind, Result, TableId, TableInfo, TableName, TableState, Version, ensure,
-    error,
+    DataFile, Delta, Error, ErrorKind, Operation, Result, TableId, TableInfo, TableName,
+    TableState, Version, ensure, error,
     layout::{FileNamer, get_object_key},
 };
 use pennon_lance::{
@@ -27,6 +27,8 @@ use crate::{
 const MAX_VERSION_COUNT: usize = 1000;
 /// A second limit on those versions, because a registration is one entry of the catalog's log.
 const MAX_HISTORY_BYTES: usize = 32 << 20;
+/// For the transactions of the oldest and the tagged versions, which have no deltas.
+const MAX_STATE_TRANSACTION_BYTES: usize = 20 << 20;
 const MAX_READ_CONCURRENCY: u64 = 16;
 const MAX_READ_AHEAD_BYTES: u64 = 16 << 20;
 
@@ -189,9 +191,19 @@ async fn read_registration(
         !parent.is_parent_of(delta) || history_bytes > MAX_HISTORY_BYTES
     });
     let deltas = states.drain(oldest_index.unwrap_or(0) + 1..).map(|(_, delta)| delta).collect();
-    let (oldest_state, _) = states.pop().expect("at least one version was selected");
-    let is_tagged = |state: &TableState| tags.values().any(|version| *version == state.version);
-    let tagged_states = states.into_iter().map(|(state, _)| state).filter(is_tagged).collect();
+    let mut transaction_bytes = 0;
+    let mut attach_transaction = |(mut state, delta): (TableState, Delta)| {
+        if let Operation::Lance { transaction, .. } = delta.operation
+            && transaction_bytes + transaction.len() <= MAX_STATE_TRANSACTION_BYTES
+        {
+            transaction_bytes += transaction.len();
+            state.registered_transaction = Some(transaction.as_ref().into());
+        }
+        state
+    };
+    let oldest_state = attach_transaction(states.pop().expect("at least one version was selected"));
+    states.retain(|(state, _)| tags.values().any(|version| *version == state.version));
+    let tagged_states = states.into_iter().map(attach_transaction).collect();
     let location = location.clone();
     let registration =
         Registration { name, location, tagged_states, oldest_state, deltas, tags, properties };

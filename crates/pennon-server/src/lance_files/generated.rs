@@ -95,20 +95,40 @@ async fn find_deletions(
     })
 }
 
-/// Searches the runs of versions that a restore may have started. The first retained version of such
-/// a run is a Lance commit or follows an expired version.
+/// Searches the runs of versions that a restore has started.
 async fn search_restored_deletions(
     history: &RetainedFragment<'_>,
     version: Version,
 ) -> Result<Option<Arc<Deletions>>> {
+    let restores = history.table.read_history(|history| history.get_deletion_restores().clone());
+    let head_version = history.table.get_version();
+    for &first_version in restores.versions.iter().filter(|first| **first > version) {
+        let deletions = search_deletions(history, version, first_version, head_version).await?;
+        if deletions.is_some() {
+            return Ok(deletions);
+        }
+    }
+    search_unrecorded_restores(history, version, restores.floor).await
+}
+
+/// Searches the versions up to `last_version`, which precede an upgrade or a restore of the catalog.
+/// The first retained version of a restore's run is a Lance commit or follows an expired version.
+async fn search_unrecorded_restores(
+    history: &RetainedFragment<'_>,
+    version: Version,
+    last_version: Version,
+) -> Result<Option<Arc<Deletions>>> {
     const PAGE_SIZE: usize = 10_000;
     let (catalog, table) = (&history.files.cluster.catalog, history.table);
     let mut previous_version = version;
-    loop {
-        let range =
-            VersionRange { after: Some(previous_version), limit: PAGE_SIZE, is_descending: false };
+    while previous_version < last_version {
+        let limit = PAGE_SIZE.min((last_version.0 - previous_version.0) as usize);
+        let range = VersionRange { after: Some(previous_version), limit, is_descending: false };
         let page = catalog.list_versions(table.get_id(), range).await?;
         for info in &page {
+            if previous_version >= last_version {
+                break;
+            }
             if (info.operation == OperationKind::Lance
                 || info.version != previous_version.get_next())
                 && let Some(deletions) =
@@ -118,10 +138,11 @@ async fn search_restored_deletions(
             }
             previous_version = info.version;
         }
-        if page.len() < PAGE_SIZE {
-            return Ok(None);
+        if page.len() < limit {
+            break;
         }
     }
+    Ok(None)
 }
 
 struct RetainedFragment<'a> {

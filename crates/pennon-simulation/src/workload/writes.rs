@@ -176,6 +176,7 @@ fn build_request(
                 primary_key: Some("key".into()),
                 has_stable_row_ids: true,
                 dropped_fields: Default::default(),
+                former_field_names: Vec::new(),
             });
             Intent::Create { definition, write: intent }
         }

@@ -4,7 +4,10 @@
 //! API key's hash under the cluster secret, so changing a claim invalidates every signature.
 
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
-use pennon_core::{ApiKeyHash, ClusterMetadata, Permission, Result, TableId, ensure, error};
+use pennon_core::{
+    ApiKeyHashPrefix, ClusterMetadata, Permission, Result, TableId, ensure, error,
+    get_api_key_hash_prefix,
+};
 use serde::{Deserialize, Serialize};
 
 use super::{Principal, hash_api_key};
@@ -21,7 +24,7 @@ pub struct GatewayCredentials {
     /// Random, so that the gateway can tell the dataset handles of one API key apart.
     pub handle_id: u64,
     /// The start of the API key's hash. `None` for the root key, whose hash could be guessed.
-    key_hash_prefix: Option<[u8; 12]>,
+    key_hash_prefix: Option<ApiKeyHashPrefix>,
 }
 
 impl GatewayCredentials {
@@ -32,7 +35,7 @@ impl GatewayCredentials {
         expires_at_ms: u64,
     ) -> Self {
         let key_hash_prefix =
-            principal.key_hash.first_chunk().copied().filter(|_| !principal.is_root);
+            (!principal.is_root).then(|| get_api_key_hash_prefix(&principal.key_hash));
         Self { table_id, permission, expires_at_ms, handle_id: rand::random(), key_hash_prefix }
     }
 
@@ -70,14 +73,10 @@ impl GatewayCredentials {
         let Some(prefix) = self.key_hash_prefix else {
             return Ok(Principal { key_hash: hash_api_key(root_api_key), is_root: true });
         };
-        let mut lower_bound = ApiKeyHash::default();
-        lower_bound[..prefix.len()].copy_from_slice(&prefix);
-        match metadata.api_keys.get_next(&lower_bound) {
-            Some((&key_hash, _)) if key_hash.starts_with(&prefix) => {
-                Ok(Principal { key_hash, is_root: false })
-            }
-            _ => Err(error!(Unauthenticated, "the API key of the gateway credentials is revoked")),
-        }
+        let key_hash = metadata.find_api_key_hash(&prefix).ok_or_else(|| {
+            error!(Unauthenticated, "the API key of the gateway credentials is revoked")
+        })?;
+        Ok(Principal { key_hash, is_root: false })
     }
 
     pub fn derive_secret_key(&self, principal: &Principal, cluster_secret: &str) -> String {

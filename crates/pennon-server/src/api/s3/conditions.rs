@@ -1,7 +1,7 @@
 //! Conditional headers, and the other parameters that change what a request means. Each is
 //! evaluated as S3 does, or refused.
 
-use axum::http::{HeaderMap, HeaderValue, Uri, header::ETAG};
+use axum::http::{HeaderMap, HeaderName, HeaderValue, Uri, header::ETAG};
 use s3s::{S3Result, s3_error};
 
 use super::digests::{CHECKSUM_OPTIONS, CHECKSUM_PREFIX};
@@ -35,6 +35,24 @@ const OPERATIONS: [&str; 11] = [
 const READ_CONDITIONS: [&str; 4] =
     ["if-match", "if-none-match", "if-modified-since", "if-unmodified-since"];
 
+/// A presigned URL may have its digests in its query.
+pub(super) fn add_query_digests(mut headers: HeaderMap, uri: &Uri) -> S3Result<HeaderMap> {
+    for (name, value) in url::form_urlencoded::parse(uri.query().unwrap_or_default().as_bytes()) {
+        let Ok(name) = HeaderName::try_from(&*name) else { continue };
+        if name == "content-md5" || name.as_str().starts_with(CHECKSUM_PREFIX) {
+            let value = HeaderValue::try_from(&*value).ok();
+            value
+                .and_then(|value| headers.try_append(&name, value).ok())
+                .ok_or_else(|| s3_error!(InvalidDigest, "{name} is not a digest in base64"))?;
+        }
+    }
+    Ok(headers)
+}
+
+fn is_significant(name: &str) -> bool {
+    SIGNIFICANT_HEADER_PREFIXES.iter().any(|prefix| name.starts_with(prefix))
+}
+
 pub(super) fn refuse_unsupported_parameters(
     operation: &str,
     headers: &HeaderMap,
@@ -62,9 +80,7 @@ pub(super) fn refuse_unsupported_parameters(
         _ => false,
     };
     for name in headers.keys().map(|name| name.as_str()) {
-        if SIGNIFICANT_HEADER_PREFIXES.iter().any(|prefix| name.starts_with(prefix))
-            && !is_supported(name)
-        {
+        if is_significant(name) && !is_supported(name) {
             return Err(s3_error!(
                 InvalidRequest,
                 "the header {name} is not supported on {operation}"
@@ -72,7 +88,12 @@ pub(super) fn refuse_unsupported_parameters(
         }
     }
     for (name, _) in url::form_urlencoded::parse(uri.query().unwrap_or_default().as_bytes()) {
-        if name == "versionId" || (name == "partNumber" && operation != "UploadPart") {
+        let header_name = name.to_ascii_lowercase();
+        let is_evaluated = header_name.starts_with(CHECKSUM_PREFIX) && is_supported(&header_name);
+        if (is_significant(&header_name) && !is_evaluated)
+            || name == "versionId"
+            || (name == "partNumber" && operation != "UploadPart")
+        {
             return Err(s3_error!(
                 InvalidRequest,
                 "the parameter {name} is not supported on {operation}"

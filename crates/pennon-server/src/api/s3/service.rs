@@ -28,7 +28,9 @@ use s3s::{
 
 use super::{
     caller::{Caller, identify_caller},
-    conditions::{COPY_SOURCE_PREFIX, check_read_conditions, refuse_unsupported_parameters},
+    conditions::{
+        COPY_SOURCE_PREFIX, add_query_digests, check_read_conditions, refuse_unsupported_parameters,
+    },
     digests::iter_checksums,
     download::start_download,
     errors::{convert_error, convert_multipart_error, convert_read_error},
@@ -251,7 +253,8 @@ impl S3 for Gateway {
         mut request: S3Request<dto::PutObjectInput>,
     ) -> S3Result<S3Response<dto::PutObjectOutput>> {
         let caller = take_caller(&mut request);
-        let S3Request { input, mut headers, trailing_headers, .. } = request;
+        let S3Request { input, headers, uri, trailing_headers, .. } = request;
+        let mut headers = add_query_digests(headers, &uri)?;
         caller.get_writer().map_err(convert_error)?;
         let body = read_upload(
             &self.services,
@@ -338,7 +341,8 @@ impl S3 for Gateway {
         mut request: S3Request<dto::UploadPartInput>,
     ) -> S3Result<S3Response<dto::UploadPartOutput>> {
         let caller = take_caller(&mut request);
-        let S3Request { input, mut headers, trailing_headers, .. } = request;
+        let S3Request { input, headers, uri, trailing_headers, .. } = request;
+        let mut headers = add_query_digests(headers, &uri)?;
         let dto::UploadPartInput { key, upload_id, part_number, body, content_length, .. } = input;
         write::check_multipart_key(&caller, &key).map_err(convert_error)?;
         if !(1..=10_000).contains(&part_number) {

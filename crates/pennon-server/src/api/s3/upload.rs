@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use s3s::{S3Error, S3ErrorCode, S3Result, TrailingHeaders, dto, s3_error};
 
 use super::{
+    conditions::add_query_digests,
     digests::{
         build_payload_hash_error, iter_checksums, verify_checksums, verify_content_md5,
         verify_payload_hash,
@@ -126,8 +127,9 @@ pub(super) type XmlOutcome = Arc<Mutex<Option<S3Result<BufferedBody>>>>;
 /// and reports any failure as internal. This makes that read go through [`read_body`].
 pub(super) fn guard_xml_body(services: Arc<Services>, request: Request) -> (Request, XmlOutcome) {
     let (parts, body) = request.into_parts();
-    let headers = parts.headers.clone();
+    let headers = add_query_digests(parts.headers.clone(), &parts.uri);
     let read_xml = async move {
+        let headers = headers?;
         // s3s reads a form before it checks the signature.
         if headers
             .get("content-type")
@@ -166,6 +168,9 @@ pub(super) fn format_part_e_tag(part_id: &str, headers: &HeaderMap) -> String {
 
 /// The store's id of each part.
 pub(super) fn parse_completed_parts(parts: Vec<dto::CompletedPart>) -> S3Result<Vec<String>> {
+    if parts.is_empty() {
+        return Err(s3_error!(InvalidRequest, "the completion must list at least one part"));
+    }
     let parse_part = |(number, part): (i32, dto::CompletedPart)| {
         if part.part_number != Some(number) {
             return Err(s3_error!(InvalidPartOrder, "parts must be numbered from 1 without gaps"));

@@ -248,6 +248,17 @@ mod tests {
         plan.iter().flat_map(|plan| &plan.sources).map(|state| state.fragment.id.0).collect()
     }
 
+    #[test]
+    fn unsorted_fragments_are_rewritten_once_they_have_too_many_rows() {
+        let (mut table, row_count) = (create_table(), MAX_UNSORTED_ROW_COUNT / 2);
+        for (id, expected_ids) in [(0, vec![]), (1, vec![]), (2, vec![0])] {
+            add_fragment(&mut table, row_count as u32, false, 0);
+            let fragment = Arc::make_mut(&mut table.fragments[&FragmentId(id)].fragment);
+            (0..row_count).rev().for_each(|row_id| fragment.row_ids.push(RowId(row_id)));
+            assert_eq!(plan_source_ids(&table, 0), expected_ids);
+        }
+    }
+
     fn add_index(table: &mut TableState, fragment_ids: &[u32], stores_row_addresses: bool) {
         Arc::make_mut(&mut table.indices).push(Index {
             uuid: uuid::Uuid::nil(),

@@ -1,0 +1,87 @@
+//! Checks that the files of new fragments hold the fields that their ids mean in the table.
+//!
+//! Lance gives a new field the id of a dropped one once no file holds it, and a file that was written
+//! before the drop may be committed after that.
+
+use std::collections::{HashMap, HashSet};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use lance_file::{format::pb::Field, version::ConcreteFileVersion};
+use pennon_core::{DataFile, FragmentState, Result, TableDefinition, ensure};
+
+use super::{TableSource, fragments::FRAGMENT_CONCURRENCY};
+use crate::{
+    definition::decode_definition, file_schema::read_file_descriptor, flags::parse_file_version,
+    fragment::decode_file_message,
+};
+
+/// A file that was written before more renames than this is refused.
+const MAX_FORMER_NAME_COUNT: usize = 1024;
+
+/// The `former_field_names` of `definition`, which follows `base`.
+pub(super) fn list_former_field_names(
+    base: &TableDefinition,
+    definition: &TableDefinition,
+) -> Result<Vec<(i32, String)>> {
+    let mut former_names = base.former_field_names.clone();
+    if base.schema_hash != definition.schema_hash {
+        let fields = decode_definition(definition)?.fields.into_iter();
+        let names_by_id: HashMap<_, _> = fields.map(|field| (field.id, field.name)).collect();
+        let base_fields = decode_definition(base)?.fields.into_iter();
+        former_names.extend(base_fields.map(|field| (field.id, field.name)));
+        former_names.retain(|(id, name)| names_by_id.get(id).is_some_and(|it| it != name));
+        former_names.drain(..former_names.len().saturating_sub(MAX_FORMER_NAME_COUNT));
+    }
+    Ok(former_names)
+}
+
+/// Also refuses a mix of the legacy file format and later ones, which Lance cannot open.
+pub(super) async fn check_file_fields(
+    definition: &TableDefinition,
+    new_fragments: Vec<&FragmentState>,
+    source: &dyn TableSource,
+) -> Result<()> {
+    let manifest = decode_definition(definition)?;
+    let legacy_format = ConcreteFileVersion::V1.to_manifest_string();
+    let is_legacy_table = manifest.data_format.is_some_and(|it| it.version == legacy_format);
+    let fields_by_id: HashMap<_, _> = manifest.fields.iter().map(|it| (it.id, it)).collect();
+    let check_file = async |file: &DataFile| {
+        let path = source.get_file_namer().format_file_name(file);
+        let message = decode_file_message(&file.lance_metadata)?;
+        let is_legacy_file = parse_file_version(&message) == Some(ConcreteFileVersion::V1);
+        ensure!(
+            is_legacy_file == is_legacy_table,
+            InvalidInput,
+            "only one of data file {path:?} and the table has the legacy Lance file format"
+        );
+        if is_legacy_file {
+            return Ok(());
+        }
+        let file_fields =
+            read_file_descriptor(file, source).await?.0.schema.unwrap_or_default().fields;
+        let stored_fields: HashSet<_> =
+            file_fields.iter().map(|field| (&field.name, &field.logical_type)).collect();
+        let is_stored = |field: &Field| {
+            let former_names = definition.former_field_names.iter().filter(|it| it.0 == field.id);
+            let mut names = std::iter::once(&field.name).chain(former_names.map(|it| &it.1));
+            names.any(|name| stored_fields.contains(&(name, &field.logical_type)))
+        };
+        // A file lists only its leaves.
+        let iter_ancestors =
+            |id| std::iter::successors(fields_by_id.get(id), |it| fields_by_id.get(&it.parent_id));
+        for field in message.fields.iter().flat_map(iter_ancestors) {
+            ensure!(
+                is_stored(field),
+                InvalidInput,
+                "data file {path:?} conflicts with a schema change: its field {} is not {:?} of type {}. Write it again on the latest version",
+                field.id,
+                field.name,
+                field.logical_type
+            );
+        }
+        Ok(())
+    };
+    let files = new_fragments.iter().flat_map(|state| &state.fragment.files);
+    let checks: Vec<_> = files.map(&check_file).collect();
+    stream::iter(checks).buffer_unordered(FRAGMENT_CONCURRENCY).try_collect().await
+}
