@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A write key starts a streamed REST upsert and a gateway PUT of a manifest, and is revoked. Rows
 and a manifest that it sends seconds after every node answers it with 401 still commit; an upload
 may last a day. `--control` starts both after the revocation.

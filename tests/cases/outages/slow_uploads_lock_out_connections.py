@@ -1,4 +1,3 @@
-# expected-failure: strict
 """An upload counts 280 KiB against the connections' eighth of memory_bytes, so about 470 unfinished
 ones reset every new connection.
 """

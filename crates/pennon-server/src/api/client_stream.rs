@@ -77,6 +77,16 @@ impl AsyncRead for ClientStream {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
+        if self.buffer_bytes < 2 * MAX_BUFFER_BYTES && self.connection.must_keep_buffer() {
+            // hyper enlarges its buffer only after a read that fills it.
+            let mut part = ReadBuf::new(
+                buffer.initialize_unfilled_to(buffer.remaining().min(MIN_BUFFER_BYTES - 1)),
+            );
+            ready!(Pin::new(&mut self.stream).poll_read(context, &mut part))?;
+            let size_bytes = part.filled().len();
+            buffer.advance(size_bytes);
+            return Poll::Ready(Ok(()));
+        }
         let filled_bytes = buffer.filled().len();
         ready!(Pin::new(&mut self.stream).poll_read(context, buffer))?;
         self.request_bytes += buffer.filled().len() - filled_bytes;

@@ -109,6 +109,14 @@ impl Connection {
         RequestGuard(self.clone())
     }
 
+    /// Whether a request's body must do without a larger buffer, which would only make it faster.
+    /// Half of the table then remains for further connections.
+    pub fn must_keep_buffer(&self) -> bool {
+        let state = self.table.state.lock();
+        state.size_bytes > self.table.limits.max_bytes / 2
+            && state.entries.get(&self.id).is_some_and(|entry| entry.request_count > 0)
+    }
+
     pub fn add_buffer_bytes(&self, size_bytes: usize) {
         let state = &mut *self.table.state.lock();
         if let Some(entry) = state.entries.get_mut(&self.id) {

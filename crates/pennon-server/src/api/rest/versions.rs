@@ -202,6 +202,7 @@ async fn commit_versions(
         Unsupported,
         "the metadata of a version is not supported"
     );
+    call.principal.create_caller().refresh_grants(&call.services.cluster.catalog).await?;
     // The name only has to match the table id in the manifest's path, so a stale one is harmless.
     if requests.iter().any(|(name, _)| call.find_table(name, Permission::Write).is_err()) {
         call.services.cluster.catalog.pass_read_barrier().await?;

@@ -82,6 +82,7 @@ pub(super) struct Caller {
     pub info: Arc<TableInfo>,
     /// Present if the caller may write.
     pub handle: Option<Arc<Handle>>,
+    principal: Principal,
     _request_guard: Option<RequestGuard>,
 }
 
@@ -106,22 +107,29 @@ impl Caller {
             .then(|| services.committer.handles.get_handle(handle_id, table_id));
         let _request_guard =
             handle.as_ref().map(|handle| handle.start_request(&services.committer));
-        Ok(Self { services: services.clone(), info, handle, _request_guard })
+        Ok(Self { services: services.clone(), info, handle, principal, _request_guard })
     }
 
     pub fn parse_path<'a>(&self, key: &'a str) -> Result<ObjectPath<'a>> {
         ObjectPath::parse(self.info.id, &self.info.location, key)
     }
 
+    /// Fails if the API key has lost the table since the start of the request.
+    pub fn confirm_access(&self) -> Result<()> {
+        self.services.authorizer.confirm_read(&self.principal, self.info.id)
+    }
+
     pub fn get_writer(&self) -> Result<&Arc<Handle>> {
+        self.confirm_access()?;
         self.handle.as_ref().ok_or_else(|| {
             error!(PermissionDenied, "the credentials for table {} are read-only", self.info.name)
         })
     }
 
-    /// The table's tags and state as of this call.
+    /// The table's tags and state as of this call, if the API key still has access to it.
     pub async fn read_current_info(&self) -> Result<Arc<TableInfo>> {
         self.services.cluster.catalog.pass_read_barrier().await?;
+        self.confirm_access()?;
         let info = self
             .services
             .cluster

@@ -74,6 +74,7 @@ impl Object {
                 open_stored().await?
             }
         };
+        caller.confirm_access()?;
         let e_tag =
             compute_e_tag(info.id, key, tagged_version.map_or(size_bytes, |version| version.0));
         Ok(Self { services: services.clone(), contents, size_bytes, e_tag })

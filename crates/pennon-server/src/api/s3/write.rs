@@ -47,6 +47,7 @@ pub(super) async fn put_object(
         ObjectPath::Manifest(version) => {
             let staged = describe_manifest(version, format!("{key}-{}", uuid::Uuid::new_v4()));
             stage_manifest(&services.committer, handle, &staged, data).await?;
+            caller.read_current_info().await?;
             commit_staged_manifests(&services.committer, vec![staged]).await?;
         }
         ObjectPath::Tag(tag) => {
@@ -110,7 +111,7 @@ async fn put_tag(caller: &Caller, tag: &str, data: &[u8], is_create_only: bool) 
     ensure!(branch.is_none(), Unsupported, "branches are not supported");
     ensure!(metadata.is_empty(), Unsupported, "tag metadata is not supported");
     let (table_id, tag) = (caller.info.id, tag.to_owned());
-    let command = match is_create_only || !caller.read_current_info().await?.tags.contains_key(&tag)
+    let command = match !caller.read_current_info().await?.tags.contains_key(&tag) || is_create_only
     {
         true => Command::CreateTag { table_id, tag, version },
         false => Command::UpdateTag { table_id, tag, version },
@@ -175,6 +176,7 @@ pub(super) async fn delete_object(caller: &Caller, key: &str) -> Result<()> {
     let handle = caller.get_writer()?;
     match caller.parse_path(key)? {
         ObjectPath::Tag(tag) => {
+            caller.read_current_info().await?;
             let command = Command::DeleteTag { table_id: caller.info.id, tag: tag.into() };
             caller.services.cluster.catalog.execute(command).await.map(drop)
         }
