@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 import lance
 import pyarrow as pa
 import pytest
-from cluster import RemoteTable
+from cluster import ApiError, RemoteTable
 from rows import make_rows, scan_keys
 
 LANCE_ERRORS = (OSError, ValueError, RuntimeError)
@@ -57,3 +57,11 @@ def test_append_of_a_dropped_nested_column_does_not_fill_a_new_one(
     table.open_lance().add_columns(rows.field("dropped").with_name("added"))
     with pytest.raises(LANCE_ERRORS, match="conflicts with a schema change"):
         stale_dataset.insert(rows)
+
+
+def test_key_survives_a_rename_and_cast_by_the_handle_that_overwrote(table: RemoteTable) -> None:
+    table.create(pa.table({"id": [0], "text": ["a"]}), primary_key="id")
+    dataset = table.write_lance(pa.table({"id": [1], "text": ["b"]}), "overwrite")
+    dataset.alter_columns({"path": "id", "name": "key", "data_type": pa.uint64()})
+    with pytest.raises(ApiError, match="DuplicateKey"):
+        table.insert(pa.table({"key": [1], "text": ["c"]}))

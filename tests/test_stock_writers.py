@@ -282,3 +282,11 @@ def test_multi_table_commit_lands_on_all_tables_or_none(
     assert [error.body["kind"] for error in namespace.errors] == ["Conflict"] * has_conflict
     expected_keys = [[0], [0, 5]] if has_conflict else [[0, 1], [0, 1]]
     assert [scan_keys(target) for target in tables] == expected_keys
+
+
+def test_refused_removal_of_the_directory_keeps_the_tags(table: RemoteTable) -> None:
+    dataset = table.create(make_rows([0])).open_lance()
+    dataset.tags.create("first", 1)
+    with pytest.raises((OSError, ValueError), match="cannot be deleted"):
+        lance.LanceDataset.drop(dataset.uri, dataset.latest_storage_options())
+    assert list(table.open_lance().tags.list()) == ["first"]

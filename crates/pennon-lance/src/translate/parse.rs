@@ -67,10 +67,21 @@ impl ParsedManifest {
             return Ok(());
         }
         let base_fields = decode_definition(&base.definition)?.fields;
-        let Some(key) = base_fields.into_iter().find(is_key) else { return Ok(()) };
+        let Some(key) = base_fields.iter().find(|it| is_key(it)).cloned() else { return Ok(()) };
         let index = fields.iter().position(|field| has_same_field_ids && field.id == key.id);
         let has_name = |field: &Field| field.parent_id < 0 && field.name == *name;
-        if let Some(index) = index.or_else(|| fields.iter().position(has_name)) {
+        // A cast gives the column a new id at the same position, and may rename it too.
+        let find_cast_column = || {
+            let base_columns: Vec<_> = base_fields.iter().filter(|it| it.parent_id < 0).collect();
+            let indexes: Vec<_> =
+                (0..fields.len()).filter(|&it| fields[it].parent_id < 0).collect();
+            let index = *indexes.get(base_columns.iter().position(|it| it.id == key.id)?)?;
+            let is_new = base_fields.iter().all(|field| field.id != fields[index].id);
+            (has_same_field_ids && is_new && indexes.len() == base_columns.len()).then_some(index)
+        };
+        if let Some(index) =
+            index.or_else(|| fields.iter().position(has_name)).or_else(find_cast_column)
+        {
             let field = &mut fields[index];
             field.nullable = key.nullable;
             field.unenforced_primary_key = key.unenforced_primary_key;

@@ -43,7 +43,13 @@ pub(super) async fn prepare_staged_manifest(
     let prepare = async move {
         let translate = async {
             let commit = translate_manifest(&parent, manifest, source.clone()).await?;
-            let key_check = check_new_keys(&source, &commit).await;
+            let mut key_check = check_new_keys(&source, &commit).await;
+            // Lance redoes a `merge_insert` only if the schema of its own handle declares the key.
+            if let Err(Error { kind: ErrorKind::DuplicateKey, message, .. }) = &mut key_check {
+                message.push_str(
+                    "; to replace that row, open the latest version and use merge_insert",
+                );
+            }
             check_next_version(table.get_version(), version).and(key_check).map(|()| commit.intent)
         };
         let intent = translate.await;

@@ -408,6 +408,8 @@ impl S3 for Gateway {
         request: S3Request<dto::DeleteObjectsInput>,
     ) -> S3Result<S3Response<dto::DeleteObjectsOutput>> {
         let (caller, input) = split_request(request);
+        let keys = input.delete.objects.iter().map(|object| object.key.as_str());
+        write::check_bulk_delete(&caller, keys).map_err(convert_error)?;
         let (mut deleted, mut errors) = (Vec::new(), Vec::new());
         for object in input.delete.objects {
             let key = object.key;

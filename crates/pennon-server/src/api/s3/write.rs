@@ -189,6 +189,22 @@ pub(super) async fn delete_object(caller: &Caller, key: &str) -> Result<()> {
     }
 }
 
+/// Refuses a bulk delete that names a manifest and a tag, as Lance's removal of a whole directory does.
+/// It cannot remove the table, and must not release the table's tagged versions either.
+pub(super) fn check_bulk_delete<'a>(
+    caller: &Caller,
+    keys: impl Iterator<Item = &'a str>,
+) -> Result<()> {
+    let paths: Vec<_> = keys.filter_map(|key| caller.parse_path(key).ok()).collect();
+    ensure!(
+        !(paths.iter().any(|path| matches!(path, ObjectPath::Tag(_)))
+            && paths.iter().any(|path| matches!(path, ObjectPath::Manifest(_)))),
+        PermissionDenied,
+        "manifests cannot be deleted, so the tags of this request are kept too; drop the table through its namespace"
+    );
+    Ok(())
+}
+
 fn convert_creation_error(key: &str, error: Error) -> Error {
     if error.kind == ErrorKind::AlreadyExists { build_overwrite_error(key) } else { error }
 }
