@@ -10,7 +10,10 @@ use pennon_core::{Error, Result, ensure, error};
 use rustls::{
     ClientConfig, RootCertStore, ServerConfig,
     crypto::{CryptoProvider, aws_lc_rs},
-    pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
+    pki_types::{
+        CertificateDer, PrivateKeyDer,
+        pem::{self, PemObject},
+    },
 };
 use rustls_platform_verifier::BuilderVerifierExt;
 use serde::{Deserialize, Serialize};
@@ -36,10 +39,9 @@ impl TlsConfig {
                 "a TLS listener needs tls.certificate_file and tls.private_key_file"
             ));
         };
-        let key = PrivateKeyDer::from_pem_file(key_file).map_err(|cause| {
-            error!(InvalidInput, "cannot read a private key from {}: {cause}", key_file.display())
-        })?;
-        let certificates = read_certificates(certificate_file)?;
+        let key = PrivateKeyDer::from_pem_file(key_file)
+            .map_err(|cause| convert_pem_error("tls.private_key_file", cause))?;
+        let certificates = read_certificates("tls.certificate_file", certificate_file)?;
         ServerConfig::builder_with_provider(build_provider())
             .with_safe_default_protocol_versions()
             .and_then(|builder| builder.with_no_client_auth().with_single_cert(certificates, key))
@@ -55,7 +57,7 @@ impl TlsConfig {
             None => builder.with_platform_verifier().map_err(convert_tls_error)?,
             Some(ca_file) => {
                 let mut roots = RootCertStore::empty();
-                for certificate in read_certificates(ca_file)? {
+                for certificate in read_certificates("ca_file", ca_file)? {
                     roots.add(certificate).map_err(convert_tls_error)?;
                 }
                 builder.with_root_certificates(roots)
@@ -88,14 +90,25 @@ fn build_provider() -> Arc<CryptoProvider> {
     Arc::new(provider)
 }
 
-fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>> {
-    let file_name = path.display();
-    let certificates: Vec<_> =
-        CertificateDer::pem_file_iter(path).and_then(Iterator::collect).map_err(|cause| {
-            error!(InvalidInput, "cannot read certificates from {file_name}: {cause}")
-        })?;
-    ensure!(!certificates.is_empty(), InvalidInput, "{file_name} holds no PEM certificate");
+fn read_certificates(key: &str, path: &Path) -> Result<Vec<CertificateDer<'static>>> {
+    let certificates: Vec<_> = CertificateDer::pem_file_iter(path)
+        .and_then(Iterator::collect)
+        .map_err(|cause| convert_pem_error(key, cause))?;
+    ensure!(!certificates.is_empty(), InvalidInput, "{key} holds no PEM certificate");
     Ok(certificates)
+}
+
+/// Names the setting `key` only. Its value may be PEM text, and the parser quotes lines of the file.
+fn convert_pem_error(key: &str, cause: pem::Error) -> Error {
+    match cause {
+        pem::Error::Io(cause) => {
+            error!(InvalidInput, "cannot read the file that {key} names: {cause}")
+        }
+        _ => error!(
+            InvalidInput,
+            "{key} names a file with no valid PEM section of the expected type"
+        ),
+    }
 }
 
 fn convert_tls_error(cause: rustls::Error) -> Error {

@@ -52,15 +52,17 @@ enum Command {
     Admin(admin::AdminCommand),
 }
 
-/// clap would quote a stray argument, such as the second word of an unquoted secret.
+/// clap would quote a stray argument, such as PEM text or the second word of an unquoted secret.
 fn parse_arguments() -> Arguments {
     Arguments::try_parse().unwrap_or_else(|mut error| {
+        let is_flag = |text: &str| {
+            text.starts_with("--") && text.chars().all(|it| it == '-' || it.is_ascii_lowercase())
+        };
         let is_stray_value = error.kind() == ErrorKind::UnknownArgument
-            && error
-                .get(ContextKind::InvalidArg)
-                .is_some_and(|it| !it.to_string().starts_with('-'));
+            && error.get(ContextKind::InvalidArg).is_some_and(|it| !is_flag(&it.to_string()));
         if is_stray_value {
             error.insert(ContextKind::InvalidArg, ContextValue::String("<hidden>".into()));
+            error.remove(ContextKind::Suggested);
         }
         error.exit()
     })

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A node gets its TLS key in two common wrong forms: the PEM text in PENNON_TLS_PRIVATE_KEY_FILE,
 and a file whose newlines became spaces. No configuration error may show a secret, but each error
 holds the whole private key, the second as a list of bytes. `--control` names a missing file.

@@ -22,7 +22,7 @@ pub struct Target {
     #[arg(long, env = "PENNON_API_KEY", hide_env_values = true, global = true)]
     api_key: Option<String>,
     /// A PEM file with the authorities to trust for https, instead of the system's
-    #[arg(long, env = "PENNON_CA_FILE", global = true)]
+    #[arg(long, env = "PENNON_CA_FILE", hide_env_values = true, global = true)]
     ca_file: Option<PathBuf>,
     /// Prints JSON instead of a table
     #[arg(long, global = true)]

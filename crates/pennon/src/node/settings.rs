@@ -76,7 +76,7 @@ impl<R: Role> NodeArguments<R> {
     pub(super) fn load_config(&self) -> Result<(ProcessConfig, R)> {
         let mut values = json!({});
         if let Some(path) = self.matches.get_one::<PathBuf>("config") {
-            values = read_file(path).with_context(|| format!("cannot read {}", path.display()))?;
+            values = read_file(path).context("cannot read the file that --config names")?;
         }
         for setting in list_settings::<R>() {
             let flag = self.matches.get_one::<String>(&setting.key);
@@ -121,10 +121,19 @@ fn remove_value(message: &str) -> &str {
 pub(super) fn print_config(process: &ProcessConfig, config: &impl Role) -> Result<()> {
     fn hide_secrets(table: &mut toml::Table) {
         table.retain(|key, _| !SECRET_KEYS.contains(&key));
-        for (_, value) in table.iter_mut() {
+        for (key, value) in table.iter_mut() {
             match value {
                 toml::Value::Table(section) => hide_secrets(section),
-                toml::Value::String(text) if text.contains("://") => *text = redact_url(text),
+                toml::Value::String(text) if key.ends_with("_file") && !is_file_name(text) => {
+                    *text = "<hidden>".into()
+                }
+                toml::Value::String(text)
+                    if text.contains("://")
+                        || key == "endpoint" && !text.is_empty()
+                        || key.ends_with("_url") =>
+                {
+                    *text = redact_url(text)
+                }
                 _ => {}
             }
         }
@@ -134,6 +143,11 @@ pub(super) fn print_config(process: &ProcessConfig, config: &impl Role) -> Resul
     hide_secrets(&mut table);
     print!("{table}");
     Ok(())
+}
+
+/// The contents of a key file, as PEM or in base64, have no dot.
+fn is_file_name(text: &str) -> bool {
+    Path::new(text).exists() || text.contains('.') && !text.contains("-----")
 }
 
 fn convert_to_map(value: &impl Serialize) -> Map<String, Value> {

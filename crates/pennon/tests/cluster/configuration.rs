@@ -120,4 +120,29 @@ fn error_names_the_line_or_the_key_and_prints_no_secret() {
     let arguments = ["--store-endpoint", &endpoint, "--cluster-secret", "-starts-with-a-hyphen"];
     let config = print_config("cache", "", &arguments, &[]).unwrap();
     assert_eq!(config["store"]["endpoint"], "https://host/".into());
+    let config =
+        print_config("cache", "", &["--store-endpoint", "key:secret@host:9"], &[]).unwrap();
+    assert_eq!(config["store"]["endpoint"], "host:9".into());
+}
+
+#[test]
+fn contents_in_place_of_a_file_name_are_never_printed() {
+    const SECRET: &str = "MIGHAgEAMBMG/ByqGSM49";
+    let pem = format!("-----BEGIN PRIVATE KEY-----\n{SECRET}\n-----END PRIVATE KEY-----");
+    let node_arguments = "catalog --peers 1=127.0.0.1:1 --rpc-address 127.0.0.1:0 --cluster-secret a --data-dir a \
+         --store-endpoint http://127.0.0.1:1 --store-access-key-id a --store-secret-access-key a \
+         --metrics-address 127.0.0.1:0";
+    for value in [&pem, SECRET] {
+        for name in ["CONFIG", "TLS_PRIVATE_KEY_FILE", "TLS_CERTIFICATE_FILE", "TLS_CA_FILE"] {
+            let flag = format!("--{}", name.to_lowercase().replace('_', "-"));
+            for arguments in [&[][..], &["--print-config"], &[&flag, value]] {
+                let mut command = Command::new(BINARY);
+                command.args(node_arguments.split_whitespace()).args(arguments).env_clear();
+                command.env("PENNON_TLS_CERTIFICATE_FILE", "absent.pem");
+                let output = command.env(format!("PENNON_{name}"), value).output().unwrap();
+                let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+                assert!(!text.is_empty() && !text.contains(SECRET), "{name} {arguments:?}: {text}");
+            }
+        }
+    }
 }
