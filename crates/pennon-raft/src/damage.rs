@@ -1,7 +1,7 @@
-//! The marker of a directory that has lost durable records to corruption.
+//! The marker of a directory that has lost durable records to corruption, or has been emptied.
 //!
-//! It is written before anything is discarded, and removed once the node has caught up, so a
-//! restart in between cannot make the remainder look like an intact disk.
+//! It is written before anything is discarded or copied, and removed once the node has caught up,
+//! so that a partial log never looks like an intact disk.
 
 use std::io;
 

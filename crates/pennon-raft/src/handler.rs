@@ -3,6 +3,7 @@
 use std::fmt::Display;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::FutureExt;
 use openraft::raft::{AppendResult, TransferLeaderRequest, TransferLeaderResponse, VoteRequest};
 use pennon_core::{Error, Result, ensure, error};
@@ -18,7 +19,7 @@ fn convert_error(cause: impl Display) -> Error {
     error!(Unavailable, "{cause}")
 }
 
-pub async fn handle_request(node: &Arc<NodeState>, method: u8, body: &[u8]) -> Result<Body> {
+pub async fn handle_request(node: &Arc<NodeState>, method: u8, body: &Bytes) -> Result<Body> {
     let ((target, cluster_id), message) = postcard::take_from_bytes::<(u64, Option<u64>)>(body)
         .map_err(|cause| error!(InvalidInput, "malformed Raft request: {cause}"))?;
     let node_id = node.get_id();
@@ -33,13 +34,16 @@ pub async fn handle_request(node: &Arc<NodeState>, method: u8, body: &[u8]) -> R
         method::PROBE => {
             let probe: Probe = decode_message(message)?;
             // The token changes before the vote is read: see `vote_token`.
-            if let Some((peer_id, process_id)) = probe.restarted_process {
-                node.issued_token.record_restart(peer_id, process_id);
+            if let Some(peer) = probe.restarted_process {
+                node.issued_token.record_restart(peer.node_id, peer.process_id);
+                node.peer_addresses.record_announcement(peer.node_id, peer.own_address);
             }
             encode_message(&node.build_report())
         }
         method::APPEND => {
-            let result = handle_append(node, decode_message(message)?).await?;
+            let message = body.slice_ref(message);
+            let append = node.run_codec(body.len() as u64, move || decode_message(&message));
+            let result = handle_append(node, append.await?).await?;
             encode_message(&result.map_err(AppendRejection::from))
         }
         method::CONFIRM_LEADER => encode_message(&confirm_vote(node, decode_message(message)?)?),
@@ -47,6 +51,8 @@ pub async fn handle_request(node: &Arc<NodeState>, method: u8, body: &[u8]) -> R
             let request: VoteRequest<Types> = decode_message(message)?;
             node.admission.check_candidate(request.last_log_id)?;
             let response = node.get_raft()?.pre_vote(request).await.map_err(convert_error)?;
+            // The request may have waited for the sync of a vote.
+            node.log.election_delay.check_elapsed()?;
             encode_message(&(response, node.issued_token.get()))
         }
         method::VOTE => {
@@ -82,6 +88,7 @@ async fn handle_append(node: &NodeState, append: Append) -> Result<AppendResult<
         (log.checkpoint.vote == Some(request.vote), log.contains(previous_log_id))
     };
     if kind == AppendKind::Heartbeat && is_same_vote && has_previous_entry {
+        node.log.election_delay.finish_election();
         // openraft replies in order, so it would hold this reply behind the fsync of earlier
         // entries, and a slow disk would look like a lost quorum. One poll queues the request.
         let _ = tokio::task::unconstrained(raft.append_entries(request)).now_or_never();
@@ -101,7 +108,7 @@ async fn handle_transfer_leader(
     if *request.to_node_id() == node.get_id() {
         ensure!(node.admission.is_admitted(), Unavailable, "this node may not campaign yet");
         // This campaign has no pre-vote to collect vote tokens.
-        probe_peers(node, node.get_addresses(), Probe { restarted_process: None }).await;
+        probe_peers(node, node.get_addresses(), &Probe { restarted_process: None }).await;
     }
     node.get_raft()?.handle_transfer_leader(request).await.map_err(convert_error)
 }

@@ -3,11 +3,13 @@
 //! The crate starts no thread, reads only tokio's clock, and does its I/O through [`FileSystem`]
 //! and [`Network`], so that a simulation can run it unchanged.
 
+mod addresses;
 mod admission;
 mod applier;
 mod cluster_marker;
 mod config;
 mod damage;
+mod election_delay;
 mod file_system;
 mod frame;
 mod handler;

@@ -18,8 +18,12 @@ pub async fn run_maintenance(node: &NodeState, raft: &Raft) -> Result<(), Fatal<
         tokio::time::sleep(node.config.get_heartbeat_interval()).await;
         let timeout = node.config.get_election_timeout();
         let has_quorum = get_quorum_silence(raft).is_some_and(|silence| silence < timeout);
-        ticks_without_quorum =
-            if raft.is_leader() && !has_quorum { ticks_without_quorum + 1 } else { 0 };
+        let election_delay = &node.log.election_delay;
+        if has_quorum {
+            election_delay.finish_election();
+        }
+        let is_isolated = raft.is_leader() && !has_quorum && election_delay.check_elapsed().is_ok();
+        ticks_without_quorum = if is_isolated { ticks_without_quorum + 1 } else { 0 };
         // A leader that can send but not receive would keep its followers from campaigning for
         // ever. It alternates one timeout of heartbeats with three of silence.
         let timeout_count = ticks_without_quorum * node.config.heartbeat_interval_ms

@@ -4,7 +4,7 @@
 //! keep a node that has taken over another's address, or that has the disk of an earlier cluster,
 //! from answering in its name.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use openraft::raft::{AppendEntriesRequest, AppendError, ConflictHint, VoteRequest};
@@ -32,10 +32,21 @@ pub mod method {
     pub const CONFIRM_LEADER: u8 = 102;
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+/// A larger request is encoded and decoded on a blocking thread, so that it delays no heartbeat.
+pub const MAX_INLINE_REQUEST_BYTES: u64 = 4 << 20;
+
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Probe {
-    /// The node id and the random process id of a sender that is not yet admitted.
-    pub restarted_process: Option<(u64, u64)>,
+    /// Set if the sender is not yet admitted.
+    pub restarted_process: Option<RestartedProcess>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct RestartedProcess {
+    pub node_id: u64,
+    pub process_id: u64,
+    /// As in [`Report`].
+    pub own_address: Option<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -43,7 +54,7 @@ pub struct Report {
     pub cluster_id: Option<u64>,
     /// Random, and different after each start.
     pub process_id: u64,
-    /// Whether the node has lost durable records to corruption, and has not caught up since.
+    /// Whether the node has lost durable records or its whole disk, and has not caught up since.
     pub is_damaged: bool,
     pub admission: Admission,
     /// Whether `vote` is at least as high as every vote that this node has helped to elect.
@@ -55,6 +66,14 @@ pub struct Report {
     pub create_cluster: bool,
     pub applied_index: Option<u64>,
     pub vote_token: VoteToken,
+    /// Whether the node is admitted, and has applied the log that it started with or copied.
+    pub is_ready: bool,
+    /// The node's entry in its own `peers`.
+    pub own_address: Option<String>,
+    /// Where the node sends the requests for each member.
+    pub addresses: BTreeMap<u64, String>,
+    /// The `own_address` of each peer that has answered the node there.
+    pub confirmed_addresses: BTreeMap<u64, String>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

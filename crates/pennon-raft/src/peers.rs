@@ -20,7 +20,9 @@ use pennon_core::{Error, Result, ensure, error};
 use pennon_transport::{decode_message, encode_message};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tokio::time::Instant;
 
+use crate::election_delay::MAX_ELECTION_DELAY;
 use crate::messages::{Append, AppendKind, AppendRejection, Ballot, Probe, Report, method};
 use crate::node::NodeState;
 use crate::snapshot::{SnapshotFile, transfer};
@@ -44,13 +46,16 @@ pub fn encode_request(node: &NodeState, target: u64, message: &impl Serialize) -
 pub async fn probe_peers(
     node: &Arc<NodeState>,
     addresses: BTreeMap<u64, String>,
-    probe: Probe,
+    probe: &Probe,
 ) -> BTreeMap<u64, Report> {
     let timeout = node.config.get_election_timeout() / 2;
     let peers = addresses.into_iter().filter(|(node_id, _)| *node_id != node.get_id());
     let calls = peers.map(|(target, address)| async move {
-        let peer = PeerClient::new(node, target, address);
-        let report: Report = peer.call(method::PROBE, &probe, timeout).await.ok()?;
+        let peer = PeerClient::new(node, target, address.clone());
+        let report: Report = peer.call(method::PROBE, probe, timeout).await.ok()?;
+        if !node.is_foreign(&report) {
+            node.peer_addresses.record_report(target, &address, &report);
+        }
         node.received_tokens.insert(target, report.vote_token);
         Some((target, report))
     });
@@ -63,7 +68,10 @@ impl RaftNetworkFactory<Types> for PeerClientFactory {
     type Network = PeerClient;
 
     async fn new_client(&mut self, target: u64, member: &BasicNode) -> PeerClient {
-        PeerClient::new(&self.0, target, self.0.resolve_address(target, member))
+        PeerClient {
+            is_logged_address: true,
+            ..PeerClient::new(&self.0, target, member.addr.clone())
+        }
     }
 
     async fn new_heartbeat_client(&mut self, target: u64, member: &BasicNode) -> PeerClient {
@@ -75,12 +83,27 @@ pub struct PeerClient {
     node: Arc<NodeState>,
     target: u64,
     address: String,
+    /// Whether each request resolves `address`, as that of a member.
+    is_logged_address: bool,
     is_for_heartbeats: bool,
 }
 
 impl PeerClient {
     pub fn new(node: &Arc<NodeState>, target: u64, address: String) -> Self {
-        Self { node: node.clone(), target, address, is_for_heartbeats: false }
+        Self {
+            node: node.clone(),
+            target,
+            address,
+            is_logged_address: false,
+            is_for_heartbeats: false,
+        }
+    }
+
+    fn get_address(&self) -> String {
+        match self.is_logged_address {
+            true => self.node.resolve_address(self.target, &BasicNode::new(&self.address)),
+            false => self.address.clone(),
+        }
     }
 
     pub async fn call<T: DeserializeOwned>(
@@ -90,7 +113,7 @@ impl PeerClient {
         timeout: Duration,
     ) -> Result<T> {
         let body = encode_request(&self.node, self.target, message)?;
-        decode_message(&self.node.network.call(&self.address, method, body, timeout).await?)
+        decode_message(&self.node.network.call(&self.get_address(), method, body, timeout).await?)
     }
 
     /// Sends a request that keeps the follower from campaigning.
@@ -100,9 +123,24 @@ impl PeerClient {
         message: &(impl Serialize + Sync),
         timeout: Duration,
     ) -> Result<T> {
+        self.send_as_leader(method, encode_request(&self.node, self.target, message)?, timeout)
+            .await
+    }
+
+    async fn send_as_leader<T: DeserializeOwned>(
+        &self,
+        method: u8,
+        body: Bytes,
+        timeout: Duration,
+    ) -> Result<T> {
         let is_silent = self.node.is_leader_silent.load(Ordering::Relaxed);
         ensure!(!is_silent, Unavailable, "this leader has no quorum and is allowing an election");
-        self.call(method, message, timeout).await
+        let (network, address) = (&self.node.network, self.get_address());
+        let call = match self.is_for_heartbeats {
+            true => network.call(&address, method, body, timeout),
+            false => network.call_bulk(&address, method, body, timeout),
+        };
+        decode_message(&call.await?)
     }
 
     async fn send_append(
@@ -111,11 +149,11 @@ impl PeerClient {
         position: usize,
     ) -> RpcResult<AppendResult<Types>> {
         let election_timeout = self.node.config.get_election_timeout();
+        let entry_bytes: u64 = request.entries.iter().map(get_entry_bytes).sum();
         let (kind, timeout) = if self.is_for_heartbeats {
             // The next heartbeat waits for this one, so two may be lost without an election.
             (AppendKind::Heartbeat, election_timeout / 2)
         } else {
-            let entry_bytes: u64 = request.entries.iter().map(get_entry_bytes).sum();
             let transfer_time = Duration::from_millis(entry_bytes / MIN_APPENDED_BYTES_PER_MS);
             let kind = if position == 0 { AppendKind::First } else { AppendKind::Continuation };
             (kind, election_timeout * 2 + transfer_time)
@@ -123,8 +161,11 @@ impl PeerClient {
         let get_own_address = || self.node.get_addresses().remove(&self.node.get_id());
         let leader_address = self.is_for_heartbeats.then(get_own_address).flatten();
         let append = Append { kind, request, leader_address };
+        let (node, target) = (self.node.clone(), self.target);
+        let encode = move || encode_request(&node, target, &append);
+        let body = self.node.run_codec(entry_bytes, encode).await.map_err(convert_error)?;
         let result: Result<_, AppendRejection> =
-            self.call_as_leader(method::APPEND, &append, timeout).await.map_err(convert_error)?;
+            self.send_as_leader(method::APPEND, body, timeout).await.map_err(convert_error)?;
         Ok(result.map_err(Into::into))
     }
 }
@@ -164,6 +205,7 @@ impl RaftNetworkV2<Types> for PeerClient {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> RpcResult<VoteResponse<Types>> {
+        self.node.log.election_delay.check_elapsed().map_err(convert_error)?;
         let timeout = self.node.config.get_election_timeout();
         let (response, vote_token) =
             self.call(method::PRE_VOTE, &request, timeout).await.map_err(convert_error)?;
@@ -180,10 +222,13 @@ impl RaftNetworkV2<Types> for PeerClient {
         let vote_token = vote_token.ok_or_else(|| {
             convert_error(error!(Unavailable, "node {} gave no vote token", self.target))
         })?;
-        let timeout = self.node.config.get_election_timeout() * 4;
-        self.call(method::VOTE, &Ballot { request, vote_token }, timeout)
-            .await
-            .map_err(convert_error)
+        let (ballot, started_at) = (Ballot { request, vote_token }, Instant::now());
+        let response = self.call(method::VOTE, &ballot, MAX_ELECTION_DELAY).await;
+        let response: VoteResponse<Types> = response.map_err(convert_error)?;
+        if response.vote_granted {
+            self.node.log.election_delay.record_step(started_at);
+        }
+        Ok(response)
     }
 
     async fn full_snapshot(

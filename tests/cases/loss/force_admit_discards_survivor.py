@@ -1,4 +1,3 @@
-# expected-failure: strict
 """Two voters have corrupt logs, and the third has every commit. The operator runs `force-admit` for
 each, and the survivor pauses for 1.5 s before its turn. The survivor's are lost. With --control the
 survivor does not pause.

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """One of 3 voters lags. A second is wiped, and while it copies the log, the leader restarts with
 one flipped bit in its log. With `--control` the wiped voter starts only after the corruption.
 """

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """One of three voters gets a new address as docs/catalog-operations.md says: change `peers`
 everywhere, restart one voter at a time and wait for `/ready`. Whichever voter restarts first never
 becomes ready, and commits stop when the next one restarts. With --control the address does not

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """Five voters have an fsync latency of 900 ms, and commit normally. The leader is killed, and no
 other stays elected. `--control` kills a follower instead.
 """

@@ -7,39 +7,49 @@
 //! `rule` says which reports are enough, and `vote_token` covers campaigns that are in progress.
 
 mod duplicate;
+mod forced;
+mod replay;
 mod rule;
 #[cfg(test)]
 mod rule_tests;
 mod vote_token;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use openraft::raft::VoteRequest;
 use openraft::storage::{RaftLogStorage, RaftLogStorageExt};
 use openraft::{BasicNode, EntryPayload};
 use parking_lot::Mutex;
 use pennon_core::{Result, ensure};
+use tokio::time::Instant;
 
 use self::duplicate::check_own_addresses;
+pub use self::forced::get_recovery_epoch;
+use self::forced::{ReportHistory, build_recovery_vote};
+use self::replay::wait_for_replay;
 use self::rule::{Decision, Evidence, Requirement};
 pub use self::vote_token::{IssuedToken, ReceivedTokens, VoteToken};
 use crate::Admission;
 use crate::FileSystem;
+use crate::addresses::locate_peers;
 use crate::applier::Applier;
 use crate::cluster_marker::write_cluster_marker;
-use crate::damage::clear_damage_marker;
+use crate::damage::{clear_damage_marker, mark_damaged};
 use crate::file_system::run_io;
-use crate::messages::Probe;
+use crate::messages::{Probe, RestartedProcess};
 use crate::node::NodeState;
-use crate::peers::{PeerClientFactory, probe_peers};
+use crate::peers::PeerClientFactory;
 use crate::types::{Entry, LogId, Membership, Raft, Vote};
 
 pub struct AdmissionState {
     status: Mutex<Admission>,
     requirement: Mutex<Requirement>,
-    is_forced: AtomicBool,
+    /// When the operator last overrode the rule.
+    forced_at: Mutex<Option<Instant>>,
+    is_ready: AtomicBool,
     is_damaged: AtomicBool,
     /// The id and address of the sender of the latest heartbeat. It is probed like any other peer,
     /// since every other voter that this node knows may have been removed.
@@ -52,7 +62,8 @@ impl AdmissionState {
         Self {
             status: Mutex::new(Admission::Waiting("it has not probed its peers yet".into())),
             requirement: Mutex::new(Requirement::Unknown),
-            is_forced: AtomicBool::new(false),
+            forced_at: Mutex::default(),
+            is_ready: AtomicBool::new(false),
             is_damaged: AtomicBool::new(is_damaged),
             last_leader: Mutex::default(),
         }
@@ -70,8 +81,12 @@ impl AdmissionState {
         self.is_damaged.load(Ordering::Acquire)
     }
 
+    pub fn is_ready(&self) -> bool {
+        self.is_ready.load(Ordering::Relaxed)
+    }
+
     pub fn force(&self) {
-        self.is_forced.store(true, Ordering::Relaxed);
+        *self.forced_at.lock() = Some(Instant::now());
     }
 
     pub fn record_leader(&self, node_id: u64, address: String) {
@@ -92,10 +107,8 @@ impl AdmissionState {
         Requirement::LogId(last_log_id) >= *self.requirement.lock()
     }
 
-    /// Each requirement is sufficient, and an earlier one can name an entry that no log has now.
-    fn lower_requirement(&self, requirement: Requirement) {
-        let mut current = self.requirement.lock();
-        *current = requirement.min(*current);
+    fn set_requirement(&self, requirement: Requirement) {
+        *self.requirement.lock() = requirement;
     }
 
     fn set_status(&self, status: Admission) {
@@ -106,38 +119,57 @@ impl AdmissionState {
     }
 }
 
-/// Admits this node, and then watches for another process with its id.
+/// Admits this node, and then watches for moved peers and for another process with its id.
 pub async fn run_admission(node: Arc<NodeState>, applier: Applier) -> Result<Infallible> {
     wait_for_admission(&node, applier).await?;
+    let become_ready = async {
+        wait_for_replay(&node, node.get_raft()?).await;
+        node.admission.is_ready.store(true, Ordering::Relaxed);
+        Ok(())
+    };
+    futures::future::try_join(become_ready, watch_addresses(&node)).await.map(|((), never)| never)
+}
+
+async fn watch_addresses(node: &Arc<NodeState>) -> Result<Infallible> {
     loop {
         tokio::time::sleep(node.config.get_election_timeout()).await;
-        check_own_addresses(&node, &node.get_membership()).await?;
+        let probe = Probe { restarted_process: None };
+        let reports = locate_peers(node, node.get_addresses(), &probe).await;
+        check_own_addresses(node, &reports).await?;
     }
 }
 
 /// Probes the peers until this node is admitted, and starts openraft on the way.
 async fn wait_for_admission(node: &Arc<NodeState>, applier: Applier) -> Result<()> {
-    let probe = Probe { restarted_process: Some((node.get_id(), node.process_id)) };
+    let (node_id, process_id, own_address) =
+        (node.get_id(), node.process_id, node.get_own_address());
+    let probe =
+        Probe { restarted_process: Some(RestartedProcess { node_id, process_id, own_address }) };
     let mut membership = node.get_membership();
     let mut unstarted_applier = Some(applier);
+    let (mut history, mut safe_requirement) = (ReportHistory::default(), Requirement::Unknown);
     loop {
         let configured = node.config.peers.iter().map(|(id, address)| (id.0, address.clone()));
         let last_leader = node.admission.last_leader.lock().clone();
         let addresses = node.resolve_addresses(&membership);
-        let targets = last_leader.into_iter().chain(addresses).chain(configured).collect();
-        let (mut reports, address_check) =
-            tokio::join!(probe_peers(node, targets, probe), check_own_addresses(node, &membership));
-        address_check?;
+        let targets = last_leader.into_iter().chain(configured).chain(addresses).collect();
+        let mut reports = locate_peers(node, targets, &probe).await;
+        check_own_addresses(node, &reports).await?;
         let foreign_ids =
             BTreeSet::from_iter(reports.extract_if(.., |_, it| node.is_foreign(it)).map(|it| it.0));
-        reports.insert(node.get_id(), node.build_report());
+        reports.insert(node_id, node.build_report());
         tracing::debug!(?reports, "probed the peers");
-        let evidence = Evidence {
-            node_id: node.get_id(),
-            reports: &reports,
-            foreign_ids: &foreign_ids,
-            is_forced: node.admission.is_forced.load(Ordering::Relaxed),
-        };
+        history.record_reports(&reports);
+        let forced_at = *node.admission.forced_at.lock();
+        let surviving_reports = forced_at.map(|time| history.list_surviving_reports(time));
+        let mut evidence =
+            Evidence { node_id, reports: &reports, foreign_ids: &foreign_ids, is_forced: false };
+        if let Some(reports) = &surviving_reports
+            && !evidence.is_sufficient()
+        {
+            evidence = Evidence { reports, is_forced: true, ..evidence };
+        }
+        let best_log_id = evidence.get_best_report().last_log_id;
         membership = Arc::new(evidence.get_best_report().membership.clone());
         let reason = match evidence.decide() {
             Decision::Wait(_) if !foreign_ids.is_empty() => {
@@ -151,12 +183,26 @@ async fn wait_for_admission(node: &Arc<NodeState>, applier: Applier) -> Result<(
             }
             Decision::Follow { cluster_id, highest_vote, requirement } => {
                 if let Some(applier) = unstarted_applier.take() {
+                    if evidence.has_lost_own_disk() {
+                        set_damage_marker(node, true).await?;
+                    }
                     start_raft(node, applier, cluster_id, highest_vote).await?;
                 }
-                node.admission.lower_requirement(requirement);
-                match requirement {
-                    Requirement::Unknown => "no leader answers, and not all voters do".into(),
-                    Requirement::LogId(_) => "its log is behind".into(),
+                if evidence.is_forced {
+                    raise_vote(node, build_recovery_vote(node_id, best_log_id)).await?;
+                } else {
+                    // Each is sufficient, and an earlier one can name an entry that no log has now.
+                    safe_requirement = requirement.min(safe_requirement);
+                }
+                node.admission.set_requirement(requirement.min(safe_requirement));
+                let silent_ids = evidence.reports.keys().filter(|id| !reports.contains_key(id));
+                match (requirement, BTreeSet::from_iter(silent_ids)) {
+                    (Requirement::Unknown, _) => "no leader answers, and not all voters do".into(),
+                    (_, silent_ids) if silent_ids.is_empty() => "its log is behind".into(),
+                    (_, silent_ids) => format!(
+                        "voters {silent_ids:?} have stopped answering, and its log is behind; \
+                         start them or force admission again"
+                    ),
                 }
             }
         };
@@ -169,15 +215,37 @@ async fn wait_for_admission(node: &Arc<NodeState>, applier: Applier) -> Result<(
     }
 }
 
+/// Saves `vote` unless the node has a higher one, even if it follows a leader.
+async fn raise_vote(node: &NodeState, vote: Vote) -> Result<()> {
+    loop {
+        let saved_vote = node.log.lock_state().checkpoint.vote;
+        if saved_vote >= Some(vote) {
+            return Ok(());
+        }
+        let last_log_id = Some(LogId::new(vote.leader_id, 0));
+        let request = VoteRequest { vote, last_log_id, leadership_transfer_from: saved_vote };
+        node.get_raft()?.vote(request).await.map_err(|cause| node.fail("save a vote", cause))?;
+    }
+}
+
+async fn set_damage_marker(node: &NodeState, is_damaged: bool) -> Result<()> {
+    if node.admission.is_damaged() != is_damaged {
+        let update = if is_damaged { mark_damaged } else { clear_damage_marker };
+        let result = run_io(&node.snapshots.file_system, update).await;
+        result.map_err(|cause| node.fail("update the damage marker", cause))?;
+        node.admission.is_damaged.store(is_damaged, Ordering::Release);
+        metrics::gauge!("pennon_raft_damaged").set(u8::from(is_damaged));
+    }
+    Ok(())
+}
+
 /// As `Raft::initialize`, which would also campaign.
 async fn write_first_entry(node: &NodeState) -> Result<()> {
     tracing::info!(peers = ?node.config.peers, "creating a cluster");
     let members = node.config.peers.iter().map(|(id, address)| (id.0, BasicNode::new(address)));
     let entry = Entry {
         log_id: LogId::new(Vote::new(0, node.get_id()).leader_id, 0),
-        payload: EntryPayload::Membership(Membership::from(
-            members.collect::<std::collections::BTreeMap<_, _>>(),
-        )),
+        payload: EntryPayload::Membership(Membership::from(members.collect::<BTreeMap<_, _>>())),
     };
     node.log
         .set_cluster_id(Some(rand::random()))
@@ -215,13 +283,8 @@ async fn start_raft(
 
 async fn admit(node: &NodeState) -> Result<()> {
     node.log.flush().await.map_err(|cause| node.fail("write the log", cause))?;
-    if node.admission.is_damaged() {
-        let result = run_io(&node.snapshots.file_system, clear_damage_marker).await;
-        result.map_err(|cause| node.fail("remove the damage marker", cause))?;
-        node.admission.is_damaged.store(false, Ordering::Release);
-        metrics::gauge!("pennon_raft_damaged").set(0);
-    }
-    node.admission.lower_requirement(Requirement::LogId(None));
+    set_damage_marker(node, false).await?;
+    node.admission.set_requirement(Requirement::LogId(None));
     node.admission.set_status(Admission::Admitted);
     let raft = node.get_raft()?;
     raft.runtime_config().elect(true);

@@ -93,9 +93,7 @@ impl Evidence<'_> {
             })
         };
         let has_empty_disk = |node_id| self.reports.get(&node_id).is_some_and(is_empty);
-        let may_have_commits = best_report.last_log_id.is_some_and(|id| id.index > 0)
-            || self.reports.values().any(|report| report.is_damaged);
-        if has_majority(&has_empty_disk) && may_have_commits {
+        if has_majority(&has_empty_disk) && self.may_have_commits() {
             return Decision::Wait(
                 "a majority of the voters have corrupt or empty disks, so commits may be lost; \
                  restore a disk or force admission"
@@ -127,6 +125,21 @@ impl Evidence<'_> {
             (report.vote == Some(vote) && report.admission == Admission::Admitted).then_some(report)
         });
         follow(leader_report.map_or(Requirement::Unknown, |it| Requirement::LogId(it.last_log_id)))
+    }
+
+    /// Whether the reports tell which log this node needs.
+    pub fn is_sufficient(&self) -> bool {
+        matches!(self.decide(), Decision::Follow { requirement: Requirement::LogId(_), .. })
+    }
+
+    /// An empty disk has lost nothing while the cluster is being created.
+    pub fn has_lost_own_disk(&self) -> bool {
+        is_empty(&self.reports[&self.node_id]) && self.may_have_commits()
+    }
+
+    fn may_have_commits(&self) -> bool {
+        self.get_best_report().last_log_id.is_some_and(|id| id.index > 0)
+            || self.reports.values().any(|report| report.is_damaged)
     }
 
     /// The log of a smaller cluster can have a quorum without the configured peers, which then run

@@ -29,6 +29,10 @@ fn create_empty_report(voter_count: u64) -> Report {
         configured_node_ids: (1..=voter_count).collect(),
         applied_index: None,
         vote_token: Default::default(),
+        is_ready: false,
+        own_address: None,
+        addresses: BTreeMap::new(),
+        confirmed_addresses: BTreeMap::new(),
     }
 }
 

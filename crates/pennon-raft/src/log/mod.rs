@@ -24,6 +24,7 @@ pub use self::segments::RecoveryOptions;
 use self::segments::SegmentWriter;
 use self::state::{Checkpoint, LogState, Record};
 use crate::FileSystem;
+use crate::election_delay::ElectionDelay;
 use crate::file_system::run_io;
 use crate::types::{Entry, LogId, StoredMembership, Types, Vote, get_entry_bytes};
 
@@ -42,6 +43,7 @@ pub struct Log {
     appended: Arc<Notify>,
     /// Its entries are also in `state`, so it is bounded by the log's size.
     writes: mpsc::UnboundedSender<Write>,
+    pub election_delay: ElectionDelay,
 }
 
 impl Log {
@@ -54,7 +56,12 @@ impl Log {
             move |file_system: &dyn FileSystem| segments::recover_log(file_system, &options);
         let (state, writer) = run_io(&file_system, recover).await?;
         let (writes, receiver) = mpsc::unbounded_channel();
-        let log = Self { state: Arc::new(Mutex::new(state)), appended: Arc::default(), writes };
+        let log = Self {
+            state: Arc::new(Mutex::new(state)),
+            appended: Arc::default(),
+            writes,
+            election_delay: ElectionDelay::default(),
+        };
         Ok((log, run_writer(file_system, writer, receiver)))
     }
 
@@ -192,7 +199,8 @@ impl RaftLogStorage<Types> for Log {
         self.submit(IOFlushed::noop(), |checkpoint| {
             vec![Record::Checkpoint(Checkpoint { vote: Some(*vote), ..checkpoint })]
         })?;
-        self.flush().await
+        let started_at = Instant::now();
+        self.flush().await.inspect(|()| self.election_delay.record_step(started_at))
     }
 
     async fn append<I>(&mut self, entries: I, callback: IOFlushed<Types>) -> io::Result<()>

@@ -22,7 +22,7 @@ async fn collect_reports(
     node: &Arc<NodeState>,
     addresses: BTreeMap<u64, String>,
 ) -> BTreeMap<u64, Report> {
-    let mut reports = probe_peers(node, addresses, Probe { restarted_process: None }).await;
+    let mut reports = probe_peers(node, addresses, &Probe { restarted_process: None }).await;
     reports.insert(node.get_id(), node.build_report());
     reports
 }
@@ -94,6 +94,7 @@ pub async fn add_voter(node: &Arc<NodeState>, node_id: u64, address: String) -> 
         sleep(node.config.get_heartbeat_interval()).await;
         get_leading_raft(node)?;
     }
+    let _guard = node.membership_lock.lock().await;
     change_member(node, raft, node_id, true).await
 }
 
@@ -146,6 +147,7 @@ async fn change_member(
 }
 
 pub async fn remove_voter(node: &Arc<NodeState>, node_id: u64) -> Result<()> {
+    let _guard = node.membership_lock.lock().await;
     let raft = get_leading_raft(node)?;
     let membership = node.get_membership();
     if membership.get_node(&node_id).is_none() {
@@ -177,7 +179,7 @@ pub async fn transfer_leadership(node: &Arc<NodeState>) {
     let successor = get_target_voters(node)
         .into_iter()
         .filter(|&node_id| node_id != node.get_id() && is_admitted(&reports, node_id))
-        .max_by_key(|node_id| reports[node_id].last_log_id);
+        .max_by_key(|node_id| (reports[node_id].is_ready, reports[node_id].last_log_id));
     let Some(successor) = successor else { return };
     if raft.trigger().transfer_leader(successor).await.is_ok() {
         let mut leadership = node.proposer.leadership.subscribe();

@@ -17,7 +17,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 pub use self::state::NodeState;
-use crate::admission::{AdmissionState, IssuedToken, run_admission};
+use crate::admission::{AdmissionState, IssuedToken, get_recovery_epoch, run_admission};
 use crate::applier::{Applier, SharedStateMachine, share_state_machine};
 use crate::damage::is_marked_damaged;
 use crate::file_system::run_io;
@@ -107,9 +107,28 @@ impl<S: StateMachine> RaftNode<S> {
         self.state.get_addresses().into_iter().map(|(id, address)| (NodeId(id), address)).collect()
     }
 
+    /// As [`Self::get_members`], without the learners. Empty while the node has no log.
+    pub fn get_voters(&self) -> Vec<(NodeId, String)> {
+        let (membership, mut members) = (self.state.get_membership(), self.get_members());
+        members.retain(|(node_id, _)| membership.voter_ids().any(|voter_id| voter_id == node_id.0));
+        members
+    }
+
     /// Whether the restart rule lets this node campaign, and vote without restriction.
     pub fn is_admitted(&self) -> bool {
         self.state.admission.is_admitted()
+    }
+
+    /// Whether this node is admitted, and has applied the log that it started with or copied.
+    pub fn is_ready(&self) -> bool {
+        self.state.admission.is_ready()
+    }
+
+    /// Grows before a forced admission takes effect. The log of a leader may lack committed entries
+    /// of lower epochs.
+    pub fn get_recovery_epoch(&self) -> u64 {
+        let vote = self.state.log.lock_state().checkpoint.vote;
+        vote.map_or(0, |vote| get_recovery_epoch(vote.leader_id.term))
     }
 
     /// The random number that the cluster got at its creation. A leader always has it.
@@ -209,6 +228,8 @@ async fn start_node(
         admission: AdmissionState::new(is_damaged),
         issued_token: IssuedToken::new(),
         received_tokens: Default::default(),
+        peer_addresses: Default::default(),
+        membership_lock: Default::default(),
         is_leader_silent: Default::default(),
         raft: Default::default(),
         failure: Default::default(),

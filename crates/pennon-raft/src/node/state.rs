@@ -10,10 +10,12 @@ use openraft::{BasicNode, LogIdOptionExt};
 use pennon_core::{Error, NodeId, Result, error};
 use tokio::sync::{SetOnce, watch};
 
+use crate::addresses::PeerAddresses;
 use crate::admission::{AdmissionState, IssuedToken, ReceivedTokens};
+use crate::file_system::run_io;
 use crate::leadership::Proposer;
 use crate::log::Log;
-use crate::messages::Report;
+use crate::messages::{MAX_INLINE_REQUEST_BYTES, Report};
 use crate::snapshot::SnapshotStore;
 use crate::snapshot::transfer::SnapshotReceiver;
 use crate::types::{Raft, StoredMembership};
@@ -31,6 +33,9 @@ pub struct NodeState {
     pub admission: AdmissionState,
     pub issued_token: IssuedToken,
     pub received_tokens: ReceivedTokens,
+    pub peer_addresses: PeerAddresses,
+    /// Held from the check of a membership change until it has committed.
+    pub membership_lock: tokio::sync::Mutex<()>,
     /// Set while a leader without a quorum sends nothing, so that its followers campaign.
     pub is_leader_silent: AtomicBool,
     /// Set once the restart rule has restored the vote.
@@ -91,12 +96,32 @@ impl NodeState {
     }
 
     pub fn resolve_address(&self, node_id: u64, member: &BasicNode) -> String {
-        self.config.peers.get(&NodeId(node_id)).unwrap_or(&member.addr).clone()
+        let confirmed = self.peer_addresses.confirmed.lock();
+        let address = confirmed.get(&node_id).or(self.config.peers.get(&NodeId(node_id)));
+        address.unwrap_or(&member.addr).clone()
+    }
+
+    pub fn get_own_address(&self) -> Option<String> {
+        self.config.peers.get(&self.config.node_id).cloned()
+    }
+
+    /// Runs `codec`, which encodes or decodes a request of `size_bytes`.
+    pub async fn run_codec<T: Send + 'static>(
+        &self,
+        size_bytes: u64,
+        codec: impl FnOnce() -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        if size_bytes <= MAX_INLINE_REQUEST_BYTES {
+            return codec();
+        }
+        let result = run_io(&self.snapshots.file_system, |_| Ok(codec())).await;
+        result.map_err(|cause| error!(Unavailable, "{cause}"))?
     }
 
     pub fn resolve_addresses(&self, membership: &StoredMembership) -> BTreeMap<u64, String> {
         if membership.log_id().is_none() {
-            return self.config.peers.iter().map(|(id, address)| (id.0, address.clone())).collect();
+            let peers = self.config.peers.iter().map(|(id, it)| (id.0, BasicNode::new(it)));
+            return peers.map(|(id, peer)| (id, self.resolve_address(id, &peer))).collect();
         }
         membership.nodes().map(|(&id, member)| (id, self.resolve_address(id, member))).collect()
     }
@@ -111,7 +136,7 @@ impl NodeState {
     }
 
     pub fn build_report(&self) -> Report {
-        // These three only advance, and are read first so that they hold for the vote and the log.
+        // These three are read first so that they hold for the vote and the log.
         let (admission, is_vote_restored) = (self.admission.get_status(), self.raft.initialized());
         let is_damaged = self.admission.is_damaged();
         let (vote, last_log_id) = {
@@ -122,7 +147,8 @@ impl NodeState {
             cluster_id: self.log.get_cluster_id(),
             create_cluster: self.config.create_cluster,
             process_id: self.process_id,
-            is_damaged,
+            // An empty node marks itself before it saves a vote.
+            is_damaged: is_damaged || self.admission.is_damaged(),
             admission,
             is_vote_restored,
             vote,
@@ -131,6 +157,10 @@ impl NodeState {
             configured_node_ids: self.config.peers.keys().map(|node_id| node_id.0).collect(),
             applied_index: *self.published_index.borrow(),
             vote_token: self.issued_token.get(),
+            is_ready: self.admission.is_ready(),
+            own_address: self.get_own_address(),
+            addresses: self.get_addresses(),
+            confirmed_addresses: self.peer_addresses.confirmed.lock().clone(),
         }
     }
 }

@@ -1,0 +1,43 @@
+//! What a node does once the operator has overridden the restart rule.
+//!
+//! It still waits for the log of a peer that was running at that time, even if the peer misses a
+//! probe. It also raises the term to the next multiple of `TERMS_PER_RECOVERY_EPOCH`. Raft makes the
+//! term durable and passes it on, so every later leader knows that its log may lack commits.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use crate::messages::Report;
+use crate::types::{LogId, Vote};
+
+const TERMS_PER_RECOVERY_EPOCH: u64 = 1_000_000;
+/// A peer that has been silent for this long at the time of the override counts as lost.
+const PEER_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub fn get_recovery_epoch(term: u64) -> u64 {
+    term / TERMS_PER_RECOVERY_EPOCH
+}
+
+/// The first vote of the epoch after that of `last_log_id`.
+pub fn build_recovery_vote(node_id: u64, last_log_id: Option<LogId>) -> Vote {
+    let epoch = get_recovery_epoch(last_log_id.map_or(0, |log_id| log_id.leader_id.term));
+    Vote::new((epoch + 1) * TERMS_PER_RECOVERY_EPOCH, node_id)
+}
+
+/// The last report of each node.
+#[derive(Default)]
+pub struct ReportHistory(BTreeMap<u64, (Instant, Report)>);
+
+impl ReportHistory {
+    pub fn record_reports(&mut self, reports: &BTreeMap<u64, Report>) {
+        self.0.extend(reports.iter().map(|(id, report)| (*id, (Instant::now(), report.clone()))));
+    }
+
+    /// The reports of the nodes that were running at `forced_at`, or have run since.
+    pub fn list_surviving_reports(&self, forced_at: Instant) -> BTreeMap<u64, Report> {
+        let entries = self.0.iter().filter(|(_, (seen_at, _))| *seen_at + PEER_TIMEOUT > forced_at);
+        entries.map(|(id, (_, report))| (*id, report.clone())).collect()
+    }
+}
