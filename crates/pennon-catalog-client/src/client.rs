@@ -15,9 +15,9 @@ use pennon_core::{
     Result, RowId, TableId, TableState, TransactionId, Version, ensure, error,
 };
 use pennon_proto::catalog::{
-    CatalogStatus, Clock, Command, CommandResult, CommitOperation, LandedCommit, LoadReport, Query,
-    QueryResult, RoundLane, SharedRounds, TableStatus, VersionInfo, VersionRange,
-    build_system_clock, method,
+    BUCKET_TOKEN_TIMEOUT, BucketTokenReply, CatalogStatus, Clock, Command, CommandResult,
+    CommitOperation, LandedCommit, LoadReport, Query, QueryResult, RoundLane, SharedRounds,
+    TableStatus, VersionInfo, VersionRange, build_system_clock, method,
 };
 use pennon_transport::{
     Channel, Connector, Credential, TcpConnector, decode_message, encode_message, supervise_task,
@@ -441,6 +441,33 @@ impl CatalogClient {
         let channels = self.shared.sessions.discovery.list_channels();
         let calls: Vec<_> = channels.into_iter().map(get_node_status).collect();
         select_ok(calls).await.map(|(status, _)| status).map_err(convert_read_error)
+    }
+
+    /// Whether a voter of `cluster_id` that has verified its own bucket finds `token` there.
+    pub async fn find_bucket_token(&self, cluster_id: u64, token: u128) -> Result<bool> {
+        let ask_voter = |channel: Channel| {
+            Box::pin(async move {
+                let request = (cluster_id, token);
+                let reply: BucketTokenReply = channel
+                    .call_message(method::FIND_BUCKET_TOKEN, &request, BUCKET_TOKEN_TIMEOUT)
+                    .await?;
+                let is_present = reply.is_verified.then_some(reply.is_present);
+                is_present
+                    .ok_or_else(|| error!(Unavailable, "the voter has not verified its bucket"))
+            })
+        };
+        let channels = self.shared.sessions.discovery.list_channels();
+        let result = select_ok(Vec::from_iter(channels.into_iter().map(ask_voter))).await;
+        result.map(|(is_present, _)| is_present).map_err(|cause| error!(Unavailable, "{cause}"))
+    }
+
+    /// Returns once the current session with a leader, or else the next one, has closed.
+    pub async fn wait_for_session_end(&self) {
+        loop {
+            if let Ok(session) = self.shared.sessions.wait_for_session(Duration::ZERO).await {
+                return session.closed.cancelled().await;
+            }
+        }
     }
 
     /// Overrides the restart rule on the catalog node at `address`.

@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep_until};
 use crate::{
     archive::{ArchiveReader, Checkpoint, Trailer, encode_block, format_object_key},
     leader_handle::LeaderHandle,
+    restore::record_earlier_archive,
     state::{
         ArchiveUpdate, BlockAddress, CatalogState, ClosedSpan, GarbageBatch, Output, Record,
         Segment, Span, TableRecord, TableUpdate,
@@ -38,21 +39,22 @@ const MAX_UPLOAD_BYTES_PER_S: f64 = 40e6;
 /// Archives everything that is committed. The caller holds the leader's archive lock.
 pub(crate) async fn archive_state(leader: &LeaderHandle) -> Result<()> {
     let context = &leader.context;
-    if context.has_added_table() {
+    context.replica.state.lock().check_not_restoring()?;
+    record_earlier_archive(leader).await?;
+    let has_claimed_bucket = context.has_claimed_bucket();
+    if has_claimed_bucket {
         context.bucket.wait_for_write_access().await?;
     }
     let max_span_age_ms = context.config.archive_interval_ms * MAX_SPAN_INTERVAL_COUNT;
     let mut state = context.replica.clone_state();
     let mut writer = None;
-    // A new cluster with no table writes nothing, or a later restore would choose its archive.
-    let is_in_use =
-        state.archive.last_object_id.is_some() || state.iter_archived_tables().next().is_some();
     let is_changed =
         state.metadata_version != state.archive.metadata_version || state.archive.needs_directory;
-    if is_in_use && is_changed
-        || state
-            .iter_archived_tables()
-            .any(|(_, table)| TablePlan::new(&state, table, max_span_age_ms).has_work())
+    if has_claimed_bucket
+        && (is_changed
+            || state
+                .iter_archived_tables()
+                .any(|(_, table)| TablePlan::new(&state, table, max_span_age_ms).has_work()))
     {
         let Output::ArchiveObjectId(object_id) =
             leader.sequencer.submit_record(Record::ReserveArchiveObject).await?
@@ -135,6 +137,7 @@ fn build_trailer(state: &CatalogState, update: ArchiveUpdate) -> Trailer {
             .map(|(dropped, _)| dropped.clone())
             .collect(),
         owned_since_ms: state.get_ownership_start_ms().unwrap_or(state.created_at_ms),
+        max_transaction_ms: state.get_max_transaction_ms(),
         update,
         tables: Vec::new(),
     }

@@ -2,13 +2,13 @@
 
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
-use futures::future::join_all;
-use pennon_core::{Error, Result, error};
-use pennon_proto::catalog::{Command, method};
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use pennon_core::{Error, Result, ensure, error};
+use pennon_proto::catalog::{BUCKET_TOKEN_TIMEOUT, BucketTokenReply, Command, method};
 use pennon_raft::Network;
 use pennon_store::OWNER_KEY;
 use pennon_transport::{decode_message, encode_message};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::{
     context::Context,
@@ -17,6 +17,8 @@ use crate::{
 };
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// How long a verified voter has to contradict a majority that has just restarted.
+const MINORITY_REPLY_TIMEOUT: Duration = Duration::from_millis(500);
 const RENEWALS_PER_LEASE: u32 = 4;
 
 /// Returns the reason why this node must stop. `get_leader` is set while the node leads.
@@ -26,8 +28,12 @@ pub(crate) async fn guard_bucket(
     get_leader: impl Fn() -> Option<Arc<Leader>>,
 ) -> Result<Infallible> {
     let verify_and_renew = async {
-        verify_store(context).await?;
-        Result::Ok(renew_leases(context, &get_leader).await)
+        context.bucket.set_identity(context.store.wait_for_identity().await?);
+        tokio::select! {
+            biased;
+            cause = renew_leases(context, &get_leader) => Ok(cause),
+            Err(cause) = verify_shared_bucket(context, network) => Err(cause),
+        }
     };
     let cause = tokio::select! {
         biased;
@@ -43,14 +49,16 @@ pub(crate) async fn guard_bucket(
             cause = message,
             "refusing requests, and stopping when the ownership lease ends"
         );
-        while let Some(leader) = get_leader()
-            && let Err(error) =
-                leader.execute_command(context.new_transaction_id(), Command::Archive).await
-        {
-            tracing::warn!(%error, "cannot archive the last commits");
+        // This node may become the leader at any time. An archive with no change writes nothing.
+        loop {
+            if let Some(leader) = get_leader()
+                && let Err(error) =
+                    leader.execute_command(context.new_transaction_id(), Command::Archive).await
+            {
+                tracing::warn!(%error, "cannot archive the last commits");
+            }
             sleep(RETRY_DELAY).await;
         }
-        std::future::pending::<()>().await
     };
     let remaining_lease = context.bucket.get_remaining_lease();
     if !remaining_lease.is_zero() {
@@ -59,21 +67,62 @@ pub(crate) async fn guard_bucket(
     Err(cause)
 }
 
-/// Waits out an outage of the store, during which the node votes but is not ready.
-async fn verify_store(context: &Context) -> Result<()> {
-    let verify = async || -> Result<_> {
-        let identity = context.store.get_or_create_identity().await?;
-        context.store.probe_conditional_put(identity.clone()).await.map(|()| identity)
-    };
-    loop {
-        match verify().await {
-            Err(error) if error.kind.is_transient() => {
-                tracing::warn!(%error, "waiting for the store");
-                sleep(RETRY_DELAY).await;
+/// Waits out an outage of the store or of the peers, during which the node votes but is not ready.
+async fn verify_shared_bucket(context: &Context, network: &dyn Network) -> Result<()> {
+    context
+        .store
+        .verify_shared_bucket(|token| find_token_on_voters(context, network, token))
+        .await?;
+    context.bucket.set_shared();
+    Ok(())
+}
+
+/// One voter that has passed this check decides it. Without one, a majority must find the token.
+async fn find_token_on_voters(
+    context: &Context,
+    network: &dyn Network,
+    token: u128,
+) -> Result<bool> {
+    let request = encode_message(&(context.get_cluster_id()?, token))?.into_bytes();
+    let (node_id, members) = (context.config.node_id, context.raft.get_voters());
+    let ask_voter = |address| {
+        let request = &request;
+        async move {
+            loop {
+                let call = network.call(
+                    address,
+                    method::FIND_BUCKET_TOKEN,
+                    request.clone(),
+                    BUCKET_TOKEN_TIMEOUT,
+                );
+                match call.await.and_then(|reply| decode_message::<BucketTokenReply>(&reply)) {
+                    Ok(reply) => return reply,
+                    Err(_) => sleep(RETRY_DELAY).await,
+                }
             }
-            result => return result.map(|identity| context.bucket.set_identity(identity)),
+        }
+    };
+    let mut replies = FuturesUnordered::new();
+    for (_, address) in members.iter().filter(|(id, _)| *id != node_id) {
+        replies.push(ask_voter(address.as_str()));
+    }
+    let mut sharing_count = members.len() - replies.len();
+    let mut deadline = Instant::now() + BUCKET_TOKEN_TIMEOUT;
+    while let Ok(Some(reply)) = timeout_at(deadline, replies.next()).await {
+        if reply.is_verified {
+            return Ok(reply.is_present);
+        }
+        sharing_count += usize::from(reply.is_present);
+        if sharing_count > members.len() / 2 {
+            deadline = deadline.min(Instant::now() + MINORITY_REPLY_TIMEOUT);
         }
     }
+    ensure!(
+        sharing_count > members.len() / 2,
+        Unavailable,
+        "only {sharing_count} voters have found the token"
+    );
+    Ok(true)
 }
 
 /// Returns once the cluster is known not to own the bucket.
@@ -82,7 +131,7 @@ async fn renew_leases(context: &Context, get_leader: impl Fn() -> Option<Arc<Lea
     loop {
         let mut delay = RETRY_DELAY.min(max_delay);
         // The claim precedes the first table, so a read that starts after it finds the marker.
-        if context.has_added_table() {
+        if context.has_claimed_bucket() {
             match find_foreign_bucket(context, get_leader()).await {
                 Ok(Some(cause)) => return cause,
                 Ok(None) => {
@@ -135,7 +184,7 @@ async fn borrow_leases(context: &Context, network: &dyn Network) -> Infallible {
     };
     loop {
         sleep(interval / 2).await;
-        if context.has_added_table() && context.bucket.get_remaining_lease() < interval * 2 {
+        if context.has_claimed_bucket() && context.bucket.get_remaining_lease() < interval * 2 {
             join_all(context.list_member_addresses().into_iter().map(borrow_lease)).await;
         }
     }

@@ -37,6 +37,8 @@ pub(crate) struct LentLease {
 #[derive(Default)]
 struct Status {
     identity: Option<Bytes>,
+    /// Whether the other voters have read what this node wrote, which a copy of their bucket fails.
+    is_shared: bool,
     /// The owner marker, once it has named this cluster.
     owner_marker: Option<Bytes>,
     /// What the last lender of a lease has verified.
@@ -63,6 +65,25 @@ impl BucketState {
 
     pub fn set_identity(&self, identity: Bytes) {
         self.status.send_modify(|status| status.identity = Some(identity));
+    }
+
+    pub fn set_shared(&self) {
+        self.status.send_modify(|status| status.is_shared = true);
+    }
+
+    pub fn is_shared(&self) -> bool {
+        self.status.borrow().is_shared
+    }
+
+    pub async fn wait_until_shared(&self) -> Result<()> {
+        let mut status = self.status.subscribe();
+        let wait = timeout(RENEWAL_TIMEOUT, status.wait_for(|status| status.is_shared));
+        wait.await.map(drop).map_err(|_| {
+            error!(
+                Unavailable,
+                "the catalog leader has not confirmed that the other voters share its bucket"
+            )
+        })
     }
 
     /// `None` until this node has verified the bucket, and its owner if the cluster `has_tables`.
@@ -138,6 +159,7 @@ impl BucketState {
 
     /// As [`Self::wait_for_lease`], for a write to this node's bucket.
     pub async fn wait_for_write_access(&self) -> Result<()> {
+        self.wait_until_shared().await?;
         self.wait_for_lease().await?;
         ensure!(
             self.status.borrow().owner_marker.is_some(),
@@ -163,6 +185,7 @@ mod tests {
         let bucket = BucketState::new(std::sync::Arc::new(|| 0));
         let lease = LentLease { remainder: Duration::from_secs(3600), fingerprint: None };
         bucket.borrow_lease(bucket.get_timestamp(), lease);
+        bucket.set_shared();
         bucket.wait_for_lease().await.unwrap();
         bucket.wait_for_write_access().await.unwrap_err();
         bucket.set_owner_marker("marker".into());

@@ -50,16 +50,15 @@ impl Context {
             .ok_or_else(|| error!(Unavailable, "the node is in no cluster yet"))
     }
 
-    /// Whether the cluster has ever had a table, and has therefore claimed its bucket.
-    pub fn has_added_table(&self) -> bool {
-        self.replica.state.lock().has_added_table()
+    pub fn has_claimed_bucket(&self) -> bool {
+        self.replica.state.lock().has_claimed_bucket()
     }
 
     /// Starts `change` under the ownership lease, and returns its result only if the lease still
-    /// holds. A cluster that has never had a table has no lease, and no restore replaces it.
+    /// holds. A cluster that has not claimed its bucket has no lease, and no restore replaces it.
     pub async fn run_under_lease<T>(&self, change: impl Future<Output = Result<T>>) -> Result<T> {
         let confirm_ownership = async || {
-            if self.bucket.get_remaining_lease().is_zero() && self.has_added_table() {
+            if self.bucket.get_remaining_lease().is_zero() && self.has_claimed_bucket() {
                 self.bucket.wait_for_lease().await?;
             }
             self.bucket.check_not_fenced()

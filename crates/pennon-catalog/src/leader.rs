@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::{FutureExt, future::join_all};
 use pennon_core::{
     CommitRequest, CommitResult, Intent, LeaseId, RequestDigest, Result, TransactionId, ensure,
     error,
@@ -24,14 +24,15 @@ use crate::{
     cleanup::{find_newest_manifest_time_ms, run_cleanup},
     clock::sample_voter_clocks,
     context::Context,
+    forced_recovery::{needs_recovery, run_recovery},
     leader_handle::LeaderHandle,
-    ownership::{claim_bucket, needs_ownership_lease},
+    ownership::{claim_bucket, claim_bucket_for_metadata, needs_ownership_lease},
     placement::NodeMonitor,
     prepared_commit::PreparedCommit,
     queries::{TableView, answer_query},
     renumbering::{renumber_if_due, run_renumbering},
     request_queue::MAX_ENTRY_INTERVAL,
-    restore::restore_catalog,
+    restore::{record_earlier_archive, restore_catalog},
     sequencer::{Request, Sequencer},
     state::{CommandContext, Output, Record},
     threads::Threads,
@@ -55,6 +56,8 @@ pub(crate) struct Leader {
     archive_lock: tokio::sync::Mutex<()>,
     /// Lets concurrent declarations of the first tables share one claim of the bucket.
     first_claim: tokio::sync::OnceCell<()>,
+    /// Set once the state is known not to be behind the archive.
+    recovery: tokio::sync::SetOnce<()>,
 }
 
 impl Leader {
@@ -76,17 +79,34 @@ impl Leader {
         tasks.spawn_on(run_sequencer, &sequencer_thread);
         let handle = Arc::new(LeaderHandle::new(context.clone(), sequencer));
         let (nodes, archive_lock, first_claim) = Default::default();
-        let leader = Arc::new(Self { context, term, handle, nodes, archive_lock, first_claim });
+        let recovery = tokio::sync::SetOnce::new_with((!needs_recovery(&context)).then_some(()));
+        let leader =
+            Arc::new(Self { context, term, handle, nodes, archive_lock, first_claim, recovery });
         tasks.spawn_on(leader.handle.clone().run_read_rounds(), &raft);
         tasks.spawn(leader.nodes.clone().run(leader.handle.clone()));
-        tasks.spawn_on(run_renumbering(leader.handle.clone()), &background);
+        for job in [
+            run_renumbering(leader.handle.clone()).boxed(),
+            run_cleanup(leader.handle.clone()).boxed(),
+        ] {
+            let leader = leader.clone();
+            tasks.spawn_on(async move { leader.recovery.wait().then(|()| job).await }, &background);
+        }
         tasks.spawn_on(leader.clone().run_archiver(), &background);
-        tasks.spawn_on(run_cleanup(leader.handle.clone()), &background);
         (leader, tasks)
+    }
+
+    fn check_recovered(&self) -> Result<()> {
+        ensure!(
+            self.recovery.initialized(),
+            Unavailable,
+            "the catalog is comparing its log with the archive after a forced admission"
+        );
+        Ok(())
     }
 
     /// Answers on the connection's task, except for requests that compute or wait for long.
     pub async fn handle_request(self: Arc<Self>, method: u8, body: Bytes) -> Result<Body> {
+        self.check_recovered()?;
         let replica = &self.context.replica;
         match method {
             method::COMMIT if body.len() > MAX_INLINE_BYTES => {
@@ -208,13 +228,17 @@ impl Leader {
     ) -> Result<CommandResult> {
         match command {
             Command::AddVoter { node_id, address } => {
+                ensure!(
+                    !self.context.replica.state.lock().metadata.cache_nodes.contains_key(&node_id),
+                    AlreadyExists,
+                    "a cache node has node_id {node_id}; give each node its own node_id"
+                );
                 self.context.raft.add_voter(node_id, address).await?
             }
             Command::RemoveVoter { node_id } => self.context.raft.remove_voter(node_id).await?,
             Command::Archive => {
                 self.handle.confirm_leadership().await?;
-                let _guard = self.archive_lock.lock().await;
-                archive_state(&self.handle).await?;
+                self.write_archive(true).await?;
             }
             Command::Restore => {
                 let _guard = self.archive_lock.lock().await;
@@ -230,11 +254,18 @@ impl Leader {
                     Command::DeclareTable { .. }
                         | Command::StageTable { .. }
                         | Command::RegisterTable(_)
-                ) && !self.context.has_added_table()
+                ) && !self.context.has_claimed_bucket()
                 {
                     self.first_claim.get_or_try_init(|| claim_bucket(&self.handle)).await?;
                 }
+                let is_deregistration = matches!(command, Command::DeregisterTable { .. });
                 let result = self.log_command(transaction_id, command).await?;
+                if is_deregistration {
+                    // A restore must not take the table back from its new owner.
+                    self.write_archive(true).await.map_err(|cause| {
+                        error!(OutcomeUnknown, "the deregistration is not archived: {cause}")
+                    })?;
+                }
                 if let CommandResult::Table(info) = &result {
                     renumber_if_due(&self.handle, info.id).await;
                 }
@@ -356,14 +387,28 @@ impl Leader {
         })
     }
 
+    async fn write_archive(&self, is_requested: bool) -> Result<()> {
+        let _guard = self.archive_lock.lock().await;
+        self.check_recovered()?;
+        claim_bucket_for_metadata(&self.handle, is_requested).await?;
+        archive_state(&self.handle).await
+    }
+
     async fn run_archiver(self: Arc<Self>) {
+        let guard = self.archive_lock.lock().await;
+        if !self.recovery.initialized() {
+            run_recovery(&self.handle).await;
+            let _ = self.recovery.set(());
+        }
+        // Each archive repeats it after a failure.
+        let _ = record_earlier_archive(&self.handle).await;
+        drop(guard);
         let mut ticks = interval(Duration::from_millis(self.context.config.archive_interval_ms));
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         ticks.reset();
         loop {
             ticks.tick().await;
-            let _guard = self.archive_lock.lock().await;
-            if let Err(error) = archive_state(&self.handle).await {
+            if let Err(error) = self.write_archive(false).await {
                 tracing::warn!(%error, "cannot archive");
             }
         }

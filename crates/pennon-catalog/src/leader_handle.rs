@@ -6,7 +6,11 @@ use futures::{StreamExt, TryStreamExt, stream};
 use pennon_core::Result;
 use pennon_proto::catalog::SharedRounds;
 
-use crate::{context::Context, sequencer::Sequencer};
+use crate::{
+    context::Context,
+    sequencer::Sequencer,
+    state::{Record, RecoveryStep},
+};
 
 const MAX_CONCURRENT_TASK_COUNT: usize = 32;
 
@@ -25,6 +29,10 @@ impl LeaderHandle {
     /// everything committed before the call.
     pub async fn confirm_leadership(&self) -> Result<u64> {
         self.read_rounds.join_next_round(None).await
+    }
+
+    pub async fn submit_recovery_step(&self, step: RecoveryStep) -> Result<()> {
+        self.sequencer.submit_record(Record::Recovery(step)).await.map(drop)
     }
 
     /// Serves [`Self::confirm_leadership`].

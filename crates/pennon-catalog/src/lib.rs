@@ -9,6 +9,7 @@ mod clock;
 mod config;
 mod context;
 mod feed;
+mod forced_recovery;
 mod inspection;
 mod leader;
 mod leader_handle;

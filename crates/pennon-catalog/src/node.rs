@@ -6,8 +6,8 @@ use arc_swap::ArcSwapOption;
 use bytes::Bytes;
 use pennon_core::{Error, NodeId, Result, ensure, error};
 use pennon_proto::catalog::{
-    CatalogMemberStatus, CatalogSettings, CatalogStatus, Clock, ClusterIdentity, Heartbeat,
-    LeaderReply, method,
+    BucketTokenReply, CatalogMemberStatus, CatalogSettings, CatalogStatus, Clock, ClusterIdentity,
+    Heartbeat, LeaderReply, method,
 };
 use pennon_raft::{
     Admission, FileSystem, MemberStatus, Network, RAFT_METHODS, RaftConfig, RaftNode,
@@ -26,6 +26,7 @@ use crate::{
     clock::CatalogClock,
     config::CatalogConfig,
     context::Context,
+    forced_recovery::needs_recovery,
     leader::Leader,
     machine::{Machine, Replica},
     state::MARK_LIFETIME_MS,
@@ -121,17 +122,19 @@ impl NodeState {
         let raft = &self.context.raft;
         let has_leader = raft.watch_leadership().borrow().leader.is_some();
         has_leader
-            && raft.is_admitted()
+            && raft.is_ready()
+            && self.context.bucket.is_shared()
+            && !needs_recovery(&self.context)
             && !self.failure.initialized()
             && self.describe_cluster().is_some()
-            && self.context.bucket.get_own_fingerprint(self.context.has_added_table()).is_some()
+            && self.context.bucket.get_own_fingerprint(self.context.has_claimed_bucket()).is_some()
     }
 
     /// A cluster with no table must not claim a bucket that no cache node has verified.
     fn describe_cluster(&self) -> Option<ClusterIdentity> {
         let bucket = &self.context.bucket;
         bucket.check_not_fenced().ok()?;
-        let has_tables = self.context.has_added_table();
+        let has_tables = self.context.has_claimed_bucket();
         let bucket = bucket.get_fingerprint(has_tables);
         let settings = CatalogSettings { deletion_mark_lifetime_s: MARK_LIFETIME_MS / 1000 };
         let cluster_id = self.context.get_cluster_id().ok()?;
@@ -367,6 +370,23 @@ impl Handler for CatalogNode {
                     "this is not node {node_id}"
                 );
                 encode_message(&(context.clock)())
+            }
+            method::FIND_BUCKET_TOKEN => {
+                let (cluster_id, token) = decode_message(&body)?;
+                self.state.check_cluster_id(cluster_id)?;
+                // The connection may be on Raft's thread, which must drive no store request.
+                let store = context.store.clone();
+                let read = context
+                    .threads
+                    .background
+                    .spawn(async move { store.has_bucket_token(token).await });
+                let is_present = AbortOnDropHandle::new(read)
+                    .await
+                    .map_err(|cause| error!(Unavailable, "{cause}"))??;
+                encode_message(&BucketTokenReply {
+                    is_present,
+                    is_verified: context.bucket.is_shared(),
+                })
             }
             method::GET_STATUS => encode_message(&Box::pin(self.state.get_status()).await),
             method::FORCE_ADMISSION => {

@@ -1,8 +1,8 @@
 //! The marker that names the one cluster that may add tables to a bucket and delete from it.
 //!
 //! Cleanup takes every object that its own catalog does not reference for an orphan, so two clusters
-//! would delete each other's. A cluster claims the bucket before it adds its first table, and
-//! confirms the claim before it deletes. Only a restore replaces the claim of another cluster.
+//! would delete each other's. A cluster claims the bucket before its first table or archive object,
+//! and confirms the claim before it deletes. Only a restore replaces the claim of another cluster.
 
 use std::time::Duration;
 
@@ -17,6 +17,7 @@ use crate::{
     config::DEFAULT_OWNERSHIP_LEASE_MS,
     context::Context,
     leader_handle::LeaderHandle,
+    state::RecoveryStep,
 };
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -97,7 +98,8 @@ pub(crate) async fn has_own_archive(context: &Context) -> Result<bool> {
 /// Fails if another cluster owns the bucket, or if this cluster's tables are in another bucket.
 pub(crate) async fn claim_bucket(leader: &LeaderHandle) -> Result<()> {
     let context = &leader.context;
-    let has_tables = context.has_added_table();
+    context.bucket.wait_until_shared().await?;
+    let has_tables = context.has_claimed_bucket();
     let mut ownership = read_ownership(context).await?;
     if ownership.is_none() {
         ensure!(
@@ -117,6 +119,25 @@ pub(crate) async fn claim_bucket(leader: &LeaderHandle) -> Result<()> {
         InvalidInput,
         "the bucket belongs to another cluster, which {OWNER_KEY} names. Use another bucket. If that cluster is lost, run `pennon restore`, or delete {OWNER_KEY} to start without its tables"
     );
+    Ok(())
+}
+
+/// Lets a cluster with no table archive its namespaces and API keys. Its archive would hide that of
+/// an earlier cluster, so it does not do that unless the archive `is_requested`.
+pub(crate) async fn claim_bucket_for_metadata(
+    leader: &LeaderHandle,
+    is_requested: bool,
+) -> Result<()> {
+    let state = leader.context.replica.clone_state();
+    let has_metadata = !state.metadata.namespaces.is_empty() || !state.metadata.api_keys.is_empty();
+    if has_metadata
+        && !state.has_claimed_bucket()
+        && (is_requested || state.recovery.earlier_object_id == Some(0))
+    {
+        state.check_not_restoring()?;
+        claim_bucket(leader).await?;
+        leader.submit_recovery_step(RecoveryStep::RecordClaim).await?;
+    }
     Ok(())
 }
 

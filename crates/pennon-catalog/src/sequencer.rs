@@ -29,6 +29,8 @@ const BUSY_TICK_INTERVAL: Duration = Duration::from_millis(8);
 const IDLE_TICK_INTERVAL: Duration = Duration::from_millis(250);
 /// Ticks visit each table once in this period.
 const TABLE_VISIT_PERIOD: Duration = Duration::from_secs(2);
+/// The further visits in that period, which shorten it for a small catalog.
+const EXTRA_TABLE_VISIT_COUNT: usize = 120;
 
 pub(crate) enum Request {
     Commit(Vec<CommitRequest>, RequestDigest, Option<PreparedCommit>),
@@ -163,7 +165,8 @@ impl Pipeline {
             now_ms,
             transaction_lifetime_ms: self.context.config.transaction_lifetime_s * 1000,
             orphan_age_ms: self.context.config.orphan_age_s * 1000,
-            table_count: (state.tables.len() as f64 * table_share) as usize + 16,
+            table_count: ((state.tables.len() + EXTRA_TABLE_VISIT_COUNT) as f64 * table_share)
+                .ceil() as usize,
         })
     }
 

@@ -21,6 +21,7 @@ mod request_digest;
 mod resolve;
 mod restores;
 mod row_ids;
+pub mod state_diffs;
 pub mod stored_format;
 mod table;
 mod version_sequence;

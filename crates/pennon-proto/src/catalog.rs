@@ -53,6 +53,8 @@ pub mod method {
     pub const GET_OWNERSHIP_LEASE: u8 = 151;
     /// Any node. A cluster id and the node's id, to the Unix time of its wall clock.
     pub const GET_WALL_TIME: u8 = 160;
+    /// Any node. A cluster id and the `u128` token that the sender has written, to `BucketTokenReply`.
+    pub const FIND_BUCKET_TOKEN: u8 = 152;
 }
 
 /// Returns the Unix time in milliseconds. The simulation injects its own.

@@ -15,7 +15,7 @@ use tokio_util::sync::CancellationToken;
 use crate::{
     CacheConfig,
     api::{Authorizer, Services, rest, rpc},
-    cluster::{ClusterView, build_cluster_verifier},
+    cluster::{BucketGuard, ClusterView, build_cluster_verifier},
     fetch::Fetcher,
     jobs::{
         compaction::{self, Compactor},
@@ -35,6 +35,7 @@ use crate::{
 /// Runs a cache node until `shutdown`. It counts all memory of the process in `memory_bytes`.
 pub async fn run(config: CacheConfig, shutdown: CancellationToken) -> Result<()> {
     let store = Arc::new(Store::new(config.store.clone())?);
+    store.suspend_writes();
     run_node(config, store, shutdown, true, |_| {}).await
 }
 
@@ -92,6 +93,7 @@ async fn run_node(
     let result = tokio::select! {
         result = async { tokio::try_join!(rpc_server, http_server, control) } => result.map(drop),
         failure = cluster.catalog.wait_for_failure() => Err(failure),
+        failure = node.bucket_guard.guard_bucket(&cluster.catalog) => Err(failure),
         // A flush could wait for the thread that failed.
         failure = services.pages.cache.wait_for_failure() => return Err(failure),
     };
@@ -105,6 +107,7 @@ struct Node {
     compactor: Arc<Compactor>,
     exporter: Arc<Exporter>,
     placer: Arc<Placer>,
+    bucket_guard: Arc<BucketGuard>,
     _feed: FeedAttachment,
     /// Runs the change feed and the read barriers, which must not wait behind writes.
     _catalog_thread: EventLoop,
@@ -124,10 +127,11 @@ impl Node {
         let feed_receiver = Arc::new(FeedReceiver::default());
         let max_file_check_age =
             MAX_FILE_CHECK_AGE.max(Duration::from_secs(export::LEASE_DURATION_S));
+        let bucket_guard = BucketGuard::new(store.clone());
         let catalog_config = CatalogClientConfig {
             node: Some(info.clone()),
             tls: config.tls.clone(),
-            verify_cluster: Some(build_cluster_verifier(max_file_check_age, store.clone())),
+            verify_cluster: Some(build_cluster_verifier(max_file_check_age, bucket_guard.clone())),
             max_metadata_age: Duration::from_secs(config.max_grant_age_s),
             ..CatalogClientConfig::new(
                 config.catalog_addresses.clone(),
@@ -236,6 +240,7 @@ impl Node {
             compactor,
             exporter,
             placer,
+            bucket_guard,
             _feed: feed,
             _catalog_thread: catalog_thread,
         })

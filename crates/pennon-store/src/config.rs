@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use object_store::aws::{AmazonS3, AmazonS3Builder};
+use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::{ClientOptions, HeaderMap, RetryConfig};
 use pennon_core::{Result, ensure, error};
 use serde::{Deserialize, Serialize};
@@ -77,7 +77,7 @@ impl StoreConfig {
             "store.max_concurrent_requests, store.shared_files_per_put, store.shared_puts_per_s and store.cluster_shared_puts_per_s must be at least 1"
         );
         let builder = if self.use_environment_credentials {
-            AmazonS3Builder::from_env()
+            read_environment_credentials()
         } else {
             // Without keys, object_store would ask the instance metadata service.
             ensure!(
@@ -98,7 +98,12 @@ impl StoreConfig {
             .with_unsigned_payload(true)
             .with_retry(RetryConfig { max_retries: 0, ..Default::default() })
             .build()
-            .map_err(|cause| error!(InvalidInput, "invalid store configuration: {cause}"))
+            .map_err(|cause| {
+                // object_store quotes a value that it cannot parse.
+                let cause = cause.to_string();
+                let cause = cause.split(['"', '\'']).next().unwrap_or_default();
+                error!(InvalidInput, "invalid store settings or AWS_* variables: {cause}")
+            })
     }
 
     pub(crate) fn build_client_options(&self) -> ClientOptions {
@@ -107,6 +112,33 @@ impl StoreConfig {
             .with_timeout_disabled()
             .with_pool_idle_timeout(POOL_IDLE_TIMEOUT)
     }
+}
+
+/// Reads the variables that authorize requests. Others would override `store.endpoint`, or change
+/// the addressing and the conditions of requests.
+fn read_environment_credentials() -> AmazonS3Builder {
+    use AmazonS3ConfigKey::*;
+    let variables = std::env::vars_os().filter_map(|(name, value)| {
+        let name = name.to_str().filter(|name| name.starts_with("AWS_"))?;
+        Some((name.to_ascii_lowercase().parse().ok()?, value.into_string().ok()?))
+    });
+    variables.fold(AmazonS3Builder::new(), |builder, (key, value)| match key {
+        AccessKeyId
+        | SecretAccessKey
+        | Token
+        | ImdsV1Fallback
+        | MetadataEndpoint
+        | ContainerCredentialsRelativeUri
+        | ContainerCredentialsFullUri
+        | ContainerAuthorizationTokenFile
+        | WebIdentityTokenFile
+        | RoleArn
+        | RoleSessionName
+        | StsEndpoint
+        | RequestPayer
+        | Encryption(_) => builder.with_config(key, value),
+        _ => builder,
+    })
 }
 
 impl fmt::Debug for StoreConfig {

@@ -3,6 +3,7 @@
 use std::fmt;
 
 use object_store::RetryError;
+use object_store::client::HttpError;
 use pennon_core::ErrorKind;
 
 /// The codes with which S3 refuses what a caller chose: a range, or the parts of an upload.
@@ -13,6 +14,8 @@ const NOT_FOUND_ERROR_CODES: [&str; 2] = ["NoSuchKey", "NoSuchUpload"];
 /// The codes of a 400 after which the same request can succeed.
 const TRANSIENT_ERROR_CODES: [&str; 3] = ["RequestTimeout", "ExpiredToken", "IncompleteBody"];
 
+const MAX_ERROR_CODE_BYTES: usize = 64;
+
 /// The error reply to a request of [`crate::bucket_requests`].
 #[derive(Debug)]
 pub(crate) struct RefusedRequest {
@@ -22,20 +25,52 @@ pub(crate) struct RefusedRequest {
 
 impl fmt::Display for RefusedRequest {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "status {}: {:.1000}", self.status, self.body)
+        write!(formatter, "status {}", self.status)
     }
 }
 
 impl std::error::Error for RefusedRequest {}
 
+fn iter_causes(
+    error: &object_store::Error,
+) -> impl Iterator<Item = &(dyn std::error::Error + 'static)> {
+    std::iter::successors(Some(error as &dyn std::error::Error), |error| error.source())
+}
+
 /// The HTTP status and the body of the reply to a failed request, if it got one.
 pub(crate) fn find_reply(error: &object_store::Error) -> Option<(u16, &str)> {
-    let mut causes =
-        std::iter::successors(Some(error as &dyn std::error::Error), |error| error.source());
-    causes.find_map(|cause| match cause.downcast_ref::<RetryError>() {
+    iter_causes(error).find_map(|cause| match cause.downcast_ref::<RetryError>() {
         Some(error) => Some((error.status()?.as_u16(), error.body().unwrap_or_default())),
         None => cause.downcast_ref().map(|RefusedRequest { status, body }| (*status, &**body)),
     })
+}
+
+/// The message for clients and logs. It takes only the status and the error code from a reply: a
+/// store or a credential provider may repeat the credentials of a request, and a parser quotes its input.
+pub(crate) fn describe_error(error: &object_store::Error) -> String {
+    if let Some((status, body)) = find_reply(error) {
+        let code = find_error_code(body, "<Code>", "</Code>");
+        return format!("status {status}, {}", code.unwrap_or("no S3 error code"));
+    }
+    if let Some(cause) = iter_causes(error).skip_while(|cause| !cause.is::<HttpError>()).last() {
+        return format!("the HTTP request failed: {cause}");
+    }
+    match error {
+        object_store::Error::NotFound { .. } => "the object does not exist".into(),
+        object_store::Error::AlreadyExists { .. } => "the object already exists".into(),
+        object_store::Error::Precondition { .. } => "the precondition failed".into(),
+        // object_store has no public type for the failure of one key in a bulk delete.
+        _ => find_error_code(&error.to_string(), "(code: ", ")")
+            .unwrap_or("the reply is invalid, or the credentials cannot be loaded")
+            .into(),
+    }
+}
+
+fn find_error_code<'a>(text: &'a str, prefix: &str, suffix: &str) -> Option<&'a str> {
+    let code = text.split_once(prefix)?.1.split_once(suffix)?.0;
+    let is_code =
+        code.len() <= MAX_ERROR_CODE_BYTES && code.bytes().all(|byte| byte.is_ascii_alphanumeric());
+    is_code.then_some(code)
 }
 
 /// For the error of a ranged GET. S3 answers 416 for an empty object. Other stores answer 200, which
@@ -74,6 +109,21 @@ pub(crate) fn classify_error(error: &object_store::Error) -> ErrorKind {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn description_holds_no_text_of_a_reply_but_its_code() {
+        let refuse = |body: &str| Box::new(RefusedRequest { status: 403, body: body.into() }) as _;
+        for (source, expected) in [
+            (refuse("<Code>AccessDenied</Code><Token-0>secret</Token-0>"), "403, AccessDenied"),
+            (refuse("<html>authorization: secret</html>"), "403, no S3 error code"),
+            (refuse("<Code>token=secret</Code>"), "403, no S3 error code"),
+            ("invalid type: string \"secret\"".into(), "the reply is invalid"),
+            ("failed for key a: secret (code: AccessDenied)".into(), "AccessDenied"),
+        ] {
+            let message = describe_error(&object_store::Error::Generic { store: "S3", source });
+            assert!(message.contains(expected) && !message.contains("secret"), "{message}");
+        }
+    }
 
     #[test]
     fn only_a_range_or_a_part_is_blamed_on_the_caller() {

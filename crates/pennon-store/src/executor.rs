@@ -2,22 +2,26 @@
 
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use pennon_core::{Error, Result, error};
-use tokio::time::{Instant, sleep, timeout_at};
+use pennon_core::{Error, Result, ensure, error};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::StoreConfig;
-use crate::error::{classify_error, find_reply};
+use crate::error::{classify_error, describe_error, find_reply};
+use crate::identity::is_verification_key;
 use crate::limiter::{Limiter, Permit, Priority};
 
-/// An attempt may take this long, and the time of its body at `SLOWEST_BYTES_PER_S`.
+/// An attempt may take this long, and the time of its body at its share of `SLOWEST_BYTES_PER_S`.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(5);
 const SLOWEST_BYTES_PER_S: f64 = 1e6;
+/// Large bodies share the link. This bounds the timeouts while the store answers none of them.
+const MAX_LINK_SHARE_COUNT: usize = 16;
+const LINK_SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
 const TYPICAL_BYTES_PER_S: f64 = 50e6;
 const MAX_BACKOFF_MS: u64 = 1000;
 /// Prefetch and maintenance may wait for a permit this many times longer than demand.
@@ -26,6 +30,7 @@ const BACKGROUND_WAIT_FACTOR: u32 = 30;
 const HEDGE_QUANTILE: f64 = 0.95;
 /// The time of a larger body would distort the estimate.
 const MAX_SAMPLED_BODY_BYTES: u64 = 512 << 10;
+const MAX_ALWAYS_HEDGED_PUT_BYTES: u64 = 4 << 20;
 const HEDGE_MARGIN: f64 = 1.2;
 const MIN_HEDGE_DELAY_S: f64 = 0.02;
 /// At most this share of requests is hedged, so that a slow store does not get twice the load.
@@ -86,8 +91,11 @@ struct Hedging {
 
 pub(crate) struct Executor {
     pub limiter: Arc<Limiter>,
+    pub is_suspended: AtomicBool,
     retry_timeout: Duration,
     hedging: Mutex<Hedging>,
+    /// Each attempt with a large body holds a clone, unless it is a hedge.
+    link_share: Arc<()>,
     request_count: AtomicU64,
     request_counter: metrics::Counter,
     throttle_counter: metrics::Counter,
@@ -100,8 +108,10 @@ impl Executor {
         let limit_gauge = metrics::gauge!("pennon_store_concurrency_limit", "kind" => kind);
         Arc::new(Self {
             limiter: Limiter::new(config.max_concurrent_requests, limit_gauge),
+            is_suspended: AtomicBool::new(false),
             retry_timeout: Duration::from_millis(config.retry_timeout_ms.min(u32::MAX.into())),
             hedging: Mutex::new(Hedging { latency_s: 0.15, tokens: MAX_HEDGE_TOKENS }),
+            link_share: Arc::default(),
             request_count: AtomicU64::new(0),
             request_counter: metrics::counter!("pennon_store_requests_total", "kind" => kind),
             throttle_counter: metrics::counter!("pennon_store_throttled_total", "kind" => kind),
@@ -127,6 +137,11 @@ impl Executor {
         F: Future<Output = object_store::Result<T>> + Send + 'static,
     {
         let (operation, key) = request.description;
+        ensure!(
+            !self.is_suspended.load(Ordering::Relaxed) || is_verification_key(key),
+            Unavailable,
+            "this node has not yet confirmed that it can write to the catalog's bucket"
+        );
         let wait_factor =
             if request.priority == Priority::Demand { 1 } else { BACKGROUND_WAIT_FACTOR };
         let wait_deadline = Instant::now() + self.retry_timeout * wait_factor;
@@ -174,8 +189,10 @@ impl Executor {
         F: Future<Output = object_store::Result<T>> + Send + 'static,
     {
         let body_size = &request.body_size;
-        let start_attempt = |permit| self.clone().run_attempt(body_size.clone(), permit, send());
-        let mut attempt = Box::pin(start_attempt(permit));
+        let start_attempt = |permit, is_hedge| {
+            self.clone().run_attempt(body_size.clone(), permit, is_hedge, send())
+        };
+        let mut attempt = Box::pin(start_attempt(permit, false));
         if !request.is_hedgeable || request.priority != Priority::Demand {
             return attempt.await;
         }
@@ -186,8 +203,18 @@ impl Executor {
         {
             return result;
         }
+        // If the link is what delays several large uploads, hedges would only delay them more.
+        while request.description.0 == "PUT"
+            && body_size.get_bytes() > MAX_ALWAYS_HEDGED_PUT_BYTES
+            && self.count_large_attempts() > 1
+        {
+            if let Ok(result) = timeout(delay, &mut attempt).await {
+                return result;
+            }
+        }
         let Some(permit) = self.try_acquire_hedge_permit() else { return attempt.await };
-        let mut attempts = FuturesUnordered::from_iter([attempt, Box::pin(start_attempt(permit))]);
+        let mut attempts =
+            FuturesUnordered::from_iter([attempt, Box::pin(start_attempt(permit, true))]);
         match attempts.next().await.expect("two attempts are in flight") {
             Err(error) if error.kind.is_transient() => attempts.next().await.unwrap_or(Err(error)),
             result => {
@@ -210,12 +237,13 @@ impl Executor {
         self: Arc<Self>,
         body_size: BodySize,
         permit: Permit,
+        is_hedge: bool,
         attempt: impl Future<Output = object_store::Result<T>>,
     ) -> Result<T> {
         self.request_count.fetch_add(1, Ordering::Relaxed);
         self.request_counter.increment(1);
         let started_at = Instant::now();
-        let attempt = body_size.run_with_timeout(ATTEMPT_TIMEOUT, SLOWEST_BYTES_PER_S, attempt);
+        let attempt = self.run_on_shared_link(&body_size, is_hedge, attempt);
         let error = match attempt.await {
             Ok(Ok(value)) => {
                 permit.report_answer(false);
@@ -233,12 +261,47 @@ impl Executor {
                     self.throttle_counter.increment(1);
                     permit.report_answer(true);
                 }
-                Error::new(classify_error(&cause), cause.to_string())
+                Error::new(classify_error(&cause), describe_error(&cause))
             }
-            Err(attempt_timeout) => error!(Unavailable, "no answer within {attempt_timeout:?}"),
+            Err(attempt_timeout) => error!(Unavailable, "no answer within {attempt_timeout:.1?}"),
         };
         self.failure_counter.increment(error.kind.is_transient().into());
         Err(error)
+    }
+
+    fn count_large_attempts(&self) -> usize {
+        Arc::strong_count(&self.link_share) - 1
+    }
+
+    /// The error is the time after which `attempt` was abandoned.
+    async fn run_on_shared_link<T>(
+        &self,
+        body_size: &BodySize,
+        is_hedge: bool,
+        attempt: impl Future<Output = T>,
+    ) -> Result<T, Duration> {
+        let (started_at, mut attempt) = (Instant::now(), pin!(attempt));
+        // The time for which the attempt would have had the link alone.
+        let (mut link_time, mut link_share) = (Duration::ZERO, None);
+        loop {
+            let size_bytes = body_size.get_bytes();
+            let mut share_count = 1;
+            if size_bytes > MAX_SAMPLED_BODY_BYTES && !is_hedge {
+                link_share.get_or_insert_with(|| self.link_share.clone());
+                share_count = MAX_LINK_SHARE_COUNT.min(self.count_large_attempts()) as u32;
+            }
+            let body_time = Duration::from_secs_f64(size_bytes as f64 / SLOWEST_BYTES_PER_S);
+            let is_transferring = link_share.is_some() && link_time < body_time;
+            let wait = match is_transferring {
+                true => LINK_SAMPLE_INTERVAL.min((body_time - link_time) * share_count),
+                false => ATTEMPT_TIMEOUT + body_time.saturating_sub(link_time),
+            };
+            match timeout(wait, &mut attempt).await {
+                Err(_) if is_transferring => link_time += wait / share_count,
+                Err(_) if body_size.get_bytes() > size_bytes => {}
+                result => return result.map_err(|_| started_at.elapsed()),
+            }
+        }
     }
 
     /// Steps up and down in the ratio that balances at the quantile.

@@ -1,19 +1,105 @@
 //! The object that tells one bucket from another, and the probe of conditional PUT.
 //!
-//! Endpoints differ between nodes and names repeat between stores, so neither identifies a bucket.
+//! Endpoints differ between nodes and names repeat between stores, so neither identifies a bucket. A
+//! copy of a bucket has the same objects, so a node also writes a token that another must read.
+
+use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use bytes::Bytes;
 use object_store::PutMode;
-use pennon_core::{ErrorKind, Result, error};
+use pennon_core::{ErrorKind, Result, ensure, error};
 
-use crate::{Priority, Store};
+use crate::{ObjectInfo, Priority, Store};
 
 /// Random bytes that never change.
 pub const IDENTITY_KEY: &str = "_pennon/identity";
 /// Names the cluster that has tables in the bucket.
 pub const OWNER_KEY: &str = "_pennon/owner";
+const TOKEN_PREFIX: &str = "_pennon/tokens/";
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(25);
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(400);
+
+fn format_token_key(token: u128) -> String {
+    format!("{TOKEN_PREFIX}{token:032x}")
+}
+
+async fn retry_transient_errors<T, F: Future<Output = Result<T>>>(
+    attempt: impl Fn() -> F,
+) -> Result<T> {
+    let mut delay = MIN_RETRY_DELAY;
+    loop {
+        match attempt().await {
+            Err(error) if error.kind.is_transient() => {
+                if delay == MAX_RETRY_DELAY {
+                    tracing::warn!(%error, "waiting for the store, or for a voter to confirm the bucket");
+                }
+            }
+            result => return result,
+        }
+        tokio::time::sleep(delay).await;
+        delay = MAX_RETRY_DELAY.min(delay * 2);
+    }
+}
 
 impl Store {
+    /// As [`Self::get_or_create_identity`], and waits out an outage.
+    pub async fn wait_for_identity(&self) -> Result<Bytes> {
+        retry_transient_errors(|| self.get_or_create_identity()).await
+    }
+
+    /// Refuses every write until [`Self::verify_shared_bucket`] has passed.
+    pub fn suspend_writes(&self) {
+        self.writes.is_suspended.store(true, Ordering::Relaxed);
+    }
+
+    /// Fails unless the store has conditional PUT and listings, and `find_token` finds a new token in the bucket
+    /// of the other nodes. It waits out transient errors of both.
+    pub async fn verify_shared_bucket<F: Future<Output = Result<bool>>>(
+        &self,
+        find_token: impl Fn(u128) -> F,
+    ) -> Result<()> {
+        let token = rand::random();
+        let key = format_token_key(token);
+        let probe =
+            || async { self.probe_conditional_put(self.get_or_create_identity().await?).await };
+        let write_token = || self.put_if_absent(&key, Bytes::from_static(b"\n"), Priority::Demand);
+        futures::try_join!(retry_transient_errors(probe), retry_transient_errors(write_token))?;
+        let (is_shared, ()) = futures::try_join!(
+            retry_transient_errors(|| find_token(token)),
+            retry_transient_errors(|| self.probe_listing(&key))
+        )?;
+        self.writes.is_suspended.fetch_and(!is_shared, Ordering::Relaxed);
+        if let Err(error) = self.delete_many(&[key], Priority::Demand).await {
+            tracing::warn!(%error, "cannot delete the bucket token");
+        }
+        ensure!(
+            is_shared,
+            InvalidInput,
+            "{} is not the bucket of the catalog nodes: they cannot read an object that this node has written, so it is another bucket or a copy. Give all nodes the same bucket",
+            self.describe_bucket()
+        );
+        Ok(())
+    }
+
+    /// With a key prefix in the settings, every request works but a listing, which a restore needs.
+    async fn probe_listing(&self, key: &str) -> Result<()> {
+        let check_objects = |objects: Vec<ObjectInfo>| {
+            ensure!(objects.iter().any(|it| it.key == key), InvalidInput, "a listing lacks {key}");
+            Ok(())
+        };
+        self.list(key, Priority::Demand).await.and_then(check_objects).map_err(|cause| {
+            cause.add_context(format!(
+                "cannot list {}; store.bucket must be only the name of the bucket, and store.endpoint must not include it",
+                self.describe_bucket()
+            ))
+        })
+    }
+
+    pub async fn has_bucket_token(&self, token: u128) -> Result<bool> {
+        Ok(self.get_if_present(&format_token_key(token), Priority::Demand).await?.is_some())
+    }
+
     /// `None` if the object does not exist.
     pub async fn get_if_present(&self, key: &str, priority: Priority) -> Result<Option<Bytes>> {
         match self.get(key, priority).await {
@@ -61,4 +147,9 @@ impl Store {
     pub fn describe_bucket(&self) -> String {
         format!("store.bucket {:?} at {}", self.config.bucket, self.config.endpoint)
     }
+}
+
+/// Whether a write of `key` is part of [`Store::verify_shared_bucket`].
+pub(crate) fn is_verification_key(key: &str) -> bool {
+    key == IDENTITY_KEY || key.starts_with(TOKEN_PREFIX)
 }

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A cluster has namespaces and keys, and no table yet. `pennon archive` exits 0, but a restore
 finds no archive and recovers neither. With --control it has a table.
 """

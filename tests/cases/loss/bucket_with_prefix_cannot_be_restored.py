@@ -1,4 +1,3 @@
-# expected-failure: strict
 """With `store.bucket = "pennon/prod"`, or a `store.endpoint` that ends in the bucket, nodes are
 ready, commits land and `pennon archive` exits 0. No listing works, so `pennon restore` fails after
 the loss of the catalog's disks. MinIO behaves alike; only failing exports hint at it. With

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A cache node is added whose store is a copy of the cluster's bucket, such as a staging copy or a
 replica. It becomes ready, and acknowledges commits whose files are only in the copy, so they are
 lost with that node. With --control the node has the cluster's bucket.

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """An application that opens its table, and creates it if it is absent, keeps retrying while the
 operator runs `pennon restore`. docs/catalog.md: no table can be created before the restore. The
 create succeeds in the restore's 10 s wait, so the restore fails, as does each repeat, and after

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A cache node with `use_environment_credentials` inherits AWS_ENDPOINT_URL_S3, which names a store
 with a copy of the bucket, as after a migration. It is ready, and acknowledges an append whose file
 is not at `store.endpoint`. With --control the variable is not set.

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """`pennon restore` fences a running cluster whose leader crashes at that moment. The other two
 voters elect a leader, which has a quorum, the store and seconds of lease, but it never archives, so
 acknowledged commits are lost. With --control the leader does not crash.

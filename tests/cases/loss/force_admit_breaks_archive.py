@@ -1,4 +1,3 @@
-# expected-failure: strict
 """`force-admit` rolls the catalog back by over 64 archive objects, about 11 minutes of commits.
 `pennon archive` then succeeds, but that archive cannot be restored. With --control the surviving
 voter is not behind.

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """After `force-admit` has lost exported versions, new commits use their numbers again. Pennon
 reports the new head as exported, but plain Lance reads the lost rows and none of the new ones. With
 --control the surviving voter is not behind.

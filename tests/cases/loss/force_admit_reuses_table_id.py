@@ -1,4 +1,3 @@
-# expected-failure: strict
 """Two voters lose their disks while the third is behind, and the operator runs `force-admit`. The
 next table gets the id and the directory of a table that was lost, so a handle of the lost table
 reads and deletes the rows of the new one. With --control the surviving voter is not behind.

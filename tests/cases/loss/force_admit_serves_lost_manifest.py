@@ -1,4 +1,3 @@
-# expected-failure: strict
 """After `force-admit` has lost a version, the cache node is restarted as docs/catalog-operations.md
 says, and a new commit uses the number again. A Lance scan of the latest version returns the lost
 rows, and `get` the new ones. --control has no disk tier.

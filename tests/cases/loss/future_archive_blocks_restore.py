@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A replacement voter's clock is 10 minutes ahead during a `restore`. The operator corrects it,
 creates the cluster again, and repeats the restore. It is refused until that time has come, with
 advice to stop a cluster that does not run. With --control the clock is right.

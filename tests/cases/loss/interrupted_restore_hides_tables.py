@@ -1,4 +1,3 @@
-# expected-failure: strict
 """The nodes crash while `pennon restore` imports tables, and restart. The operator starts the
 procedure again from its first step. That restore exits 0 without the tables that the first had not
 reached, and no command reads the complete archive any more. With --control the first restore

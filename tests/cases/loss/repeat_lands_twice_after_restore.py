@@ -1,4 +1,3 @@
-# expected-failure: strict
 """An append lands and is archived. The catalog is restored, and the append is repeated with its
 transaction id within 120 s. It lands a second time, so the history lists the id twice and the rows
 are duplicated. With --control every node restarts on its disk instead.

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A table is deregistered, every catalog disk is lost before the next archive, and the new owner
 appends with plain Lance. `pennon restore` takes the table back and compacts it, and after the
 retention cleanup deletes the files of the owner's table. --control runs `pennon archive` first.

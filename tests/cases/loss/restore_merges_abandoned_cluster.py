@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A bucket is reused "without its tables" as docs/catalog.md describes, and the new cluster has
 tables. `pennon restore`, which is for "a new, empty catalog", is not refused there: it exits 0 and
 adds the abandoned cluster's tables and, unreported, its API keys, which then work in the later

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A table is declared with properties and a retention of a year, and `pennon archive` returns.
 `pennon restore` exits 0 without it, so a later create under the name gets the default retention and
 no properties. With --control the table gets its first version before the archive.

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """The nodes crash while `pennon restore` imports tables, and restart. The operator revokes a key,
 and repeats the restore as docs/catalog.md says. The revoked key reads rows again. With --control
 the first restore finishes before the crash.

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A new cluster, whose leader's clock is 30 s behind, fences a running one with `restore`. It
 commits, runs `pennon archive`, and loses every disk. It exits 0 with the first cluster's state.
 With --control every clock is right.

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """The operator creates the cluster again with the steps of docs/deployment.md, which include `keys
 create agents`, and runs `pennon restore`. It exits 0 with no warning, but the applications' key
 `agents` is not recovered. With --control no key is created before the restore.

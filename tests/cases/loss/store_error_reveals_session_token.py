@@ -1,4 +1,3 @@
-# expected-failure: strict
 """The store refuses a node's requests with a body that repeats the request's access key id,
 signature and session token, as S3's SignatureDoesNotMatch does. A tenant's key then gets all three
 in its errors. With --control the store's body has only the code.

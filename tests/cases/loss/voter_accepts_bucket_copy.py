@@ -1,4 +1,3 @@
-# expected-failure: strict
 """One of three voters restarts with a copy of the cluster's bucket as its store. It becomes ready,
 and as the leader writes the archive to the copy. After the setting is corrected, `pennon archive`
 succeeds but `restore` recovers nothing. With --control the voter has the cluster's bucket.

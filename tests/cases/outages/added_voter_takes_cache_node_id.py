@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A voter is added with the node_id of a running cache node, such as 4 beside `pennon dev`.
 `add-voter` succeeds instead, and the cache node, which had the id first, exits at the next change
 of leader. With --control the id is unused.

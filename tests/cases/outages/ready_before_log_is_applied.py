@@ -1,4 +1,3 @@
-# expected-failure: strict
 """Ten tables have 1,000 tagged versions each. A rolling restart that waits for `/ready` then stops
 all commits and `latest` reads for about half of the cluster's uptime. With `--control` all tags of
 a table name one version.

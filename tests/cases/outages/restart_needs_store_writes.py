@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A cache node that restarts while the store throttles every write serves no read. All settings are
 defaults. The probe of conditional PUT precedes readiness, although the store answers every GET and
 the catalog is healthy.

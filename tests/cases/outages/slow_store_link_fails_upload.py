@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A 200 MB append goes through a node whose link to the store carries 5 MB/s, so it needs 40 s. The
 control appends the same rows in commits of 20 MB.
 """

@@ -33,6 +33,9 @@ pub(crate) struct Trailer {
     /// Older shared objects and archive objects may be another cluster's. 0 if unknown.
     #[serde(deserialize_with = "added_in_version_2")]
     pub owned_since_ms: u64,
+    /// The highest timestamp of a recent transaction id, or 0.
+    #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_4")]
+    pub max_transaction_ms: u64,
 }
 
 pub(crate) fn format_object_key(object_id: u64) -> String {

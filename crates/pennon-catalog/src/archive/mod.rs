@@ -4,6 +4,7 @@
 //! it, each a block of some object. The replicated state holds the open span and one pointer for
 //! each closed span, so reading any version takes two rounds of store requests.
 
+mod catalog;
 mod decoded_cache;
 mod format;
 mod reader;
@@ -14,9 +15,9 @@ use pennon_core::{Delta, TableState};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::{
+    catalog::{ArchivedCatalog, find_newest_object_id, load_catalog},
     format::{
-        ARCHIVE_PREFIX, FOOTER_BYTES, Trailer, decode_block, encode_block, format_object_key,
-        parse_object_id,
+        ARCHIVE_PREFIX, Trailer, decode_block, encode_block, format_object_key, parse_object_id,
     },
     reader::ArchiveReader,
 };

@@ -107,7 +107,7 @@ impl<'a> Cleaner<'a> {
             let state = context.replica.clone_state();
             self.oldest_states.lock().retain(|table_id, _| state.tables.contains_key(table_id));
             // A cluster that never had a table has no object, and must not claim the bucket.
-            if state.has_added_table() && !state.is_replaying_version_1() {
+            if state.has_claimed_bucket() && !state.is_replaying_version_1() {
                 return;
             }
         }

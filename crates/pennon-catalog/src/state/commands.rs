@@ -333,7 +333,7 @@ impl CatalogState {
         }
     }
 
-    fn find_api_key(&self, name: &str) -> Option<ApiKeyHash> {
+    pub(super) fn find_api_key(&self, name: &str) -> Option<ApiKeyHash> {
         self.metadata.api_keys.iter().find(|(_, info)| info.name == name).map(|(hash, _)| *hash)
     }
 

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use imbl::{OrdMap, Vector};
+use imbl::{OrdMap, Vector, ordmap::DiffItem};
 use pennon_core::{
     Delta, FragmentId, Operation, Result, SharedObjectId, TableState, Version, error,
     stored_format::{added_in_version_2, added_in_version_3},
@@ -17,7 +17,7 @@ use super::{
     BlockAddress, DeletionMarks,
     chunked_queue::ChunkedQueue,
     deleted_names::DeletedNames,
-    stored_object::{StoredObject, iter_fragment_objects, iter_index_objects, list_objects},
+    stored_object::{StoredObject, iter_fragment_objects, iter_index_objects, iter_objects},
 };
 
 /// What cleanup's check has found for an object.
@@ -210,8 +210,22 @@ impl Garbage {
 
     /// Adds the objects that were removed at unknown versions between `state` and `successor`.
     pub(super) fn record_gap(&mut self, state: &TableState, successor: &TableState) {
-        let kept_objects: BTreeSet<_> = list_objects(successor).collect();
-        for object in list_objects(state).filter(|object| !kept_objects.contains(object)) {
+        // The fragments of one version share no object, so only those that differ are compared.
+        let (mut old_fragments, mut new_fragments) = (Vec::new(), Vec::new());
+        for item in state.fragments.diff(&successor.fragments) {
+            if let DiffItem::Remove(_, fragment) | DiffItem::Update { old: (_, fragment), .. } =
+                item
+            {
+                old_fragments.push(fragment);
+            }
+            if let DiffItem::Add(_, fragment) | DiffItem::Update { new: (_, fragment), .. } = item {
+                new_fragments.push(fragment);
+            }
+        }
+        let kept_objects: BTreeSet<_> =
+            iter_objects(new_fragments.into_iter(), &successor.indices).collect();
+        let old_objects = iter_objects(old_fragments.into_iter(), &state.indices);
+        for object in old_objects.filter(|object| !kept_objects.contains(object)) {
             let (removed_version, removed_at_ms) = (successor.version, successor.timestamp_ms);
             let origin = Origin::Version(Version(0));
             self.pending.push_back(GarbageEntry { object, origin, removed_version, removed_at_ms });

@@ -1,9 +1,14 @@
 //! The tables of an earlier cluster's archive, and which of that cluster's objects are this one's.
 
-use pennon_core::{Result, TableId, TableInfo, TableName, TableState, Version};
+use pennon_core::{
+    ClusterMetadata, Result, TableId, TableInfo, TableName, TableState, Version, ensure,
+    limits::MAX_NAME_BYTES,
+};
+use pennon_proto::catalog::{Command, MetadataChange, RENAMED_KEY_SUFFIX};
 use serde::{Deserialize, Serialize};
 
 use super::{CatalogState, DroppedTable, Pin, RemovedTable, Retention, TableArchive, TableRecord};
+use crate::ownership::needs_ownership_lease;
 
 /// A table from the archive of an earlier cluster. It gets a new id.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -32,11 +37,22 @@ impl TableImport {
     }
 }
 
+/// Everything of an archive object but its tables.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct MetadataImport {
+    pub object_id: u64,
+    /// Only the namespaces and the API keys.
+    pub metadata: ClusterMetadata,
+    pub metadata_version: u64,
+    /// The archive holds no outcomes, so every transaction id below this may have landed.
+    pub transaction_floor_ms: u64,
+}
+
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) enum RestoreStatus {
     #[default]
     NotStarted,
-    /// Tables that are not imported yet may need any shared object or archive object.
+    /// An unfinished restore of format version 2 or 3, which allows changes.
     Importing,
     Finished {
         /// The creation time of the first cluster in the chain of restores.
@@ -45,9 +61,98 @@ pub(crate) enum RestoreStatus {
         /// The restored tables have lower ids.
         end_table_id: TableId,
     },
+    /// Nothing is changed or archived, so no later restore finds a partial catalog. Tables that are
+    /// not imported yet may need any shared object or archive object.
+    Running {
+        /// The tables from before the restore have lower ids.
+        first_table_id: TableId,
+        /// The archive object, once it is chosen.
+        object_id: Option<u64>,
+        /// A second import would bring back the keys that were revoked since the first.
+        has_metadata: bool,
+    },
 }
 
 impl CatalogState {
+    pub fn check_not_restoring(&self) -> Result<()> {
+        ensure!(
+            !matches!(self.restore_status, RestoreStatus::Running { .. }),
+            Unavailable,
+            "the catalog is being restored; if `pennon restore` was interrupted, repeat it"
+        );
+        Ok(())
+    }
+
+    /// A table from before the restore may have to give up its name.
+    pub(super) fn check_allowed_during_restore(&self, command: &Command) -> Result<()> {
+        let RestoreStatus::Running { first_table_id, .. } = self.restore_status else {
+            return Ok(());
+        };
+        match command {
+            Command::DropTable { table_id, .. } | Command::RenameTable { table_id, .. }
+                if *table_id < first_table_id =>
+            {
+                Ok(())
+            }
+            _ if !needs_ownership_lease(command) => Ok(()),
+            _ => self.check_not_restoring(),
+        }
+    }
+
+    /// The archive object of the running restore, once it is chosen.
+    pub fn get_restored_object_id(&self) -> Option<u64> {
+        let RestoreStatus::Running { object_id, .. } = self.restore_status else { return None };
+        object_id
+    }
+
+    pub(super) fn start_restore(&mut self, object_id: Option<u64>) {
+        if let RestoreStatus::NotStarted | RestoreStatus::Importing = self.restore_status {
+            self.restore_status = RestoreStatus::Running {
+                first_table_id: TableId(self.next_table_id),
+                object_id,
+                has_metadata: matches!(self.restore_status, RestoreStatus::Importing),
+            };
+        }
+    }
+
+    pub(super) fn import_metadata(&mut self, import: &MetadataImport) {
+        let RestoreStatus::Running { object_id, has_metadata, .. } = &mut self.restore_status
+        else {
+            return;
+        };
+        *object_id = Some(import.object_id);
+        let is_repeat = std::mem::replace(has_metadata, true);
+        self.skip_object_ids(import.object_id);
+        self.skip_table_ids(import.metadata_version);
+        if is_repeat {
+            return;
+        }
+        self.floors.transaction_ms = self.floors.transaction_ms.max(import.transaction_floor_ms);
+        for (path, properties) in import.metadata.namespaces.clone() {
+            let new_properties = self.metadata.namespaces.get(&path).cloned().unwrap_or_default();
+            let properties = properties.into_iter().chain(new_properties).collect();
+            self.change_metadata(MetadataChange::Namespace(path, Some(properties)));
+        }
+        for (hash, mut info) in import.metadata.api_keys.clone() {
+            if import.metadata.has_namespace(&info.grant.namespace)
+                && !self.metadata.api_keys.contains_key(&hash)
+            {
+                info.name = self.choose_key_name(&info.name);
+                self.change_metadata(MetadataChange::ApiKey(hash, Some(info)));
+            }
+        }
+    }
+
+    /// `name`, unless a key that was created before the restore has it.
+    fn choose_key_name(&self, name: &str) -> String {
+        let new_names = (1..).map(|number: u64| {
+            let suffix = format!(".{number}{RENAMED_KEY_SUFFIX}");
+            format!("{}{suffix}", &name[..name.floor_char_boundary(MAX_NAME_BYTES - suffix.len())])
+        });
+        let mut names = std::iter::once(name.to_owned()).chain(new_names);
+        names.find(|name| self.find_api_key(name).is_none()).expect("the names are unbounded")
+    }
+
     pub(super) fn import_table(&mut self, import: TableImport) -> Result<()> {
         self.check_location(&import.info.location)?;
         let id = TableId(self.next_table_id);
@@ -56,7 +161,7 @@ impl CatalogState {
         table.archive = import.archive;
         table.pins = import.pins.into_iter().map(|pin| (pin.info.version, pin)).collect();
         self.archive.needs_directory = true;
-        if !self.is_replaying_version_1() {
+        if !self.is_replaying_version_1() && self.is_replaying_version_3() {
             self.restore_status = RestoreStatus::Importing;
         }
         let info = TableInfo { id, is_compaction_paused: false, ..import.info };
@@ -91,7 +196,7 @@ impl CatalogState {
     pub fn get_ownership_start_ms(&self) -> Option<u64> {
         match self.restore_status {
             RestoreStatus::NotStarted => Some(self.created_at_ms),
-            RestoreStatus::Importing => None,
+            RestoreStatus::Importing | RestoreStatus::Running { .. } => None,
             RestoreStatus::Finished { owned_since_ms, .. } => Some(owned_since_ms),
         }
     }

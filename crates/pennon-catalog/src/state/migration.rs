@@ -37,6 +37,8 @@ impl CatalogState {
     }
 
     fn migrate_from_version_3(&mut self) {
+        // After a forced admission, the chain of archive objects may name a deleted one.
+        self.archive.needs_directory = true;
         tracing::debug!(table_count = self.tables.len(), "migrating to catalog format version 4");
     }
 

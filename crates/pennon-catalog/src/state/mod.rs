@@ -19,6 +19,7 @@ mod migration;
 mod name_history;
 mod outcomes;
 mod parallel;
+mod recovery;
 mod registration;
 mod removal;
 mod staging;
@@ -48,9 +49,10 @@ pub(crate) use self::{
     deletion_marks::DeletionMarks,
     deletion_marks::MARK_LIFETIME_MS,
     garbage::{Deferral, GarbageBatch, GarbageEntry, Verdict},
-    import::{RestoreStatus, TableImport},
+    import::{MetadataImport, RestoreStatus, TableImport},
     initial_placement::get_primary_rank,
     marking::TableVerdicts,
+    recovery::RecoveryStep,
     removal::{DroppedTable, RemovedTable},
     stored_object::{StoredObject, has_unknown_deletion_file, iter_objects, list_objects},
     table::{Pin, Retention, TableRecord},
@@ -116,6 +118,7 @@ pub(crate) enum Record {
         backfills: Vec<(TableId, pennon_core::Version)>,
         visible_at_ms: u64,
     },
+    Recovery(RecoveryStep),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -177,6 +180,8 @@ pub(crate) struct CatalogState {
     renewal_times_ms: OrdMap<TransactionId, u64>,
     #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_3")]
     name_history: name_history::NameHistory,
+    #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_4")]
+    pub recovery: recovery::RecoveryState,
     #[serde(skip)]
     events: Vec<FeedEvent>,
     #[serde(skip)]
@@ -212,6 +217,7 @@ impl CatalogState {
                     .map(|()| Output::Commits(Vec::new()));
             }
             Record::Command { transaction_id, digest, command, context } => {
+                self.check_allowed_during_restore(command)?;
                 return self.apply_once(*transaction_id, COMMAND_SCOPE, *digest, |state| {
                     state.apply_command(command, context).map(Output::Command)
                 });
@@ -219,6 +225,7 @@ impl CatalogState {
             Record::DateBackfills { backfills, visible_at_ms } => {
                 self.date_backfills(backfills, *visible_at_ms)
             }
+            Record::Recovery(step) => self.apply_recovery_step(step),
             Record::ImportTable(import) => self.import_table(TableImport::clone(import))?,
             Record::Placement { changes, incarnations } => {
                 self.incarnations.extend(incarnations.iter().copied());
@@ -264,8 +271,8 @@ impl CatalogState {
         self.metadata.tables.get(&table_id).ok_or_else(|| build_table_not_found(table_id))
     }
 
-    /// Whether the cluster has ever had a table.
-    pub fn has_added_table(&self) -> bool {
+    /// Whether the cluster has used or skipped a table id, which it does only as the bucket's owner.
+    pub fn has_claimed_bucket(&self) -> bool {
         self.next_table_id > self.get_first_table_id()
     }
 

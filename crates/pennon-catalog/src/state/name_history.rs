@@ -29,8 +29,12 @@ impl NameHistory {
         let former_table = self.former_tables.entry(hash_name(name)).or_insert(Some(table_id));
         former_table.take_if(|former_id| *former_id != table_id);
         if self.former_tables.len() > MAX_NAME_COUNT {
-            *self = Self { former_tables: OrdMap::new(), has_overflowed: true };
+            self.mark_incomplete();
         }
+    }
+
+    pub(super) fn mark_incomplete(&mut self) {
+        *self = Self { former_tables: OrdMap::new(), has_overflowed: true };
     }
 
     fn is_name_reused(&self, name: &TableName, table_id: TableId) -> bool {

@@ -73,6 +73,11 @@ impl CatalogState {
         Ok(())
     }
 
+    /// The highest timestamp of a transaction id that has an outcome.
+    pub fn get_max_transaction_ms(&self) -> u64 {
+        self.outcomes.0.get_max().map_or(0, |((id, _), _)| id.get_timestamp_ms())
+    }
+
     /// It also visits the renewed transactions, which are few.
     pub(super) fn remove_expired_outcomes(&mut self) {
         let floor_ms = self.floors.transaction_ms;

@@ -167,7 +167,7 @@ impl CatalogState {
     }
 
     /// Cleanup deletes under a location, so no two tables may share any part of one.
-    pub(super) fn check_location(&self, location: &str) -> Result<()> {
+    pub fn check_location(&self, location: &str) -> Result<()> {
         ensure!(
             location.split('/').all(|component| !matches!(component, "" | "." | ".."))
                 && !location.starts_with(RESERVED_KEY_PREFIX)

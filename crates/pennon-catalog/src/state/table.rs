@@ -141,6 +141,7 @@ pub(crate) struct TableRecord {
     pub garbage: Garbage,
     pub pins: OrdMap<Version, Pin>,
     /// The tagged versions from before a registered table's history, until they are archived.
+    #[serde(with = "pennon_core::state_diffs::by_version")]
     pub unarchived_excerpts: OrdMap<Version, TableState>,
     pub export: Option<Export>,
     pub(super) leases: OrdMap<LeaseId, Lease>,
@@ -267,10 +268,18 @@ impl TableRecord {
         objects.filter(move |(_, deferral)| is_due(deferral)).map(|(object, _)| object)
     }
 
+    fn list_unnamed_pins(&self, info: &TableInfo) -> Vec<(Version, Pin)> {
+        let mut named_versions = Vec::from_iter(self.iter_named_versions(info));
+        named_versions.sort_unstable();
+        let pins =
+            self.pins.iter().filter(|(version, _)| named_versions.binary_search(version).is_err());
+        pins.map(|(version, pin)| (*version, *pin)).collect()
+    }
+
     pub(super) fn has_expiring_entries(&self, info: &TableInfo, floors: &Floors) -> bool {
         self.find_truncation_version(floors).is_some()
             || self.leases.values().any(|lease| lease.expires_at_ms <= floors.clock_ms)
-            || self.pins.iter().any(|(version, _)| !self.is_named(info, *version))
+            || !self.list_unnamed_pins(info).is_empty()
             || self.garbage.has_orphan_marks()
             || self.garbage.marks.has_expired_marks(floors)
     }
@@ -289,10 +298,7 @@ impl TableRecord {
                 self.leases.remove(&lease_id);
             }
         }
-        for (version, mut pin) in self.pins.clone() {
-            if self.is_named(info, version) {
-                continue;
-            }
+        for (version, mut pin) in self.list_unnamed_pins(info) {
             if *pin.unnamed_since_ms.get_or_insert(floors.clock_ms) < cleanup_time_ms {
                 self.pins.remove(&version);
             } else {

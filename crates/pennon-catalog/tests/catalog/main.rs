@@ -10,6 +10,7 @@ mod identity;
 mod nodes;
 mod ownership_lease;
 mod renumbering;
+mod restore;
 mod staging;
 mod transaction_ids;
 mod writer;

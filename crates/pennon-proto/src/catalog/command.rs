@@ -8,6 +8,9 @@ use pennon_core::{
 };
 use serde::{Deserialize, Serialize};
 
+/// Ends the new name of a restored API key whose name a key of the new cluster has.
+pub const RENAMED_KEY_SUFFIX: &str = ".restored";
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LeaseKind {
     /// Retains one version.
@@ -25,6 +28,7 @@ pub struct Registration {
     pub name: TableName,
     pub location: String,
     /// The tagged versions that are older than `oldest_state`, in ascending order.
+    #[serde(with = "pennon_core::state_diffs")]
     pub tagged_states: Vec<TableState>,
     pub oldest_state: TableState,
     /// The consecutive versions after `oldest_state`. Their retention starts at registration.

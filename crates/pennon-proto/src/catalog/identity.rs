@@ -26,3 +26,14 @@ pub struct CatalogSettings {
     /// How long the catalog refuses a commit that names an object which cleanup has deleted.
     pub deletion_mark_lifetime_s: u64,
 }
+
+/// Whether a voter has found another node's token in its own bucket.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct BucketTokenReply {
+    pub is_present: bool,
+    /// Whether the voter's own bucket has passed this check.
+    pub is_verified: bool,
+}
+
+/// Allows for a slow read of the store.
+pub const BUCKET_TOKEN_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(6);

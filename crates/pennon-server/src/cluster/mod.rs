@@ -5,5 +5,5 @@ pub mod peers;
 mod verification;
 mod view;
 
-pub use verification::build_cluster_verifier;
+pub use verification::{BucketGuard, build_cluster_verifier};
 pub use view::{ClusterView, build_not_found_error};

@@ -1,6 +1,6 @@
 //! Manifests, deletion files and tag files, generated from the catalog's state.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -166,15 +166,15 @@ impl FragmentHistory for RetainedFragment<'_> {
     }
 }
 
-/// A generated file depends only on `identity`, and on the build that generates it.
+/// A generated file depends only on `identity` while this process runs. A forced admission may
+/// reuse a version number, and another build may generate other bytes, so no later process finds it.
 pub(super) async fn load_cached_file<F: Future<Output = Result<Bytes>> + Send + 'static>(
     files: &Arc<GeneratedFiles>,
     identity: String,
     generate: impl FnOnce(Arc<GeneratedFiles>) -> F,
 ) -> Result<Bytes> {
-    const CONTEXT: &str = concat!("pennon generated file 2 ", env!("CARGO_PKG_VERSION"));
-    let hash =
-        blake3::derive_key(CONTEXT, format!("{identity} {}", files.cluster.secret).as_bytes());
+    static PROCESS_KEY: LazyLock<[u8; 32]> = LazyLock::new(rand::random);
+    let hash = *blake3::keyed_hash(&PROCESS_KEY, identity.as_bytes()).as_bytes();
     let key = ExtentKey(u128::from_le_bytes(std::array::from_fn(|index| hash[index])));
     let load_extent = || {
         let file = generate(files.clone());

@@ -7,7 +7,7 @@ use pennon_client::fetch_cluster_status;
 use pennon_core::NodeId;
 use pennon_proto::{
     admin::{JobFailure, TableSummary},
-    catalog::{Command, CommandResult},
+    catalog::{Command, CommandResult, RENAMED_KEY_SUFFIX},
 };
 use serde_json::json;
 
@@ -143,10 +143,18 @@ pub async fn set_draining(target: &Target, node_id: NodeId, is_draining: bool) -
 }
 
 pub async fn restore_catalog(target: &Target) -> Result<()> {
-    let CommandResult::Restored(tables) = target.connect().await?.execute(Command::Restore).await?
-    else {
+    let client = target.connect().await?;
+    let CommandResult::Restored(tables) = client.execute(Command::Restore).await? else {
         bail!("the catalog's answer lists no restored tables");
     };
+    for key in client.list_api_keys().await? {
+        if key.name.ends_with(RENAMED_KEY_SUFFIX) {
+            eprintln!(
+                "A restored API key is now named {:?}, because its name was in use.",
+                key.name
+            );
+        }
+    }
     let rows = tables.into_iter().map(|(name, version)| [json!(name.to_string()), json!(version)]);
     print_rows(target, ["table", "restored_version"], rows)
 }

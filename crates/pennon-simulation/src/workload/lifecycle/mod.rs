@@ -187,7 +187,10 @@ impl Client<'_> {
         let transaction_id = self.node.catalog.new_transaction_id();
         for _ in 0..100 {
             match send_request(transaction_id).await {
-                Err(error) if error.kind.is_transient() => sleep_ms(100).await,
+                Err(error) if error.kind.is_transient() => {
+                    tracing::info!(%error, "repeating a request");
+                    sleep_ms(100).await;
+                }
                 result => return Ok(result),
             }
         }

@@ -1,0 +1,81 @@
+//! Reading the whole catalog that the archive holds at one object.
+
+use std::ops::RangeInclusive;
+
+use imbl::OrdMap;
+use pennon_core::{ClusterMetadata, Result, TableId, error};
+use pennon_store::{Priority, Store};
+
+use super::{
+    ARCHIVE_PREFIX, Trailer, decode_block, format::FOOTER_BYTES, format_object_key, parse_object_id,
+};
+use crate::state::{DroppedTable, Retention, TableArchive};
+
+#[derive(Default)]
+pub(crate) struct ArchivedCatalog {
+    pub metadata: ClusterMetadata,
+    pub metadata_version: u64,
+    pub retentions: OrdMap<TableId, Retention>,
+    pub tables: OrdMap<TableId, TableArchive>,
+    pub dropped_tables: Vec<DroppedTable>,
+    pub owned_since_ms: u64,
+    pub clock_ms: u64,
+    pub max_transaction_ms: u64,
+}
+
+/// The highest object id within `ids`.
+pub(crate) async fn find_newest_object_id(
+    store: &Store,
+    ids: RangeInclusive<u64>,
+) -> Result<Option<u64>> {
+    let (mut cursor, mut newest_id) = (format_object_key(ids.start().saturating_sub(1)), None);
+    loop {
+        let page = store.list_page(ARCHIVE_PREFIX, Some(&cursor), Priority::Demand).await?;
+        let Some(last_object) = page.last() else { return Ok(newest_id) };
+        cursor = last_object.key.clone();
+        let page_ids = page.iter().filter_map(|object| parse_object_id(&object.key));
+        newest_id = page_ids.filter(|id| ids.contains(id)).max().or(newest_id);
+    }
+}
+
+/// Replays the trailers from the last directory to the object `object_id`.
+pub(crate) async fn load_catalog(store: &Store, object_id: u64) -> Result<ArchivedCatalog> {
+    let mut trailers = vec![read_trailer(store, object_id).await?];
+    while let Some(Trailer { update, directory: None, .. }) = trailers.last() {
+        let previous_id = update.previous_object_id.filter(|id| Some(*id) < update.object_id);
+        let previous_id =
+            previous_id.ok_or_else(|| error!(Internal, "the archive has no directory"))?;
+        trailers.push(read_trailer(store, previous_id).await?);
+    }
+    let mut catalog = ArchivedCatalog::default();
+    for trailer in trailers.into_iter().rev() {
+        catalog.tables = trailer.directory.unwrap_or(catalog.tables);
+        if let Some((metadata, retentions)) = trailer.metadata {
+            (catalog.metadata, catalog.retentions) = (metadata, retentions);
+            catalog.dropped_tables = trailer.dropped_tables;
+        }
+        catalog.owned_since_ms = match trailer.owned_since_ms {
+            0 => trailer.update.get_max_creation_time_ms(),
+            time_ms => time_ms,
+        };
+        catalog.metadata_version = trailer.update.metadata_version;
+        catalog.clock_ms = trailer.update.clock_ms;
+        catalog.max_transaction_ms = trailer.max_transaction_ms;
+        for update in &trailer.tables {
+            catalog.tables.entry(update.table_id).or_default().apply_update(update);
+        }
+    }
+    Ok(catalog)
+}
+
+async fn read_trailer(store: &Store, object_id: u64) -> Result<Trailer> {
+    let key = format_object_key(object_id);
+    let size_bytes = store.head(&key, Priority::Demand).await?.size_bytes;
+    let footer_offset = size_bytes.saturating_sub(FOOTER_BYTES);
+    let footer = store.get_range(&key, footer_offset..size_bytes, Priority::Demand).await?;
+    let trailer_offset =
+        footer[..].try_into().ok().map(u64::from_le_bytes).filter(|offset| *offset < footer_offset);
+    let trailer_offset =
+        trailer_offset.ok_or_else(|| error!(Internal, "{key} has a malformed footer"))?;
+    decode_block(&store.get_range(&key, trailer_offset..footer_offset, Priority::Demand).await?)
+}

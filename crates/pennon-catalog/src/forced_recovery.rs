@@ -1,0 +1,78 @@
+//! What a leader does before it serves, if a forced admission may have lost committed entries.
+//!
+//! Cleanup and exports act on what the archive holds, so a state that is behind the archive may name
+//! deleted files and would reuse exported versions. It is replaced as in a restore.
+
+use std::time::Duration;
+
+use pennon_core::Result;
+
+use crate::{
+    archive::{find_newest_object_id, load_catalog},
+    context::Context,
+    leader_handle::LeaderHandle,
+    ownership::read_ownership,
+    restore::RestorePlan,
+    state::{CatalogState, RecoveryStep},
+};
+
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+
+pub(crate) fn needs_recovery(context: &Context) -> bool {
+    context.raft.get_recovery_epoch() > context.replica.state.lock().recovery.epoch
+}
+
+/// Repeats the recovery until it succeeds.
+pub(crate) async fn run_recovery(leader: &LeaderHandle) {
+    while let Err(error) = recover_state(leader).await {
+        tracing::error!(%error, "cannot reconcile the log with the archive after a forced admission");
+        tokio::time::sleep(RETRY_DELAY).await;
+    }
+}
+
+async fn recover_state(leader: &LeaderHandle) -> Result<()> {
+    let context = &leader.context;
+    let (epoch, state) = (context.raft.get_recovery_epoch(), context.replica.clone_state());
+    context.bucket.wait_until_shared().await?;
+    let is_owner = read_ownership(context).await?.unwrap_or(state.has_claimed_bucket());
+    if is_owner && let Some(object_id) = find_newer_object_id(context, &state).await? {
+        tracing::warn!(
+            object_id,
+            "the archive is ahead of the log, so the catalog is restored from it"
+        );
+        let plan =
+            RestorePlan::load_for_state(context, object_id, &CatalogState::default()).await?;
+        let clock_ms = plan.catalog.clock_ms;
+        leader.submit_recovery_step(RecoveryStep::DiscardState { object_id, clock_ms }).await?;
+        plan.import_catalog(leader).await?;
+    } else if let Some(object_id) = state.get_restored_object_id() {
+        RestorePlan::load(context, object_id).await?.import_catalog(leader).await?;
+    }
+    let owner_time_ms = is_owner.then(|| context.get_unix_time_ms());
+    leader.submit_recovery_step(RecoveryStep::FinishEpoch { epoch, owner_time_ms }).await
+}
+
+/// The newest archive object, if it holds a change that `state` lacks.
+async fn find_newer_object_id(context: &Context, state: &CatalogState) -> Result<Option<u64>> {
+    let reserved_id = state.archive.reserved_object_id;
+    let newest_id = find_newest_object_id(&context.store, reserved_id..=u64::MAX).await?;
+    if newest_id != Some(reserved_id) {
+        return Ok(newest_id);
+    }
+    let known_ids = [
+        state.archive.last_object_id,
+        state.recovery.earlier_object_id,
+        state.get_restored_object_id(),
+    ];
+    if known_ids.contains(&newest_id) {
+        return Ok(None);
+    }
+    // The object holds the state at some entry after its reservation.
+    let catalog = load_catalog(&context.store, reserved_id).await?;
+    let is_newer = catalog.metadata_version > state.metadata_version
+        || state.tables.iter().any(|(table_id, table)| {
+            let archive = catalog.tables.get(table_id);
+            archive.is_some_and(|archive| archive.get_last_version() > table.get_version())
+        });
+    Ok(is_newer.then_some(reserved_id))
+}

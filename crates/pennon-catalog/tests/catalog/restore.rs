@@ -1,0 +1,132 @@
+//! Restores that are interrupted or meet other changes, and the one after a forced admission.
+
+use pennon_core::{ApiKeyInfo, ErrorKind, Grant, NodeId, Permission, TransactionId, Version};
+use pennon_proto::catalog::{Command, CommandResult};
+use pennon_store::{OWNER_KEY, Priority};
+
+use crate::{
+    cluster::{Cluster, wait_until},
+    writer::{Writer, parse_name},
+};
+
+const BLOCK_HEADER_BYTES: usize = 13;
+
+/// Archives and stops `cluster`, and starts a new one on its bucket.
+async fn replace_cluster(cluster: Cluster, clock_offset_ms: u64) -> (Cluster, Writer) {
+    Writer::connect(&cluster).await.execute(Command::Archive).await.unwrap();
+    let store = cluster.store.clone();
+    drop(cluster);
+    let cluster = Cluster::start_with(1, store, clock_offset_ms, |_| {}).await;
+    let writer = Writer::connect(&cluster).await;
+    (cluster, writer)
+}
+
+async fn assert_table_is_restored(writer: &Writer) {
+    let expected = CommandResult::Restored(vec![(parse_name("t"), Version(1))]);
+    assert_eq!(writer.execute(Command::Restore).await.unwrap(), expected);
+}
+
+#[tokio::test]
+async fn interrupted_restore_refuses_changes_until_it_is_repeated() {
+    let store = pennon_store::Store::new_in_memory().into();
+    let earlier = Cluster::start_with(1, store, 0, |config| config.ownership_lease_ms = 4000).await;
+    Writer::connect(&earlier).await.create_table("t", None).await;
+    let (mut cluster, writer) = replace_cluster(earlier, 0).await;
+    let read_marker = async || cluster.store.get(OWNER_KEY, Priority::Demand).await.unwrap();
+    let (marker, archive_keys) = (read_marker().await, cluster.list_keys("_pennon/archive/").await);
+
+    tokio::select! {
+        biased;
+        () = wait_until("the takeover", async || read_marker().await != marker) => {}
+        result = writer.execute(Command::Restore) => panic!("{result:?}"),
+    }
+    cluster.restart_all_nodes().await;
+
+    let error = Writer::connect(&cluster).await.declare_table("t", None).await.unwrap_err();
+    assert!(error.kind.is_transient(), "{error}");
+    assert_eq!(cluster.list_keys("_pennon/archive/").await, archive_keys);
+    assert_table_is_restored(&writer).await;
+    writer.create_table("u", None).await;
+}
+
+#[tokio::test]
+async fn restore_of_format_version_3_that_a_new_table_has_blocked_finishes_after_a_drop() {
+    let earlier = Cluster::start(1).await;
+    Writer::connect(&earlier).await.create_table("t", None).await;
+    let (cluster, writer) = replace_cluster(earlier, 10_000).await;
+    let archive_key = cluster.list_keys("_pennon/archive/").await.pop().unwrap();
+    let object_id: u64 = archive_key.rsplit('/').next().unwrap().parse().unwrap();
+    cluster.store.delete_many(&[OWNER_KEY.into()], Priority::Demand).await.unwrap();
+    let table = writer.create_table("t", None).await;
+    writer.execute(Command::Archive).await.unwrap();
+    let marker = cluster.store.get(OWNER_KEY, Priority::Demand).await.unwrap();
+    let cluster_id: u64 = postcard::from_bytes(&marker[BLOCK_HEADER_BYTES..]).unwrap();
+    let payload = postcard::to_stdvec(&object_id).unwrap();
+    let checksum = xxhash_rust::xxh3::xxh3_64(&payload).to_le_bytes();
+    let record = [&b"PNAR\x03"[..], &checksum, &payload].concat().into();
+    let record_key = format!("_pennon/restores/{cluster_id}");
+    cluster.store.put(&record_key, record, Priority::Demand).await.unwrap();
+
+    let error = writer.execute(Command::Restore).await.unwrap_err();
+
+    assert!(error.message.contains("Rename or drop it"), "{error}");
+    writer.client.commit(writer.build_key_append(&table, 1, 1)).await.unwrap();
+    writer.execute(Command::DropTable { table_id: table.id }).await.unwrap();
+    assert_table_is_restored(&writer).await;
+}
+
+#[tokio::test]
+async fn id_that_is_ahead_of_the_clock_does_not_land_again_after_a_restore() {
+    let earlier = Cluster::start(1).await;
+    let old_writer = Writer::connect(&earlier).await;
+    let table = old_writer.create_table("t", None).await;
+    let mut request = old_writer.build_key_append(&table, 1, 1);
+    request.transaction_id = TransactionId::new(earlier.build_clock()() + 5000, 1);
+    old_writer.client.commit(request.clone()).await.unwrap();
+    let (_cluster, writer) = replace_cluster(earlier, 0).await;
+
+    writer.execute(Command::Restore).await.unwrap();
+
+    let table = writer.client.get_metadata().tables.values().next().unwrap().clone();
+    request.table_id = table.id;
+    assert_eq!(writer.client.commit(request).await.unwrap_err().kind, ErrorKind::OutcomeUnknown);
+    writer.client.commit(writer.build_key_append(&table, 2, 2)).await.unwrap();
+}
+
+#[tokio::test]
+async fn forced_admission_keeps_archived_commits_and_revocations() {
+    let mut cluster = Cluster::start(3).await;
+    let writer = Writer::connect(&cluster).await;
+    let table = writer.create_table("t", None).await;
+    let grant = Grant { namespace: Vec::new(), permission: Permission::Admin };
+    let info = ApiKeyInfo { name: "key".into(), grant };
+    writer.execute(Command::CreateApiKey { hash: [1; 32], info }).await.unwrap();
+    let list_applied_indexes = async || {
+        let members = writer.client.get_status().await.unwrap().members.into_iter();
+        members.map(|member| member.applied_index.filter(|_| member.is_admitted))
+    };
+    let key_index = list_applied_indexes().await.max();
+    wait_until("the key on every voter", async || list_applied_indexes().await.min() >= key_index)
+        .await;
+    cluster.kill_node(NodeId(3));
+    writer.client.commit(writer.build_key_append(&table, 1, 1)).await.unwrap();
+    writer.execute(Command::RevokeApiKey { name: "key".into() }).await.unwrap();
+    writer.execute(Command::Archive).await.unwrap();
+
+    for node_id in [1, 2].map(NodeId) {
+        cluster.kill_node(node_id);
+        std::fs::remove_dir_all(cluster.directory.path().join(node_id.to_string())).unwrap();
+    }
+    cluster.restart_all_nodes().await;
+    for address in cluster.build_client_config().addresses {
+        wait_until("the override", async || writer.client.force_admission(&address).await.is_ok())
+            .await;
+    }
+
+    let writer = Writer::connect(&cluster).await;
+    let metadata = writer.client.get_metadata();
+    let recovered = metadata.tables.values().next().unwrap();
+    assert_eq!(writer.get_head(recovered).await.version, Version(2));
+    assert!(recovered.id > table.id && metadata.api_keys.is_empty());
+    writer.client.commit(writer.build_key_append(recovered, 2, 2)).await.unwrap();
+}
