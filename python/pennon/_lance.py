@@ -42,6 +42,8 @@ def open_dataset(
     import lance
     import lance_namespace
 
+    from ._lance_dataset import LanceDataset
+
     table.register_external_client()
     _exclude_from_proxy(description.url)
     properties = {
@@ -53,7 +55,7 @@ def open_dataset(
     if credentials.ca_file is not None:
         properties["tls.ssl_ca_cert"] = credentials.ca_file
     try:
-        return lance.dataset(
+        dataset = lance.dataset(
             namespace_client=lance_namespace.connect("rest", properties),
             table_id=description.name.split(DELIMITER),
             version=description.version,
@@ -61,6 +63,8 @@ def open_dataset(
     except lance_namespace.TableNotFoundError as error:
         message = f"table {description.name} was dropped or renamed"
         raise build_error("TableNotFound", message) from error
+    dataset.__class__ = LanceDataset
+    return dataset
 
 
 def commit_transaction(
