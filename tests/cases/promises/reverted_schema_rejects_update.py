@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A null column is added and dropped again while an update without a base version is in flight. The
 control keeps the column.
 """

@@ -34,7 +34,8 @@ impl Write<'_> {
         let mut conversion_count = 0;
         loop {
             conversion_count += 1;
-            let schemas = self.get_head_schemas()?;
+            let definition = Arc::clone(&self.table.get_head_definition());
+            let schemas = self.table.get_schema(&definition)?;
             self.may_omit_columns =
                 !has_same_columns(&*input.decode_schema()?, schemas.lance.get_arrow_schema());
             self.check_backfills().await?;
@@ -52,7 +53,8 @@ impl Write<'_> {
             }
             // This node may lag behind the catalog, or a column was added during the write.
             self.pass_read_barrier().await?;
-            if !self.has_schema_changed(&schemas) {
+            // A comparison of schema hashes would miss a change that a later commit has reverted.
+            if Arc::ptr_eq(&definition, &self.table.get_head_definition()) {
                 return Err(error);
             }
         }
