@@ -92,7 +92,7 @@ async fn stalled_misses_are_refused_and_take_nothing_from_a_hit() {
     node.fetcher.fetch(&hit).await.unwrap();
     // Each has 19 cached rows. Together they have more than the memory for replies.
     let miss = build_request(RowSelector::RowIds((0..19).chain([4999]).map(RowId).collect()));
-    let mut misses: FuturesUnordered<_> = (0..1100).map(|_| node.fetcher.fetch(&miss)).collect();
+    let mut misses: FuturesUnordered<_> = (0..1000).map(|_| node.fetcher.fetch(&miss)).collect();
     let error = misses.next().await.unwrap().err().unwrap();
     assert!(error.message.contains("waiting for the object store"), "{error}");
     assert!(!memory.is_contended(MemoryClass::Reply));

@@ -1,10 +1,13 @@
 use std::ops::Range;
 
 use futures::future::try_join_all;
+use pennon_cache::Lookup;
 use pennon_core::{ErrorKind, Result};
 use pennon_store::Priority;
 
-use super::{BYTE_EXTENT_BYTES, LoadOptions, LoadUnit, RowBuffer, StoredFile};
+use super::{
+    BYTE_EXTENT_BYTES, LoadOptions, LoadUnit, RowBuffer, StoredFile, row_extent::RowExtent,
+};
 use crate::{runtime::MemoryClass, test_node::*};
 
 async fn check_offsets(node: &TestNode, texts: &[String], offsets: Range<u32>) -> Result<()> {
@@ -83,7 +86,10 @@ async fn split_extents_are_read_back_from_the_disk() {
     while !cache.is_within_memory_limit() {
         tokio::task::yield_now().await;
     }
-    assert!(cache.get_statistics().memory_live_bytes < 200 * 120_000);
+    // `disk_read_count` excludes reads of whole extents, such as those of parts.
+    let extent = RowExtent::from_index(&node.fragment_pages, 0);
+    let mut part_keys = extent.offsets.clone().map(|offset| extent.get_part(offset).get_key());
+    assert!(part_keys.any(|key| cache.get_record(key, 0) == Lookup::OnDisk));
     check_offsets(&node, &texts, 0..256).await.unwrap();
     assert_eq!(node.count_store_reads(), read_count);
 }

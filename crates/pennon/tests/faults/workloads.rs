@@ -134,7 +134,8 @@ async fn missed_limit_and_unknown_key_fail_the_command() -> Result<()> {
     let summary = String::from_utf8(output.stdout)?.lines().last().unwrap_or_default().to_owned();
     // A host that steals CPU time makes a miss of only a latency limit inconclusive.
     let report: Value = serde_json::from_slice(&fs::read(directory.path().join("report.json"))?)?;
-    let expected_verdict = if report["is_disturbed"] == true { "DISTURBED" } else { "FAIL" };
+    let stolen_cores = report["resources"]["stolen_cores"].as_f64().unwrap();
+    let expected_verdict = if stolen_cores > 0.5 { "DISTURBED" } else { "FAIL" };
     assert!(
         !output.status.success()
             && summary.starts_with(expected_verdict)
