@@ -15,12 +15,13 @@ use pennon_core::{
     Result, RowId, TableId, TableState, TransactionId, Version, ensure, error,
 };
 use pennon_proto::catalog::{
-    BUCKET_TOKEN_TIMEOUT, BucketTokenReply, CatalogStatus, Clock, Command, CommandResult,
-    CommitOperation, LandedCommit, LoadReport, Query, QueryResult, RoundLane, SharedRounds,
-    TableStatus, VersionInfo, VersionRange, build_system_clock, method,
+    BUCKET_TOKEN_TIMEOUT, BucketTokenReply, CatalogStatus, Clock, Command, CommandOptions,
+    CommandResult, CommitOperation, LandedCommit, LoadReport, Query, QueryResult, RoundLane,
+    SharedRounds, TableStatus, VersionInfo, VersionRange, build_system_clock, method,
 };
 use pennon_transport::{
-    Channel, Connector, Credential, TcpConnector, decode_message, encode_message, supervise_task,
+    Body, Channel, Connector, Credential, TcpConnector, decode_message, encode_message,
+    supervise_task,
 };
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::{
@@ -50,6 +51,8 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 /// For requests that copy a log or read or write the archive.
 const SLOW_REQUEST_TIMEOUT: Duration = Duration::from_secs(600);
 const DEFAULT_TRANSACTION_LIFETIME: Duration = Duration::from_secs(120);
+/// The committed time, by which a command expires, is this much behind at most.
+const DEADLINE_MARGIN: Duration = Duration::from_millis(50);
 const QUERY_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Sends a query and unwraps the result variant of the same name.
@@ -315,6 +318,14 @@ impl CatalogClient {
 
     /// Linearizable. `None` if the transaction has not landed, or its outcome is forgotten.
     pub async fn find_commit(&self, transaction_id: TransactionId) -> Result<Option<LandedCommit>> {
+        Ok(self.find_transaction(transaction_id).await?.filter(|commit| !commit.is_rejected))
+    }
+
+    /// As [`Self::find_commit`], and also finds a rejection.
+    pub async fn find_transaction(
+        &self,
+        transaction_id: TransactionId,
+    ) -> Result<Option<LandedCommit>> {
         send_query!(self, LandedCommit { transaction_id })
     }
 
@@ -322,6 +333,12 @@ impl CatalogClient {
     pub async fn get_table_state(&self, table_id: TableId, version: Version) -> Result<TableState> {
         let _permit = self.shared.acquire_version_read_permit().await?;
         send_query!(self, TableState { table_id, version })
+    }
+
+    /// A committed `version` as the base of a write. Fails with `Expired` if it is neither retained
+    /// nor in the conflict window.
+    pub async fn get_base_state(&self, table_id: TableId, version: Version) -> Result<TableState> {
+        send_query!(self, BaseState { table_id, version })
     }
 
     /// The oldest version of a registered table has no delta, which is reported as `NotFound`.
@@ -404,12 +421,42 @@ impl CatalogClient {
         transaction_id: TransactionId,
         command: Command,
     ) -> Result<CommandResult> {
+        self.execute_with_options(transaction_id, command, CommandOptions::default()).await
+    }
+
+    /// As [`Self::execute_once`]. Whatever it returns, the command takes effect before that or
+    /// never, so a copy that the network has delayed cannot undo a later command of the caller.
+    pub async fn execute_with_options(
+        &self,
+        transaction_id: TransactionId,
+        command: Command,
+        options: CommandOptions,
+    ) -> Result<CommandResult> {
+        command.check_size(&options)?;
         let call_timeout = match command {
             Command::AddVoter { .. } | Command::Archive | Command::Restore => SLOW_REQUEST_TIMEOUT,
             _ => self.shared.request_timeout,
         };
+        let has_deadline = call_timeout == self.shared.request_timeout
+            && !matches!(command, Command::RegisterTable(_));
+        let deadline = Instant::now() + call_timeout;
+        // Catalog time may step forward between two attempts.
+        let encode_request = || {
+            let remaining = deadline.saturating_duration_since(Instant::now());
+            let deadline_ms =
+                has_deadline.then(|| self.get_time_ms() + remaining.as_millis() as u64);
+            encode_message(&(
+                transaction_id,
+                &command,
+                CommandOptions { deadline_ms, ..options.clone() },
+            ))
+        };
         let result =
-            self.shared.call(method::EXECUTE, &(transaction_id, command), call_timeout).await?;
+            self.shared.call_with_encoder(method::EXECUTE, encode_request, call_timeout).await;
+        if has_deadline && result.as_ref().is_err_and(|it| it.kind == ErrorKind::OutcomeUnknown) {
+            tokio::time::sleep_until(deadline + DEADLINE_MARGIN).await;
+        }
+        let result = result?;
         let barrier_result = self.pass_read_barrier().await;
         barrier_result.map_err(|cause| error!(OutcomeUnknown, "{cause}"))?;
         Ok(result)
@@ -544,11 +591,21 @@ impl Shared {
     ) -> Result<T> {
         let body = encode_message(&request)?;
         drop(request);
+        self.call_with_encoder(method, || Ok(body.clone()), call_timeout).await
+    }
+
+    /// `encode_request` is called for each attempt, once there is a session.
+    async fn call_with_encoder<T: DeserializeOwned>(
+        &self,
+        method: u8,
+        encode_request: impl Fn() -> Result<Body>,
+        call_timeout: Duration,
+    ) -> Result<T> {
         let send_request = |session: Arc<Session>| {
-            let body = body.clone();
+            let body = encode_request();
             async move {
                 let _permit = self.request_permits.acquire().await;
-                session.connection.call(method, body).await
+                session.connection.call(method, body?).await
             }
         };
         decode_message(&self.retry_on_leader(call_timeout, send_request).await?)

@@ -24,6 +24,8 @@ use crate::state::CatalogState;
 const SESSION_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_SESSION_COUNT: usize = 10_000;
 const MAX_BATCH_EVENT_COUNT: usize = 4096;
+/// A batch takes no further event beyond this size.
+const TARGET_BATCH_BYTES: usize = 16 << 20;
 
 struct Session {
     events: VecDeque<FeedEvent>,
@@ -203,11 +205,25 @@ impl Feed {
             position.event_count,
             session.delivered_count
         );
-        let event_count = session.events.len().min(MAX_BATCH_EVENT_COUNT);
+        let event_count = count_batch_events(&session.events);
         session.polled_at = Instant::now();
         session.delivered_count += event_count as u64;
         Ok(FeedBatch { events: session.events.drain(..event_count).collect() })
     }
+}
+
+fn count_batch_events(events: &VecDeque<FeedEvent>) -> usize {
+    let mut size_bytes = 0;
+    let add_event = |event: &&FeedEvent| {
+        let has_room = size_bytes < TARGET_BATCH_BYTES;
+        size_bytes += match event {
+            FeedEvent::Delta(delta) => delta.get_size_bytes(),
+            FeedEvent::InstallTable(history) => history.get_size_bytes(),
+            _ => 0,
+        };
+        has_room
+    };
+    events.iter().take(MAX_BATCH_EVENT_COUNT).take_while(add_event).count()
 }
 
 /// Returns whether the table exists.
@@ -229,4 +245,28 @@ fn queue_missed_versions(
         }
     }
     true
+}
+
+#[cfg(test)]
+mod tests {
+    use pennon_core::{Change, DeletedRow, Delta, Operation, RowId};
+
+    use super::*;
+
+    #[test]
+    fn batch_ends_after_its_target_size() {
+        let row = DeletedRow { row_id: RowId(0), address: RowId(0).into() };
+        let deleted_rows = vec![row; TARGET_BATCH_BYTES / size_of::<DeletedRow>()];
+        let (table_id, version, transaction_id, timestamp_ms) = Default::default();
+        let delta = Delta {
+            table_id,
+            version,
+            transaction_id,
+            parent_transaction_id: transaction_id,
+            timestamp_ms,
+            operation: Operation::Delete,
+            change: Change { deleted_rows, ..Change::default() },
+        };
+        assert_eq!(count_batch_events(&vec![FeedEvent::Delta(Arc::new(delta)); 3].into()), 1);
+    }
 }

@@ -9,8 +9,8 @@ use pennon_core::{
     error,
 };
 use pennon_proto::catalog::{
-    BarrierReply, BarrierRequest, Command, CommandResult, CommitOperation, FeedEvent, Heartbeat,
-    HeartbeatReply, LeaseKind, method,
+    BarrierReply, BarrierRequest, Command, CommandOptions, CommandResult, CommitOperation,
+    FeedEvent, Heartbeat, HeartbeatReply, LeaseKind, method,
 };
 use pennon_raft::Term;
 use pennon_transport::{Body, decode_message, encode_message, run_detached};
@@ -34,7 +34,7 @@ use crate::{
     request_queue::MAX_ENTRY_INTERVAL,
     restore::{record_earlier_archive, restore_catalog},
     sequencer::{Request, Sequencer},
-    state::{CommandContext, Output, Record},
+    state::{COMMAND_SCOPE, CommandContext, Output, Record},
     threads::Threads,
 };
 
@@ -159,9 +159,9 @@ impl Leader {
             }
             method::EXECUTE => {
                 run_detached(async move {
-                    let (transaction_id, command) = decode_message(&body)?;
+                    let (transaction_id, command, options) = decode_message(&body)?;
                     let needs_lease = needs_ownership_lease(&command);
-                    let execution = self.execute_command(transaction_id, command);
+                    let execution = self.execute_with_options(transaction_id, command, options);
                     encode_message(&match needs_lease {
                         true => self.context.run_under_lease(execution).await?,
                         false => execution.await?,
@@ -177,8 +177,33 @@ impl Leader {
         &self,
         transaction_id: TransactionId,
         command: Command,
+        options: CommandOptions,
     ) -> Result<CommandResult> {
-        let pinned_version = match command {
+        let mut digest = RequestDigest::from_request(&command);
+        if let Some(alias) = options.alias {
+            digest = digest.with_alias(alias);
+        }
+        let record = match options.refusal {
+            Some(error) => {
+                Record::Reject { transaction_id, table_id: COMMAND_SCOPE, digest, error }
+            }
+            None => {
+                let context = self.build_command_context(&command, &options).await?;
+                Record::Command { transaction_id, digest, command: Box::new(command), context }
+            }
+        };
+        match self.handle.sequencer.submit_record(record).await? {
+            Output::Command(result) => Ok(result),
+            _ => Err(error!(InvalidInput, "transaction {transaction_id} is not a command")),
+        }
+    }
+
+    async fn build_command_context(
+        &self,
+        command: &Command,
+        options: &CommandOptions,
+    ) -> Result<CommandContext> {
+        let pinned_version = match *command {
             Command::CreateTag { table_id, version, .. }
             | Command::UpdateTag { table_id, version, .. }
             | Command::ProtectExportedObjects { table_id, version, .. }
@@ -198,6 +223,9 @@ impl Leader {
             lease_id: LeaseId(rand::random_range(1..1 << 53)),
             pin: None,
             manifest_time_ms: 0,
+            api_key_hash: options.api_key_hash,
+            deadline_ms: options.deadline_ms,
+            named_table: options.named_table.clone().map(Box::new),
         };
         if let Command::RegisterTable(registration) = &command {
             context.manifest_time_ms =
@@ -212,13 +240,7 @@ impl Leader {
                 result => Some(result),
             };
         }
-        let digest = RequestDigest::from_request(&command);
-        let record =
-            Record::Command { transaction_id, digest, command: Box::new(command), context };
-        match self.handle.sequencer.submit_record(record).await? {
-            Output::Command(result) => Ok(result),
-            _ => Err(error!(InvalidInput, "transaction {transaction_id} is not a command")),
-        }
+        Ok(context)
     }
 
     pub async fn execute_command(
@@ -226,6 +248,19 @@ impl Leader {
         transaction_id: TransactionId,
         command: Command,
     ) -> Result<CommandResult> {
+        self.execute_with_options(transaction_id, command, CommandOptions::default()).await
+    }
+
+    async fn execute_with_options(
+        &self,
+        transaction_id: TransactionId,
+        command: Command,
+        options: CommandOptions,
+    ) -> Result<CommandResult> {
+        if options.refusal.is_some() {
+            self.check_transaction_time(transaction_id)?;
+            return self.log_command(transaction_id, command, options).await;
+        }
         match command {
             Command::AddVoter { node_id, address } => {
                 ensure!(
@@ -259,7 +294,7 @@ impl Leader {
                     self.first_claim.get_or_try_init(|| claim_bucket(&self.handle)).await?;
                 }
                 let is_deregistration = matches!(command, Command::DeregisterTable { .. });
-                let result = self.log_command(transaction_id, command).await?;
+                let result = self.log_command(transaction_id, command, options).await?;
                 if is_deregistration {
                     // A restore must not take the table back from its new owner.
                     self.write_archive(true).await.map_err(|cause| {

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use pennon_core::{Result, TableId, TableInfo, Version, ensure, error};
+use pennon_core::{ErrorKind, Result, TableId, TableInfo, TableState, Version, ensure, error};
 use pennon_proto::catalog::{Query, QueryResult, VersionInfo, VersionRange};
 
 use crate::{
@@ -72,6 +72,9 @@ pub(crate) async fn answer_query(context: &Context, query: Query) -> Result<Quer
             let state = context.run_blocking(move || history.get_state(version)).await?;
             QueryResult::TableState(state.expect("the history holds the version"))
         }
+        Query::BaseState { table_id, version } => QueryResult::BaseState(
+            TableView::new(context, table_id)?.load_base_state(version).await?,
+        ),
         Query::Delta { table_id, version } => {
             let view = TableView::new(context, table_id)?;
             view.check_retained(version).await?;
@@ -102,6 +105,18 @@ impl<'a> TableView<'a> {
     pub async fn prepare_pin(&self, version: Version) -> Result<(Pin, u64)> {
         self.check_retained(version).await?;
         Ok((self.reader.load_pin(&self.table, version).await?, self.clock_ms))
+    }
+
+    /// The files of a version outlast its retention by longer than the conflict window.
+    async fn load_base_state(&self, version: Version) -> Result<TableState> {
+        if let Some(state) = self.table.history.get_state(version) {
+            return Ok(state);
+        }
+        self.check_retained(version).await.map_err(|error| match error.kind {
+            ErrorKind::VersionNotFound => error!(Expired, "the read version has expired: {error}"),
+            _ => error,
+        })?;
+        self.reader.load_state(&self.table, version).await
     }
 
     fn get_horizon_ms(&self) -> u64 {

@@ -250,6 +250,8 @@ impl SequencerTask {
             is_speculation_void: false,
             ticked_at: None,
         };
+        let default_retention = Record::SetDefaultRetention(context.config.default_retention_s);
+        pipeline.add_record(&default_retention, None, None);
         // Requests are resolved against the applied clock, so the first tick must be applied first.
         pipeline.decide_requests(Vec::new());
         pipeline.is_speculation_void = true;

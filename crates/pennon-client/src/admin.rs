@@ -55,10 +55,28 @@ impl Client {
         }
     }
 
+    /// Applies a command to the table that has the name at that moment.
+    pub async fn execute_on_named_table(
+        &self,
+        identifier: &str,
+        build_command: impl Fn(TableId) -> Command,
+    ) -> Result<CommandResult> {
+        let execute = |TableSummary { info, .. }| {
+            let (command, table) = (build_command(info.id), (info.name, info.id));
+            async move {
+                let transaction_id = self.start_transaction().await;
+                let request = AdminRequest::ExecuteOnNamedTable { transaction_id, command, table };
+                Request::new_write(&self.router, method::ADMINISTER, &request)?
+                    .send_and_decode()
+                    .await
+            }
+        };
+        self.run_on_named_table(identifier, execute).await
+    }
+
     pub async fn drop_table(&self, identifier: &str) -> Result<()> {
-        let drop_table =
-            |table: TableSummary| self.execute(Command::DropTable { table_id: table.info.id });
-        self.run_on_named_table(identifier, drop_table).await.map(drop)
+        let drop_table = |table_id| Command::DropTable { table_id };
+        self.execute_on_named_table(identifier, drop_table).await.map(drop)
     }
 
     /// Brings back the table that was last dropped under this name, within its retention.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pennon_core::{Error, LeaseId, Result};
+use pennon_core::{Error, ErrorKind, LeaseId, Result};
 use pennon_proto::catalog::{Command, LeaseKind};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -48,8 +48,10 @@ async fn renew_lease(table: Table, lease_id: LeaseId) -> Error {
             lease_id,
             duration_s: LEASE_DURATION_S,
         };
+        // The table may be undropped, or renamed back into the API key's namespace.
         if let Err(error) = table.client.execute(command).await
             && !error.kind.is_transient()
+            && !matches!(error.kind, ErrorKind::TableNotFound | ErrorKind::PermissionDenied)
         {
             return error;
         }

@@ -74,11 +74,21 @@ pub struct Error {
     /// that the process serves. See [`Self::attribute_to_service`].
     #[serde(skip)]
     pub is_from_store: bool,
+    /// Whether the change feed has reported the drop of the table. That drop may have been undone
+    /// before the request began.
+    #[serde(skip)]
+    pub is_from_feed: bool,
 }
 
 impl Error {
     pub fn new(kind: ErrorKind, message: impl Into<String>) -> Self {
-        Self { kind, message: message.into(), conflict: None, is_from_store: false }
+        Self {
+            kind,
+            message: message.into(),
+            conflict: None,
+            is_from_store: false,
+            is_from_feed: false,
+        }
     }
 
     /// Puts `context` before the message, and keeps the kind and the source.

@@ -90,6 +90,12 @@ impl TransactionId {
     pub fn get_publishing_id(self) -> Self {
         Self::new(self.get_timestamp_ms(), self.0.as_u128() ^ u128::from(u64::MAX))
     }
+
+    /// The id under which a node records the error that it reports for this transaction's rejection.
+    #[must_use]
+    pub fn get_reporting_id(self) -> Self {
+        Self::new(self.get_timestamp_ms(), self.0.as_u128() ^ u128::from(u32::MAX))
+    }
 }
 
 impl Version {

@@ -19,6 +19,9 @@ pub struct RequestDigest {
     content_hash: u64,
 }
 
+/// Marks a `content_hash` of [`RequestDigest::with_alias`].
+const ALIAS_FLAG: u64 = 1 << 63;
+
 impl RequestDigest {
     /// The digest of a write's operation, such as `"upsert"`, whose content is unknown.
     pub fn from_operation(operation: &str) -> Self {
@@ -39,6 +42,21 @@ impl RequestDigest {
     #[must_use]
     pub fn with_content(self, content_hash: u64) -> Self {
         Self { content_hash: content_hash.max(1), ..self }
+    }
+
+    /// For a command on a table that its request named. `alias` is the digest of that request, which
+    /// stays the same when the name comes to mean another table, or none.
+    #[must_use]
+    pub fn with_alias(self, alias: Self) -> Self {
+        let alias_hash = u64::from(alias.operation_hash) << 32 | u64::from(alias.command_hash);
+        Self { content_hash: alias_hash | ALIAS_FLAG, ..self }
+    }
+
+    /// Whether two digests of commands have the same command or the same alias.
+    pub fn is_same_command(self, other: Self) -> bool {
+        let has_alias = (self.content_hash | other.content_hash) & ALIAS_FLAG != 0;
+        let has_same_command = self.with_content(0) == other.with_content(0);
+        self == other || has_alias && (has_same_command || self.content_hash == other.content_hash)
     }
 
     /// False in every digest of format versions 1 and 2.

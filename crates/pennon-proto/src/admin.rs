@@ -32,6 +32,12 @@ pub enum AdminRequest {
     ListJobFailures,
     /// `Vec<DroppedIndex>`, for the tables that the API key may read.
     ListDroppedIndices,
+    /// As `Execute`, but fails with `TableNotFound` unless the table still has the name.
+    ExecuteOnNamedTable {
+        transaction_id: TransactionId,
+        command: Command,
+        table: (TableName, TableId),
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

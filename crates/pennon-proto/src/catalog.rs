@@ -28,7 +28,7 @@ pub mod method {
     pub const FIND_LEADER: u8 = 128;
     /// `Vec<CommitOperation>` to a `Result<Vec<CommitResult>>` for each. They are independent.
     pub const COMMIT: u8 = 129;
-    /// `(TransactionId, Command)` to `CommandResult`.
+    /// `(TransactionId, Command, CommandOptions)` to `CommandResult`.
     pub const EXECUTE: u8 = 130;
     /// `Query` to `QueryResult`.
     pub const QUERY: u8 = 131;
@@ -132,6 +132,11 @@ pub enum Query {
         table_id: TableId,
         sent_at_ms: u64,
     },
+    /// As `TableState`, and also answers for an expired version in the conflict window.
+    BaseState {
+        table_id: TableId,
+        version: Version,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -146,6 +151,7 @@ pub enum QueryResult {
     ForeignRef(Option<String>),
     LandedCommit(Option<LandedCommit>),
     Backfills(()),
+    BaseState(TableState),
 }
 
 /// The table of a rejection whose request found none. Every request with its id gets that rejection.
@@ -157,6 +163,8 @@ pub struct LandedCommit {
     pub table_id: TableId,
     /// The table's last name and definition. `None` if it was deregistered.
     pub table: Option<(TableName, Arc<TableDefinition>)>,
+    /// Whether the outcome is a rejection instead.
+    pub is_rejected: bool,
 }
 
 /// One page of a table's retained versions.

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """The operator raises `default_retention_s` and restarts the voters. A table that never set a
 retention still expires its versions, and can no longer be undropped, after the earlier value, and
 cleanup deletes its files. No command shows a table's retention. With --control the cluster has the

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """One REST client renames table `t` to `kept`, while another drops `t` by name. Both get 200, and
 `kept` is gone. No serial order gives that: the later request must get TableNotFound. Two renames of
 one name also both get 200, so a rename cannot claim a table. With --control the second request

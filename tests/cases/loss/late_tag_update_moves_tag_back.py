@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A cache node loses the catalog for 7 s during pylance's `tags.update`, which retries and
 succeeds. So does a second update. The old connection then delivers its bytes, as TCP does after its
 backoff, and the tag moves back. With --control the old connection delivers at once.

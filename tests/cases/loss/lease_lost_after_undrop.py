@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A table is dropped for 25 s and undropped, inside `with snapshot.retain_version()`. Two minutes
 after the block began, the leased version has expired, and the block raises no error.
 """

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A read key acquires 1,000 reader leases of 7 days. An admin can then neither pause compaction nor
 deregister the table, also after revoking that key, and no route lists or ends a lease without its
 id. `--control` acquires 10.

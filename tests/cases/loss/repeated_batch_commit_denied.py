@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A `batch-commit` of appends to two tables lands, its reply is lost, and the client repeats it on
 another node. The route refuses transaction_id.
 """

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A REST drop, rename or tag change that has landed is repeated with its transaction_id on another
 node. The 400 says "send it with a new transaction id", which drops the next table of that name.
 """

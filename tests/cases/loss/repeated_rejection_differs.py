@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A write is rejected, its table is then dropped or overwritten, and the write is repeated with its
 transaction_id. The retryable `Conflict` of a REST write that an overwrite interrupted becomes the
 non-retryable `InvalidInput`.

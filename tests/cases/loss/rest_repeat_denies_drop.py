@@ -1,4 +1,3 @@
-# expected-failure: strict
 """REST drop, rename and create (exist_ok) are repeated with their transaction_id, as after a lost
 reply.
 """

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """The catalog, 30 ms from the cache node, crashes while REST clients create namespaces. Some of
 those namespaces exist, so the advised repeat gets AlreadyExists. With --control the catalog crashes
 before the first request.

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """One client drops a table, renames an older table to that name, drops it too, and undrops the
 name. It restores the other one if both drops fall within one tick of 8 ms.
 """

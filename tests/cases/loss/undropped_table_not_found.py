@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A table is dropped and undropped while one cache node's link from the catalog stalls for under a
 second. Requests that start after the undrop was acknowledged get `TableNotFound` from that node,
 and the write is recorded as rejected.

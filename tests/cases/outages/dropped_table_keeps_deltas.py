@@ -1,4 +1,3 @@
-# expected-failure: strict
 """Overwrites one table 60 times with 200,000 rows of 36-byte keys. `--control` upserts the same
 rows instead.
 """

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A pylance append and a merge are prepared, and passed to `table.commit` 8 s after their read
 version was replaced. retention_s and history_s are 2. Both get the non-retryable `VersionNotFound`.
 """

@@ -14,7 +14,6 @@ use super::{CatalogState, Pin, table::Lease};
 const MAX_NAMESPACE_DEPTH: usize = 16;
 const MAX_PROPERTY_BYTES: usize = 16 << 10;
 const MAX_TAG_COUNT: usize = 1000;
-const MAX_LEASE_COUNT: usize = 1000;
 const MAX_LEASE_DURATION_S: u64 = 7 * 24 * 3600;
 
 /// What the leader adds to a command from its configuration and from the archive.
@@ -31,6 +30,23 @@ pub(crate) struct CommandContext {
     /// For a registration: the time of the table's newest manifest, by the store's clock.
     #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_2")]
     pub manifest_time_ms: u64,
+    /// As in [`pennon_proto::catalog::CommandOptions`], like the next fields.
+    #[serde(deserialize_with = "super::leases::deserialize_api_key_hash")]
+    pub api_key_hash: Option<ApiKeyHash>,
+    #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_4")]
+    pub deadline_ms: Option<u64>,
+    #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_4")]
+    pub named_table: Option<Box<(TableName, TableId)>>,
+}
+
+impl CommandContext {
+    /// A failure is no outcome, so a repeat of the command may still land.
+    pub(super) fn check_deadline(&self, clock_ms: u64) -> Result<()> {
+        let delay_ms =
+            self.deadline_ms.map_or(0, |deadline_ms| clock_ms.saturating_sub(deadline_ms));
+        ensure!(delay_ms == 0, Unavailable, "the command arrived {delay_ms} ms after its deadline");
+        Ok(())
+    }
 }
 
 impl CatalogState {
@@ -40,6 +56,9 @@ impl CatalogState {
         context: &CommandContext,
     ) -> Result<CommandResult> {
         let clock_ms = self.floors.clock_ms;
+        if let Some((name, table_id)) = context.named_table.as_deref() {
+            self.check_name_owner(name, Some(*table_id))?;
+        }
         match command {
             Command::CreateNamespace { path, properties } => {
                 self.create_namespace(path, properties)?
@@ -75,7 +94,13 @@ impl CatalogState {
             Command::RegisterTable(registration) => {
                 return self.register_table(registration, context).map(CommandResult::Table);
             }
-            Command::DropTable { table_id } => self.remove_table(*table_id, true)?,
+            Command::DropTable { table_id } => {
+                let info = self.get_table_info(*table_id)?.clone();
+                self.remove_table(*table_id, true)?;
+                if !self.is_replaying_version_3() {
+                    return Ok(CommandResult::Table(info));
+                }
+            }
             Command::UndropTable { name, is_cluster_admin } => {
                 return self.undrop_table(name, *is_cluster_admin).map(CommandResult::Table);
             }
@@ -124,8 +149,8 @@ impl CatalogState {
             Command::RenewLease { table_id, lease_id, duration_s } => {
                 let expires_at_ms = self.compute_expiry_ms(*duration_s, context)?;
                 let lease = self.get_table_mut(*table_id)?.leases.get_mut(lease_id);
-                lease.ok_or_else(|| build_lease_not_found(*lease_id))?.expires_at_ms =
-                    expires_at_ms;
+                let lease = lease.ok_or_else(|| build_lease_not_found(*lease_id))?;
+                lease.expires_at_ms = expires_at_ms;
             }
             Command::ReleaseLease { table_id, lease_id } => {
                 let table = self.get_table_mut(*table_id)?;
@@ -287,12 +312,7 @@ impl CatalogState {
         context: &CommandContext,
     ) -> Result<LeaseId> {
         let expires_at_ms = self.compute_expiry_ms(duration_s, context)?;
-        let lease_count = self.get_table(table_id)?.leases.len();
-        ensure!(
-            lease_count < MAX_LEASE_COUNT,
-            LimitExceeded,
-            "the table has {MAX_LEASE_COUNT} leases"
-        );
+        self.admit_lease(table_id, kind, context.api_key_hash)?;
         match kind {
             LeaseKind::Reader(_) => self.add_pin(table_id, context)?,
             LeaseKind::Compaction => {
@@ -302,9 +322,10 @@ impl CatalogState {
         }
         let lease_id = context.lease_id;
         let acquired_at_ms = if self.is_replaying_version_1() { 0 } else { self.floors.clock_ms };
-        self.get_table_mut(table_id)?
-            .leases
-            .insert(lease_id, Lease { kind, expires_at_ms, acquired_at_ms });
+        self.get_table_mut(table_id)?.leases.insert(
+            lease_id,
+            Lease { kind, expires_at_ms, acquired_at_ms, api_key_hash: context.api_key_hash },
+        );
         Ok(lease_id)
     }
 

@@ -8,12 +8,14 @@ mod backfills;
 mod chunked_queue;
 mod commands;
 mod commits;
+mod default_retention;
 mod deleted_names;
 mod deletion_marks;
 mod exports;
 mod garbage;
 mod import;
 mod initial_placement;
+mod leases;
 mod marking;
 mod migration;
 mod name_history;
@@ -38,7 +40,7 @@ use pennon_core::{
 use pennon_proto::catalog::{Backlog, Command, CommandResult, FeedEvent, MetadataChange};
 use serde::{Deserialize, Serialize};
 
-use self::outcomes::{COMMAND_SCOPE, OutcomeKey, Outcomes};
+use self::outcomes::{OutcomeKey, Outcomes};
 pub(crate) use self::{
     archive_index::{
         ArchiveHead, ArchiveUpdate, BlockAddress, ClosedSpan, Segment, Span, TableArchive,
@@ -52,6 +54,7 @@ pub(crate) use self::{
     import::{MetadataImport, RestoreStatus, TableImport},
     initial_placement::get_primary_rank,
     marking::TableVerdicts,
+    outcomes::COMMAND_SCOPE,
     recovery::RecoveryStep,
     removal::{DroppedTable, RemovedTable},
     stored_object::{StoredObject, has_unknown_deletion_file, iter_objects, list_objects},
@@ -119,6 +122,8 @@ pub(crate) enum Record {
         visible_at_ms: u64,
     },
     Recovery(RecoveryStep),
+    /// A new leader's `default_retention_s`.
+    SetDefaultRetention(u64),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -182,6 +187,11 @@ pub(crate) struct CatalogState {
     name_history: name_history::NameHistory,
     #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_4")]
     pub recovery: recovery::RecoveryState,
+    /// As `tick_cursor`, among the removed tables.
+    #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_4")]
+    removed_tick_cursor: TableId,
+    #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_4")]
+    default_retention_s: Option<u64>,
     #[serde(skip)]
     events: Vec<FeedEvent>,
     #[serde(skip)]
@@ -218,6 +228,7 @@ impl CatalogState {
             }
             Record::Command { transaction_id, digest, command, context } => {
                 self.check_allowed_during_restore(command)?;
+                context.check_deadline(self.floors.clock_ms)?;
                 return self.apply_once(*transaction_id, COMMAND_SCOPE, *digest, |state| {
                     state.apply_command(command, context).map(Output::Command)
                 });
@@ -226,6 +237,7 @@ impl CatalogState {
                 self.date_backfills(backfills, *visible_at_ms)
             }
             Record::Recovery(step) => self.apply_recovery_step(step),
+            Record::SetDefaultRetention(retention_s) => self.set_default_retention(*retention_s),
             Record::ImportTable(import) => self.import_table(TableImport::clone(import))?,
             Record::Placement { changes, incarnations } => {
                 self.incarnations.extend(incarnations.iter().copied());
@@ -371,10 +383,14 @@ impl CatalogState {
 
         self.shared_object_marks.remove_expired_marks(&self.floors);
 
-        let table_ids = self.tables.range(self.tick_cursor..).map(|(table_id, _)| *table_id);
-        let mut table_ids: Vec<TableId> = table_ids.take(tick.table_count + 1).collect();
-        let has_more_tables = table_ids.len() > tick.table_count;
-        self.tick_cursor = table_ids.pop_if(|_| has_more_tables).unwrap_or_default();
+        if !self.is_replaying_version_3() {
+            let cursor = &mut self.removed_tick_cursor;
+            for table_id in advance_cursor(&self.removed_tables, cursor, tick.table_count) {
+                self.truncate_dropped_history(table_id);
+            }
+        }
+
+        let mut table_ids = advance_cursor(&self.tables, &mut self.tick_cursor, tick.table_count);
         table_ids.retain(|table_id| !self.expire_staged_table(*table_id));
         let changed_pauses = self.update_tables(&table_ids, |state, index, table| {
             state.expire_table_entries(table_ids[index], table)
@@ -426,6 +442,19 @@ impl CatalogState {
             }
         }
     }
+}
+
+/// Returns up to `table_count` ids from `cursor` on, and moves it past them, or back to the start.
+fn advance_cursor<T>(
+    tables: &OrdMap<TableId, T>,
+    cursor: &mut TableId,
+    table_count: usize,
+) -> Vec<TableId> {
+    let table_ids = tables.range(*cursor..).map(|(table_id, _)| *table_id);
+    let mut table_ids: Vec<TableId> = table_ids.take(table_count + 1).collect();
+    let has_more_tables = table_ids.len() > table_count;
+    *cursor = table_ids.pop_if(|_| has_more_tables).unwrap_or_default();
+    table_ids
 }
 
 fn build_table_not_found(table_id: TableId) -> Error {

@@ -5,7 +5,7 @@
 //! the history is incomplete, a name counts as reused. See `journal/table-identity.md`.
 
 use imbl::OrdMap;
-use pennon_core::{TableId, TableInfo, TableName};
+use pennon_core::{TableId, TableInfo, TableName, stored_format::FormatVersion};
 use pennon_proto::catalog::MetadataChange;
 use serde::{Deserialize, Serialize};
 
@@ -69,6 +69,23 @@ impl CatalogState {
         for info in dropped_infos {
             self.name_history.record_former_name(&info.name, info.id);
         }
+        self.update_all_name_reuse();
+    }
+
+    /// Formats 1 and 2 recorded no renames, so any name may have been used under them.
+    /// `previous_version` is the format of the log before version 4.
+    pub(super) fn distrust_unrecorded_names(&mut self, previous_version: FormatVersion) {
+        let has_version_1_table = self.tables.values().any(|it| it.max_shared_lag_ms.is_none());
+        if has_version_1_table
+            || previous_version < FormatVersion::V3
+                && self.next_table_id > self.get_first_table_id()
+        {
+            self.name_history = NameHistory { former_tables: OrdMap::new(), has_overflowed: true };
+            self.update_all_name_reuse();
+        }
+    }
+
+    fn update_all_name_reuse(&mut self) {
         for (name, table_id) in &self.metadata.table_ids.clone() {
             self.update_name_reuse(*table_id, Some(name));
         }
@@ -88,8 +105,6 @@ impl CatalogState {
 #[cfg(test)]
 mod tests {
     use std::sync::Arc;
-
-    use pennon_core::stored_format::FormatVersion;
 
     use super::*;
 
@@ -130,6 +145,20 @@ mod tests {
         }
         assert!(state.name_history.former_tables.is_empty());
         assert!(state.metadata.tables_with_reused_name.is_empty());
+    }
+
+    #[test]
+    fn name_counts_as_reused_if_its_history_precedes_format_version_3() {
+        for (version, expected) in [(FormatVersion::V2, false), (FormatVersion::V3, true)] {
+            let mut state = CatalogState::default();
+            state.start_entry(version);
+            state.next_table_id = state.get_first_table_id();
+            let info = create_table(&mut state, "t");
+
+            state.start_entry(FormatVersion::V4);
+
+            assert_eq!(is_unambiguous(&state, &info), expected);
+        }
     }
 
     #[test]

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::{CatalogState, Output};
 
 /// The table id under which the outcomes of commands are kept.
-pub(super) const COMMAND_SCOPE: TableId = TableId(0);
+pub(crate) const COMMAND_SCOPE: TableId = TableId(0);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 enum Outcome {
@@ -99,11 +99,12 @@ impl CatalogState {
             || self.renewal_times_ms.contains_key(&transaction_id)
     }
 
-    /// The first table to which the transaction has committed.
+    /// The first table to which the transaction has committed, or that has rejected it.
     pub fn find_commit(&self, transaction_id: TransactionId) -> Option<LandedCommit> {
-        let keys = (transaction_id, TableId(0))..=(transaction_id, TableId(u64::MAX));
-        let mut outcomes = self.outcomes.0.range(keys);
-        let (&(_, table_id), _) = outcomes.find(|(_, it)| matches!(it, Outcome::Committed(..)))?;
+        let keys =
+            (transaction_id, TableId(COMMAND_SCOPE.0 + 1))..(transaction_id, UNRESOLVED_TABLE_ID);
+        let (&(_, table_id), outcome) = self.outcomes.0.range(keys).next()?;
+        let is_rejected = !matches!(outcome, Outcome::Committed(..));
         let table = self.metadata.tables.get(&table_id).zip(self.tables.get(&table_id));
         let table = table.or_else(|| {
             let removed = self.removed_tables.get(&table_id)?;
@@ -111,7 +112,7 @@ impl CatalogState {
         });
         let table = table
             .map(|(info, table)| (info.name.clone(), table.history.get_head().definition.clone()));
-        Some(LandedCommit { table_id, table })
+        Some(LandedCommit { table_id, table, is_rejected })
     }
 
     /// The recorded outcome of a transaction, or `None` if it may still be decided. `is_in_request`
@@ -166,7 +167,7 @@ impl CatalogState {
                 );
                 true
             }
-            COMMAND_SCOPE => *first_digest == digest,
+            COMMAND_SCOPE => first_digest.is_same_command(digest),
             _ => first_digest.is_compatible_with(digest),
         };
         check_same_request(is_same, "for another operation, target or set of rows")?;

@@ -44,6 +44,18 @@ pub(crate) struct DroppedTable {
     pub expires_at_ms: u64,
     /// A later namespace of the same name may belong to someone else.
     pub is_namespace_dropped: bool,
+    /// Orders the drops that share one tick.
+    #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_4")]
+    pub metadata_version: u64,
+    /// Whether a table that was dropped later under the same name has been purged.
+    #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_4")]
+    pub is_superseded: bool,
+}
+
+impl DroppedTable {
+    fn get_drop_order(&self) -> (u64, u64) {
+        (self.dropped_at_ms, self.metadata_version)
+    }
 }
 
 impl RemovedTable {
@@ -77,6 +89,16 @@ impl TableRecord {
             "the deregistration has timed out, or a later call has replaced it"
         );
         Ok(())
+    }
+
+    /// Their holders could not renew the leases while the table was dropped.
+    fn extend_leases(&mut self, duration_ms: u64) {
+        for (lease_id, mut lease) in self.leases.clone() {
+            if lease.kind != LeaseKind::Deregistration {
+                lease.expires_at_ms += duration_ms;
+                self.leases.insert(lease_id, lease);
+            }
+        }
     }
 
     fn find_deregistration_lease(&self) -> Option<LeaseId> {
@@ -148,6 +170,12 @@ impl CatalogState {
                 dropped_at_ms: removed_at_ms,
                 expires_at_ms: removed_at_ms.saturating_add(table.retention.get_duration_ms()),
                 is_namespace_dropped: false,
+                is_superseded: false,
+                metadata_version: if self.is_replaying_version_3() {
+                    0
+                } else {
+                    self.metadata_version
+                },
             });
             self.removed_tables.insert(
                 table_id,
@@ -166,11 +194,14 @@ impl CatalogState {
         name: &TableName,
         is_cluster_admin: bool,
     ) -> Result<Arc<TableInfo>> {
+        let is_retained = |dropped: &DroppedTable| self.floors.clock_ms < dropped.expires_at_ms;
         let dropped_tables = self.iter_dropped_tables().filter(|(dropped, _)| {
-            dropped.info.name == *name && self.floors.clock_ms < dropped.expires_at_ms
+            dropped.info.name == *name && (is_retained(dropped) || !self.is_replaying_version_3())
         });
-        let (dropped, table) =
-            dropped_tables.max_by_key(|(dropped, _)| dropped.dropped_at_ms).ok_or_else(|| {
+        let (dropped, table) = dropped_tables
+            .max_by_key(|(dropped, _)| dropped.get_drop_order())
+            .filter(|(dropped, _)| is_retained(dropped) && !dropped.is_superseded)
+            .ok_or_else(|| {
                 error!(TableNotFound, "no table {name} was dropped within its retention")
             })?;
         ensure!(
@@ -179,31 +210,54 @@ impl CatalogState {
             "the namespace of table {name} was dropped too, so undropping it needs admin permission on the root namespace"
         );
         self.check_new_table_name(name)?;
-        let (info, table) = (dropped.info.clone(), table.clone());
+        let (info, mut table) = (dropped.info.clone(), table.clone());
+        if !self.is_replaying_version_3() {
+            let dropped_for_ms = self.floors.clock_ms.saturating_sub(dropped.dropped_at_ms);
+            Arc::make_mut(&mut table).extend_leases(dropped_for_ms);
+        }
         self.removed_tables.remove(&info.id);
         self.activate_table(info.clone(), table);
         Ok(info)
     }
 
+    /// Drops the archived deltas that are older than the conflict window, as for a live table.
+    pub(super) fn truncate_dropped_history(&mut self, table_id: TableId) {
+        let version = self.removed_tables[&table_id].table.find_truncation_version(&self.floors);
+        if let Some(version) = version
+            && let Some(table) = self.find_archived_table_mut(table_id)
+        {
+            table.history.truncate_before(version);
+        }
+    }
+
     pub(super) fn record_dropped_namespace(&mut self, path: &[String]) {
-        let dropped_tables =
-            self.iter_dropped_tables().filter(|(dropped, _)| dropped.info.name.namespace == path);
+        let is_inside = |dropped: &DroppedTable| dropped.info.name.namespace == path;
+        self.update_dropped_tables(is_inside, |dropped| dropped.is_namespace_dropped = true);
+    }
+
+    fn update_dropped_tables(
+        &mut self,
+        is_selected: impl Fn(&DroppedTable) -> bool,
+        update: impl Fn(&mut DroppedTable),
+    ) {
+        let dropped_tables = self.iter_dropped_tables().filter(|(dropped, _)| is_selected(dropped));
         for table_id in dropped_tables.map(|(dropped, _)| dropped.info.id).collect::<Vec<_>>() {
-            if let Some(dropped) = &mut self.removed_tables[&table_id].dropped_table {
-                dropped.is_namespace_dropped = true;
-            }
+            self.removed_tables[&table_id].dropped_table.iter_mut().for_each(&update);
         }
     }
 
     pub(super) fn forget_removed_table(&mut self, table_id: TableId) {
-        if self
-            .removed_tables
-            .remove(&table_id)
-            .is_some_and(|removed| removed.dropped_table.is_some())
-        {
-            // The next archive object then omits it, so that a restore does not purge it again.
-            self.change_metadata(MetadataChange::Table(table_id, None));
+        let removed = self.removed_tables.remove(&table_id);
+        let Some(purged) = removed.and_then(|removed| removed.dropped_table) else { return };
+        if !self.is_replaying_version_3() {
+            let is_earlier = |dropped: &DroppedTable| {
+                dropped.get_drop_order() < purged.get_drop_order()
+                    && dropped.info.name == purged.info.name
+            };
+            self.update_dropped_tables(is_earlier, |dropped| dropped.is_superseded = true);
         }
+        // The next archive object then omits it, so that a restore does not purge it again.
+        self.change_metadata(MetadataChange::Table(table_id, None));
     }
 
     pub fn iter_dropped_tables(&self) -> impl Iterator<Item = (&DroppedTable, &Arc<TableRecord>)> {

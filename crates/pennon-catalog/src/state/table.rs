@@ -38,6 +38,9 @@ pub(crate) struct Retention {
     /// The version that the registration wrote as its fence, or 0.
     #[serde(deserialize_with = "added_in_version_2")]
     pub fence_version: Version,
+    /// When a higher default last extended the duration, or 0.
+    #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_4")]
+    extended_at_ms: u64,
 }
 
 impl Retention {
@@ -50,6 +53,7 @@ impl Retention {
             started_at_ms,
             manifest_time_ms: 0,
             fence_version: Version(0),
+            extended_at_ms: 0,
         }
     }
 
@@ -74,11 +78,24 @@ impl Retention {
     /// The horizon at `time_ms`, or a lower bound of it if the retention has changed since.
     pub fn get_horizon_ms(&self, time_ms: u64) -> u64 {
         let horizon_ms = self.min_horizon_ms.max(time_ms.saturating_sub(self.duration_ms));
-        if time_ms < self.changed_at_ms || horizon_ms <= self.started_at_ms {
+        if time_ms < self.changed_at_ms.max(self.extended_at_ms) || horizon_ms <= self.started_at_ms
+        {
             0
         } else {
             horizon_ms
         }
+    }
+
+    /// Whether the table has had `retention_s` from its creation or from the default.
+    pub(super) fn has_initial_duration(&self, retention_s: u64) -> bool {
+        self.changed_at_ms == 0 && self.duration_ms == retention_s.saturating_mul(1000)
+    }
+
+    /// As [`Self::set_duration`], but it does not count as the user's choice.
+    pub(super) fn extend_duration(&mut self, retention_s: u64, clock_ms: u64) {
+        let changed_at_ms = self.changed_at_ms;
+        self.set_duration(retention_s, clock_ms);
+        (self.changed_at_ms, self.extended_at_ms) = (changed_at_ms, clock_ms);
     }
 
     pub fn set_duration(&mut self, retention_s: u64, clock_ms: u64) {
@@ -120,6 +137,9 @@ pub(super) struct Lease {
     #[serde(deserialize_with = "added_in_version_2")]
     /// Only log entries of format version 2 use it.
     pub acquired_at_ms: u64,
+    /// The key that acquired it. `None` for the root key or a node.
+    #[serde(deserialize_with = "super::leases::deserialize_api_key_hash")]
+    pub api_key_hash: Option<pennon_core::ApiKeyHash>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -311,7 +331,7 @@ impl TableRecord {
 
     /// The newest archived version that is older than the conflict window, unless it is already the
     /// oldest version.
-    fn find_truncation_version(&self, floors: &Floors) -> Option<Version> {
+    pub(super) fn find_truncation_version(&self, floors: &Floors) -> Option<Version> {
         let history = &self.history;
         let mut version = history
             .find_version_before(floors.transaction_ms)

@@ -188,6 +188,10 @@ impl Cluster {
         self.clock_offset_ms.fetch_add(duration_s * 1000, Ordering::Relaxed);
     }
 
+    pub fn reset_clock(&self) {
+        self.clock_offset_ms.store(0, Ordering::Relaxed);
+    }
+
     pub async fn connect_client(
         &self,
         node_id: Option<NodeId>,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use pennon_catalog_client::CatalogClient;
 use pennon_core::{NodeId, TablePlacement};
-use pennon_proto::catalog::{Command, LoadReport};
+use pennon_proto::catalog::{Command, LeaseKind, LoadReport};
 
 use crate::{
     cluster::{Cluster, wait_until},
@@ -76,4 +76,19 @@ async fn leader_clock_that_jumps_ahead_of_the_cache_nodes_expires_nothing() {
 
     assert_eq!(node.commit(request).await.unwrap().version.0, 2);
     assert_eq!(writer.list_versions(&table, None, 9, false).await, [1, 2]);
+}
+
+#[tokio::test]
+async fn time_goes_on_after_every_clock_was_ahead() {
+    let mut cluster = Cluster::start(1).await;
+    let writer = Writer::connect(&cluster).await;
+    cluster.advance_clock(1_000_000);
+    let table_id = writer.create_table("t", None).await.id;
+    cluster.reset_clock();
+    cluster.restart_all_nodes().await;
+
+    let command = Command::AcquireLease { table_id, kind: LeaseKind::Compaction, duration_s: 1 };
+    writer.client.execute(command).await.unwrap();
+    let is_paused = || writer.client.get_metadata().tables[&table_id].is_compaction_paused;
+    wait_until("the expiry of the lease", async || !is_paused()).await;
 }

@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use pennon_core::{
-    ApiKeyHash, ApiKeyInfo, Delta, LeaseId, NamespacePath, NodeId, Result, TableId, TableInfo,
-    TableName, TableState, Version, error,
+    ApiKeyHash, ApiKeyInfo, Delta, Error, LeaseId, NamespacePath, NodeId, RequestDigest, Result,
+    TableId, TableInfo, TableName, TableState, Version, error,
 };
 use serde::{Deserialize, Serialize};
 
@@ -57,7 +57,7 @@ pub enum Command {
         retention_s: Option<u64>,
         properties: BTreeMap<String, String>,
     },
-    /// Cleanup deletes the table's files after its retention.
+    /// Cleanup deletes the table's files after its retention. Answered with [`CommandResult::Table`].
     DropTable {
         table_id: TableId,
     },
@@ -187,6 +187,21 @@ pub enum Command {
         #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_3")]
         deregistration_lease_id: Option<LeaseId>,
     },
+}
+
+/// What a cache node adds to a command. None of it tells a request from its repeat but `alias`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct CommandOptions {
+    /// See [`RequestDigest::with_alias`].
+    pub alias: Option<RequestDigest>,
+    /// The command fails with `TableNotFound` unless this table has this name.
+    pub named_table: Option<(TableName, TableId)>,
+    /// If set, the command is not applied. This becomes its outcome, unless it already has one.
+    pub refusal: Option<Error>,
+    /// The API key that sent the command. `None` for the root key or a node.
+    pub api_key_hash: Option<ApiKeyHash>,
+    /// The catalog time after which this copy of the command has no effect.
+    pub deadline_ms: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

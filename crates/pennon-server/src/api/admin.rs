@@ -4,6 +4,7 @@ use std::sync::atomic::Ordering;
 
 use pennon_core::{ClusterMetadata, Permission, Result, TableInfo, error};
 use pennon_proto::admin::{AdminRequest, DroppedIndex, JobFailure, TableSummary};
+use pennon_proto::catalog::CommandOptions;
 use pennon_transport::{Body, encode_message};
 
 use super::{
@@ -21,8 +22,19 @@ pub(crate) async fn answer_request(
         || principal.check_permission(&catalog.get_metadata(), &[], Permission::Admin);
     match request {
         AdminRequest::Execute { transaction_id, command } => encode_message(
-            &services.authorizer.execute_command(principal, transaction_id, command).await?,
+            &services
+                .authorizer
+                .execute_command(principal, transaction_id, command, Default::default())
+                .await?,
         ),
+        AdminRequest::ExecuteOnNamedTable { transaction_id, command, table } => {
+            services.authorizer.check_namespace(principal, &table.0.namespace, Permission::Read)?;
+            let options = CommandOptions { named_table: Some(table), ..Default::default() };
+            let authorizer = &services.authorizer;
+            encode_message(
+                &authorizer.execute_command(principal, transaction_id, command, options).await?,
+            )
+        }
         AdminRequest::ResolveTable(name) => {
             catalog.pass_read_barrier().await?;
             let info = services.authorizer.find_table(principal, &name, Permission::Read)?;

@@ -6,7 +6,7 @@ use pennon_core::{
     ApiKeyInfo, ClusterMetadata, ErrorKind, Permission, Result, TableId, TableInfo, TableName,
     TransactionId, ensure, error,
 };
-use pennon_proto::catalog::{Command, CommandResult, LeaseKind};
+use pennon_proto::catalog::{Command, CommandOptions, CommandResult, LeaseKind};
 
 use super::auth::{API_KEY_PREFIX, Principal};
 use crate::cluster::{ClusterView, build_not_found_error};
@@ -121,11 +121,29 @@ impl Authorizer {
         principal: &Principal,
         transaction_id: TransactionId,
         command: Command,
+        mut options: CommandOptions,
     ) -> Result<CommandResult> {
         let catalog = &self.cluster.catalog;
         catalog.pass_read_barrier().await?;
-        catalog.read_metadata(|metadata| authorize_command(metadata, principal, &command))?;
-        catalog.execute_once(transaction_id, command).await
+        let metadata = catalog.get_metadata();
+        if let Err(error) = authorize_command(&metadata, principal, &command) {
+            // An earlier attempt may have removed the table or the key, or may land once it is back.
+            let is_admin = principal.get_grant(&metadata)?.permission == Permission::Admin;
+            let is_revocation = is_admin && matches!(command, Command::RevokeApiKey { .. });
+            if error.kind != ErrorKind::TableNotFound && !is_revocation {
+                return Err(error);
+            }
+            options.refusal.get_or_insert(error);
+        }
+        options.api_key_hash = principal.get_catalog_key_hash();
+        let result = catalog.execute_with_options(transaction_id, command, options).await?;
+        if let CommandResult::Table(info) = &result {
+            // The outcome may be that of another key's request.
+            principal
+                .check_permission(&metadata, &info.name.namespace, Permission::Read)
+                .map_err(|_| build_not_found_error(info.id))?;
+        }
+        Ok(result)
     }
 
     /// The keys that `principal` may revoke.

@@ -42,9 +42,13 @@ pub async fn authorize_write(
                 && services.authorizer.has_write_grant(principal) =>
         {
             record_refusal(services, transaction_id, Some(table_id), &error).await?;
-            let commit = services.cluster.catalog.find_commit(transaction_id).await?;
-            let commit = commit.filter(|commit| commit.table_id == table_id).ok_or(error)?;
-            authorize_repeat(services, principal, commit).map(drop)
+            let commit = services.cluster.catalog.find_transaction(transaction_id).await?;
+            let Some(commit) = commit.filter(|it| it.table_id == table_id) else {
+                return Err(error);
+            };
+            let is_rejected = commit.is_rejected;
+            let result = authorize_repeat(services, principal, commit).map(drop);
+            result.map_err(|cause| if is_rejected { error } else { cause })
         }
         result => result.map(drop),
     }

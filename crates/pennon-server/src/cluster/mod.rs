@@ -6,4 +6,4 @@ mod verification;
 mod view;
 
 pub use verification::{BucketGuard, build_cluster_verifier};
-pub use view::{ClusterView, build_not_found_error};
+pub use view::{ClusterView, build_not_found_error, confirm_drop};

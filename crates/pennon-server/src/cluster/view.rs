@@ -114,6 +114,21 @@ impl ClusterView {
     }
 }
 
+/// The error to report for a request on `table_id`. A drop that the feed has delivered counts only
+/// if the table is still absent after a read barrier.
+pub async fn confirm_drop(catalog: &CatalogClient, table_id: TableId, error: Error) -> Error {
+    if !error.is_from_feed {
+        return error;
+    }
+    match Box::pin(catalog.pass_read_barrier()).await {
+        Ok(()) if catalog.read_metadata(|metadata| metadata.tables.contains_key(&table_id)) => {
+            error!(Unavailable, "table {table_id} was dropped and undropped; repeat the request")
+        }
+        Ok(()) => Error { is_from_feed: false, ..error },
+        Err(cause) => cause,
+    }
+}
+
 pub fn build_not_found_error(table_id: TableId) -> Error {
     error!(TableNotFound, "the table with id {table_id} does not exist")
 }

@@ -44,6 +44,21 @@ pub async fn answer_fetch(
     origin: FetchOrigin,
     has_passed_barrier: bool,
 ) -> Result<Body> {
+    match route_and_read(fetcher, request, origin, has_passed_barrier).await {
+        Err(error) => {
+            Err(crate::cluster::confirm_drop(&fetcher.cluster.catalog, request.table_id, error)
+                .await)
+        }
+        body => body,
+    }
+}
+
+async fn route_and_read(
+    fetcher: &Arc<Fetcher>,
+    request: &FetchRequest,
+    origin: FetchOrigin,
+    has_passed_barrier: bool,
+) -> Result<Body> {
     let (table_id, row_count) = (request.table_id, count_rows(&request.rows));
     let permit = &fetcher.limits.acquire_permit(row_count)?;
     if fetcher.tables.read_table(table_id, |table| table.is_warm.load(Ordering::Relaxed))

@@ -19,6 +19,7 @@ use super::{
     Handle, LanceCommitter,
     handle::CommitOutcome,
     peer::{PeerRequest, send_request},
+    repeats::{check_repeat, derive_transaction_id},
     staged_commits::{PreparedCommit, STAGED_COMMIT_LIFETIME},
     table_source::release_lease,
 };
@@ -83,7 +84,10 @@ pub async fn commit_staged_manifests(
 ) -> Result<()> {
     let committer = committer.clone();
     run_detached(async move {
-        let result = submit_commits(&committer, &manifests).await;
+        let result = match submit_commits(&committer, &manifests).await {
+            Err(error) => check_repeat(&committer, &manifests, error).await.map(|()| false),
+            result => result,
+        };
         let finish_commit = |staged: &StagedManifest| {
             let (outcome, label) = match &result {
                 Ok(_) => (CommitOutcome::Committed(staged.version), "committed"),
@@ -120,8 +124,8 @@ async fn submit_commits(
     let commits =
         try_join_all(manifests.iter().map(|staged| get_prepared_commit(committer, staged))).await?;
     let (mut requests, mut leases) = (Vec::new(), Vec::new());
-    for (&StagedManifest { table_id, .. }, commit) in manifests.iter().zip(commits) {
-        let transaction_id = catalog.new_transaction_id();
+    for (staged @ &StagedManifest { table_id, .. }, commit) in manifests.iter().zip(commits) {
+        let transaction_id = derive_transaction_id(staged, catalog.get_time_ms());
         requests.push(CommitRequest { transaction_id, table_id, intent: commit.intent });
         leases.push(release_lease(committer, table_id, commit.lease_id));
     }

@@ -11,6 +11,7 @@ mod commit_lock;
 mod handle;
 mod lock_queue;
 mod peer;
+mod repeats;
 mod staged_commits;
 mod table_source;
 mod translate;

@@ -120,7 +120,7 @@ async fn submit_transaction(
 ) -> Result<CommitResult> {
     write.start_attempt()?;
     let table = committer.tables.open_table(table_id).await?;
-    let mut base = committer.tables.get_table_state(&table, transaction.read_version).await?;
+    let mut base = committer.tables.get_base_state(&table, transaction.read_version).await?;
     if transaction.is_append() {
         committer.tables.resolve_version(&table, VersionSelector::Latest).await?;
         // The files have the schema that was read, and the leader compares it with the head's.

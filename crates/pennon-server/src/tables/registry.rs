@@ -185,7 +185,7 @@ impl FeedSink for FeedReceiver {
     fn drop_table(&self, table_id: TableId) {
         let Some(registry) = self.0.load_full() else { return };
         let Some(table) = registry.get_table(table_id) else { return };
-        table.close(build_not_found_error(table_id));
+        table.close(Error { is_from_feed: true, ..build_not_found_error(table_id) });
         registry.remove_table(&table);
         let cache = registry.pages.cache.clone();
         registry.runtime.background.spawn(async move {

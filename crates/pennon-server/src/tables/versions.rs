@@ -13,6 +13,7 @@ use pennon_proto::service::{TableDescription, VersionSelector};
 use tokio::sync::OnceCell;
 
 use super::{SharedRowIndex, Table, TableRegistry};
+use crate::cluster::confirm_drop;
 
 /// A session read needs a read barrier that was sent this recently.
 const MAX_SESSION_STALENESS: Duration = Duration::from_millis(50);
@@ -63,7 +64,10 @@ impl TableRegistry {
         if self.needs_read_barrier(selector, table.get_version()) {
             self.cluster.catalog.pass_read_barrier().await?;
         }
-        table.select_version(selector)
+        match table.select_version(selector) {
+            Err(error) => Err(confirm_drop(&self.cluster.catalog, table.get_id(), error).await),
+            version => version,
+        }
     }
 
     /// Any retained version: a recent one from memory, an older one from the catalog.
@@ -79,6 +83,15 @@ impl TableRegistry {
                 let query = || self.cluster.catalog.get_table_state(table.get_id(), version);
                 table.state_queries.join_query(version).get_or_init(query).await.clone()
             }
+        }
+    }
+
+    /// As [`Self::get_table_state`], for the version that a write has read. It need not be retained.
+    pub async fn get_base_state(&self, table: &Table, version: Version) -> Result<TableState> {
+        self.resolve_version(table, VersionSelector::Pinned(version)).await?;
+        match table.get_history().get_state(version) {
+            Some(state) => Ok(state),
+            None => self.cluster.catalog.get_base_state(table.get_id(), version).await,
         }
     }
 

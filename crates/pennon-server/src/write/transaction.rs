@@ -262,6 +262,10 @@ impl Transaction {
     }
 
     async fn reject(&self, table_id: TableId, error: Error) -> Result<CommitResult> {
+        let error = crate::cluster::confirm_drop(&self.catalog, table_id, error).await;
+        if error.kind.is_transient() {
+            return Err(error);
+        }
         if error.kind == ErrorKind::Conflict {
             metrics::counter!("pennon_write_conflicts_total").increment(1);
         }

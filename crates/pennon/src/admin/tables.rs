@@ -122,8 +122,6 @@ pub async fn print_placement(target: &Target, identifier: &str) -> Result<()> {
 
 pub async fn set_retention(target: &Target, identifier: &str, retention_s: u64) -> Result<()> {
     let client = target.connect().await?;
-    let set_retention = |table: TableSummary| {
-        client.execute(Command::SetRetention { table_id: table.info.id, retention_s })
-    };
-    Ok(client.run_on_named_table(identifier, set_retention).await.map(drop)?)
+    let set_retention = |table_id| Command::SetRetention { table_id, retention_s };
+    Ok(client.execute_on_named_table(identifier, set_retention).await.map(drop)?)
 }

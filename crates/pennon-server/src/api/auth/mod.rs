@@ -35,7 +35,12 @@ impl Principal {
 
     /// Lets a write that has been authorized check the key again.
     pub fn create_caller(&self) -> Caller {
-        Caller::new((!self.is_root).then_some(self.key_hash))
+        Caller::new(self.get_catalog_key_hash())
+    }
+
+    /// `None` for the root key, which is not in the catalog.
+    pub fn get_catalog_key_hash(&self) -> Option<ApiKeyHash> {
+        (!self.is_root).then_some(self.key_hash)
     }
 
     /// Fails if the key has been revoked.

@@ -9,10 +9,10 @@ use axum::{
     http::request::Parts,
 };
 use pennon_core::{
-    ErrorKind, NamespacePath, Permission, Result, TableId, TableInfo, TableName, TransactionId,
-    Version, ensure, error,
+    ErrorKind, NamespacePath, Permission, RequestDigest, Result, TableId, TableInfo, TableName,
+    TransactionId, Version, ensure, error,
 };
-use pennon_proto::catalog::{Command, CommandResult};
+use pennon_proto::catalog::{Command, CommandOptions, CommandResult, UNRESOLVED_TABLE_ID};
 
 use super::{
     Service,
@@ -25,7 +25,6 @@ use crate::{
         Services,
         auth::Principal,
         body::{BufferedBody, read_body},
-        repeats::record_refusal,
     },
     runtime::Reservation,
 };
@@ -243,16 +242,27 @@ impl Call {
         self.find_table(&self.get_table_name(), permission)
     }
 
-    /// As [`Self::resolve_table`], for a route that then executes a command on the table.
-    pub async fn resolve_command_table(&self, permission: Permission) -> Result<Arc<TableInfo>> {
-        let info = self.resolve_table(permission).await;
-        if let Err(error) = &info
-            && error.kind == ErrorKind::TableNotFound
-            && let Some(transaction_id) = self.parse_transaction_id()?
-        {
-            record_refusal(&self.services, transaction_id, None, error).await?;
-        }
-        info
+    /// Executes a command on the table of the route. A repeat gets the first outcome, whatever the
+    /// name means by then.
+    pub async fn execute_table_command(
+        &self,
+        permission: Permission,
+        build_command: impl Fn(TableId) -> Command,
+    ) -> Result<CommandResult> {
+        let (table_id, refusal) = match self.resolve_table(permission).await {
+            Err(error)
+                if error.kind == ErrorKind::TableNotFound
+                    && self.parse_transaction_id()?.is_some() =>
+            {
+                (self.expected_table_id.unwrap_or(UNRESOLVED_TABLE_ID), Some(error))
+            }
+            info => (info?.id, None),
+        };
+        let request = build_command(self.expected_table_id.unwrap_or(UNRESOLVED_TABLE_ID));
+        let alias = Some(RequestDigest::from_request(&(self.get_table_name(), request)));
+        let named_table = refusal.is_none().then(|| (self.get_table_name(), table_id));
+        let options = CommandOptions { alias, named_table, refusal, ..CommandOptions::default() };
+        self.execute_with_options(build_command(table_id), options).await
     }
 
     /// Calls `read` with the table of the route. Unless the call expects that table, it is called
@@ -270,17 +280,17 @@ impl Call {
 
     /// Reads the node's metadata with no barrier.
     pub fn find_table(&self, name: &TableName, permission: Permission) -> Result<Arc<TableInfo>> {
-        let info = self.services.authorizer.find_table(&self.principal, name, permission)?;
+        let info = self.services.authorizer.find_table(&self.principal, name, permission);
+        let is_permitted = info.as_ref().err().is_none_or(|it| it.kind == ErrorKind::TableNotFound);
+        if is_permitted && self.expected_table_id.is_none() {
+            self.resolved_name.record_name(self, name, info.as_ref().ok().map(|info| info.id));
+        }
+        let info = info?;
         match self.expected_table_id.filter(|table_id| *table_id != info.id) {
             Some(table_id) => {
                 Err(error!(TableNotFound, "table {name} has the id {}, not {table_id}", info.id))
             }
-            None => {
-                if self.expected_table_id.is_none() {
-                    self.resolved_name.record_name(&self.services, name, info.id);
-                }
-                Ok(info)
-            }
+            None => Ok(info),
         }
     }
 
@@ -310,15 +320,23 @@ impl Call {
     /// For a route that needs no existing table: fails if the call expects another table.
     pub async fn check_expected_table(&self) -> Result<()> {
         if self.expected_table_id.is_some() {
-            self.resolve_command_table(Permission::Write).await?;
+            self.resolve_table(Permission::Write).await?;
         }
         Ok(())
     }
 
     pub async fn execute_command(&self, command: Command) -> Result<CommandResult> {
+        self.execute_with_options(command, CommandOptions::default()).await
+    }
+
+    async fn execute_with_options(
+        &self,
+        command: Command,
+        options: CommandOptions,
+    ) -> Result<CommandResult> {
         self.services
             .authorizer
-            .execute_command(&self.principal, self.get_transaction_id()?, command)
+            .execute_command(&self.principal, self.get_transaction_id()?, command, options)
             .await
     }
 }

@@ -75,6 +75,7 @@ pub(super) async fn create_api_key(
             &call.principal,
             call.services.cluster.catalog.new_transaction_id(),
             command,
+            Default::default(),
         )
         .await?;
     Ok(Json(json!({"api_key": api_key})))

@@ -117,7 +117,7 @@ fn build_router() -> Router<Service> {
     let namespace_routes = Router::new()
         .route("/create", accept_parameters(post(namespaces::create_namespace), &[IDEMPOTENCY]))
         .route("/describe", post(namespaces::describe_namespace))
-        .route("/drop", post(namespaces::drop_namespace))
+        .route("/drop", accept_parameters(post(namespaces::drop_namespace), &[IDEMPOTENCY]))
         .route("/exists", post(namespaces::describe_namespace))
         .route("/list", accept_parameters(get(namespaces::list_namespaces), &[PAGING]))
         .route(

@@ -45,18 +45,22 @@ pub(super) async fn create_namespace(
     let mode = parse_mode("mode", request.mode.as_deref(), &["create", "exist_ok", "overwrite"])?;
     let path = call.get_namespace();
     let properties = request.properties.clone().into_iter().flatten().collect();
-    if mode == "overwrite" {
-        // This revokes the namespace's keys, which may include the caller's.
-        let replace = call.execute_command(Command::ReplaceNamespace { path, properties });
-        replace.await.map_err(ApiError::from_namespace_error)?;
-        let properties = Some(request.properties.unwrap_or_default());
-        return Ok(Json(CreateNamespaceResponse { properties, ..Default::default() }));
-    }
-    match call.execute_command(Command::CreateNamespace { path, properties }).await {
-        Err(error) if error.kind == ErrorKind::AlreadyExists && mode == "exist_ok" => {}
-        result => drop(result.map_err(ApiError::from_namespace_error)?),
-    }
-    let properties = read_properties(&call).await?;
+    let command = match mode {
+        "overwrite" => Command::ReplaceNamespace { path, properties },
+        _ => Command::CreateNamespace { path, properties },
+    };
+    // Nothing that can fail may follow a command that has landed.
+    let properties = match call.execute_command(command).await {
+        Ok(_) => Some(request.properties.unwrap_or_default()),
+        Err(error) if error.kind == ErrorKind::AlreadyExists && mode == "exist_ok" => {
+            match read_properties(&call).await {
+                // It existed at the time of the command.
+                Err(error) if error.kind == ErrorKind::NamespaceNotFound => None,
+                properties => properties?,
+            }
+        }
+        Err(error) => return Err(ApiError::from_namespace_error(error)),
+    };
     Ok(Json(CreateNamespaceResponse { properties, ..Default::default() }))
 }
 

@@ -9,18 +9,60 @@ use axum::{
     middleware::Next,
     response::{IntoResponse, Response},
 };
-use pennon_core::{Conflict, Error, ErrorKind, TableId, TableName, Version};
+use pennon_core::{
+    Conflict, Error, ErrorKind, RequestDigest, TableId, TableName, TransactionId, Version, error,
+};
+use pennon_proto::catalog::UNRESOLVED_TABLE_ID;
 
-use super::error::ApiError;
-use crate::{api::Services, cluster::ClusterView};
+use super::{call::Call, error::ApiError};
+use crate::cluster::ClusterView;
 
-/// The name by which an authorized request found its table, if it gave no table id.
+/// The name by which an authorized request looked for its table, if it gave no table id.
 #[derive(Clone, Default)]
-pub(super) struct ResolvedName(Arc<OnceLock<(Arc<ClusterView>, TableName, TableId)>>);
+pub(super) struct ResolvedName(Arc<OnceLock<NameLookup>>);
+
+struct NameLookup {
+    cluster: Arc<ClusterView>,
+    name: TableName,
+    table_id: Option<TableId>,
+    /// The client's.
+    transaction_id: Option<TransactionId>,
+}
 
 impl ResolvedName {
-    pub fn record_name(&self, services: &Services, name: &TableName, table_id: TableId) {
-        self.0.get_or_init(|| (services.cluster.clone(), name.clone(), table_id));
+    pub fn record_name(&self, call: &Call, name: &TableName, table_id: Option<TableId>) {
+        self.0.get_or_init(|| NameLookup {
+            cluster: call.services.cluster.clone(),
+            name: name.clone(),
+            table_id,
+            transaction_id: call.parse_transaction_id().ok().flatten(),
+        });
+    }
+}
+
+impl NameLookup {
+    /// The error for a request that has failed with `TableNotFound`. A repeat gets the first one.
+    async fn select_error(&self) -> Error {
+        let name = &self.name;
+        let mut error = error!(TableNotFound, "table {name} does not exist");
+        if let Some(table_id) = self.table_id {
+            match self.cluster.resolve_table(name).await {
+                // The same id means that the table was dropped and undropped.
+                Ok(info) if info.is_created && info.id != table_id => {
+                    let conflict =
+                        Conflict { winning_version: Version::FIRST, key: None, row_id: None };
+                    let message = format!("table {name} was replaced during the request");
+                    error = Error::from_conflict(conflict, message);
+                }
+                Err(cause) if cause.kind.is_transient() => return cause,
+                _ => {}
+            }
+        }
+        let Some(transaction_id) = self.transaction_id else { return error };
+        let (id, digest) = (transaction_id.get_reporting_id(), RequestDigest::from_request(name));
+        let catalog = &self.cluster.catalog;
+        let outcome = catalog.reject_with_digest(id, UNRESOLVED_TABLE_ID, digest, error.clone());
+        outcome.await.err().unwrap_or(error)
     }
 }
 
@@ -29,18 +71,9 @@ pub(super) async fn report_replaced_table(mut request: Request, next: Next) -> R
     request.extensions_mut().insert(resolved_name.clone());
     let response = next.run(request).await;
     let is_not_found = response.extensions().get() == Some(&ErrorKind::TableNotFound);
-    let Some((cluster, name, table_id)) = resolved_name.0.get().filter(|_| is_not_found) else {
-        return response;
-    };
-    let error = match cluster.resolve_table(name).await {
-        // The same id means that the table was dropped and undropped.
-        Ok(info) if info.is_created && info.id != *table_id => {
-            let conflict = Conflict { winning_version: Version::FIRST, key: None, row_id: None };
-            let message = format!("table {name} was replaced during the request");
-            Error::from_conflict(conflict, message)
-        }
-        Err(error) if error.kind.is_transient() => error,
-        _ => return response,
-    };
-    ApiError::from(error).into_response()
+    let Some(lookup) = resolved_name.0.get().filter(|_| is_not_found) else { return response };
+    match lookup.select_error().await {
+        error if error.kind.is_retryable() => ApiError::from(error).into_response(),
+        _ => response,
+    }
 }

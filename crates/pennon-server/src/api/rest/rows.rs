@@ -28,7 +28,7 @@ use super::{
     error::ApiResult,
     json::JsonCall,
     parameters::TABLE_ID_HEADER,
-    tables::{get_properties, vend_credentials},
+    tables::{get_properties, vend_new_table_credentials},
     versions::{get_schemas, read_table_state},
     write_target::{resolve_and_parse_write, resolve_write_target},
 };
@@ -57,24 +57,24 @@ pub(super) async fn create_table(
     call.services.cluster.catalog.pass_read_barrier().await?;
     call.check_permission(&name.namespace, Permission::Write)?;
     let existing_table = if mode == "create" { None } else { find_existing_table(&call).await? };
+    // Only the catalog knows whether a client's transaction id has an outcome.
+    let may_be_repeated = call.parse_transaction_id()?.is_some();
     let (info, version) = match (existing_table, mode) {
-        (Some((info, head)), "exist_ok") => (info, head.version),
+        (Some((info, head)), "exist_ok") if !may_be_repeated => (info, head.version),
         (old_table, "overwrite") => {
-            let overwrite = authorize_overwrite(&call, old_table.map(|(_, head)| head))?;
-            (write_new_table(&call, name, overwrite, body).await?, Version::FIRST)
+            (overwrite_table(&call, old_table.map(|(_, head)| head), body).await?, Version::FIRST)
         }
         _ => match write_new_table(&call, name, None, body).await {
             Err(error) if error.kind == ErrorKind::AlreadyExists && mode == "exist_ok" => {
-                let (info, head) = find_existing_table(&call).await?.ok_or(error)?;
+                let (info, head) = find_existing_table(&call).await?.ok_or_else(|| {
+                    error!(OutcomeUnknown, "the request found an existing table, which has since been dropped or renamed")
+                })?;
                 (info, head.version)
             }
             info => (info?, Version::FIRST),
         },
     };
-    // The table may exist by now, so the error must not tell the client that nothing changed.
-    let storage_options = vend_credentials(&call, &info, None).map_err(|cause| {
-        error!(OutcomeUnknown, "the table exists, but its credentials were not issued: {cause}")
-    })?;
+    let storage_options = vend_new_table_credentials(&call, &info, None)?;
     Ok(build_table_reply(
         &info,
         CreateTableResponse {
@@ -130,13 +130,19 @@ async fn write_new_table(
 }
 
 /// A key that may not drop tables can still create one whose name is free.
-fn authorize_overwrite(call: &Call, old_head: Option<TableState>) -> Result<Option<Overwrite>> {
-    let permission = call.check_permission(&call.get_table_name().namespace, Permission::Admin);
-    let Some(old_head) = old_head else {
-        return Ok(permission.ok().map(|()| Overwrite { old_primary_key: None }));
-    };
-    permission?;
-    Ok(Some(Overwrite { old_primary_key: old_head.definition.primary_key.clone() }))
+async fn overwrite_table(
+    call: &Call,
+    old_head: Option<TableState>,
+    body: Body,
+) -> Result<Arc<TableInfo>> {
+    let name = call.get_table_name();
+    let refusal = call.check_permission(&name.namespace, Permission::Admin).err();
+    let old_primary_key = old_head.and_then(|head| head.definition.primary_key.clone());
+    let overwrite = refusal.is_none().then_some(Overwrite { old_primary_key });
+    let result = write_new_table(call, name, overwrite, body).await;
+    result.map_err(|error| {
+        refusal.filter(|_| error.kind == ErrorKind::AlreadyExists).unwrap_or(error)
+    })
 }
 
 pub(super) async fn insert_rows(

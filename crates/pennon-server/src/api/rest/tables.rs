@@ -39,18 +39,21 @@ pub(super) async fn declare_table(
     if let Some(location) = request.location {
         return Err(error!(Unsupported, "Pennon chooses the location of a new table; write to {location:?} directly and register it").into());
     }
-    call.check_expected_table().await?;
     let command = Command::DeclareTable {
         name: call.get_table_name(),
         retention_s: call.get_parameter("retention_s")?,
         properties: request.properties.into_iter().flatten().collect(),
     };
-    let info = call.execute_command(command).await?.into_table()?;
+    let result = match call.expected_table_id {
+        Some(_) => call.execute_table_command(Permission::Write, |_| command.clone()).await,
+        None => call.execute_command(command).await,
+    };
+    let info = result?.into_table()?;
     Ok(build_table_reply(
         &info,
         DeclareTableResponse {
             location: Some(format_table_uri(&info.location)),
-            storage_options: vend_credentials(&call, &info, request.vend_credentials)?,
+            storage_options: vend_new_table_credentials(&call, &info, request.vend_credentials)?,
             properties: get_properties(&info),
             managed_versioning: Some(true),
             ..Default::default()
@@ -58,7 +61,18 @@ pub(super) async fn declare_table(
     ))
 }
 
-pub(super) fn vend_credentials(
+/// The table exists by now, so the error must not tell the client that nothing changed.
+pub(super) fn vend_new_table_credentials(
+    call: &Call,
+    info: &TableInfo,
+    is_requested: Option<bool>,
+) -> Result<Option<HashMap<String, String>>> {
+    vend_credentials(call, info, is_requested).map_err(|cause| {
+        error!(OutcomeUnknown, "the table exists, but its credentials were not issued: {cause}")
+    })
+}
+
+fn vend_credentials(
     call: &Call,
     info: &TableInfo,
     is_requested: Option<bool>,
@@ -163,19 +177,20 @@ pub(super) async fn count_rows(
 pub(super) async fn drop_table(
     JsonCall(call, _): JsonCall<EmptyRequest>,
 ) -> ApiResult<Json<DropTableResponse>> {
-    let info = call.resolve_command_table(Permission::Admin).await?;
-    call.execute_command(Command::DropTable { table_id: info.id }).await?;
-    let location = Some(format_table_uri(&info.location));
-    Ok(Json(DropTableResponse { id: get_identifier(&info.name), location, ..Default::default() }))
+    let drop_table = |table_id| Command::DropTable { table_id };
+    let result = call.execute_table_command(Permission::Admin, drop_table).await?;
+    let location = result.into_table().ok().map(|info| format_table_uri(&info.location));
+    let id = get_identifier(&call.get_table_name());
+    Ok(Json(DropTableResponse { id, location, ..Default::default() }))
 }
 
 pub(super) async fn rename_table(
     JsonCall(call, request): JsonCall<RenameTableRequest>,
 ) -> ApiResult<Json<RenameTableResponse>> {
-    let info = call.resolve_command_table(Permission::Admin).await?;
-    let namespace = request.new_namespace_id.unwrap_or_else(|| info.name.namespace.clone());
+    let namespace = request.new_namespace_id.unwrap_or_else(|| call.get_table_name().namespace);
     let new_name = TableName { namespace, name: request.new_table_name };
-    call.execute_command(Command::RenameTable { table_id: info.id, new_name }).await?;
+    let rename_table = |table_id| Command::RenameTable { table_id, new_name: new_name.clone() };
+    call.execute_table_command(Permission::Admin, rename_table).await?;
     Ok(Json(RenameTableResponse::default()))
 }
 

@@ -26,10 +26,11 @@ pub(super) fn find_tag(info: &TableInfo, tag: &str) -> Result<Version> {
 
 async fn change_tag(
     call: Call,
-    build_command: impl FnOnce(TableId) -> Command,
+    build_command: impl Fn(TableId) -> Command,
 ) -> ApiResult<Json<Value>> {
-    let command = build_command(call.resolve_command_table(Permission::Write).await?.id);
-    call.execute_command(command).await.map_err(ApiError::from_tag_error)?;
+    call.execute_table_command(Permission::Write, build_command)
+        .await
+        .map_err(ApiError::from_tag_error)?;
     Ok(Json(json!({})))
 }
 
@@ -38,7 +39,8 @@ pub(super) async fn create_tag(
 ) -> ApiResult<Json<Value>> {
     refuse_branch(request.branch.as_deref())?;
     let version = parse_version(request.version)?;
-    change_tag(call, |table_id| Command::CreateTag { table_id, tag: request.tag, version }).await
+    change_tag(call, |table_id| Command::CreateTag { table_id, tag: request.tag.clone(), version })
+        .await
 }
 
 pub(super) async fn update_tag(
@@ -46,13 +48,14 @@ pub(super) async fn update_tag(
 ) -> ApiResult<Json<Value>> {
     refuse_branch(request.branch.as_deref())?;
     let version = parse_version(request.version)?;
-    change_tag(call, |table_id| Command::UpdateTag { table_id, tag: request.tag, version }).await
+    change_tag(call, |table_id| Command::UpdateTag { table_id, tag: request.tag.clone(), version })
+        .await
 }
 
 pub(super) async fn delete_tag(
     JsonCall(call, request): JsonCall<DeleteTableTagRequest>,
 ) -> ApiResult<Json<Value>> {
-    change_tag(call, |table_id| Command::DeleteTag { table_id, tag: request.tag }).await
+    change_tag(call, |table_id| Command::DeleteTag { table_id, tag: request.tag.clone() }).await
 }
 
 pub(super) async fn get_tag_version(
@@ -99,10 +102,9 @@ pub(super) struct ReleaseLeaseRequest {
 
 async fn change_lease(
     call: Call,
-    build_command: impl FnOnce(TableId) -> Command,
+    build_command: impl Fn(TableId) -> Command,
 ) -> ApiResult<Json<Value>> {
-    let command = build_command(call.resolve_command_table(Permission::Read).await?.id);
-    let lease_id = call.execute_command(command).await?.into_lease();
+    let lease_id = call.execute_table_command(Permission::Read, build_command).await?.into_lease();
     Ok(Json(lease_id.map_or(json!({}), |lease_id| json!({"lease_id": lease_id}))))
 }
 

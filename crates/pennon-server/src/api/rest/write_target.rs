@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use pennon_core::{Error, ErrorKind, Result, TableDefinition, TableId, TableInfo, TransactionId};
+use pennon_proto::catalog::LandedCommit;
 
 use super::{call::Call, versions::get_schemas};
 use crate::{
@@ -18,7 +19,7 @@ pub(super) async fn resolve_write_target(
 ) -> Result<TableId> {
     let info = call.resolve_written_table(depends_on_read).await;
     match find_landed_table(call, transaction_id, info.as_deref()).await? {
-        Some((table_id, _)) => Ok(table_id),
+        Some((table_id, ..)) => Ok(table_id),
         None => Ok(info?.id),
     }
 }
@@ -37,20 +38,21 @@ pub(super) async fn resolve_and_parse_write<T>(
     let resolved = resolve.await;
     let info = resolved.as_ref().map(|(info, _)| &**info);
     match find_landed_table(call, call.parse_transaction_id()?, info).await? {
-        Some((table_id, definition)) => {
-            Ok((table_id, parse(&Schemas::new(&definition)?).map_err(build_unmatched_error)?))
-        }
+        Some((table_id, definition, is_rejected)) => match parse(&Schemas::new(&definition)?) {
+            Err(error) if is_rejected => Err(resolved.err().unwrap_or(error)),
+            request => Ok((table_id, request.map_err(build_unmatched_error)?)),
+        },
         None => resolved.map(|(info, request)| (info.id, request)),
     }
 }
 
 /// Asks the catalog only if the request is about to be refused, or if its name may have meant
-/// another table during an earlier attempt.
+/// another table during an earlier attempt. The flag tells whether that attempt was rejected.
 async fn find_landed_table(
     call: &Call,
     transaction_id: Option<TransactionId>,
     resolved_info: Result<&TableInfo, &Error>,
-) -> Result<Option<(TableId, Arc<TableDefinition>)>> {
+) -> Result<Option<(TableId, Arc<TableDefinition>, bool)>> {
     let catalog = &call.services.cluster.catalog;
     let is_decided = match resolved_info {
         Ok(info) => {
@@ -63,11 +65,21 @@ async fn find_landed_table(
     if let Err(error) = resolved_info {
         record_refusal(&call.services, transaction_id, call.expected_table_id, error).await?;
     }
-    let Some(commit) = catalog.find_commit(transaction_id).await? else { return Ok(None) };
+    let Some(commit) = catalog.find_transaction(transaction_id).await? else { return Ok(None) };
     let table_id = commit.table_id;
     if call.expected_table_id.is_some_and(|expected_id| expected_id != table_id) {
         return Ok(None);
     }
+    let is_rejected = commit.is_rejected;
+    match match_repeat(call, commit) {
+        // The catalog has recorded that the request never lands, so any refusal is true.
+        Err(_) if is_rejected => Ok(None),
+        definition => Ok(Some((table_id, definition?, is_rejected))),
+    }
+}
+
+fn match_repeat(call: &Call, commit: LandedCommit) -> Result<Arc<TableDefinition>> {
+    let table_id = commit.table_id;
     let (name, definition) = authorize_repeat(&call.services, &call.principal, commit)?;
     if call.expected_table_id.is_none() && name != call.get_table_name() {
         // The table was renamed, or else the id is reused for the same rows in another table.
@@ -75,5 +87,5 @@ async fn find_landed_table(
             "its table is named {name}; if that is the table of this request, add table_id={table_id}"
         )));
     }
-    Ok(Some((table_id, definition)))
+    Ok(definition)
 }
