@@ -11,7 +11,6 @@ use futures::future::join_all;
 use parking_lot::{Mutex, MutexGuard};
 use pennon_core::{ClusterMetadata, NodeId, Result};
 use pennon_proto::catalog::{Clock, method};
-use pennon_transport::{decode_message, encode_message};
 use tokio::time::{Instant, sleep};
 
 use crate::context::Context;
@@ -28,7 +27,6 @@ const MAX_UNCONFIRMED_LAG_MS: i64 = 500;
 /// A host with a voter and a cache node gives two samples of one clock.
 const MIN_QUORUM_SAMPLE_COUNT: usize = 3;
 const VOTER_SAMPLE_INTERVAL: Duration = Duration::from_millis(150);
-const VOTER_SAMPLE_TIMEOUT: Duration = Duration::from_millis(400);
 const CONFIRMATION_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 pub(crate) struct CatalogClock {
@@ -218,10 +216,8 @@ impl CatalogClock {
 /// The leader's task that reads the wall clocks of the other voters.
 pub(crate) async fn sample_voter_clocks(context: Arc<Context>) {
     let sample_clock = async |(node_id, address): (NodeId, String)| -> Result<()> {
-        let request = encode_message(&(context.get_cluster_id()?, node_id))?.into_bytes();
-        let reply =
-            context.network.call(&address, method::GET_WALL_TIME, request, VOTER_SAMPLE_TIMEOUT);
-        context.catalog_clock.record_sample(node_id, decode_message(&reply.await?)?);
+        let wall_time_ms = context.read_member_value(node_id, &address, method::GET_WALL_TIME);
+        context.catalog_clock.record_sample(node_id, wall_time_ms.await?);
         Ok(())
     };
     loop {

@@ -1,11 +1,16 @@
 //! The parts of a catalog node that every period of leadership uses.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, atomic::AtomicU64},
+    time::Duration,
+};
 
 use pennon_core::{NodeId, Result, TransactionId, error};
 use pennon_proto::catalog::Clock;
 use pennon_raft::{FileSystem, Network, RaftNode};
 use pennon_store::Store;
+use pennon_transport::{decode_message, encode_message};
 
 use crate::{
     archive::ArchiveReader,
@@ -15,6 +20,8 @@ use crate::{
     machine::{Machine, Replica},
     threads::Threads,
 };
+
+const MEMBER_REQUEST_TIMEOUT: Duration = Duration::from_millis(400);
 
 /// What outlives a period of leadership.
 pub(crate) struct Context {
@@ -30,6 +37,8 @@ pub(crate) struct Context {
     pub replica: Arc<Replica>,
     pub raft: Arc<RaftNode<Machine>>,
     pub threads: Threads,
+    /// The heartbeats, polls of the feed and searches for the leader that this node has received.
+    pub contact_count: AtomicU64,
 }
 
 impl Context {
@@ -77,6 +86,17 @@ impl Context {
     /// The address of each member but this node.
     pub fn list_other_members(&self) -> BTreeMap<NodeId, String> {
         self.raft.get_members().into_iter().filter(|(id, _)| *id != self.config.node_id).collect()
+    }
+
+    /// Calls a `method` that takes the ids of the cluster and the node, and returns a number.
+    pub async fn read_member_value(
+        &self,
+        node_id: NodeId,
+        address: &str,
+        method: u8,
+    ) -> Result<u64> {
+        let request = encode_message(&(self.get_cluster_id()?, node_id))?.into_bytes();
+        decode_message(&self.network.call(address, method, request, MEMBER_REQUEST_TIMEOUT).await?)
     }
 
     pub fn new_transaction_id(&self) -> TransactionId {

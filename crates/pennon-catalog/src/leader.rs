@@ -25,6 +25,7 @@ use crate::{
     clock::sample_voter_clocks,
     context::Context,
     forced_recovery::{needs_recovery, run_recovery},
+    isolation::watch_for_isolation,
     leader_handle::LeaderHandle,
     ownership::{claim_bucket, claim_bucket_for_metadata, needs_ownership_lease},
     placement::NodeMonitor,
@@ -69,6 +70,7 @@ impl Leader {
         clock.start_leading(context.list_other_members().into_keys().collect(), &state.metadata);
         let mut tasks = JoinSet::new();
         tasks.spawn(sample_voter_clocks(context.clone()));
+        tasks.spawn(watch_for_isolation(context.clone()));
         let sequencer_task = queue.run(context.clone(), term);
         let Threads { raft, sequencer: sequencer_thread, background, .. } = context.threads.clone();
         let run_sequencer = async {

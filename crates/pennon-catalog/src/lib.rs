@@ -11,6 +11,7 @@ mod context;
 mod feed;
 mod forced_recovery;
 mod inspection;
+mod isolation;
 mod leader;
 mod leader_handle;
 mod machine;

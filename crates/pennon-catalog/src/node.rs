@@ -1,6 +1,9 @@
 //! A catalog node: its Raft node, its applied state and its request handler.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use arc_swap::ArcSwapOption;
 use bytes::Bytes;
@@ -297,6 +300,7 @@ impl CatalogNode {
             replica,
             raft,
             threads,
+            contact_count: Default::default(),
         });
         let (leader, failure) = Default::default();
         let state = Arc::new(NodeState { context: context.clone(), leader, failure });
@@ -348,6 +352,9 @@ impl Handler for CatalogNode {
     async fn handle(&self, connection: &ConnectionState, method: u8, body: Bytes) -> Result<Body> {
         connection.request_kinds.record_request(method);
         let context = &self.context;
+        if matches!(method, method::FIND_LEADER | method::HEARTBEAT | method::POLL_FEED) {
+            context.contact_count.fetch_add(1, Relaxed);
+        }
         match method {
             _ if RAFT_METHODS.contains(&method) => {
                 Box::pin(context.raft.handle_request(method, body)).await.map(Body::from)
@@ -361,7 +368,7 @@ impl Handler for CatalogNode {
                 self.state.check_cluster_id(decode_message(&body)?)?;
                 encode_message(&context.bucket.lend_lease()?)
             }
-            method::GET_WALL_TIME => {
+            method::GET_WALL_TIME | method::GET_CONTACT_COUNT => {
                 let (cluster_id, node_id): (u64, NodeId) = decode_message(&body)?;
                 self.state.check_cluster_id(cluster_id)?;
                 ensure!(
@@ -369,7 +376,10 @@ impl Handler for CatalogNode {
                     Unavailable,
                     "this is not node {node_id}"
                 );
-                encode_message(&(context.clock)())
+                encode_message(&match method {
+                    method::GET_WALL_TIME => (context.clock)(),
+                    _ => context.contact_count.load(Relaxed),
+                })
             }
             method::FIND_BUCKET_TOKEN => {
                 let (cluster_id, token) = decode_message(&body)?;

@@ -55,6 +55,8 @@ pub mod method {
     pub const GET_WALL_TIME: u8 = 160;
     /// Any node. A cluster id and the `u128` token that the sender has written, to `BucketTokenReply`.
     pub const FIND_BUCKET_TOKEN: u8 = 152;
+    /// As `GET_WALL_TIME`, to a number that rises while cache nodes reach the node.
+    pub const GET_CONTACT_COUNT: u8 = 161;
 }
 
 /// Returns the Unix time in milliseconds. The simulation injects its own.

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """The leader is cut off from every cache node, but not from its followers, which reach all nodes.
 It keeps the leadership, so no commit or `latest` read succeeds until the partition ends.
 `--control` cuts it off from the followers too.

@@ -174,11 +174,16 @@ pub async fn remove_voter(node: &Arc<NodeState>, node_id: u64) -> Result<()> {
 
 /// Does nothing unless this node leads and another voter can. Gives up after a timeout.
 pub async fn transfer_leadership(node: &Arc<NodeState>) {
+    transfer_leadership_to(node, |_| true).await
+}
+
+pub async fn transfer_leadership_to(node: &Arc<NodeState>, is_eligible: impl Fn(u64) -> bool) {
     let Ok(raft) = get_leading_raft(node) else { return };
     let reports = collect_reports(node, node.get_addresses()).await;
     let successor = get_target_voters(node)
         .into_iter()
         .filter(|&node_id| node_id != node.get_id() && is_admitted(&reports, node_id))
+        .filter(|&node_id| is_eligible(node_id))
         .max_by_key(|node_id| (reports[node_id].is_ready, reports[node_id].last_log_id));
     let Some(successor) = successor else { return };
     if raft.trigger().transfer_leader(successor).await.is_ok() {

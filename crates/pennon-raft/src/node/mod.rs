@@ -169,6 +169,11 @@ impl<S: StateMachine> RaftNode<S> {
         self.state.failure.wait().await.clone()
     }
 
+    /// Does nothing unless this node leads and one of `node_ids` can.
+    pub async fn transfer_leadership(&self, node_ids: &[NodeId]) {
+        membership::transfer_leadership_to(&self.state, |id| node_ids.contains(&NodeId(id))).await
+    }
+
     /// Transfers leadership if this node leads, then stops. Keep serving `handle_request` until
     /// it returns.
     pub async fn shutdown(&self) {
