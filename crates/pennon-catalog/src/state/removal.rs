@@ -47,9 +47,6 @@ pub(crate) struct DroppedTable {
     /// Orders the drops that share one tick.
     #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_4")]
     pub metadata_version: u64,
-    /// Whether a table that was dropped later under the same name has been purged.
-    #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_4")]
-    pub is_superseded: bool,
 }
 
 impl DroppedTable {
@@ -170,7 +167,6 @@ impl CatalogState {
                 dropped_at_ms: removed_at_ms,
                 expires_at_ms: removed_at_ms.saturating_add(table.retention.get_duration_ms()),
                 is_namespace_dropped: false,
-                is_superseded: false,
                 metadata_version: if self.is_replaying_version_3() {
                     0
                 } else {
@@ -194,16 +190,13 @@ impl CatalogState {
         name: &TableName,
         is_cluster_admin: bool,
     ) -> Result<Arc<TableInfo>> {
-        let is_retained = |dropped: &DroppedTable| self.floors.clock_ms < dropped.expires_at_ms;
         let dropped_tables = self.iter_dropped_tables().filter(|(dropped, _)| {
-            dropped.info.name == *name && (is_retained(dropped) || !self.is_replaying_version_3())
+            dropped.info.name == *name && self.floors.clock_ms < dropped.expires_at_ms
         });
-        let (dropped, table) = dropped_tables
-            .max_by_key(|(dropped, _)| dropped.get_drop_order())
-            .filter(|(dropped, _)| is_retained(dropped) && !dropped.is_superseded)
-            .ok_or_else(|| {
-                error!(TableNotFound, "no table {name} was dropped within its retention")
-            })?;
+        let (dropped, table) =
+            dropped_tables.max_by_key(|(dropped, _)| dropped.get_drop_order()).ok_or_else(
+                || error!(TableNotFound, "no table {name} was dropped within its retention"),
+            )?;
         ensure!(
             is_cluster_admin || !dropped.is_namespace_dropped,
             PermissionDenied,
@@ -231,33 +224,24 @@ impl CatalogState {
     }
 
     pub(super) fn record_dropped_namespace(&mut self, path: &[String]) {
-        let is_inside = |dropped: &DroppedTable| dropped.info.name.namespace == path;
-        self.update_dropped_tables(is_inside, |dropped| dropped.is_namespace_dropped = true);
-    }
-
-    fn update_dropped_tables(
-        &mut self,
-        is_selected: impl Fn(&DroppedTable) -> bool,
-        update: impl Fn(&mut DroppedTable),
-    ) {
-        let dropped_tables = self.iter_dropped_tables().filter(|(dropped, _)| is_selected(dropped));
+        let dropped_tables =
+            self.iter_dropped_tables().filter(|(dropped, _)| dropped.info.name.namespace == path);
         for table_id in dropped_tables.map(|(dropped, _)| dropped.info.id).collect::<Vec<_>>() {
-            self.removed_tables[&table_id].dropped_table.iter_mut().for_each(&update);
+            if let Some(dropped) = &mut self.removed_tables[&table_id].dropped_table {
+                dropped.is_namespace_dropped = true;
+            }
         }
     }
 
     pub(super) fn forget_removed_table(&mut self, table_id: TableId) {
-        let removed = self.removed_tables.remove(&table_id);
-        let Some(purged) = removed.and_then(|removed| removed.dropped_table) else { return };
-        if !self.is_replaying_version_3() {
-            let is_earlier = |dropped: &DroppedTable| {
-                dropped.get_drop_order() < purged.get_drop_order()
-                    && dropped.info.name == purged.info.name
-            };
-            self.update_dropped_tables(is_earlier, |dropped| dropped.is_superseded = true);
+        if self
+            .removed_tables
+            .remove(&table_id)
+            .is_some_and(|removed| removed.dropped_table.is_some())
+        {
+            // The next archive object then omits it, so that a restore does not purge it again.
+            self.change_metadata(MetadataChange::Table(table_id, None));
         }
-        // The next archive object then omits it, so that a restore does not purge it again.
-        self.change_metadata(MetadataChange::Table(table_id, None));
     }
 
     pub fn iter_dropped_tables(&self) -> impl Iterator<Item = (&DroppedTable, &Arc<TableRecord>)> {
