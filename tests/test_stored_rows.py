@@ -1,10 +1,12 @@
 """Rows read the same from their files as in a Lance scan, whatever else the files hold."""
 
 import json
+import random
 from typing import Any
 
 import pyarrow as pa
 import pytest
+from bucket import PlainTable
 from cluster import ApiError, Cluster, RemoteTable, wait_until
 from rows import KEYED_SCHEMA, scan_and_check_take, sort_rows
 
@@ -126,3 +128,23 @@ def test_table_with_an_unknown_compression_is_compacted(table: RemoteTable) -> N
         table.insert(build_rows(field, [str(key)], first_id=key))
     wait_until(lambda: len(table.open_lance().get_fragments()) < 100, "the table is compacted")
     assert check_rows(table) == [{"id": key, "c": str(key)} for key in range(130)]
+
+
+def test_shuffled_update_of_uncached_rows_keeps_omitted_values(
+    cluster: Cluster, table: RemoteTable
+) -> None:
+    generator = random.Random(0)
+    values = [generator.randbytes(2000) for _ in range(40_000)]
+    rows = build_rows(pa.field("value", pa.binary()), values).append_column("rank", [[0] * 40_000])
+    plain_table = PlainTable(cluster, f"existing/{table.name}.lance")
+    plain_table.write(rows, "create", enable_stable_row_ids=True)
+    table.post("register", {"location": plain_table.uri})
+    keys = generator.sample(range(44_000), 20_000)
+    updates = [{"id": key, "rank": 1} if key % 3 else {"id": key, "value": b"new"} for key in keys]
+
+    result = pennon.connect(cluster.url, cluster.api_key).open_table(table.name).update(updates)
+
+    assert list(result.row_ids) == [key for key in keys if key < 40_000]
+    updates_by_key = dict(zip(keys, updates, strict=True))
+    expected = [row | updates_by_key.get(row["id"], {}) for row in rows.to_pylist()]
+    assert sort_rows(table.open_lance().to_table()) == expected

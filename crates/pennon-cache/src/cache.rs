@@ -133,6 +133,11 @@ impl PageCache {
         self.disk.as_ref().is_some_and(|disk| disk.is_overloaded())
     }
 
+    /// Whether the disk has stopped completing reads or writes, so that the cache bypasses it.
+    pub fn is_disk_stalled(&self) -> bool {
+        self.disk.as_ref().is_some_and(|disk| disk.has_stalled_read() || disk.has_stalled_write())
+    }
+
     /// Whether new extents will soon evict those that no other node holds.
     pub fn is_full(&self) -> bool {
         let only_copy_share = match &self.disk {

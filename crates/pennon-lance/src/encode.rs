@@ -45,6 +45,9 @@ use crate::{
     stored_types::{convert_to_stored_types, encode_json_columns, find_narrow_schema},
 };
 
+/// The decoded values that Lance holds before it encodes pages: for all columns, and its default for one.
+const MAX_BUFFERED_BYTES: u64 = 40 << 20;
+const MAX_COLUMN_BUFFER_BYTES: u64 = 8 << 20;
 const OPTION_PREFIX: &str = "lance-encoding:";
 
 /// What all the files that Pennon writes for one schema have in common.
@@ -248,8 +251,15 @@ impl FileEncoder {
         layout.schema.fields.iter().try_for_each(|it| check_storable_field(it, layout.version))?;
         let output = SharedBuffer::default();
         let sink = Box::new(FileSink { output: output.clone(), size_bytes: 0 });
+        let leaf_count = layout.schema.fields_pre_order().filter(|field| field.is_leaf()).count();
+        let data_cache_bytes =
+            Some(MAX_BUFFERED_BYTES.min(leaf_count as u64 * MAX_COLUMN_BUFFER_BYTES));
         // The input arrays are immutable, so Lance need not copy the ones that it buffers.
-        let options = FileWriterOptions { keep_original_array: Some(true), ..Default::default() };
+        let options = FileWriterOptions {
+            keep_original_array: Some(true),
+            data_cache_bytes,
+            ..Default::default()
+        };
         let writer = create_writer(layout.version, sink, Schema::clone(&layout.schema), options)
             .or_invalid("Lance cannot store the schema")?;
         Ok(Self { writer, layout, output, spilled_lineage })

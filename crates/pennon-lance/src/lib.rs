@@ -53,7 +53,7 @@ pub use names::*;
 pub use read::{
     get_column_ranges, read_fragment, read_fragment_prefix, read_fragment_row, take_fragment_rows,
 };
-pub use source::{FileSource, WHOLE_FILE_BYTES};
+pub use source::{FileSource, WHOLE_FILE_BYTES, disable_read_splitting};
 pub use translate::{
     HistoryTranslator, RowTransaction, TableSource, TranslatedCommit,
     build_registered_transaction_id, check_data_replacement, check_unique_keys, translate_manifest,

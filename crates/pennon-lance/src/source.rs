@@ -11,6 +11,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, future::try_join_all, stream::BoxStream};
 use lance_core::cache::LanceCache;
+use lance_file::reader::FileReaderOptions;
 use lance_io::object_store::ObjectStore as LanceStore;
 use lance_table::{
     format::{Fragment as LanceFragment, pb},
@@ -22,8 +23,8 @@ use lance_table_runtime::{
     refs::{BranchIdentifier, Refs},
 };
 use object_store::{
-    CopyOptions, GetOptions, GetResult, GetResultPayload, ListResult, MultipartUpload, ObjectMeta,
-    ObjectStore, PutMultipartOptions, PutOptions, PutPayload, PutResult, path::Path,
+    CopyOptions, GetOptions, GetRange, GetResult, GetResultPayload, ListResult, MultipartUpload,
+    ObjectMeta, ObjectStore, PutMultipartOptions, PutOptions, PutPayload, PutResult, path::Path,
 };
 use pennon_core::{DataFile, Error, Result, TableId, error};
 use url::Url;
@@ -45,6 +46,17 @@ const MAX_TOTAL_GAP_BYTES: usize = 4 << 20;
 pub const WHOLE_FILE_BYTES: u64 = 4 << 20;
 const SHARED_RANGE_BYTES: u64 = 32 << 10;
 const READ_CONCURRENCY: usize = 64;
+
+/// Stops Lance from splitting reads. It lists the parts of a range before any is checked against the
+/// file's size, so an offset in a damaged file would exhaust the memory. Only the environment sets this.
+///
+/// # Safety
+///
+/// The process must have no other thread.
+pub unsafe fn disable_read_splitting() {
+    // SAFETY: no other thread reads the environment.
+    unsafe { std::env::set_var("LANCE_MAX_IOP_SIZE", u64::MAX.to_string()) };
+}
 
 /// Reads the data files of one table.
 #[async_trait]
@@ -249,7 +261,8 @@ fn build_table(schema: &TableSchema, store: Arc<FragmentStore>) -> Arc<Table> {
         metadata_cache,
         commit_handler,
         Arc::new(BranchIdentifier::main()),
-        None,
+        // See `disable_read_splitting`.
+        Some(FileReaderOptions { read_chunk_size: u64::MAX, ..Default::default() }),
         None,
         None,
     );
@@ -286,6 +299,12 @@ impl ObjectStore for FragmentStore {
         let size = self.files[file_index].size_bytes;
         let range = match options.range {
             _ if options.head => 0..0,
+            // A store would shorten it, and Lance then allocates the size that it asked for.
+            Some(GetRange::Bounded(range)) if range.end > size => {
+                return Err(build_store_error(format!(
+                    "{range:?} is outside the file of {size} bytes"
+                )));
+            }
             Some(range) => range.as_range(size).map_err(build_store_error)?,
             None => 0..size,
         };

@@ -26,7 +26,11 @@ use flatbuffers::{InvalidFlatbuffer, VerifierOptions};
 use pennon_core::{Error, Result, ensure, error};
 use smallvec::SmallVec;
 
-use crate::{MAX_DECODED_BYTES, MAX_TYPE_DEPTH, layout::split_u32};
+use crate::{
+    MAX_DECODED_BYTES, MAX_TYPE_DEPTH,
+    layout::split_u32,
+    string_views::{build_binary_schema, measure_views},
+};
 
 /// The limit on the header of a message, which holds the schema or the layout of a batch.
 const MAX_HEADER_BYTES: usize = 8 << 20;
@@ -98,6 +102,8 @@ pub fn describe_ipc_message(prefix: &[u8]) -> Result<(usize, Option<IpcMessageKi
 pub struct IpcStreamDecoder {
     schema: Option<SchemaRef>,
     dictionaries: HashMap<i64, ArrayRef>,
+    /// Decodes each message first, with binary views for string views, if the schema has any.
+    view_decoder: Option<Box<Self>>,
     is_finished: bool,
     state: StreamState,
 }
@@ -155,14 +161,36 @@ impl IpcStreamDecoder {
         let decode = || {
             let mut batches = Vec::new();
             for message in &messages {
-                batches.extend(self.decode_message(&stream, message.as_ref())?);
+                message
+                    .as_ref()
+                    .map_or(Ok(()), |message| self.check_string_views(&stream, message))?;
+                let batch = self.decode_message(&stream, message.as_ref());
+                batches.extend(batch.map_err(build_stream_error)?);
             }
             Ok((batches, decoded_bytes))
         };
         // Arrow's decoder panics on some malformed schemas.
         catch_unwind(std::panic::AssertUnwindSafe(decode))
-            .unwrap_or_else(|_| Err(ArrowError::IpcError("a message is malformed".into())))
-            .map_err(build_stream_error)
+            .unwrap_or_else(|_| Err(build_stream_error("a message is malformed")))
+    }
+
+    fn check_string_views(&mut self, stream: &Buffer, message: &WholeMessage) -> Result<()> {
+        if self.state.has_wide_type && self.view_decoder.is_none() {
+            let schema = self.schema.as_deref().and_then(build_binary_schema);
+            self.view_decoder = schema.is_some().then(|| Self { schema, ..Self::default() }.into());
+        }
+        let Some(decoder) = &mut self.view_decoder else { return Ok(()) };
+        let batch = decoder.decode_message(stream, Some(message)).map_err(build_stream_error)?;
+        let dictionary = message.header.header_as_dictionary_batch();
+        let dictionary = dictionary.and_then(|it| decoder.dictionaries.get(&it.id()));
+        let arrays = batch.iter().flat_map(RecordBatch::columns).chain(dictionary);
+        let size_bytes: usize = arrays.map(|array| measure_views(&array.to_data())).sum();
+        ensure!(
+            size_bytes <= MAX_DECODED_BYTES,
+            LimitExceeded,
+            "the views of an Arrow IPC message refer to {size_bytes} bytes, and the limit is {MAX_DECODED_BYTES}; send smaller batches"
+        );
+        Ok(())
     }
 
     fn skip_recent_schema(&mut self, stream: &mut Bytes) {

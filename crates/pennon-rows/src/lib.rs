@@ -31,6 +31,7 @@ mod measure;
 mod omitted;
 mod path;
 mod schema;
+mod string_views;
 mod types;
 
 pub use assemble::{RowAssembler, SlotSource};
@@ -46,8 +47,10 @@ pub use keys::{
     check_keys, convert_json_keys, convert_keys, convert_typed_keys, encode_keys,
     encode_valid_keys, is_key_type,
 };
-pub use measure::{MAX_DECODED_BYTES, count_rows_within, measure_rows};
-pub use omitted::{PartialBatch, check_no_omitted_fields, conform_batch, relabel_batch};
+pub use measure::{MAX_DECODED_BYTES, count_rows_within, measure_json_tree, measure_rows};
+pub use omitted::{
+    PartialBatch, check_no_omitted_fields, conform_batch, may_omit_column, relabel_batch,
+};
 pub use schema::{
     MAX_FIELD_COUNT, MAX_TYPE_DEPTH, build_table_schema, check_null_row_size, check_schema_size,
     widen_dictionaries,

@@ -4,13 +4,17 @@
 use std::ops::Range;
 
 use arrow::{
-    array::{Array, ArrayRef, AsArray, RecordBatch, downcast_dictionary_array, downcast_run_array},
-    datatypes::{ArrowNativeType, DataType, Schema},
+    array::{
+        Array, ArrayData, ArrayRef, AsArray, RecordBatch, downcast_dictionary_array,
+        downcast_run_array, make_array,
+    },
+    datatypes::{ArrowNativeType, DataType, Field, Schema},
 };
 
 use crate::{
+    convert::MAX_JSON_ELEMENT_COUNT,
     lists::{ListRanges, Offsets},
-    types::{get_element_field, get_value_type},
+    types::{get_element_field, get_value_type, is_json_field},
 };
 
 /// The limit on what decoding one Arrow IPC stream allocates, and on one converted record batch.
@@ -37,6 +41,37 @@ pub fn count_rows_within(batch: &RecordBatch, schema: &Schema, max_bytes: usize)
         step = step.min(batch.num_rows() - row_count);
     }
     row_count.max(1).min(batch.num_rows())
+}
+
+/// About the memory that Lance needs to parse the largest JSON value of `batch`, beside its rows.
+pub fn measure_json_tree(batch: &RecordBatch, schema: &Schema) -> usize {
+    /// Lance builds two trees of a value.
+    const BYTES_PER_ELEMENT: usize = 150;
+    let fields = schema.fields().iter().filter(|field| contains_json(field));
+    let columns = fields.filter_map(|field| batch.column_by_name(field.name()));
+    let element_count = columns.map(|column| count_max_json_elements(&column.to_data())).max();
+    BYTES_PER_ELEMENT * element_count.unwrap_or(0).min(MAX_JSON_ELEMENT_COUNT)
+}
+
+fn contains_json(field: &Field) -> bool {
+    match field.data_type() {
+        DataType::Struct(fields) => fields.iter().any(|field| contains_json(field)),
+        data_type => get_element_field(data_type)
+            .map_or_else(|| is_json_field(field), |it| contains_json(it)),
+    }
+}
+
+/// An upper bound for every string of `data`, at any depth.
+fn count_max_json_elements(data: &ArrayData) -> usize {
+    let array = make_array(data.clone());
+    let small_texts = array.as_string_opt::<i32>().into_iter().flatten();
+    let large_texts = array.as_string_opt::<i64>().into_iter().flatten();
+    let texts =
+        small_texts.chain(large_texts).chain(array.as_string_view_opt().into_iter().flatten());
+    let count_elements =
+        |text: &str| text.bytes().filter(|it| matches!(it, b',' | b'[' | b'{')).count();
+    let child_counts = data.child_data().iter().map(count_max_json_elements);
+    texts.flatten().map(count_elements).chain(child_counts).max().unwrap_or(0)
 }
 
 /// The bytes of the values in a range. It may stop once they exceed the second parameter, which
@@ -139,9 +174,11 @@ fn build_indirect_measure(
     get_index: impl Fn(usize) -> Option<usize> + 'static,
 ) -> Measure {
     let (measure, null_bytes) = (build_measure(Some(values), target), measure_null(target));
+    // The values are unpacked in their own type before they are converted.
+    let unpacked_bytes = measure_null(get_value_type(values.data_type()));
     Box::new(move |range, limit| {
         sum_up_to(limit, range.map(&get_index), |index, limit| {
-            index.map_or(null_bytes, |index| measure(index..index + 1, limit))
+            index.map_or(null_bytes, |index| measure(index..index + 1, limit)).max(unpacked_bytes)
         })
     })
 }

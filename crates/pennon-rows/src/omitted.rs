@@ -44,6 +44,12 @@ pub fn check_no_omitted_fields(input: &Schema, table: &Schema) -> Result<()> {
     check_columns(input, table, OmittedFields::Refuse)
 }
 
+/// Whether a row with the schema `input` can omit the column `name`.
+pub fn may_omit_column(input: &Schema, name: &str) -> bool {
+    let has_column = |name: &str| input.fields().find(name).is_some();
+    !has_column(name) || has_column(&format!("{name}{OMITTED_SUFFIX}"))
+}
+
 /// Rows in a table's types, some of whose values may be omitted.
 #[derive(Clone, Debug)]
 pub struct PartialBatch {

@@ -69,6 +69,8 @@ fn parse_arguments() -> Arguments {
 }
 
 fn main() -> ExitCode {
+    // SAFETY: no thread has been started.
+    unsafe { pennon_server::disable_read_splitting() };
     run_command(parse_arguments().command).unwrap_or_else(|error| {
         eprintln!("error: {error:#}");
         ExitCode::FAILURE

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """The trees that Lance builds for a JSON value take about 100 bytes for each element, and no
 reservation covers them.
 """

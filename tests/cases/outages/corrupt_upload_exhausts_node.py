@@ -1,4 +1,3 @@
-# expected-failure: strict
 """One gateway PUT of an 833-byte Lance data file with one flipped bit, and no commit, makes a 1 GiB
 node allocate until it is killed. With --control the file is intact.
 """

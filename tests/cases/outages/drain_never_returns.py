@@ -1,4 +1,3 @@
-# expected-failure: strict
 """`pennon drain` of a healthy, idle cluster never returns, although the table has a warm second
 copy and a third node is empty. No data is lost. `--control` makes it 64%.
 """

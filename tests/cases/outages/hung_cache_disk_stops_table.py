@@ -1,4 +1,3 @@
-# expected-failure: strict
 """One of three cache nodes has a disk that stops completing writes. Every table whose primary it is
 stops committing. No data is lost. `--control` makes the same writes fail with EIO.
 """

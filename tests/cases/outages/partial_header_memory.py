@@ -1,4 +1,3 @@
-# expected-failure: strict
 """The partly received header of an Arrow IPC message, up to 8 MiB for each upload, is tracked
 memory and is never refused.
 """

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """An update reads the stored rows in slices, in input order and one slice at a time. Unsorted keys
 load each extent many times.
 """

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A 14 MB append has 60,000 record batches of one row, as pa.concat_tables produces, and gives 2 of
 the table's 52 columns. The harness ends the node at 4 GiB. The control sends one batch.
 """

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """Compaction reserves at most 56 MiB for the encoder, which buffers up to 8 MiB of decoded values
 for each column.
 """

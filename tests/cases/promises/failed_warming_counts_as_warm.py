@@ -1,10 +1,10 @@
-# expected-failure: strict
 """A node that cannot reach its peers reports a table as warm with none of its pages. `drain` exits
 0, and the warm copies are dropped. No data is lost. `--control` leaves it out.
 """
 
 import json
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import requests
 from support.harness import IS_CONTROL, finish
@@ -31,10 +31,12 @@ if __name__ == "__main__":
         replicas = [node for node in cluster.caches if node.id in replica_ids]
         if not IS_CONTROL:
             cluster.cut([node for node in cluster.caches if node not in replicas], replicas, RESET)
-        for node_id in replica_ids:
-            cluster.run_command("drain", str(node_id))
-        time.sleep(1)
-        cluster.heal()
+        with ThreadPoolExecutor(1) as pool:
+            drains = [pool.submit(cluster.run_command, "drain", str(it)) for it in replica_ids]
+            time.sleep(10)
+            cluster.heal()
+            for drain in drains:
+                drain.result()
         time.sleep(8)
         initial_bytes = get_store_read_bytes(cluster)
         for row_id in range(0, ROW_COUNT, 100):

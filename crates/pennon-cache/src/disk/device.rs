@@ -43,6 +43,9 @@ pub(super) struct Device {
     /// Pages from this one on cannot be allocated or written, as on a full disk.
     #[cfg(test)]
     pub page_limit: std::sync::atomic::AtomicU64,
+    /// Reads hang while it is held.
+    #[cfg(test)]
+    pub read_lock: tokio::sync::Mutex<()>,
 }
 
 impl Device {
@@ -67,10 +70,16 @@ impl Device {
             file,
             #[cfg(test)]
             page_limit: u64::MAX.into(),
+            #[cfg(test)]
+            read_lock: Default::default(),
         })
     }
 
     pub fn read_pages(&self, first_page: u64, pages: &mut [u8]) -> io::Result<()> {
+        #[cfg(test)]
+        while self.read_lock.try_lock().is_err() {
+            std::thread::yield_now();
+        }
         self.file.read_exact_at(pages, first_page * PAGE_BYTES as u64)
     }
 

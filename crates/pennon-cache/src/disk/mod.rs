@@ -14,6 +14,7 @@ mod reader;
 mod recovery;
 mod ring;
 mod runs;
+mod stall;
 mod write_queue;
 mod writer;
 
@@ -63,6 +64,7 @@ struct Shared {
     device: Arc<Device>,
     index: Index,
     counters: Counters,
+    stalls: stall::Stalls,
     recent_evictions: RecentEvictions,
 }
 
@@ -123,6 +125,7 @@ impl DiskTier {
             device: Arc::new(device),
             index,
             counters: Counters::default(),
+            stalls: Default::default(),
             recent_evictions: RecentEvictions::new(),
         });
         let writer = Writer::new(shared.clone(), recovery::recover_regions(&shared));
@@ -156,7 +159,7 @@ impl DiskTier {
     }
 
     pub fn contains_extent(&self, key: ExtentKey) -> bool {
-        self.shared.index.read_entry(key, |_| ()).is_some()
+        !self.has_stalled_read() && self.shared.index.read_entry(key, |_| ()).is_some()
     }
 
     /// `None`, counted as a skipped write, if the write queue is full.
@@ -171,7 +174,7 @@ impl DiskTier {
         extent: &Extent,
         priority: WritePriority,
     ) -> Option<OwnedSemaphorePermit> {
-        self.write_queue.reserve_write(extent, priority).await
+        self.wait_for_writer(self.write_queue.reserve_write(extent, priority)).await?
     }
 
     /// The extent is readable at once.
@@ -215,7 +218,7 @@ impl DiskTier {
     pub async fn flush_writes(&self) {
         let (reply, flushed) = oneshot::channel();
         let _ = self.commands.send(Command::Flush(reply));
-        let _ = flushed.await;
+        self.wait_for_writer(flushed).await;
     }
 
     /// The memory of the index, and of the write queue and the buffer pool when they are full.
@@ -249,6 +252,9 @@ impl Drop for DiskTier {
     /// Waits for the queued writes, then unlocks the file for the next cache.
     fn drop(&mut self) {
         self.commands = mpsc::channel().0;
+        if self.has_stalled_write() {
+            return;
+        }
         let _ = self.writer_thread.take().map(JoinHandle::join);
         let _ = self.shared.device.file.unlock();
     }
@@ -274,8 +280,7 @@ mod tests {
         extent.inspect(|extent| assert!(extent.get_data() == &vec![number; 900_000])).is_some()
     }
 
-    #[tokio::test]
-    async fn full_disk_shrinks_the_tier_and_failed_writes_are_skipped() {
+    fn open_tier() -> (tempfile::TempDir, Arc<DiskTier>) {
         let directory = tempfile::tempdir().unwrap();
         let config = CacheConfig {
             disk_bytes: 256 << 20,
@@ -283,6 +288,26 @@ mod tests {
             ..Default::default()
         };
         let disk = DiskTier::open(&config, &ThreadSupervisor::default()).unwrap().unwrap();
+        (directory, disk)
+    }
+
+    #[tokio::test]
+    async fn extents_are_misses_while_a_read_hangs() {
+        let (_directory, disk) = open_tier();
+        insert_extents(&disk, 0..2).await;
+        let guard = disk.shared.device.read_lock.lock().await;
+        assert!(!is_readable(&disk, 0).await);
+        assert!(!disk.contains_extent(ExtentKey(1)) && !is_readable(&disk, 1).await);
+        drop(guard);
+        while disk.has_stalled_read() {
+            tokio::task::yield_now().await;
+        }
+        assert!(is_readable(&disk, 0).await && is_readable(&disk, 1).await);
+    }
+
+    #[tokio::test]
+    async fn full_disk_shrinks_the_tier_and_failed_writes_are_skipped() {
+        let (_directory, disk) = open_tier();
         disk.shared.device.page_limit.store((32 << 20) / PAGE_BYTES as u64, Relaxed);
         insert_extents(&disk, 0..100).await;
         let statistics = disk.get_statistics();

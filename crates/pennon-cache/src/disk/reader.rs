@@ -72,8 +72,12 @@ impl Reader {
         }
     }
 
-    /// `reads` must not be empty. Returns them in order, or none if a ring stops while it has them.
-    pub async fn read_pages(&self, reads: Vec<PageRead>, priority: ReadPriority) -> Vec<PageRead> {
+    /// `reads` must not be empty. They arrive in order, unless a ring stops while it has them.
+    pub fn start_reads(
+        &self,
+        reads: Vec<PageRead>,
+        priority: ReadPriority,
+    ) -> oneshot::Receiver<Vec<PageRead>> {
         let (reply, receiver) = oneshot::channel();
         let batch = Batch { reads, reply };
         match priority {
@@ -81,7 +85,7 @@ impl Reader {
             ReadPriority::Demand if self.use_io_uring => self.send_to_ring(batch),
             ReadPriority::Demand => self.fallback_pool.push_batch(batch),
         }
-        receiver.await.unwrap_or_default()
+        receiver
     }
 
     fn send_to_ring(&self, batch: Batch) {

@@ -115,6 +115,7 @@ impl DiskTier {
                 }
                 None => Extent::clone(extent),
             })),
+            Location::Stored { .. } if self.has_stalled_read() => None,
             Location::Stored { first_page, layout } => {
                 if priority == ReadPriority::Demand {
                     entry.hit_count.store(entry.hit_count.load(Relaxed).saturating_add(1), Relaxed);
@@ -149,8 +150,10 @@ impl DiskTier {
             let _permit =
                 OptionFuture::from(pending_reads.as_ref().map(PendingReads::acquire_start_permit))
                     .await;
-            let reads =
-                self.reader.read_pages(self.prepare_reads(runs, attempt == 0), priority).await;
+            if self.has_stalled_read() {
+                return;
+            }
+            let reads = self.read_pages(self.prepare_reads(runs, attempt == 0), priority).await;
             if let Some(pending_reads) = pending_reads {
                 pending_reads.complete_reads(Instant::now());
             }

@@ -403,7 +403,14 @@ impl<'a> Planner<'a> {
         if is_rebalancing
             && shard.warming.is_empty()
             && shard.planned.iter().any(|node| self.is_reachable(*node))
-            && self.choose_node(shard, |_, account| account.has_room_for(shard)).is_none()
+            && self
+                .choose_node(shard, |node, account| {
+                    let nodes = shard.planned.iter().copied().chain([node]);
+                    account.has_room_for(shard)
+                        && (shard.planned.len() < shard.min_count
+                            || self.has_primary_room(shard, nodes))
+                })
+                .is_none()
         {
             shard.replicas.retain(|node| shard.planned.contains(node));
         }

@@ -1,4 +1,4 @@
-//! The client-chosen file names that cleanup has deleted. No commit to the table may reuse one.
+//! The names of clients' files that cleanup has deleted. No commit to the table may reuse one.
 //!
 //! Every cache identifies a client's file by its table and its name, and no deletion invalidates
 //! them. The gateway overwrites no object, so only cleanup can make a name available again.
@@ -6,7 +6,7 @@
 use std::{cell::LazyCell, collections::BTreeSet};
 
 use imbl::OrdSet;
-use pennon_core::{Change, Result, TableState, ensure};
+use pennon_core::{Change, Result, TableState, ensure, stored_format::added_in_version_4};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -14,29 +14,56 @@ use super::{StoredObject, list_objects, stored_object::iter_added_objects};
 
 /// For each table. From this count on, a new name must contain a UUID.
 const MAX_NAME_COUNT: usize = 65_536;
+/// The names in Lance's random form that a table remembers at least, and half of the most. Every
+/// commit of a Lance client adds one, so they cannot all be kept.
+const RANDOM_NAME_COUNT: usize = 16_384;
 
 /// The hashes of the paths. A collision only refuses an unused name.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct DeletedNames(OrdSet<u64>);
+pub(crate) struct DeletedNames {
+    chosen_names: OrdSet<u64>,
+    /// The current and the previous generation.
+    #[serde(deserialize_with = "added_in_version_4")]
+    random_names: [OrdSet<u64>; 2],
+}
 
 impl DeletedNames {
     pub(super) fn record_deletion(&mut self, object: &StoredObject) {
-        if let Some(path) = find_chosen_path(object).filter(|_| !self.is_full()) {
-            self.0.insert(xxh3_64(path.as_bytes()));
+        if let Some((path, true)) = classify_path(object).filter(|_| !self.is_full()) {
+            self.chosen_names.insert(xxh3_64(path.as_bytes()));
+        }
+    }
+
+    /// A client can also copy a name that Lance generated.
+    pub(super) fn record_random_name(&mut self, object: &StoredObject) {
+        if let Some((path, false)) = classify_path(object) {
+            let [current_names, previous_names] = &mut self.random_names;
+            if current_names.len() == RANDOM_NAME_COUNT {
+                *previous_names = std::mem::take(current_names);
+            }
+            current_names.insert(xxh3_64(path.as_bytes()));
         }
     }
 
     pub(super) fn check_added_names(&self, head: &TableState, change: &Change) -> Result<()> {
         let head_objects = LazyCell::new(|| list_objects(head).collect::<BTreeSet<_>>());
         for object in iter_added_objects(change) {
-            let Some(path) = find_chosen_path(&object) else { continue };
+            let Some((path, is_chosen)) = classify_path(&object) else { continue };
+            let hash = xxh3_64(path.as_bytes());
             ensure!(
-                !self.0.contains(&xxh3_64(path.as_bytes())),
+                !self
+                    .random_names
+                    .iter()
+                    .chain([&self.chosen_names])
+                    .any(|names| names.contains(&hash)),
                 Expired,
                 "cleanup has deleted {path}, and a table cannot reuse a file name; write the file under a new name"
             );
             ensure!(
-                !self.is_full() || contains_uuid(path) || head_objects.contains(&object),
+                !is_chosen
+                    || !self.is_full()
+                    || contains_uuid(path)
+                    || head_objects.contains(&object),
                 LimitExceeded,
                 "cannot verify that the name {path} is unused: cleanup has deleted {MAX_NAME_COUNT} client-named files of the table; let Lance name the file, or include a random UUID in the name"
             );
@@ -45,13 +72,13 @@ impl DeletedNames {
     }
 
     fn is_full(&self) -> bool {
-        self.0.len() >= MAX_NAME_COUNT
+        self.chosen_names.len() >= MAX_NAME_COUNT
     }
 }
 
-/// The path of a data file, deletion file or index, unless it has the form of Lance's random names.
-/// Lance lets its caller choose the UUID of an index.
-fn find_chosen_path(object: &StoredObject) -> Option<&str> {
+/// The path of a data file, deletion file or index, and whether it differs from the form of Lance's
+/// random names. Lance lets its caller choose the UUID of an index.
+fn classify_path(object: &StoredObject) -> Option<(&str, bool)> {
     let StoredObject::Path(path) = object else { return None };
     let (directory, name) = path.split_once('/')?;
     let stem = name.rsplit_once('.').map_or(name, |(stem, _)| stem);
@@ -64,9 +91,10 @@ fn find_chosen_path(object: &StoredObject) -> Option<&str> {
         }
         // Lance ends the name with a random `u64`.
         "_deletions" => stem.rsplit('-').next()?.parse::<u32>().is_ok(),
-        _ => directory == "_indices",
+        "_indices" => true,
+        _ => return None,
     };
-    is_chosen.then_some(path)
+    Some((path, is_chosen))
 }
 
 /// With or without hyphens.
@@ -92,7 +120,7 @@ mod tests {
         ] {
             let mut names = DeletedNames::default();
             names.record_deletion(&StoredObject::from_relative_key(path));
-            assert_eq!(names.0.len(), expected_count, "{path}");
+            assert_eq!(names.chosen_names.len(), expected_count, "{path}");
         }
     }
 }

@@ -68,6 +68,7 @@ impl CatalogState {
         let clock_ms = self.floors.clock_ms;
         // A log of an earlier format may hold a commit that reuses a name.
         let records_names = self.log_format_version >= FormatVersion::V3;
+        let records_random_names = self.log_format_version >= FormatVersion::V4;
         for group in objects.chunk_by(|left, right| left.0 == right.0) {
             let marks = match group[0].0 {
                 None => &mut self.shared_object_marks,
@@ -75,6 +76,9 @@ impl CatalogState {
                     Ok(table) => {
                         for (_, object) in group.iter().filter(|_| records_names) {
                             table.garbage.deleted_names.record_deletion(object);
+                            if records_random_names {
+                                table.garbage.deleted_names.record_random_name(object);
+                            }
                         }
                         &mut table.garbage.marks
                     }
@@ -275,7 +279,7 @@ mod tests {
         let build_object = |name| StoredObject::from_relative_key(&format!("data/{name}"));
         let objects: Vec<_> =
             names.iter().map(|name| (Some(table_id), build_object(name))).collect();
-        state.start_entry(FormatVersion::V3);
+        state.start_entry(FormatVersion::V4);
         state.confirm_deletions(&objects);
         for _ in 0..8 {
             set_clock(state, state.floors.clock_ms + DAY_MS);
@@ -294,6 +298,18 @@ mod tests {
         let error = commit_name(&mut state, table_id, "part-0.lance").unwrap_err();
         assert!(error.message.contains("cannot reuse a file name"), "{error}");
         commit_name(&mut state, table_id, "part-1.lance").unwrap();
+    }
+
+    #[test]
+    fn recent_names_in_the_form_of_lance_are_refused_and_limit_no_new_name() {
+        let (mut state, table_id) = create_state();
+        let names: Vec<_> = (0..70_001).map(|index| format!("{index:050x}.lance")).collect();
+        delete_data_files(&mut state, table_id, &names[..70_000]);
+        for name in [&names[70_000 - 16_384], &names[69_999]] {
+            let error = commit_name(&mut state, table_id, name).unwrap_err();
+            assert!(error.message.contains("cannot reuse a file name"), "{error}");
+        }
+        commit_name(&mut state, table_id, &names[70_000]).unwrap();
     }
 
     #[test]

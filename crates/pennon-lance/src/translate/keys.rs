@@ -9,12 +9,14 @@ use std::{
 use arrow::{array::BooleanArray, compute::filter};
 use futures::{
     StreamExt, TryStreamExt,
+    future::try_join_all,
     stream::{self, BoxStream},
 };
 use pennon_core::{
     DeletedRow, FragmentId, FragmentState, KeyList, Result, RowId, TableState, error, format_key,
+    limits::MAX_KEY_BYTES,
 };
-use pennon_rows::encode_keys;
+use pennon_rows::{encode_keys, measure_rows};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
@@ -30,6 +32,9 @@ const READ_ROW_COUNT: u32 = 1 << 17;
 const MAX_ROW_COUNT_IN_FLIGHT: u64 = 1 << 20;
 /// An estimate of a key in flight, decoded and encoded.
 const DECODED_KEY_BYTES: u64 = 48;
+const KEY_COPY_COUNT: u64 = 2;
+const SAMPLE_ROW_COUNT: u64 = 32;
+const MIN_SAMPLED_ROW_COUNT: u64 = 16_384;
 /// What the lists and maps of a commit that names its rows hold for each row, apart from its key.
 pub(super) const LISTED_ROW_BYTES: u64 = 96;
 
@@ -156,19 +161,57 @@ async fn stream_live_keys<'a>(
         let is_live: BooleanArray = offsets.map(|offset| Some(!state.is_deleted(offset))).collect();
         encode_keys(&filter(batch.column(0), &is_live).or_internal("cannot filter the keys")?)
     };
+    // Longer keys are read in proportionally fewer rows.
+    let size_factor =
+        estimate_key_bytes(fragments, schema, source).await?.div_ceil(DECODED_KEY_BYTES);
+    let read_row_count = READ_ROW_COUNT / size_factor as u32;
     let (mut reads, mut max_row_count) = (Vec::new(), 1);
     for state in fragments {
         let row_count = state.fragment.physical_row_count;
-        max_row_count = max_row_count.max(u64::from(row_count.min(READ_ROW_COUNT)));
-        for start in (0..row_count).step_by(READ_ROW_COUNT as usize) {
+        max_row_count = max_row_count.max(u64::from(row_count.min(read_row_count)) * size_factor);
+        for start in (0..row_count).step_by(read_row_count as usize) {
             reads
-                .push(read_keys(state, start..row_count.min(start.saturating_add(READ_ROW_COUNT))));
+                .push(read_keys(state, start..row_count.min(start.saturating_add(read_row_count))));
         }
     }
     let concurrency = FRAGMENT_CONCURRENCY.min((MAX_ROW_COUNT_IN_FLIGHT / max_row_count) as usize);
     let row_count_in_flight = concurrency.min(reads.len()) as u64 * max_row_count;
     source.reserve_memory(row_count_in_flight * DECODED_KEY_BYTES).await?;
     Ok(stream::iter(reads).buffered(concurrency).boxed())
+}
+
+/// The memory of a key in flight, from a sample of the rows of `fragments` if they are many.
+async fn estimate_key_bytes(
+    fragments: &[&FragmentState],
+    schema: &TableSchema,
+    source: &Arc<dyn TableSource>,
+) -> Result<u64> {
+    let row_count: u64 = fragments.iter().map(|it| u64::from(it.fragment.physical_row_count)).sum();
+    let is_integer = schema.get_primary_key_field().is_some_and(|it| it.data_type().is_primitive());
+    let columns =
+        get_key_column(schema).filter(|_| !is_integer && row_count >= MIN_SAMPLED_ROW_COUNT);
+    let Some(columns) = &columns else { return Ok(DECODED_KEY_BYTES) };
+    let (step, mut first_offset, mut reads) = (row_count / SAMPLE_ROW_COUNT, 0, Vec::new());
+    for state in fragments {
+        let end_offset = u64::from(state.fragment.physical_row_count);
+        let offsets: Vec<_> =
+            (first_offset..end_offset).step_by(step as usize).map(|it| it as u32).collect();
+        first_offset = first_offset + step * offsets.len() as u64 - end_offset;
+        reads.extend((!offsets.is_empty()).then_some(async move {
+            let keys = take_fragment_rows(
+                schema,
+                &state.fragment,
+                &offsets,
+                Some(columns),
+                source.clone(),
+            );
+            let keys =
+                keys.await.map_err(|error| name_fragment(state.fragment.id.0.into(), error))?;
+            Result::Ok(measure_rows(&keys, keys.schema_ref()) as u64)
+        }));
+    }
+    let mean_bytes = try_join_all(reads).await?.iter().sum::<u64>() / SAMPLE_ROW_COUNT;
+    Ok(DECODED_KEY_BYTES.max(KEY_COPY_COUNT * mean_bytes.min(MAX_KEY_BYTES as u64)))
 }
 
 /// The keys of `rows`, which are rows of `state` grouped by fragment.

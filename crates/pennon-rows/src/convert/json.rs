@@ -10,7 +10,7 @@ use crate::path::Path;
 /// The limit on the nesting of arrays and objects in one JSON value.
 pub const MAX_JSON_DEPTH: usize = 128;
 /// Lance builds two trees of a value, which take about 100 bytes for each element.
-const MAX_ELEMENT_COUNT: usize = 1 << 20;
+pub(crate) const MAX_ELEMENT_COUNT: usize = 1 << 20;
 
 pub(super) fn check_values(array: &ArrayRef, path: &Path) -> Result<()> {
     let small_texts = array.as_string_opt::<i32>().into_iter().flatten();

@@ -13,6 +13,7 @@ use arrow::{
     compute::{CastOptions, cast_with_options, take},
     datatypes::{DataType, Field, Schema},
 };
+pub(crate) use json::MAX_ELEMENT_COUNT as MAX_JSON_ELEMENT_COUNT;
 pub use json::MAX_JSON_DEPTH;
 use pennon_core::{Result, ensure, error};
 

@@ -59,12 +59,20 @@ pub(super) fn convert_list(
         }
         let elements = match array.data_type() {
             DataType::FixedSizeList(_, source_size) if *source_size == size => {
-                lists.elements.clone()
+                let element_nulls = nulls.as_ref().map(|nulls| nulls.expand(length));
+                convert_array(&lists.elements, field, element_nulls.as_ref(), &element_path)?
             }
-            _ => path.add_context(gather_elements(&lists.elements, ranges, length))?,
+            // A null list is padded after the conversion, because it was measured in the table's type.
+            _ => {
+                let elements =
+                    path.add_context(gather_elements(&lists.elements, ranges.clone(), 0))?;
+                let elements = convert_array(&elements, field, None, &element_path)?;
+                let ranges = ranges.scan(0, |end, range| {
+                    Some(range.map(|_| std::mem::replace(end, *end + length)..*end))
+                });
+                path.add_context(gather_elements(&elements, ranges, length))?
+            }
         };
-        let element_nulls = nulls.as_ref().map(|nulls| nulls.expand(length));
-        let elements = convert_array(&elements, field, element_nulls.as_ref(), &element_path)?;
         return path.add_context(build_lists(target, lengths, elements, nulls.clone()));
     }
     let elements = path.add_context(gather_elements(&lists.elements, ranges, 0))?;

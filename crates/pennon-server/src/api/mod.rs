@@ -9,6 +9,7 @@ mod connections;
 mod listener;
 mod peer;
 mod repeats;
+mod request_decoding;
 pub mod rest;
 pub mod rpc;
 mod running_writes;

@@ -16,7 +16,7 @@ use pennon_proto::service::{
     WriteRequest, method, set_miss_flag,
 };
 use pennon_transport::{
-    Body, ClientIdentity, Handler, RemoteIdentity, ServerOptions, decode_message, encode_message,
+    Body, ClientIdentity, Handler, RemoteIdentity, ServerOptions, encode_message,
 };
 use tokio::{net::TcpListener, runtime::Handle};
 use tokio_util::sync::CancellationToken;
@@ -26,6 +26,7 @@ use super::{
     auth::Principal,
     peer::handle_peer_method,
     repeats::authorize_write,
+    request_decoding::{MAX_WRITE_INTEGER_BYTES, decode_request, decode_request_within},
     running_writes::{RunningWrite, RunningWrites},
     upload::{Uploads, write_upload},
 };
@@ -187,7 +188,7 @@ impl Handler for RpcHandler {
             }
         };
         count_fetch();
-        let request: FetchRequest = decode_message(&body)?;
+        let request: FetchRequest = decode_request(&body)?;
         drop(body);
         if let Some(principal) = &client.principal
             && !self.services.authorizer.is_table_readable(principal, request.table_id)
@@ -252,7 +253,8 @@ impl RpcHandler {
     }
 
     async fn run_forwarded_write(&self, body: Bytes) -> Result<Body> {
-        let (request, key_hash): (WriteRequest, _) = decode_message(&body)?;
+        let (request, key_hash): (WriteRequest, _) =
+            decode_request_within(&body, MAX_WRITE_INTEGER_BYTES)?;
         let (_write, caller) =
             self.forwarded_writes.register_write(request.transaction_id, Caller::new(key_hash));
         let Services { cluster, writer, .. } = &*self.services;
@@ -335,7 +337,7 @@ impl RpcHandler {
                 ))
             }
             method::WRITE => {
-                let request: WriteRequest = decode_message(&body)?;
+                let request: WriteRequest = decode_request_within(&body, MAX_WRITE_INTEGER_BYTES)?;
                 // It may be a slice of a much larger read buffer.
                 drop(body);
                 let (_write, caller) = client.register_write(request.transaction_id);
@@ -347,7 +349,7 @@ impl RpcHandler {
                 )
             }
             method::CREATE_TABLE => {
-                let request: CreateTableRequest = decode_message(&body)?;
+                let request: CreateTableRequest = decode_request(&body)?;
                 self.check_permission(client, &request.name.namespace, Permission::Write)?;
                 let (_write, caller) = client.register_write(request.transaction_id);
                 let create =
@@ -355,13 +357,13 @@ impl RpcHandler {
                 encode_message(&self.run_detached(create).await?)
             }
             method::COMMIT_TRANSACTION => {
-                self.commit_transaction(client, decode_message(&body)?).await
+                self.commit_transaction(client, decode_request(&body)?).await
             }
             peers::method::FORWARD_WRITE if client.principal.is_none() => {
                 self.run_forwarded_write(body).await
             }
             method::CANCEL_WRITE => {
-                let id = decode_message(&body)?;
+                let id = decode_request(&body)?;
                 match client.principal {
                     Some(_) => {
                         client.writes.list_callers(id).iter().for_each(Caller::record_cancellation)
@@ -374,13 +376,13 @@ impl RpcHandler {
                 }
                 Ok(Body::default())
             }
-            method::START_UPLOAD => self.run_upload(client, decode_message(&body)?).await,
+            method::START_UPLOAD => self.run_upload(client, decode_request(&body)?).await,
             method::UPLOAD_CHUNK => client.uploads.receive_chunk(body).await,
             method::WAIT_FOR_UPLOAD => {
-                client.uploads.wait_until_consumed(decode_message(&body)?).await
+                client.uploads.wait_until_consumed(decode_request(&body)?).await
             }
             method::DESCRIBE_TABLE => {
-                let request: DescribeTableRequest = decode_message(&body)?;
+                let request: DescribeTableRequest = decode_request(&body)?;
                 let describe = |table_id| async move {
                     self.check_table_permission(client, table_id, Permission::Read).await?;
                     let description =
@@ -400,7 +402,7 @@ impl RpcHandler {
                 let (metadata, principal) =
                     (services.cluster.catalog.get_metadata(), client.principal);
                 let catalog = services.cluster.catalog.clone();
-                let request: RoutingMapRequest = decode_message(&body)?;
+                let request: RoutingMapRequest = decode_request(&body)?;
                 let change_count = request
                     .known_epoch
                     .map_or(0, |epoch| metadata.placement_epoch.saturating_sub(epoch));
@@ -431,12 +433,12 @@ impl RpcHandler {
                 }
             }
             method::PREFETCH => {
-                let request: PrefetchRequest = decode_message(&body)?;
+                let request: PrefetchRequest = decode_request(&body)?;
                 self.check_table_permission(client, request.table_id, Permission::Read).await?;
                 encode_message(&services.prefetcher.prefetch(request).await?)
             }
             method::ADMINISTER if let Some(principal) = &client.principal => {
-                admin::answer_request(&services, principal, decode_message(&body)?).await
+                admin::answer_request(&services, principal, decode_request(&body)?).await
             }
             method::PING => Ok(Body::default()),
             _ if client.principal.is_none() => handle_peer_method(&services, method, body).await,

@@ -1,10 +1,11 @@
 //! A fetch as a series of small batches, for a caller that decodes rows as its client reads them.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use arrow::array::RecordBatch;
 use pennon_core::{Result, Version};
 use pennon_proto::service::{FetchReplySplitter, FetchRequest};
+use pennon_rows::RowCodec;
 
 use super::{FetchOrigin, FetchedRows, Fetcher};
 
@@ -17,12 +18,12 @@ impl Fetcher {
     pub async fn fetch_batches(
         self: &Arc<Self>,
         request: FetchRequest,
-    ) -> Result<impl Iterator<Item = Result<(Version, RecordBatch)>> + Send + use<>> {
+    ) -> Result<impl Iterator<Item = Result<EncodedBatch>> + Send + use<>> {
         let request = FetchRequest { known_schema_hash: None, ..request };
         let body = self.answer_fetch(&request, FetchOrigin::Client, None).await?;
         let replies = FetchReplySplitter::new(body, MAX_BATCH_BYTES, MAX_BATCH_ROW_COUNT)?;
         Ok(replies.flat_map(move |reply| {
-            decode_batches(
+            split_into_batches(
                 reply.map(|reply| FetchedRows { reply, columns: request.columns.clone() }),
             )
         }))
@@ -30,17 +31,37 @@ impl Fetcher {
 }
 
 /// A null takes its type's whole width once it is decoded, so a small reply can be many batches.
-fn decode_batches(
-    rows: Result<FetchedRows>,
-) -> impl Iterator<Item = Result<(Version, RecordBatch)>> {
+fn split_into_batches(rows: Result<FetchedRows>) -> impl Iterator<Item = Result<EncodedBatch>> {
+    let source = rows.and_then(|rows| Ok(Arc::new((rows.build_codec()?, rows))));
     let mut next_index = Some(0);
     std::iter::from_fn(move || {
         let first_index = next_index.take()?;
-        Some(rows.as_ref().map_err(Clone::clone).and_then(|rows| {
-            let batch = rows.decode_batch(first_index, MAX_BATCH_BYTES)?;
-            let row_count = rows.reply.iter_rows().flatten().count();
-            next_index = Some(first_index + batch.num_rows()).filter(|&index| index < row_count);
-            Ok((rows.get_version(), batch))
+        Some(source.clone().map(|source| {
+            let (codec, fetched) = &*source;
+            let rows: Vec<_> =
+                fetched.reply.iter_rows().flatten().skip(first_index).map(|row| row.1).collect();
+            let (row_count, decoded_bytes) = codec.measure_leading_rows(&rows, MAX_BATCH_BYTES);
+            let encoded_bytes: usize = rows[..row_count].iter().map(|row| row.len()).sum();
+            let indexes = first_index..first_index + row_count;
+            next_index = (row_count < rows.len()).then_some(indexes.end);
+            EncodedBatch { padding_bytes: decoded_bytes - encoded_bytes, indexes, source }
         }))
     })
+}
+
+pub struct EncodedBatch {
+    source: Arc<(RowCodec, FetchedRows)>,
+    indexes: Range<usize>,
+    /// What its nulls add to the reserved size of its rows once they are decoded.
+    pub padding_bytes: usize,
+}
+
+impl EncodedBatch {
+    pub fn get_version(&self) -> Version {
+        self.source.1.get_version()
+    }
+
+    pub fn decode_rows(self) -> Result<RecordBatch> {
+        self.source.1.decode_batch(&self.source.0, self.indexes)
+    }
 }

@@ -29,6 +29,7 @@ use pennon_rows::{RowCodec, read_ipc_stream};
 use pennon_transport::Body;
 use smallvec::SmallVec;
 
+pub use self::batches::EncodedBatch;
 pub use self::fairness::Tenant;
 use self::{
     disk_hit::{DiskHit, MAX_DISK_HIT_BYTES},
@@ -84,21 +85,27 @@ impl FetchedRows {
 
     /// The rows that are present, with a `_rowid` column after the requested ones.
     pub fn to_record_batch(&self) -> Result<RecordBatch> {
-        self.decode_batch(0, usize::MAX)
+        self.decode_batch(&self.build_codec()?, 0..usize::MAX)
     }
 
-    /// As [`Self::to_record_batch`], from the present row at `first_index` to the one that reaches
-    /// `max_bytes`.
-    fn decode_batch(&self, first_index: usize, max_bytes: usize) -> Result<RecordBatch> {
+    fn build_codec(&self) -> Result<RowCodec> {
         let (schema, _) = read_ipc_stream(self.reply.header.schema.clone().unwrap_or_default())?;
-        let mut codec = RowCodec::new(schema)?;
-        if let Some(columns) = &self.columns {
-            codec = codec.project(columns)?.get_codec().clone();
+        let codec = RowCodec::new(schema)?;
+        match &self.columns {
+            Some(columns) => Ok(codec.project(columns)?.get_codec().clone()),
+            None => Ok(codec),
         }
-        let rows = self.reply.iter_rows().flatten().skip(first_index);
-        let (mut row_ids, rows): (Vec<u64>, Vec<_>) = rows.map(|(id, row)| (id.0, row)).unzip();
-        row_ids.truncate(codec.measure_leading_rows(&rows, max_bytes).0);
-        let (schema, mut arrays, _) = codec.decode_rows(&rows[..row_ids.len()])?.into_parts();
+    }
+
+    /// As [`Self::to_record_batch`], for the present rows at `indexes`.
+    fn decode_batch(
+        &self,
+        codec: &RowCodec,
+        indexes: std::ops::Range<usize>,
+    ) -> Result<RecordBatch> {
+        let rows = self.reply.iter_rows().flatten().take(indexes.end).skip(indexes.start);
+        let (row_ids, rows): (Vec<u64>, Vec<_>) = rows.map(|(id, row)| (id.0, row)).unzip();
+        let (schema, mut arrays, _) = codec.decode_rows(&rows)?.into_parts();
         arrays.push(Arc::new(UInt64Array::from(row_ids)));
         let row_id_field = Arc::new(Field::new("_rowid", DataType::UInt64, true));
         let fields: Vec<_> = schema.fields().iter().cloned().chain([row_id_field]).collect();

@@ -174,6 +174,8 @@ impl Table {
         let mut index = RowIndex::new(&first_state, page_keys.clone());
         if let Some(parent) = self.head_index.load_full()
             && let Some(parent_state) = history.get_state(parent.read(RowIndex::get_version).await)
+            // The keys of deleted rows stay resident, and a renumbering lets their row ids recur.
+            && !first_state.is_renumbered_after(parent_state.version)
             && self.has_same_keys(&parent_state, &first_state)
         {
             parent.read(|parent| index.inherit_keys(parent)).await;

@@ -6,7 +6,9 @@
 
 use std::{sync::Arc, time::Duration};
 
+use arrow::{array::RecordBatch, datatypes::Schema};
 use pennon_core::{ErrorKind, Result, error};
+use pennon_rows::measure_json_tree;
 use tokio::time::Instant;
 
 use crate::runtime::{MemoryBudget, MemoryClass, Reservation};
@@ -40,6 +42,7 @@ pub struct WorkingMemory {
     input_bytes: usize,
     row_bytes: usize,
     key_bytes: usize,
+    json_tree_bytes: usize,
 }
 
 impl WorkingMemory {
@@ -54,6 +57,7 @@ impl WorkingMemory {
             input_bytes: 0,
             row_bytes: 0,
             key_bytes: 0,
+            json_tree_bytes: 0,
         }
     }
 
@@ -91,6 +95,16 @@ impl WorkingMemory {
         self.grow()
     }
 
+    /// Covers the parsing of the JSON values of `rows`, which is repeated when they are encoded.
+    pub fn require_json_tree(&mut self, rows: &RecordBatch, schema: &Schema) -> Result<()> {
+        self.json_tree_bytes = self.json_tree_bytes.max(measure_json_tree(rows, schema));
+        self.grow()
+    }
+
+    pub fn get_key_bytes(&self) -> usize {
+        self.key_bytes
+    }
+
     pub fn require_keys(&mut self, size_bytes: usize) -> Result<()> {
         self.key_bytes = size_bytes;
         self.grow()
@@ -98,7 +112,7 @@ impl WorkingMemory {
 
     /// Sets the size of the commit request with its keys, once no input and no rows are held.
     pub fn require_commit(&mut self, size_bytes: usize) -> Result<()> {
-        (self.input_bytes, self.row_bytes) = (0, 0);
+        (self.input_bytes, self.row_bytes, self.json_tree_bytes) = (0, 0, 0);
         self.require_keys(size_bytes)
     }
 
@@ -120,7 +134,7 @@ impl WorkingMemory {
     fn grow(&mut self) -> Result<()> {
         let required_bytes = self.input_bytes.saturating_add(self.row_bytes + self.key_bytes);
         let held_bytes: usize = self.reservations.iter().map(Reservation::get_size_bytes).sum();
-        if required_bytes <= held_bytes {
+        if required_bytes.saturating_add(self.json_tree_bytes) <= held_bytes {
             return Ok(());
         }
         let max_bytes = self.budget.get_max_bytes(MemoryClass::Request);
@@ -133,6 +147,11 @@ impl WorkingMemory {
                 self.key_bytes,
                 self.budget.get_total_bytes()
             ));
+        }
+        // A tree is only an estimate, so one that exceeds the pool takes all of it and is not refused.
+        let required_bytes = max_bytes.min(required_bytes + self.json_tree_bytes);
+        if required_bytes <= held_bytes {
+            return Ok(());
         }
         // Geometric growth bounds the number of reservations and of restarts.
         let target_bytes = required_bytes.max(held_bytes + held_bytes / 2).min(max_bytes);

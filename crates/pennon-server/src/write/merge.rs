@@ -11,9 +11,10 @@ use arrow::{
     array::{BooleanArray, RecordBatch},
     compute::filter_record_batch,
 };
+use futures::future::Either;
 use pennon_core::{CommitResult, ErrorKind, KeyList, Result, Version, error};
 use pennon_proto::service::RowSelector;
-use pennon_rows::{encode_keys, measure_rows};
+use pennon_rows::{encode_keys, may_omit_column, measure_rows};
 
 use super::{
     WriteMode,
@@ -21,11 +22,13 @@ use super::{
     input::{RowReader, Segment},
     keys::KeyListSize,
     memory::{WorkingMemory, run_step},
+    spooled_rows::{MIN_SPOOLED_RUN_COUNT, SPOOLED_ROW_BYTES, SpooledRows},
     staging::{FileBuilder, FileStager, MAX_INLINE_BYTES, StagedRows},
 };
+use crate::fetch::FetchedRows;
 
 /// The size of the stored rows is unknown until some have been read.
-const FIRST_READ_ROW_COUNT: usize = 32;
+pub(super) const FIRST_READ_ROW_COUNT: usize = 32;
 const MAX_READ_ROW_COUNT: usize = 16_384;
 /// A long write advances its base version this often, to keep it inside the conflict window.
 const VALIDATION_INTERVAL: Duration = Duration::from_secs(10);
@@ -45,6 +48,17 @@ struct Merge<'a> {
     stager: FileStager<'a>,
     files: FileBuilder<'a>,
     absent_keys: KeyList,
+    spooled_rows: Option<SpooledRows>,
+    merged_row_count: usize,
+}
+
+/// The stored rows to read at a time, if `row_count` of them took `size_bytes`.
+pub(super) fn compute_read_row_count(
+    stager: &FileStager,
+    row_count: usize,
+    size_bytes: usize,
+) -> usize {
+    (stager.get_slice_bytes() * row_count / size_bytes.max(1)).clamp(1, MAX_READ_ROW_COUNT)
 }
 
 impl Write<'_> {
@@ -84,10 +98,12 @@ impl Write<'_> {
         let (mut attempt_count, mut validated_at) = (0, Instant::now());
         loop {
             attempt_count += 1;
-            memory.require_commit(key_size.estimate_list_bytes())?;
             for (index, segment) in segments.iter().enumerate() {
+                memory.require_commit(key_size.estimate_list_bytes())?;
                 if merged[index].is_none() {
-                    merged[index] = Some(self.merge_segment(mode, stager, segment, memory).await?);
+                    let is_large = key_size.key_count >= MIN_SPOOLED_RUN_COUNT;
+                    merged[index] =
+                        Some(self.merge_segment(mode, stager, segment, is_large, memory).await?);
                 }
                 if validated_at.elapsed() > VALIDATION_INTERVAL {
                     for segment in merged.iter_mut().flatten() {
@@ -155,11 +171,17 @@ impl Write<'_> {
         mode: WriteMode,
         stager: FileStager<'_>,
         segment: &Segment,
+        is_large: bool,
         memory: &mut WorkingMemory,
     ) -> Result<MergedSegment> {
         let read_version = self.table.get_version();
         let (files, absent_keys) = (stager.start_files(), KeyList::default());
-        let mut merge = Merge { mode, stager, files, absent_keys };
+        let spooled_rows = match is_large {
+            true => Box::pin(self.spool_stored_rows(stager, segment, memory)).await?,
+            false => None,
+        };
+        let mut merge =
+            Merge { mode, stager, files, absent_keys, spooled_rows, merged_row_count: 0 };
         let (schema, slice_bytes) =
             (stager.schemas.lance.get_arrow_schema(), stager.get_slice_bytes());
         let mut reader = RowReader::open(segment, memory).await?;
@@ -169,7 +191,8 @@ impl Write<'_> {
             max_row_count = match self.merge_slice(&mut merge, rows, memory).await? {
                 Some(stored_bytes) => {
                     reader.skip_rows(row_count);
-                    (slice_bytes * row_count / stored_bytes.max(1)).clamp(1, MAX_READ_ROW_COUNT)
+                    merge.merged_row_count += row_count;
+                    compute_read_row_count(&stager, row_count, stored_bytes)
                 }
                 None => row_count.div_ceil(4),
             };
@@ -179,24 +202,41 @@ impl Write<'_> {
         Ok(MergedSegment { staged, absent_keys, read_version })
     }
 
-    /// Returns the size of the stored values, or `None` if they must be read in smaller slices.
-    async fn merge_slice(
+    /// `None` if each slice is to fetch its own rows, as it does when the spools are full.
+    async fn spool_stored_rows(
         &self,
-        Merge { mode, stager, files, absent_keys }: &mut Merge<'_>,
-        rows: RecordBatch,
+        stager: FileStager<'_>,
+        segment: &Segment,
         memory: &mut WorkingMemory,
-    ) -> Result<Option<usize>> {
-        let (lance, row_count) = (&stager.schemas.lance, rows.num_rows());
-        let (schema, key_name) =
-            (lance.get_arrow_schema(), get_key_field(stager.schemas, "an upsert")?.name());
-        let given_bytes = measure_rows(&rows, schema);
-        files.require_room(given_bytes, memory)?;
-        let mut partial = lance.conform_partial_batch(&rows)?;
-        let keys = encode_keys(&partial.get_batch()[key_name])?;
-        let omitted_columns = partial.list_omitted_columns().into_iter();
-        let columns = omitted_columns.map(|index| schema.field(index).name()).chain([key_name]);
-        let (selector, columns) = (RowSelector::Keys(keys.clone()), columns.cloned().collect());
-        let stored = match self.fetch_rows(selector, columns).await {
+    ) -> Result<Option<SpooledRows>> {
+        let Some(input_schema) = RowReader::open(segment, memory).await?.peek_schema(memory)?
+        else {
+            return Ok(None);
+        };
+        let other_key_bytes = memory.get_key_bytes();
+        let keys = stager.read_keys(std::slice::from_ref(segment), memory).await?;
+        memory.require_keys(
+            other_key_bytes + keys.get_size_bytes() + keys.len() * SPOOLED_ROW_BYTES,
+        )?;
+        let key_name = get_key_field(stager.schemas, "an upsert")?.name();
+        let columns = stager.schemas.lance.get_arrow_schema().fields().iter().map(|it| it.name());
+        let columns =
+            columns.filter(|name| *name == key_name || may_omit_column(&input_schema, name));
+        let spooled_rows = self.spool_rows(stager, &keys, columns.cloned().collect()).await;
+        Ok(spooled_rows
+            .inspect_err(|error| tracing::debug!(%error, "cannot spool stored rows"))
+            .unwrap_or(None))
+    }
+
+    /// `None` if the rows must be read in smaller slices.
+    pub(super) async fn fetch_stored_rows(
+        &self,
+        stager: &FileStager<'_>,
+        keys: KeyList,
+        columns: Vec<String>,
+    ) -> Result<Option<FetchedRows>> {
+        let row_count = keys.len();
+        let stored = match self.fetch_rows(RowSelector::Keys(keys), columns).await {
             Err(error) if error.kind == ErrorKind::LimitExceeded && row_count > 1 => {
                 return Ok(None);
             }
@@ -205,16 +245,52 @@ impl Write<'_> {
         if stored.reply.header.schema_hash != stager.schemas.definition.schema_hash {
             return Err(error!(Expired, "the table's schema changed during the write"));
         }
-        let stored_bytes = stored.reply.get_size();
+        Ok(Some(stored))
+    }
+
+    /// Returns the size of the stored values, or `None` if they must be read in smaller slices.
+    async fn merge_slice(
+        &self,
+        Merge { mode, stager, files, absent_keys, spooled_rows, merged_row_count }: &mut Merge<'_>,
+        rows: RecordBatch,
+        memory: &mut WorkingMemory,
+    ) -> Result<Option<usize>> {
+        let (lance, row_count) = (&stager.schemas.lance, rows.num_rows());
+        let (schema, key_name) =
+            (lance.get_arrow_schema(), get_key_field(stager.schemas, "an upsert")?.name());
+        let given_bytes = measure_rows(&rows, schema);
+        files.require_room(given_bytes, memory)?;
+        memory.require_json_tree(&rows, schema)?;
+        let mut partial = lance.conform_partial_batch(&rows)?;
+        let keys = encode_keys(&partial.get_batch()[key_name])?;
+        let omitted_columns = partial.list_omitted_columns().into_iter();
+        let columns = omitted_columns.map(|index| schema.field(index).name()).chain([key_name]);
+        let key_indexes = *merged_row_count..*merged_row_count + row_count;
+        let (stored_bytes, decode_stored_rows) = match spooled_rows {
+            Some(rows) => {
+                (rows.measure_rows(key_indexes.clone()), Either::Left(rows.read_rows(key_indexes)))
+            }
+            None => {
+                let fetch =
+                    self.fetch_stored_rows(stager, keys.clone(), columns.cloned().collect());
+                let Some(stored) = fetch.await? else { return Ok(None) };
+                let is_present = stored.reply.iter_rows().map(|row| row.is_some()).collect();
+                (
+                    stored.reply.get_size(),
+                    Either::Right(async move { Ok((is_present, stored.to_record_batch()?)) }),
+                )
+            }
+        };
         if stored_bytes > 2 * stager.get_slice_bytes() && row_count > 1 {
             return Ok(None);
         }
         files.make_room(given_bytes + stored_bytes, row_count, memory).await?;
+        let (is_present, stored_rows) = decode_stored_rows.await?;
+        memory.require_json_tree(&stored_rows, schema)?;
 
         let mut next_indices = 0..;
-        let stored_rows = stored.reply.iter_rows();
         let mut stored_indices: Vec<_> =
-            stored_rows.map(|row| row.and_then(|_| next_indices.next())).collect();
+            is_present.iter().map(|is_present| is_present.then(|| next_indices.next())?).collect();
         if *mode == WriteMode::Update && stored_indices.contains(&None) {
             let keys = keys.iter().zip(&stored_indices).filter(|(_, index)| index.is_none());
             keys.for_each(|(key, _)| absent_keys.push_encoded(key));
@@ -225,7 +301,7 @@ impl Write<'_> {
             partial = lance.conform_partial_batch(&rows)?;
             stored_indices.retain(Option::is_some);
         }
-        let merged_rows = partial.merge_stored_rows(&stored.to_record_batch()?, &stored_indices);
+        let merged_rows = partial.merge_stored_rows(&stored_rows, &stored_indices);
         if merged_rows.is_err() {
             // A row lacks a required value if its key was deleted after the base version.
             self.check_conflicts(&keys, &[]).await?;

@@ -15,6 +15,7 @@ mod keys;
 mod memory;
 mod merge;
 mod routing;
+mod spooled_rows;
 mod staging;
 mod state;
 mod store_outage;

@@ -32,6 +32,8 @@ const SEGMENT_CONCURRENCY: usize = 8;
 /// The rows of one file are split into at most this many, where the format has no null structs.
 const MAX_SPLIT_FILE_COUNT: usize = 1024;
 const SPLIT_FILE_CONCURRENCY: usize = 64;
+/// Smaller batches are joined, because each array takes some hundred bytes beside its values.
+const MIN_BYTES_PER_COLUMN: usize = 4096;
 /// More rows than this are encoded on the background threads.
 pub const MAX_INLINE_BYTES: usize = 256 << 10;
 
@@ -114,6 +116,7 @@ impl<'a> FileStager<'a> {
         while let Some(rows) = reader.peek_rows(schema, slice_bytes, MAX_SLICE_ROW_COUNT, memory)? {
             reader.skip_rows(rows.num_rows());
             files.make_room(measure_rows(&rows, schema), rows.num_rows(), memory).await?;
+            memory.require_json_tree(&rows, schema)?;
             files.push_rows(self.schemas.lance.conform_batch(&rows)?)?;
             memory.require_keys(files.get_key_size().estimate_list_bytes())?;
         }
@@ -243,11 +246,19 @@ impl FileBuilder<'_> {
     }
 
     /// `batch` has the table's schema.
-    pub fn push_rows(&mut self, batch: RecordBatch) -> Result<()> {
+    pub fn push_rows(&mut self, mut batch: RecordBatch) -> Result<()> {
         if let Some(key_index) = self.stager.schemas.lance.get_primary_key_index() {
             let keys = encode_keys(batch.column(key_index))?;
             self.staged.key_size.add(KeyListSize::measure(&keys))?;
             self.staged.keys.append_keys(&keys);
+        }
+        // Joining only batches of similar lengths copies each row a logarithmic number of times.
+        while let Some(previous) = self.batches.pop_if(|previous| {
+            previous.num_rows() <= 2 * batch.num_rows()
+                && measure_rows(previous, previous.schema_ref())
+                    < MIN_BYTES_PER_COLUMN * previous.num_columns()
+        }) {
+            batch = join_batches(self.stager.schemas, &[previous, batch])?;
         }
         self.batches.extend((batch.num_rows() > 0).then_some(batch));
         Ok(())
@@ -315,18 +326,21 @@ impl FileBuilder<'_> {
     }
 }
 
+fn join_batches(schemas: &Schemas, batches: &[RecordBatch]) -> Result<RecordBatch> {
+    let schema = schemas.lance.get_arrow_schema();
+    match batches {
+        [batch] if Arc::ptr_eq(batch.schema_ref(), schema) => Ok(batch.clone()),
+        _ => concat_batches(schema, batches)
+            .map_err(|cause| error!(InvalidInput, "cannot concatenate the input batches: {cause}")),
+    }
+}
+
 async fn encode_batches(
     schemas: Arc<Schemas>,
     batches: Vec<RecordBatch>,
 ) -> Result<Vec<EncodedFile>> {
-    let schema = schemas.lance.get_arrow_schema();
-    let batch = match <[_; 1]>::try_from(batches) {
-        Ok([batch]) if Arc::ptr_eq(batch.schema_ref(), schema) => Ok(batch),
-        Ok(batches) => concat_batches(schema, &batches),
-        Err(batches) => concat_batches(schema, &batches),
-    };
-    let batch = batch
-        .map_err(|cause| error!(InvalidInput, "cannot concatenate the input batches: {cause}"))?;
+    let batch = join_batches(&schemas, &batches)?;
+    drop(batches);
     let Some(runs) = schemas.lance.split_by_omitted_fields(&batch) else {
         return Ok(vec![encode_batch(&schemas, &schemas.lance, batch).await?]);
     };

@@ -1,14 +1,22 @@
 //! Fetched rows as an Arrow IPC stream, encoded as the client reads it.
 
-use std::sync::Arc;
+use std::{iter::Peekable, sync::Arc};
 
-use arrow::{array::RecordBatch, error::ArrowError, ipc::writer::StreamWriter};
+use arrow::{error::ArrowError, ipc::writer::StreamWriter};
 use axum::body::Body;
 use bytes::Bytes;
-use futures::stream;
+use futures::{StreamExt, stream};
 use pennon_core::{Error, Result, Version, error};
 
-use crate::runtime::{MemoryBudget, MemoryClass};
+use crate::{
+    fetch::EncodedBatch,
+    runtime::{MemoryBudget, MemoryClass},
+};
+
+/// A batch with less padding than this is counted with its connection.
+const MIN_RESERVED_PADDING_BYTES: usize = 512 << 10;
+/// A batch is held as arrays, as a message, and in the writer's buffer.
+const BATCH_COPY_COUNT: usize = 3;
 
 fn convert_error(cause: ArrowError) -> Error {
     error!(Internal, "cannot write an Arrow IPC stream: {cause}")
@@ -17,33 +25,55 @@ fn convert_error(cause: ArrowError) -> Error {
 /// Returns the version that was read. The first batch is encoded at once, so that an error in the
 /// schema gets a status. A later one breaks the connection.
 pub(super) async fn encode_batches(
-    mut batches: impl Iterator<Item = Result<(Version, RecordBatch)>> + Send + 'static,
+    batches: impl Iterator<Item = Result<EncodedBatch>> + Send + 'static,
     memory: Arc<MemoryBudget>,
 ) -> Result<(Version, Body)> {
-    let (version, batch) =
-        batches.next().ok_or_else(|| error!(Internal, "a fetch has no batch"))??;
-    let mut writer = StreamWriter::try_new(Vec::new(), &batch.schema()).map_err(convert_error)?;
-    writer.write(&batch).map_err(convert_error)?;
-    let mut batches = batches.peekable();
-    if batches.peek().is_none() {
-        drop(batches);
-        return Ok((version, finish_stream(writer, &memory).await?.into()));
+    let encoder = PieceEncoder { batches: batches.peekable(), writer: None, memory };
+    let (version, first_piece, encoder) = encoder.encode_piece().await?;
+    if encoder.is_none() {
+        return Ok((version, first_piece.into()));
     }
-    let pieces = stream::try_unfold(Some((writer, batches, memory)), |state| async {
-        let Some((mut writer, mut batches, memory)) = state else { return Ok::<_, Error>(None) };
-        let Some(batch) = batches.next() else {
-            drop(batches);
-            return Ok(Some((finish_stream(writer, &memory).await?, None)));
-        };
-        let piece = Bytes::from(std::mem::take(writer.get_mut()));
-        writer.write(&batch?.1).map_err(convert_error)?;
-        Ok(Some((piece, Some((writer, batches, memory)))))
+    let pieces = stream::try_unfold(encoder, |encoder| async {
+        let Some(encoder) = encoder else { return Ok::<_, Error>(None) };
+        encoder.encode_piece().await.map(|(_, piece, encoder)| Some((piece, encoder)))
     });
-    Ok((version, Body::from_stream(pieces)))
+    Ok((version, Body::from_stream(stream::iter([Ok(first_piece)]).chain(pieces))))
 }
 
-/// The fetch has released its memory by now, so the last piece needs its own.
-async fn finish_stream(writer: StreamWriter<Vec<u8>>, memory: &Arc<MemoryBudget>) -> Result<Bytes> {
-    let piece = writer.into_inner().map_err(convert_error)?;
-    Ok(memory.reserve(MemoryClass::Reply, piece.capacity()).await?.attach(piece.into()))
+struct PieceEncoder<I: Iterator> {
+    batches: Peekable<I>,
+    writer: Option<StreamWriter<Vec<u8>>>,
+    memory: Arc<MemoryBudget>,
+}
+
+impl<I: Iterator<Item = Result<EncodedBatch>>> PieceEncoder<I> {
+    /// Encodes one batch, and returns the encoder unless that was the last.
+    async fn encode_piece(self) -> Result<(Version, Bytes, Option<Self>)> {
+        let Self { mut batches, writer, memory } = self;
+        let batch = batches.next().ok_or_else(|| error!(Internal, "a fetch has no batch"))??;
+        let mut reservation = memory.create_empty_reservation(MemoryClass::Reply);
+        if batch.padding_bytes >= MIN_RESERVED_PADDING_BYTES {
+            let size_bytes = BATCH_COPY_COUNT.saturating_mul(batch.padding_bytes);
+            reservation.resize(size_bytes.min(memory.get_max_bytes(MemoryClass::Reply))).await?;
+        }
+        let (version, batch) = (batch.get_version(), batch.decode_rows()?);
+        let writer = writer.map_or_else(|| StreamWriter::try_new(Vec::new(), &batch.schema()), Ok);
+        let mut writer = writer.map_err(convert_error)?;
+        writer.write(&batch).map_err(convert_error)?;
+        drop(batch);
+        if batches.peek().is_some() {
+            let piece = std::mem::take(writer.get_mut());
+            reservation.shrink_to(piece.capacity());
+            let encoder = Self { batches, writer: Some(writer), memory };
+            return Ok((version, reservation.attach(piece.into()), Some(encoder)));
+        }
+        // This releases the memory of the fetch, so the last piece needs its own.
+        drop(batches);
+        let piece = writer.into_inner().map_err(convert_error)?;
+        if reservation.get_size_bytes() == 0 {
+            reservation.resize(piece.capacity()).await?;
+        }
+        reservation.shrink_to(piece.capacity());
+        Ok((version, reservation.attach(piece.into()), None))
+    }
 }

@@ -6,7 +6,7 @@ use std::{
 };
 
 use pennon_cache::{Extent, ExtentKey};
-use pennon_core::{NodeId, Result, TablePlacement};
+use pennon_core::{NodeId, Result, TablePlacement, error};
 use pennon_transport::{decode_message, encode_message};
 use tokio::sync::Semaphore;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -52,29 +52,29 @@ struct Pass {
 
 impl TableCopy<'_> {
     /// Returns whether the node now has every row page of the head. It holds one of `permits` from
-    /// its first request to its last.
-    pub async fn copy_missing_extents(&self, permits: &Semaphore) -> bool {
+    /// its first request to its last. It fails if a replica that may have more did not answer.
+    pub async fn copy_missing_extents(&self, permits: &Semaphore) -> Result<bool> {
         let plan_first_pass = async || match self.includes_old_versions {
             true => self.plan_pass(&list_retained_pages(self.table).await),
             false => self.plan_pass(&list_head_pages(self.table)),
         };
         let plan_head_pass = || self.plan_pass(&list_head_pages(self.table));
         match plan_first_pass().await {
-            None => return true,
-            Some(pass) if pass.holder_ids.is_empty() => return plan_head_pass().is_none(),
+            None => return Ok(true),
+            Some(pass) if pass.holder_ids.is_empty() => return Ok(plan_head_pass().is_none()),
             Some(_) => {}
         }
         let _permit = permits.acquire().await;
-        let mut next_pass = plan_first_pass().await;
+        let (mut next_pass, mut has_copied) = (plan_first_pass().await, Ok(false));
         for _ in 0..MAX_PASS_COUNT {
             let Some(pass) = next_pass.take() else { break };
-            let may_find_more = self.run_pass(pass).await;
+            has_copied = self.run_pass(pass).await;
             next_pass = plan_head_pass();
-            if !may_find_more {
+            if has_copied == Ok(false) {
                 break;
             }
         }
-        next_pass.is_none()
+        next_pass.map_or(Ok(true), |_| has_copied.and(Ok(false)))
     }
 
     /// `None` if no extent is missing.
@@ -99,19 +99,20 @@ impl TableCopy<'_> {
         (!missing_extents.is_empty()).then_some(Pass { placement, missing_extents, holder_ids })
     }
 
-    /// Returns whether another pass may find more: an extent was copied, or a peer did not answer.
-    async fn run_pass(&self, mut pass: Pass) -> bool {
-        let (initial_count, mut has_failed) = (pass.missing_extents.len(), false);
+    /// Returns whether an extent was copied. It asks all peers before it fails for one.
+    async fn run_pass(&self, mut pass: Pass) -> Result<bool> {
+        let (initial_count, mut result) = (pass.missing_extents.len(), Ok(()));
         for &node_id in &pass.holder_ids {
             for extents in pass.missing_extents.chunks(MAX_LOOKUP_KEY_COUNT) {
-                if self.copy_from_node(node_id, &pass.placement, extents).await.is_err() {
-                    has_failed = true;
+                if let Err(cause) = self.copy_from_node(node_id, &pass.placement, extents).await {
+                    result =
+                        Err(error!(Unavailable, "cannot copy pages from node {node_id}: {cause}"));
                     break;
                 }
             }
             pass.missing_extents.retain(|extent| !self.placer.pages.cache.contains(extent.key));
         }
-        has_failed || pass.missing_extents.len() < initial_count
+        result.map(|()| pass.missing_extents.len() < initial_count)
     }
 
     async fn copy_from_node(

@@ -369,6 +369,10 @@ impl PlacementFollower {
             warmed_shards.extend(warming_nodes.filter(is_warmed).map(|entry| (table_id, entry.0)));
         }
         let failures = &placer.runtime.failures;
+        if placer.pages.cache.is_disk_stalled() {
+            let error = pennon_core::error!(Internal, "the disk completes no read or no write");
+            failures.record_failure("cache disk", None, error);
+        }
         failures.remove_stale_failures(|table_id| metadata.tables.contains_key(&table_id));
         metrics::gauge!("pennon_failing_jobs").set(failures.list_failures().len() as f64);
         let (capacity_bytes, live_bytes) = placer.measure_cache();

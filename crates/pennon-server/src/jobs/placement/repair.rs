@@ -38,7 +38,8 @@ async fn repair_tables(placer: &Placer, permits: &Semaphore) {
             includes_old_versions: false,
             max_utilization: MAX_UTILIZATION,
         };
-        copy.copy_missing_extents(permits).await;
+        // The next sweep repeats a copy that fails.
+        copy.copy_missing_extents(permits).await.ok();
         // An estimate: a fragment has one extent more than its size requires.
         extent_count += 1
             + table.cached_bytes.load(Ordering::Relaxed) / Extent::TARGET_BYTES as u64

@@ -32,6 +32,8 @@ use crate::{cluster::peers::method, tables::Table};
 
 /// Without a peer's report, its tables are warmed last.
 const LOAD_REPORT_TIMEOUT: Duration = Duration::from_millis(250);
+/// The caller repeats a failed warming at once.
+const RETRY_DELAY: Duration = Duration::from_millis(250);
 /// Subscribing to a table and building its indexes cost as much as copying this many bytes.
 const TABLE_OVERHEAD_BYTES: f32 = 1e6;
 
@@ -94,7 +96,10 @@ pub async fn warm_table(
             includes_old_versions: true,
             max_utilization: f64::INFINITY,
         };
-        let is_complete = copy.copy_missing_extents(&permits.copies).await;
+        let is_complete = match copy.copy_missing_extents(&permits.copies).await {
+            Ok(is_complete) => is_complete,
+            Err(error) => return sleep(RETRY_DELAY).map(|()| Err(error)).await,
+        };
         if is_key_index_used(placer, &table).await {
             needs_store.store(!is_complete, Ordering::Relaxed);
             placer.tables.prepare_keys(&table).await?;

@@ -54,6 +54,7 @@ impl Prefetcher {
         let selector = plan.version.map_or(VersionSelector::Latest, VersionSelector::Pinned);
         let version = self.tables.resolve_version(&table, selector).await?;
         plan.version = Some(version);
+        plan.fragment_ids = plan.fragment_ids.map(|ids| Vec::from_iter(BTreeSet::from_iter(ids)));
         let state = self.tables.get_table_state(&table, version).await?;
         let planner = Planner::new(self.clone(), table, state, plan).await?;
         let job = self.start_job(planner)?;

@@ -10,7 +10,7 @@ use futures::{
 use pennon_core::{Result, ensure, error};
 use pennon_rows::{IpcMessageKind, build_stream_error, describe_ipc_message};
 
-use super::spool::{Spool, SpoolDirectory};
+use super::spool::{MAX_BUFFER_BYTES, Spool, SpoolDirectory};
 
 /// An upload fails once its client has sent nothing for this long.
 pub const STALL_TIMEOUT: Duration = Duration::from_secs(60);
@@ -164,6 +164,16 @@ impl SegmentReader {
             if let Some(kind) = kind {
                 return Ok(Some(MessageHeader { bytes: bytes.into(), message_bytes, kind }));
             }
+            if message_bytes > MAX_BUFFER_BYTES {
+                let mut spool = self.directory.create_spool();
+                spool.append(bytes.into()).await?;
+                while let missing_bytes @ 1.. = message_bytes - spool.get_size_bytes() {
+                    spool.append(self.receive_message_bytes(missing_bytes).await?).await?;
+                }
+                memory.set_size_bytes(message_bytes);
+                bytes = spool.read_all().await?.into();
+                continue;
+            }
             match self.receive_bytes(message_bytes - bytes.len()).await? {
                 Some(chunk) => bytes.extend_from_slice(&chunk),
                 None if bytes.is_empty() => return Ok(None),
@@ -175,12 +185,16 @@ impl SegmentReader {
 
     async fn receive_body(&mut self) -> Result<()> {
         while self.missing_bytes > 0 {
-            let chunk = self.receive_bytes(self.missing_bytes).await?;
-            let chunk = chunk.ok_or_else(|| build_stream_error("it ends inside a message"))?;
+            let chunk = self.receive_message_bytes(self.missing_bytes).await?;
             self.missing_bytes -= chunk.len();
             self.get_spool().append(chunk).await?;
         }
         Ok(())
+    }
+
+    async fn receive_message_bytes(&mut self, max_bytes: usize) -> Result<Bytes> {
+        let chunk = self.receive_bytes(max_bytes).await?;
+        chunk.ok_or_else(|| build_stream_error("it ends inside a message"))
     }
 
     /// From 1 to `max_bytes` bytes, or `None` at the end. A stall is a transient error, so that the

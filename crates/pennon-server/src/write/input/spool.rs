@@ -17,7 +17,7 @@ use pennon_core::{Result, ensure, error};
 use crate::runtime::{MemoryBudget, TrackedMemory};
 
 /// A smaller spool has no file, and a larger one writes at least this much at a time.
-const MAX_BUFFER_BYTES: usize = 64 << 10;
+pub(super) const MAX_BUFFER_BYTES: usize = 64 << 10;
 
 /// The disk space that the spools of one node share.
 pub struct SpoolDirectory {
@@ -97,18 +97,29 @@ impl Spool {
 
     /// The caller must have reserved the memory of the result.
     pub async fn read(&self, range: Range<usize>) -> Result<Bytes> {
-        let file_range = range.start.min(self.file_bytes)..range.end.min(self.file_bytes);
-        let mut data = Vec::with_capacity(range.len());
-        if let Some(file) = self.file.clone() {
-            let read = move || {
-                data.resize(file_range.len(), 0);
-                file.read_exact_at(&mut data, file_range.start as u64).map(|()| data)
-            };
-            data = self.run_file_operation(read).await?;
+        self.read_ranges(vec![range]).await
+    }
+
+    /// As [`Self::read`], for the concatenation of `ranges`.
+    pub async fn read_ranges(&self, ranges: Vec<Range<usize>>) -> Result<Bytes> {
+        let mut data = Vec::with_capacity(ranges.iter().map(Range::len).sum());
+        let mut file_reads = Vec::new();
+        for range in ranges {
+            let file_range = range.start.min(self.file_bytes)..range.end.min(self.file_bytes);
+            file_reads.push((data.len()..data.len() + file_range.len(), file_range.start as u64));
+            data.resize(data.len() + file_range.len(), 0);
+            let [start, end] =
+                [range.start, range.end].map(|it| it.saturating_sub(self.file_bytes));
+            data.extend_from_slice(&self.buffer[start..end]);
         }
-        let [start, end] = [range.start, range.end].map(|it| it.saturating_sub(self.file_bytes));
-        data.extend_from_slice(&self.buffer[start..end]);
-        Ok(data.into())
+        let Some(file) = self.file.clone() else { return Ok(data.into()) };
+        let read = move || {
+            for (range, offset) in file_reads {
+                file.read_exact_at(&mut data[range], offset)?;
+            }
+            Ok(data.into())
+        };
+        self.run_file_operation(read).await
     }
 
     pub async fn read_all(&self) -> Result<Bytes> {
