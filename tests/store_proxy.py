@@ -58,12 +58,12 @@ class ProxyHandler(BaseHTTPRequestHandler):
 
 
 @contextmanager
-def start_proxied_cluster(directory: Path) -> Iterator[tuple[Cluster, StoreProxy]]:
+def start_proxied_cluster(directory: Path, *arguments: str) -> Iterator[tuple[Cluster, StoreProxy]]:
     with StoreProxy(directory / "data") as proxy:
         threading.Thread(target=proxy.serve_forever, daemon=True).start()
         endpoint = f'--cache-set=store.endpoint="http://127.0.0.1:{proxy.server_port}"'
         try:
-            with start_cluster(directory, "--cache-nodes=1", endpoint) as cluster:
+            with start_cluster(directory, "--cache-nodes=1", endpoint, *arguments) as cluster:
                 yield cluster, proxy
         finally:
             proxy.shutdown()

@@ -3,7 +3,7 @@
 import os
 import signal
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor, wait
+from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
 from functools import partial
 from itertools import count, takewhile
@@ -134,9 +134,9 @@ def test_failed_deregistration_is_fenced_cleaned_up_and_not_trusted(
     version = table.delete(keys=[1, 2])
     fail_deregistration(cleaning_cluster, table)
 
-    plain_table.wait_for_version(version + 1)
     with pytest.raises((OSError, ValueError), match="cannot be written"):
         plain_table.write(make_rows([9], schema=KEYED_SCHEMA), "append")
+    table.upsert(make_rows([3], schema=KEYED_SCHEMA))
     wait_for_manifest_deletion(plain_table, version)
     for key in plain_table.list_objects("_deletions/"):
         cleaning_cluster.connect_store().delete_object(Bucket="pennon", Key=key)
@@ -181,7 +181,7 @@ def test_crash_in_a_deregistration_loses_nothing_and_the_table_thaws(
     with ThreadPoolExecutor(1) as executor:
         executor.submit(RemoteTable(crashing_api, "t").post, "deregister")
         wait_until(
-            lambda: plain_table.list_objects()[head_key] != fence_e_tag, "the head is writable"
+            lambda: plain_table.list_objects()[head_key] != fence_e_tag, "the head is rewritten"
         )
         os.kill(cleaning_cluster.get_nodes("cache")[0]["pid"], signal.SIGKILL)
     cleaning_cluster.set_store_behavior(delete_error_rate=0)
@@ -190,6 +190,8 @@ def test_crash_in_a_deregistration_loses_nothing_and_the_table_thaws(
     with pytest.raises(ApiError, match="being deregistered"):
         table.post("tags/delete", {"tag": "golden"})
     assert scan_keys(table) == expected_keys
+    with pytest.raises((OSError, ValueError), match="cannot be written"):
+        plain_table.write(make_rows([9], schema=KEYED_SCHEMA), "append")
     if not is_repeated_at_once:
         rows = make_rows([4], schema=KEYED_SCHEMA)
         wait_until(lambda: is_accepted(lambda: table.insert(rows)), "the table thaws")
@@ -244,7 +246,10 @@ def register_tagged_table(cluster: Cluster) -> tuple[RemoteTable, PlainTable]:
 
 def delay_tag_request(proxy: StoreProxy, table: RemoteTable) -> Callable[[], object]:
     """Fails a deregistration at its change of `golden`, and returns what sends that request."""
-    proxy.is_delayed = lambda method, target: method != "GET" and b"golden.json" in target
+    indexes = count()  # The first request only marks the tag file.
+    proxy.is_delayed = lambda method, target: (
+        method != "GET" and b"golden.json" in target and next(indexes) == 1
+    )
     with pytest.raises(ApiError, match="Internal"):
         table.post("deregister")
     assert proxy.send_delayed
@@ -263,14 +268,11 @@ def test_late_put_of_a_failed_deregistration_moves_no_tag(tmp_path: Path) -> Non
 
 
 def test_late_delete_of_a_failed_deregistration_removes_no_tag(tmp_path: Path) -> None:
-    with start_proxied_cluster(tmp_path) as (cluster, proxy), ThreadPoolExecutor(1) as executor:
+    with start_proxied_cluster(tmp_path) as (cluster, proxy):
         table, plain_table = register_tagged_table(cluster)
         table.post("tags/delete", {"tag": "golden"})
         send_delete = delay_tag_request(proxy, table)
         table.post("tags/create", {"tag": "golden", "version": table.insert(make_rows([2]))})
-        deregistration = executor.submit(table.post, "deregister")
-        # The request arrives after the call, or else with the longest delay that Pennon allows for.
-        wait([deregistration], timeout=25)
+        table.post("deregister")
         send_delete()
-        deregistration.result()
         check_table_is_plain(plain_table, {"golden": [1, 2]})

@@ -1,6 +1,7 @@
 //! The public handle: requests to the leader, retried across leaders.
 
 use std::{
+    collections::BTreeMap,
     convert::Infallible,
     sync::{
         Arc,
@@ -12,7 +13,7 @@ use std::{
 use futures::future::select_ok;
 use pennon_core::{
     ClusterMetadata, CommitRequest, CommitResult, Delta, Error, ErrorKind, KeyList, RequestDigest,
-    Result, RowId, TableId, TableState, TransactionId, Version, ensure, error,
+    Result, RowId, TableId, TableName, TableState, TransactionId, Version, ensure, error,
 };
 use pennon_proto::catalog::{
     BUCKET_TOKEN_TIMEOUT, BucketTokenReply, CatalogStatus, Clock, Command, CommandOptions,
@@ -377,6 +378,21 @@ impl CatalogClient {
 
     pub async fn get_table_status(&self, table_id: TableId) -> Result<TableStatus> {
         send_query!(self, TableStatus { table_id })
+    }
+
+    /// Fails if the catalog would now refuse to register such a table.
+    pub async fn check_registration(
+        &self,
+        name: TableName,
+        location: String,
+        properties: BTreeMap<String, String>,
+    ) -> Result<()> {
+        send_query!(self, RegistrationCheck { name, location, properties })
+    }
+
+    /// The versions whose manifest a node may be writing, and that no recorded export follows.
+    pub async fn list_unfinished_exports(&self, table_id: TableId) -> Result<Vec<Version>> {
+        send_query!(self, UnfinishedExports { table_id })
     }
 
     /// The path, under the table's location, of a tag or a branch that bypassed the catalog.

@@ -21,7 +21,7 @@ use tokio::{
 
 use crate::{
     archiver::archive_state,
-    cleanup::{find_newest_manifest_time_ms, run_cleanup},
+    cleanup::{check_registration, run_cleanup},
     clock::sample_voter_clocks,
     context::Context,
     forced_recovery::{needs_recovery, run_recovery},
@@ -230,12 +230,18 @@ impl Leader {
             named_table: options.named_table.clone().map(Box::new),
         };
         if let Command::RegisterTable(registration) = &command {
-            context.manifest_time_ms =
-                find_newest_manifest_time_ms(&self.context.store, &registration.location).await?;
+            context.manifest_time_ms = check_registration(&self.context, registration).await?;
         }
         if let Some((table_id, version)) = pinned_version {
-            let prepare_pin =
-                async { TableView::new(&self.context, table_id)?.prepare_pin(version).await };
+            let prepare_pin = async {
+                let view = TableView::new(&self.context, table_id)?;
+                match command {
+                    Command::ProtectExportedObjects { .. } => {
+                        view.prepare_export_pin(version).await
+                    }
+                    _ => view.prepare_pin(version).await,
+                }
+            };
             // A final error goes through the log, where a repeat finds its first outcome instead.
             context.pin = match prepare_pin.await {
                 Err(error) if error.kind.is_transient() => return Err(error),

@@ -56,6 +56,15 @@ pub(crate) async fn answer_query(context: &Context, query: Query) -> Result<Quer
             );
             QueryResult::Backfills(history.check_backfills(sent_at_ms)?)
         }
+        Query::RegistrationCheck { name, location, properties } => {
+            let state = context.replica.clone_state();
+            QueryResult::RegistrationCheck(state.check_new_table(&name, &location, &properties)?)
+        }
+        Query::UnfinishedExports { table_id } => {
+            let state = context.replica.state.lock();
+            let versions = state.get_table(table_id)?.protected_objects.keys();
+            QueryResult::UnfinishedExports(versions.copied().collect())
+        }
         Query::ForeignRef { table_id } => {
             QueryResult::ForeignRef(find_foreign_ref_of_table(context, table_id).await?)
         }
@@ -104,6 +113,15 @@ impl<'a> TableView<'a> {
     /// The pin of a retained version, and the committed time at which it was retained.
     pub async fn prepare_pin(&self, version: Version) -> Result<(Pin, u64)> {
         self.check_retained(version).await?;
+        Ok((self.reader.load_pin(&self.table, version).await?, self.clock_ms))
+    }
+
+    /// Only an archived version is exported, and with a short retention the newest may have expired.
+    /// Cleanup is never ahead of the archive, so it has kept that version's files.
+    pub async fn prepare_export_pin(&self, version: Version) -> Result<(Pin, u64)> {
+        if version != self.table.archive.get_last_version() {
+            return self.prepare_pin(version).await;
+        }
         Ok((self.reader.load_pin(&self.table, version).await?, self.clock_ms))
     }
 

@@ -13,6 +13,7 @@ mod ids;
 mod keys;
 pub mod layout;
 pub mod limits;
+pub mod manifest_fence;
 mod metadata;
 pub mod names;
 mod renumbering;

@@ -8,14 +8,20 @@ use lance_table::format::{
     WriterVersion,
     pb::{self, transaction::Operation},
 };
-use pennon_core::{Change, Intent, Result, TableState, TransactionId, Version};
+use pennon_core::{
+    Change, Intent, Result, TableState, TransactionId, Version,
+    manifest_fence::{FENCE_READER_FLAG, add_fence, read_timestamp_ms, remove_fence},
+};
 use prost::Message;
 
 use crate::{
-    flags::FLAG_EXPORTED,
+    flags::{FLAG_EXPORTED, FRAGMENT_FLAGS},
     manifest::{append_section, build_timestamp, build_writer_version, finish_manifest_file},
     translate::ParsedManifest,
 };
+
+// The definition of a table that is registered from a fence must not keep that flag.
+const _: () = assert!(FRAGMENT_FLAGS & FENCE_READER_FLAG != 0);
 
 /// The first Lance release that recorded the fragments of an index correctly.
 const MIN_INDEX_WRITER_VERSION: (u64, u64, u64) = (0, 8, 15);
@@ -39,6 +45,8 @@ pub fn find_outdated_metadata(manifest_file: &Bytes) -> Result<Option<&'static s
 
 /// The read-only manifest of the version after `head_file`, with the same contents and files.
 pub fn generate_next_fence(head_file: &Bytes, transaction_id: TransactionId) -> Result<Bytes> {
+    let writable_file = read_timestamp_ms(head_file).and_then(|it| remove_fence(head_file, it));
+    let head_file = writable_file.as_ref().unwrap_or(head_file);
     let ParsedManifest { message: head, message_offset, .. } = ParsedManifest::parse(head_file)?;
     // The message holds the offsets of the sections before it.
     let mut file = head_file[..message_offset].to_vec();
@@ -47,14 +55,14 @@ pub fn generate_next_fence(head_file: &Bytes, transaction_id: TransactionId) -> 
         version: head.version.saturating_add(1),
         timestamp: Some(build_timestamp(transaction_id.get_timestamp_ms())),
         writer_version: Some(build_writer_version()),
-        writer_feature_flags: head.writer_feature_flags | FLAG_EXPORTED,
+        writer_feature_flags: head.writer_feature_flags & !FLAG_EXPORTED,
         transaction_section: Some(append_section(&mut file, &[&transaction])?),
         transaction_section_deprecated: None,
         transaction_file: String::new(),
         tag: String::new(),
         ..head
     };
-    finish_manifest_file(file, &[&message.encode_to_vec()])
+    add_fence(&finish_manifest_file(file, &[&message.encode_to_vec()])?)
 }
 
 /// A commit on `parent` that changes nothing, and conflicts with no write.

@@ -6,7 +6,9 @@
 
 use bytes::{BufMut, Bytes};
 use lance_table::format::{MAGIC, MAJOR_VERSION, MINOR_VERSION, pb};
-use pennon_core::{Delta, Fragment, Result, TableState, error, layout::FileNamer};
+use pennon_core::{
+    Delta, Fragment, Result, TableState, error, layout::FileNamer, manifest_fence::add_fence,
+};
 use prost::Message;
 
 use crate::{
@@ -92,9 +94,7 @@ pub fn generate_read_only_manifest(
     delta: Option<&Delta>,
     namer: &FileNamer,
 ) -> Result<Bytes> {
-    let mut message = build_state_message(state, namer)?;
-    message.writer_feature_flags |= FLAG_EXPORTED;
-    encode_manifest_file(message, state, delta)
+    add_fence(&generate_manifest(state, delta, namer)?)
 }
 
 /// Whether Pennon wrote the manifest `file`.

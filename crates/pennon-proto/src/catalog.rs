@@ -8,7 +8,7 @@ mod new_names;
 mod shared_rounds;
 mod time_estimate;
 
-use std::{sync::Arc, time::SystemTime};
+use std::{collections::BTreeMap, sync::Arc, time::SystemTime};
 
 pub use barrier::*;
 pub use command::*;
@@ -123,6 +123,14 @@ pub enum Query {
         keys: KeyList,
         row_ids: Vec<RowId>,
     },
+    RegistrationCheck {
+        name: TableName,
+        location: String,
+        properties: BTreeMap<String, String>,
+    },
+    UnfinishedExports {
+        table_id: TableId,
+    },
     ForeignRef {
         table_id: TableId,
     },
@@ -150,6 +158,8 @@ pub enum QueryResult {
     Versions(Vec<VersionInfo>),
     TableStatus(TableStatus),
     Conflicts(()),
+    RegistrationCheck(()),
+    UnfinishedExports(Vec<Version>),
     ForeignRef(Option<String>),
     LandedCommit(Option<LandedCommit>),
     Backfills(()),

@@ -54,7 +54,7 @@ pub struct Behavior {
     pub rate_limit: [f64; 2],
     /// The share of requests that get 500. Half of the failed writes take effect.
     pub error_rate: f64,
-    /// The share of the keys of a bulk delete that fail, inside a reply of 200.
+    /// The share of deletions that fail: with 500, or in a bulk delete inside a reply of 200.
     pub delete_error_rate: f64,
     /// The speed of one request or response body.
     pub body_bytes_per_s: f64,

@@ -215,8 +215,19 @@ impl Objects {
     }
 
     pub fn delete_object(&self, key: &str) -> io::Result<()> {
+        self.delete_checked_object(key, |_| Ok(()))
+    }
+
+    /// Atomically deletes the object of `key`, if `check` accepts it.
+    pub fn delete_checked_object<E: From<io::Error>>(
+        &self,
+        key: &str,
+        check: impl FnOnce(Option<ObjectMetadata>) -> Result<(), E>,
+    ) -> Result<(), E> {
         let log = self.index_log.lock();
-        if self.get_metadata(key).is_some() {
+        let current = self.get_metadata(key);
+        check(current)?;
+        if current.is_some() {
             self.replace_entry(log, key, None)?;
             self.deleted_object_count.fetch_add(1, Ordering::Relaxed);
         }

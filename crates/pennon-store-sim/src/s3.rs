@@ -302,9 +302,14 @@ impl S3 for Bucket {
         &self,
         request: S3Request<DeleteObjectInput>,
     ) -> S3Result<S3Response<DeleteObjectOutput>> {
-        let DeleteObjectInput { bucket, key, .. } = request.input;
+        let error_rate = request.extensions.get().map_or(0.0, |it: &Behavior| it.delete_error_rate);
+        let DeleteObjectInput { bucket, key, if_match, .. } = request.input;
         self.check_name(&bucket)?;
-        self.delete_own_objects(vec![key]).await?;
+        if rand::random_bool(error_rate) {
+            return Err(s3_error!(InternalError, "injected by the simulator"));
+        }
+        let check = move |current| check_write_conditions(current, &if_match, &None);
+        self.run_blocking(move |objects| objects.delete_checked_object(&key, check)).await?;
         Ok(S3Response::new(Default::default()))
     }
 

@@ -1,22 +1,27 @@
-//! The S3 listings, as signed requests of this crate.
+//! The S3 listings and the conditional DELETE, as signed requests of this crate.
 //!
-//! object_store has no listing of multipart uploads. Its listing of objects drops the last slash of
-//! a key, and fails as a whole on a key that it cannot parse.
+//! object_store has no conditional DELETE and no listing of multipart uploads. Its listing of objects
+//! drops the last slash of a key, and fails as a whole on a key that it cannot parse.
 
 use std::sync::Arc;
 
 use chrono::{DateTime, Utc};
+use http::header::IF_MATCH;
 use object_store::aws::{AmazonS3, AwsAuthorizer, AwsCredentialProvider};
 use object_store::client::{
     HttpClient, HttpConnector, HttpRequest, HttpRequestBody, ReqwestConnector,
 };
 use pennon_core::{Result, error};
-use percent_encoding::{NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
 use crate::error::RefusedRequest;
 use crate::{MultipartUploadInfo, ObjectInfo, StoreConfig};
+
+/// The characters that S3's signature encodes in a path.
+const ENCODED_KEY_CHARACTERS: &AsciiSet =
+    &NON_ALPHANUMERIC.remove(b'/').remove(b'-').remove(b'.').remove(b'_').remove(b'~');
 
 type Cause = Box<dyn std::error::Error + Send + Sync>;
 
@@ -132,28 +137,42 @@ impl BucketClient {
         for (name, value) in query {
             url += &format!("&{name}={}", utf8_percent_encode(&value, NON_ALPHANUMERIC));
         }
+        let body = self.send_request(http::Request::get(url)).await?;
+        // Every field of a listing is optional, so another document would be an empty one.
+        if !body.contains("<ListBucketResult") && !body.contains("<ListMultipartUploadsResult") {
+            return Err(wrap_cause("the reply is not an S3 listing".into()));
+        }
+        quick_xml::de::from_str(&body).map_err(|cause| wrap_cause(cause.into()))
+    }
+
+    pub async fn delete_object(&self, key: &str, e_tag: &str) -> object_store::Result<()> {
+        let url =
+            format!("{}/{}", self.bucket_url, utf8_percent_encode(key, ENCODED_KEY_CHARACTERS));
+        let builder = http::Request::delete(url);
+        self.send_request(builder.header(IF_MATCH, e_tag)).await.map(drop)
+    }
+
+    /// Returns the body of a successful reply.
+    async fn send_request(&self, builder: http::request::Builder) -> object_store::Result<String> {
         let credential = self.credentials.get_credential().await?;
         let send = async {
-            let mut request = HttpRequest::new(HttpRequestBody::empty());
-            *request.uri_mut() = url.parse()?;
+            let mut request: HttpRequest = builder.body(HttpRequestBody::empty())?;
             AwsAuthorizer::new(&credential, "s3", &self.region)
                 .try_authorize(&mut request, None)?;
             let response = self.client.execute(request).await?;
             let status = response.status();
-            let body = response.into_body().bytes().await?;
-            let body = String::from_utf8_lossy(&body);
+            let body = String::from_utf8_lossy(&response.into_body().bytes().await?).into_owned();
             if !status.is_success() {
-                return Err(RefusedRequest { status: status.as_u16(), body: body.into() }.into());
+                return Err(RefusedRequest { status: status.as_u16(), body }.into());
             }
-            // Every field of a listing is optional, so another document would be an empty one.
-            if !body.contains("<ListBucketResult") && !body.contains("<ListMultipartUploadsResult")
-            {
-                return Err("the reply is not an S3 listing".into());
-            }
-            Ok::<T, Cause>(quick_xml::de::from_str(&body)?)
+            Ok(body)
         };
-        send.await.map_err(|source| object_store::Error::Generic { store: "S3", source })
+        send.await.map_err(wrap_cause)
     }
+}
+
+fn wrap_cause(source: Cause) -> object_store::Error {
+    object_store::Error::Generic { store: "S3", source }
 }
 
 /// A store that ignores `encoding-type` does not repeat it in its reply.

@@ -54,7 +54,7 @@ impl Store {
             let paths = stream::iter(remaining_paths.lock().clone()).map(Ok).boxed();
             let (mut results, remaining_paths) =
                 (self.backend.delete_stream(paths), remaining_paths.clone());
-            async move {
+            self.late_writes.clone().track_attempt(first_path.clone(), async move {
                 let mut outcome = Ok(());
                 while let Some(result) = results.next().await {
                     match result {
@@ -63,7 +63,7 @@ impl Store {
                     }
                 }
                 outcome
-            }
+            })
         };
         let description = ("DELETE", first_path.as_ref());
         let request = Request { description, priority, body_size, is_hedgeable: false };

@@ -1,11 +1,13 @@
 //! The object store client: rate control with priorities, retries, hedging and shared uploads.
 
 mod bucket_requests;
+mod conditional;
 mod config;
 mod deletion;
 mod error;
 mod executor;
 mod identity;
+mod late_writes;
 mod limiter;
 mod listing;
 mod range_client;
@@ -16,6 +18,7 @@ mod upload;
 pub use config::StoreConfig;
 pub use deletion::FailedDelete;
 pub use identity::{IDENTITY_KEY, OWNER_KEY};
+pub use late_writes::LATE_WRITE_LIFETIME;
 pub use limiter::Priority;
 pub use listing::MultipartUploadInfo;
 pub use shared_upload::SharedUploader;

@@ -9,7 +9,7 @@ use object_store::multipart::MultipartStore;
 use object_store::path::Path;
 use object_store::{
     GetOptions, HeaderMap, HeaderValue, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode,
-    PutPayload, UpdateVersion,
+    PutPayload,
 };
 use pennon_core::layout::SHARED_OBJECT_PREFIX;
 use pennon_core::{ErrorKind, Result, ensure, error};
@@ -17,13 +17,13 @@ use pennon_core::{ErrorKind, Result, ensure, error};
 use crate::bucket_requests::BucketClient;
 use crate::error::may_be_empty_object;
 use crate::executor::{BodySize, Executor, Request};
+use crate::late_writes::LateWrites;
 use crate::limiter::Permit;
 use crate::{Priority, StoreConfig};
 
 /// The most keys that S3 lists or deletes in one request.
 pub(crate) const MAX_KEY_COUNT: usize = 1000;
 const MAX_SMALL_READ_BYTES: u64 = 64 << 10;
-const MAX_REPLACEMENT_ATTEMPT_COUNT: usize = 4;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ObjectInfo {
@@ -66,6 +66,7 @@ pub struct Store {
     pub(crate) bucket_client: Option<Arc<BucketClient>>,
     pub(crate) reads: Arc<Executor>,
     pub(crate) writes: Arc<Executor>,
+    pub(crate) late_writes: Arc<LateWrites>,
 }
 
 impl Store {
@@ -108,20 +109,12 @@ impl Store {
             bucket_client: None,
             reads,
             writes,
+            late_writes: Arc::default(),
         }
     }
 
     pub async fn get(&self, key: &str, priority: Priority) -> Result<Bytes> {
-        let body_size = BodySize::default();
-        self.read_object(key, priority, body_size.clone(), |backend, path| {
-            let body_size = body_size.clone();
-            async move {
-                let reply = backend.get(&path).await?;
-                body_size.set_bytes(reply.meta.size);
-                reply.bytes().await
-            }
-        })
-        .await
+        self.get_versioned_object(key, priority).await.map(|(contents, _)| contents)
     }
 
     /// The result is shorter than `range` if the object ends inside it.
@@ -172,26 +165,7 @@ impl Store {
         self.put_conditionally(key, data, PutMode::Create, priority).await
     }
 
-    /// Writes a key that may get other contents later, which a delayed attempt then cannot replace.
-    /// Fails with `Conflict` if other requests keep changing the object.
-    pub async fn replace(&self, key: &str, data: Bytes, priority: Priority) -> Result<()> {
-        for _ in 0..MAX_REPLACEMENT_ATTEMPT_COUNT {
-            let mode = match self.read_metadata(key, priority).await {
-                Ok(ObjectMeta { e_tag, version, .. }) => {
-                    PutMode::Update(UpdateVersion { e_tag, version })
-                }
-                Err(error) if error.kind == ErrorKind::NotFound => PutMode::Create,
-                Err(error) => return Err(error),
-            };
-            match self.put_conditionally(key, data.clone(), mode, priority).await {
-                Err(error) if error.kind == ErrorKind::AlreadyExists => {}
-                result => return result,
-            }
-        }
-        Err(error!(Conflict, "another writer keeps changing {key:?} in the object store"))
-    }
-
-    async fn put_conditionally(
+    pub(crate) async fn put_conditionally(
         &self,
         key: &str,
         data: Bytes,
@@ -229,7 +203,14 @@ impl Store {
         let send = || {
             let (backend, path, payload, mode) =
                 (backend.clone(), path.clone(), payload.clone(), mode.clone());
-            async move { backend.put_opts(&path, payload, mode.into()).await.map(drop) }
+            let late_writes = (mode != PutMode::Overwrite).then(|| self.late_writes.clone());
+            async move {
+                let put = backend.put_opts(&path, payload, mode.into());
+                match late_writes {
+                    Some(late_writes) => late_writes.track_attempt(&path, put).await.map(drop),
+                    None => put.await.map(drop),
+                }
+            }
         };
         let request = Request { description: ("PUT", key), priority, body_size, is_hedgeable };
         self.writes.execute_request(request, permit, send).await
@@ -242,7 +223,7 @@ impl Store {
         }
     }
 
-    async fn read_object<T, F>(
+    pub(crate) async fn read_object<T, F>(
         &self,
         key: &str,
         priority: Priority,

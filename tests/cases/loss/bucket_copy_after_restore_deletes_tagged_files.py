@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A catalog is restored, and within the retention the bucket is copied to another store, as when
 the operator moves back from a recovery site. One `orphan_age_s` later, cleanup deletes files of
 versions that were replaced before the restore, although they are retained for 7 days and tagged.

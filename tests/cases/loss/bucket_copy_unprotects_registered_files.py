@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A table is registered, and `pennon retention` is never run. The operator stops the cluster,
 copies every object to another store, and starts it there. Cleanup then deletes the data files from
 before the registration, so the table's original versions are destroyed. With --control the cluster

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """The cache node is killed in a deregistration and restarted. Once the table takes native writes
 again, pylance 15 appends straight in the bucket: it is acknowledged, and Pennon never shows its
 row. With --control nothing is deregistered.

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A `register` call is repeated while the store delays one reply, and the cache node crashes before
 the repeat removes its fence. The next commit has that fence's version number, so its export keeps
 the old rows, and no error is reported. With --control the call is not repeated.

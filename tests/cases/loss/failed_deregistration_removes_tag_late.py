@@ -1,4 +1,3 @@
-# expected-failure: strict
 """The store delays a deregistration's DELETE of a tag by 60 s, so the call fails. The tag is
 created again and a second call succeeds. The delayed request then removes the tag. With --control
 the store drops the delayed requests.

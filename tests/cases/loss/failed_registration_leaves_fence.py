@@ -1,4 +1,3 @@
-# expected-failure: strict
 """The store delays PUTs for 13 s, so a registration fails with `Unavailable`. Its fence then lands,
 and no Lance client can write the unregistered table. With --control the store drops the delayed
 PUTs.

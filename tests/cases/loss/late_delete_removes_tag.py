@@ -1,4 +1,3 @@
-# expected-failure: strict
 """The store delays one DELETE of a deregistration by 7 s. The node's retry succeeds after its 5 s
 timeout, and so does the call. The delayed request then removes a tag that pylance has created
 since. With --control the store delays nothing.

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """The store delays the manifest PUT of a background export by 4 s, within its timeout. Meanwhile a
 row is appended and the table is deregistered. The read-only manifest then lands, and pylance 15
 cannot clean up the table. With --control the store delays nothing.

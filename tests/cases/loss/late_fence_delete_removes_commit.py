@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A registration fails because the name is taken, and the store delays the DELETE of its fence by 7
 s. The node's retry succeeds, and the delayed request then deletes the manifest of the table's next
 acknowledged append. With --control the store delays nothing.

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """The store delays one DELETE of a dropped table's purge by 8 s. The leader's retry succeeds after
 its 5 s timeout and frees the location. A backup is copied there and registered, and the delayed
 request then deletes its data file. With --control the store delays nothing.

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A maintenance job with pylance 13 runs `cleanup_old_versions` in the bucket on a table that was
 registered since. It deletes the data file of an acknowledged append, and the head becomes
 unreadable. With --control the job uses pylance 15.

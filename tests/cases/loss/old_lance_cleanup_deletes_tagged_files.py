@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A job with pylance 11 runs `cleanup_old_versions` in the bucket, without `delete_unverified`. It
 deletes the data file of a version that was tagged through Pennon. With --control the job uses
 pylance 15.

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """pylance 11 deletes a row straight in the bucket, and a native append follows. Both are
 acknowledged as the same version, and Pennon goes on serving the deleted row. With --control the
 direct writer is pylance 13, and is refused.

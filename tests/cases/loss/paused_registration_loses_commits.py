@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A cache node pauses during `register`. The call is repeated on another node, a row is appended,
 and the table is deregistered. The first node resumes and registers the state from before the
 append, whose version number is then used again.

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A registered table is dropped. Its owner empties the directory, moves a deregistered table there,
 and waits for the purge, as no table can be registered at that location before it. The purge deletes
 the moved table's manifest and data files. With --control plain Lance wrote the moved table.

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """After `pennon restore`, a table with a short retention keeps taking commits, so its next export
 is `export_interval_s` away, or further with many tables. Cleanup deletes the files of its current
 export meanwhile, and plain Lance can no longer read the directory. With default settings it takes a

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A table with a retention of 0 takes commits without a pause. Its exports fail with "past its
 retention", so plain Lance reads only its first version. A retention of a few seconds fails most
 attempts. With --control the retention is 60 s.

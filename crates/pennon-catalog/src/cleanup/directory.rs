@@ -74,12 +74,6 @@ impl Directory {
     }
 }
 
-/// No file that a manifest names is newer, whatever the skew between the store and the catalog.
-pub(crate) async fn find_newest_manifest_time_ms(store: &Store, location: &str) -> Result<u64> {
-    let objects = store.list(&format!("{location}/_versions/"), Priority::Demand).await?;
-    Ok(objects.iter().map(|info| info.modified_at_ms).max().unwrap_or(0))
-}
-
 /// Those of `objects` that a commit or an export of `table` is recorded to have named.
 pub(super) async fn find_recorded_objects(
     reader: &ArchiveReader,

@@ -8,7 +8,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use pennon_core::{Result, Version, layout};
+use pennon_core::{
+    Result, Version, layout,
+    manifest_fence::{decode_manifest, find_section},
+};
 use pennon_store::Priority;
 use prost::Message;
 
@@ -30,11 +33,31 @@ struct WriterVersion {
     library: String,
 }
 
-/// The fields of Lance's `Manifest` message that name data and deletion files.
+/// The fields of Lance's `Manifest` message that name files.
 #[derive(Message)]
 struct ManifestFiles {
     #[prost(message, repeated, tag = "2")]
     fragments: Vec<FragmentFiles>,
+    #[prost(uint64, optional, tag = "6")]
+    index_section: Option<u64>,
+}
+
+#[derive(Message)]
+struct IndexSection {
+    #[prost(message, repeated, tag = "1")]
+    indices: Vec<IndexMetadata>,
+}
+
+#[derive(Message)]
+struct IndexMetadata {
+    #[prost(message, optional, tag = "1")]
+    uuid: Option<IndexUuid>,
+}
+
+#[derive(Message)]
+struct IndexUuid {
+    #[prost(bytes = "bytes", tag = "1")]
+    uuid: Bytes,
 }
 
 #[derive(Message)]
@@ -64,6 +87,9 @@ impl Cleaner<'_> {
         pinned_versions: &BTreeSet<Version>,
         retry: Verdict,
     ) -> Result<()> {
+        if !may_be_in_manifest(candidates) {
+            return Ok(());
+        }
         let find_verdict = |object: StoredObject| {
             let version = object.get_manifest_version()?;
             let verdict = match version < oldest_version {
@@ -74,10 +100,6 @@ impl Cleaner<'_> {
         };
         let mut manifests: BTreeMap<_, _> = {
             let objects = &candidates.lock().remaining;
-            // A manifest in the directory names no shared object.
-            if objects.last().is_none_or(|object| object.get_shared_id().is_some()) {
-                return Ok(());
-            }
             objects
                 .iter()
                 .filter(|object| object.is_manifest())
@@ -87,23 +109,63 @@ impl Cleaner<'_> {
         };
         // An export's files become candidates no earlier than the expiry of its version.
         if pinned_versions.first().is_some_and(|version| *version < oldest_version) {
-            let keys = list_keys(self.leader, &format!("{location}/_versions/")).await?;
-            let objects =
-                keys.iter().map(|key| StoredObject::from_relative_key(&key[location.len() + 1..]));
+            let objects = self.list_version_objects(location).await?.into_iter();
             manifests
                 .extend(objects.filter_map(find_verdict).filter(|(_, verdict)| *verdict != retry));
         }
         for (manifest, verdict) in manifests {
-            let (store, key) = (&self.leader.context.store, manifest.get_key(location));
-            let file = store.get_if_present(&key, Priority::Maintenance).await?;
-            let mut candidates = candidates.lock();
-            for object in file.iter().flat_map(|file| list_manifest_objects(file)).chain([manifest])
-            {
-                candidates.keep_object(&object, verdict);
-            }
+            self.keep_manifest(candidates, location, manifest, verdict).await?;
         }
         Ok(())
     }
+
+    /// A restore loses the record of the export, which must stay readable until the next one.
+    pub(super) async fn keep_newest_manifest(
+        &self,
+        candidates: &Mutex<Candidates>,
+        location: &str,
+        verdict: Verdict,
+    ) -> Result<()> {
+        if !may_be_in_manifest(candidates) {
+            return Ok(());
+        }
+        let objects = self.list_version_objects(location).await?.into_iter();
+        match objects.filter_map(|object| Some((object.get_manifest_version()?, object))).max() {
+            Some((_, manifest)) => {
+                self.keep_manifest(candidates, location, manifest, verdict).await
+            }
+            None => Ok(()),
+        }
+    }
+
+    async fn list_version_objects(&self, location: &str) -> Result<Vec<StoredObject>> {
+        let keys = list_keys(self.leader, &format!("{location}/_versions/")).await?;
+        Ok(keys
+            .iter()
+            .map(|key| StoredObject::from_relative_key(&key[location.len() + 1..]))
+            .collect())
+    }
+
+    async fn keep_manifest(
+        &self,
+        candidates: &Mutex<Candidates>,
+        location: &str,
+        manifest: StoredObject,
+        verdict: Verdict,
+    ) -> Result<()> {
+        let (store, key) = (&self.leader.context.store, manifest.get_key(location));
+        let file = store.get_if_present(&key, Priority::Maintenance).await?;
+        let mut candidates = candidates.lock();
+        for object in file.iter().flat_map(|file| list_manifest_objects(file)).chain([manifest]) {
+            candidates.keep_object(&object, verdict);
+        }
+        Ok(())
+    }
+}
+
+/// A manifest in the directory names no shared object.
+fn may_be_in_manifest(candidates: &Mutex<Candidates>) -> bool {
+    candidates.lock().remaining.last().is_some_and(|object| object.get_shared_id().is_none())
 }
 
 /// Whether an export, a registration or a deregistration wrote the manifest `file`.
@@ -117,18 +179,17 @@ pub(super) fn is_exported_manifest(file: &[u8]) -> bool {
 /// A file that is no manifest names nothing.
 fn list_manifest_objects(file: &[u8]) -> Vec<StoredObject> {
     let mut objects = Vec::new();
-    for fragment in decode_manifest::<ManifestFiles>(file).unwrap_or_default().fragments {
+    let ManifestFiles { fragments, index_section } = decode_manifest(file).unwrap_or_default();
+    let section = index_section.and_then(|offset| find_section(file, offset));
+    for index in IndexSection::decode(section.unwrap_or_default()).unwrap_or_default().indices {
+        let uuid = index.uuid.and_then(|message| uuid::Uuid::from_slice(&message.uuid).ok());
+        objects
+            .extend(uuid.map(|uuid| StoredObject::from_relative_key(&format!("_indices/{uuid}/"))));
+    }
+    for fragment in fragments {
         let paths = fragment.files.iter().map(|file| format!("data/{}", file.path));
         objects.extend(paths.map(|path| StoredObject::from_relative_key(&path)));
         objects.extend(StoredObject::from_deletion_message(fragment.id, &fragment.deletion_file));
     }
     objects
-}
-
-/// A manifest file ends with the offset of its message, which follows its length there.
-fn decode_manifest<T: Message + Default>(file: &[u8]) -> Option<T> {
-    let (body, footer) = file.split_last_chunk::<16>()?;
-    let offset = usize::try_from(u64::from_le_bytes(*footer.first_chunk()?)).ok()?;
-    let (length, message) = body.get(offset..)?.split_first_chunk()?;
-    T::decode(message.get(..u32::from_le_bytes(*length) as usize)?).ok()
 }

@@ -9,6 +9,7 @@
 mod archive_objects;
 mod deletion;
 mod directory;
+mod fences;
 mod foreign_refs;
 mod manifests;
 mod orphans;
@@ -18,16 +19,19 @@ mod replaced_files;
 mod shared_objects;
 mod uploads;
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use parking_lot::Mutex;
 use pennon_core::{Result, SharedObjectId, TableId, TableState};
 use pennon_store::Priority;
+use tokio::time::Instant;
 
 use self::deletion::{delete_marked_objects, has_room_for_marks};
-pub(crate) use self::{
-    directory::find_newest_manifest_time_ms, foreign_refs::find_foreign_ref_of_table,
-};
+pub(crate) use self::{fences::check_registration, foreign_refs::find_foreign_ref_of_table};
 use crate::{archive::ArchiveReader, leader_handle::LeaderHandle};
 
 /// A check reads the archive, so checks are spaced by this share of the retention.
@@ -50,6 +54,11 @@ struct Cleaner<'a> {
     /// The cleanup time of the last pass over the shared objects.
     shared_pass_finished_at_ms: u64,
     uploads_listed_at_ms: u64,
+    /// The deregistered tables whose head is known to have no fence.
+    unfenced_table_ids: Mutex<BTreeSet<TableId>>,
+    /// The tables for which an earlier leader may have deletions in flight.
+    inherited_purges: BTreeSet<TableId>,
+    started_at: Instant,
 }
 
 /// Runs until it is dropped. The search for orphans can take long, so it has its own rounds.
@@ -61,6 +70,7 @@ pub(crate) async fn run_cleanup(leader: Arc<LeaderHandle>) {
             if cleaner.has_room_for_marks() {
                 report_failure("check replaced files", cleaner.mark_replaced_files().await);
             }
+            report_failure("remove fences", cleaner.unfence_deregistered_tables().await);
             report_failure("purge removed tables", cleaner.purge_removed_tables().await);
             if cleaner.has_room_for_marks() {
                 report_failure("check shared objects", cleaner.mark_shared_objects().await);
@@ -84,6 +94,7 @@ pub(crate) async fn run_cleanup(leader: Arc<LeaderHandle>) {
 
 impl<'a> Cleaner<'a> {
     fn new(leader: &'a LeaderHandle) -> Self {
+        let state = leader.context.replica.clone_state();
         Self {
             leader,
             reader: ArchiveReader::new(leader.context.store.clone(), Priority::Maintenance),
@@ -93,6 +104,9 @@ impl<'a> Cleaner<'a> {
             shared_object_cursor: None,
             shared_pass_finished_at_ms: 0,
             uploads_listed_at_ms: 0,
+            unfenced_table_ids: Mutex::default(),
+            inherited_purges: state.iter_purgeable_tables().map(|(id, _)| *id).collect(),
+            started_at: Instant::now(),
         }
     }
 

@@ -10,11 +10,12 @@ use super::{
     Cleaner,
     deletion::commit_verdicts,
     directory::{Directory, find_recorded_objects},
+    fences::check_modification_times,
     reachability::Candidates,
 };
 use crate::{
     leader_handle::run_all,
-    state::{CatalogState, StoredObject, TableRecord, Verdict},
+    state::{CatalogState, Retention, StoredObject, TableRecord, Verdict},
 };
 
 /// How far the store's clock may be ahead of the commit that added an object.
@@ -44,15 +45,17 @@ impl Cleaner<'_> {
         table: &TableRecord,
     ) -> Result<()> {
         let store = &self.leader.context.store;
-        let directory = Directory::list(store, &state.get_table_info(table_id)?.location).await?;
+        let location = &state.get_table_info(table_id)?.location;
+        let retention = check_modification_times(store, location, table.retention).await?;
+        let directory = Directory::list(store, location).await?;
         let end_ms = self.leader.context.convert_to_store_time_ms(state.floors.upload_ms);
-        let mut orphans = list_old_objects(state, table, &directory, end_ms);
-        let manifests = directory.iter_manifests().filter(|(_, entry)| {
-            !table.retention.precedes_registration(entry.first_modified_at_ms)
-        });
+        let mut orphans = list_old_objects(state, table, &retention, &directory, end_ms);
+        let manifests = directory
+            .iter_manifests()
+            .filter(|(_, entry)| !retention.precedes_registration(entry.first_modified_at_ms));
         let mut manifests: BTreeSet<_> = manifests.map(|(object, _)| object.clone()).collect();
         // A restore loses the record of the fence, which is Pennon's although it precedes the registration.
-        let fences = directory.find_exported_manifests(store, &table.retention, &manifests).await?;
+        let fences = directory.find_exported_manifests(store, &retention, &manifests).await?;
         orphans.extend(fences.iter().cloned());
         manifests.extend(fences);
         if orphans.is_empty() {
@@ -70,7 +73,7 @@ impl Cleaner<'_> {
             .filter_map(|object| directory.entries.get(object));
         let exported_at_ms = exported_entries.map(|entry| entry.last_modified_at_ms).max();
         let own_manifests =
-            directory.find_exported_manifests(store, &table.retention, &recorded_objects).await?;
+            directory.find_exported_manifests(store, &retention, &recorded_objects).await?;
         let mut forked_at_ms = None;
         for object in manifests.difference(&recorded_objects) {
             let time_ms = Some(directory.entries[object].last_modified_at_ms);
@@ -89,6 +92,12 @@ impl Cleaner<'_> {
         let scanned_time_range_ms = first_time_ms.saturating_sub(STORE_CLOCK_MARGIN_MS)..u64::MAX;
         let candidates = Mutex::new(Candidates::new(orphans));
         self.keep_reachable_objects(&candidates, state, table, Some(scanned_time_range_ms)).await?;
+        if !state.has_expired_imported_versions(table) {
+            // No list holds the files that were replaced before a restore, and a copy of the bucket
+            // gives them a later time.
+            self.keep_reachable_objects(&candidates, state, table, Some(0..table.added_at_ms))
+                .await?;
+        }
         let candidates = candidates.into_inner();
         if candidates.remaining.is_empty() {
             return Ok(());
@@ -104,6 +113,7 @@ impl Cleaner<'_> {
 fn list_old_objects(
     state: &CatalogState,
     table: &TableRecord,
+    retention: &Retention,
     directory: &Directory,
     end_ms: u64,
 ) -> BTreeSet<StoredObject> {
@@ -113,7 +123,7 @@ fn list_old_objects(
     let entries = directory.entries.iter().filter(|(object, entry)| {
         (object.is_table_file() || object.is_manifest())
             && !matches!(object, StoredObject::Standalone(id) if id.get_timestamp_ms() >= upload_floor_ms)
-            && !table.retention.precedes_registration(entry.first_modified_at_ms)
+            && !retention.precedes_registration(entry.first_modified_at_ms)
             && entry.first_modified_at_ms >= start_ms
             && entry.last_modified_at_ms < end_ms
     });

@@ -70,6 +70,9 @@ impl Cleaner<'_> {
         if let Some(TableInfo { location, .. }) = info.map(|info| &**info) {
             self.keep_manifests(candidates, location, oldest_version, &pinned_versions, retry)
                 .await?;
+            if table.export.is_none() {
+                self.keep_newest_manifest(candidates, location, retry).await?;
+            }
         }
 
         let Some(Range { start, end }) =

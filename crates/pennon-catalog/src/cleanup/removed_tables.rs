@@ -1,18 +1,22 @@
 //! Deleting the files of dropped tables whose retention has passed, and forgetting removed tables.
 //!
 //! These files need no marks: the table can no longer be undropped, and until it is forgotten no
-//! other table can have its location.
+//! other table can have its location. It is not forgotten while a deletion may be in flight.
 
+use bytes::Bytes;
 use pennon_core::{Result, TableId, ensure};
+use pennon_store::{LATE_WRITE_LIFETIME, Priority};
 
 use super::{
     Cleaner,
     deletion::delete_keys,
     directory::{Directory, find_recorded_objects},
     foreign_refs::find_foreign_ref,
+    manifests::is_exported_manifest,
 };
 use crate::{
     leader_handle::run_all,
+    ownership::claim_bucket,
     state::{CatalogState, Record, RemovedTable, StoredObject},
 };
 
@@ -39,9 +43,43 @@ impl Cleaner<'_> {
                 Internal,
                 "location {location:?} of dropped table {table_id} overlaps that of another table"
             );
-            delete_keys(self.leader, &self.list_own_keys(state, removed).await?).await?;
+            self.delete_own_keys(state, removed).await?;
+            let store = &self.leader.context.store;
+            if !store.get_late_write_duration(&format!("{location}/")).is_zero()
+                || self.inherited_purges.contains(&table_id)
+                    && self.started_at.elapsed() < LATE_WRITE_LIFETIME
+            {
+                return Ok(());
+            }
+        } else {
+            self.unfence_table(table_id, removed).await?;
         }
         self.leader.sequencer.submit_record(Record::ForgetRemovedTable(table_id)).await.map(drop)
+    }
+
+    async fn delete_own_keys(&self, state: &CatalogState, removed: &RemovedTable) -> Result<()> {
+        // Lance can go on writing a table that is left as it was registered, and then reuses the
+        // keys of Pennon's manifests.
+        let is_reusable = |key: &String| {
+            removed.table.retention.protects_registered_files()
+                && StoredObject::from_relative_key(&key[removed.location.len() + 1..]).is_manifest()
+        };
+        let (manifest_keys, keys): (Vec<_>, Vec<_>) =
+            self.list_own_keys(state, removed).await?.into_iter().partition(is_reusable);
+        delete_keys(self.leader, &keys).await?;
+        if !manifest_keys.is_empty() {
+            claim_bucket(self.leader).await?;
+        }
+        let mut deletions = Vec::new();
+        for key in &manifest_keys {
+            let is_own = |file: &Bytes| is_exported_manifest(file);
+            deletions.push(self.leader.context.store.delete_if_matching(
+                key,
+                Priority::Maintenance,
+                is_own,
+            ));
+        }
+        run_all(deletions).await
     }
 
     async fn list_own_keys(
@@ -55,11 +93,18 @@ impl Cleaner<'_> {
         let recorded_objects = find_recorded_objects(&self.reader, &removed.table, objects).await?;
         let own_manifests =
             directory.find_exported_manifests(store, retention, &recorded_objects).await?;
+        // The user may have put other files at the location of a registered table since the drop.
+        let end_ms = if retention.is_registered() {
+            removed.removed_at_ms + state.floors.cleanup_delay_ms
+        } else {
+            u64::MAX
+        };
         let fork = directory.iter_manifests().find(|(object, entry)| {
+            // Pennon may have written a later manifest for another table.
             !retention.precedes_registration(entry.first_modified_at_ms)
                 && !object.is_detached_manifest()
-                && !recorded_objects.contains(object)
-                && !own_manifests.contains(object)
+                && (entry.last_modified_at_ms > end_ms
+                    || !recorded_objects.contains(object) && !own_manifests.contains(object))
         });
         let info = removed.dropped_table.as_ref().map(|dropped| &*dropped.info);
         let foreign_ref = find_foreign_ref(store, &removed.location, &removed.table, info).await?;
@@ -71,12 +116,6 @@ impl Cleaner<'_> {
             );
             return Ok(Vec::new());
         }
-        // The user may have put other files at the location of a registered table since the drop.
-        let end_ms = if retention.is_registered() {
-            removed.removed_at_ms + state.floors.cleanup_delay_ms
-        } else {
-            u64::MAX
-        };
         let entries = directory.entries.into_iter().filter(|(object, entry)| {
             let is_recorded = recorded_objects.contains(object);
             if own_manifests.contains(object) {
@@ -84,7 +123,7 @@ impl Cleaner<'_> {
             } else if retention.precedes_registration(entry.first_modified_at_ms) {
                 is_recorded && !retention.protects_registered_files()
             } else {
-                matches!(object, StoredObject::Standalone(_))
+                matches!(object, StoredObject::Standalone(id) if retention.is_later_upload(object) && id.get_timestamp_ms() <= end_ms)
                     || entry.last_modified_at_ms <= end_ms
                         && (is_recorded || object.is_table_file() || object.is_table_metadata())
             }

@@ -6,7 +6,10 @@ use parking_lot::Mutex;
 use pennon_core::{ErrorKind, Result, TableId};
 use pennon_store::{Priority, Store};
 
-use super::{Cleaner, PASSES_PER_RETENTION, deletion::commit_verdicts, reachability::Candidates};
+use super::{
+    Cleaner, PASSES_PER_RETENTION, deletion::commit_verdicts, fences::check_modification_times,
+    reachability::Candidates,
+};
 use crate::{
     leader_handle::{run_all, run_concurrently},
     state::{CatalogState, Deferral, GarbageEntry, StoredObject, TableRecord, Verdict},
@@ -77,21 +80,24 @@ impl Cleaner<'_> {
         self.keep_reachable_objects(&candidates, state, table, None).await?;
         let mut candidates = candidates.into_inner();
         if table.retention.protects_registered_files() {
+            let store = &self.leader.context.store;
+            let retention =
+                check_modification_times(store, &info.location, table.retention).await?;
             let mut lookups = Vec::new();
             // The only manifests in a garbage list are those of exports.
-            for object in candidates
-                .remaining
-                .iter()
-                .filter(|object| object.get_shared_id().is_none() && !object.is_manifest())
-            {
-                let (store, key) = (&self.leader.context.store, object.get_key(&info.location));
+            for object in candidates.remaining.iter().filter(|object| {
+                object.get_shared_id().is_none()
+                    && !object.is_manifest()
+                    && !retention.is_later_upload(object)
+            }) {
+                let key = object.get_key(&info.location);
                 lookups.push(async move {
                     Ok((object.clone(), find_modification_time_ms(store, &key).await?))
                 });
             }
             let times_ms: Vec<(StoredObject, _)> = run_concurrently(lookups).await?;
             for (object, time_ms) in times_ms {
-                if time_ms.is_some_and(|time_ms| table.retention.precedes_registration(time_ms)) {
+                if time_ms.is_some_and(|time_ms| retention.precedes_registration(time_ms)) {
                     candidates.keep_object(&object, Verdict::Deferred(Deferral::UserRetention));
                 }
             }

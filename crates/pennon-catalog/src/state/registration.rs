@@ -114,6 +114,18 @@ impl CatalogState {
         self.add_table(info, table)
     }
 
+    /// The checks of a registration that need nothing from the bucket.
+    pub fn check_new_table(
+        &self,
+        name: &TableName,
+        location: &str,
+        properties: &BTreeMap<String, String>,
+    ) -> Result<()> {
+        self.check_location(location)?;
+        check_properties(properties)?;
+        self.check_new_table_name(name)
+    }
+
     pub(super) fn check_new_table_name(&self, name: &TableName) -> Result<()> {
         check_name("table", &name.name)?;
         self.check_namespace_exists(&name.namespace)?;

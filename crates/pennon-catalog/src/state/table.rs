@@ -66,6 +66,16 @@ impl Retention {
         self.is_registered() && modified_at_ms <= self.started_at_ms.max(self.manifest_time_ms)
     }
 
+    /// After a copy of the bucket, an object with any modification time may precede the registration.
+    pub fn distrust_modification_times(&mut self) {
+        self.manifest_time_ms = u64::MAX;
+    }
+
+    /// Whether the name of `object` shows that Pennon wrote it after the registration.
+    pub fn is_later_upload(&self, object: &StoredObject) -> bool {
+        matches!(object, StoredObject::Standalone(id) if id.get_timestamp_ms() > self.started_at_ms)
+    }
+
     /// The files that a table was registered with stay until the user has set its retention.
     pub fn protects_registered_files(&self) -> bool {
         self.is_registered() && self.changed_at_ms == 0
@@ -178,7 +188,7 @@ pub(crate) struct TableRecord {
     pub has_registered_bucket_tags: bool,
     /// The sorted objects that are protected for each version and not yet part of `export`.
     #[serde(deserialize_with = "added_in_version_3")]
-    pub(super) protected_objects: OrdMap<Version, Arc<[StoredObject]>>,
+    pub protected_objects: OrdMap<Version, Arc<[StoredObject]>>,
     #[serde(deserialize_with = "added_in_version_3")]
     pub(super) late_requests: LateRequests,
 }

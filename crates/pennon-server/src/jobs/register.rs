@@ -7,12 +7,13 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use pennon_core::{
     DataFile, Delta, Error, ErrorKind, Operation, Result, TableId, TableInfo, TableName,
-    TableState, Version, ensure, error,
+    TableState, Version, error,
     layout::{FileNamer, get_object_key},
+    manifest_fence::remove_fence,
 };
 use pennon_lance::{
     DECODED_MANIFEST_FACTOR, FileSource, HistoryTranslator, TableSchema, TableSource,
-    check_unique_keys, find_outdated_metadata, generate_next_fence,
+    check_unique_keys, find_outdated_metadata, generate_next_fence, is_read_only_manifest,
 };
 use pennon_proto::catalog::{Command, Registration};
 use pennon_store::{ObjectInfo, Priority, Store};
@@ -44,6 +45,9 @@ struct Fence {
     key: String,
     version: Version,
     file: Bytes,
+    timestamp_ms: u64,
+    /// Whether Lance could write the directory before.
+    follows_writable_head: bool,
 }
 
 /// Adds the table at `location` to the catalog, with its tags and its newest consecutive versions.
@@ -66,30 +70,26 @@ pub async fn register_table(
     });
     let register = async move {
         let registrar = &source.registrar;
-        check_location_is_unused(&registrar.cluster, &source.location).await?;
+        // A refusal after the fence is written would add a version to the directory.
+        let catalog = &registrar.cluster.catalog;
+        catalog
+            .check_registration(name.clone(), source.location.clone(), properties.clone())
+            .await?;
         let (registration, fence) = read_registration(&source, name, properties).await?;
         let result = fence_and_register(registrar, registration, &fence).await;
         match &result {
             Ok(info) => record_fence(&registrar.cluster, info.id, fence).await,
             Err(error) if error.kind == ErrorKind::OutcomeUnknown => {}
-            Err(error) => remove_fence(&registrar.store, &fence).await.map_err(|cause| {
-                let message =
-                    format!("{error}; delete {:?}, or repeat the call: {cause}", fence.key);
-                Error::new(error.kind, message)
+            Err(error) => withdraw_fence(&source, &fence, error).await.map_err(|cause| {
+                error!(
+                    OutcomeUnknown,
+                    "{error}; the fence {:?} may stay, so repeat the call: {cause}", fence.key
+                )
             })?,
         }
         result
     };
     registrar.runtime.background.run(register).await
-}
-
-/// The catalog checks this too, but only after the fence is written.
-async fn check_location_is_unused(cluster: &ClusterView, location: &str) -> Result<()> {
-    cluster.catalog.pass_read_barrier().await?;
-    let metadata = cluster.catalog.get_metadata();
-    let is_unused = metadata.tables.values().all(|info| info.location != location);
-    ensure!(is_unused, AlreadyExists, "location {location:?} overlaps that of another table");
-    Ok(())
 }
 
 async fn fence_and_register(
@@ -118,12 +118,21 @@ async fn record_fence(cluster: &ClusterView, table_id: TableId, Fence { key, ver
     }
 }
 
-/// The manifest may be another writer's, and a PUT that failed may have taken effect.
-async fn remove_fence(store: &Store, fence: &Fence) -> Result<()> {
-    if store.get_if_present(&fence.key, Priority::Demand).await?.as_ref() != Some(&fence.file) {
-        return Ok(());
+/// Leaves the directory as writable as it was. The manifest at the fence's key may be another writer's.
+async fn withdraw_fence(source: &BucketTable, fence: &Fence, error: &Error) -> Result<()> {
+    let (Registrar { runtime, store, .. }, priority) = (&*source.registrar, Priority::Demand);
+    let directory = Directory::list(store, &runtime.memory, &source.location, priority).await?;
+    let may_arrive_late = error.is_from_store && error.kind.is_transient();
+    if !fence.follows_writable_head || directory.get_newest_version() > Some(fence.version) {
+        return store.delete_if_matching(&fence.key, priority, |file| *file == fence.file).await;
     }
-    store.delete_many(std::slice::from_ref(&fence.key), Priority::Demand).await
+    // Lance would reuse a deleted key, which a late DELETE or PUT could then change. An empty,
+    // writable version occupies it instead.
+    let unfence = |file: Option<Bytes>| {
+        let is_own = file.map_or(may_arrive_late, |file| file == fence.file);
+        remove_fence(&fence.file, fence.timestamp_ms).filter(|_| is_own)
+    };
+    store.update_object(&fence.key, priority, unfence).await
 }
 
 /// Reads and checks the table, and writes nothing.
@@ -134,7 +143,7 @@ async fn read_registration(
 ) -> Result<(Registration, Fence)> {
     let (Registrar { cluster, runtime, store, .. }, location) =
         (&*source.registrar, &source.location);
-    let directory = Directory::list(store, &runtime.memory, location, Priority::Demand).await?;
+    let mut directory = Directory::list(store, &runtime.memory, location, Priority::Demand).await?;
     let tags = directory.read_tags().await?;
     let manifests = select_manifests(&directory, &tags);
     let (Some(head_version), Some(max_bytes)) =
@@ -176,13 +185,21 @@ async fn read_registration(
     }
     let schema = TableSchema::new(&translator.get_state().definition)?;
     pennon_rows::check_null_row_size(schema.get_arrow_schema())?;
+    directory.check_files_exist(head_version).await?;
     // Lance declares primary keys but does not enforce them.
     check_unique_keys(translator.get_state(), source.clone()).await?;
     let version = Version(head_version.0.saturating_add(1));
-    let file = generate_next_fence(&head_file, cluster.catalog.new_transaction_id())?;
+    let transaction_id = cluster.catalog.new_transaction_id();
+    let file = generate_next_fence(&head_file, transaction_id)?;
     let delta = translator.translate_next(version, &file).await?;
     states.push((translator.get_state().clone(), delta));
-    let fence = Fence { key: directory.format_manifest_key(version), version, file };
+    let fence = Fence {
+        key: directory.format_manifest_key(version),
+        version,
+        file,
+        timestamp_ms: transaction_id.get_timestamp_ms(),
+        follows_writable_head: !is_read_only_manifest(&head_file),
+    };
 
     let mut history_bytes = 0;
     let oldest_index = (1..states.len()).rfind(|&index| {

@@ -91,6 +91,26 @@ async fn permanent_errors_are_not_retried() {
 }
 
 #[tokio::test]
+async fn conditional_delete_spares_contents_that_replaced_those_it_read() {
+    let (_directory, simulator, store) = start_store(Behavior::IDEAL, 60_000).await;
+    let key = "table é+%20&?/tag.json";
+    store.replace(key, "first".into(), Demand).await.unwrap();
+    simulator.set_behavior(Behavior { delete_error_rate: 1.0, ..Behavior::IDEAL }).unwrap();
+    let has_read = std::cell::Cell::new(false);
+    let delete = store.delete_if_matching(key, Demand, |_| !has_read.replace(true));
+    let replace = async {
+        wait_until(|| has_read.get()).await;
+        store.replace(key, "second".into(), Demand).await.unwrap();
+        simulator.set_behavior(Behavior::IDEAL).unwrap();
+    };
+    tokio::join!(delete, replace).0.unwrap();
+    assert_eq!(store.get(key, Demand).await.unwrap(), "second");
+    store.delete_if_matching(key, Demand, |contents| contents == "second").await.unwrap();
+    assert_eq!(store.get_if_present(key, Demand).await, Ok(None));
+    assert_eq!(store.get_late_write_duration("table"), Duration::ZERO);
+}
+
+#[tokio::test]
 async fn conditional_put_that_failed_but_took_effect_succeeds() {
     let (_directory, simulator, store) = start_store(OUTAGE, 60_000).await;
     let end_outage = async {

@@ -5,22 +5,25 @@
 //! and the table goes on: the catalog has recorded every manifest and file of the attempt, and
 //! cleanup deletes them after the next export. A later attempt relies on none of them.
 //!
-//! A store request of a failed attempt may arrive late. Its PUTs are conditional, so they replace
-//! nothing that a later attempt wrote. Its other requests do harm only if the tags have changed, and
-//! then the catalog delays the next attempt until they have expired.
+//! The head keeps its fence until the table has left the catalog and the archive, so Lance and
+//! Pennon never both accept commits. After a crash at that point, the catalog removes the fence.
+//!
+//! A store request may arrive late. Those for a key that Lance reuses are conditional. For the
+//! creation of a tag, and for a store that ignores the condition of a DELETE, the call also waits
+//! for its own unanswered requests, and the catalog delays an attempt that follows a change of tags.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use pennon_core::{Error, ErrorKind, LeaseId, Result, TableId, Version, ensure, error};
+use pennon_core::{
+    Error, ErrorKind, LeaseId, Result, TableId, Version, ensure, error,
+    manifest_fence::remove_fence,
+};
 use pennon_lance::build_registered_transaction_id;
 use pennon_proto::catalog::{Command, LeaseKind};
 use pennon_store::Priority;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
-use super::{
-    Exporter,
-    table_export::{TableExport, commit_empty_version},
-};
+use super::{Directory, Exporter, table_export::TableExport, writer::ManifestRole};
 
 /// How long a table stays frozen after the crash of the node that deregisters it.
 const FREEZE_DURATION_S: u64 = 20;
@@ -32,6 +35,13 @@ struct Deregistration {
     exporter: Arc<Exporter>,
     table_id: TableId,
     lease_id: LeaseId,
+}
+
+/// A directory that only the fence of its head keeps from being a plain Lance table.
+struct FencedTable {
+    directory: Directory,
+    head_version: Version,
+    head_timestamp_ms: u64,
 }
 
 /// Removes the table from the catalog. A call replaces any earlier one that is still running.
@@ -57,27 +67,38 @@ pub async fn deregister_table(exporter: &Arc<Exporter>, table_id: TableId) -> Re
 impl Deregistration {
     async fn run(&self, lease_requested_at: Instant) -> Result<()> {
         let Self { ref exporter, table_id, lease_id } = *self;
-        let (catalog, mut unfenced_version) = (&exporter.cluster.catalog, None);
-        let mut result = tokio::select! {
-            // A node that resumes after a pause must not send another store request.
-            biased;
-            error = self.renew_lease(lease_requested_at) => {
-                Err(error.add_context("cannot keep the table frozen"))
-            }
-            result = self.write_plain_table(&mut unfenced_version) => result,
+        let catalog = &exporter.cluster.catalog;
+        let remove = async {
+            let table = tokio::select! {
+                // A node that resumes after a pause must not send another store request.
+                biased;
+                error = self.renew_lease(lease_requested_at) => {
+                    Err(error.add_context("cannot keep the table frozen"))
+                }
+                result = self.write_plain_table() => result,
+            }?;
+            catalog.execute(Command::DeregisterTable { table_id, lease_id }).await.map(|_| table)
         };
-        if result.is_ok() {
-            let remove = Command::DeregisterTable { table_id, lease_id };
-            result = catalog.execute(remove).await.map(drop);
+        match remove.await {
+            Ok(table) => self.unfence_table(table).await.map_err(|cause| {
+                error!(
+                    OutcomeUnknown,
+                    "the table has left the catalog, which will make its directory writable: {cause}"
+                )
+            }),
+            Err(error) => {
+                // A lease that is not released expires.
+                let _ = catalog.execute(Command::ReleaseLease { table_id, lease_id }).await;
+                Err(error)
+            }
         }
-        // If either step fails, the lease expires and the background export fences the directory.
-        if result.is_err()
-            && catalog.execute(Command::ReleaseLease { table_id, lease_id }).await.is_ok()
-            && let Some(version) = unfenced_version
-        {
-            let _ = commit_empty_version(&exporter.cluster, table_id, version).await;
-        }
-        result
+    }
+
+    async fn unfence_table(&self, table: Option<FencedTable>) -> Result<()> {
+        let Some(FencedTable { mut directory, head_version, head_timestamp_ms }) = table else {
+            return Ok(());
+        };
+        directory.update_manifest(head_version, |file| remove_fence(&file, head_timestamp_ms)).await
     }
 
     /// Returns the error of the first renewal that fails.
@@ -96,8 +117,8 @@ impl Deregistration {
         }
     }
 
-    /// Sets `unfenced_version` before it makes the manifest of the head writable.
-    async fn write_plain_table(&self, unfenced_version: &mut Option<Version>) -> Result<()> {
+    /// Returns `None` for a table with no version.
+    async fn write_plain_table(&self) -> Result<Option<FencedTable>> {
         let catalog = &self.exporter.cluster.catalog;
         // The bucket must not be ahead of the archive.
         catalog.execute(Command::Archive).await?;
@@ -108,14 +129,23 @@ impl Deregistration {
         export.check_no_fork().await?;
         let (head_version, tags) = (export.status.version, export.info.tags.clone());
         if head_version < Version::FIRST {
-            return Ok(());
+            return Ok(None);
         }
-        let versions: BTreeSet<_> = tags.values().copied().chain([head_version]).collect();
+        // The PUT of an unfinished export may yet arrive, and must find its key occupied.
+        let unfinished_exports = catalog.list_unfinished_exports(self.table_id).await?;
+        let versions: BTreeSet<_> =
+            tags.values().copied().chain(unfinished_exports).chain([head_version]).collect();
         let stored_keys = export.writer.directory.list_file_keys().await?;
-        let mut written_versions = BTreeSet::new();
-        for &version in &versions {
+        // It would lead Lance to a writable manifest below the head.
+        export.writer.directory.delete_version_hint().await?;
+        let (mut written_versions, mut head_timestamp_ms) = (BTreeSet::new(), 0);
+        // The head is first, so that the newest manifest is always a fence.
+        for &version in versions.iter().rev() {
             let (state, delta) = export.read_version(version).await?;
-            let writer = &mut export.writer;
+            let (writer, mut role) = (&mut export.writer, ManifestRole::Writable);
+            if version == head_version {
+                (role, head_timestamp_ms) = (ManifestRole::FinalHead, state.timestamp_ms);
+            }
             if state.transaction_id == build_registered_transaction_id(version)
                 && writer.directory.is_complete(version, &stored_keys).await?
             {
@@ -129,36 +159,45 @@ impl Deregistration {
                 deregistration_lease_id: Some(self.lease_id),
             };
             catalog.execute(protect).await?;
-            *unfenced_version = (version == head_version).then_some(version);
-            writer.write_manifest(&state, delta.as_deref(), false).await?;
+            writer.write_manifest(&state, delta.as_deref(), role).await?;
             written_versions.insert(version);
         }
 
         let directory = &mut export.writer.directory;
         directory.read_listing().await?;
-        directory.delete_read_only_manifests().await?;
-        directory.delete_version_hint().await?;
+        directory.delete_read_only_manifests(head_version).await?;
         for (tag, version) in &tags {
             directory.write_tag(tag, *version, written_versions.contains(version)).await?;
         }
         directory.delete_tags(|name| !tags.contains_key(name)).await?;
+        sleep(directory.store.get_late_write_duration(&directory.format_tag_prefix())).await;
 
         // Manifests and tags have fixed keys, which a delayed write or deletion may have changed.
         let stored_keys = directory.list_file_keys().await?;
         directory.read_listing().await?;
+        // The head of a table that format version 1 registered may have stayed as it was.
+        let fenced_version = written_versions.get(&head_version);
         for &version in &versions {
             ensure!(
-                directory.is_complete(version, &stored_keys).await?,
+                directory
+                    .find_complete_manifest(version, &stored_keys)
+                    .await?
+                    .is_some_and(|kind| kind.is_read_only == (Some(&version) == fenced_version)),
                 Conflict,
                 "the bucket lacks the manifest or a file of version {version}"
             );
         }
         ensure!(
-            directory.list_read_only_manifests().await?.is_empty()
+            directory.list_read_only_manifests().await?.iter().eq(fenced_version)
                 && directory.read_tags().await?.iter().eq(&tags),
             Conflict,
             "the manifests or the tags in the bucket changed during the deregistration"
         );
-        export.check_no_fork().await
+        export.check_no_fork().await?;
+        Ok(Some(FencedTable {
+            directory: export.writer.directory,
+            head_version,
+            head_timestamp_ms,
+        }))
     }
 }

@@ -1,17 +1,19 @@
 //! The manifests and tags that the bucket holds for a table.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{cmp::Ordering, collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
 use futures::future::try_join_all;
-use pennon_core::{Result, Version, ensure, error};
+use pennon_core::{
+    Result, TableState, Version, ensure, error,
+    manifest_fence::{has_fence, read_timestamp_ms},
+};
 use pennon_lance::{
-    format_manifest_name, is_generated_manifest, is_read_only_manifest, list_manifest_files,
-    parse_manifest_name,
+    build_registered_transaction_id, format_manifest_name, is_generated_manifest,
+    is_read_only_manifest, list_manifest_files, parse_manifest_name,
 };
 use pennon_store::{ObjectInfo, Priority, Store};
-use serde_json::{Map, Value};
 
 use crate::{
     lance_files::{
@@ -30,6 +32,28 @@ pub(super) struct ManifestKind {
     /// Whether Pennon wrote it from a version of the catalog.
     pub is_generated: bool,
     pub is_read_only: bool,
+    /// A read-only manifest of an earlier release has none.
+    pub has_fence: bool,
+    pub timestamp_ms: Option<u64>,
+}
+
+impl ManifestKind {
+    pub fn from_file(file: &Bytes) -> Self {
+        Self {
+            is_generated: is_generated_manifest(file),
+            is_read_only: is_read_only_manifest(file),
+            has_fence: has_fence(file),
+            timestamp_ms: read_timestamp_ms(file),
+        }
+    }
+
+    /// Whether Pennon wrote it for another commit with the version number of `state`, such as the
+    /// fence of a registration that failed.
+    pub fn is_stale(&self, state: &TableState) -> bool {
+        self.is_generated
+            && self.timestamp_ms != Some(state.timestamp_ms)
+            && state.transaction_id != build_registered_transaction_id(state.version)
+    }
 }
 
 /// The kinds of manifests that have been read, by version and size. A deregistration replaces a
@@ -116,7 +140,11 @@ impl Directory {
     }
 
     pub(super) fn format_tag_key(&self, tag: &str) -> String {
-        format!("{}/{TAGS_DIRECTORY}{tag}{TAG_SUFFIX}", self.location)
+        format!("{}{tag}{TAG_SUFFIX}", self.format_tag_prefix())
+    }
+
+    pub(super) fn format_tag_prefix(&self) -> String {
+        format!("{}/{TAGS_DIRECTORY}", self.location)
     }
 
     /// Adopts the `kinds` of an earlier listing.
@@ -161,9 +189,7 @@ impl Directory {
         let Some(file) = self.store.get_if_present(key, self.priority).await? else {
             return Ok(None);
         };
-        let (is_generated, is_read_only) =
-            (is_generated_manifest(&file), is_read_only_manifest(&file));
-        let kind = ManifestKind { is_generated, is_read_only };
+        let kind = ManifestKind::from_file(&file);
         self.kinds.insert((version, *size_bytes), kind);
         Ok(Some((kind, parse_file(&file)?)))
     }
@@ -189,20 +215,57 @@ impl Directory {
         Ok(stored_keys)
     }
 
+    pub async fn check_files_exist(&mut self, version: Version) -> Result<()> {
+        let Some((_, keys)) = self.read_file_keys(version).await? else { return Ok(()) };
+        let stored_keys = self.list_file_keys().await?;
+        for key in keys {
+            ensure!(
+                stored_keys.keys.contains(&key),
+                InvalidInput,
+                "version {version} names {key:?}, which is not in the bucket"
+            );
+        }
+        Ok(())
+    }
+
+    /// The kind of the manifest of `version`, if all its files are in `stored_keys`.
+    pub(super) async fn find_complete_manifest(
+        &mut self,
+        version: Version,
+        stored_keys: &StoredKeys,
+    ) -> Result<Option<ManifestKind>> {
+        let Some((kind, keys)) = self.read_file_keys(version).await? else { return Ok(None) };
+        Ok(keys.iter().all(|key| stored_keys.keys.contains(key)).then_some(kind))
+    }
+
     /// Whether `version` has a writable manifest whose files are all in `stored_keys`.
     pub(super) async fn is_complete(
         &mut self,
         version: Version,
         stored_keys: &StoredKeys,
     ) -> Result<bool> {
-        Ok(self.read_file_keys(version).await?.is_some_and(|(kind, keys)| {
-            !kind.is_read_only && keys.iter().all(|key| stored_keys.keys.contains(key))
-        }))
+        let kind = self.find_complete_manifest(version, stored_keys).await?;
+        Ok(kind.is_some_and(|kind| !kind.is_read_only))
     }
 
     /// Whether the bucket holds `version` as a Lance client or a deregistration wrote it.
     pub(super) async fn is_writable(&mut self, version: Version) -> Result<bool> {
         Ok(self.read_kind(version).await?.is_some_and(|kind| !kind.is_read_only))
+    }
+
+    /// Stores what `update` makes of the listed manifest of `version`, if it returns anything.
+    pub(super) async fn update_manifest(
+        &mut self,
+        version: Version,
+        update: impl Fn(Bytes) -> Option<Bytes>,
+    ) -> Result<()> {
+        let Some(ObjectInfo { key, size_bytes, .. }) = self.manifests.get(&version) else {
+            return Ok(());
+        };
+        let _reservation =
+            self.memory.reserve(MemoryClass::Request, 2 * *size_bytes as usize).await?;
+        self.request_count += 2;
+        self.store.update_object(key, self.priority, |file| update(file?)).await
     }
 
     /// The newest version whose manifest Pennon did not generate. Unless the table was registered
@@ -216,22 +279,36 @@ impl Directory {
         Ok(None)
     }
 
-    /// The keys of the fences and the background exports. They follow the last foreign manifest.
-    pub(super) async fn list_read_only_manifests(&mut self) -> Result<Vec<String>> {
-        let mut keys = Vec::new();
+    /// The versions of the fences and the background exports. They follow the last foreign manifest.
+    pub(super) async fn list_read_only_manifests(&mut self) -> Result<Vec<Version>> {
+        let mut versions = Vec::new();
         for version in self.list_versions_descending() {
             match self.read_kind(version).await? {
-                Some(kind) if kind.is_read_only => keys.push(self.manifests[&version].key.clone()),
+                Some(kind) if kind.is_read_only => versions.push(version),
                 Some(kind) if !kind.is_generated => break,
                 _ => {}
             }
         }
-        Ok(keys)
+        Ok(versions)
     }
 
     /// Lance's cleanup refuses a directory that has one, and Pennon's may have deleted its files.
-    pub(super) async fn delete_read_only_manifests(&mut self) -> Result<()> {
-        let keys = self.list_read_only_manifests().await?;
+    /// Keeps that of `head_version`.
+    pub(super) async fn delete_read_only_manifests(&mut self, head_version: Version) -> Result<()> {
+        let mut keys = Vec::new();
+        for version in self.list_read_only_manifests().await? {
+            let key = self.manifests[&version].key.clone();
+            match version.cmp(&head_version) {
+                Ordering::Less => keys.push(key),
+                Ordering::Equal => {}
+                // The fence of a failed registration. Lance will reuse its key.
+                Ordering::Greater => {
+                    self.store
+                        .delete_if_matching(&key, self.priority, is_read_only_manifest)
+                        .await?
+                }
+            }
+        }
         self.store.delete_many(&keys, self.priority).await
     }
 
@@ -240,41 +317,12 @@ impl Directory {
         self.store.delete_many(&keys, self.priority).await
     }
 
-    /// Keeps the other fields of an existing tag, and does not write one that is up to date.
-    pub(super) async fn write_tag(
-        &self,
-        tag: &str,
-        version: Version,
-        is_new_manifest: bool,
-    ) -> Result<()> {
-        let key = self.format_tag_key(tag);
-        let manifest_size = self.manifests.get(&version).map_or(0, |object| object.size_bytes);
-        let file = self.store.get_if_present(&key, self.priority).await?;
-        let mut fields: Map<_, _> =
-            file.and_then(|file| serde_json::from_slice(&file).ok()).unwrap_or_default();
-        let previous_version = fields.insert("version".into(), version.0.into());
-        let previous_size = fields.insert("manifestSize".into(), manifest_size.into());
-        if previous_version == Some(version.0.into())
-            && (!is_new_manifest || previous_size == Some(manifest_size.into()))
-        {
-            return Ok(());
-        }
-        fields.insert("branch".into(), Value::Null);
-        self.store.replace(&key, Value::Object(fields).to_string().into(), self.priority).await
-    }
-
-    pub(super) async fn delete_tags(&self, is_deleted: impl Fn(&String) -> bool) -> Result<()> {
-        let names = self.list_tag_names().await?.into_iter().filter(is_deleted);
-        let keys: Vec<_> = names.map(|name| self.format_tag_key(&name)).collect();
-        self.store.delete_many(&keys, self.priority).await
-    }
-
     pub(super) fn list_versions_descending(&self) -> Vec<Version> {
         self.manifests.keys().rev().copied().collect()
     }
 
     pub(super) async fn list_tag_names(&self) -> Result<Vec<String>> {
-        let prefix = format!("{}/{TAGS_DIRECTORY}", self.location);
+        let prefix = self.format_tag_prefix();
         let objects = self.store.list(&prefix, self.priority).await?;
         let names =
             objects.iter().filter_map(|object| object.key[prefix.len()..].strip_suffix(TAG_SUFFIX));

@@ -9,14 +9,15 @@
 //! objects before the manifest that names them is written. If two nodes export one version, the
 //! first manifest stays.
 //!
-//! The newest manifest of a directory is a fence: it has a writer flag that Lance does not know, so
-//! a writer that goes straight to the bucket is refused. Some Lance releases ignore the flag. A
-//! version of theirs is reported as a fork, and the table's export stops so as not to hide it.
+//! The newest manifest of a directory is a fence (`pennon_core::manifest_fence`), so a writer that
+//! goes straight to the bucket is refused. A version that gets past it is reported as a fork, and
+//! the table's export stops so as not to hide it.
 
 mod deregistration;
 mod directory;
 mod schedule;
 mod table_export;
+mod tags;
 #[cfg(test)]
 mod tests;
 mod writer;

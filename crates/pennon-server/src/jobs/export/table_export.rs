@@ -3,22 +3,25 @@
 use std::{sync::Arc, time::Duration};
 
 use pennon_core::{
-    CommitRequest, Delta, ErrorKind, Result, TableId, TableInfo, TableState, Version, error,
+    CommitRequest, Delta, ErrorKind, Result, TableId, TableInfo, TableState, Version, ensure,
+    error,
+    manifest_fence::{add_fence, has_fence},
 };
-use pennon_lance::{build_empty_commit, build_registered_transaction_id};
+use pennon_lance::{build_empty_commit, build_registered_transaction_id, is_read_only_manifest};
 use pennon_proto::catalog::{Command, LeaseKind, TableStatus, VersionRange};
 use pennon_store::Priority;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::{
     Directory, Exporter,
     directory::ManifestKinds,
-    writer::{CopyIds, ExportWriter},
+    writer::{CopyIds, ExportWriter, ManifestRole},
 };
 use crate::cluster::ClusterView;
 
 /// It bounds the duration of one export.
 pub const LEASE_DURATION_S: u64 = 900;
+const FENCE_RETRY_DELAY: Duration = Duration::from_secs(2);
 
 /// What a node remembers of a table between its exports.
 #[derive(Default)]
@@ -75,22 +78,36 @@ pub(super) async fn export_archived_version(
 }
 
 /// Exports version 1 of a new table at once, as its fence. The table exists whether or not this
-/// succeeds, and after a failure the background export fences it.
+/// succeeds, so a failure is repeated in the background until the first regular export is due.
 pub async fn fence_new_table(exporter: Arc<Exporter>, table_id: TableId) {
-    let fence = async {
-        let mut export = TableExport::open(&exporter, table_id, None, Priority::Demand).await?;
-        if export.status.exported_version.is_some() {
-            return Ok(());
+    let Err(error) = export_first_version(&exporter, table_id, false).await else { return };
+    tracing::warn!(%table_id, %error, "a new table has no fence yet");
+    tokio::spawn(timeout(exporter.interval, async move {
+        let mut result = Err(error);
+        while result.is_err_and(|error| error.is_from_store || error.kind.is_transient()) {
+            sleep(FENCE_RETRY_DELAY).await;
+            result = export_first_version(&exporter, table_id, true).await;
         }
-        export.export_version(Version::FIRST).await
-    };
-    if let Err(error) = fence.await {
-        tracing::warn!(%table_id, %error, "a new table has no fence until its next export");
+    }));
+}
+
+async fn export_first_version(
+    exporter: &Exporter,
+    table_id: TableId,
+    is_retry: bool,
+) -> Result<()> {
+    let mut export = TableExport::open(exporter, table_id, None, Priority::Demand).await?;
+    if export.status.exported_version.is_some() {
+        return Ok(());
     }
+    if is_retry {
+        export.writer.directory.read_listing().await?;
+    }
+    export.export_version(Version::FIRST).await
 }
 
 /// Commits a version after `head_version` that changes nothing. Its export will be the fence.
-pub(super) async fn commit_empty_version(
+async fn commit_empty_version(
     cluster: &ClusterView,
     table_id: TableId,
     head_version: Version,
@@ -165,12 +182,21 @@ impl<'a> TableExport<'a> {
         Ok((!is_registered).then_some(version))
     }
 
-    /// For a table of an earlier release, or one whose deregistration was interrupted.
+    /// For a table of an earlier release.
     async fn fence_directory(&mut self, exported_version: Version) -> Result<()> {
-        if exported_version == self.status.version
-            && self.writer.directory.is_writable(exported_version).await?
-        {
+        let directory = &mut self.writer.directory;
+        let Some(newest_version) = directory.get_newest_version() else { return Ok(()) };
+        if exported_version != self.status.version || newest_version < exported_version {
+            return Ok(());
+        }
+        if directory.is_writable(newest_version).await? {
             commit_empty_version(&self.exporter.cluster, self.info.id, exported_version).await?;
+        } else if directory.read_kind(newest_version).await?.is_some_and(|kind| !kind.has_fence) {
+            let upgrade = |file| {
+                let is_outdated = is_read_only_manifest(&file) && !has_fence(&file);
+                add_fence(&file).ok().filter(|_| is_outdated)
+            };
+            directory.update_manifest(newest_version, upgrade).await?;
         }
         Ok(())
     }
@@ -180,7 +206,23 @@ impl<'a> TableExport<'a> {
         let (catalog, table_id) = (&self.exporter.cluster.catalog, self.info.id);
         let kind = LeaseKind::Reader(version);
         let acquire = Command::AcquireLease { table_id, kind, duration_s: LEASE_DURATION_S };
-        let lease_id = catalog.execute(acquire).await?.into_lease()?;
+        let protect_objects = |object_keys| {
+            let deregistration_lease_id = None;
+            catalog.execute(Command::ProtectExportedObjects {
+                table_id,
+                version,
+                object_keys,
+                deregistration_lease_id,
+            })
+        };
+        let lease_id = match catalog.execute(acquire.clone()).await {
+            // With a short retention, only the export can still pin the archived version.
+            Err(error) if error.kind == ErrorKind::VersionNotFound => {
+                protect_objects(Vec::new()).await?;
+                catalog.execute(acquire).await?.into_lease()?
+            }
+            result => result?.into_lease()?,
+        };
         let export = async {
             let (state, delta) = self.read_version(version).await?;
             let mut object_keys = Vec::new();
@@ -193,16 +235,17 @@ impl<'a> TableExport<'a> {
                     .and_then(|table| table.get_row_source(&state.definition).ok());
                 self.writer.cached_rows = source.map(|source| (tables.pages.clone(), source));
                 let (state, object_keys) = self.writer.write_objects(state).await?;
-                let protect = Command::ProtectExportedObjects {
-                    table_id,
-                    version,
-                    object_keys,
-                    deregistration_lease_id: None,
-                };
-                catalog.execute(protect).await?;
-                self.writer.write_manifest(&state, delta.as_deref(), true).await?;
+                protect_objects(object_keys).await?;
+                self.writer.write_manifest(&state, delta.as_deref(), ManifestRole::Export).await?;
             }
             self.writer.directory.delete_version_hint().await?;
+            // A deregistration occupies the key of an export that is not recorded.
+            let key = self.writer.directory.format_manifest_key(version);
+            ensure!(
+                self.exporter.store.get_late_write_duration(&key).is_zero(),
+                Unavailable,
+                "the store has not answered an earlier PUT of {key:?}"
+            );
             catalog.execute(Command::RecordExport { table_id, version, object_keys }).await
         };
         let result = timeout(Duration::from_secs(LEASE_DURATION_S), export).await;

@@ -15,7 +15,7 @@ use tokio::time::advance;
 use super::{
     Directory,
     schedule::Schedule,
-    writer::{CopyIds, ExportWriter},
+    writer::{CopyIds, ExportWriter, ManifestRole},
 };
 use crate::runtime::MemoryBudget;
 
@@ -71,7 +71,8 @@ impl ExportWriter {
     /// Returns the keys to protect.
     async fn write_version(&mut self, version: u64, is_read_only: bool) -> Result<HashSet<String>> {
         let (state, keys) = self.write_objects(build_state(version)).await?;
-        self.write_manifest(&state, None, is_read_only).await?;
+        let role = if is_read_only { ManifestRole::Export } else { ManifestRole::Writable };
+        self.write_manifest(&state, None, role).await?;
         Ok(keys.into_iter().collect())
     }
 }
@@ -174,7 +175,12 @@ async fn final_export_deletes_fences_and_exports_but_no_older_manifest() {
     export_version(&store, 3, true).await;
     // An earlier attempt has left this one.
     export_version(&store, 4, false).await;
-    export_version(&store, 5, false).await.directory.delete_read_only_manifests().await.unwrap();
+    export_version(&store, 5, false)
+        .await
+        .directory
+        .delete_read_only_manifests(Version(5))
+        .await
+        .unwrap();
     let directory = open_writer(&store, CopyIds::default()).await.directory;
     assert_eq!(directory.list_versions_descending(), [5, 4, 1].map(Version));
 }

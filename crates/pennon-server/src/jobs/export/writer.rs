@@ -2,12 +2,14 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
 use futures::{StreamExt, TryStreamExt, stream};
 use pennon_core::{
     DataFile, Deletions, Delta, FileId, FileLocation, Fragment, FragmentId, Result, TableState,
     Version, ensure,
     layout::{FileNamer, get_object_key},
+    manifest_fence::read_timestamp_ms,
 };
 use pennon_lance::{
     estimate_manifest_memory_bytes, generate_deletion_file, generate_manifest,
@@ -36,6 +38,15 @@ enum Contents {
     Deletions(Arc<Deletions>),
     /// With the fragment that it belongs to.
     SharedFile(DataFile, Arc<Fragment>),
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum ManifestRole {
+    /// Fenced. It replaces no manifest of the same commit.
+    Export,
+    /// The head of a deregistration, which is fenced until the table has left the catalog.
+    FinalHead,
+    Writable,
 }
 
 /// One export of one table.
@@ -123,6 +134,9 @@ impl ExportWriter {
         let Some((kind, mut keys)) = directory.read_file_keys(state.version).await? else {
             return Ok(None);
         };
+        if kind.is_stale(state) {
+            return Ok(None);
+        }
         // It is the table's former writer's, or a deregistration's, which has protected its objects.
         if !kind.is_read_only {
             return Ok(Some(Vec::new()));
@@ -140,22 +154,39 @@ impl ExportWriter {
         &mut self,
         state: &TableState,
         delta: Option<&Delta>,
-        is_read_only: bool,
+        role: ManifestRole,
     ) -> Result<()> {
         let directory = &mut self.directory;
         let key = directory.format_manifest_key(state.version);
+        let stale_kind =
+            directory.read_kind(state.version).await?.filter(|kind| kind.is_stale(state));
         let memory_bytes = estimate_manifest_memory_bytes(state);
         let _reservation = directory.memory.reserve(MemoryClass::Request, memory_bytes).await?;
+        let is_read_only = role != ManifestRole::Writable;
         let generate = if is_read_only { generate_read_only_manifest } else { generate_manifest };
         let manifest = generate(state, delta, &self.namer)?;
         let size_bytes = manifest.len() as u64;
         directory.request_count += 1;
-        // A delayed background export must not replace the writable manifest of a deregistration.
-        match is_read_only {
-            true => directory.store.put_if_absent(&key, manifest, directory.priority).await?,
-            false => directory.store.replace(&key, manifest, directory.priority).await?,
+        let Directory { store, priority, .. } = &*directory;
+        match (role, stale_kind) {
+            // A delayed background export must not replace the manifest of a deregistration.
+            (ManifestRole::Export, None) => store.put_if_absent(&key, manifest, *priority).await?,
+            (ManifestRole::Export, Some(kind)) => {
+                let replace_stale = |file: Option<Bytes>| {
+                    file.is_none_or(|file| read_timestamp_ms(&file) == kind.timestamp_ms)
+                        .then(|| manifest.clone())
+                };
+                store.update_object(&key, *priority, replace_stale).await?
+            }
+            _ => store.replace(&key, manifest, *priority).await?,
         }
-        let kind = ManifestKind { is_generated: true, is_read_only };
+        let timestamp_ms = Some(state.timestamp_ms);
+        let kind = ManifestKind {
+            is_generated: true,
+            is_read_only,
+            has_fence: is_read_only,
+            timestamp_ms,
+        };
         directory.kinds.insert((state.version, size_bytes), kind);
         Ok(())
     }

@@ -1,0 +1,123 @@
+//! The fences of the tables that enter and leave the catalog.
+
+use bytes::Bytes;
+use pennon_core::{
+    Result, TableId, Version, ensure,
+    manifest_fence::{has_fence, remove_fence},
+};
+use pennon_proto::catalog::Registration;
+use pennon_store::{ObjectInfo, Priority, Store};
+
+use super::Cleaner;
+use crate::{
+    context::Context,
+    leader_handle::run_all,
+    state::{RemovedTable, Retention, StoredObject},
+};
+
+/// The objects in `_versions/`, each with its version if it is a manifest.
+async fn list_manifests(
+    store: &Store,
+    location: &str,
+    priority: Priority,
+) -> Result<Vec<(Option<Version>, ObjectInfo)>> {
+    let objects = store.list(&format!("{location}/_versions/"), priority).await?;
+    let add_version = |object: ObjectInfo| {
+        let relative_key = &object.key[location.len() + 1..];
+        (StoredObject::from_relative_key(relative_key).get_manifest_version(), object)
+    };
+    Ok(objects.into_iter().map(add_version).collect())
+}
+
+/// Refuses a registration that lacks a version of its directory. Its node may have paused while
+/// another registered the table, committed and deregistered it, which deletes the fences.
+///
+/// Returns the time of the newest manifest. No file that a manifest names is newer, whatever the
+/// skew between the store and the catalog.
+pub(crate) async fn check_registration(
+    context: &Context,
+    registration: &Registration,
+) -> Result<u64> {
+    let Registration { location, oldest_state, deltas, .. } = registration;
+    let head_version = deltas.last().map_or(oldest_state.version, |delta| delta.version);
+    let find_last_removal = || {
+        let state = context.replica.clone_state();
+        let mut removals = state.removed_tables.iter().rev();
+        removals.find(|(_, removed)| removed.location == *location).map(|(table_id, _)| *table_id)
+    };
+    let (store, last_removal) = (&context.store, find_last_removal());
+    let manifests = list_manifests(store, location, Priority::Demand).await?;
+    for (version, object) in &manifests {
+        // The fence of a concurrent registration has the same rows.
+        if *version > Some(head_version) {
+            let file = store.get_if_present(&object.key, Priority::Demand).await?;
+            ensure!(
+                file.is_none_or(|file| has_fence(&file)),
+                Conflict,
+                "{location:?} got a version after {head_version} during the registration; repeat the call"
+            );
+        }
+    }
+    ensure!(
+        find_last_removal() <= last_removal,
+        Conflict,
+        "the table at {location:?} left the catalog during the registration; repeat the call"
+    );
+    Ok(manifests.iter().map(|(_, object)| object.modified_at_ms).max().unwrap_or(0))
+}
+
+/// A copy of the bucket resets the modification times that tell which objects a table was registered
+/// with. The manifests below its fence show whether that has happened.
+pub(super) async fn check_modification_times(
+    store: &Store,
+    location: &str,
+    mut retention: Retention,
+) -> Result<Retention> {
+    if retention.is_registered() {
+        let manifests = list_manifests(store, location, Priority::Maintenance).await?;
+        let registered_manifests = manifests
+            .iter()
+            .filter(|(version, _)| version.is_some_and(|it| it < retention.fence_version));
+        let first_time_ms = registered_manifests.map(|(_, object)| object.modified_at_ms).min();
+        if first_time_ms.is_some_and(|time_ms| !retention.precedes_registration(time_ms)) {
+            retention.distrust_modification_times();
+        }
+    }
+    Ok(retention)
+}
+
+impl Cleaner<'_> {
+    /// Finishes the deregistrations whose node has failed after the table left the catalog.
+    pub(super) async fn unfence_deregistered_tables(&self) -> Result<()> {
+        let state = self.leader.context.replica.clone_state();
+        self.unfenced_table_ids.lock().retain(|id| state.removed_tables.contains_key(id));
+        let mut tasks = Vec::new();
+        for (table_id, removed) in &state.removed_tables {
+            // Until the archive has the removal, a restore takes the table back.
+            if !removed.is_dropped && removed.removed_at_ms < state.archive.clock_ms {
+                tasks.push(self.unfence_table(*table_id, removed));
+            }
+        }
+        run_all(tasks).await
+    }
+
+    pub(super) async fn unfence_table(
+        &self,
+        table_id: TableId,
+        removed: &RemovedTable,
+    ) -> Result<()> {
+        if self.unfenced_table_ids.lock().contains(&table_id) {
+            return Ok(());
+        }
+        let (store, head) = (&self.leader.context.store, removed.table.history.get_head());
+        let manifests = list_manifests(store, &removed.location, Priority::Maintenance).await?;
+        if let Some((_, object)) =
+            manifests.iter().find(|(version, _)| *version == Some(head.version))
+        {
+            let unfence = |file: Option<Bytes>| remove_fence(&file?, head.timestamp_ms);
+            store.update_object(&object.key, Priority::Maintenance, unfence).await?;
+        }
+        self.unfenced_table_ids.lock().insert(table_id);
+        Ok(())
+    }
+}

@@ -1,0 +1,16 @@
+# Cleanup trusted modification times after a copy of the bucket
+
+Found by a model testing the operator's tools. After a migration to another store, cleanup deleted files from
+before a registration, and files of a tagged version of a restored table.
+
+**Cause.** A copy resets modification times. They decided which files precede a registration, and which deltas
+the search for orphans read.
+
+**Fix.** If the manifests below the fence are newer than the registration, every object counts as older,
+except a file whose name shows that Pennon uploaded it later. The search for orphans also reads the retained
+deltas from before a restore.
+
+**Tests.** The two `bucket_copy_*.py` in `tests/cases/loss`.
+
+**Cost.** One listing for each check of a registered table. In a copied bucket, the orphans of a registered
+table are never deleted. A table that format version 1 registered has no fence version, and is not covered.
