@@ -139,3 +139,40 @@ def test_index_with_the_name_of_a_column_must_have_its_values(database, unique_n
     table.upsert(frame.set_index(["id", "name"], drop=False))
     with pytest.raises(pennon.InvalidInputError, match="index"):
         table.upsert(frame.set_index(pd.Index([8, 9], name="id")))
+
+
+def test_large_batch_with_shared_values_is_split_without_changing_them(database, unique_name):
+    texts = pa.array([f"{index:05}" * 400 if index % 7 else None for index in range(6000)])
+    offsets = list(range(0, 6001, 2))
+    rows = pa.table(
+        {
+            "id": range(3000),
+            "views": pa.ListArray.from_arrays(offsets, texts.cast(pa.string_view())),
+            "labels": pa.ListArray.from_arrays(offsets, texts.dictionary_encode()),
+        }
+    )
+    table = database.create_table(unique_name, rows, primary_key="id")
+    assert table.get(range(3000)).to_pylist() == rows.to_pylist()
+
+
+def test_numpy_days_are_stored_exactly_or_refused(database, unique_name):
+    days = [np.datetime64("2024-01-01"), None, np.datetime64("NaT", "D")]
+    table = database.create_table(unique_name, [{"day": day} for day in days])
+    assert table.take(range(3))["day"].to_pylist() == [days[0].item(), None, None]
+    with pytest.raises(pennon.InvalidInputError):
+        table.append([{"day": np.datetime64(2**32, "D")}])
+
+
+def test_iterator_of_keys_outlasts_a_change_of_the_key_type(cluster, database, unique_name):
+    async def delete_wide_key():
+        client = await pennon.connect_async(cluster.url, cluster.api_key)
+        table = await client.create_table(
+            unique_name, pa.table({"id": pa.array([1], pa.int32())}), "id"
+        )
+        dataset = database.open_table(unique_name).snapshot().to_lance()
+        dataset.alter_columns({"path": "id", "data_type": pa.int64()})
+        await table.append([{"id": 2**40}])
+        await table.delete(iter([2**40]))
+        assert (await table.describe()).row_count == 1
+
+    asyncio.run(delete_wide_key())

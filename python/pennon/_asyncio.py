@@ -8,16 +8,24 @@ from __future__ import annotations
 import asyncio
 import json
 import os
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from contextlib import AbstractAsyncContextManager, asynccontextmanager, suppress
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, TypeVar
 
 import pyarrow as pa
 
 from . import _lance, _native
 from ._dispatcher import run_call
-from ._errors import PennonError
-from ._inputs import Rows, Values, convert_initial_rows, convert_keys, convert_row_ids
+from ._errors import InvalidInputError, PennonError, convert_input_errors, convert_method_errors
+from ._inputs import (
+    Rows,
+    Values,
+    collect_iterator,
+    convert_initial_rows,
+    convert_keys,
+    convert_row_ids,
+    has_python_values,
+)
 from ._requests import (
     Consistency,
     DatabaseBase,
@@ -35,7 +43,10 @@ from ._results import CommitResult, PrefetchReport, TableDescription, VersionInf
 if TYPE_CHECKING:
     import lance
 
+T = TypeVar("T")
 
+
+@convert_input_errors
 async def connect_async(
     url: str | Sequence[str] | None = None,
     api_key: str | None = None,
@@ -51,6 +62,7 @@ async def connect_async(
     return AsyncDatabase(await run_call(call), credentials)
 
 
+@convert_method_errors
 class AsyncDatabase(DatabaseBase):
     async def create_table(
         self,
@@ -82,6 +94,7 @@ class AsyncDatabase(DatabaseBase):
         await run_call(self._client.create_namespace(split_namespace(namespace)))
 
 
+@convert_method_errors
 class AsyncTable(TableBase):
     async def append(self, data: Rows, *, transaction_id: str | None = None) -> CommitResult:
         return await self._write_rows(data, "append", None, transaction_id)
@@ -99,10 +112,28 @@ class AsyncTable(TableBase):
     async def _write_rows(
         self, data: Rows, mode: WriteMode, base_version: int | None, transaction_id: str | None
     ) -> CommitResult:
-        with self._open_rows(data, mode) as source:
-            rows = await source.encode_rows_async()
-            call = self._prepare_write(rows, mode, base_version, transaction_id)
-            return CommitResult(*await run_call(call))
+        async def write_rows() -> CommitResult:
+            with self._open_rows(data, mode) as source:
+                rows = await source.encode_rows_async()
+                call = self._prepare_write(rows, mode, base_version, transaction_id)
+                return CommitResult(*await run_call(call))
+
+        return await (
+            self._run_with_current_schema(write_rows) if has_python_values(data) else write_rows()
+        )
+
+    async def _run_with_current_schema(self, operation: Callable[[], Awaitable[T]]) -> T:
+        schema = self._table.get_cached_schema()
+        try:
+            return await operation()
+        except InvalidInputError as error:
+            if error.kind != "InvalidInput":
+                raise
+            with suppress(PennonError):
+                await self.snapshot()
+            if self._get_cached_schema().equals(pa.schema(schema or []), check_metadata=True):
+                raise
+        return await operation()
 
     async def delete(
         self,
@@ -112,9 +143,11 @@ class AsyncTable(TableBase):
         base_version: int | None = None,
         transaction_id: str | None = None,
     ) -> CommitResult:
-        return CommitResult(
-            *await run_call(self._prepare_delete(keys, row_ids, base_version, transaction_id))
+        keys, row_ids = collect_iterator(keys), collect_iterator(row_ids)
+        result = await self._run_with_current_schema(
+            lambda: run_call(self._prepare_delete(keys, row_ids, base_version, transaction_id))
         )
+        return CommitResult(*result)
 
     async def commit(
         self, transaction: lance.Transaction, *, transaction_id: str | None = None
@@ -139,9 +172,11 @@ class AsyncTable(TableBase):
     async def get(
         self, keys: Values, columns: Sequence[str] | None = None, *, with_row_id: bool = False
     ) -> pa.Table:
-        return import_rows(
-            await run_call(self._table.fetch(self._convert_keys(keys), columns, with_row_id))
+        keys = collect_iterator(keys)
+        rows = await self._run_with_current_schema(
+            lambda: run_call(self._table.fetch(self._convert_keys(keys), columns, with_row_id))
         )
+        return import_rows(rows)
 
     async def describe(self) -> TableDescription:
         return TableDescription(**json.loads(await run_call(self._table.describe(None))))
@@ -153,6 +188,7 @@ class AsyncTable(TableBase):
         return _hold_lease(self._table.pause_compaction())
 
 
+@convert_method_errors
 class AsyncSnapshot(SnapshotBase[AsyncTable]):
     async def take(
         self, row_ids: Values, columns: Sequence[str] | None = None, *, with_row_id: bool = False

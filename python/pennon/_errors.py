@@ -1,5 +1,14 @@
 """The exceptions, by what the caller should do."""
 
+import functools
+import inspect
+from collections.abc import Callable
+from typing import Any, TypeVar
+
+import pyarrow as pa
+
+Target = TypeVar("Target", bound=Callable[..., Any])
+
 
 class PennonError(Exception):
     """`kind` names the cause, such as `TableNotFound`. `retryable` says if a retry can succeed."""
@@ -12,6 +21,10 @@ class InvalidInputError(PennonError, ValueError):
     """The request is wrong or too large. Nothing changed."""
 
     kind = "InvalidInput"
+
+
+class ForkError(InvalidInputError, RuntimeError):
+    """A connection of the parent process was used after a fork. Nothing changed."""
 
 
 class DuplicateKeyError(InvalidInputError):
@@ -81,3 +94,46 @@ def build_error(
     if isinstance(error, ConflictError) and conflict is not None:
         error.winning_version, error.key, error.row_id = conflict
     return error
+
+
+def _raise_if_input_error(function: Callable[..., Any], error: Exception) -> None:
+    # A subclass is a PennonError, or comes from the caller's own iterator.
+    is_builtin = type(error) in (
+        TypeError,
+        ValueError,
+        OverflowError,
+        AttributeError,
+        UnicodeEncodeError,
+    )
+    if is_builtin or (isinstance(error, pa.ArrowException) and not isinstance(error, MemoryError)):
+        message = "; ".join([str(error), *getattr(error, "__notes__", [])])
+        raise InvalidInputError(f"invalid argument of {function.__name__}: {message}") from error
+
+
+def convert_input_errors(function: Target) -> Target:
+    """Raises `InvalidInputError` where Python, PyO3 or pyarrow refuses an argument."""
+
+    def call(*arguments: Any, **options: Any) -> Any:
+        try:
+            return function(*arguments, **options)
+        except Exception as error:
+            _raise_if_input_error(function, error)
+            raise
+
+    async def call_async(*arguments: Any, **options: Any) -> Any:
+        try:
+            return await function(*arguments, **options)
+        except Exception as error:
+            _raise_if_input_error(function, error)
+            raise
+
+    wrapper: Any = call_async if inspect.iscoroutinefunction(function) else call
+    return functools.update_wrapper(wrapper, function)  # type: ignore[return-value]
+
+
+def convert_method_errors(api_class: Target) -> Target:
+    """Applies `convert_input_errors` to each public method."""
+    for name, method in list(vars(api_class).items()):
+        if inspect.isfunction(method) and not name.startswith("_"):
+            setattr(api_class, name, convert_input_errors(method))
+    return api_class

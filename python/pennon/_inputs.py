@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import Any, Protocol, TypeAlias
 
 import pyarrow as pa
@@ -55,13 +55,21 @@ def convert_initial_rows(data: Rows | pa.Schema, schema: pa.Schema | None) -> Ro
     if isinstance(data, pa.Schema):
         return RowSource(pa.Table.from_batches([], data))
     table = convert_rows(data, schema)
-    has_python_values = isinstance(data, Sequence) or hasattr(data, "iloc")
-    if schema is None and has_python_values:
-        table = table if isinstance(table, pa.Table) else table.read_all()
+    if schema is None and has_python_values(data):
         schema = _infer_vector_schema(table)
         # Integers among the floats of a vector must fit its type.
         table = table if schema is None else convert_rows(data, schema)
     return RowSource(table, schema)
+
+
+def has_python_values(data: object) -> bool:
+    """Whether the conversion of `data` depends on a schema, and can be repeated."""
+    return isinstance(data, Sequence) or classify_value(data) == "pandas.DataFrame"
+
+
+def collect_iterator(values: Any) -> Any:
+    """Returns values that can be read more than once."""
+    return list(values) if isinstance(values, Iterator) else values
 
 
 def convert_row_ids(row_ids: Values) -> list[int]:

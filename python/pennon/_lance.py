@@ -63,6 +63,9 @@ def open_dataset(
     except lance_namespace.TableNotFoundError as error:
         message = f"table {description.name} was dropped or renamed"
         raise build_error("TableNotFound", message) from error
+    except (OSError, ValueError, lance_namespace.LanceNamespaceError) as error:
+        message = f"pylance cannot open table {description.name}: {error}"
+        raise build_error("Unavailable", message, retryable=True) from error
     dataset.__class__ = LanceDataset
     return dataset
 
@@ -75,9 +78,18 @@ def commit_transaction(
 ) -> int:
     """Commits, with pylance, an operation that the server does not rebase."""
     import lance
+    from lance.commit import CommitConflictError
+    from lance_namespace import LanceNamespaceError
 
     dataset = open_dataset(table, description, credentials)
-    return lance.LanceDataset.commit(dataset, transaction).version
+    try:
+        return lance.LanceDataset.commit(dataset, transaction).version
+    except CommitConflictError as error:
+        raise build_error("Conflict", str(error), retryable=True) from error
+    except (OSError, RuntimeError, LanceNamespaceError) as error:
+        # pylance raises the same type for a refusal and for a lost reply.
+        message = f"pylance's commit failed; check list_versions() before a retry: {error}"
+        raise build_error("OutcomeUnknown", message, retryable=True) from error
 
 
 def prepare_rebased_commit(

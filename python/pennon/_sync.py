@@ -4,15 +4,23 @@ from __future__ import annotations
 
 import json
 import os
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import AbstractContextManager, contextmanager, suppress
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, TypeVar
 
 import pyarrow as pa
 
 from . import _lance, _native
-from ._errors import PennonError
-from ._inputs import Rows, Values, convert_initial_rows, convert_keys, convert_row_ids
+from ._errors import InvalidInputError, PennonError, convert_input_errors, convert_method_errors
+from ._inputs import (
+    Rows,
+    Values,
+    collect_iterator,
+    convert_initial_rows,
+    convert_keys,
+    convert_row_ids,
+    has_python_values,
+)
 from ._requests import (
     Consistency,
     DatabaseBase,
@@ -30,7 +38,10 @@ from ._results import CommitResult, PrefetchReport, TableDescription, VersionInf
 if TYPE_CHECKING:
     import lance
 
+T = TypeVar("T")
 
+
+@convert_input_errors
 def connect(
     url: str | Sequence[str] | None = None,
     api_key: str | None = None,
@@ -52,6 +63,7 @@ def connect(
     return Database(call.wait(), credentials)
 
 
+@convert_method_errors
 class Database(DatabaseBase):
     """A cluster. A table in a namespace is named `namespace$table`."""
 
@@ -91,6 +103,7 @@ class Database(DatabaseBase):
         self._client.create_namespace(split_namespace(namespace)).wait()
 
 
+@convert_method_errors
 class Table(TableBase):
     """One table, even if its name is later dropped and created again."""
 
@@ -117,9 +130,29 @@ class Table(TableBase):
     def _write_rows(
         self, data: Rows, mode: WriteMode, base_version: int | None, transaction_id: str | None
     ) -> CommitResult:
-        with self._open_rows(data, mode) as source:
-            call = self._prepare_write(source.encode_rows(), mode, base_version, transaction_id)
-            return CommitResult(*call.wait())
+        def write_rows() -> CommitResult:
+            with self._open_rows(data, mode) as source:
+                rows = source.encode_rows()
+                call = self._prepare_write(rows, mode, base_version, transaction_id)
+                return CommitResult(*call.wait())
+
+        return (
+            self._run_with_current_schema(write_rows) if has_python_values(data) else write_rows()
+        )
+
+    def _run_with_current_schema(self, operation: Callable[[], T]) -> T:
+        """Repeats an operation whose input was refused after a conversion with a stale schema."""
+        schema = self._table.get_cached_schema()
+        try:
+            return operation()
+        except InvalidInputError as error:
+            if error.kind != "InvalidInput":
+                raise
+            with suppress(PennonError):
+                self.snapshot()
+            if self._get_cached_schema().equals(pa.schema(schema or []), check_metadata=True):
+                raise
+        return operation()
 
     def delete(
         self,
@@ -130,9 +163,11 @@ class Table(TableBase):
         transaction_id: str | None = None,
     ) -> CommitResult:
         """Raises `ConflictError` if a commit after `base_version` wrote one of the rows."""
-        return CommitResult(
-            *self._prepare_delete(keys, row_ids, base_version, transaction_id).wait()
+        keys, row_ids = collect_iterator(keys), collect_iterator(row_ids)
+        result = self._run_with_current_schema(
+            lambda: self._prepare_delete(keys, row_ids, base_version, transaction_id).wait()
         )
+        return CommitResult(*result)
 
     def commit(self, transaction: lance.Transaction, *, transaction_id: str | None = None) -> int:
         """Commits uncommitted pylance work, which the server rebases. Returns the new version."""
@@ -156,7 +191,11 @@ class Table(TableBase):
         self, keys: Values, columns: Sequence[str] | None = None, *, with_row_id: bool = False
     ) -> pa.Table:
         """As `Snapshot.get` at the latest version, in one request."""
-        return import_rows(self._table.fetch(self._convert_keys(keys), columns, with_row_id).wait())
+        keys = collect_iterator(keys)
+        rows = self._run_with_current_schema(
+            lambda: self._table.fetch(self._convert_keys(keys), columns, with_row_id).wait()
+        )
+        return import_rows(rows)
 
     def describe(self) -> TableDescription:
         return TableDescription(**json.loads(self._table.describe(None).wait()))
@@ -170,6 +209,7 @@ class Table(TableBase):
         return _hold_lease(self._table.pause_compaction())
 
 
+@convert_method_errors
 class Snapshot(SnapshotBase[Table]):
     """A table at one `version`, with its `schema`.
 

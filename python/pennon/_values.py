@@ -166,6 +166,12 @@ def _build_scalars(values: list[Any], kind: str, types: set[type]) -> pa.Array:
         # pyarrow ignores the multiplier of a unit such as `100ms`.
         if re.search(r"\[\d", str(dtype := present_values[0].dtype)):
             raise ValueError(f"the unit of {dtype} has a multiplier")
+        if dtype == "datetime64[D]":
+            import numpy
+
+            # pyarrow refuses such scalars, and truncates the days of such an array to 32 bits.
+            days = numpy.array(values, dtype)
+            return pa.array(days.view("int64"), mask=numpy.isnat(days)).cast("int32").cast("date32")
         return pa.array(values)
     if kind in ("datetime", "time", "timedelta"):
         return _build_times(values, present_values, kind)

@@ -15,6 +15,8 @@ use pennon_core::{Error, Result, error};
 use pyo3::{IntoPyObjectExt, exceptions::PyRuntimeError, prelude::*};
 use tokio::runtime::{Builder, Runtime};
 
+pyo3::import_exception!(pennon._errors, ForkError);
+
 const MAX_WORKER_COUNT: usize = 4;
 const BACKGROUND_INTERVAL: Duration = Duration::from_millis(50);
 const BACKGROUND_DURATION: Duration = Duration::from_millis(1);
@@ -98,7 +100,7 @@ impl<T> Attached<T> {
 
     pub fn get_value(&self) -> PyResult<&T> {
         self.value.as_ref().filter(|_| self.executor.is_in_this_process()).ok_or_else(|| {
-            PyRuntimeError::new_err("a Pennon connection cannot be used after a fork; call pennon.connect in this process")
+            ForkError::new_err("a Pennon connection cannot be used after a fork; call pennon.connect in this process")
         })
     }
 

@@ -16,8 +16,10 @@ use crate::{
 };
 
 fn parse_transaction_id(text: &str) -> PyResult<TransactionId> {
-    text.parse().map(TransactionId).map_err(|cause| {
-        convert_error(error!(InvalidInput, "invalid transaction_id {text:?}: {cause}"))
+    // The catalog reads the time of an id from the timestamp of that version.
+    let id = text.parse().map(TransactionId).ok().filter(|id| id.0.get_version_num() == 7);
+    id.ok_or_else(|| {
+        convert_error(error!(InvalidInput, "invalid transaction_id {text:?}: it must be a version 7 UUID, as create_transaction_id() returns"))
     })
 }
 

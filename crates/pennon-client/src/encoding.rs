@@ -4,7 +4,7 @@ use std::{fs::File, io, ops::Range, os::unix::fs::FileExt, sync::Arc};
 
 use arrow::{
     array::{Array, ArrayRef, RecordBatch},
-    datatypes::{DataType, Schema},
+    datatypes::Schema,
     error::ArrowError,
     ipc::writer::StreamWriter,
 };
@@ -12,10 +12,8 @@ use bytes::Bytes;
 use pennon_core::{Error, Result, error};
 use pennon_rows::{IpcStreamDecoder, build_stream_error, check_batch_schema, hash_rows};
 
-use crate::run_computation;
+use crate::{run_computation, splitting::split_batch};
 
-/// The node makes its files of whole record batches.
-const TARGET_BATCH_BYTES: usize = 4 << 20;
 /// A spooling encoder moves its buffer to a temporary file at this size.
 const MAX_BUFFER_BYTES: usize = 32 << 20;
 
@@ -39,7 +37,6 @@ fn measure_batch(batch: &RecordBatch) -> usize {
 /// Copies record batches one at a time, so their memory may then be reused. Its methods block.
 pub struct RowEncoder {
     schema: Schema,
-    has_views: bool,
     writer: StreamWriter<Vec<u8>>,
     prefix: Spool,
     is_spooling: bool,
@@ -47,10 +44,8 @@ pub struct RowEncoder {
 
 impl RowEncoder {
     pub fn new(schema: Schema) -> Result<Self> {
-        let has_views = (schema.flattened_fields().iter())
-            .any(|field| matches!(field.data_type(), DataType::Utf8View | DataType::BinaryView));
         let writer = StreamWriter::try_new(Vec::new(), &schema).map_err(convert_arrow_error)?;
-        Ok(Self { schema, has_views, writer, prefix: Spool::default(), is_spooling: false })
+        Ok(Self { schema, writer, prefix: Spool::default(), is_spooling: false })
     }
 
     /// Keeps a long stream in a temporary file. What that file cannot take stays in memory.
@@ -61,17 +56,9 @@ impl RowEncoder {
     /// Fails with `InvalidInput` unless `batch` has the columns of the encoder's schema.
     pub fn push_batch(&mut self, batch: &RecordBatch) -> Result<()> {
         check_batch_schema(batch.schema_ref(), &self.schema)?;
-        // Each slice of a view array would carry all of the array's buffers.
-        let slice_count =
-            if self.has_views { 1 } else { measure_batch(batch) / TARGET_BATCH_BYTES + 1 };
-        let row_count = batch.num_rows();
-        let slice_row_count = row_count.div_ceil(slice_count).max(1);
-        for offset in (0..row_count).step_by(slice_row_count) {
-            let slice = batch.slice(offset, slice_row_count.min(row_count - offset));
-            self.writer.write(&slice).map_err(convert_arrow_error)?;
-            self.spool_full_buffer();
-        }
-        Ok(())
+        let write_part =
+            |part: &RecordBatch| self.writer.write(part).map(|()| self.spool_full_buffer());
+        split_batch(batch, write_part).map_err(convert_arrow_error)
     }
 
     fn spool_full_buffer(&mut self) {

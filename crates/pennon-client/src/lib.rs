@@ -29,6 +29,7 @@ mod request;
 mod router;
 mod sent_writes;
 mod snapshot;
+mod splitting;
 mod table;
 mod upload;
 mod write;

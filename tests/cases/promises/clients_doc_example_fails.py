@@ -1,4 +1,3 @@
-# expected-failure: strict
 """Runs the Python example of docs/clients.md, found through PENNON_SOURCE or the working directory,
 on 600 rows. Its last statement raises ValueError with pylance 15.
 """

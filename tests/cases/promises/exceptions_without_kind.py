@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A conflict in table.commit, and ordinary mistakes in the arguments of Python calls. These are
 CommitConflictError, ArrowInvalid, TypeError, OverflowError and ValueError.
 """

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A native update rewrites 60 MB in about 8 s, on a store with 8 MB/s. One serial job upserts one
 of its rows over REST, through another node than the primary. The control's job uses the native
 client.

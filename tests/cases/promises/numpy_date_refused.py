@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A numpy.datetime64 with the unit of days is refused as a value and as a key of a date32 column."""
 
 import numpy as np

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """50 tasks upsert one row, and another client deletes 50,000 rows by row id, that one included. No
 write has a base version. The control deletes by key.
 """

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A Lance client widens the key column, or adds a map column, while a Python table handle stays
 open.
 """

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """The client splits a write by row count, and not at all with string views. Writes of 370 to 410 MB
 are then refused by a 1 GiB node.
 """

@@ -1,4 +1,3 @@
-# expected-failure: strict
 # needs: cluster
 """A write gets a version 4 UUID as its transaction_id. REST answers InvalidInput at once, and
 Python should too.

@@ -17,13 +17,14 @@ use pennon_proto::service::method::PING;
 use pennon_transport::{Body, Channel};
 use tokio::{runtime::Handle, sync::watch, time::sleep};
 
-use super::peers::is_fetch;
+use super::peers::{is_fetch, method::FORWARD_WRITE};
 
 /// One task drives a connection, which limits it to about one core.
 const CONNECTION_COUNT: usize = 4;
 /// A waiting call probes the peer this often.
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 const PING_TIMEOUT: Duration = Duration::from_millis(1500);
+const CONNECTION_PING_INTERVAL: Duration = Duration::from_secs(2);
 const PING_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -110,7 +111,18 @@ impl PeerLink {
             };
             connection?;
         }
-        channel.call(method, body, timeout).await
+        // The peer may answer probes while this connection is dead. Pings that time out close it.
+        let ping_connection = async {
+            loop {
+                sleep(CONNECTION_PING_INTERVAL).await;
+                let _ = Box::pin(channel.call(PING, Body::default(), PING_TIMEOUT)).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            reply = channel.call(method, body, timeout) => reply,
+            never = ping_connection, if method == FORWARD_WRITE => never,
+        }
     }
 
     async fn wait_for_silence(self: &Arc<Self>) -> Error {

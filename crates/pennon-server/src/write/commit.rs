@@ -37,7 +37,7 @@ const KEY_READ_CONCURRENCY: usize = 4;
 const MIN_BULK_ROW_COUNT: usize = 8 * BATCH_ROW_COUNT;
 const FETCH_RETRY_DELAY: Duration = Duration::from_millis(20);
 const FETCH_RETRY_TIMEOUT: Duration = Duration::from_secs(10);
-const KEY_WAIT_TIMEOUT: Duration = Duration::from_secs(120);
+pub const KEY_WAIT_TIMEOUT: Duration = Duration::from_secs(120);
 /// The size of an integer key, until the keys of the rows to delete have been read.
 const ESTIMATED_KEY_BYTES: usize = 4;
 
@@ -235,7 +235,7 @@ impl<'a> Write<'a> {
     /// Commits rows that depend on no stored value, so that their files outlast a conflict.
     pub async fn commit_rows(
         &self,
-        claim: KeyClaim,
+        mut claim: KeyClaim,
         schemas: &Schemas,
         effect: Effect,
         fragments: &[NewFragment],
@@ -248,10 +248,18 @@ impl<'a> Write<'a> {
             match self.submit_rows(schemas, effect, fragments, rows, base_version, memory).await {
                 Err(error) if is_lost_race(&error) => {
                     // A delete has no files, which another schema could invalidate.
-                    let schemas = (effect != Effect::Delete).then_some(schemas);
-                    if !self.may_retry(schemas, attempt_count).await? {
+                    let file_schemas = (effect != Effect::Delete).then_some(schemas);
+                    if !self.may_retry(file_schemas, attempt_count).await? {
                         self.reserve_for_retry(claim, &error, None);
                         return Err(error);
+                    }
+                    // A claim on row ids excludes no write by key, so this one joins their queues.
+                    if let (RowSelector::RowIds(row_ids), 1) = (rows, attempt_count) {
+                        let keys = Box::pin(self.resolve_intent(schemas, effect, rows, memory))
+                            .await?
+                            .written_keys;
+                        drop(claim);
+                        claim = Box::pin(self.lock_keys(&keys, row_ids)).await?;
                     }
                 }
                 result => return result,

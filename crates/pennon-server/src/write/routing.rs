@@ -12,13 +12,16 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::{
     Caller, Transaction, WriteMode, WriteOptions, Writer,
-    commit::Write,
+    commit::{KEY_WAIT_TIMEOUT, Write},
     input::{Input, Segment},
     staging::MAX_INLINE_BYTES,
 };
 use crate::{cluster::peers::method, runtime::MemoryClass};
 
-const FORWARD_TIMEOUT: Duration = Duration::from_secs(5);
+/// Longer than the wait for keys, which this node would bypass by making the write itself. The call
+/// ends within seconds if the primary or the connection is silent.
+const FORWARD_TIMEOUT: Duration = KEY_WAIT_TIMEOUT.saturating_mul(2);
+const CANCEL_TIMEOUT: Duration = Duration::from_secs(5);
 /// A larger stream is committed by the node that receives it.
 const MAX_FORWARDED_BYTES: usize = 8 << 20;
 /// A delete of more rows runs on the background threads.
@@ -243,5 +246,5 @@ impl Drop for Forwarder<'_> {
 }
 
 async fn cancel_write(writer: Arc<Writer>, node_id: NodeId, id: TransactionId) -> Result<Bytes> {
-    writer.cluster.peers.call(node_id, CANCEL_WRITE, encode_message(&id)?, FORWARD_TIMEOUT).await
+    writer.cluster.peers.call(node_id, CANCEL_WRITE, encode_message(&id)?, CANCEL_TIMEOUT).await
 }

@@ -1,0 +1,79 @@
+//! Splits a record batch by size. The node decodes whole batches, and makes its files of them.
+
+use arrow::{
+    array::{Array, ArrayData, AsArray, RecordBatch, UInt64Array, make_array},
+    compute::take,
+    datatypes::DataType,
+    error::ArrowError,
+};
+use arrow_select::dictionary::garbage_collect_any_dictionary;
+use pennon_rows::count_rows_within;
+
+const TARGET_BATCH_BYTES: usize = 4 << 20;
+/// Values that rows share more often than this are not copied into each part.
+const MAX_EXPANSION_FACTOR: usize = 4;
+
+/// Passes consecutive parts of `batch` to `write_part`.
+pub(crate) fn split_batch(
+    batch: &RecordBatch,
+    mut write_part: impl FnMut(&RecordBatch) -> Result<(), ArrowError>,
+) -> Result<(), ArrowError> {
+    let count_rows =
+        |rows: &RecordBatch, max_bytes| count_rows_within(rows, rows.schema_ref(), max_bytes);
+    let total_count = batch.num_rows();
+    if total_count == 0 {
+        return Ok(());
+    }
+    if batch.get_array_memory_size() <= TARGET_BATCH_BYTES {
+        return write_part(batch);
+    }
+    // A slice of a view array or a dictionary carries all values of the whole array.
+    let mut compacted_indices = Vec::new();
+    for index in 0..batch.num_columns() {
+        let column = batch.project(&[index])?;
+        let fields = column.schema_ref().flattened_fields();
+        let has_type =
+            |is_match: fn(&DataType) -> bool| fields.iter().any(|it| is_match(it.data_type()));
+        let has_views = has_type(|it| matches!(it, DataType::Utf8View | DataType::BinaryView));
+        if has_views || has_type(|it| matches!(it, DataType::Dictionary(..))) {
+            let max_bytes = MAX_EXPANSION_FACTOR * column.get_array_memory_size();
+            if count_rows(&column, max_bytes) == total_count {
+                compacted_indices.push(index);
+            } else if has_views {
+                return write_part(batch);
+            }
+        }
+    }
+    let (mut offset, mut row_count) = (0, total_count);
+    while offset < total_count {
+        // Measuring all remaining rows for each part would take quadratic time.
+        let candidates = batch.slice(offset, (2 * row_count).min(total_count - offset));
+        row_count = count_rows(&candidates, TARGET_BATCH_BYTES);
+        let (schema, mut columns, _) = batch.slice(offset, row_count).into_parts();
+        for &index in &compacted_indices {
+            // Unlike a slice, the result has no elements of other rows' lists.
+            let rows =
+                take(&columns[index], &UInt64Array::from_iter_values(0..row_count as u64), None)?;
+            columns[index] = make_array(remove_unused_values(rows.to_data())?);
+        }
+        write_part(&RecordBatch::try_new(schema, columns)?)?;
+        offset += row_count;
+    }
+    Ok(())
+}
+
+fn remove_unused_values(data: ArrayData) -> Result<ArrayData, ArrowError> {
+    Ok(match data.data_type() {
+        DataType::Utf8View => make_array(data).as_string_view().gc().into_data(),
+        DataType::BinaryView => make_array(data).as_binary_view().gc().into_data(),
+        DataType::Dictionary(..) => {
+            garbage_collect_any_dictionary(make_array(data).as_any_dictionary())?.to_data()
+        }
+        _ if data.child_data().is_empty() => data,
+        _ => {
+            let children = data.child_data().iter().cloned().map(remove_unused_values);
+            let children = children.collect::<Result<_, _>>()?;
+            data.into_builder().child_data(children).build()?
+        }
+    })
+}
