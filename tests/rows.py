@@ -46,7 +46,9 @@ def scan_keys(table: RemoteTable) -> list[int]:
 def scan_and_check_take(table: RemoteTable, dataset: lance.LanceDataset) -> pa.Table:
     """Scans `dataset`, asserts that `take` returns the same rows, and returns them with ids."""
     scanned = dataset.to_table(with_row_id=True)
-    taken = table.take(row_ids=scanned["_rowid"].to_pylist(), version=dataset.version)
+    taken = table.take(
+        row_ids=scanned["_rowid"].to_pylist(), version=dataset.version, table_id=table.get_id()
+    )
     assert taken.select(scanned.column_names).to_pylist() == scanned.to_pylist()
     return scanned
 

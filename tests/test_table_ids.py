@@ -278,3 +278,20 @@ def test_overwrite_with_table_id_fails_if_the_table_is_replaced_during_the_uploa
     assert scan_keys(target) == [1, 2]
     target.create(make_rows([9]), mode="overwrite", table_id=target.get_id())
     assert scan_keys(target) == [9]
+
+
+@pytest.mark.parametrize(
+    "replace_table", [replace_by_overwrite, replace_by_drop, replace_by_renames]
+)
+def test_pinned_read_needs_the_id_only_for_a_version_of_the_earlier_table(
+    cluster, target, replace_table
+):
+    target.insert(make_rows([3]))
+    replace_table(cluster, target)
+    assert [target.insert(make_rows([key])) for key in [4, 5]] == [2, 3]
+    with pytest.raises(ApiError, match="table_id"):
+        target.take(keys=[1], version=2)
+    with pytest.raises(ApiError, match="table_id"):
+        target.post("count_rows", {"version": 1})
+    assert target.take(keys=[4], version=2, table_id=target.get_id()).num_rows == 1
+    assert target.take(keys=[5], version=3).num_rows == 1

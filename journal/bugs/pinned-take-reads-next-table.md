@@ -12,13 +12,20 @@ Only writes checked whether a name had meant another table.
 
 ## Fix
 
-`take` and `count_rows` with a `version` make the same check. The routes by which Lance clients open a version
-cannot, since those clients send no table id.
+The catalog records the highest version with which a table left each name. Without `table_id`, `take` and
+`count_rows` are refused up to that version. The routes by which Lance clients open a version cannot be, since
+those clients send no table id.
+
+The first fix used the check of writes, which counts every name as reused after a restore. It refused all
+pinned reads of a restored cluster, as `tests/test_releases.py` showed. Reads therefore trust a name whose
+reuse is not on record: one before format 4 or before a restore, or one evicted from the 100,000 names.
 
 ## Tests
 
-The case `pinned_take_reads_next_table`.
+The case `pinned_take_reads_next_table`, and
+`test_pinned_read_needs_the_id_only_for_a_version_of_the_earlier_table`. The helper `scan_and_check_take` now
+sends `table_id`, because a test registers three tables with equal versions under one name.
 
 ## Cost
 
-Such a request needs `table_id` if the name was reused or the catalog was restored.
+Two maps in the catalog's state.

@@ -172,6 +172,9 @@ pub struct ClusterMetadata {
     /// [`TableInfo`], whose encoding released clients read.
     #[serde(deserialize_with = "crate::stored_format::added_in_version_3")]
     pub tables_with_reused_name: OrdSet<TableId>,
+    /// For each table, the highest version that another table is known to have had under its name.
+    #[serde(deserialize_with = "crate::stored_format::added_in_version_4")]
+    pub former_head_versions: OrdMap<TableId, Version>,
 }
 
 impl ClusterMetadata {

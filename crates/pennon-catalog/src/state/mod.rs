@@ -12,6 +12,7 @@ mod default_retention;
 mod deleted_names;
 mod deletion_marks;
 mod exports;
+mod former_heads;
 mod garbage;
 mod import;
 mod initial_placement;

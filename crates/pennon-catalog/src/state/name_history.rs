@@ -9,9 +9,9 @@ use pennon_core::{TableId, TableInfo, TableName, stored_format::FormatVersion};
 use pennon_proto::catalog::MetadataChange;
 use serde::{Deserialize, Serialize};
 
-use super::{CatalogState, RestoreStatus};
+use super::{CatalogState, RestoreStatus, former_heads::FormerHeads};
 
-const MAX_NAME_COUNT: usize = 100_000;
+pub(super) const MAX_NAME_COUNT: usize = 100_000;
 
 /// The names that a table with a version has left.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -19,6 +19,8 @@ pub(super) struct NameHistory {
     /// By the hash of the name: the table that had it, or `None` if several did.
     former_tables: OrdMap<u64, Option<TableId>>,
     has_overflowed: bool,
+    #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_4")]
+    former_heads: FormerHeads,
 }
 
 impl NameHistory {
@@ -34,7 +36,7 @@ impl NameHistory {
     }
 
     pub(super) fn mark_incomplete(&mut self) {
-        *self = Self { former_tables: OrdMap::new(), has_overflowed: true };
+        (self.former_tables, self.has_overflowed) = (OrdMap::new(), true);
     }
 
     fn is_name_reused(&self, name: &TableName, table_id: TableId) -> bool {
@@ -58,6 +60,21 @@ impl CatalogState {
         }
         if let Some(info) = old_info.filter(|info| info.is_created && !info.name.is_staged()) {
             self.name_history.record_former_name(&info.name, table_id);
+            let removed_table = self.removed_tables.get(&table_id).map(|removed| &removed.table);
+            let table = self.tables.get(&table_id).or(removed_table);
+            if let Some(table) = table.filter(|_| !self.is_replaying_version_3()) {
+                let version = table.history.get_head().version;
+                self.name_history.former_heads.record_head(
+                    hash_name(&info.name),
+                    table_id,
+                    version,
+                );
+            }
+        }
+        let former_heads = &self.name_history.former_heads;
+        let version = new_name.and_then(|name| former_heads.find_head(hash_name(name), table_id));
+        if version != self.metadata.former_head_versions.get(&table_id).copied() {
+            self.change_metadata(MetadataChange::FormerHead(table_id, version));
         }
         self.update_name_reuse(table_id, new_name);
     }
@@ -80,7 +97,7 @@ impl CatalogState {
             || previous_version < FormatVersion::V3
                 && self.next_table_id > self.get_first_table_id()
         {
-            self.name_history = NameHistory { former_tables: OrdMap::new(), has_overflowed: true };
+            self.name_history.mark_incomplete();
             self.update_all_name_reuse();
         }
     }

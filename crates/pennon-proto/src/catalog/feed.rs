@@ -74,6 +74,7 @@ pub enum MetadataChange {
     Placement(TableId, Option<Arc<TablePlacement>>),
     ApiKey(ApiKeyHash, Option<ApiKeyInfo>),
     NameReuse { table_id: TableId, is_reused: bool },
+    FormerHead(TableId, Option<Version>),
 }
 
 impl MetadataChange {
@@ -101,6 +102,9 @@ impl MetadataChange {
             }
             Self::Placement(table_id, value) => {
                 set_entry(&mut metadata.placements, table_id, value)
+            }
+            Self::FormerHead(table_id, version) => {
+                set_entry(&mut metadata.former_head_versions, table_id, version)
             }
             Self::ApiKey(hash, info) => set_entry(&mut metadata.api_keys, hash, info),
             Self::NameReuse { table_id, is_reused: true } => {

@@ -298,20 +298,31 @@ impl Call {
     /// `depends_on_read` through them must identify the table that it read.
     pub async fn resolve_written_table(&self, depends_on_read: bool) -> Result<Arc<TableInfo>> {
         let info = self.resolve_table(Permission::Write).await?;
-        if depends_on_read {
-            self.check_table_identified(&info)?;
-        }
+        let is_identified = || {
+            let catalog = &self.services.cluster.catalog;
+            self.expected_table_id.is_some()
+                || catalog
+                    .read_metadata(|metadata| metadata.is_name_unambiguous(&info.name, info.id))
+        };
+        ensure!(
+            !depends_on_read || is_identified(),
+            InvalidInput,
+            "the name {} may have meant another table, so a write with a base version or row ids needs {TABLE_ID}: the {TABLE_ID_HEADER} header of the read that gave them",
+            info.name
+        );
         Ok(info)
     }
 
-    /// Fails if a version or a row id of the request may belong to an earlier table of the name.
-    pub fn check_table_identified(&self, info: &TableInfo) -> Result<()> {
+    /// Fails if the `version` of a read may be that of an earlier table of the name.
+    pub fn check_pinned_version(&self, info: &TableInfo, version: Option<Version>) -> Result<()> {
+        let Some(version) = version.filter(|_| self.expected_table_id.is_none()) else {
+            return Ok(());
+        };
         let catalog = &self.services.cluster.catalog;
         ensure!(
-            self.expected_table_id.is_some()
-                || catalog.read_metadata(|it| it.is_name_unambiguous(&info.name, info.id)),
+            catalog.read_metadata(|it| it.former_head_versions.get(&info.id) < Some(&version)),
             InvalidInput,
-            "the name {} may have meant another table, so a request with a version, or a write with row ids, needs {TABLE_ID}: the {TABLE_ID_HEADER} header of the read that gave them",
+            "an earlier table named {} also had version {version}, so a read of it needs {TABLE_ID}: the {TABLE_ID_HEADER} header of the reply that gave the version",
             info.name
         );
         Ok(())

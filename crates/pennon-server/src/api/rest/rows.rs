@@ -383,9 +383,7 @@ async fn take_from_table(
     request: &TakeRequest,
     info: Arc<TableInfo>,
 ) -> Result<Response> {
-    if request.version.is_some() {
-        call.check_table_identified(&info)?;
-    }
+    call.check_pinned_version(&info, request.version)?;
     let mut rows = parse_row_selector(request.row_ids.clone(), request.keys.as_deref())?;
     if let RowSelector::Keys(keys) = &rows {
         rows = convert_keys(call, keys, &*get_schemas(call, &info, request.version).await?)?;

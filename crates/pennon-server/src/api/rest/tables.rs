@@ -168,9 +168,7 @@ pub(super) async fn count_rows(
     }
     let version = request.version.map(parse_version).transpose()?;
     let (info, state) = read_table_state(&call, version).await?;
-    if version.is_some() {
-        call.check_table_identified(&info)?;
-    }
+    call.check_pinned_version(&info, version)?;
     Ok(Json(state.count_live_rows()))
 }
 
