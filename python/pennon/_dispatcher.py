@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import asyncio
 import itertools
+import threading
 from typing import Any, TypeVar
 from weakref import WeakKeyDictionary
 
@@ -31,6 +32,16 @@ class _Dispatcher:
 
 
 _dispatchers: WeakKeyDictionary[asyncio.AbstractEventLoop, _Dispatcher] = WeakKeyDictionary()
+
+
+def get_task_key() -> int:
+    """Identifies the calling asyncio task, or else the thread, for the native module."""
+    try:
+        task = asyncio.current_task()
+    except RuntimeError:
+        task = None
+    # A new task can have the address of a finished one.
+    return hash((id(task), task.get_name()) if task else threading.get_ident()) % 2**64
 
 
 async def run_call(call: _native.Call[T]) -> T:

@@ -1,7 +1,7 @@
 //! Tables, snapshots and leases.
 
 use parking_lot::Mutex;
-use pennon_client::{FetchedRows, WriteOperation, run_computation};
+use pennon_client::{FetchedRows, WriteOperation, run_as_task, run_computation};
 use pennon_core::{CommitResult, Result, TransactionId, Version, error};
 use pennon_proto::{catalog::VersionRange, service::VersionSelector};
 use pyo3::prelude::*;
@@ -41,12 +41,15 @@ impl Table {
         write: impl FnOnce(pennon_client::Table, TransactionId) -> F + Send + 'static,
     ) -> PyResult<Call> {
         let transaction_id = transaction_id.map(parse_transaction_id).transpose()?;
+        let task_key = Python::attach(|python| {
+            python.import("pennon._dispatcher")?.call_method0("get_task_key")?.extract()
+        })?;
         self.0.prepare_call(|table| async move {
             let transaction_id = match transaction_id {
                 Some(transaction_id) => transaction_id,
                 None => table.get_client().start_transaction().await,
             };
-            let result = write(table, transaction_id).await?;
+            let result = run_as_task(task_key, write(table, transaction_id)).await?;
             Ok((result.version.0, result.row_ids.iter().map(|row_id| row_id.0).collect::<Vec<_>>()))
         })
     }

@@ -35,6 +35,7 @@ mod upload;
 mod write;
 mod write_channel;
 mod write_window;
+mod writer_ids;
 
 pub use bootstrap::fetch_cluster_status;
 pub use client::{Client, CreateTableOptions, ExtraAttemptCounts};
@@ -55,3 +56,4 @@ pub use pennon_proto::service::{
 pub use pennon_transport::TlsConfig;
 pub use snapshot::Snapshot;
 pub use table::Table;
+pub use writer_ids::run_as_task;

@@ -33,6 +33,7 @@ use crate::{
     options::MAX_TIMEOUT,
     request::{Request, RetryState},
     sent_writes::SentWrites,
+    writer_ids::WriterIds,
 };
 
 /// Every client learns of a placement change or a failed node at the same time, so each waits a
@@ -87,6 +88,7 @@ pub(crate) struct TableEntry {
     pub linearized_count: AtomicU64,
     /// Whether the table's id is in `Router::external_table_ids`.
     pub has_external_client: AtomicBool,
+    pub writer_ids: WriterIds,
 }
 
 pub(crate) struct Router {

@@ -94,7 +94,8 @@ impl Table {
         mut operation: WriteOperation,
         prefix: Spool,
     ) -> Result<CommitResult> {
-        let (table_id, writer_id) = (self.get_id(), self.client.writer_id);
+        let writer = self.entry.writer_ids.start_write(self.client.writer_id);
+        let (table_id, writer_id) = (self.get_id(), writer.writer_id);
         let parameters = (table_id, base_version, std::mem::discriminant(&operation));
         let rows = get_operation_rows(&mut operation)
             .map(|suffix| EncodedRows { prefix: prefix.clone(), suffix: suffix.clone() });
@@ -105,7 +106,9 @@ impl Table {
         let message = WriteRequest { table_id, transaction_id, writer_id, base_version, operation };
         let request =
             Request::new_row_write(&self.client.router, UploadTarget::Write(message), prefix)?;
-        self.send_write(transaction_id, request, hash_request).await
+        self.send_write(transaction_id, request, hash_request)
+            .await
+            .inspect(|_| writer.record_commit())
     }
 
     /// As [`Self::write`], for an append, delete or update whose files a Lance client has written.

@@ -127,9 +127,13 @@ pub(super) struct FrameReader {
 
 impl FrameReader {
     /// The partly received messages that hold a reservation, the least recently continued first.
-    pub fn iter_reserved_messages(&self) -> impl Iterator<Item = Progress> {
+    /// Each comes with its whole size.
+    pub fn iter_reserved_messages(&self) -> impl Iterator<Item = (Progress, usize)> {
         let messages = self.partial_messages.iter().filter(|message| message.reservation.is_some());
-        messages.map(|message| (message.request_id, message.missing_size))
+        messages.map(|message| {
+            let size = message.missing_size + message.buffer.as_ref().map_or(0, Vec::len);
+            ((message.request_id, message.missing_size), size)
+        })
     }
 
     /// Reads once, and returns false at the end of the stream. Call it only after

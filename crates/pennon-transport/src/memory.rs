@@ -35,6 +35,11 @@ pub trait MemoryLimiter: Send + Sync {
 
     /// Whether other work needs the memory that slow clients hold.
     fn is_contended(&self) -> bool;
+
+    /// Whether other work needs the memory that a partly sent request of `size_bytes` holds.
+    fn is_request_memory_contended(&self, _size_bytes: usize) -> bool {
+        self.is_contended()
+    }
 }
 
 /// One permit for each byte.
@@ -93,7 +98,7 @@ impl StallMonitor {
         context: &mut Context<'_>,
         progress: Progress,
         stall_timeout: Duration,
-        limiter: &dyn MemoryLimiter,
+        is_contended: &dyn Fn() -> bool,
     ) -> Poll<io::Result<()>> {
         ready!(self.timer.poll_unpin(context));
         let interval = CHECK_INTERVAL.min(stall_timeout);
@@ -106,7 +111,7 @@ impl StallMonitor {
             if previous == progress { self.idle_duration + interval } else { Duration::ZERO };
         let message = if self.idle_duration >= stall_timeout {
             format!("a transfer moved no byte for {stall_timeout:?}")
-        } else if self.slow_interval_count >= MAX_SLOW_INTERVAL_COUNT && limiter.is_contended() {
+        } else if self.slow_interval_count >= MAX_SLOW_INTERVAL_COUNT && is_contended() {
             "a slow transfer holds memory that other requests need".into()
         } else {
             return Poll::Ready(Ok(()));

@@ -141,7 +141,9 @@ where
     /// Resolves once a transfer that holds memory of the shared budget has stalled.
     fn poll_stall(&mut self, context: &mut Context<'_>) -> Poll<io::Error> {
         let (stall_timeout, memory) = (self.options.stall_timeout, &*self.options.memory);
-        let mut poll_monitor = |monitor: &mut Option<Box<StallMonitor>>, progress| {
+        let mut poll_monitor = |monitor: &mut Option<Box<StallMonitor>>,
+                                progress,
+                                is_contended: &dyn Fn() -> bool| {
             let Some(progress) = progress else {
                 *monitor = None;
                 return Ok(false);
@@ -149,16 +151,25 @@ where
             let monitor =
                 monitor.get_or_insert_with(|| Box::new(StallMonitor::new(progress, stall_timeout)));
             let mut has_waited = false;
-            while monitor.poll_interval(context, progress, stall_timeout, memory)?.is_ready() {
+            while monitor.poll_interval(context, progress, stall_timeout, is_contended)?.is_ready()
+            {
                 has_waited = true;
             }
             io::Result::Ok(has_waited)
         };
-        let request_progress = self.reader.iter_reserved_messages().next();
+        let request_progress = self.reader.iter_reserved_messages().next().map(|it| it.0);
+        let is_request_contended = || {
+            self.reader
+                .iter_reserved_messages()
+                .any(|(_, size)| memory.is_request_memory_contended(size))
+        };
         let reply_progress =
             (!self.send_queue.is_empty()).then(|| (0, self.send_queue.get_sent_size()));
-        let has_waited = poll_monitor(&mut self.request_monitor, request_progress)
-            .and_then(|_| poll_monitor(&mut self.reply_monitor, reply_progress));
+        let has_waited =
+            poll_monitor(&mut self.request_monitor, request_progress, &is_request_contended)
+                .and_then(|_| {
+                    poll_monitor(&mut self.reply_monitor, reply_progress, &|| memory.is_contended())
+                });
         match has_waited {
             Ok(true) => self.send_queue.copy_queued_parts(),
             Ok(false) => {}

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """commit_transaction gets `removed_fragment_ids` twice inside `transaction`. A repeated JSON field
 must get InvalidInput, but the first is dropped and the commit is acknowledged with half of its
 deletes. `--control` sends one list.

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """One serial job upserts one row. A REST update of the vectors of 3,000 rows (9 MB) with no base
 version includes that row, and is sent to each node. The control sends 2,500 rows.
 """

@@ -1,4 +1,3 @@
-# expected-failure: strict
 # needs: cluster
 """16 asyncio tasks increment one counter with the retry loop of docs/writes.md, which promises
 oldest first. With one connection for each task they take turns. With one shared connection they

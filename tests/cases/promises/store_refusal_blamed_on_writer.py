@@ -1,4 +1,3 @@
-# expected-failure: strict
 """The store answers 501 to the PUT of an append. The control has the store answer 403."""
 
 import pyarrow as pa

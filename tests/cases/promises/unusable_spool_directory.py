@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A node that cannot create files in data_dir is ready, logs nothing, and refuses every REST write
 over 64 KiB. A full disk has the same effect.
 """

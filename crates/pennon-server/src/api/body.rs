@@ -82,7 +82,8 @@ pub async fn read_reserved_body<E: Display>(
             Err(_) => {}
         }
         progress.check_progress(
-            reservation.get_size_bytes() > 0 && memory.is_contended(MemoryClass::Request),
+            reservation.get_size_bytes() > 0
+                && memory.is_pool_contended(MemoryClass::Request, reservation.get_size_bytes()),
         )?;
     }
 }

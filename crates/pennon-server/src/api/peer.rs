@@ -47,6 +47,9 @@ pub async fn handle_peer_method(services: &Arc<Services>, method: u8, body: Byte
             encode_message(&keys.map(|key| services.pages.cache.contains(key)).collect::<Vec<_>>())
         }
         GET_LOAD_REPORT => encode_message(&*services.cluster.catalog.get_load_report()),
+        CLAIM_KEYS => {
+            encode_message(&services.writer.serve_claim_request(decode_message(&body)?).await?)
+        }
         LANCE_COMMIT => lance_commit::handle_peer_request(&services.committer, body).await,
         _ => Err(error!(Unsupported, "method {method} is not served by a cache node")),
     }

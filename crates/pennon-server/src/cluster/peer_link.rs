@@ -17,7 +17,10 @@ use pennon_proto::service::method::PING;
 use pennon_transport::{Body, Channel};
 use tokio::{runtime::Handle, sync::watch, time::sleep};
 
-use super::peers::{is_fetch, method::FORWARD_WRITE};
+use super::peers::{
+    is_fetch,
+    method::{CLAIM_KEYS, FORWARD_WRITE},
+};
 
 /// One task drives a connection, which limits it to about one core.
 const CONNECTION_COUNT: usize = 4;
@@ -121,7 +124,7 @@ impl PeerLink {
         tokio::select! {
             biased;
             reply = channel.call(method, body, timeout) => reply,
-            never = ping_connection, if method == FORWARD_WRITE => never,
+            never = ping_connection, if matches!(method, FORWARD_WRITE | CLAIM_KEYS) => never,
         }
     }
 

@@ -36,6 +36,8 @@ pub mod method {
     pub const GET_LOAD_REPORT: u8 = 77;
     /// A `WriteRequest` and the hash of its API key, if that is revocable, to its `CommitResult`.
     pub const FORWARD_WRITE: u8 = 80;
+    /// Served by `Writer::serve_claim_request`.
+    pub const CLAIM_KEYS: u8 = 83;
     /// Served by `lance_commit::handle_peer_request`.
     pub const LANCE_COMMIT: u8 = 95;
 }

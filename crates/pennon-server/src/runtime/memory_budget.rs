@@ -317,11 +317,14 @@ impl MemoryBudget {
     /// Whether a reservation is waiting, or was just refused, in a pool that `class` uses. Slow
     /// clients then lose their memory.
     pub fn is_contended(&self, class: MemoryClass) -> bool {
-        [0, usize::MAX].into_iter().any(|size_bytes| {
-            let pool = self.get_pool(self.select_pool(class, size_bytes));
-            pool.waiter_count.load(SeqCst) > 0
-                || pool.refused_at.lock().is_some_and(|time| time.elapsed() < CONTENTION_DURATION)
-        })
+        [0, usize::MAX].into_iter().any(|size_bytes| self.is_pool_contended(class, size_bytes))
+    }
+
+    /// As [`Self::is_contended`], for only the pool that holds a reservation of `size_bytes`.
+    pub fn is_pool_contended(&self, class: MemoryClass, size_bytes: usize) -> bool {
+        let pool = self.get_pool(self.select_pool(class, size_bytes));
+        pool.waiter_count.load(SeqCst) > 0
+            || pool.refused_at.lock().is_some_and(|time| time.elapsed() < CONTENTION_DURATION)
     }
 
     /// A budget over a cache with no disk tier.

@@ -18,6 +18,10 @@ impl MemoryLimiter for TransportMemory {
         Ok(Box::new(self.0.try_reserve(MemoryClass::Reply, size_bytes)?))
     }
 
+    fn is_request_memory_contended(&self, size_bytes: usize) -> bool {
+        self.0.is_pool_contended(MemoryClass::Message, size_bytes)
+    }
+
     fn is_contended(&self) -> bool {
         [MemoryClass::Message, MemoryClass::Miss, MemoryClass::Reply]
             .into_iter()

@@ -17,8 +17,12 @@ use std::{
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use pennon_core::{KeyList, NewFragment, RowId, Version};
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use tokio::{sync::Notify, time::timeout};
+use tokio::{
+    sync::{Notify, oneshot},
+    time::timeout,
+};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// How long the keys of a rejected write stay reserved for its writer's retry.
@@ -31,6 +35,7 @@ const MAX_QUEUED_HASH_COUNT: usize = 4096;
 const IDLE_CAPACITY: usize = 16;
 
 /// The sorted, distinct hashes of a write's keys or row ids. A collision only delays a write.
+#[derive(Clone, Serialize, Deserialize)]
 pub struct KeyHashes(Vec<u32>);
 
 impl KeyHashes {
@@ -108,6 +113,8 @@ pub struct KeyClaim {
     sequence_number: SequenceNumber,
     /// Left by the attempt that this write retries.
     pub rejected_rows: Option<Box<RejectedRows>>,
+    /// Dropping it releases the same keys on the table's primary.
+    pub remote_guard: Option<oneshot::Sender<()>>,
 }
 
 impl KeyArbiter {
@@ -138,7 +145,7 @@ impl KeyArbiter {
             state.wake_waiters(&key_hashes, |_| false);
             rejected_rows = rows;
         }
-        KeyClaim { arbiter: self.clone(), sequence_number, rejected_rows }
+        KeyClaim { arbiter: self.clone(), sequence_number, rejected_rows, remote_guard: None }
     }
 
     pub fn has_reservation(&self, writer_id: u64) -> bool {
@@ -240,6 +247,10 @@ impl State {
 }
 
 impl KeyClaim {
+    pub fn clone_key_hashes(&self) -> KeyHashes {
+        self.arbiter.0.lock().claims[&self.sequence_number].key_hashes.clone()
+    }
+
     /// Waits until no other write holds one of the keys and no older one waits for them. An error
     /// of `check_conflicts` ends the wait. It runs once the keys are locked, and at times before.
     pub async fn lock_keys<E>(

@@ -261,6 +261,7 @@ impl<'a> Write<'a> {
                         drop(claim);
                         claim = Box::pin(self.lock_keys(&keys, row_ids)).await?;
                     }
+                    self.lock_keys_on_primary(&mut claim).await?;
                 }
                 result => return result,
             }

@@ -92,7 +92,7 @@ impl Write<'_> {
             memory.require_commit(key_size.estimate_list_bytes())?;
             memory.release_spare_bytes();
         }
-        let claim = self.lock_claim(claim, &keys, &[], || None).await?;
+        let mut claim = self.lock_claim(claim, &keys, &[], || None).await?;
         drop(keys);
         let mut merged: Vec<Option<MergedSegment>> = segments.iter().map(|_| None).collect();
         let (mut attempt_count, mut validated_at) = (0, Instant::now());
@@ -121,6 +121,7 @@ impl Write<'_> {
                         self.reserve_for_retry(claim, &error, None);
                         return Err(error);
                     }
+                    self.lock_keys_on_primary(&mut claim).await?;
                     // `Expired` may refer to a file, so it keeps no segment.
                     let is_expired = error.kind == ErrorKind::Expired;
                     for segment in &mut merged {

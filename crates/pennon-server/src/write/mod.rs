@@ -14,6 +14,7 @@ mod inserted_rows;
 mod keys;
 mod memory;
 mod merge;
+mod remote_claims;
 mod routing;
 mod spooled_rows;
 mod staging;

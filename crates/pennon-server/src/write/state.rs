@@ -21,6 +21,7 @@ use super::{
     arbiter::KeyArbiter,
     input::{Input, SegmentLimits, SpoolDirectory},
     memory::WorkingMemory,
+    remote_claims::RemoteClaims,
 };
 use crate::{
     CacheConfig,
@@ -70,6 +71,7 @@ pub struct Writer {
     /// A large write is split into files of at most this many bytes of rows.
     pub(super) max_file_bytes: usize,
     pub(super) store_outage_started_at: Mutex<Option<tokio::time::Instant>>,
+    pub(super) remote_claims: RemoteClaims,
     table_states: Mutex<HashMap<TableId, Arc<TableWriteState>>>,
 }
 
@@ -104,9 +106,11 @@ impl Writer {
                 spool_path,
                 config.upload_spool_bytes,
                 runtime.memory.clone(),
+                runtime.failures.clone(),
             ),
             max_file_bytes: MAX_FILE_BYTES.min(max_request_bytes / FILE_MEMORY_DIVISOR),
             store_outage_started_at: Mutex::default(),
+            remote_claims: RemoteClaims::default(),
             table_states: Mutex::default(),
             cluster,
             runtime,
@@ -123,6 +127,7 @@ impl Writer {
             let node_count =
                 self.cluster.catalog.read_metadata(|metadata| metadata.cache_nodes.len());
             self.shared_uploader.set_node_count(node_count);
+            self.remote_claims.release_expired_claims();
             self.table_states.lock().retain(|&table_id, state| {
                 self.tables.get_table(table_id).is_some()
                     || Arc::strong_count(state) > 1

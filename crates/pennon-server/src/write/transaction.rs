@@ -179,7 +179,9 @@ impl Transaction {
         write: impl Future<Output = Result<CommitResult>>,
     ) -> Result<CommitResult> {
         let outcome = match catch_panic(write).await {
-            Err(error) if !error.kind.is_transient() => self.reject(table_id, error).await,
+            Err(error) if !error.kind.is_transient() => {
+                self.reject(table_id, error.attribute_to_service()).await
+            }
             outcome => outcome,
         };
         outcome.map_err(|error| match has_no_effect(&error) && self.may_have_landed.load(Relaxed) {

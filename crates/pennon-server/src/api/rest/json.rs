@@ -1,12 +1,12 @@
 //! JSON bodies. Every field must be known to the route, and occur once.
 
-use std::fmt;
+use std::{collections::BTreeSet, fmt};
 
 use axum::extract::{FromRequest, Request};
 use pennon_core::{Error, Result, ensure, error};
 use serde::{
     Deserialize, Deserializer,
-    de::{self, DeserializeOwned, MapAccess, Visitor},
+    de::{self, DeserializeOwned, MapAccess, SeqAccess, Visitor},
 };
 use serde_json::{Map, Value};
 
@@ -68,35 +68,53 @@ fn build_body_error(cause: impl fmt::Display) -> Error {
     error!(InvalidInput, "the JSON body is not valid for this route: {cause}")
 }
 
-fn parse_fields(text: &[u8]) -> Result<Map<String, Value>> {
-    struct FieldVisitor;
+/// Any JSON value in which no object has a field twice. A `Value` would keep only the last.
+struct UniqueFields;
 
-    impl<'de> Visitor<'de> for FieldVisitor {
-        type Value = Map<String, Value>;
+impl<'de> Deserialize<'de> for UniqueFields {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_any(Self)
+    }
+}
 
-        fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-            formatter.write_str("an object")
+macro_rules! accept_scalars {
+    ($($method:ident($($value:ty)?)),*) => {$(
+        fn $method<E>(self $(, _: $value)?) -> Result<Self, E> {
+            Ok(self)
         }
+    )*};
+}
 
-        fn visit_unit<E>(self) -> Result<Self::Value, E> {
-            Ok(Map::new())
-        }
+impl<'de> Visitor<'de> for UniqueFields {
+    type Value = Self;
 
-        fn visit_map<A: MapAccess<'de>>(self, mut entries: A) -> Result<Self::Value, A::Error> {
-            let mut fields = Map::new();
-            while let Some((name, value)) = entries.next_entry::<String, _>()? {
-                if fields.insert(name.clone(), value).is_some() {
-                    return Err(de::Error::custom(format!("duplicate field `{name}`")));
-                }
-            }
-            Ok(fields)
-        }
+    accept_scalars! { visit_unit(), visit_bool(bool), visit_str(&str) }
+    accept_scalars! { visit_i64(i64), visit_u64(u64), visit_f64(f64) }
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("a JSON value")
     }
 
-    let mut parser =
-        serde_json::Deserializer::from_slice(if text.is_empty() { b"{}" } else { text });
-    let fields = parser.deserialize_any(FieldVisitor).map_err(build_body_error)?;
-    parser.end().map(|()| fields).map_err(build_body_error)
+    fn visit_seq<A: SeqAccess<'de>>(self, mut elements: A) -> Result<Self, A::Error> {
+        while elements.next_element::<Self>()?.is_some() {}
+        Ok(self)
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, mut entries: A) -> Result<Self, A::Error> {
+        let mut names = BTreeSet::new();
+        while let Some((name, Self)) = entries.next_entry::<String, Self>()? {
+            if let Some(name) = names.replace(name) {
+                return Err(de::Error::custom(format!("duplicate field `{name}`")));
+            }
+        }
+        Ok(self)
+    }
+}
+
+fn parse_fields(text: &[u8]) -> Result<Map<String, Value>> {
+    let text = if text.is_empty() { b"{}" } else { text };
+    serde_json::from_slice::<UniqueFields>(text).map_err(build_body_error)?;
+    serde_json::from_slice(text).map(Option::unwrap_or_default).map_err(build_body_error)
 }
 
 /// Lance clients send some parameters both in the query and in the body.

@@ -12,9 +12,9 @@ use std::{
 };
 
 use bytes::Bytes;
-use pennon_core::{Result, ensure, error};
+use pennon_core::{Error, ErrorKind, Result, ensure, error};
 
-use crate::runtime::{MemoryBudget, TrackedMemory};
+use crate::runtime::{FailureLog, MemoryBudget, TrackedMemory};
 
 /// A smaller spool has no file, and a larger one writes at least this much at a time.
 pub(super) const MAX_BUFFER_BYTES: usize = 64 << 10;
@@ -25,11 +25,17 @@ pub struct SpoolDirectory {
     max_bytes: u64,
     used_bytes: AtomicU64,
     memory: Arc<MemoryBudget>,
+    failures: Arc<FailureLog>,
 }
 
 impl SpoolDirectory {
-    pub fn new(path: PathBuf, max_bytes: u64, memory: Arc<MemoryBudget>) -> Arc<Self> {
-        Arc::new(Self { path, max_bytes, used_bytes: 0.into(), memory })
+    pub fn new(
+        path: PathBuf,
+        max_bytes: u64,
+        memory: Arc<MemoryBudget>,
+        failures: Arc<FailureLog>,
+    ) -> Arc<Self> {
+        Arc::new(Self { path, max_bytes, used_bytes: 0.into(), memory, failures })
     }
 
     pub fn get_max_bytes(&self) -> u64 {
@@ -134,7 +140,9 @@ impl Spool {
         let result = tokio::task::spawn_blocking(operation).await;
         result.unwrap_or_else(|cause| Err(cause.into())).map_err(|cause| {
             let path = self.directory.path.display();
-            error!(Unavailable, "cannot use a temporary file in {path}: {cause}")
+            let error = error!(Internal, "cannot use a temporary file in {path}: {cause}");
+            self.directory.failures.record_failure("upload_spool", None, error.clone());
+            Error { kind: ErrorKind::Unavailable, ..error }
         })
     }
 }

@@ -22,7 +22,7 @@ const LIMITS: SegmentLimits = SegmentLimits { target_bytes: 100_000, max_bytes: 
 
 async fn open_directory(max_bytes: u64) -> (Arc<MemoryBudget>, Arc<SpoolDirectory>) {
     let budget = MemoryBudget::open_for_test(128 << 20).await;
-    (budget.clone(), SpoolDirectory::new(std::env::temp_dir(), max_bytes, budget))
+    (budget.clone(), SpoolDirectory::new(std::env::temp_dir(), max_bytes, budget, Arc::default()))
 }
 
 fn build_batch(values: ArrayRef) -> RecordBatch {
