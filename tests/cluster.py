@@ -149,7 +149,7 @@ class RemoteTable:
         return pa.ipc.open_stream(body).read_all()
 
     def get_id(self) -> int:
-        _, headers = self.api.send("POST", f"/v1/table/{self.name}/take", b'{"row_ids": [0]}')
+        _, headers = self.api.send("POST", f"/v1/table/{self.name}/describe", b"{}")
         return int(headers["x-pennon-table-id"])
 
     def get_version(self) -> int:
