@@ -17,10 +17,6 @@ impl CatalogNode {
         self.context.raft.watch_leadership().borrow().clone()
     }
 
-    pub fn get_cluster_id(&self) -> Option<u64> {
-        self.context.raft.get_cluster_id()
-    }
-
     pub fn get_read_quorum_id(&self) -> Option<QuorumId> {
         self.context.raft.get_read_quorum_id().ok()
     }

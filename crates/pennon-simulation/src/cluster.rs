@@ -33,8 +33,6 @@ pub struct Host {
     /// From the loss of durable data until the node is admitted again.
     pub is_damaged: bool,
     pub has_foreign_directory: bool,
-    /// Corruption of the start of the log empties a directory that has no snapshot.
-    pub may_be_emptied: bool,
     start_count: u64,
 }
 
@@ -42,7 +40,6 @@ pub struct Cluster {
     pub hosts: BTreeMap<HostId, Host>,
     /// The catalog nodes in the operator's configuration.
     pub catalog_ids: Vec<HostId>,
-    cluster_id: Option<u64>,
     /// Each process runs this long before the next one does, and messages move only in between.
     step_ms: u64,
     snapshot_interval_bytes: u64,
@@ -55,7 +52,6 @@ impl Cluster {
         Self {
             hosts: BTreeMap::new(),
             catalog_ids: (1..=voter_count).collect(),
-            cluster_id: None,
             step_ms: random_range(2..=5),
             snapshot_interval_bytes: 8 << random_range(10..15),
         }
@@ -67,7 +63,6 @@ impl Cluster {
         cluster.start_all_hosts();
         cluster.wait_for_admission()?;
         cluster.wait_for_commit()?;
-        cluster.cluster_id = cluster.get_node(1).and_then(|node| node.get_cluster_id());
         Ok(cluster)
     }
 
@@ -216,11 +211,8 @@ impl Cluster {
         let is_sample_due = get_elapsed_ms() % SAMPLE_INTERVAL_MS < self.step_ms;
         for host_id in Vec::from_iter(self.hosts.keys().copied()) {
             let is_admitted = self.is_admitted(host_id);
-            let has_joined = is_admitted
-                && self.get_node(host_id).is_some_and(|it| it.get_cluster_id() == self.cluster_id);
             let (step_ms, host) = (self.step_ms, self.get_host(host_id));
             let Some(process) = &host.process else { continue };
-            host.has_foreign_directory &= !(host.may_be_emptied && has_joined);
             ensure!(
                 !(is_admitted && host.has_foreign_directory),
                 "durability: voter {host_id} was admitted on a foreign directory"

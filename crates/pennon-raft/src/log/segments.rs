@@ -185,7 +185,7 @@ pub fn recover_log(
         )));
     }
 
-    if state.checkpoint.cluster_id.is_none() && options.snapshot_log_id.is_some() {
+    if state.checkpoint.cluster_id.is_none() {
         state.checkpoint.cluster_id = read_cluster_marker(file_system)?;
     }
 

@@ -141,6 +141,18 @@ async fn snapshot_of_another_cluster_does_not_join_without_its_log() {
     while directory.join("log-00000000000000000000").exists() {
         earlier_cluster.commit_commands(200).await;
     }
+    assert_directory_is_foreign_without_log(earlier_cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn directory_of_another_cluster_does_not_join_without_log_and_snapshot() {
+    let mut earlier_cluster = Cluster::create(1).await;
+    earlier_cluster.commit_commands(1).await;
+    assert_directory_is_foreign_without_log(earlier_cluster).await;
+}
+
+async fn assert_directory_is_foreign_without_log(mut earlier_cluster: Cluster) {
+    let directory = earlier_cluster.directory.path().join("1");
     earlier_cluster.stop_node(1).await;
     for entry in std::fs::read_dir(&directory).unwrap().map(Result::unwrap) {
         if entry.file_name().to_string_lossy().starts_with("log-") {

@@ -128,7 +128,7 @@ fn wipe_host(cluster: &mut Cluster, host_id: HostId) {
     cluster.kill_host(host_id);
     let host = cluster.get_host(host_id);
     host.disk.restore_image([].into());
-    (host.is_damaged, host.has_foreign_directory, host.may_be_emptied) = (true, false, false);
+    (host.is_damaged, host.has_foreign_directory) = (true, false);
 }
 
 /// The cluster must recover by itself. It then loses its leader with its disk, and is read.

@@ -191,11 +191,8 @@ impl Injector<'_> {
             }
             Fault::Corruption => {
                 self.cluster.kill_host(host_id);
-                let host = self.cluster.get_host(host_id);
-                host.is_damaged = true;
-                host.disk.corrupt();
-                host.may_be_emptied =
-                    !host.disk.capture_image().keys().any(|name| name.starts_with("snapshot-"));
+                self.cluster.get_host(host_id).is_damaged = true;
+                self.cluster.get_host(host_id).disk.corrupt();
             }
             Fault::ForeignDirectory => {
                 wipe_host(self.cluster, host_id);
