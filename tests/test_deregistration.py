@@ -55,8 +55,21 @@ def fail_deregistration(cluster: Cluster, table: RemoteTable) -> None:
     cluster.set_store_behavior(delete_error_rate=0)
 
 
+def get_manifest_key(plain_table: PlainTable, version: int) -> str:
+    return f"{plain_table.location}/_versions/{2**64 - 1 - version}.manifest"
+
+
+def list_version_keys(plain_table: PlainTable, version: int) -> set[str]:
+    """The keys of the manifest of `version` and of its data files."""
+    return {get_manifest_key(plain_table, version)} | {
+        f"{plain_table.location}/data/{file.path}"
+        for fragment in plain_table.open(version).get_fragments()
+        for file in fragment.data_files()
+    }
+
+
 def wait_for_manifest_deletion(plain_table: PlainTable, version: int) -> None:
-    key = f"{plain_table.location}/_versions/{2**64 - 1 - version}.manifest"
+    key = get_manifest_key(plain_table, version)
     wait_until(lambda: key not in plain_table.list_objects(), f"cleanup deletes version {version}")
 
 
@@ -136,8 +149,17 @@ def test_failed_deregistration_is_fenced_cleaned_up_and_not_trusted(
 
     with pytest.raises((OSError, ValueError), match="cannot be written"):
         plain_table.write(make_rows([9], schema=KEYED_SCHEMA), "append")
-    table.upsert(make_rows([3], schema=KEYED_SCHEMA))
-    wait_for_manifest_deletion(plain_table, version)
+    plain_table.wait_for_version(table.upsert(make_rows([3], schema=KEYED_SCHEMA)))
+    expected_keys = list_version_keys(plain_table, version + 1)
+    expected_keys |= list_version_keys(plain_table, table.open_lance("golden").version)
+    assert len(expected_keys) == 4
+    wait_until(
+        lambda: (
+            {*plain_table.list_objects("data/"), *plain_table.list_objects("_versions/")}
+            == expected_keys
+        ),
+        "only the manifests and the files of the last export and of the tagged version remain",
+    )
     for key in plain_table.list_objects("_deletions/"):
         cleaning_cluster.connect_store().delete_object(Bucket="pennon", Key=key)
     table.post("deregister")
