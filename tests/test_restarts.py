@@ -33,8 +33,13 @@ def count_replicas(cluster: Cluster) -> int:
 
 @pytest.mark.parametrize(
     ("node_count", "disk_bytes", "is_lost"),
-    [(3, "0", False), (2, "1GiB", False), (2, "0", True)],
-    ids=["from peers", "from the disk", "after its tables were taken away"],
+    [(3, "0", False), (3, "1GiB", False), (2, "1GiB", False), (2, "0", True)],
+    ids=[
+        "from peers",
+        "from the disk",
+        "from the disk of two nodes",
+        "after its tables were taken away",
+    ],
 )
 def test_rolling_restart_reads_nothing_from_the_store(
     tmp_path: Path, node_count: int, disk_bytes: str, is_lost: bool
@@ -66,12 +71,26 @@ def test_rolling_restart_reads_nothing_from_the_store(
         warmed_bytes = sum_metric(nodes, "pennon_warmed_bytes_total")
         if disk_bytes == "0":
             assert warmed_bytes >= 2 * TABLE_COUNT * values.nbytes * 0.9
+        elif node_count > 2:
+            assert warmed_bytes < values.nbytes
         else:
             # Both nodes hold every table, so the planner has nothing to move.
             assert warmed_bytes == 0
 
 
-def test_rows_that_only_the_primary_loaded_reach_the_second_copy(tmp_path: Path) -> None:
+@pytest.mark.parametrize(
+    ("row_id_step", "fetch_row_count", "metric_name"),
+    [
+        (20, 50, "pennon_cache_disk_live_bytes"),
+        (1, 50, "pennon_cache_disk_live_bytes"),
+        # Live bytes exclude the pages of a scan.
+        (1, ROW_COUNT, "pennon_cache_disk_written_bytes_total"),
+    ],
+    ids=["sparse fetches", "small fetches", "scan"],
+)
+def test_rows_that_only_the_primary_loaded_reach_the_second_copy(
+    tmp_path: Path, row_id_step: int, fetch_row_count: int, metric_name: str
+) -> None:
     arguments = ["--catalog-nodes", "1", "--cache-nodes", "2", "--disk-bytes", "1GiB"]
     random = np.random.default_rng(0)
     values = pa.array([random.bytes(1000) for _ in range(ROW_COUNT)])
@@ -84,12 +103,22 @@ def test_rows_that_only_the_primary_loaded_reach_the_second_copy(tmp_path: Path)
         nodes = [
             restarted_nodes.enter_context(start_node(node)) for node in cluster.get_nodes("cache")
         ]
-        # A larger fetch would be cached as a scan, which the metric does not count.
-        for row_ids in np.arange(0, ROW_COUNT, 20).reshape(-1, 50):
+        for row_ids in np.arange(0, ROW_COUNT, row_id_step).reshape(-1, fetch_row_count):
             assert table.take(row_ids)["value"].to_pylist() == values.take(row_ids).to_pylist()
 
         def is_complete(node: Node) -> bool:
-            return read_metric(node, "pennon_cache_disk_live_bytes") >= values.nbytes
+            return read_metric(node, metric_name) >= values.nbytes
 
         wait_until(lambda: all(map(is_complete, nodes)), "both nodes have every row")
-        assert sum_metric(nodes, "pennon_warmed_bytes_total") > 0
+        # The client may hedge a scan, which then loads every row on the second copy.
+        if fetch_row_count < ROW_COUNT:
+            assert sum_metric(nodes, "pennon_warmed_bytes_total") > 0
+
+        def count_store_loads(node: Node) -> float:
+            return read_metric(node, "pennon_row_extent_store_loads_total")
+
+        second_node, primary_node = sorted(nodes, key=count_store_loads)
+        load_count = count_store_loads(second_node)
+        stop_node(primary_node)
+        assert table.take(np.arange(ROW_COUNT))["value"].to_pylist() == values.to_pylist()
+        assert count_store_loads(second_node) == load_count

@@ -60,6 +60,9 @@ const MOVE_OVERHEAD_SHARE: f64 = 0.01;
 /// Always taking the lowest pairs the nodes up, and one node then gets all the load of a lost one.
 const COST_JITTER_SHARE: f64 = 0.05;
 const MIN_MOVE_GAIN: f64 = 1e-5;
+/// After a move, the source must exceed the target's earlier usage by this share of the shard's
+/// bytes. Reported sizes and capacities fluctuate, so equal usages never compare as equal.
+const ROLE_SWAP_MARGIN: f64 = 0.25;
 
 /// In the order in which replicas are listed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -704,7 +707,8 @@ impl<'a> Planner<'a> {
     fn is_role_swap(&self, shard: &Shard, source: usize, target: usize) -> bool {
         let (account, load) =
             (&self.accounts[source], self.get_copy_load(shard, &shard.planned, source));
-        let remaining_cost = self.compute_cost(&account.add_usage(-shard.bytes, -load));
+        let bytes = (shard.bytes * (1.0 + ROLE_SWAP_MARGIN)).min(account.bytes);
+        let remaining_cost = self.compute_cost(&account.add_usage(-bytes, -load));
         account.bytes <= account.capacity && remaining_cost < self.get_cost(target) + MIN_MOVE_GAIN
     }
 

@@ -126,6 +126,18 @@ fn only_hot_table_is_on_every_node_if_the_budget_allows() {
 }
 
 #[test]
+fn similar_tables_do_not_move_between_nodes_that_differ_by_one_copy() {
+    let mut model = Model::new(3, 8.0, 2, 0.0);
+    for (index, table) in (0..).zip(&mut model.tables) {
+        let shards = vec![vec![NodeId(index), NodeId(2)]];
+        table.placement = Arc::new(TablePlacement { shards, warming_nodes: Vec::new() });
+        table.size_bytes = (100 + index) * GIB;
+    }
+    model.nodes[2].capacity_bytes -= 100 * GIB;
+    assert_eq!(model.converge(), 0);
+}
+
+#[test]
 fn only_table_does_not_move_to_an_empty_node_because_of_its_own_overhead() {
     let mut model = Model::new(3, 8.0, 1, 100.0);
     for node_id in &model.tables[0].placement.shards[0] {

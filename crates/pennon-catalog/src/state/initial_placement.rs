@@ -7,6 +7,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 pub(super) fn build_initial_placement(
     table_id: TableId,
     metadata: &ClusterMetadata,
+    is_replaying_version_3: bool,
 ) -> TablePlacement {
     let nodes = metadata.cache_nodes.values();
     let nodes =
@@ -15,7 +16,11 @@ pub(super) fn build_initial_placement(
     let node_count = node_ids.len() as u64;
     let mut replicas = Vec::new();
     if let Some(round_number) = table_id.0.checked_div(node_count) {
-        let distance = 1 + round_number % (node_count - 1).max(1);
+        // Distances `d` and `node_count - d` give the same pairs, in another order. An even count
+        // needs both, since a round at half its distance takes each of its pairs twice.
+        let repeats_pairs = node_count.is_multiple_of(2) || is_replaying_version_3;
+        let distance_count = if repeats_pairs { node_count - 1 } else { node_count / 2 };
+        let distance = 1 + round_number % distance_count.max(1);
         replicas.extend(
             [table_id.0, table_id.0 + distance]
                 .map(|index| node_ids[(index % node_count) as usize]),

@@ -161,7 +161,8 @@ impl CatalogState {
         let id = info.id;
         self.tables.insert(id, table);
         self.change_metadata(MetadataChange::Table(id, Some(info)));
-        let placement = Arc::new(build_initial_placement(id, &self.metadata));
+        let placement =
+            Arc::new(build_initial_placement(id, &self.metadata, self.is_replaying_version_3()));
         self.change_metadata(MetadataChange::Placement(id, Some(placement)));
     }
 
