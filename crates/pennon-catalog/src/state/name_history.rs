@@ -93,9 +93,7 @@ impl CatalogState {
     /// `previous_version` is the format of the log before version 4.
     pub(super) fn distrust_unrecorded_names(&mut self, previous_version: FormatVersion) {
         let has_version_1_table = self.tables.values().any(|it| it.max_shared_lag_ms.is_none());
-        if has_version_1_table
-            || previous_version < FormatVersion::V3
-                && self.next_table_id > self.get_first_table_id()
+        if has_version_1_table || previous_version < FormatVersion::V3 && self.has_claimed_bucket()
         {
             self.name_history.mark_incomplete();
             self.update_all_name_reuse();

@@ -12,12 +12,16 @@ impl CatalogState {
         &mut self,
         name: &TableName,
         retention_s: Option<u64>,
-        default_retention_s: u64,
+        mut default_retention_s: u64,
         is_overwrite: bool,
     ) -> Result<Arc<TableInfo>> {
         check_name("table", &name.name)?;
         self.check_namespace_exists(&name.namespace)?;
         let declared_info = self.find_replaced_table(name, is_overwrite)?;
+        if let Some(info) = declared_info.filter(|_| !self.is_replaying_version_3()) {
+            // An overwrite must not shorten the retention that was chosen for the name.
+            default_retention_s = default_retention_s.max(info.retention_s);
+        }
         let declared_info = declared_info.filter(|info| !info.is_created);
         let retention_s = retention_s.or(declared_info.map(|info| info.retention_s));
         let properties = declared_info.iter().flat_map(|info| info.properties.clone()).collect();

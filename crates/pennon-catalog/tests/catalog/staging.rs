@@ -130,3 +130,13 @@ async fn create_finds_its_staged_table_and_outcome_while_its_id_is_renewed() {
     let error = writer.client.renew_transaction(old_id).await.unwrap_err();
     assert_eq!(error.kind, ErrorKind::Expired);
 }
+
+#[tokio::test]
+async fn overwrite_keeps_a_retention_above_the_default() {
+    let cluster = Cluster::start(1).await;
+    let writer = Writer::connect(&cluster).await;
+    for (name, retention_s, expected_s) in [("long", 9_000_000, 9_000_000), ("short", 1, 604_800)] {
+        writer.create_table(name, Some(retention_s)).await;
+        assert_eq!(stage_table(&writer, name, true).await.unwrap().retention_s, expected_s);
+    }
+}
