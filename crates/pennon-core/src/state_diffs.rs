@@ -117,6 +117,17 @@ mod tests {
         state.fragments.insert(id, FragmentState { fragment: Arc::new(fragment), deletions: None });
     }
 
+    fn select_version_3_fields(state: &TableState) -> impl Serialize {
+        let definition = &state.definition;
+        (
+            (state.table_id, state.version, state.transaction_id, state.timestamp_ms),
+            (&definition.lance_manifest, definition.schema_hash, &definition.primary_key),
+            (definition.has_stable_row_ids, &definition.dropped_fields),
+            (&state.fragments, &state.indices, state.next_fragment_id, state.next_row_id),
+            &state.numbering,
+        )
+    }
+
     #[test]
     fn states_decode_whole_from_their_differences_and_from_version_3() {
         let mut state = TableState::new_uncommitted(TableId(1));
@@ -132,12 +143,14 @@ mod tests {
         };
         let states: Vec<_> = (0..100).map(change_state).collect();
         let whole_bytes = postcard::to_stdvec(&states).unwrap();
+        let old_bytes =
+            postcard::to_stdvec(&Vec::from_iter(states.iter().map(select_version_3_fields)))
+                .unwrap();
 
         let diff_bytes = postcard::to_stdvec(&States(states)).unwrap();
 
         assert!(diff_bytes.len() < whole_bytes.len() / 20);
-        for (version, bytes) in
-            [(FormatVersion::V4, &diff_bytes), (FormatVersion::V3, &whole_bytes)]
+        for (version, bytes) in [(FormatVersion::V4, &diff_bytes), (FormatVersion::V3, &old_bytes)]
         {
             let States(states) = version.decode_value(bytes).unwrap();
             assert!(postcard::to_stdvec(&states).unwrap() == whole_bytes);
