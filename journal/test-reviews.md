@@ -9,7 +9,7 @@ A model that did not write these changes reviewed them. The runs were on a busy 
 | 9092fcd: no leak assertion | Weaker | The exact set of remaining objects |
 | 276bf63: disk reads | Weaker: the new assertion could not fail | A part must be on the disk only |
 | 276bf63: the bench's verdict | Justified, with one gap | The test applies the threshold itself |
-| ecde6e9: a retry of `add_columns` | Weaker, and it hid a bug | One call, and the client is fixed |
+| ecde6e9: a retry of `add_columns` | Weaker, and it hid a bug | The bug is open, with an expected failure |
 | 6490a60, 223ffb5: foreign directories | Weaker, and they hid a bug | No exemption, and recovery is fixed |
 | d40a31d: 1,100 stalled misses | Weaker | 1,000 |
 
@@ -54,8 +54,9 @@ The commit's change to `staging.rs` adds a wait for the committed clock and remo
 
 ## ecde6e9
 
-The retry hid that [a null column conflicts with every row write](bugs/null-column-beside-writers.md). The test
-calls `add_columns` once again. It keeps the commit's waits for upserts before and after, which make it stricter.
+The retry hid that [a null column conflicts with every row write](bugs/null-column-beside-writers.md). A fix
+passed the test without the retry, but lost values and is reverted. So the retry stays, and the test checks only
+that the writers keep working. The case `add_null_column_beside_writers` makes single calls, as an expected failure.
 
 ## 6490a60 and 223ffb5
 

@@ -13,6 +13,7 @@ import pandas as pd
 import pyarrow as pa
 import pytest
 from cluster import ApiError, Cluster, RemoteTable, encode_ipc, wait_until
+from lance.commit import CommitConflictError
 
 import pennon
 
@@ -195,11 +196,18 @@ def test_writers_that_do_not_know_a_new_column_keep_working(memories: pennon.Tab
         version = memories.snapshot().version + 2
         wait_until(lambda: upserts.done() or memories.snapshot().version >= version, "upserts land")
 
+    def add_column() -> bool:
+        # Lance itself refuses the commit if an upsert has landed since the dataset was opened.
+        with suppress(CommitConflictError):
+            memories.snapshot().to_lance().add_columns(pa.field("extra", pa.int64()))
+            return True
+        return False
+
     with ThreadPoolExecutor(1) as executor:
         upserts = executor.submit(upsert_rows)
         try:
             wait_for_upserts()
-            memories.snapshot().to_lance().add_columns(pa.field("extra", pa.int64()))
+            wait_until(add_column, "the column is added")
             wait_for_upserts()
         finally:
             is_done.set()

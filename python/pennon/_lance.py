@@ -42,8 +42,6 @@ def open_dataset(
     import lance
     import lance_namespace
 
-    from ._lance_dataset import LanceDataset
-
     table.register_external_client()
     _exclude_from_proxy(description.url)
     properties = {
@@ -55,7 +53,7 @@ def open_dataset(
     if credentials.ca_file is not None:
         properties["tls.ssl_ca_cert"] = credentials.ca_file
     try:
-        dataset = lance.dataset(
+        return lance.dataset(
             namespace_client=lance_namespace.connect("rest", properties),
             table_id=description.name.split(DELIMITER),
             version=description.version,
@@ -66,8 +64,6 @@ def open_dataset(
     except (OSError, ValueError, lance_namespace.LanceNamespaceError) as error:
         message = f"pylance cannot open table {description.name}: {error}"
         raise build_error("Unavailable", message, retryable=True) from error
-    dataset.__class__ = LanceDataset
-    return dataset
 
 
 def commit_transaction(

@@ -151,7 +151,6 @@ pub async fn translate_manifest(
 
     let mut change = compute_change(parent, &state);
     change.is_backfill = is_backfill(parent, &state)?;
-    permissions.check_backfill(change.is_backfill)?;
     let is_restore = matches!(permissions.base, Base::Restored(_));
     if is_restore {
         change.restores_old_numbering = parent.is_renumbered_after(base.version);

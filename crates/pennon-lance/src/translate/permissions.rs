@@ -41,7 +41,6 @@ pub(super) struct Permissions {
     can_replace_columns: bool,
     can_change_schema: bool,
     can_change_config: bool,
-    is_projection: bool,
 }
 
 impl Permissions {
@@ -116,7 +115,6 @@ impl Permissions {
             }
             Operation::Project(_) => {
                 (self.can_replace_columns, self.can_change_schema) = (true, true);
-                self.is_projection = true;
                 "Project"
             }
             Operation::DataReplacement(replacement) => {
@@ -258,17 +256,6 @@ impl Permissions {
                 || base.indices.iter().any(|old| old.uuid == index.uuid);
             self.require(is_allowed, || format!("adds index {:?}", index.name))?;
         }
-        Ok(())
-    }
-
-    /// Lance rebases a Project over an append, whose file may hold a dropped field with the id that
-    /// the Project gives a new one.
-    pub fn check_backfill(&self, is_backfill: bool) -> Result<()> {
-        ensure!(
-            !(self.is_projection && is_backfill),
-            InvalidInput,
-            "a new column has the id of a dropped field that a data file holds; add the column on the latest version"
-        );
         Ok(())
     }
 
