@@ -3,7 +3,7 @@
 import os
 import signal
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from datetime import timedelta
 from functools import partial
 from itertools import count, takewhile
@@ -297,4 +297,21 @@ def test_late_delete_of_a_failed_deregistration_removes_no_tag(tmp_path: Path) -
         table.post("tags/create", {"tag": "golden", "version": table.insert(make_rows([2]))})
         table.post("deregister")
         send_delete()
+        check_table_is_plain(plain_table, {"golden": [1, 2]})
+
+
+def test_late_unconditional_delete_of_a_failed_deregistration_removes_no_tag(
+    tmp_path: Path,
+) -> None:
+    with start_proxied_cluster(tmp_path) as (cluster, proxy), ThreadPoolExecutor(1) as executor:
+        table, plain_table = register_tagged_table(cluster)
+        table.post("tags/delete", {"tag": "golden"})
+        delay_tag_request(proxy, table)
+        table.post("tags/create", {"tag": "golden", "version": table.insert(make_rows([2]))})
+        deregistration = executor.submit(table.post, "deregister")
+        # The request arrives after the call, or else with the longest delay that Pennon allows for.
+        wait([deregistration], timeout=25)
+        key = f"{plain_table.location}/_refs/tags/golden.json"
+        cluster.connect_store().delete_object(Bucket="pennon", Key=key)
+        deregistration.result()
         check_table_is_plain(plain_table, {"golden": [1, 2]})

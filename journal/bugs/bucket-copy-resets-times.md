@@ -10,7 +10,9 @@ the search for orphans read.
 except a file whose name shows that Pennon uploaded it later. The search for orphans also reads the retained
 deltas from before a restore.
 
-**Tests.** The two `bucket_copy_*.py` in `tests/cases/loss`.
+My first fix missed the purge of a dropped table, which a model testing it found.
+
+**Tests.** The three `*bucket_copy_*.py` in `tests/cases/loss`.
 
 **Cost.** One listing for each check of a registered table. In a copied bucket, the orphans of a registered
 table are never deleted. A table that format version 1 registered has no fence version, and is not covered.

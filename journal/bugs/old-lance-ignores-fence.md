@@ -19,9 +19,11 @@ before the registration can still delete files. `deploy/direct-reader-policy.jso
 identity with that policy read a table, its commit was
 refused, and its cleanup deleted nothing.
 
-**Tests.** The three `old_lance_*.py` in `tests/cases/loss`, and
-`tests/cases/promises/direct_restore_is_not_reported_as_fork.py`. The last opened the export with pylance 11
-in its set-up, which is now refused, so it runs only the restore in that release.
+An export of release 16d2364 that is no longer the newest has no reader flag either. The malformed branch file
+would cover both, and is still to be tried.
+
+**Tests.** The four `old_lance_*.py` in `tests/cases/loss`. `old_lance_cleanup_of_earlier_version.py` is an
+expected failure.
 
 **Cost.** Lance 13 and older cannot read an export straight from the bucket. They read through the gateway,
 and read a deregistered table.

@@ -6,7 +6,10 @@
 use bytes::Bytes;
 use prost::Message;
 
-use crate::{Result, error, layout::EXPORTED_MANIFEST_FLAG};
+use crate::{
+    Result, error,
+    layout::{EXPORTED_MANIFEST_FLAG, WRITER_LIBRARY},
+};
 
 /// Lance's `FLAG_SPILLED_ROW_LINEAGE`, which only declares a capability. It keeps Lance 13 and older
 /// from opening the table: their cleanup, and some of their commits, ignore the writer flags.
@@ -28,6 +31,20 @@ struct ManifestHeader {
     reader_feature_flags: u64,
     #[prost(uint64, tag = "10")]
     writer_feature_flags: u64,
+}
+
+#[derive(Message)]
+struct ManifestOrigin {
+    #[prost(string, tag = "12")]
+    transaction_file: String,
+    #[prost(message, optional, tag = "13")]
+    writer_version: Option<WriterVersion>,
+}
+
+#[derive(Message)]
+struct WriterVersion {
+    #[prost(string, tag = "1")]
+    library: String,
 }
 
 impl ManifestHeader {
@@ -64,6 +81,15 @@ pub fn find_section(file: &[u8], offset: u64) -> Option<&[u8]> {
 /// The fields of the `Manifest` message that `T` declares. `None` if `file` is no manifest.
 pub fn decode_manifest<T: Message + Default>(file: &[u8]) -> Option<T> {
     T::decode(split_manifest(file)?.1).ok()
+}
+
+/// Whether Pennon wrote `file`. Lance's restore copies the writer of an old manifest, but names a
+/// transaction file.
+pub fn is_generated_manifest(file: &[u8]) -> bool {
+    decode_manifest::<ManifestOrigin>(file).is_some_and(|origin| {
+        origin.transaction_file.is_empty()
+            && origin.writer_version.is_some_and(|writer| writer.library == WRITER_LIBRARY)
+    })
 }
 
 /// It tells the manifest of a commit from another one with the same version number.

@@ -97,13 +97,6 @@ pub fn generate_read_only_manifest(
     add_fence(&generate_manifest(state, delta, namer)?)
 }
 
-/// Whether Pennon wrote the manifest `file`.
-pub fn is_generated_manifest(file: &Bytes) -> bool {
-    let writer =
-        ParsedManifest::parse(file).ok().and_then(|manifest| manifest.message.writer_version);
-    writer.is_some_and(|writer| writer.library == build_writer_version().library)
-}
-
 /// Whether [`generate_read_only_manifest`] produced `file`.
 pub fn is_read_only_manifest(file: &Bytes) -> bool {
     ParsedManifest::parse(file)

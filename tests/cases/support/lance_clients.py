@@ -49,11 +49,11 @@ class Bucket:
             rows, self.format_uri(location), storage_options=self.options, **options
         )
 
-    def run_with_pylance(self, version, location, statements):
+    def run_with_pylance(self, version, location, statements, table_version=None):
         """Runs `statements` in pylance `version`, with the table at `location` as `dataset`."""
         program = (
             "import datetime, lance\n"
-            f"dataset = lance.dataset({self.format_uri(location)!r}, "
+            f"dataset = lance.dataset({self.format_uri(location)!r}, version={table_version!r}, "
             f"storage_options={self.options!r})\n{statements}"
         )
         with install_pylance(version) as environment:

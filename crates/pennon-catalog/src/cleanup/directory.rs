@@ -48,7 +48,7 @@ impl Directory {
     }
 
     /// The manifests that Pennon wrote. Of those that precede the
-    /// registration only its fence is one: the others may be a user's copy of an export.
+    /// registration only its fence and later versions are: the others may be a user's copy of an export.
     /// `skipped_objects` after the registration are not read.
     pub async fn find_exported_manifests(
         &self,
@@ -58,7 +58,7 @@ impl Directory {
     ) -> Result<BTreeSet<StoredObject>> {
         let manifests = self.iter_manifests().filter(|(object, entry)| {
             match retention.precedes_registration(entry.last_modified_at_ms) {
-                true => object.get_manifest_version() == Some(retention.fence_version),
+                true => retention.is_fence_or_later(object),
                 false => !skipped_objects.contains(object),
             }
         });

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use pennon_core::{
     Result, Version, layout,
-    manifest_fence::{decode_manifest, find_section},
+    manifest_fence::{decode_manifest, find_section, is_generated_manifest},
 };
 use pennon_store::Priority;
 use prost::Message;
@@ -18,19 +18,10 @@ use prost::Message;
 use super::{Cleaner, deletion::list_keys, reachability::Candidates};
 use crate::state::{Deferral, StoredObject, Verdict};
 
-/// The fields of Lance's `Manifest` message that tell who wrote it.
 #[derive(Message)]
-struct ManifestOrigin {
+struct ManifestFlags {
     #[prost(uint64, tag = "10")]
     writer_feature_flags: u64,
-    #[prost(message, optional, tag = "13")]
-    writer_version: Option<WriterVersion>,
-}
-
-#[derive(Message)]
-struct WriterVersion {
-    #[prost(string, tag = "1")]
-    library: String,
 }
 
 /// The fields of Lance's `Manifest` message that name files.
@@ -170,10 +161,9 @@ fn may_be_in_manifest(candidates: &Mutex<Candidates>) -> bool {
 
 /// Whether an export, a registration or a deregistration wrote the manifest `file`.
 pub(super) fn is_exported_manifest(file: &[u8]) -> bool {
-    decode_manifest::<ManifestOrigin>(file).is_some_and(|origin| {
-        origin.writer_feature_flags & layout::EXPORTED_MANIFEST_FLAG != 0
-            || origin.writer_version.is_some_and(|writer| writer.library == layout::WRITER_LIBRARY)
-    })
+    is_generated_manifest(file)
+        || decode_manifest::<ManifestFlags>(file)
+            .is_some_and(|flags| flags.writer_feature_flags & layout::EXPORTED_MANIFEST_FLAG != 0)
 }
 
 /// A file that is no manifest names nothing.

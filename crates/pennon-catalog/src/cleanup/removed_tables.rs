@@ -11,6 +11,7 @@ use super::{
     Cleaner,
     deletion::delete_keys,
     directory::{Directory, find_recorded_objects},
+    fences::check_modification_times,
     foreign_refs::find_foreign_ref,
     manifests::is_exported_manifest,
 };
@@ -87,7 +88,9 @@ impl Cleaner<'_> {
         state: &CatalogState,
         removed: &RemovedTable,
     ) -> Result<Vec<String>> {
-        let (store, retention) = (&self.leader.context.store, &removed.table.retention);
+        let store = &self.leader.context.store;
+        let retention =
+            &check_modification_times(store, &removed.location, removed.table.retention).await?;
         let directory = Directory::list(store, &removed.location).await?;
         let objects = directory.entries.keys().cloned().collect();
         let recorded_objects = find_recorded_objects(&self.reader, &removed.table, objects).await?;
@@ -100,11 +103,13 @@ impl Cleaner<'_> {
             u64::MAX
         };
         let fork = directory.iter_manifests().find(|(object, entry)| {
-            // Pennon may have written a later manifest for another table.
-            !retention.precedes_registration(entry.first_modified_at_ms)
-                && !object.is_detached_manifest()
-                && (entry.last_modified_at_ms > end_ms
-                    || !recorded_objects.contains(object) && !own_manifests.contains(object))
+            let follows_registration = retention.is_fence_or_later(object)
+                || !retention.precedes_registration(entry.first_modified_at_ms);
+            let is_own = recorded_objects.contains(object) || own_manifests.contains(object);
+            // Pennon may have written such a manifest for another table.
+            let follows_drop = entry.last_modified_at_ms > end_ms
+                && !removed.table.retention.precedes_registration(entry.first_modified_at_ms);
+            !object.is_detached_manifest() && (follows_drop || follows_registration && !is_own)
         });
         let info = removed.dropped_table.as_ref().map(|dropped| &*dropped.info);
         let foreign_ref = find_foreign_ref(store, &removed.location, &removed.table, info).await?;
@@ -121,7 +126,7 @@ impl Cleaner<'_> {
             if own_manifests.contains(object) {
                 true
             } else if retention.precedes_registration(entry.first_modified_at_ms) {
-                is_recorded && !retention.protects_registered_files()
+                is_recorded && (!retention.protects_registered_files() || retention.is_later_upload(object))
             } else {
                 matches!(object, StoredObject::Standalone(id) if retention.is_later_upload(object) && id.get_timestamp_ms() <= end_ms)
                     || entry.last_modified_at_ms <= end_ms

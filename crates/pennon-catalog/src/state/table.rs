@@ -71,6 +71,11 @@ impl Retention {
         self.manifest_time_ms = u64::MAX;
     }
 
+    pub fn is_fence_or_later(&self, manifest: &StoredObject) -> bool {
+        self.fence_version >= Version::FIRST
+            && manifest.get_manifest_version() >= Some(self.fence_version)
+    }
+
     /// Whether the name of `object` shows that Pennon wrote it after the registration.
     pub fn is_later_upload(&self, object: &StoredObject) -> bool {
         matches!(object, StoredObject::Standalone(id) if id.get_timestamp_ms() > self.started_at_ms)

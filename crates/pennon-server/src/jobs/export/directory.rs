@@ -7,11 +7,11 @@ use foldhash::{HashMap, HashSet};
 use futures::future::try_join_all;
 use pennon_core::{
     Result, TableState, Version, ensure, error,
-    manifest_fence::{has_fence, read_timestamp_ms},
+    manifest_fence::{has_fence, is_generated_manifest, read_timestamp_ms},
 };
 use pennon_lance::{
-    build_registered_transaction_id, format_manifest_name, is_generated_manifest,
-    is_read_only_manifest, list_manifest_files, parse_manifest_name,
+    build_registered_transaction_id, format_manifest_name, is_read_only_manifest,
+    list_manifest_files, parse_manifest_name,
 };
 use pennon_store::{ObjectInfo, Priority, Store};
 
@@ -145,6 +145,16 @@ impl Directory {
 
     pub(super) fn format_tag_prefix(&self) -> String {
         format!("{}/{TAGS_DIRECTORY}", self.location)
+    }
+
+    /// Omits from the listing the manifests that earlier exports have checked for a fork. A direct
+    /// commit follows the newest manifest that its writer saw.
+    pub(super) fn omit_checked_manifests(&mut self, exported_version: Version) {
+        const RECHECKED_MANIFEST_COUNT: usize = 4;
+        let versions = self.manifests.range(..=exported_version).map(|(version, _)| *version);
+        if let Some(first_version) = versions.rev().nth(RECHECKED_MANIFEST_COUNT - 1) {
+            self.manifests = self.manifests.split_off(&first_version);
+        }
     }
 
     /// Adopts the `kinds` of an earlier listing.

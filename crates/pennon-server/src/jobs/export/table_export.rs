@@ -52,6 +52,10 @@ pub(super) async fn export_archived_version(
         TableExport::open(exporter, table_id, progress.last_export.as_ref(), Priority::Maintenance)
             .await?;
     export.writer.directory.read_listing().await?;
+    export
+        .writer
+        .directory
+        .omit_checked_manifests(export.status.exported_version.unwrap_or_default());
     export.writer.directory.set_kinds(std::mem::take(&mut progress.manifest_kinds));
     let result = async {
         let fork = export.find_fork().await?;
