@@ -102,10 +102,11 @@ pub(crate) struct Objects {
     pub deleted_object_count: AtomicU64,
     writeback_queue: mpsc::SyncSender<Weak<Extent>>,
     /// Last, so that the next simulator starts after the other fields have deleted their files.
-    _directory_lock: DirectoryLock,
+    directory_lock: DirectoryLock,
 }
 
-struct DirectoryLock(File);
+/// The `Arc` is released after the file is unlocked.
+struct DirectoryLock(File, Arc<()>);
 
 /// Closing the file is not enough while a child process that is starting holds a duplicate.
 impl Drop for DirectoryLock {
@@ -144,7 +145,8 @@ impl Objects {
         fs::create_dir_all(&directory)?;
         let lock_file = File::create(data_dir.join("lock"))?;
         lock_file.try_lock().map_err(|_| io::Error::other("another simulator is using it"))?;
-        let (directory_lock, index_log_path) = (DirectoryLock(lock_file), directory.join("index"));
+        let (directory_lock, index_log_path) =
+            (DirectoryLock(lock_file, Arc::default()), directory.join("index"));
         let (segments, index) = recover_index(&directory, &index_log_path)?;
         let segments = Arc::new(segments);
         let metadata = index.values().map(|object| object.metadata);
@@ -160,10 +162,15 @@ impl Objects {
             segments,
             deleted_object_count: 0.into(),
             writeback_queue: crate::writeback::start_writeback()?,
-            _directory_lock: directory_lock,
+            directory_lock,
         };
         crate::format_1::import_objects(&objects, &directory)?;
         Ok(objects)
+    }
+
+    /// It has no strong reference once another simulator can open the directory.
+    pub fn watch_directory_lock(&self) -> Weak<()> {
+        Arc::downgrade(&self.directory_lock.1)
     }
 
     pub fn allocate_id(&self) -> u64 {

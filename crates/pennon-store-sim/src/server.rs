@@ -115,9 +115,9 @@ impl StoreSim {
 
     /// Closes every connection, and returns once the port and the data directory are free.
     pub async fn stop(self) {
-        let objects = Arc::downgrade(&self.server.objects);
+        let directory_lock = self.server.objects.watch_directory_lock();
         drop(self);
-        while objects.strong_count() > 0 {
+        while directory_lock.strong_count() > 0 {
             tokio::time::sleep(Duration::from_millis(1)).await;
         }
     }
