@@ -1,5 +1,6 @@
 """The cache nodes lose the catalog for 10 s while pylance commits `add_columns`. An update that
-omits the new column starts during the partition, and lands after the backfill.
+omits the new column starts during the partition, and lands after the backfill. It must get
+`Conflict`, but leaves the column computed from the old value.
 """
 
 import threading

@@ -1,5 +1,5 @@
-"""pylance creates a table from a data frame with a categorical of booleans. With --control the
-categories are strings.
+"""pylance creates a table from a data frame with a categorical of booleans. Lance scans it, but
+every take of that column fails with `Internal`. With --control the categories are strings.
 """
 
 import lance

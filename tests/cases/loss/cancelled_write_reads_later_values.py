@@ -1,5 +1,6 @@
 """An asyncio upsert of a pandas frame times out. After the call has raised, the caller edits its
-own frame in place. It holds values that no call was given.
+own frame in place. The commit, which the cancellation does not stop, holds values that no call was
+given.
 """
 
 import asyncio

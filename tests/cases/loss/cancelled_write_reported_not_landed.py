@@ -1,5 +1,6 @@
 """An asyncio append with a transaction_id is cancelled by a timeout and lands. Its repeat meets a
-restart of the cache node. The repeat raises it, and a new attempt stores the row twice.
+restart of the cache node. The repeat raises `UnavailableError`, which means that the write did not
+land, and a new attempt stores the row twice.
 """
 
 import asyncio

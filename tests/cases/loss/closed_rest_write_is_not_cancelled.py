@@ -1,5 +1,6 @@
 """A REST upsert times out and closes its connection while the store delays its PUT by 3 s. A newer
-value is then acknowledged. The control closes a native client.
+value is then acknowledged. The closed write is not cancelled, so its value replaces the newer one.
+The control closes a native client.
 """
 
 import subprocess

@@ -1,6 +1,6 @@
 """A pylance handle that is 4,000 versions behind appends after its credentials were refreshed, by
 default every 45 minutes. It reads every manifest, although docs/engines.md (Contention) says that
-it "commits at once". With --control the credentials do not expire.
+it reads about 300. With --control the credentials do not expire.
 """
 
 import time

@@ -1,5 +1,6 @@
 """A row with a null struct is updated, and pylance then adds a field to that struct, which has a
-required field.
+required field. A Lance scan reads every row, but get, take and update of the live rows near the
+replaced one fail with `Internal`, also after a restart.
 """
 
 import pyarrow as pa

@@ -1,6 +1,6 @@
 """Two voters have corrupt logs, and the third has every commit. The operator runs `force-admit` for
-each, and the survivor pauses for 1.5 s before its turn. The survivor's are lost. With --control the
-survivor does not pause.
+each, and the survivor pauses for 1.5 s before its turn. The commits that only the survivor holds
+are lost. With --control the survivor does not pause.
 """
 
 import glob

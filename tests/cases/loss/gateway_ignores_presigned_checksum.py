@@ -1,5 +1,6 @@
-"""A presigned PUT that has `x-amz-checksum-crc32` in its signed query is stored although the
-body has another checksum. With --control the checksum is a header, and the completion lists its
+"""A presigned PUT that has `x-amz-checksum-crc32` in its signed query is stored although the body
+has another checksum. A multipart completion that lists no part gets 200, discards the uploaded part
+and creates an empty object. With --control the checksum is a header, and the completion lists its
 part.
 """
 

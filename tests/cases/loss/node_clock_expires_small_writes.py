@@ -1,5 +1,6 @@
 """The wall clock of one of three cache nodes is 300 s behind. A row is appended over REST to each
-of 12 tables through a healthy node.
+of 12 tables through a healthy node. All must land, but a write whose shared object has that node's
+time in its id gets `Expired`.
 """
 
 import time

@@ -1,5 +1,6 @@
 """The clock of one of three cache nodes is 3 s ahead. An update that omits a column is in flight
-while pylance backfills that column. --control has no offset.
+while pylance backfills that column. It must get `Conflict`, but lands and leaves the column
+computed from the old value. --control has no offset.
 """
 
 import sys

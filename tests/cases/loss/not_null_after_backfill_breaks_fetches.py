@@ -1,5 +1,6 @@
-"""A Lance client fills the nulls of a column with merge_insert and then makes it non-nullable. With
---control the column stays nullable.
+"""A Lance client fills the nulls of a column with merge_insert and then makes it non-nullable. Once
+the row pages leave the cache, every take and get of those rows fails with `Internal`, while a Lance
+scan reads them. With --control the column stays nullable.
 """
 
 import pyarrow as pa

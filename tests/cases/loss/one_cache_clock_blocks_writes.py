@@ -1,4 +1,7 @@
-"""The clock of one of three cache nodes is 3 minutes behind. With `--control` the clock is right."""
+"""The clock of one of three cache nodes is 3 minutes behind. A native client that loaded its
+cluster map from that node can then commit nothing through any node. With `--control` the clock is
+right.
+"""
 
 from support.fault_cluster import start_fault_cluster
 from support.harness import IS_CONTROL, attempt, finish

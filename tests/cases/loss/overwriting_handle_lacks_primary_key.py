@@ -1,10 +1,10 @@
 # expected-failure: strict
 """A LanceDB handle overwrites a keyed table with rows that have no key metadata. Pennon keeps the
 key by changing the staged manifest, but the handle goes on with its own manifest, which has no key.
-Until it loads another writer's version: 1. Its `merge_insert` of a key that another client has just
-written is not redone. It fails as "commit result is unknown", at each repeat. 2. Its
-`alter_columns` that renames and casts the key column removes the primary key, so an append of a
-live key lands. With --control the overwriting rows have the table's schema, with its key metadata.
+Until it loads another writer's version, its `merge_insert` of a key that another client has just
+written is not redone. It fails as "commit result is unknown", at each repeat. Its `alter_columns`
+that renames and casts the key column removes the primary key, so an append of a live key lands.
+With --control the overwriting rows have the table's schema, with its key metadata.
 """
 
 import lancedb

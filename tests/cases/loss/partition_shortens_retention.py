@@ -1,4 +1,7 @@
-"""The cache nodes are cut off from the catalog for 40 s. `--control` leaves out the partition."""
+"""The cache nodes are cut off from the catalog for 40 s. The commits that land when they reconnect
+get timestamps from the start of the outage, so with `retention_s=30` the versions that they replace
+expire at once. `--control` leaves out the partition.
+"""
 
 import time
 from concurrent.futures import ThreadPoolExecutor

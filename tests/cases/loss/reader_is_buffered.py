@@ -1,6 +1,6 @@
 # needs: cluster
 """A RecordBatchReader of 400 MiB is appended. docs/clients.md says that a write over 2 MiB is
-streamed.
+streamed. The client must not hold the whole input in memory.
 """
 
 import resource

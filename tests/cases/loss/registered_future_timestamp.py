@@ -1,6 +1,6 @@
 """Registers a Lance table whose first version was written on a host with a clock one day ahead.
-After one `add_columns`, each `update` then gets `Conflict` with nothing concurrent. With
-`--control` that clock is right.
+Every later commit inherits that time. After one `add_columns`, each `update` then gets `Conflict`
+with nothing concurrent. With `--control` that clock is right.
 """
 
 import os

@@ -1,5 +1,6 @@
 """A `batch-commit` of appends to two tables lands, its reply is lost, and the client repeats it on
-another node. The route refuses transaction_id.
+another node. The route refuses transaction_id, and the repeat gets the retryable `Conflict`, so the
+client appends every row twice.
 """
 
 import json

@@ -1,5 +1,6 @@
 """A REST drop, rename or tag change that has landed is repeated with its transaction_id on another
-node. The 400 says "send it with a new transaction id", which drops the next table of that name.
+node. The repeat must get the first outcome, but gets 404 or 400, which mean "never lands". The 400
+says "send it with a new transaction id", which drops the next table of that name.
 """
 
 from support.harness import FAST_STORE, IS_CONTROL, Cluster, finish

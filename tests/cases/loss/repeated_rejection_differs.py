@@ -1,6 +1,6 @@
 """A write is rejected, its table is then dropped or overwritten, and the write is repeated with its
-transaction_id. The retryable `Conflict` of a REST write that an overwrite interrupted becomes the
-non-retryable `InvalidInput`.
+transaction_id. The repeat must get the first outcome, but the retryable `Conflict` of a REST write
+that an overwrite interrupted becomes the non-retryable `InvalidInput`.
 """
 
 import time

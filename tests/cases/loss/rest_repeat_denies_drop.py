@@ -1,5 +1,6 @@
 """REST drop, rename and create (exist_ok) are repeated with their transaction_id, as after a lost
-reply.
+reply. A repeat must get the first outcome and change nothing, but the routes resolve the name first
+and ignore the recorded outcome.
 """
 
 import pyarrow as pa

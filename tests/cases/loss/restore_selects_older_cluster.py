@@ -1,6 +1,6 @@
 """A new cluster, whose leader's clock is 30 s behind, fences a running one with `restore`. It
-commits, runs `pennon archive`, and loses every disk. It exits 0 with the first cluster's state.
-With --control every clock is right.
+commits, runs `pennon archive`, and loses every disk. The next restore exits 0 with the first
+cluster's state. With --control every clock is right.
 """
 
 import time

@@ -1,5 +1,6 @@
-"""A list column is rewritten in place and dropped, and a new column gets its field id. With
---control the list is not rewritten.
+"""A list column is rewritten in place and dropped, and a new column gets its field id. After a
+later drop of another column, take and get of the rows appended in between fail with `Internal`,
+while a Lance scan reads them. With --control the list is not rewritten.
 """
 
 import pyarrow as pa

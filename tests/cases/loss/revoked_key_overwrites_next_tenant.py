@@ -1,7 +1,7 @@
 """An admin key starts `create?mode=overwrite` and pauses its body. Its namespace is dropped, which
 revokes it, and is created again for another tenant. The rest of the body then replaces that
-tenant's table (S3: no key "works in a later namespace of that name"). `--control` sends the whole
-request after the revocation.
+tenant's table, although no key may work in a later namespace of that name. `--control` sends the
+whole request after the revocation.
 """
 
 import http.client

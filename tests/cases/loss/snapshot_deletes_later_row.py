@@ -1,5 +1,5 @@
 """In a table without a primary key, a snapshot deletes the id of a row that was appended after it.
-With a primary key (--control) it is.
+The delete must get `Conflict`, but removes the row. With --control the table has a primary key.
 """
 
 from support.harness import FAST_STORE, IS_CONTROL, Cluster, attempt, finish

@@ -1,6 +1,6 @@
 """The admin of one namespace creates an API key whose hash starts with the 12 bytes that another
 tenant's gateway access key id shows. Every gateway request of that tenant's key then fails, also
-with new credentials. With --control it is random.
+with new credentials. With --control the hash is random.
 """
 
 import base64

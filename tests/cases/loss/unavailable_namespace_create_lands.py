@@ -1,6 +1,6 @@
-"""The catalog, 30 ms from the cache node, crashes while REST clients create namespaces. Some of
-those namespaces exist, so the advised repeat gets AlreadyExists. With --control the catalog crashes
-before the first request.
+"""The catalog, 30 ms from the cache node, crashes while REST clients create namespaces. A request
+that gets 503 must never land, but some of those namespaces exist, so the advised repeat gets
+AlreadyExists. With --control the catalog crashes before the first request.
 """
 
 import itertools

@@ -1,5 +1,6 @@
 """The only cache node gets SIGTERM after the last chunk of a 3 MB append, while the network delays
-the client's next packet. The control delays no packet.
+the client's next packet. The client reports `Unavailable`, after which a write must never land, but
+the node commits it. The control delays no packet.
 """
 
 import os

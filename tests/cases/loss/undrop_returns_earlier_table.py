@@ -1,5 +1,6 @@
 """One client drops a table, renames an older table to that name, drops it too, and undrops the
-name. It restores the other one if both drops fall within one tick of 8 ms.
+name. The undrop restores the table that was dropped first if both drops fall within one tick of 8
+ms.
 """
 
 import http.client

@@ -1,5 +1,7 @@
 """One of 3 voters lags. A second is wiped, and while it copies the log, the leader restarts with
-one flipped bit in its log. With `--control` the wiped voter starts only after the corruption.
+one flipped bit in its log. An empty or corrupt majority must wait, but the catalog resumes without
+acknowledged commits, and reuses their versions. With `--control` the wiped voter starts only after
+the corruption.
 """
 
 import os

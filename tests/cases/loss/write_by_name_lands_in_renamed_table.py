@@ -1,9 +1,9 @@
 # expected-failure: strict
-"""R1; R6 covers only an overwrite. During the upload of an insert into `t`, an operator renames `t`
-to `old`, reads the latest rows of `old`, and creates a new `t` from them. The insert then gets 200
-and lands in `old`. No serial order gives that: before the rename the copy has the row, and after it
-the row is in the new `t` or the insert is refused. The reply has no table id, so the writer cannot
-tell. The window lasts for the whole upload. With --control the upload ends before the rename.
+"""During the upload of an insert into `t`, an operator renames `t` to `old`, reads the latest rows
+of `old`, and creates a new `t` from them. The insert then gets 200 and lands in `old`. No serial
+order gives that: before the rename the copy has the row, and after it the row is in the new `t` or
+the insert is refused. The reply has no table id, so the writer cannot tell. The window lasts for
+the whole upload. With --control the upload ends before the rename.
 """
 
 import threading

@@ -1,6 +1,6 @@
 """A voter is added with the node_id of a running cache node, such as 4 beside `pennon dev`.
-`add-voter` succeeds instead, and the cache node, which had the id first, exits at the next change
-of leader. With --control the id is unused.
+`add-voter` succeeds, and the cache node, which had the id first, exits at the next change of
+leader. With --control the id is unused.
 """
 
 import signal

@@ -1,6 +1,6 @@
 """A client's open connections to a table's primary go silent, as when a NAT or firewall loses its
-state. New connections work. It reopens only the read connection, counts the node as healthy, and
-every write then times out.
+state. New connections work. The client reopens only the read connection, counts the node as
+healthy, and every write then times out.
 """
 
 import contextlib

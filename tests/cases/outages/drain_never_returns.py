@@ -1,5 +1,6 @@
 """`pennon drain` of a healthy, idle cluster never returns, although the table has a warm second
-copy and a third node is empty. No data is lost. `--control` makes it 64%.
+copy and a third node is empty. No data is lost. The table takes 86% of a node's disk tier.
+`--control` makes it 64%.
 """
 
 import os

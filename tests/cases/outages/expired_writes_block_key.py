@@ -1,5 +1,6 @@
 """A client sends 2,500 updates of one row at once, and all its calls have returned after 60 s. The
-control sends 250.
+node keeps the abandoned writes queued. Once their ids have expired, each holds the key for 5 s of
+retries, so the row admits no write for tens of minutes. The control sends 250.
 """
 
 import asyncio

@@ -1,6 +1,7 @@
 """An update of one small column rewrites 60 MB over a store with 4 MB/s, which outlasts
-transaction_lifetime_s=8. The control has an input over 2 MiB. With --default-lifetime it rewrites
-300 MB at 2 MB/s.
+transaction_lifetime_s=8. It must land, but each attempt rewrites the rows and then finds its
+transaction id expired. The control has an input over 2 MiB. With --default-lifetime it rewrites 300
+MB at 2 MB/s.
 """
 
 import sys

@@ -1,6 +1,6 @@
 """A dead voter is replaced at a new address, and its old machine later boots again. The admitted
-voter exits instead, and the old process, to which no peer sends, runs on. With --control the old
-machine stays down.
+voter exits, and the old process, to which no peer sends, runs on. With --control the old machine
+stays down.
 """
 
 import time

@@ -1,5 +1,6 @@
-"""One accepted row holds 70,000 empty lists, and 300 ordinary rows follow. The control has 700
-empty lists.
+"""One accepted row holds 70,000 empty lists, and 300 ordinary rows follow. Lance encodes that row
+alone but not beside other values, and each retry plans the same sources, so the table is never
+compacted again. The control has 700 empty lists.
 """
 
 import time

@@ -1,6 +1,6 @@
 """Of four voters one is unreachable. Two `remove-voter` commands for running voters start 150 ms
-apart. Both pass the check, and commits stop until the unreachable voter returns. With --control the
-second command starts after the first has ended.
+apart. Both pass the check that enough voters remain, and commits stop until the unreachable voter
+returns. With --control the second command starts after the first has ended.
 """
 
 import signal

@@ -1,5 +1,6 @@
-"""A 200 MB append goes through a node whose link to the store carries 5 MB/s, so it needs 40 s. The
-control appends the same rows in commits of 20 MB.
+"""A 200 MB append goes through a node whose link to the store carries 5 MB/s, so it needs 40 s. It
+must land, but eight PUTs and their hedges share the link, and each times out although it makes
+progress. The control appends the same rows in commits of 20 MB.
 """
 
 import select

@@ -1,5 +1,6 @@
 """One client retries a rejected upsert every 20 ms through the same snapshot, so it can never win.
-Another upserts that key. The control retries every 150 ms.
+Another upserts that key. Each retry reserves the oldest position in the queue again, so the idle
+key admits no write. The control retries every 150 ms.
 """
 
 import threading

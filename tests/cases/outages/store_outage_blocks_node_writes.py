@@ -1,5 +1,6 @@
-"""Six updates a second, of 60 vectors each, share one row while the store fails for 140 s. So the
-node keeps refusing other tables' writes. The control's updates share no row.
+"""Six updates a second, of 60 vectors each, share one row while the store fails for 140 s. The
+abandoned updates stay in that row's queue with their messages, so the node keeps refusing other
+tables' writes. The control's updates share no row.
 """
 
 import asyncio

@@ -1,6 +1,6 @@
 """Threads of the Python client call `table.commit` with prepared appends while the cache nodes
-restart one at a time, each after `/ready` of the last. With --control the threads call
-`table.append`.
+restart one at a time, each after `/ready` of the last. No request of a native client may fail in
+such a restart, but some of these calls do. With --control the threads call `table.append`.
 """
 
 import signal

@@ -1,7 +1,7 @@
 # expected-failure: strict
 # needs: cluster
 """A nullable column without values is added, under pause_compaction, while 4 threads update rows.
-It writes no data file.
+It writes no data file, but conflicts with those updates.
 """
 
 import threading

@@ -1,5 +1,6 @@
-"""A conflict in table.commit, and ordinary mistakes in the arguments of Python calls. These are
-CommitConflictError, ArrowInvalid, TypeError, OverflowError and ValueError.
+"""A conflict in table.commit, and ordinary mistakes in the arguments of Python calls, must raise a
+PennonError with `kind` and `retryable`. They raise CommitConflictError, ArrowInvalid, TypeError,
+OverflowError and ValueError.
 """
 
 import uuid

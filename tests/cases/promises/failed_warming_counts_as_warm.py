@@ -1,5 +1,6 @@
 """A node that cannot reach its peers reports a table as warm with none of its pages. `drain` exits
-0, and the warm copies are dropped. No data is lost. `--control` leaves it out.
+0, and the warm copies are dropped. No data is lost. The partition between the cache nodes lasts
+only for the drains. `--control` leaves it out.
 """
 
 import json

@@ -1,6 +1,7 @@
 """A native update rewrites 60 MB in about 8 s, on a store with 8 MB/s. One serial job upserts one
-of its rows over REST, through another node than the primary. The control's job uses the native
-client.
+of its rows over REST, through another node than the primary. The older update must go first, but a
+forwarded write that waits 5 s for its key is committed by the forwarding node, so the update
+restarts without end. The control's job uses the native client.
 """
 
 import threading

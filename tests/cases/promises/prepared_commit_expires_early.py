@@ -1,5 +1,6 @@
 """A pylance append and a merge are prepared, and passed to `table.commit` 8 s after their read
-version was replaced. retention_s and history_s are 2. Both get the non-retryable `VersionNotFound`.
+version was replaced. retention_s and history_s are 2. A read version must be usable for 120 s, but
+both commits get the non-retryable `VersionNotFound`.
 """
 
 import time

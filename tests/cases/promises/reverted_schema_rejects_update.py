@@ -1,5 +1,6 @@
 """A null column is added and dropped again while an update without a base version is in flight. The
-control keeps the column.
+update must land, but reads its rows under the intermediate schema and fails. The control keeps the
+column.
 """
 
 import threading

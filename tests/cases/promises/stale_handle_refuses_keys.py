@@ -1,5 +1,6 @@
 """A Lance client widens the key column, or adds a map column, while a Python table handle stays
-open.
+open. The handle refuses to get or delete keys that it has just written, and refuses dicts for the
+map, on every retry.
 """
 
 import datetime

@@ -1,4 +1,6 @@
-"""The store answers 501 to the PUT of an append. The control has the store answer 403."""
+"""The store answers 501 to the PUT of an append. The client must get `Internal`, but is told to
+correct its request. The control has the store answer 403.
+"""
 
 import pyarrow as pa
 from support.harness import FAST_STORE, IS_CONTROL, attempt, finish
