@@ -24,7 +24,31 @@ under the store simulator. That was not investigated.
 At the full 200,000, six runs all failed. The generator ended 10 to 16 s behind, the service took 17.3
 to 17.9 cores, and the commit p99 was 0.74 to 9.9 s.
 
-[docs/performance.md](../docs/performance.md) has the baseline's results on the other workloads.
+## The other workloads, against 4c6bca7
+
+`pennon bench run workloads/NAME.toml`. Latencies are p99s in milliseconds, and CPU is that of all
+service processes.
+
+| Workload | `4c6bca7`: result | Fetch | Commit | Fetches a CPU-second | Baseline: result | Fetch | Commit | Fetches a CPU-second |
+|---|---|---|---|---|---|---|---|---|
+| `smoke` | Passes | 2.6 | 91 | 2,343 | Passes | 2.1 | 92 | 1,881 |
+| `hubline` | See [hubline-runs.md](hubline-runs.md#earlier-runs) | | | | Falls 10 to 16 s behind | | 740 to 9,900 | |
+| `disk-tier` | Passes | 4.8 | 96 | 1,827 | Over the RAM budget | 4.7 | 96 | 1,569 |
+| `hot-table-writers` | Passes | 6.0 | 138 | 1,428 | Passes | 10.6 | 148 | 1,003 |
+| `miss-storm` | Passes | 5.8 | 105 | 16,667 | Over the RAM budget, and invalid | 6.0 | 100 | 8,701 |
+| `leader-pause` | Passes | 4.1 | 103 | 3,472 | Over the RAM budget, and invalid | 4.3 | 103 | 2,830 |
+| `store-throttle` | Passes | 5.4 | 101 | 2,821 | Misses the commit p99 | 4.8 | 602 | 1,814 |
+| `soak` | Passes | 6.6 | 102 | 2,292 | Not run | | | |
+
+In `leader-pause.toml`, commits resume after 1.25 s.
+
+Commits at `4c6bca7`:
+
+| Run | Commits/s | p99 (ms) | Mean of the median and the slowest writer (ms) |
+|---|---|---|---|
+| `hot-table-writers.toml` | 2,000 | 138 | 80, 83 |
+| The same with `--set write.rate=5000`. It passes, and nothing higher was tried | 4,992 | 195 | 98, 100 |
+| 300 jobs with one commit in flight each | 4,369 | 102 | 69, 71 |
 
 ## Profile
 

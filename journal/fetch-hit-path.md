@@ -53,7 +53,7 @@ The targets, twice Valkey and 85% of the bare server, are missed. The bare serve
 was not profiled: it includes read barriers, and probably the placement changes that follow a load.
 
 With batched requests the bare server gained more than Pennon did, and Pennon is now at 57 to 68% of it:
-[docs/performance.md](../docs/performance.md) has the figures. A saturated RPC thread spends a sixth of its
+[peer-comparison.md](peer-comparison.md#the-first-comparison-4c6bca7) has the figures. A saturated RPC thread spends a sixth of its
 time copying rows and an eighth in the lookup, where most samples fall on prefetch instructions. I take
 those for TLB misses, which are expensive in a VM.
 

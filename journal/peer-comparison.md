@@ -77,3 +77,27 @@ That is 2.3 times the better peer. The peers' page cache was emptied, not capped
 - **memcached lost rows at `disk_ratio=2` too**, and a third of its fetches failed. Its counters showed that it evicts them when it moves
   memory between size classes (`slab_reassign_evictions_nomem`), even with evictions off. Without that mover it refused the load. So the
   loader now repeats until it finds every row. The failure at 1.3 may have had the same cause, and was not run again.
+
+## The first comparison (4c6bca7)
+
+These runs were on 32 cores, with Valkey's defaults and, at 150,000 fetches/s, the unequal process counts.
+
+The roofline is a bare server that only gathers rows and sends them. It has no versions, and neither
+has Valkey 9.1. Half of Pennon's fetches are linearizable, and its CPU time includes the catalog. Writes
+are off. Each figure is fetches a CPU-second, as the median and range of three runs.
+
+```sh
+pennon bench peers workloads/hubline.toml --set data.rows=1000000 --set read.rate=150000 \
+    --set warmup_s=4 --set duration_s=6 --repeats 3
+```
+
+| Server | Saturated, 96 connections | 150,000/s, 40,000 connections | Its p99 (ms) | Its client's µs a fetch |
+|---|---|---|---|---|
+| Bare | 58,900 (53,300 to 59,000) | 34,400 (32,900 to 34,800) | 2.3 | 27 |
+| Valkey `MGET` | 27,800 (22,900 to 28,300) | 18,500 (18,400 to 19,400) | 2.5 | 42 |
+| Pennon `take` | 38,500 (32,700 to 38,700) | 23,300 (22,800 to 23,600) | 6.0 | 31 |
+| Pennon `get` | 33,500 (29,000 to 38,700) | 22,100 (21,200 to 22,100) | 6.1 | 32 |
+
+Twice Valkey is 94 to 108% of the roofline. Saturated, Pennon's three fetching threads each answer 69 to
+79% of what a bare server does. The difference is mostly cache and TLB misses in the lookup of a row
+at a version. Read barriers and maintenance take another 0.6 cores.

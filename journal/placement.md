@@ -110,3 +110,7 @@ A node can still have twice the misses of the others, because misses are not rep
 On 8-core VMs, 9850c3a failed it in three of four runs, twice seen to be in the last 10 s, and passed once with evictions and 0.03%
 misses. 9960872 passed two of three, and missed on a slow host with no such end. On 32 cores, 9850c3a failed twice in the last 20 s, with 0.3 and 4.2% misses. Suspects are the protection of small commits from eviction, and the end of the moves between nodes, which
 left dead rows behind. Smaller blocks of row ids, so that such a table can be split, are untried.
+
+The two runs on 32 cores had fetch p99s of 13.9 and 120 ms, 21.0 and 281 ms in the worst 10 s, commit p99s of 162 and 155 ms,
+and 1,507 and 1,573 fetches a CPU-second. No fetch failed. Run alternately, three times each, 8f4e5eb later had a fetch p99
+of 6.1 to 6.5 ms and 16d2364 of 88 to 99 ms, so this is a regression.

@@ -96,3 +96,8 @@ No run was free of failures, as two had been before the later changes to small t
 - Unexplained memory of 90 to 185 MB, merges and histories leave 20 to 200 MB of a 490 MB node to the RAM tier.
 - A row that only RAM holds is lost at a restart, and is not copied to a peer. Each replica reads its own missing rows.
 - Without a disk tier, a fetch of such a row takes the slower path.
+
+## Earlier runs with half the cache
+
+Full-size `bulk-edits.toml` on 32 cores, before the last changes to eviction and placement, failed while the hypervisor
+stole 4.8 cores: 88,904 failed fetches, p99s of 88.6 ms for hits and 5,767 ms for commits, and 795 fetches a CPU-second.
