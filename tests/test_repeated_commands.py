@@ -75,3 +75,16 @@ def test_key_at_the_lease_limit_blocks_only_itself(cluster: Cluster, unique_name
         reader.post("lease/acquire", lease)
     assert "lease_id" in writer.post("lease/acquire", lease)
     writer.post("drop")
+
+
+@pytest.mark.parametrize("route", ["deregister", "rename"])
+def test_rejection_keeps_its_kind_after_its_table_left(
+    cluster: Cluster, table: RemoteTable, route: str
+) -> None:
+    table.create(ROWS, primary_key="id")
+    query = cluster.api.post("/v1/transaction-id")
+    with pytest.raises(ApiError, match="DuplicateKey"):
+        table.post("insert", ROWS, **query)
+    table.post(route, {"new_table_name": f"{table.name}2"} if route == "rename" else {})
+    with pytest.raises(ApiError, match="DuplicateKey"):
+        table.post("insert", ROWS, **query)

@@ -319,7 +319,10 @@ impl CatalogClient {
 
     /// Linearizable. `None` if the transaction has not landed, or its outcome is forgotten.
     pub async fn find_commit(&self, transaction_id: TransactionId) -> Result<Option<LandedCommit>> {
-        Ok(self.find_transaction(transaction_id).await?.filter(|commit| !commit.is_rejected))
+        Ok(self
+            .find_transaction(transaction_id)
+            .await?
+            .filter(|commit| commit.rejection_kind.is_none()))
     }
 
     /// As [`Self::find_commit`], and also finds a rejection.
@@ -642,6 +645,7 @@ impl Shared {
                 Ok(session) => session,
                 Err(error) => break error,
             };
+            let started_at = Instant::now();
             let attempt = session.closed.run_until_cancelled(start_attempt(session.clone()));
             let error = match timeout_at(deadline, attempt).await {
                 Ok(Some(Err(error))) if error.kind.is_transient() => error,
@@ -658,7 +662,10 @@ impl Shared {
             } else {
                 RETRY_DELAY
             };
-            if Instant::now() + retry_delay >= deadline {
+            // An attempt that the deadline interrupts would turn a slow refusal into an unknown outcome.
+            let attempt_duration =
+                if is_outcome_unknown { Duration::ZERO } else { started_at.elapsed() * 2 };
+            if Instant::now() + retry_delay + attempt_duration >= deadline {
                 break error;
             }
             sleep(retry_delay).await;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt, stream};
 use pennon_core::Result;
 use pennon_proto::catalog::SharedRounds;
+use tokio::time::Instant;
 
 use crate::{
     context::Context,
@@ -18,11 +19,14 @@ pub(crate) struct LeaderHandle {
     pub context: Arc<Context>,
     pub sequencer: Sequencer,
     read_rounds: SharedRounds<u64>,
+    /// When cleanup may send its next delete request.
+    pub next_deletion_at: tokio::sync::Mutex<Instant>,
 }
 
 impl LeaderHandle {
     pub fn new(context: Arc<Context>, sequencer: Sequencer) -> Self {
-        Self { context, sequencer, read_rounds: SharedRounds::default() }
+        let next_deletion_at = Instant::now().into();
+        Self { context, sequencer, next_deletion_at, read_rounds: SharedRounds::default() }
     }
 
     /// Confirms with a quorum that this node leads, and returns an applied index that covers

@@ -218,8 +218,15 @@ impl NodeState {
             },
             applied_index: member.applied_index,
         };
+        // Raft names the last leader until another is elected.
+        let is_leading = |node_id: &NodeId| match *node_id == self.context.config.node_id {
+            true => self.leader.load().is_some(),
+            false => {
+                status.members.iter().any(|it| it.node_id == *node_id && it.admission.is_some())
+            }
+        };
         CatalogStatus {
-            leader_id: status.leader,
+            leader_id: status.leader.filter(is_leading),
             term: status.term,
             members: status.members.into_iter().map(convert_member).collect(),
             backlog: self.context.replica.clone_state().get_backlog(),

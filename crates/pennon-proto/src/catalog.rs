@@ -175,8 +175,8 @@ pub struct LandedCommit {
     pub table_id: TableId,
     /// The table's last name and definition. `None` if it was deregistered.
     pub table: Option<(TableName, Arc<TableDefinition>)>,
-    /// Whether the outcome is a rejection instead.
-    pub is_rejected: bool,
+    /// Set if the outcome is a rejection instead.
+    pub rejection_kind: Option<pennon_core::ErrorKind>,
 }
 
 /// One page of a table's retained versions.

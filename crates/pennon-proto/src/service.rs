@@ -308,6 +308,9 @@ pub struct CatalogNodeStatus {
     pub is_voter: bool,
     /// Whether the node answers and, if it has restarted, has caught up and may vote again.
     pub is_readmitted: bool,
+    /// Why a node that answers is not readmitted.
+    #[serde(default)]
+    pub waiting_reason: Option<String>,
 }
 
 /// The JSON answer to `GET /v1/cluster`, for any valid API key. Clients start from it, so a node

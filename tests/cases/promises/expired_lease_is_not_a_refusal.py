@@ -1,4 +1,3 @@
-# expected-failure: strict
 """Without the ownership lease, a commit is not refused: it gets `OutcomeUnknown` after 5 s.
 docs/guarantees.md: if no voter can reach the store, "Commits are refused after at most 8 s." The
 leader refuses each attempt after 1 s, but the cache node retries until its own timeout interrupts

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """No voter reaches the store. With `--control` the last commit has 1,000 rows."""
 
 import time

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """Every voter stops, and two of three start again, so they wait for the third.
 docs/catalog-operations.md: `pennon status` says why a voter waits. Neither its table nor its JSON
 has the reason, or tells a waiting voter from a dead one. With --control the voter's log is searched

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """Both followers are killed. docs/cli.md says that `leader_id` of `pennon status --json` is null
 without a leader.
 """

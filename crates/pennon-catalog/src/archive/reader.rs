@@ -213,6 +213,9 @@ impl ArchiveReader {
     }
 
     pub async fn load_pin(&self, table: &TableRecord, version: Version) -> Result<Pin> {
+        if let Some(pin) = table.find_known_pin(version) {
+            return Ok(pin);
+        }
         Ok(match self.load_delta(table, version).await? {
             Some(delta) => Pin::from_delta(&delta),
             None => Pin::from_state(&self.load_checkpoint(table, version).await?.state),

@@ -1,10 +1,11 @@
 //! Deleting objects. A marked object stays marked until the store has confirmed its deletion, so a
 //! later round or a later leader repeats what has failed.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use pennon_core::{Result, TableId, Version, error};
 use pennon_store::{FailedDelete, Priority};
+use tokio::time::{Instant, sleep_until};
 
 use super::find_foreign_ref_of_table;
 use crate::{
@@ -18,6 +19,8 @@ pub(super) const MAX_RECORD_OBJECT_COUNT: usize = 2000;
 /// While the store refuses deletions, nothing more is marked beyond this many objects.
 const MAX_MARKED_OBJECT_COUNT: usize = 1_000_000;
 const KEYS_PER_REQUEST: usize = 1000;
+/// S3 counts each deleted key against the 3,500 writes a second of a prefix, which commits also need.
+const DELETION_INTERVAL_PER_KEY: Duration = Duration::from_micros(500);
 
 pub(super) fn has_room_for_marks(state: &CatalogState) -> bool {
     let marks =
@@ -117,6 +120,13 @@ pub(super) async fn list_keys(leader: &LeaderHandle, prefix: &str) -> Result<Vec
 }
 
 async fn try_delete_keys(leader: &LeaderHandle, keys: &[String]) -> Result<Vec<FailedDelete>> {
+    let mut next_deletion_at = leader.next_deletion_at.lock().await;
+    sleep_until(*next_deletion_at).await;
+    *next_deletion_at = Instant::now() + DELETION_INTERVAL_PER_KEY * keys.len() as u32;
+    drop(next_deletion_at);
+    // A restore may have taken the bucket over during a long backlog.
+    leader.context.bucket.check_not_fenced()?;
+    leader.context.bucket.wait_for_write_access().await?;
     leader.confirm_leadership().await?;
     let failures = leader.context.store.try_delete_many(keys, Priority::Maintenance).await;
     let deleted_count = keys.len().saturating_sub(failures.len());

@@ -104,7 +104,10 @@ impl CatalogState {
         let keys =
             (transaction_id, TableId(COMMAND_SCOPE.0 + 1))..(transaction_id, UNRESOLVED_TABLE_ID);
         let (&(_, table_id), outcome) = self.outcomes.0.range(keys).next()?;
-        let is_rejected = !matches!(outcome, Outcome::Committed(..));
+        let rejection_kind = match outcome {
+            Outcome::Committed(..) => None,
+            Outcome::Other(result, _) => Some(result.as_ref().as_ref().err()?.kind),
+        };
         let table = self.metadata.tables.get(&table_id).zip(self.tables.get(&table_id));
         let table = table.or_else(|| {
             let removed = self.removed_tables.get(&table_id)?;
@@ -112,7 +115,7 @@ impl CatalogState {
         });
         let table = table
             .map(|(info, table)| (info.name.clone(), table.history.get_head().definition.clone()));
-        Some(LandedCommit { table_id, table, is_rejected })
+        Some(LandedCommit { table_id, table, rejection_kind })
     }
 
     /// The recorded outcome of a transaction, or `None` if it may still be decided. `is_in_request`

@@ -219,7 +219,7 @@ impl CatalogState {
         if let Some(version) = version
             && let Some(table) = self.find_archived_table_mut(table_id)
         {
-            table.history.truncate_before(version);
+            table.truncate_history(version);
         }
     }
 

@@ -196,6 +196,9 @@ pub(crate) struct TableRecord {
     pub protected_objects: OrdMap<Version, Arc<[StoredObject]>>,
     #[serde(deserialize_with = "added_in_version_3")]
     pub(super) late_requests: LateRequests,
+    /// The pin of the newest truncated delta, so that a lease on an idle table needs no archive.
+    #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_4")]
+    truncated_pin: Option<Pin>,
 }
 
 impl TableRecord {
@@ -216,6 +219,7 @@ impl TableRecord {
             has_registered_bucket_tags: false,
             protected_objects: OrdMap::new(),
             late_requests: LateRequests::None,
+            truncated_pin: None,
         }
     }
 
@@ -326,7 +330,7 @@ impl TableRecord {
         cleanup_time_ms: u64,
     ) {
         if let Some(version) = self.find_truncation_version(floors) {
-            self.history.truncate_before(version);
+            self.truncate_history(version);
         }
         for (lease_id, lease) in self.leases.clone() {
             if lease.expires_at_ms <= floors.clock_ms {
@@ -342,6 +346,17 @@ impl TableRecord {
         }
         self.garbage.expire_orphan_marks(floors.upload_ms);
         self.garbage.marks.remove_expired_marks(floors);
+    }
+
+    pub(super) fn truncate_history(&mut self, version: Version) {
+        self.truncated_pin = self.history.get_delta(version).map(|delta| Pin::from_delta(&delta));
+        self.history.truncate_before(version);
+    }
+
+    /// A new pin of a version whose delta may have been truncated, unless that takes the archive.
+    pub fn find_known_pin(&self, version: Version) -> Option<Pin> {
+        let pin = self.truncated_pin.filter(|pin| pin.info.version == version);
+        pin.or_else(|| Some(Pin { unnamed_since_ms: None, ..*self.pins.get(&version)? }))
     }
 
     /// The newest archived version that is older than the conflict window, unless it is already the

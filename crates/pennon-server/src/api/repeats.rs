@@ -46,9 +46,11 @@ pub async fn authorize_write(
             let Some(commit) = commit.filter(|it| it.table_id == table_id) else {
                 return Err(error);
             };
-            let is_rejected = commit.is_rejected;
+            let rejection_kind = commit.rejection_kind;
             let result = authorize_repeat(services, principal, commit).map(drop);
-            result.map_err(|cause| if is_rejected { error } else { cause })
+            result.map_err(|cause| {
+                rejection_kind.map_or(cause, |kind| restate_rejection(kind, error))
+            })
         }
         result => result.map(drop),
     }
@@ -66,6 +68,15 @@ pub fn authorize_repeat(
     commit.table.filter(|(name, _)| is_writable(name)).ok_or_else(|| {
         build_unmatched_error("its table was deregistered, or the API key may not write to it")
     })
+}
+
+/// For the repeat of a rejected write that cannot be matched with its table, and would get `error`.
+/// The first message may quote a key, so only its `kind` is given.
+pub fn restate_rejection(kind: ErrorKind, error: Error) -> Error {
+    match error.kind == kind {
+        true => error,
+        false => Error::new(kind, format!("the transaction was rejected earlier, and now {error}")),
+    }
 }
 
 /// Any definite error would tell the client that its write never lands.

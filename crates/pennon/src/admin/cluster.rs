@@ -59,6 +59,7 @@ pub async fn print_status(target: &Target) -> Result<()> {
     let catalog_rows = status.catalog_nodes.iter().map(|node| {
         let state = match (status.leader_id == Some(node.id), node.is_readmitted, node.is_voter) {
             (true, ..) => "leader",
+            (_, false, _) if node.waiting_reason.is_some() => "waiting",
             (_, false, _) => "unreachable or catching up",
             (_, _, true) => "follower",
             (_, _, false) => "learner",
@@ -78,6 +79,11 @@ pub async fn print_status(target: &Target) -> Result<()> {
         ["id", "role", "state", "rpc_address", "url"],
         catalog_rows.chain(cache_rows),
     )?;
+    for node in &status.catalog_nodes {
+        if let Some(reason) = &node.waiting_reason {
+            println!("\nNode {} waits: {reason}", node.id);
+        }
+    }
     if !failures.is_empty() {
         println!();
         let rows = failures.into_iter().map(

@@ -37,6 +37,7 @@ pub(super) async fn get_cluster_status(Call { services, .. }: Call) -> Json<Clus
             rpc_address: member.address,
             is_voter: member.is_voter,
             is_readmitted: member.is_reachable && member.is_admitted,
+            waiting_reason: member.waiting_reason,
         }));
     }
     status.cache_nodes = services.cluster.catalog.read_metadata(CacheNodeStatus::list_nodes);

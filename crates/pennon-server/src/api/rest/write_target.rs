@@ -2,12 +2,14 @@
 
 use std::sync::Arc;
 
-use pennon_core::{Error, ErrorKind, Result, TableDefinition, TableId, TableInfo, TransactionId};
+use pennon_core::{
+    Error, ErrorKind, Result, TableDefinition, TableId, TableInfo, TransactionId, error,
+};
 use pennon_proto::catalog::LandedCommit;
 
 use super::{call::Call, versions::get_schemas};
 use crate::{
-    api::repeats::{authorize_repeat, build_unmatched_error, record_refusal},
+    api::repeats::{authorize_repeat, build_unmatched_error, record_refusal, restate_rejection},
     pages::Schemas,
 };
 
@@ -70,11 +72,14 @@ async fn find_landed_table(
     if call.expected_table_id.is_some_and(|expected_id| expected_id != table_id) {
         return Ok(None);
     }
-    let is_rejected = commit.is_rejected;
-    match match_repeat(call, commit) {
-        // The catalog has recorded that the request never lands, so any refusal is true.
-        Err(_) if is_rejected => Ok(None),
-        definition => Ok(Some((table_id, definition?, is_rejected))),
+    let (rejection_kind, is_deregistered) = (commit.rejection_kind, commit.table.is_none());
+    match (match_repeat(call, commit), rejection_kind, resolved_info) {
+        (Err(_), Some(kind), Err(error)) => Err(restate_rejection(kind, error.clone())),
+        (Err(_), Some(kind), Ok(_)) if is_deregistered => {
+            Err(restate_rejection(kind, error!(TableNotFound, "its table is deregistered")))
+        }
+        (Err(_), Some(_), Ok(_)) => Ok(None),
+        (definition, ..) => Ok(Some((table_id, definition?, rejection_kind.is_some()))),
     }
 }
 
