@@ -234,3 +234,16 @@ def test_copy_by_list_and_get_is_a_lance_table_with_every_version(
         name.removeprefix(f"{prefix}/") for name in pages.search("CommonPrefixes[].Prefix") if name
     ]
     assert directories == ["_deletions/", "_refs/", "_versions/", "data/"]
+
+
+def test_bucket_check_empty_page_and_repeated_completion_are_as_on_s3(table: RemoteTable) -> None:
+    client, prefix = table.create(make_rows([1])).connect_gateway()
+    client.head_bucket(Bucket=GATEWAY_BUCKET)
+    page = client.list_objects_v2(Bucket=GATEWAY_BUCKET, Prefix=f"{prefix}/", MaxKeys=0)
+    assert (page["KeyCount"], page["IsTruncated"]) == (0, False)
+    upload = {"Bucket": GATEWAY_BUCKET, "Key": f"{prefix}/data/parts"}
+    upload["UploadId"] = client.create_multipart_upload(**upload)["UploadId"]
+    e_tag = client.upload_part(**upload, PartNumber=1, Body=BODY)["ETag"]
+    parts = {"Parts": [{"PartNumber": 1, "ETag": e_tag}]}
+    replies = [client.complete_multipart_upload(**upload, MultipartUpload=parts) for _ in range(2)]
+    assert replies[0]["ETag"] == replies[1]["ETag"]

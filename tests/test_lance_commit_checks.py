@@ -169,3 +169,19 @@ def test_overwrite_that_keeps_the_key_column_keeps_the_primary_key(table: Remote
 
     table.write_lance(pa.table({"other": [1, 1]}), "overwrite")
     assert open_native(table).describe().primary_key is None
+
+
+def test_table_with_too_many_rows_to_index_is_refused_until_they_are_removed(
+    tmp_path: Path,
+) -> None:
+    """A file of nulls takes a few hundred bytes for any number of rows."""
+    arguments = ["--cache-nodes=1", "--catalog-nodes=1", "--memory-bytes=128MiB"]
+    with start_cluster(tmp_path, *arguments) as cluster:
+        table = RemoteTable(cluster.api, "t").create(pa.table({"flag": [True]}))
+        table.post("lease/acquire", {"kind": "compaction", "duration_s": 600})
+        nulls = pa.chunked_array([pa.nulls(10_000_000, pa.bool_())] * 42)
+        table.write_lance(pa.table({"flag": nulls}), "append", max_rows_per_file=10_000_000)
+        with pytest.raises(ApiError, match="memory_bytes allows an index of"):
+            table.take(row_ids=[0])
+        table.open_lance(1).restore()
+        assert table.take(row_ids=[0])["flag"].to_pylist() == [True]

@@ -6,9 +6,10 @@
 
 **Cause:** Lance deletes every listed key in bulk, and tags are the one kind that the gateway deletes.
 
-**Fix:** A bulk delete that names both a tag and a manifest is refused whole. Tags at the end of a batch of
-1,000 keys with no manifest are still deleted.
+**Fix:** A bulk delete that names a tag and any other key is refused whole. A first fix looked only for
+manifests, and missed tags in a batch of deletion files. A table with 1,000 tags can still fill a batch with
+tags alone.
 
-**Tests:** `tests/test_stock_writers.py`.
+**Tests:** `tests/test_stock_writers.py`, and the case `refused_drop_deletes_some_tags`.
 
 **Cost:** None.

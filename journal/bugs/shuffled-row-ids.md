@@ -9,8 +9,10 @@ node.
 although neither decodes the row ids of a fragment that it keeps.
 
 **Fix:** The estimates follow the encoded size. Compaction rewrites such fragments, which sorts them, once a
-table has over 4 million unsorted rows.
+table has over 4 million unsorted rows. At 16 million rows a listing then took the node to 2 GiB, because it
+generated nine manifests at once with no reservation. The gateway now reserves that memory, and shortens the
+pages of large manifests.
 
-**Tests:** The case `shuffled_upsert_blocks_lance_clients`.
+**Tests:** The case `shuffled_upsert_blocks_lance_clients`, and a test of the planner.
 
 **Cost:** One more rewrite of those rows. Not measured.

@@ -80,6 +80,9 @@ pub struct Change {
     /// Those of a Lance transaction that the leader rebased.
     #[serde(deserialize_with = "crate::stored_format::added_in_version_4")]
     pub transaction_properties: BTreeMap<String, String>,
+    /// The size of the manifest that a Lance client committed, by which it goes on reading that version.
+    #[serde(deserialize_with = "crate::stored_format::added_in_version_4")]
+    pub staged_manifest_bytes: u32,
 }
 
 /// An estimate of the memory of [`Change::transaction_properties`].

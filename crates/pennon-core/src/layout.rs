@@ -82,6 +82,19 @@ impl FileNamer {
                 .parse_generated_name(name)
                 .ok_or_else(|| error!(NotFound, "{name:?} is not a data file of this table"));
         }
+        Self::parse_external_name(name)
+    }
+
+    /// As [`Self::parse_file_name`], but another table's name for a shared file is external too. A copy
+    /// of that table has an object of this name in its own directory.
+    pub fn parse_stored_file_name(
+        &self,
+        name: &str,
+    ) -> Result<(FileId, FileLocation, Option<u64>)> {
+        self.parse_generated_name(name).map_or_else(|| Self::parse_external_name(name), Ok)
+    }
+
+    fn parse_external_name(name: &str) -> Result<(FileId, FileLocation, Option<u64>)> {
         ensure!(
             name.split('/').all(|component| !matches!(component, "" | "." | "..")),
             InvalidInput,

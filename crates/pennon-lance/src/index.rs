@@ -70,10 +70,20 @@ pub(crate) fn translate_index(
 
 /// Refuses a new index whose build began before a renumbering. Its coverage, and its row addresses,
 /// would refer to other fragments.
-pub(crate) fn check_index_numbering(parent: &TableState, indices: &[Index]) -> Result<()> {
+pub(crate) fn check_index_numbering(
+    parent: &TableState,
+    indices: &[Index],
+    read_version: Version,
+) -> Result<()> {
     let is_new = |index: &&Index| parent.indices.iter().all(|old| old.uuid != index.uuid);
     for index in indices.iter().filter(is_new) {
-        let version = Version(decode_index_message(index)?.dataset_version);
+        let get_version = |index| decode_index_message(index).map(|it| Version(it.dataset_version));
+        // A merged segment has the version of its oldest source, which the renumbering has kept.
+        let mut sources = parent.indices.iter().filter(|old| old.name == index.name);
+        let version = match sources.any(|old| get_version(old) == get_version(index)) {
+            true => read_version,
+            false => get_version(index)?,
+        };
         ensure!(
             !parent.is_renumbered_after(version),
             InvalidInput,

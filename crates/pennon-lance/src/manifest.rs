@@ -4,7 +4,7 @@
 //! `u32` length, then a footer. Its bytes depend only on the state and the delta: the maps of a
 //! definition are sorted, and timestamps and file ids come from the catalog.
 
-use bytes::{BufMut, Bytes};
+use bytes::{Buf, BufMut, Bytes};
 use lance_table::format::{MAGIC, MAJOR_VERSION, MINOR_VERSION, pb};
 use pennon_core::{
     Delta, Fragment, Result, TableState, error, layout::FileNamer, manifest_fence::add_fence,
@@ -22,6 +22,7 @@ use crate::{
 
 /// The memory of a manifest file and its decoded message, as a multiple of the file's size.
 pub const DECODED_MANIFEST_FACTOR: usize = 6;
+const FOOTER_BYTES: usize = 16;
 
 /// The memory that generating the manifest of `state` needs.
 pub fn estimate_manifest_memory_bytes(state: &TableState) -> usize {
@@ -97,6 +98,19 @@ pub fn generate_read_only_manifest(
     add_fence(&generate_manifest(state, delta, namer)?)
 }
 
+/// Extends a generated manifest `file` to at least `min_bytes`. Only its last section moves.
+pub fn pad_manifest_file(file: Bytes, min_bytes: usize) -> Result<Bytes> {
+    if file.len() >= min_bytes {
+        return Ok(file);
+    }
+    let (sections, mut footer) = file.split_at(file.len() - FOOTER_BYTES);
+    let (leading_sections, last_section) = sections.split_at(footer.get_u64_le() as usize);
+    let mut padded_file = Vec::with_capacity(min_bytes);
+    padded_file.put_slice(leading_sections);
+    padded_file.put_bytes(0, min_bytes - file.len());
+    finish_manifest_file(padded_file, &[&last_section[size_of::<u32>()..]])
+}
+
 /// Whether [`generate_read_only_manifest`] produced `file`.
 pub fn is_read_only_manifest(file: &Bytes) -> bool {
     ParsedManifest::parse(file)
@@ -166,7 +180,6 @@ pub(crate) fn build_timestamp(timestamp_ms: u64) -> prost_types::Timestamp {
 
 /// Returns the section's offset.
 pub(crate) fn append_section(file: &mut Vec<u8>, parts: &[&[u8]]) -> Result<u64> {
-    const FOOTER_BYTES: usize = 16;
     let offset = file.len() as u64;
     let length: usize = parts.iter().map(|part| part.len()).sum();
     let prefix = u32::try_from(length)

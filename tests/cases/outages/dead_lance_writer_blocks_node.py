@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A pylance writer appends 100,000 rows with 100-byte keys, and dies between staging its manifest
 and `version/create`. A dead writer should cost one timeout of at most 8 s. For 120 s the node
 instead refuses every Lance commit, of any table and tenant, with `Overloaded`. `--control` lets the

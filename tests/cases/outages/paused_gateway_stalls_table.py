@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A cache node is paused while 40 of its pylance writers wait for the commit lock. The table's
 primary, which is healthy, grants the lock to each in turn for 2 s, so other Lance writers wait over
 a minute and each native commit 2 s. With --control the node is killed, which closes its connection.

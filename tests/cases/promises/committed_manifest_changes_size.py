@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A handle that was opened by URI, or unpickled, commits by a conditional PUT. It then cannot read
 that manifest's transaction, nor its index list once that has left its cache, so filters and edits
 fail with "Invalid range". With --control the handle is opened again after its commit.

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A table is backed up by copying every key of a recursive gateway listing. Plain Lance reads the
 copy, but Pennon refuses to register it: a small commit's file "is not a data file of this table".
 With --control pylance writes the rows, so no file is in a shared object.

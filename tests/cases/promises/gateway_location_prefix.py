@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A listing whose prefix is the location from describe, with no trailing slash, must list the
 table.
 """

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """24 pylance jobs each update one column in their own fragment. A native append of a new key must
 land. The control has one job.
 """

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """On a busy table that is older than its retention, `versions()` and a recursive gateway listing
 fail with 404. With --control the retention is long, so no version expires.
 """

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A vector index and a text index outlive a fragment renumbering. Every later `optimize_indices`
 that merges new rows into one of them is refused, on a fresh handle too, until the index is built
 again. With --control the last fragment id is below the renumbering threshold.

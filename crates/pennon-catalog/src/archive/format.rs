@@ -67,9 +67,16 @@ pub(crate) fn decode_block<T: DeserializeOwned>(block: &[u8]) -> Result<T> {
         Internal,
         "the archive block has a wrong checksum"
     );
-    version
-        .decode_value(payload)
-        .map_err(|cause| error!(Internal, "the archive block is malformed: {cause}"))
+    let (value, remaining_bytes) = version
+        .take_value(payload)
+        .map_err(|cause| error!(Internal, "the archive block is malformed: {cause}"))?;
+    // The checksum does not cover the version, and an older one reads fewer fields.
+    ensure!(
+        remaining_bytes.is_empty(),
+        Internal,
+        "the archive block is malformed: bytes follow its value"
+    );
+    Ok(value)
 }
 
 #[cfg(test)]

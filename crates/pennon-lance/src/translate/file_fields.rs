@@ -59,12 +59,18 @@ pub(super) async fn check_file_fields(
         }
         let file_fields =
             read_file_descriptor(file, source).await?.0.schema.unwrap_or_default().fields;
+        // A caller that maps a file's columns to fields itself may have written it with other ids.
+        let mut file_ids = file_fields.iter().map(|field| field.id);
+        let column_indexes = message.column_indices.iter().filter(|index| **index >= 0);
+        let has_table_ids = column_indexes.zip(0..).all(|(index, expected)| *index == expected)
+            && message.fields.iter().all(|id| *id < 0 || file_ids.any(|file_id| file_id == *id));
+        let get_ids = |field: &Field| has_table_ids.then_some((field.id, field.parent_id));
         let stored_fields: HashSet<_> =
-            file_fields.iter().map(|field| (&field.name, &field.logical_type)).collect();
+            file_fields.iter().map(|it| (get_ids(it), &it.name, &it.logical_type)).collect();
         let is_stored = |field: &Field| {
             let former_names = definition.former_field_names.iter().filter(|it| it.0 == field.id);
             let mut names = std::iter::once(&field.name).chain(former_names.map(|it| &it.1));
-            names.any(|name| stored_fields.contains(&(name, &field.logical_type)))
+            names.any(|name| stored_fields.contains(&(get_ids(field), name, &field.logical_type)))
         };
         // A file lists only its leaves.
         let iter_ancestors =

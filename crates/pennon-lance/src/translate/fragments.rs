@@ -212,7 +212,7 @@ impl<'a> FragmentTranslator<'a> {
     ) -> Result<DataFile> {
         let path = &message.path;
         ensure!(message.base_id.is_none(), InvalidInput, "data file {path:?} is outside the table");
-        let (id, location, _) = self.source.get_file_namer().parse_file_name(path)?;
+        let (id, location, _) = self.source.get_file_namer().parse_stored_file_name(path)?;
         let metadata = pb::DataFile { path: String::new(), file_size_bytes: 0, ..message.clone() };
         let lance_metadata = metadata.encode_to_vec().into();
         if let Some(file) =

@@ -151,11 +151,12 @@ pub async fn translate_manifest(
 
     let mut change = compute_change(parent, &state);
     change.is_backfill = is_backfill(parent, &state)?;
+    change.staged_manifest_bytes = manifest_file.len() as u32;
     let is_restore = matches!(permissions.base, Base::Restored(_));
     if is_restore {
         change.restores_old_numbering = parent.is_renumbered_after(base.version);
     } else {
-        check_index_numbering(parent, &state.indices)?;
+        check_index_numbering(parent, &state.indices, permissions.read_version)?;
     }
     if state.definition.has_stable_row_ids && !is_restore {
         check_row_ids(parent, &state, &change)?;

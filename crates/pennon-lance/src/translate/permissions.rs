@@ -27,6 +27,7 @@ pub(super) enum Base {
 #[derive(Default)]
 pub(super) struct Permissions {
     pub base: Base,
+    pub read_version: Version,
     operation_name: &'static str,
     data_file_paths: HashSet<String>,
     deletion_file_ids: HashSet<u64>,
@@ -55,7 +56,8 @@ impl Permissions {
         let operation = transaction.operation.ok_or_else(|| {
             error!(Unsupported, "the transaction's operation is unknown to this version of Pennon")
         })?;
-        let mut permissions = Self::default();
+        let mut permissions =
+            Self { read_version: Version(transaction.read_version), ..Self::default() };
         permissions.operation_name = permissions.allow_operation(operation)?;
         Ok(permissions)
     }

@@ -48,7 +48,12 @@ impl CommitLock {
     ) -> Result<Arc<Self>> {
         let primary = committer.cluster.find_primary(request.table_id);
         let requested_at = Instant::now();
-        send_request(&committer, primary, PeerRequest::AcquireLock(request)).await?;
+        send_request(
+            &committer,
+            primary,
+            PeerRequest::AcquireLock(request, committer.cluster.info.id),
+        )
+        .await?;
         metrics::histogram!("pennon_commit_lock_wait_seconds").record(requested_at.elapsed());
         let lock = Arc::new(Self { holder: Mutex::new(holder), ended: CancellationToken::new() });
         tokio::spawn(lock.clone().release_when_done(committer, primary, request));

@@ -9,7 +9,7 @@
 //! retrying handle next uses the gateway.
 
 use std::{
-    collections::{HashMap, HashSet},
+    collections::{HashMap, HashSet, VecDeque},
     sync::Arc,
     time::Duration,
 };
@@ -32,6 +32,7 @@ use super::{
 
 const MAX_HANDLE_COUNT: usize = 16_384;
 const MAX_UNCOMMITTED_KEY_COUNT: usize = 4096;
+const MAX_COMPLETED_UPLOAD_COUNT: usize = 16;
 /// After this long in the queue a writer proceeds without a commit lock.
 const LOCK_WAIT_TIMEOUT: Duration = Duration::from_secs(120);
 /// Doubles with each failed attempt, as does the time limit, so that a slow writer lands too.
@@ -120,6 +121,8 @@ struct HandleState {
     /// Since the last commit.
     failed_attempt_count: u32,
     uncommitted_keys: HashSet<String>,
+    /// The hash of each recent completion of a multipart upload, and its ETag.
+    completed_uploads: VecDeque<(blake3::Hash, String)>,
     known_version: Option<Version>,
     /// Whether the handle has begun a commit since its last commit lock ended.
     has_begun_commit: bool,
@@ -206,6 +209,17 @@ impl Handle {
         tokio::spawn(async move {
             send_request(&committer, committer.cluster.find_primary(table_id), request).await
         });
+    }
+
+    pub fn record_completed_upload(&self, completion_id: blake3::Hash, e_tag: String) {
+        let uploads = &mut self.state.lock().completed_uploads;
+        uploads.truncate(MAX_COMPLETED_UPLOAD_COUNT - 1);
+        uploads.push_front((completion_id, e_tag));
+    }
+
+    pub fn find_completed_upload(&self, completion_id: blake3::Hash) -> Option<String> {
+        let uploads = &self.state.lock().completed_uploads;
+        uploads.iter().find(|(id, _)| *id == completion_id).map(|(_, e_tag)| e_tag.clone())
     }
 
     pub fn has_uncommitted_upload(&self, key: &str) -> bool {

@@ -21,7 +21,8 @@ const COMPACTION_DELAY: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) enum PeerRequest {
-    AcquireLock(LockRequest),
+    /// With the node whose gateway asks.
+    AcquireLock(LockRequest, NodeId),
     ReleaseLock {
         lock_id: u64,
     },
@@ -58,10 +59,12 @@ async fn execute_request(
     request: PeerRequest,
 ) -> Result<Option<PreparedCommit>> {
     match request {
-        PeerRequest::AcquireLock(request) => {
+        PeerRequest::AcquireLock(request, node_id) => {
             committer.writer.delay_compaction(request.table_id, COMPACTION_DELAY);
             let pause_commits = committer.writer.pause_commits(request.table_id);
-            committer.lock_queues.acquire_lock(request, pause_commits).await?;
+            let acquire_lock = committer.lock_queues.acquire_lock(request, pause_commits);
+            // Only that gateway would end the lock before its time limit.
+            run_while_reachable(committer, node_id, acquire_lock).await?;
         }
         PeerRequest::ReleaseLock { lock_id } => committer.lock_queues.release_lock(lock_id),
         PeerRequest::RecordUpload { table_id, key, size_bytes, confirmed_at_ms } => {
@@ -90,14 +93,24 @@ pub(super) async fn send_request(
     if node_id == committer.cluster.info.id {
         return execute_request(committer, request).await;
     }
+    let body = encode_message(&request)?;
+    let call = committer.cluster.peers.call(node_id, method::LANCE_COMMIT, body, PEER_TIMEOUT);
+    decode_message(&run_while_reachable(committer, node_id, call).await?)
+}
+
+async fn run_while_reachable<T>(
+    committer: &LanceCommitter,
+    node_id: NodeId,
+    task: impl Future<Output = Result<T>>,
+) -> Result<T> {
     let mut metadata = committer.cluster.catalog.watch_metadata();
     let wait_until_unreachable = async {
         drop(metadata.wait_for(|metadata| metadata.unreachable_nodes.contains(&node_id)).await);
     };
     tokio::select! {
-        reply = committer.cluster.peers.call(node_id, method::LANCE_COMMIT, encode_message(&request)?, PEER_TIMEOUT) => {
-            decode_message(&reply?)
+        result = task => result,
+        () = wait_until_unreachable, if node_id != committer.cluster.info.id => {
+            Err(error!(Unavailable, "node {node_id} is unreachable"))
         }
-        () = wait_until_unreachable => Err(error!(Unavailable, "node {node_id} is unreachable")),
     }
 }

@@ -5,7 +5,7 @@ use std::{collections::HashMap, sync::Arc, time::Duration};
 use parking_lot::Mutex;
 use pennon_core::{Intent, LeaseId, Result, ensure};
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{
@@ -20,6 +20,10 @@ pub(super) const STAGED_COMMIT_LIFETIME: Duration = Duration::from_secs(120);
 pub const MAX_FILE_CHECK_AGE: Duration = Duration::from_secs(300);
 /// Commits that their clients have abandoned hold at most this share of the memory of requests.
 const MEMORY_DIVISOR: usize = 16;
+/// A commit that has not started after this long is evicted if another needs its memory.
+const MIN_EVICTION_AGE: Duration = Duration::from_secs(4);
+const EVICTION_TIMEOUT: Duration = Duration::from_secs(10);
+const EVICTION_INTERVAL: Duration = Duration::from_millis(50);
 const ENTRY_BYTES: usize = 1024;
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -33,6 +37,7 @@ struct StagedCommit {
     /// An error is a lost race.
     commit: Result<PreparedCommit>,
     handle: Arc<Handle>,
+    staged_at: Instant,
     expires_at: Instant,
     /// Present once the commit has started, so that the commit lock outlasts it.
     request_guard: Option<RequestGuard>,
@@ -53,13 +58,16 @@ impl StagedCommits {
         handle: Arc<Handle>,
         checked_at: Instant,
     ) -> Result<()> {
-        let staged_bytes: usize =
-            self.0.lock().values().map(|staged| staged.reservation.get_size_bytes()).sum();
-        ensure!(
-            staged_bytes <= memory.get_max_bytes(MemoryClass::Request) / MEMORY_DIVISOR,
-            Overloaded,
-            "the node already holds {staged_bytes} bytes of staged commits"
-        );
+        let max_bytes = memory.get_max_bytes(MemoryClass::Request) / MEMORY_DIVISOR;
+        let deadline = Instant::now() + EVICTION_TIMEOUT;
+        while !self.evict_abandoned_commits(max_bytes) {
+            ensure!(
+                Instant::now() < deadline,
+                Overloaded,
+                "the node already holds over {max_bytes} bytes of staged commits"
+            );
+            sleep(EVICTION_INTERVAL).await;
+        }
         // The commit is held decoded, and copied when it is sent.
         let encoded_bytes = postcard::experimental::serialized_size(&commit).unwrap_or_default();
         let reservation =
@@ -75,10 +83,32 @@ impl StagedCommits {
             drop(commits.upgrade().map(|commits| commits.lock().remove(&expiring_key)));
         }));
         let request_guard = None;
-        let staged =
-            StagedCommit { commit, handle, expires_at, request_guard, reservation, _expiry_task };
+        let staged = StagedCommit {
+            commit,
+            handle,
+            staged_at: Instant::now(),
+            expires_at,
+            request_guard,
+            reservation,
+            _expiry_task,
+        };
         entries.insert(key, staged);
         Ok(())
+    }
+
+    /// Evicts the largest first. Returns whether the remaining commits take at most `max_bytes`.
+    fn evict_abandoned_commits(&self, max_bytes: usize) -> bool {
+        let mut commits = self.0.lock();
+        while commits.values().map(|it| it.reservation.get_size_bytes()).sum::<usize>() > max_bytes
+        {
+            let abandoned_commits = commits.iter().filter(|(_, staged)| {
+                staged.request_guard.is_none() && staged.staged_at.elapsed() >= MIN_EVICTION_AGE
+            });
+            let largest = abandoned_commits.max_by_key(|(_, it)| it.reservation.get_size_bytes());
+            let Some(key) = largest.map(|(key, _)| key.clone()) else { return false };
+            commits.remove(&key);
+        }
+        true
     }
 
     pub fn start_commit(&self, key: &str) -> Result<Option<PreparedCommit>> {
@@ -99,7 +129,6 @@ impl StagedCommits {
 #[cfg(test)]
 mod tests {
     use pennon_core::{TableId, TableState, TransactionId};
-    use tokio::time::sleep;
 
     use super::*;
     use crate::lance_commit::handle::HandleRegistry;

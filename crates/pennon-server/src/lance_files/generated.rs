@@ -6,7 +6,10 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use pennon_cache::{Admission, Extent, ExtentKey};
 use pennon_core::{Deletions, ErrorKind, FragmentId, Result, TableId, TableInfo, Version, error};
-use pennon_lance::{format_manifest_name, generate_deletion_file, generate_manifest};
+use pennon_lance::{
+    estimate_manifest_memory_bytes, format_manifest_name, generate_deletion_file,
+    generate_manifest, pad_manifest_file,
+};
 use pennon_proto::catalog::{OperationKind, VersionRange};
 use serde::{Deserialize, Serialize};
 
@@ -17,7 +20,7 @@ use super::{
 use crate::{
     cluster::ClusterView,
     pages::PageStore,
-    runtime::NodeRuntime,
+    runtime::{MemoryClass, NodeRuntime},
     tables::{Table, TableRegistry},
 };
 
@@ -42,11 +45,16 @@ pub async fn get_manifest(
         let state = files.tables.get_table_state(&table, version).await?;
         let delta = files.tables.get_delta(table_id, version).await?;
         let namer = files.cluster.create_file_namer(table_id);
-        files
-            .runtime
-            .background
-            .run(async move { generate_manifest(&state, delta.as_deref(), &namer) })
-            .await
+        let (memory, class) = (&files.runtime.memory, MemoryClass::Request);
+        // A manifest that exceeds the pool is still served, one at a time.
+        let size_bytes = estimate_manifest_memory_bytes(&state).min(memory.get_max_bytes(class));
+        let reservation = memory.reserve(class, size_bytes).await?;
+        let generate = async move {
+            let _reservation = reservation;
+            let file = generate_manifest(&state, delta.as_deref(), &namer)?;
+            pad_manifest_file(file, delta.map_or(0, |it| it.change.staged_manifest_bytes as usize))
+        };
+        files.runtime.background.run(generate).await
     };
     load_cached_file(files, format!("manifest {table_id} {version}"), generate).await
 }

@@ -297,6 +297,20 @@ impl<'a> Write<'a> {
             }
             write => write?,
         };
+        let state = self.writer.get_table_state(self.options.table_id);
+        let _gate_guard = match state.commit_gate.try_read() {
+            Ok(guard) => guard,
+            Err(_) => {
+                let guard = state.commit_gate.read().await;
+                // The holder of the commit lock has committed, and the next one would before a retry.
+                if base_version.is_none() {
+                    drop(write);
+                    self.pass_read_barrier().await?;
+                    write = Box::pin(self.resolve_intent(schemas, effect, rows, memory)).await?;
+                }
+                guard
+            }
+        };
         write.base_version = base_version.unwrap_or(write.resolved_version);
         write.schema_hash = schemas.definition.schema_hash;
         write.omits_columns_since_ms =
@@ -304,7 +318,7 @@ impl<'a> Write<'a> {
         write.fragments = fragments.to_vec();
         let (table_id, intent) = (self.options.table_id, Intent::Write(write));
         let request = CommitRequest { transaction_id: self.transaction.get_id(), table_id, intent };
-        self.writer.submit_commit(&self.table, request, Some(self.transaction)).await
+        self.writer.submit_admitted_commit(&self.table, request, Some(self.transaction)).await
     }
 
     /// The resolved version, rows and keys of the intent, at this node's head.

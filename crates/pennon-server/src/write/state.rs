@@ -43,7 +43,7 @@ const FEED_TIMEOUT: Duration = Duration::from_millis(250);
 pub(super) struct TableWriteState {
     pub arbiter: Arc<KeyArbiter>,
     /// A commit holds it shared, and a [`CommitPause`] exclusively. It is first in, first out.
-    commit_gate: Arc<RwLock<()>>,
+    pub commit_gate: Arc<RwLock<()>>,
     compaction_delayed_until: Mutex<Option<Instant>>,
 }
 
@@ -191,6 +191,16 @@ impl Writer {
     ) -> Result<CommitResult> {
         let state = self.get_table_state(request.table_id);
         let _gate_guard = state.commit_gate.read().await;
+        self.submit_admitted_commit(table, request, transaction).await
+    }
+
+    /// As [`Self::submit_commit`], for a caller that holds the table's `commit_gate`.
+    pub(super) async fn submit_admitted_commit(
+        &self,
+        table: &Table,
+        request: CommitRequest,
+        transaction: Option<&Transaction>,
+    ) -> Result<CommitResult> {
         let result = match transaction {
             Some(transaction) => transaction.submit(request).await?,
             None => self.cluster.catalog.commit(request).await?,

@@ -19,7 +19,7 @@ const SIGNIFICANT_HEADER_PREFIXES: [&str; 8] = [
     "x-amz-write-offset-bytes",
     COPY_SOURCE_PREFIX,
 ];
-const OPERATIONS: [&str; 11] = [
+const OPERATIONS: [&str; 12] = [
     "AbortMultipartUpload",
     "CompleteMultipartUpload",
     "CopyObject",
@@ -27,6 +27,7 @@ const OPERATIONS: [&str; 11] = [
     "DeleteObject",
     "DeleteObjects",
     "GetObject",
+    "HeadBucket",
     "HeadObject",
     "ListObjectsV2",
     "PutObject",

@@ -1,9 +1,9 @@
 //! LIST: the catalog's versions, tags and virtual files, merged with the store's other objects.
 
 use futures::{StreamExt, TryStreamExt, stream};
-use pennon_core::{Result, TableId, Version, error};
-use pennon_lance::format_manifest_name;
-use pennon_proto::catalog::VersionRange;
+use pennon_core::{ErrorKind, Result, TableId, Version, error};
+use pennon_lance::{estimate_manifest_memory_bytes, format_manifest_name};
+use pennon_proto::catalog::{VersionInfo, VersionRange};
 use pennon_store::Priority;
 use pennon_transport::read_unix_time_ms;
 use serde::{Deserialize, Serialize};
@@ -15,12 +15,15 @@ use crate::lance_files::{
     VIRTUAL_FILE_DIRECTORIES, VirtualFiles, get_manifest, get_manifest_key, get_tag_file,
     strip_location,
 };
+use crate::runtime::MemoryClass;
 
 pub(super) const MAX_PAGE_KEY_COUNT: usize = 1000;
 /// The size of a manifest is known only once it is generated, and a committing client reads only
 /// the versions after its own, so pages of versions start short and grow.
 const MIN_VERSION_PAGE_KEY_COUNT: u64 = 8;
 const GENERATION_CONCURRENCY: usize = 16;
+/// The manifests that one listing generates at a time take at most this share of the pool.
+const GENERATION_MEMORY_DIVISOR: usize = 2;
 
 #[derive(Debug, Default, PartialEq)]
 pub(super) struct ListedObject {
@@ -87,7 +90,13 @@ pub(super) async fn list_objects(
     max_key_count: usize,
 ) -> Result<Listing> {
     let start_after = start_after.as_deref();
+    // Without its slash, the location is also a prefix of other tables' keys.
+    let (requested_prefix, directory) = (prefix, format!("{}/", caller.info.location));
+    let prefix = if prefix == caller.info.location { &directory } else { prefix };
     let relative_prefix = strip_location(&caller.info.location, prefix)?;
+    if max_key_count == 0 {
+        return Ok(Listing::default());
+    }
     let overlaps = |directory: &str| {
         directory.starts_with(relative_prefix) || relative_prefix.starts_with(directory)
     };
@@ -134,7 +143,8 @@ pub(super) async fn list_objects(
             && last_key.as_ref().is_none_or(|last| key <= last)
     });
     objects.sort_by(|left, right| left.key.cmp(&right.key));
-    let mut listing = build_listing(Page { objects, last_key }, prefix, delimiter, max_key_count);
+    let mut listing =
+        build_listing(Page { objects, last_key }, requested_prefix, delimiter, max_key_count);
     if listing.continuation_key.is_none() {
         let start_version = abridgement.as_mut().and_then(Abridgement::start_second_pass);
         listing.continuation_key =
@@ -285,7 +295,12 @@ async fn list_manifests(
         _ => MAX_PAGE_KEY_COUNT as u64,
     };
     let limit = count_newer_versions(after.or(known_version)).min(max_limit);
-    let limit = ((limit + MIN_VERSION_PAGE_KEY_COUNT) as usize).min(VersionRange::MAX_LIMIT);
+    let memory_bytes =
+        services.runtime.memory.get_max_bytes(MemoryClass::Request) / GENERATION_MEMORY_DIVISOR;
+    let manifest_bytes = estimate_manifest_memory_bytes(&table.get_head()).max(1);
+    let concurrency = (memory_bytes / manifest_bytes).clamp(1, GENERATION_CONCURRENCY);
+    let limit = limit + MIN_VERSION_PAGE_KEY_COUNT.min(concurrency as u64);
+    let limit = (limit as usize).min(VersionRange::MAX_LIMIT);
     let range = VersionRange { after, limit, is_descending: true };
     let mut versions = services.cluster.catalog.list_versions(info.id, range).await?;
     let mut last_version = versions.get(limit - 1).map(|last| last.version);
@@ -301,14 +316,21 @@ async fn list_manifests(
     }
     let last_key = last_version.map(|version| get_manifest_key(info, version));
     let objects = stream::iter(versions).map(|version| async move {
-        Result::Ok(ListedObject {
-            key: get_manifest_key(info, version.version),
-            size_bytes: get_manifest(&services.files, info.id, version.version).await?.len() as u64,
-            modified_at_ms: version.timestamp_ms,
-            tagged_version: None,
-        })
+        let VersionInfo { version, timestamp_ms, .. } = version;
+        match get_manifest(&services.files, info.id, version).await {
+            // It has expired since it was listed.
+            Err(error) if error.kind == ErrorKind::VersionNotFound => Ok(None),
+            manifest => manifest.map(|manifest| {
+                Some(ListedObject::new(
+                    get_manifest_key(info, version),
+                    manifest.len() as u64,
+                    timestamp_ms,
+                ))
+            }),
+        }
     });
-    Ok(Page { objects: objects.buffered(GENERATION_CONCURRENCY).try_collect().await?, last_key })
+    let objects: Vec<_> = objects.buffered(concurrency).try_collect().await?;
+    Ok(Page { objects: objects.into_iter().flatten().collect(), last_key })
 }
 
 /// The lowest version whose manifest's key is at most `start_after`. Keys sort newest first.

@@ -61,7 +61,7 @@ impl Object {
                 }
             }
             ObjectPath::GeneratedDataFile(name) => {
-                match services.cluster.create_file_namer(info.id).parse_file_name(name)? {
+                match services.cluster.create_file_namer(info.id).parse_stored_file_name(name)? {
                     (id, location, Some(size_bytes)) => {
                         let file =
                             DataFile { id, location, size_bytes, lance_metadata: Bytes::new() };

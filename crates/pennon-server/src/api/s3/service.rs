@@ -152,6 +152,14 @@ fn respond_with_checksums<T>(output: T, request_headers: &HeaderMap) -> S3Respon
 
 #[async_trait]
 impl S3 for Gateway {
+    /// The access check has compared the bucket's name.
+    async fn head_bucket(
+        &self,
+        _: S3Request<dto::HeadBucketInput>,
+    ) -> S3Result<S3Response<dto::HeadBucketOutput>> {
+        Ok(S3Response::new(Default::default()))
+    }
+
     async fn head_object(
         &self,
         mut request: S3Request<dto::HeadObjectInput>,
@@ -214,7 +222,7 @@ impl S3 for Gateway {
         };
         let max_key_count = input
             .max_keys
-            .map_or(MAX_PAGE_KEY_COUNT, |count| count.max(1) as usize)
+            .map_or(MAX_PAGE_KEY_COUNT, |count| count.max(0) as usize)
             .min(MAX_PAGE_KEY_COUNT);
         let listing =
             list_objects(&caller, prefix, cursor, input.delimiter.as_deref(), max_key_count)

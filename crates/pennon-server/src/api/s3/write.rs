@@ -136,6 +136,23 @@ pub(super) async fn complete_upload(
     part_e_tags: Vec<String>,
 ) -> Result<String> {
     check_multipart_key(caller, key)?;
+    // As on S3, a client that lost the reply may repeat the completion.
+    let completion_id = blake3::hash(format!("{key:?} {upload_id:?} {part_e_tags:?}").as_bytes());
+    let handle = caller.get_writer()?;
+    if let Some(e_tag) = handle.find_completed_upload(completion_id) {
+        return Ok(e_tag);
+    }
+    let e_tag = create_from_parts(caller, key, upload_id, part_e_tags).await?;
+    handle.record_completed_upload(completion_id, e_tag.clone());
+    Ok(e_tag)
+}
+
+async fn create_from_parts(
+    caller: &Caller,
+    key: &str,
+    upload_id: &str,
+    part_e_tags: Vec<String>,
+) -> Result<String> {
     let (services, store) = (&caller.services, &caller.services.store);
     // The completion is conditional, but some stores ignore its condition.
     match store.head(key, Priority::Demand).await {
@@ -189,7 +206,7 @@ pub(super) async fn delete_object(caller: &Caller, key: &str) -> Result<()> {
     }
 }
 
-/// Refuses a bulk delete that names a manifest and a tag, as Lance's removal of a whole directory does.
+/// Refuses a bulk delete that names a tag and any other key, as Lance's removal of a whole directory does.
 /// It cannot remove the table, and must not release the table's tagged versions either.
 pub(super) fn check_bulk_delete<'a>(
     caller: &Caller,
@@ -198,9 +215,9 @@ pub(super) fn check_bulk_delete<'a>(
     let paths: Vec<_> = keys.filter_map(|key| caller.parse_path(key).ok()).collect();
     ensure!(
         !(paths.iter().any(|path| matches!(path, ObjectPath::Tag(_)))
-            && paths.iter().any(|path| matches!(path, ObjectPath::Manifest(_)))),
+            && paths.iter().any(|path| !matches!(path, ObjectPath::Tag(_)))),
         PermissionDenied,
-        "manifests cannot be deleted, so the tags of this request are kept too; drop the table through its namespace"
+        "files cannot be deleted, so the tags of this request are kept too; drop the table through its namespace"
     );
     Ok(())
 }

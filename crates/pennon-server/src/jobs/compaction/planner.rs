@@ -41,7 +41,7 @@ const SAMPLED_RANGE_COUNT: usize = 64;
 pub struct CompactionPlan {
     pub sources: Vec<FragmentState>,
     pub estimated_bytes: u64,
-    /// Whether a source has so many deleted rows that it must be rewritten.
+    /// Whether a source has so many deleted or unsorted rows that it must be rewritten.
     pub reclaims_space: bool,
 }
 
@@ -131,7 +131,8 @@ pub fn create_planner(
             false => select_by_hash(MAX_DELETED_SHARES, table.table_id.0 << 32 | u64::from(id.0)),
         };
         let size_bytes = fragment.get_size_bytes();
-        let is_sparse = 1.0 - live_share >= max_deleted_share;
+        let is_sparse =
+            1.0 - live_share >= max_deleted_share || needs_sorting && is_unsorted(state);
         groups.entry((row_id_indexes, list_omitted_field_ids(fragment))).or_default().push(
             Candidate {
                 state,
@@ -139,7 +140,7 @@ pub fn create_planner(
                 live_bytes: (size_bytes as f64 * live_share) as u64,
                 is_shared: shared_file.is_some(),
                 is_sparse,
-                is_forced: is_overdue || is_sparse || needs_sorting && is_unsorted(state),
+                is_forced: is_overdue || is_sparse,
             },
         );
     }

@@ -1,0 +1,14 @@
+# A failed pylance create keeps its name (open)
+
+**Found by:** a model testing Lance clients.
+
+**Symptom:** A second create of the name fails, until the declared table is dropped.
+
+**Cause:** pylance declares the name, and sends nothing when its write fails.
+
+**Fix:** None was built. The server cannot tell a failed writer from a slow one, and accepting a second
+`declare` would end its meaning as a reservation.
+
+**Tests:** The case `failed_create`, an expected failure.
+
+**Cost:** None.
