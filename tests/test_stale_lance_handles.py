@@ -65,3 +65,18 @@ def test_key_survives_a_rename_and_cast_by_the_handle_that_overwrote(table: Remo
     dataset.alter_columns({"path": "id", "name": "key", "data_type": pa.uint64()})
     with pytest.raises(ApiError, match="DuplicateKey"):
         table.insert(pa.table({"key": [1], "text": ["c"]}))
+
+
+@pytest.mark.parametrize("change", ["cast", "reorder"])
+def test_fragment_from_before_an_unseen_schema_change_is_refused(
+    table: RemoteTable, change: str
+) -> None:
+    rows = pa.table({"first": [1], "second": [2]})
+    fragments = lance.fragment.write_fragments(rows, table.create(rows).open_lance())
+    if change == "cast":
+        table.open_lance().alter_columns({"path": "second", "data_type": pa.int32()})
+    else:
+        table.write_lance(rows.select(["second", "first"]), "overwrite")
+    dataset, operation = table.open_lance(), lance.LanceOperation.Append(fragments)
+    with pytest.raises(LANCE_ERRORS, match="conflicts with a schema change"):
+        lance.LanceDataset.commit(dataset, operation, read_version=dataset.version)

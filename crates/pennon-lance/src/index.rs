@@ -25,7 +25,7 @@ pub(crate) fn build_index_message(index: &Index) -> Result<pb::IndexMetadata> {
     Ok(message)
 }
 
-fn decode_index_message(index: &Index) -> Result<pb::IndexMetadata> {
+pub(crate) fn decode_index_message(index: &Index) -> Result<pb::IndexMetadata> {
     pb::IndexMetadata::decode(index.lance_metadata.clone())
         .or_internal("cannot decode an index's metadata")
 }

@@ -7,7 +7,7 @@ use std::collections::{HashMap, HashSet};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use lance_file::{format::pb::Field, version::ConcreteFileVersion};
-use pennon_core::{DataFile, FragmentState, Result, TableDefinition, ensure};
+use pennon_core::{DataFile, Fragment, FragmentState, Result, TableDefinition, ensure};
 
 use super::{TableSource, fragments::FRAGMENT_CONCURRENCY};
 use crate::{
@@ -35,6 +35,17 @@ pub(super) fn list_former_field_names(
     Ok(former_names)
 }
 
+/// The ids of the fields that the files of `fragments` hold.
+pub(super) fn collect_field_ids<'a>(
+    fragments: impl IntoIterator<Item = &'a FragmentState>,
+) -> Result<HashSet<i32>> {
+    let mut field_ids = HashSet::new();
+    for file in fragments.into_iter().flat_map(|state| &state.fragment.files) {
+        field_ids.extend(decode_file_message(&file.lance_metadata)?.fields);
+    }
+    Ok(field_ids)
+}
+
 /// Also refuses a mix of the legacy file format and later ones, which Lance cannot open.
 pub(super) async fn check_file_fields(
     definition: &TableDefinition,
@@ -45,7 +56,7 @@ pub(super) async fn check_file_fields(
     let legacy_format = ConcreteFileVersion::V1.to_manifest_string();
     let is_legacy_table = manifest.data_format.is_some_and(|it| it.version == legacy_format);
     let fields_by_id: HashMap<_, _> = manifest.fields.iter().map(|it| (it.id, it)).collect();
-    let check_file = async |file: &DataFile| {
+    let check_file = async |(fragment, file): (&Fragment, &DataFile)| {
         let path = source.get_file_namer().format_file_name(file);
         let message = decode_file_message(&file.lance_metadata)?;
         let is_legacy_file = parse_file_version(&message) == Some(ConcreteFileVersion::V1);
@@ -75,7 +86,15 @@ pub(super) async fn check_file_fields(
         // A file lists only its leaves.
         let iter_ancestors =
             |id| std::iter::successors(fields_by_id.get(id), |it| fields_by_id.get(&it.parent_id));
-        for field in message.fields.iter().flat_map(iter_ancestors) {
+        // A cast gives a field another id, which would leave the file's values unread.
+        let unread_names: HashSet<_> = (file_fields.iter())
+            .filter(|field| has_table_ids && !fields_by_id.contains_key(&field.id))
+            .map(|field| (field.parent_id, &field.name))
+            .collect();
+        let cast_fields = manifest.fields.iter().filter(|field| {
+            fragment.files.len() == 1 && unread_names.contains(&(field.parent_id, &field.name))
+        });
+        for field in message.fields.iter().flat_map(iter_ancestors).copied().chain(cast_fields) {
             ensure!(
                 is_stored(field),
                 InvalidInput,
@@ -87,7 +106,9 @@ pub(super) async fn check_file_fields(
         }
         Ok(())
     };
-    let files = new_fragments.iter().flat_map(|state| &state.fragment.files);
+    let files = new_fragments
+        .iter()
+        .flat_map(|it| it.fragment.files.iter().map(|file| (&*it.fragment, file)));
     let checks: Vec<_> = files.map(&check_file).collect();
     stream::iter(checks).buffer_unordered(FRAGMENT_CONCURRENCY).try_collect().await
 }

@@ -212,7 +212,8 @@ impl<'a> FragmentTranslator<'a> {
     ) -> Result<DataFile> {
         let path = &message.path;
         ensure!(message.base_id.is_none(), InvalidInput, "data file {path:?} is outside the table");
-        let (id, location, _) = self.source.get_file_namer().parse_stored_file_name(path)?;
+        let namer = self.source.get_file_namer();
+        let (id, location, _) = namer.parse_stored_file_name(path)?;
         let metadata = pb::DataFile { path: String::new(), file_size_bytes: 0, ..message.clone() };
         let lance_metadata = metadata.encode_to_vec().into();
         if let Some(file) =
@@ -225,6 +226,9 @@ impl<'a> FragmentTranslator<'a> {
             } else {
                 DataFile { lance_metadata, ..file.clone() }
             });
+        }
+        if self.trust == Trust::Untrusted {
+            namer.parse_file_name(path)?;
         }
         // Cleanup may already have released such a file.
         ensure!(

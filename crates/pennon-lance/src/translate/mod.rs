@@ -61,6 +61,8 @@ pub struct TranslatedCommit {
     pub intent: Intent,
     /// The keys to look up in the table before the commit.
     pub new_keys: KeyList,
+    /// The versions after it must all be retained: Lance 14 finds no conflict with an expired one.
+    pub dependency_version: Option<Version>,
     /// The rows that may have one of `new_keys`.
     released_rows: ReleasedRows,
 }
@@ -201,6 +203,7 @@ pub async fn translate_manifest(
     let (parent_version, transaction) = (parent.version, manifest.transaction);
     Ok(TranslatedCommit {
         intent: Intent::Lance { parent_version, change, transaction, is_row_level },
+        dependency_version: permissions.find_dependency_version(&base, &state)?,
         new_keys: if keeps_other_rows { written.keys } else { KeyList::default() },
         released_rows: ReleasedRows::AbsentFrom { state, read_fragment_ids: written.fragment_ids },
     })

@@ -9,11 +9,16 @@ use lance_table::{
     },
     system_index::{frag_reuse::FRAG_REUSE_INDEX_NAME, mem_wal::MEM_WAL_INDEX_NAME},
 };
-use pennon_core::{Error, FragmentId, Intent, Result, TableState, Version, ensure, error};
+use pennon_core::{
+    Error, FragmentId, FragmentState, Intent, Result, TableState, Version, ensure, error,
+};
 use prost::Message;
 
-use super::fragments::find_message;
-use crate::{definition::decode_definition, error::Context, fragment::build_deletion_message};
+use super::{file_fields::collect_field_ids, fragments::find_message};
+use crate::{
+    definition::decode_definition, error::Context, fragment::build_deletion_message,
+    index::decode_index_message,
+};
 
 /// The version that a manifest is compared with.
 #[derive(Clone, Copy, Default)]
@@ -231,6 +236,53 @@ impl Permissions {
         )
     }
 
+    /// A version after which the client must have seen every commit, unless none can harm this one.
+    pub fn find_dependency_version(
+        &self,
+        base: &TableState,
+        state: &TableState,
+    ) -> Result<Option<Version>> {
+        match self.operation_name {
+            "Rewrite" | "Merge" | "Project" | "DataReplacement" | "CompositeOperation" => {
+                Ok(Some(self.read_version))
+            }
+            "Update" => self.find_update_read_version(base, state),
+            _ => Ok(None),
+        }
+    }
+
+    /// Lance overwrites the `read_version` of an Update, but not that of its deletion files. One that
+    /// lacks a column of the rows that it replaces may have read any version.
+    fn find_update_read_version(
+        &self,
+        base: &TableState,
+        state: &TableState,
+    ) -> Result<Option<Version>> {
+        let edited_ids = || self.edited_fragment_ids.iter().map(|id| FragmentId(*id as u32));
+        let has_lost_rows = |old: &&FragmentState| {
+            let new = state.fragments.get(&old.fragment.id);
+            new.is_none_or(|new| new.get_live_row_count() < old.get_live_row_count())
+        };
+        let old_fragments = edited_ids().filter_map(|id| base.fragments.get(&id));
+        let old_field_ids = collect_field_ids(old_fragments.filter(has_lost_rows))?;
+        let new_fragments = state.fragments.range(base.next_fragment_id..);
+        let new_field_ids = collect_field_ids(new_fragments.map(|(_, new)| new))?;
+        let fields = decode_definition(&state.definition)?.fields;
+        let parent_ids: HashSet<_> = fields.iter().map(|field| field.parent_id).collect();
+        let mut leaf_ids =
+            fields.iter().map(|field| &field.id).filter(|id| !parent_ids.contains(id));
+        if !new_field_ids.is_empty()
+            && leaf_ids.any(|id| old_field_ids.contains(id) && !new_field_ids.contains(id))
+        {
+            return Ok(Some(Version(0)));
+        }
+        let deletions = edited_ids().filter_map(|id| state.fragments.get(&id)?.deletions.as_ref());
+        let files = (deletions.filter(|deletions| deletions.version == state.version))
+            .map(|deletions| build_deletion_message(state.table_id, deletions))
+            .collect::<Result<Vec<_>>>()?;
+        Ok(files.iter().map(|file| Version(file.read_version)).min())
+    }
+
     /// Checks the schema, the configuration and the indexes.
     pub fn check_definition(&self, base: &TableState, state: &TableState) -> Result<()> {
         let (old, new) = (&base.definition, &state.definition);
@@ -257,6 +309,14 @@ impl Permissions {
                 || self.index_uuids.contains(index.uuid.as_bytes().as_slice())
                 || base.indices.iter().any(|old| old.uuid == index.uuid);
             self.require(is_allowed, || format!("adds index {:?}", index.name))?;
+            let is_in_schema = |id: &i32| new.fields.iter().any(|field| field.id == *id);
+            ensure!(
+                base.indices.iter().any(|old| old.uuid == index.uuid)
+                    || decode_index_message(index)?.fields.iter().all(is_in_schema),
+                InvalidInput,
+                "a column of index {:?} has been dropped or cast; build it on the latest version",
+                index.name
+            );
         }
         Ok(())
     }

@@ -129,7 +129,12 @@ pub async fn translate_row_transaction(
     };
     deleted_rows.sort_unstable_by_key(|row| row.row_id);
     let released_rows = ReleasedRows::Listed(deleted_rows);
-    Ok(TranslatedCommit { intent: Intent::Write(write), new_keys, released_rows })
+    Ok(TranslatedCommit {
+        intent: Intent::Write(write),
+        new_keys,
+        dependency_version: None,
+        released_rows,
+    })
 }
 
 /// The fragment's `row_ids` are those of the rows that it replaces.

@@ -13,6 +13,7 @@ use pennon_core::{
 use pennon_lance::{
     RowTransaction, TranslatedCommit, translate_manifest, translate_row_transaction,
 };
+use pennon_proto::catalog::VersionRange;
 use pennon_proto::service::{RowSelector, VersionSelector};
 
 use super::{
@@ -43,6 +44,10 @@ pub(super) async fn prepare_staged_manifest(
     let prepare = async move {
         let translate = async {
             let commit = translate_manifest(&parent, manifest, source.clone()).await?;
+            if let Some(read_version) = commit.dependency_version.filter(|it| *it < parent.version)
+            {
+                check_retained_versions(&source.committer, &parent, read_version).await?;
+            }
             let mut key_check = check_new_keys(&source, &commit).await;
             // Lance redoes a `merge_insert` only if the schema of its own handle declares the key.
             if let Err(Error { kind: ErrorKind::DuplicateKey, message, .. }) = &mut key_check {
@@ -60,6 +65,30 @@ pub(super) async fn prepare_staged_manifest(
         Ok(PreparedCommit { intent: intent?, lease_id })
     };
     committer.runtime.background.run(prepare).await
+}
+
+/// Fails if a version between `read_version` and `parent` has expired.
+async fn check_retained_versions(
+    committer: &LanceCommitter,
+    parent: &TableState,
+    read_version: Version,
+) -> Result<()> {
+    /// Versions expire oldest first, and only tags and leases keep any among the expired ones.
+    const MAX_CHECKED_VERSION_COUNT: u64 = 1000;
+    let version_count = (parent.version.0 - read_version.0).min(MAX_CHECKED_VERSION_COUNT);
+    let range = VersionRange {
+        after: Some(read_version),
+        limit: version_count as usize,
+        is_descending: false,
+    };
+    let versions = committer.cluster.catalog.list_versions(parent.table_id, range).await?;
+    ensure!(
+        versions.last().is_some_and(|last| last.version.0 == read_version.0 + version_count)
+            && versions.len() == range.limit,
+        InvalidInput,
+        "the commit may conflict with a version that has expired since it read the table, and has not landed; repeat it on the latest version"
+    );
+    Ok(())
 }
 
 fn check_next_version(head_version: Version, version: Version) -> Result<()> {
