@@ -176,3 +176,34 @@ def test_iterator_of_keys_outlasts_a_change_of_the_key_type(cluster, database, u
         assert (await table.describe()).row_count == 1
 
     asyncio.run(delete_wide_key())
+
+
+def test_retry_with_an_exhausted_arrow_stream_is_refused(database, unique_name):
+    class Stream:
+        __slots__ = ()
+
+        def __arrow_c_stream__(self, requested_schema=None):
+            return reader.__arrow_c_stream__(requested_schema)
+
+    table, stream = database.create_table(unique_name, build_batch(1), primary_key="id"), Stream()
+    reader = pa.RecordBatchReader.from_batches(SCHEMA, [build_batch(1)])
+    with pytest.raises(pennon.DuplicateKeyError):
+        table.append(stream)
+    with pytest.raises(pennon.InvalidInputError, match="new reader"):
+        table.upsert(stream)
+
+
+def test_reader_may_reuse_the_buffer_of_a_nested_dictionary(database, unique_name):
+    values = np.zeros(5, np.int64)
+    elements = pa.DictionaryArray.from_arrays([3, None], pa.array(values))
+    batch = pa.record_batch({"values": pa.ListArray.from_arrays([0, 2], elements)})
+
+    def generate_batches():
+        for index in range(3):
+            values[:] = index
+            yield batch
+
+    table = database.create_table(
+        unique_name, pa.RecordBatchReader.from_batches(batch.schema, generate_batches())
+    )
+    assert table.take(range(3))["values"].to_pylist() == [[index, None] for index in range(3)]

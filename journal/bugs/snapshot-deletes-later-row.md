@@ -22,5 +22,5 @@ The case `snapshot_deletes_later_row`, and `tests/test_inserted_rows.py`.
 
 ## Cost
 
-Without a key and stable row ids, such a delete gets `Expired` if its base version is neither held by the node
-nor retained.
+Without a key and stable row ids, such a delete gets `Expired` if its base version is neither in the conflict
+window nor retained.

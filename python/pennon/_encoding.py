@@ -3,7 +3,9 @@
 from __future__ import annotations
 
 import asyncio
-from collections.abc import Iterator
+from collections import OrderedDict
+from collections.abc import Iterator, Sized
+from dataclasses import dataclass
 from weakref import WeakKeyDictionary
 
 import pyarrow as pa
@@ -14,21 +16,59 @@ from ._errors import InvalidInputError
 _MAX_INLINE_BYTES = 16 << 20
 """Copying a larger table would stall an event loop for more than a few milliseconds."""
 
-_consumed_readers: WeakKeyDictionary[
-    pa.RecordBatchReader, tuple[pa.Schema | None, _native.EncodedRows] | None
-] = WeakKeyDictionary()
-"""The table schema and the rows of each reader whose write has not succeeded, for its retry.
+_MAX_STRONG_REFERENCE_COUNT = 256
 
-The value is None unless the reader was read to its end.
-"""
+
+@dataclass
+class _StreamState:
+    """What the calls since the last successful write have taken from a caller's stream."""
+
+    can_keep_rows: bool
+    has_given_rows: bool = False
+    is_read_in_part: bool = False
+    rows: _native.EncodedRows | None = None
+    table_schema: pa.Schema | None = None
+
+
+_weak_states: WeakKeyDictionary[object, _StreamState] = WeakKeyDictionary()
+_strong_states: OrderedDict[int, tuple[object, _StreamState]] = OrderedDict()
+"""By `id`, for streams that cannot be hashed or weakly referenced."""
+
+
+def _get_stream_state(stream: object) -> _StreamState:
+    # Any other stream may give new rows each time, as a query does.
+    is_single_use = isinstance(stream, (Iterator, pa.RecordBatchReader))
+    try:
+        return _weak_states.setdefault(stream, _StreamState(can_keep_rows=is_single_use))
+    except TypeError:
+        if len(_strong_states) > _MAX_STRONG_REFERENCE_COUNT:
+            _strong_states.popitem(last=False)
+        return _strong_states.setdefault(id(stream), (stream, _StreamState(can_keep_rows=False)))[1]
+
+
+def _remove_stream_state(stream: object) -> None:
+    try:
+        _weak_states.pop(stream, None)
+    except TypeError:
+        _strong_states.pop(id(stream), None)
 
 
 class RowSource:
-    """The rows of one call. Its `with` block must last until the write has succeeded."""
+    """The rows of one call. Its `with` block must last until the write has succeeded.
+
+    A retry of a failed call with the same stream writes the same rows, or is refused.
+    """
 
     def __init__(
-        self, data: pa.Table | pa.RecordBatchReader, table_schema: pa.Schema | None = None
+        self,
+        argument: object,
+        data: pa.Table | pa.RecordBatchReader,
+        table_schema: pa.Schema | None = None,
     ) -> None:
+        """`data` was converted from the caller's `argument`."""
+        # Reading does not consume an object that has a length.
+        is_collection = isinstance(argument, Sized) and not isinstance(argument, Iterator)
+        self._stream = data if is_collection else argument
         self._data = data
         self._table_schema = table_schema
         self._is_closed = False
@@ -39,26 +79,22 @@ class RowSource:
     def __exit__(self, error_type: type[BaseException] | None, *_: object) -> None:
         self._is_closed = True
         if error_type is None and not isinstance(self._data, pa.Table):
-            _consumed_readers.pop(self._data, None)
+            _remove_stream_state(self._stream)
 
     def encode_rows(self) -> _native.EncodedRows:
         data, table_schema = self._data, self._table_schema
         if isinstance(data, pa.Table):
             return _native.encode_rows(
-                data.schema, data.to_batches(), table_schema, is_spooling=False
+                data.schema, data.to_batches(), table_schema, is_stream=False
             )
-        if data in _consumed_readers:
-            entry = _consumed_readers.get(data)
-            if entry is None or entry[0] != table_schema:
-                raise InvalidInputError(
-                    "an earlier call has consumed rows of this RecordBatchReader; pass a new reader"
-                )
-            return entry[1]
-        _consumed_readers[data] = None
+        state = _get_stream_state(self._stream)
+        if state.rows is not None and state.table_schema == table_schema:
+            return state.rows
         rows = _native.encode_rows(
-            data.schema, self._read_batches(), table_schema, is_spooling=True
+            data.schema, self._read_batches(state), table_schema, is_stream=True
         )
-        _consumed_readers[data] = (table_schema, rows)
+        if state.can_keep_rows:
+            state.rows, state.table_schema = rows, table_schema
         return rows
 
     async def encode_rows_async(self) -> _native.EncodedRows:
@@ -67,9 +103,18 @@ class RowSource:
             return self.encode_rows()
         return await asyncio.to_thread(self.encode_rows)
 
-    def _read_batches(self) -> Iterator[pa.RecordBatch]:
+    def _read_batches(self, state: _StreamState) -> Iterator[pa.RecordBatch]:
+        message = "an earlier call has consumed rows of this stream; pass a new reader"
+        if state.is_read_in_part:
+            raise InvalidInputError(message)
+        state.is_read_in_part, row_count = True, 0
         # Arrow's C stream interface would not give the schema of each batch.
         for batch in self._data:
             if self._is_closed:
                 raise asyncio.CancelledError
+            row_count += batch.num_rows
             yield batch
+        state.is_read_in_part = False
+        if state.has_given_rows and row_count == 0:
+            raise InvalidInputError(message)
+        state.has_given_rows = row_count > 0

@@ -23,6 +23,10 @@ class InvalidInputError(PennonError, ValueError):
     kind = "InvalidInput"
 
 
+class InputTypeError(InvalidInputError, TypeError):
+    """An argument is unknown or has the wrong type. Nothing changed."""
+
+
 class ForkError(InvalidInputError, RuntimeError):
     """A connection of the parent process was used after a fork. Nothing changed."""
 
@@ -107,7 +111,8 @@ def _raise_if_input_error(function: Callable[..., Any], error: Exception) -> Non
     )
     if is_builtin or (isinstance(error, pa.ArrowException) and not isinstance(error, MemoryError)):
         message = "; ".join([str(error), *getattr(error, "__notes__", [])])
-        raise InvalidInputError(f"invalid argument of {function.__name__}: {message}") from error
+        error_type = InputTypeError if isinstance(error, TypeError) else InvalidInputError
+        raise error_type(f"invalid argument of {function.__name__}: {message}") from error
 
 
 def convert_input_errors(function: Target) -> Target:

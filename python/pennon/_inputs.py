@@ -53,13 +53,13 @@ def convert_rows(
 
 def convert_initial_rows(data: Rows | pa.Schema, schema: pa.Schema | None) -> RowSource:
     if isinstance(data, pa.Schema):
-        return RowSource(pa.Table.from_batches([], data))
+        return RowSource(data, pa.Table.from_batches([], data))
     table = convert_rows(data, schema)
     if schema is None and has_python_values(data):
         schema = _infer_vector_schema(table)
         # Integers among the floats of a vector must fit its type.
         table = table if schema is None else convert_rows(data, schema)
-    return RowSource(table, schema)
+    return RowSource(data, table, schema)
 
 
 def has_python_values(data: object) -> bool:
@@ -186,9 +186,16 @@ def _move_index_to_column(frame: Any, name: str) -> Any:
     if name not in frame.columns:
         return frame.reset_index([name])
     # `set_index(name, drop=False)` leaves the same values in both.
-    if not frame[[name]].set_index(name).index.equals(frame.index.get_level_values(name)):
+    column, index = frame[[name]].set_index(name).index, frame.index.get_level_values(name)
+    # `equals` is false between a nullable or Arrow type and a NumPy one.
+    if not column.equals(index) and _list_pandas_values(column) != _list_pandas_values(index):
         raise ValueError("the data frame's index has the same name and other values")
     return frame
+
+
+def _list_pandas_values(series: Any) -> list[Any]:
+    pairs = zip(series, series.isna(), strict=True)
+    return [None if is_missing else value for value, is_missing in pairs]
 
 
 def _convert_pandas_series(series: Any, target: Target) -> pa.Array | pa.ChunkedArray:
@@ -197,10 +204,7 @@ def _convert_pandas_series(series: Any, target: Target) -> pa.Array | pa.Chunked
         is_untyped = target.table_type is not None and series.isna().all()
         # pyarrow ends a NumPy byte string at its first NUL.
         if is_untyped or series.dtype == object or series.dtype.kind == "S":
-            pairs = zip(series, series.isna(), strict=True)
-            return build_array(
-                [None if is_missing else value for value, is_missing in pairs], target
-            )
+            return build_array(_list_pandas_values(series), target)
         categories = getattr(series.dtype, "categories", None)
         if categories is not None and (len(categories) > 0 or categories.dtype != object):
             # Some releases of pyarrow drop the zone of categorical timestamps.

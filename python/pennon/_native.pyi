@@ -35,7 +35,7 @@ def encode_rows(
     schema: pa.Schema,
     batches: Iterable[pa.RecordBatch],
     table_schema: pa.Schema | None,
-    is_spooling: bool,
+    is_stream: bool,
 ) -> EncodedRows: ...
 def connect(
     urls: Sequence[str],

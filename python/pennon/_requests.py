@@ -119,7 +119,7 @@ class TableBase:
 
     def _open_rows(self, data: Rows, mode: WriteMode) -> RowSource:
         schema = self._get_cached_schema()
-        return RowSource(convert_rows(data, schema, keeps_omitted=mode != "append"))
+        return RowSource(data, convert_rows(data, schema, keeps_omitted=mode != "append"))
 
     def _prepare_write(
         self,

@@ -61,14 +61,14 @@ pub fn encode_rows(
     schema: &Bound<'_, PyAny>,
     batches: &Bound<'_, PyAny>,
     table_schema: Option<Bound<'_, PyAny>>,
-    is_spooling: bool,
+    is_stream: bool,
 ) -> PyResult<EncodedRows> {
     let table_schema = table_schema.as_ref().map(import_schema).transpose()?;
     let schema = import_schema(schema)?.into();
     let mut encoder =
         run_encoding_step(|| Encoder::new(schema, table_schema)).map_err(convert_error)?;
-    if is_spooling {
-        encoder.encoder.enable_spooling();
+    if is_stream {
+        encoder.encoder.enable_streaming();
     }
     for batch in batches.try_iter()? {
         let batch = import_batch(&batch?)?;

@@ -12,7 +12,10 @@ use bytes::Bytes;
 use pennon_core::{Error, Result, error};
 use pennon_rows::{IpcStreamDecoder, build_stream_error, check_batch_schema, hash_rows};
 
-use crate::{run_computation, splitting::split_batch};
+use crate::{
+    run_computation,
+    splitting::{copy_dictionaries, split_batch},
+};
 
 /// A spooling encoder moves its buffer to a temporary file at this size.
 const MAX_BUFFER_BYTES: usize = 32 << 20;
@@ -34,30 +37,44 @@ fn measure_batch(batch: &RecordBatch) -> usize {
     batch.columns().iter().map(get_size).sum()
 }
 
-/// Copies record batches one at a time, so their memory may then be reused. Its methods block.
+/// Copies record batches one at a time. Its methods block.
 pub struct RowEncoder {
     schema: Schema,
     writer: StreamWriter<Vec<u8>>,
     prefix: Spool,
     is_spooling: bool,
+    is_streaming: bool,
 }
 
 impl RowEncoder {
     pub fn new(schema: Schema) -> Result<Self> {
         let writer = StreamWriter::try_new(Vec::new(), &schema).map_err(convert_arrow_error)?;
-        Ok(Self { schema, writer, prefix: Spool::default(), is_spooling: false })
+        Ok(Self {
+            schema,
+            writer,
+            prefix: Spool::default(),
+            is_spooling: false,
+            is_streaming: false,
+        })
     }
 
-    /// Keeps a long stream in a temporary file. What that file cannot take stays in memory.
-    pub fn enable_spooling(&mut self) {
-        self.is_spooling = true;
+    /// For a source of any length, which may overwrite a batch's memory once it has been pushed.
+    /// A long stream is kept in a temporary file. What that file cannot take stays in memory.
+    pub fn enable_streaming(&mut self) {
+        (self.is_streaming, self.is_spooling) = (true, true);
     }
 
     /// Fails with `InvalidInput` unless `batch` has the columns of the encoder's schema.
     pub fn push_batch(&mut self, batch: &RecordBatch) -> Result<()> {
         check_batch_schema(batch.schema_ref(), &self.schema)?;
-        let write_part =
-            |part: &RecordBatch| self.writer.write(part).map(|()| self.spool_full_buffer());
+        let write_part = |part: &RecordBatch| {
+            // The writer keeps each dictionary, and omits the next one if it compares as equal.
+            match self.is_streaming {
+                true => self.writer.write(&copy_dictionaries(part)?),
+                false => self.writer.write(part),
+            }
+            .map(|()| self.spool_full_buffer())
+        };
         split_batch(batch, write_part).map_err(convert_arrow_error)
     }
 

@@ -1,7 +1,8 @@
 //! Splits a record batch by size. The node decodes whole batches, and makes its files of them.
 
 use arrow::{
-    array::{Array, ArrayData, AsArray, RecordBatch, UInt64Array, make_array},
+    array::{Array, ArrayData, ArrayRef, AsArray, RecordBatch, UInt64Array, make_array},
+    buffer::{Buffer, NullBuffer},
     compute::take,
     datatypes::DataType,
     error::ArrowError,
@@ -76,4 +77,42 @@ fn remove_unused_values(data: ArrayData) -> Result<ArrayData, ArrowError> {
             data.into_builder().child_data(children).build()?
         }
     })
+}
+
+/// Returns `batch` with dictionary values that share no memory with it.
+pub(crate) fn copy_dictionaries(batch: &RecordBatch) -> Result<RecordBatch, ArrowError> {
+    let fields = batch.schema_ref().flattened_fields();
+    if !fields.iter().any(|field| matches!(field.data_type(), DataType::Dictionary(..))) {
+        return Ok(batch.clone());
+    }
+    let copy_column =
+        |column: &ArrayRef| copy_dictionary_values(column.to_data(), false).map(make_array);
+    RecordBatch::try_new(
+        batch.schema(),
+        batch.columns().iter().map(copy_column).collect::<Result<_, _>>()?,
+    )
+}
+
+fn copy_dictionary_values(
+    mut data: ArrayData,
+    is_in_dictionary: bool,
+) -> Result<ArrayData, ArrowError> {
+    let is_dictionary = matches!(data.data_type(), DataType::Dictionary(..));
+    if !is_in_dictionary && data.child_data().is_empty() {
+        return Ok(data);
+    }
+    // Many small batches may share one large dictionary.
+    if is_dictionary && data.child_data()[0].len() > data.len() {
+        data = remove_unused_values(data)?;
+    }
+    let copy_child = |child: &ArrayData| {
+        copy_dictionary_values(child.clone(), is_in_dictionary || is_dictionary)
+    };
+    let children = data.child_data().iter().map(copy_child).collect::<Result<_, _>>()?;
+    let mut builder = data.clone().into_builder().child_data(children);
+    if is_in_dictionary {
+        let buffers = data.buffers().iter().map(|buffer| Buffer::from(buffer.as_slice()));
+        builder = builder.buffers(buffers.collect()).nulls(data.nulls().map(NullBuffer::from_iter));
+    }
+    builder.build()
 }

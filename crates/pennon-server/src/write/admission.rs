@@ -19,11 +19,6 @@ const MAX_TABLE_QUEUED_WRITE_COUNT: isize = MAX_QUEUED_WRITE_COUNT / 2;
 const MAX_TABLE_QUEUED_RETRY_COUNT: isize = MAX_QUEUED_WRITE_COUNT * 5 / 8;
 /// Further writes that wait for keys count as queued.
 const MAX_KEY_WAITER_COUNT: usize = 4096;
-/// The messages of writes that wait for keys take at most this share of the node's memory, as a
-/// divisor. That leaves about half of the pool of messages to other writes.
-const WAITING_MESSAGE_MEMORY_DIVISOR: u64 = 48;
-/// A smaller message takes nothing from that pool.
-const MIN_POOLED_MESSAGE_BYTES: usize = 16 << 10;
 
 /// The admitted writes less the uploads. A streamed write adds only its uploads.
 #[derive(Default)]
@@ -46,9 +41,12 @@ impl QueuedCounts {
 pub struct WriteAdmission {
     counts: Arc<Mutex<QueuedCounts>>,
     key_waiter_permits: Semaphore,
-    /// One permit for each KiB.
-    waiting_message_permits: Semaphore,
-    max_waiting_message_kib: usize,
+}
+
+impl Default for WriteAdmission {
+    fn default() -> Self {
+        Self { counts: Arc::default(), key_waiter_permits: Semaphore::new(MAX_KEY_WAITER_COUNT) }
+    }
 }
 
 /// Dropping it reverses its change of the counts.
@@ -66,33 +64,6 @@ impl Drop for CountGuard {
 }
 
 impl WriteAdmission {
-    pub fn new(memory_bytes: u64) -> Self {
-        let max_waiting_message_kib =
-            (memory_bytes / WAITING_MESSAGE_MEMORY_DIVISOR / 1024) as usize;
-        Self {
-            counts: Arc::default(),
-            key_waiter_permits: Semaphore::new(MAX_KEY_WAITER_COUNT),
-            waiting_message_permits: Semaphore::new(max_waiting_message_kib),
-            max_waiting_message_kib,
-        }
-    }
-
-    /// Hold the result while a write with a message of `size_bytes` waits for keys.
-    pub fn admit_waiting_message(&self, size_bytes: usize) -> Result<Option<SemaphorePermit<'_>>> {
-        if size_bytes < MIN_POOLED_MESSAGE_BYTES {
-            return Ok(None);
-        }
-        let size_kib = (size_bytes / 1024).min(self.max_waiting_message_kib);
-        self.waiting_message_permits.try_acquire_many(size_kib as u32).map(Some).map_err(|_| {
-            metrics::counter!("pennon_refused_writes_total").increment(1);
-            error!(
-                Overloaded,
-                "the writes that wait for contended keys have reached their limit of {} KiB",
-                self.max_waiting_message_kib
-            )
-        })
-    }
-
     /// Hold the result until the write has its outcome. Fails with `Overloaded`.
     pub fn admit_write(
         &self,
@@ -142,7 +113,7 @@ mod tests {
 
     #[test]
     fn full_table_admits_some_retries_and_a_write_for_each_key_waiter() {
-        let (admission, table_id) = (WriteAdmission::new(1 << 30), TableId(1));
+        let (admission, table_id) = (WriteAdmission::default(), TableId(1));
         let _writes = admit_all(&admission, 1);
         let admit_retry = || admission.admit_write(table_id, || true).ok();
         assert_eq!(Vec::from_iter(std::iter::from_fn(admit_retry)).len(), 256);
@@ -155,7 +126,7 @@ mod tests {
 
     #[test]
     fn overloaded_table_leaves_room_for_another_and_uploads_do_not_count() {
-        let admission = WriteAdmission::new(1 << 30);
+        let admission = WriteAdmission::default();
         let writes = [1, 2, 3].map(|table_id| admit_all(&admission, table_id));
         assert_eq!(writes.each_ref().map(Vec::len), [1024, 1024, 0]);
         let upload = admission.record_upload(TableId(1));

@@ -200,7 +200,11 @@ impl<'a> Write<'a> {
             Some((_, is_retry)) => {
                 // A refusal would cost a retry its position.
                 let size_bytes = if is_retry { 0 } else { self.message_bytes };
-                let memory_guard = admission.admit_waiting_message(size_bytes)?;
+                let memory_guard = self.writer.waiting_messages.admit_message(
+                    self.options.table_id,
+                    self.transaction.started_at_ms,
+                    size_bytes,
+                )?;
                 Some((memory_guard, admission.record_key_wait(self.options.table_id)))
             }
         };

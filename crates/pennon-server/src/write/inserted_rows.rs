@@ -45,7 +45,7 @@ impl Write<'_> {
         };
         let (mut first, mut last, mut candidate) = (base_version, version, base_version);
         while first < last {
-            let state = self.writer.tables.get_table_state(&self.table, candidate).await;
+            let state = self.writer.tables.get_base_state(&self.table, candidate).await;
             let state = state.map_err(|error| match error.kind {
                 ErrorKind::VersionNotFound => {
                     error!(Expired, "base version {base_version} is too old: {error}")

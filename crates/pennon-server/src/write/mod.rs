@@ -22,6 +22,7 @@ mod state;
 mod store_outage;
 mod stored_keys;
 mod transaction;
+mod waiting_messages;
 
 use bytes::Bytes;
 use pennon_core::{TableId, TransactionId, Version};

@@ -22,6 +22,7 @@ use super::{
     input::{Input, SegmentLimits, SpoolDirectory},
     memory::WorkingMemory,
     remote_claims::RemoteClaims,
+    waiting_messages::WaitingMessages,
 };
 use crate::{
     CacheConfig,
@@ -65,6 +66,7 @@ pub struct Writer {
     pub(super) tables: Arc<TableRegistry>,
     pub(super) fetcher: Arc<Fetcher>,
     pub(super) admission: WriteAdmission,
+    pub(super) waiting_messages: WaitingMessages,
     pub(super) threads: PolledThreads,
     pub(super) shared_uploader: SharedUploader,
     pub(super) spools: Arc<SpoolDirectory>,
@@ -99,7 +101,8 @@ impl Writer {
         };
         Ok(Arc::new(Self {
             fence_new_table,
-            admission: WriteAdmission::new(runtime.memory.get_total_bytes()),
+            admission: WriteAdmission::default(),
+            waiting_messages: WaitingMessages::new(runtime.memory.get_total_bytes()),
             threads,
             shared_uploader,
             spools: SpoolDirectory::new(

@@ -114,7 +114,11 @@ impl<'de> Visitor<'de> for UniqueFields {
 fn parse_fields(text: &[u8]) -> Result<Map<String, Value>> {
     let text = if text.is_empty() { b"{}" } else { text };
     serde_json::from_slice::<UniqueFields>(text).map_err(build_body_error)?;
-    serde_json::from_slice(text).map(Option::unwrap_or_default).map_err(build_body_error)
+    match serde_json::from_slice(text).map_err(build_body_error)? {
+        Value::Object(fields) => Ok(fields),
+        Value::Null => Ok(Map::new()),
+        _ => Err(build_body_error("it is not an object")),
+    }
 }
 
 /// Lance clients send some parameters both in the query and in the body.
