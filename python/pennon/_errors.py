@@ -27,6 +27,10 @@ class InputTypeError(InvalidInputError, TypeError):
     """An argument is unknown or has the wrong type. Nothing changed."""
 
 
+class InputOverflowError(InvalidInputError, OverflowError):
+    """An integer argument is out of range. Nothing changed."""
+
+
 class ForkError(InvalidInputError, RuntimeError):
     """A connection of the parent process was used after a fork. Nothing changed."""
 
@@ -87,6 +91,12 @@ _ERROR_TYPES: dict[str, type[PennonError]] = {
 }
 
 
+_INPUT_ERROR_TYPES: dict[type, type[InvalidInputError]] = {
+    TypeError: InputTypeError,
+    OverflowError: InputOverflowError,
+}
+
+
 def build_error(
     kind: str,
     message: str,
@@ -111,7 +121,7 @@ def _raise_if_input_error(function: Callable[..., Any], error: Exception) -> Non
     )
     if is_builtin or (isinstance(error, pa.ArrowException) and not isinstance(error, MemoryError)):
         message = "; ".join([str(error), *getattr(error, "__notes__", [])])
-        error_type = InputTypeError if isinstance(error, TypeError) else InvalidInputError
+        error_type = _INPUT_ERROR_TYPES.get(type(error), InvalidInputError)
         raise error_type(f"invalid argument of {function.__name__}: {message}") from error
 
 

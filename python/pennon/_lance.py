@@ -77,15 +77,17 @@ def commit_transaction(
     from lance.commit import CommitConflictError
     from lance_namespace import LanceNamespaceError
 
+    from ._lance_errors import LanceConflictError, LanceOutcomeUnknownError
+
     dataset = open_dataset(table, description, credentials)
     try:
         return lance.LanceDataset.commit(dataset, transaction).version
     except CommitConflictError as error:
-        raise build_error("Conflict", str(error), retryable=True) from error
+        raise LanceConflictError(str(error), retryable=True) from error
     except (OSError, RuntimeError, LanceNamespaceError) as error:
         # pylance raises the same type for a refusal and for a lost reply.
         message = f"pylance's commit failed; check list_versions() before a retry: {error}"
-        raise build_error("OutcomeUnknown", message, retryable=True) from error
+        raise LanceOutcomeUnknownError(message) from error
 
 
 def prepare_rebased_commit(

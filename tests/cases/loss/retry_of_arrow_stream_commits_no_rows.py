@@ -17,7 +17,8 @@ with Cluster(*SMALL_CLUSTER) as cluster:
     stream = pl.LazyFrame({"id": range(ROW_COUNT), "value": [2] * ROW_COUNT}).collect_batches()
     data = pa.RecordBatchReader.from_stream(stream) if IS_CONTROL else stream
     first, _ = attempt(lambda: snapshot.upsert(data))
-    assert isinstance(first, pennon.ConflictError) and first.retryable, first
+    assert isinstance(first, pennon.ConflictError), first
+    assert first.retryable
     retry, _ = attempt(lambda: table.snapshot().upsert(data))
     row_count = table.describe().row_count
     finish(
