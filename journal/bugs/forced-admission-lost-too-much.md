@@ -9,7 +9,7 @@ scans returned lost rows from a cached manifest, the export kept lost rows, and 
 the bucket. Generated files were cached on disk by table id and version.
 
 **Fix.** A forced voter requires the logs of the peers that answered within 10 s before the command, or since.
-It raises the term to the next million, which Raft makes durable and passes to every later leader. A flag
+It raises the term to a later million, which Raft makes durable and passes to every later leader. A flag
 in the vote reply would be lost if that leader crashed, and a probe by each new leader would slow every failover.
 
 A leader in a new million compares its state with the archive before it serves. If the archive is ahead,

@@ -162,6 +162,11 @@ impl CatalogClient {
         self.shared.sessions.replica.metadata.load_full()
     }
 
+    /// Changes with each forced admission, after which a version number may mean another commit.
+    pub fn get_recovery_epoch(&self) -> u64 {
+        self.shared.sessions.recovery_epoch.load(std::sync::atomic::Ordering::Relaxed)
+    }
+
     /// Reads the metadata with no contended write.
     pub fn read_metadata<T>(&self, read: impl FnOnce(&ClusterMetadata) -> T) -> T {
         read(&self.shared.sessions.replica.metadata.load())

@@ -7,7 +7,9 @@ use std::{
 
 use arc_swap::ArcSwap;
 use parking_lot::Mutex;
-use pennon_core::{ClusterMetadata, Delta, Result, TableHistory, TableId, Version, ensure};
+use pennon_core::{
+    ClusterMetadata, Delta, Result, TableHistory, TableId, TransactionId, Version, ensure,
+};
 use pennon_proto::catalog::{FeedEvent, MetadataChange};
 use tokio::sync::{oneshot, watch};
 
@@ -24,14 +26,21 @@ enum Subscription {
     },
     Installed {
         version: Version,
+        transaction_id: TransactionId,
     },
 }
 
 impl Subscription {
     fn get_version(&self) -> Version {
+        self.get_head().0
+    }
+
+    fn get_head(&self) -> (Version, TransactionId) {
         match self {
-            Self::CatchingUp { history, .. } => history.get_head().version,
-            Self::Installed { version } => *version,
+            Self::CatchingUp { history, .. } => {
+                (history.get_head().version, history.get_head().transaction_id)
+            }
+            Self::Installed { version, transaction_id } => (*version, *transaction_id),
         }
     }
 }
@@ -66,6 +75,11 @@ impl Replica {
 
     pub fn is_installed(&self, table_id: TableId) -> bool {
         matches!(self.state.lock().tables.get(&table_id), Some(Subscription::Installed { .. }))
+    }
+
+    /// The newest version of each subscribed table, and the transaction that produced it.
+    pub fn list_heads(&self) -> Vec<(TableId, (Version, TransactionId))> {
+        self.state.lock().tables.iter().map(|(id, table)| (*id, table.get_head())).collect()
     }
 
     /// Renews every subscription. It must precede the session's first read barrier.
@@ -174,7 +188,9 @@ impl Replica {
     }
 
     fn install_table(&self, subscription: &mut Subscription, history: TableHistory) {
-        let installed = Subscription::Installed { version: history.get_head().version };
+        let head = history.get_head();
+        let installed =
+            Subscription::Installed { version: head.version, transaction_id: head.transaction_id };
         self.sink.install_table(history);
         if let Subscription::CatchingUp { waiters, .. } = std::mem::replace(subscription, installed)
         {
@@ -197,8 +213,8 @@ impl Replica {
         );
         match subscription {
             Subscription::CatchingUp { history, .. } => history.apply_delta(delta)?,
-            Subscription::Installed { version } => {
-                *version = delta.version;
+            Subscription::Installed { version, transaction_id } => {
+                (*version, *transaction_id) = (delta.version, delta.transaction_id);
                 self.sink.apply_delta(delta);
             }
         }

@@ -30,6 +30,7 @@ use crate::{
     ClusterVerifier,
     barrier::BarrierSender,
     discovery::{ChannelFactory, Discovery, Leader},
+    lost_commits::find_lost_commit,
     replica::Replica,
 };
 
@@ -111,6 +112,8 @@ pub(crate) struct SessionManager {
     pub load_report: Mutex<Option<Arc<LoadReport>>>,
     /// `None` until the first heartbeat.
     pub transaction_lifetime_s: Mutex<Option<u64>>,
+    /// That of the leader against which the replica was last checked for lost commits.
+    pub recovery_epoch: AtomicU64,
     node: Option<CacheNodeInfo>,
     incarnation: u64,
     state: watch::Sender<SessionState>,
@@ -134,6 +137,7 @@ impl SessionManager {
             clock,
             load_report,
             transaction_lifetime_s,
+            recovery_epoch: AtomicU64::default(),
             node,
             incarnation,
             state,
@@ -196,6 +200,18 @@ impl SessionManager {
                 verified_cluster = Some(leader.cluster.clone());
             }
             self.discovery.cluster_id.get_or_init(|| leader.cluster.cluster_id);
+            let recovery_epoch = leader.cluster.recovery_epoch;
+            if recovery_epoch != self.recovery_epoch.load(Ordering::Relaxed) {
+                match find_lost_commit(&self.replica, &leader.channel).await {
+                    Ok(None) => self.recovery_epoch.store(recovery_epoch, Ordering::Relaxed),
+                    Ok(Some(cause)) => return Err(cause),
+                    Err(cause) => {
+                        self.close_session(cause);
+                        sleep(VERIFICATION_RETRY_DELAY).await;
+                        continue;
+                    }
+                }
+            }
             let Err(cause) = self.run_session(&leader).await;
             if cause.kind == ErrorKind::AlreadyExists {
                 return Err(cause);

@@ -5,7 +5,11 @@
 
 use std::time::Duration;
 
-use pennon_core::Result;
+use pennon_core::{
+    Result,
+    layout::{TABLE_PREFIX, get_default_table_location},
+};
+use pennon_store::Priority;
 
 use crate::{
     archive::{find_newest_object_id, load_catalog},
@@ -49,7 +53,21 @@ async fn recover_state(leader: &LeaderHandle) -> Result<()> {
         RestorePlan::load(context, object_id).await?.import_catalog(leader).await?;
     }
     let owner_time_ms = is_owner.then(|| context.get_unix_time_ms());
-    leader.submit_recovery_step(RecoveryStep::FinishEpoch { epoch, owner_time_ms }).await
+    // Raft skips an epoch unless a majority of the logs is intact. Those may still be rolled back.
+    let may_lack_names =
+        epoch > state.recovery.epoch + 1 || has_lost_table(context, &state).await?;
+    leader
+        .submit_recovery_step(RecoveryStep::FinishEpoch { epoch, owner_time_ms, may_lack_names })
+        .await
+}
+
+/// Whether the bucket has the directory of a table id that `state` has not assigned.
+async fn has_lost_table(context: &Context, state: &CatalogState) -> Result<bool> {
+    let (prefix, next_id) = (format!("{TABLE_PREFIX}/"), state.get_next_table_id());
+    let start_key = get_default_table_location(next_id);
+    let objects = context.store.list_page(&prefix, Some(&start_key), Priority::Demand).await?;
+    let parse_id = |key: &str| key.strip_prefix(&prefix)?.split_once(".lance/")?.0.parse().ok();
+    Ok(objects.iter().any(|object| parse_id(&object.key) >= Some(next_id.0)))
 }
 
 /// The newest archive object, if it holds a change that `state` lacks.

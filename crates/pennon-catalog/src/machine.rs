@@ -59,10 +59,14 @@ impl EntryEncoder {
     }
 }
 
-fn decode_entry(entry: &[u8]) -> Result<(FormatVersion, Vec<Record>)> {
-    let (version, mut remainder) =
+fn split_entry(entry: &[u8]) -> Result<(FormatVersion, &[u8])> {
+    let (version, records) =
         entry.split_first().ok_or_else(|| error!(Internal, "the entry is empty"))?;
-    let version = FormatVersion::parse_version("the entry", *version)?;
+    Ok((FormatVersion::parse_version("the entry", *version)?, records))
+}
+
+fn decode_entry(entry: &[u8]) -> Result<(FormatVersion, Vec<Record>)> {
+    let (version, mut remainder) = split_entry(entry)?;
     let mut records = Vec::new();
     while !remainder.is_empty() {
         let record;
@@ -78,6 +82,10 @@ pub(crate) struct Machine(pub Arc<Replica>);
 
 impl StateMachine for Machine {
     type Output = Vec<Result<Output>>;
+
+    fn check_command(command: &[u8]) -> io::Result<()> {
+        split_entry(command).map(drop).map_err(io::Error::other)
+    }
 
     /// Panics on an entry that it cannot read, since skipping one would fork the state.
     fn apply(&mut self, index: u64, command: Bytes) -> Self::Output {

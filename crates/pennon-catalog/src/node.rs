@@ -141,7 +141,13 @@ impl NodeState {
         let bucket = bucket.get_fingerprint(has_tables);
         let settings = CatalogSettings { deletion_mark_lifetime_s: MARK_LIFETIME_MS / 1000 };
         let cluster_id = self.context.get_cluster_id().ok()?;
-        (has_tables || bucket.is_some()).then_some(ClusterIdentity { cluster_id, bucket, settings })
+        let recovery_epoch = self.context.raft.get_recovery_epoch();
+        (has_tables || bucket.is_some()).then_some(ClusterIdentity {
+            cluster_id,
+            bucket,
+            settings,
+            recovery_epoch,
+        })
     }
 
     fn check_cluster_id(&self, cluster_id: u64) -> Result<()> {

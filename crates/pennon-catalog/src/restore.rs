@@ -156,7 +156,10 @@ impl RestorePlan {
                 let is_expired = dropped_table
                     .is_some_and(|dropped| dropped.expires_at_ms <= context.get_unix_time_ms());
                 let import = match build_import(&context.archive, info, archive, retention).await {
-                    // The earlier cluster may have deleted its blocks. The purge needs only the location.
+                    // The earlier cluster may have deleted any of its blocks, so the import refers to none.
+                    Ok(TableImport { head, .. }) if is_expired => {
+                        TableImport { head, ..TableImport::new_empty(info, retention) }
+                    }
                     Err(_) if is_expired => TableImport::new_empty(info, retention),
                     import => import?,
                 };

@@ -64,9 +64,11 @@ pub async fn handle_request(node: &Arc<NodeState>, method: u8, body: &Bytes) -> 
             encode_message(&response)
         }
         method::SNAPSHOT_CHUNK => {
-            let (raft, chunk) = (node.get_raft()?.clone(), decode_message(message)?);
-            let receiver = node.snapshot_receiver.clone();
-            let task = tokio::spawn(async move { receiver.receive_chunk(&raft, chunk).await });
+            let (node, chunk) = (node.clone(), decode_message(message)?);
+            let task =
+                tokio::spawn(
+                    async move { node.snapshot_receiver.receive_chunk(&node, chunk).await },
+                );
             encode_message(&task.await.map_err(convert_error)??)
         }
         method::TRANSFER_LEADER => {

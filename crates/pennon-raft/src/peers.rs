@@ -16,7 +16,7 @@ use openraft::raft::{
     TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use openraft::{BasicNode, RaftNetworkFactory, RaftNetworkV2};
-use pennon_core::{Error, Result, ensure, error};
+use pennon_core::{Error, ErrorKind, Result, ensure, error};
 use pennon_transport::{decode_message, encode_message};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -52,7 +52,13 @@ pub async fn probe_peers(
     let peers = addresses.into_iter().filter(|(node_id, _)| *node_id != node.get_id());
     let calls = peers.map(|(target, address)| async move {
         let peer = PeerClient::new(node, target, address.clone());
-        let report: Report = peer.call(method::PROBE, probe, timeout).await.ok()?;
+        let result = peer.call::<Report>(method::PROBE, probe, timeout).await;
+        if !result.as_ref().is_err_and(|error| error.kind == ErrorKind::Unauthenticated) {
+            node.unauthenticated_peer_ids.lock().remove(&target);
+        } else if node.unauthenticated_peer_ids.lock().insert(target) {
+            tracing::warn!(node_id = target, address, "a peer has another cluster_secret");
+        }
+        let report = result.ok()?;
         if !node.is_foreign(&report) {
             node.peer_addresses.record_report(target, &address, &report);
         }

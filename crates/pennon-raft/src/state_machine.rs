@@ -12,6 +12,14 @@ pub trait StateMachine: Send + 'static {
     /// What `RaftNode::propose` returns to the proposer.
     type Output: Send + 'static;
 
+    /// Called for each command in the log before the node writes to it. An error stops the start.
+    fn check_command(_command: &[u8]) -> io::Result<()>
+    where
+        Self: Sized,
+    {
+        Ok(())
+    }
+
     /// Applies a committed command. `index` increases, with gaps for Raft's own entries.
     fn apply(&mut self, index: u64, command: Bytes) -> Self::Output;
 

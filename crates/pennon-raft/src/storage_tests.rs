@@ -40,6 +40,7 @@ impl StateMachine for EmptyStateMachine {
 }
 
 const OPTIONS: RecoveryOptions = RecoveryOptions {
+    check_command: |_| Ok(()),
     node_id: 1,
     segment_bytes: 200,
     snapshot_log_id: None,

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use object_store::PutMode;
-use pennon_core::{ErrorKind, Result, ensure, error};
+use pennon_core::{Error, ErrorKind, Result, ensure, error};
 
 use crate::{ObjectInfo, Priority, Store};
 
@@ -24,13 +24,23 @@ fn format_token_key(token: u128) -> String {
     format!("{TOKEN_PREFIX}{token:032x}")
 }
 
-async fn retry_transient_errors<T, F: Future<Output = Result<T>>>(
+fn is_transient(error: &Error) -> bool {
+    error.kind.is_transient()
+}
+
+/// A store that serves reads may refuse writes for a time, as for an exhausted quota.
+fn is_transient_or_refusal(error: &Error) -> bool {
+    is_transient(error) || error.is_from_store && error.kind == ErrorKind::Internal
+}
+
+async fn retry_errors<T, F: Future<Output = Result<T>>>(
+    is_retryable: fn(&Error) -> bool,
     attempt: impl Fn() -> F,
 ) -> Result<T> {
     let mut delay = MIN_RETRY_DELAY;
     loop {
         match attempt().await {
-            Err(error) if error.kind.is_transient() => {
+            Err(error) if is_retryable(&error) => {
                 if delay == MAX_RETRY_DELAY {
                     tracing::warn!(%error, "waiting for the store, or for a voter to confirm the bucket");
                 }
@@ -45,7 +55,7 @@ async fn retry_transient_errors<T, F: Future<Output = Result<T>>>(
 impl Store {
     /// As [`Self::get_or_create_identity`], and waits out an outage.
     pub async fn wait_for_identity(&self) -> Result<Bytes> {
-        retry_transient_errors(|| self.get_or_create_identity()).await
+        retry_errors(is_transient, || self.get_or_create_identity()).await
     }
 
     /// Refuses every write until [`Self::verify_shared_bucket`] has passed.
@@ -54,7 +64,7 @@ impl Store {
     }
 
     /// Fails unless the store has conditional PUT and listings, and `find_token` finds a new token in the bucket
-    /// of the other nodes. It waits out transient errors of both.
+    /// of the other nodes. It waits out transient errors of both, and refused writes.
     pub async fn verify_shared_bucket<F: Future<Output = Result<bool>>>(
         &self,
         find_token: impl Fn(u128) -> F,
@@ -64,10 +74,14 @@ impl Store {
         let probe =
             || async { self.probe_conditional_put(self.get_or_create_identity().await?).await };
         let write_token = || self.put_if_absent(&key, Bytes::from_static(b"\n"), Priority::Demand);
-        futures::try_join!(retry_transient_errors(probe), retry_transient_errors(write_token))?;
-        let (is_shared, ()) = futures::try_join!(
-            retry_transient_errors(|| find_token(token)),
-            retry_transient_errors(|| self.probe_listing(&key))
+        futures::try_join!(
+            retry_errors(is_transient_or_refusal, probe),
+            retry_errors(is_transient_or_refusal, write_token)
+        )?;
+        let probe_listing = || retry_errors(is_transient, || self.probe_listing(&key));
+        let (is_shared, _) = futures::try_join!(
+            retry_errors(is_transient, || find_token(token)),
+            self.listing_probe.get_or_try_init(probe_listing)
         )?;
         self.writes.is_suspended.fetch_and(!is_shared, Ordering::Relaxed);
         if let Err(error) = self.delete_many(&[key], Priority::Demand).await {

@@ -2,13 +2,18 @@
 //!
 //! The limit falls multiplicatively when the store throttles, at most once a round trip, and grows
 //! additively with each success. Nodes that share a store thus converge without coordination.
+//!
+//! A store also throttles for reasons other than this node's load, as S3 does while it repartitions.
+//! So an isolated answer only scales the limit, which doubles each round trip once throttling has ended.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use pennon_core::{Result, ensure, error};
 use tokio::sync::oneshot;
+use tokio::time::Instant;
 
 /// The order in which waiting requests are sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -26,12 +31,16 @@ const LIMIT_SHARES: [f64; 3] = [1.0, 0.75, 0.5];
 /// misses starved would leave more fragments, and so cause more misses.
 const RESERVED_SHARE: f64 = 1.0 / 16.0;
 const DECREASE_FACTOR: f64 = 0.7;
+/// Throttling counts as ended this long after the last decrease.
+const THROTTLING_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_WAITING_COUNT: usize = 65_536;
 
 struct State {
     limit: f64,
     /// Counts decreases. A request that started before the last one causes no further one.
     epoch: u64,
+    /// The time of the last decrease, until throttling has ended.
+    decreased_at: Option<Instant>,
     in_flight_counts: [usize; 3],
     queues: [VecDeque<oneshot::Sender<Permit>>; 3],
 }
@@ -68,6 +77,7 @@ impl Limiter {
         let state = State {
             limit: max_limit,
             epoch: 0,
+            decreased_at: None,
             in_flight_counts: [0; 3],
             queues: Default::default(),
         };
@@ -111,10 +121,15 @@ impl Permit {
     pub fn report_answer(self, is_throttled: bool) {
         let Some(limiter) = &self.limiter else { return };
         let mut state = limiter.state.lock();
+        state.decreased_at.take_if(|time| time.elapsed() >= THROTTLING_TIMEOUT);
         if !is_throttled {
-            state.limit = (state.limit + 1.0 / state.limit).min(limiter.max_limit);
+            let increase = if state.decreased_at.is_some() { 1.0 / state.limit } else { 1.0 };
+            state.limit = (state.limit + increase).min(limiter.max_limit);
         } else if self.epoch == state.epoch {
-            state.limit = (state.limit.min(state.get_in_flight_count()) * DECREASE_FACTOR).max(1.0);
+            if state.decreased_at.replace(Instant::now()).is_some() {
+                state.limit = state.limit.min(state.get_in_flight_count());
+            }
+            state.limit = (state.limit * DECREASE_FACTOR).max(1.0);
             state.epoch += 1;
         }
         limiter.limit_gauge.set(state.limit);
@@ -181,6 +196,21 @@ mod tests {
                 expected_count
             );
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn limit_of_a_quiet_node_survives_one_throttle_and_recovers_from_many() {
+        let limiter = Limiter::new(512, metrics::Gauge::noop());
+        let send_requests = async |request_count, is_throttled| {
+            for _ in 0..request_count {
+                limiter.acquire_permit(Priority::Demand).await.unwrap().report_answer(is_throttled);
+            }
+            acquire_available_permits(&limiter, Priority::Demand).len()
+        };
+        assert_eq!(send_requests(1, true).await, 359);
+        assert_eq!(send_requests(3, true).await, 1);
+        tokio::time::sleep(Duration::from_secs(5)).await;
+        assert_eq!(send_requests(512, false).await, 512);
     }
 
     #[test]

@@ -93,8 +93,12 @@ impl HttpService for RangeService {
         request
             .headers_mut()
             .insert(header::USER_AGENT, HeaderValue::from_static("object_store/pennon"));
-        let reply = self.get_range_client().request(request).await;
+        let reply = self.get_range_client().request(request.clone()).await;
         let reply = reply.map_err(|cause| HttpError::new(HttpErrorKind::Request, cause))?;
+        // hyper follows no redirect.
+        if reply.status().is_redirection() && reply.headers().contains_key(header::LOCATION) {
+            return self.default_client.execute(request).await;
+        }
         let convert_error = |cause| HttpError::new(HttpErrorKind::Interrupted, cause);
         Ok(reply.map(|body| HttpResponseBody::new(body.map_err(convert_error))))
     }

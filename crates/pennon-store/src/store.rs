@@ -67,6 +67,8 @@ pub struct Store {
     pub(crate) reads: Arc<Executor>,
     pub(crate) writes: Arc<Executor>,
     pub(crate) late_writes: Arc<LateWrites>,
+    /// Set once a listing has worked, so that a later refusal is not taken for a wrong setting.
+    pub(crate) listing_probe: tokio::sync::OnceCell<()>,
 }
 
 impl Store {
@@ -100,6 +102,7 @@ impl Store {
         let (reads, writes) = (Executor::new(&config, "read"), Executor::new(&config, "write"));
         Self {
             config,
+            listing_probe: Default::default(),
             shared_upload_backend: backend.clone(),
             maintenance_backend: backend.clone(),
             small_read_backend: backend.clone(),

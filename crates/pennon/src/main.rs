@@ -58,12 +58,18 @@ fn parse_arguments() -> Arguments {
         let is_flag = |text: &str| {
             text.starts_with("--") && text.chars().all(|it| it == '-' || it.is_ascii_lowercase())
         };
-        let is_stray_value = error.kind() == ErrorKind::UnknownArgument
-            && error.get(ContextKind::InvalidArg).is_some_and(|it| !is_flag(&it.to_string()));
-        if is_stray_value {
-            error.insert(ContextKind::InvalidArg, ContextValue::String("<hidden>".into()));
-            error.remove(ContextKind::Suggested);
-        }
+        let argument =
+            error.get(ContextKind::InvalidArg).map(ToString::to_string).unwrap_or_default();
+        let stray_value_context = match error.kind() {
+            ErrorKind::UnknownArgument if !is_flag(&argument) => ContextKind::InvalidArg,
+            ErrorKind::InvalidSubcommand => ContextKind::InvalidSubcommand,
+            ErrorKind::InvalidValue | ErrorKind::ValueValidation if !argument.starts_with('-') => {
+                ContextKind::InvalidValue
+            }
+            _ => error.exit(),
+        };
+        error.insert(stray_value_context, ContextValue::String("<hidden>".into()));
+        error.remove(ContextKind::Suggested);
         error.exit()
     })
 }

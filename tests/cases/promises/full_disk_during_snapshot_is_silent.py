@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A voter gets an empty disk with room for 4 MiB a file, less than the leader's snapshot.
 `--control` leaves out the limit.
 """

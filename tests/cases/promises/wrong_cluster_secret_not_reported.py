@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A catalog node restarts with another cluster_secret, as in a rotation. A log or `pennon status`
 should name that cause. The node instead reports that its running peers do not answer, and suggests
 forced admission.

@@ -337,7 +337,11 @@ class Deployment:
         self.start(*self.voters)
         time.sleep(3)
         for node in self.voters:
-            self.require_command("membership", "force-admit", node.id, "--accept-data-loss")
+            status, output = self.run_command(
+                "membership", "force-admit", node.id, "--accept-data-loss"
+            )
+            # Once a quorum leads, a cache node with a lost commit exits, and relays no command.
+            assert status == 0 or all(cache.process.poll() for cache in self.caches), output
         self.stop(*self.caches, signal_number=signal.SIGTERM)
         self.start(*self.caches)
         self.require_ready()

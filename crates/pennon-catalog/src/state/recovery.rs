@@ -1,5 +1,6 @@
 //! The records that reconcile the state with a bucket whose archive this log has not written.
 
+use pennon_core::TableId;
 use pennon_proto::catalog::MetadataChange;
 use serde::{Deserialize, Serialize};
 
@@ -33,6 +34,8 @@ pub(crate) enum RecoveryStep {
     FinishEpoch {
         epoch: u64,
         owner_time_ms: Option<u64>,
+        /// Whether lost entries may have given a name to a table.
+        may_lack_names: bool,
     },
 }
 
@@ -55,17 +58,24 @@ impl CatalogState {
                 self.restore_status = RestoreStatus::NotStarted;
                 self.start_restore(Some(object_id));
             }
-            RecoveryStep::FinishEpoch { epoch, owner_time_ms } => {
+            RecoveryStep::FinishEpoch { epoch, owner_time_ms, may_lack_names } => {
                 self.recovery.epoch = epoch;
                 if let Some(time_ms) = owner_time_ms {
-                    // Lost entries may have used names and ids, also after an earlier recovery.
-                    self.name_history.mark_incomplete();
+                    if may_lack_names {
+                        self.name_history.mark_incomplete();
+                    }
+                    // Lost entries may have used ids, also after an earlier recovery.
                     let time_id = (time_ms / 1000) << ID_BITS_PER_SECOND;
                     self.skip_table_ids(time_id.max(self.metadata_version));
                     self.archive.needs_directory = true;
                 }
             }
         }
+    }
+
+    /// No table of this state has this id or a higher one.
+    pub fn get_next_table_id(&self) -> TableId {
+        TableId(self.next_table_id)
     }
 
     /// The archive objects of this cluster have higher ids, whatever the clocks.

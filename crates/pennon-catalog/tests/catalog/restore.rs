@@ -130,3 +130,33 @@ async fn forced_admission_keeps_archived_commits_and_revocations() {
     assert!(recovered.id > table.id && metadata.api_keys.is_empty());
     writer.client.commit(writer.build_key_append(recovered, 2, 2)).await.unwrap();
 }
+
+#[tokio::test]
+async fn expired_dropped_table_with_deleted_blocks_does_not_stop_the_archive() {
+    let earlier = Cluster::start(1).await;
+    let old_writer = Writer::connect(&earlier).await;
+    let table = old_writer.create_table("dropped", Some(60)).await;
+    // Enough objects to close the first span, and for a later directory.
+    for key in 1..=140 {
+        old_writer.execute(Command::Archive).await.unwrap();
+        old_writer.client.commit(old_writer.build_key_append(&table, key, key)).await.unwrap();
+    }
+    old_writer.create_tag(&table, "tag", 5).await.unwrap();
+    old_writer.execute(Command::DropTable { table_id: table.id }).await.unwrap();
+    old_writer.execute(Command::Archive).await.unwrap();
+    let store = earlier.store.clone();
+    drop(earlier);
+    let cluster =
+        Cluster::start_with(1, store, 3_600_000, |config| config.cleanup_interval_ms = 60_000)
+            .await;
+    let writer = Writer::connect(&cluster).await;
+    let archive_keys = cluster.list_keys("_pennon/archive/").await;
+    cluster.store.delete_many(&archive_keys[..2], Priority::Demand).await.unwrap();
+
+    writer.execute(Command::Restore).await.unwrap();
+
+    for identifier in ["a", "b", "c"] {
+        writer.create_table(identifier, None).await;
+        writer.execute(Command::Archive).await.unwrap();
+    }
+}

@@ -10,6 +10,8 @@ pub struct ClusterIdentity {
     /// `None` until the leader has reached the store.
     pub bucket: Option<BucketFingerprint>,
     pub settings: CatalogSettings,
+    /// Grows with each forced admission. The leader may lack commits of lower epochs.
+    pub recovery_epoch: u64,
 }
 
 /// The contents of two objects, as the leader has read them.

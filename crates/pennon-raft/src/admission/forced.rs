@@ -3,14 +3,16 @@
 //! It still waits for the log of a peer that was running at that time, even if the peer misses a
 //! probe. It also raises the term to the next multiple of `TERMS_PER_RECOVERY_EPOCH`. Raft makes the
 //! term durable and passes it on, so every later leader knows that its log may lack commits.
+//! Without a majority of intact logs it skips one multiple, which tells the leader that too.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tokio::time::Instant;
 
+use super::rule::Evidence;
 use crate::messages::Report;
-use crate::types::{LogId, Vote};
+use crate::types::Vote;
 
 const TERMS_PER_RECOVERY_EPOCH: u64 = 1_000_000;
 /// A peer that has been silent for this long at the time of the override counts as lost.
@@ -20,10 +22,21 @@ pub fn get_recovery_epoch(term: u64) -> u64 {
     term / TERMS_PER_RECOVERY_EPOCH
 }
 
-/// The first vote of the epoch after that of `last_log_id`.
-pub fn build_recovery_vote(node_id: u64, last_log_id: Option<LogId>) -> Vote {
-    let epoch = get_recovery_epoch(last_log_id.map_or(0, |log_id| log_id.leader_id.term));
-    Vote::new((epoch + 1) * TERMS_PER_RECOVERY_EPOCH, node_id)
+/// The epoch that this process has started, or 0.
+#[derive(Default)]
+pub struct RecoveryEpoch(u64);
+
+impl RecoveryEpoch {
+    /// The first vote of an epoch after that of the best log. A leader of the epoch that this
+    /// process has started is not deposed.
+    pub fn build_vote(&mut self, evidence: &Evidence) -> Vote {
+        let last_log_id = evidence.get_best_report().last_log_id;
+        let log_epoch = get_recovery_epoch(last_log_id.map_or(0, |log_id| log_id.leader_id.term));
+        if self.0 == 0 || self.0 != log_epoch {
+            self.0 = self.0.max(log_epoch + if evidence.has_intact_majority() { 1 } else { 2 });
+        }
+        Vote::new(self.0 * TERMS_PER_RECOVERY_EPOCH, evidence.node_id)
+    }
 }
 
 /// The last report of each node.

@@ -28,7 +28,7 @@ use tokio::time::Instant;
 
 use self::duplicate::check_own_addresses;
 pub use self::forced::get_recovery_epoch;
-use self::forced::{ReportHistory, build_recovery_vote};
+use self::forced::{RecoveryEpoch, ReportHistory};
 use self::replay::wait_for_replay;
 use self::rule::{Decision, Evidence, Requirement};
 pub use self::vote_token::{IssuedToken, ReceivedTokens, VoteToken};
@@ -146,13 +146,15 @@ async fn wait_for_admission(node: &Arc<NodeState>, applier: Applier) -> Result<(
     let probe =
         Probe { restarted_process: Some(RestartedProcess { node_id, process_id, own_address }) };
     let mut membership = node.get_membership();
-    let mut unstarted_applier = Some(applier);
+    let (mut unstarted_applier, mut recovery_epoch) = (Some(applier), RecoveryEpoch::default());
     let (mut history, mut safe_requirement) = (ReportHistory::default(), Requirement::Unknown);
     loop {
         let configured = node.config.peers.iter().map(|(id, address)| (id.0, address.clone()));
         let last_leader = node.admission.last_leader.lock().clone();
         let addresses = node.resolve_addresses(&membership);
-        let targets = last_leader.into_iter().chain(configured).chain(addresses).collect();
+        let targets: BTreeMap<_, _> =
+            last_leader.into_iter().chain(configured).chain(addresses).collect();
+        node.unauthenticated_peer_ids.lock().retain(|id| targets.contains_key(id));
         let mut reports = locate_peers(node, targets, &probe).await;
         check_own_addresses(node, &reports).await?;
         let foreign_ids =
@@ -169,14 +171,18 @@ async fn wait_for_admission(node: &Arc<NodeState>, applier: Applier) -> Result<(
         {
             evidence = Evidence { reports, is_forced: true, ..evidence };
         }
-        let best_log_id = evidence.get_best_report().last_log_id;
+        let refusing_ids = node.unauthenticated_peer_ids.lock().clone();
         membership = Arc::new(evidence.get_best_report().membership.clone());
         let reason = match evidence.decide() {
             Decision::Wait(_) if !foreign_ids.is_empty() => {
                 format!("nodes {foreign_ids:?} belong to another cluster than its disk does")
             }
+            Decision::Wait(reason) if !refusing_ids.is_empty() => {
+                format!(
+                    "nodes {refusing_ids:?} have another cluster_secret; correct that first. Without them: {reason}"
+                )
+            }
             Decision::Wait(reason) => reason,
-
             Decision::CreateCluster => {
                 write_first_entry(node).await?;
                 continue;
@@ -189,7 +195,7 @@ async fn wait_for_admission(node: &Arc<NodeState>, applier: Applier) -> Result<(
                     start_raft(node, applier, cluster_id, highest_vote).await?;
                 }
                 if evidence.is_forced {
-                    raise_vote(node, build_recovery_vote(node_id, best_log_id)).await?;
+                    raise_vote(node, recovery_epoch.build_vote(&evidence)).await?;
                 } else {
                     // Each is sufficient, and an earlier one can name an entry that no log has now.
                     safe_requirement = requirement.min(safe_requirement);

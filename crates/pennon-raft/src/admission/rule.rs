@@ -137,6 +137,13 @@ impl Evidence<'_> {
         is_empty(&self.reports[&self.node_id]) && self.may_have_commits()
     }
 
+    /// Whether the reports hold every committed entry, unless a disk was rolled back.
+    pub fn has_intact_majority(&self) -> bool {
+        let is_intact = |node_id: &&u64| self.reports.get(node_id).is_some_and(|it| !is_empty(it));
+        let voter_sets = self.get_best_report().membership.get_joint_config();
+        voter_sets.iter().all(|voters| voters.iter().filter(is_intact).count() > voters.len() / 2)
+    }
+
     fn may_have_commits(&self) -> bool {
         self.get_best_report().last_log_id.is_some_and(|id| id.index > 0)
             || self.reports.values().any(|report| report.is_damaged)

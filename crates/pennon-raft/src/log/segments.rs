@@ -9,7 +9,7 @@
 use std::collections::VecDeque;
 use std::io::{self, Read};
 
-use openraft::LogIdOptionExt;
+use openraft::{EntryPayload, LogIdOptionExt};
 
 use super::state::{Checkpoint, LogState, Record};
 use crate::cluster_marker::read_cluster_marker;
@@ -141,6 +141,8 @@ pub struct RecoveryOptions {
     pub snapshot_log_id: Option<LogId>,
     /// Whether other voters can supply what a damaged file held.
     pub can_discard_damage: bool,
+    /// See [`crate::StateMachine::check_command`].
+    pub check_command: fn(&[u8]) -> io::Result<()>,
 }
 
 /// Replays the log up to its first damaged record. Unless that is a torn write, it marks the
@@ -160,7 +162,8 @@ pub fn recover_log(
         contents.clear();
         file_system.open_file(&name)?.read_to_end(&mut contents)?;
         let segment = segments.push_back_mut(Segment::new(number));
-        let Err((valid_bytes, error)) = replay_segment(&contents, segment, &mut state) else {
+        let Err((valid_bytes, error)) = replay_segment(&contents, segment, &mut state, options)
+        else {
             continue;
         };
         let is_torn =
@@ -220,12 +223,18 @@ fn replay_segment(
     contents: &[u8],
     segment: &mut Segment,
     state: &mut LogState,
+    options: &RecoveryOptions,
 ) -> Result<(), (usize, io::Error)> {
     let mut remainder = contents;
     frame::read_header(&mut remainder, MAGIC).map_err(|error| (0, error))?;
     while !remainder.is_empty() {
         let offset = contents.len() - remainder.len();
         let record = frame::read_message(&mut remainder).map_err(|error| (offset, error))?;
+        if let Record::Entry(entry) = &record
+            && let EntryPayload::Normal(command) = &entry.payload
+        {
+            (options.check_command)(&command.0).map_err(|error| (offset, error))?;
+        }
         segment.track_record(&record);
         state.apply_record(record);
     }

@@ -55,7 +55,14 @@ impl<S: StateMachine> RaftNode<S> {
     ) -> Result<Arc<Self>> {
         config.build_openraft_config()?;
         let state_machine = share_state_machine(state_machine);
-        let start = start_node(config, state_machine, apply_runtime, file_system, network);
+        let start = start_node(
+            config,
+            state_machine,
+            S::check_command,
+            apply_runtime,
+            file_system,
+            network,
+        );
         let (state, tasks) =
             start.await.map_err(|cause| error!(Internal, "cannot open the Raft log: {cause}"))?;
         Ok(Arc::new(Self { state, tasks: Mutex::new(tasks), state_machine: PhantomData }))
@@ -202,6 +209,7 @@ impl<S: StateMachine> Drop for RaftNode<S> {
 async fn start_node(
     config: RaftConfig,
     state_machine: SharedStateMachine,
+    check_command: fn(&[u8]) -> std::io::Result<()>,
     apply_runtime: Handle,
     file_system: Arc<dyn FileSystem>,
     network: Arc<dyn Network>,
@@ -217,6 +225,7 @@ async fn start_node(
         segment_bytes: config.segment_bytes,
         snapshot_log_id: snapshots.get_current().and_then(|current| current.meta.last_log_id),
         can_discard_damage,
+        check_command,
     };
     let (log, log_writer) = Log::open(file_system.clone(), options).await?;
     let is_damaged = run_io(&file_system, is_marked_damaged).await?;
@@ -234,6 +243,7 @@ async fn start_node(
         issued_token: IssuedToken::new(),
         received_tokens: Default::default(),
         peer_addresses: Default::default(),
+        unauthenticated_peer_ids: Default::default(),
         membership_lock: Default::default(),
         is_leader_silent: Default::default(),
         raft: Default::default(),

@@ -1,6 +1,6 @@
 //! What the tasks of one node share.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
@@ -34,6 +34,8 @@ pub struct NodeState {
     pub issued_token: IssuedToken,
     pub received_tokens: ReceivedTokens,
     pub peer_addresses: PeerAddresses,
+    /// The peers whose last probe failed because they have another `cluster_secret`.
+    pub unauthenticated_peer_ids: parking_lot::Mutex<BTreeSet<u64>>,
     /// Held from the check of a membership change until it has committed.
     pub membership_lock: tokio::sync::Mutex<()>,
     /// Set while a leader without a quorum sends nothing, so that its followers campaign.

@@ -11,8 +11,9 @@ use tokio::sync::Mutex;
 use super::{FileReader, FileWriter, SnapshotFile, SnapshotStore};
 use crate::file_system::run_io;
 use crate::messages::{SnapshotChunk, method};
+use crate::node::NodeState;
 use crate::peers::PeerClient;
-use crate::types::{Raft, Snapshot, Types, Vote};
+use crate::types::{Snapshot, Types, Vote};
 
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(5);
 /// The follower answers the last chunk after it has restored the state, at no less than this rate.
@@ -76,12 +77,13 @@ impl SnapshotReceiver {
     /// would let the next transfer remove a file that is being installed.
     pub async fn receive_chunk(
         &self,
-        raft: &Raft,
+        node: &NodeState,
         chunk: SnapshotChunk,
     ) -> Result<Option<Response>> {
+        let raft = node.get_raft()?;
         let mut transfer_slot = self.transfer.lock().await;
         let file_system = &self.store.file_system;
-        let convert_error = |cause| error!(Unavailable, "cannot save a snapshot: {cause}");
+        let convert_error = |cause| node.fail("save the leader's snapshot", cause);
         if chunk.offset == 0 && transfer_slot.as_ref().is_none_or(|old| old.id != chunk.transfer_id)
         {
             self.discard_transfer(&mut transfer_slot).await;

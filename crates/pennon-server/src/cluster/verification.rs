@@ -49,7 +49,7 @@ pub fn build_cluster_verifier(
     guard: Arc<BucketGuard>,
 ) -> ClusterVerifier {
     let runtime = Handle::current();
-    Arc::new(move |ClusterIdentity { cluster_id, bucket, settings }| {
+    Arc::new(move |ClusterIdentity { cluster_id, bucket, settings, .. }| {
         let (settings_check, guard) = (check_settings(max_file_check_age, settings), guard.clone());
         let task = runtime.spawn(async move {
             settings_check?;
@@ -103,6 +103,7 @@ mod tests {
         let verify = build_cluster_verifier(Duration::from_secs(900), guard);
         let build_cluster = |deletion_mark_lifetime_s| ClusterIdentity {
             cluster_id: 1,
+            recovery_epoch: 0,
             bucket: Some(BucketFingerprint { identity: identity.clone(), owner_marker: None }),
             settings: CatalogSettings { deletion_mark_lifetime_s },
         };

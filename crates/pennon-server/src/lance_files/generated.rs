@@ -174,14 +174,15 @@ impl FragmentHistory for RetainedFragment<'_> {
     }
 }
 
-/// A generated file depends only on `identity` while this process runs. A forced admission may
-/// reuse a version number, and another build may generate other bytes, so no later process finds it.
+/// A generated file depends only on `identity` within one process and recovery epoch. A forced
+/// admission may reuse a version number, and another build may generate other bytes.
 pub(super) async fn load_cached_file<F: Future<Output = Result<Bytes>> + Send + 'static>(
     files: &Arc<GeneratedFiles>,
     identity: String,
     generate: impl FnOnce(Arc<GeneratedFiles>) -> F,
 ) -> Result<Bytes> {
     static PROCESS_KEY: LazyLock<[u8; 32]> = LazyLock::new(rand::random);
+    let identity = format!("{identity} {}", files.cluster.catalog.get_recovery_epoch());
     let hash = *blake3::keyed_hash(&PROCESS_KEY, identity.as_bytes()).as_bytes();
     let key = ExtentKey(u128::from_le_bytes(std::array::from_fn(|index| hash[index])));
     let load_extent = || {

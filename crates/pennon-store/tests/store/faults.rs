@@ -10,14 +10,20 @@ use super::*;
 
 /// A store without retries whose endpoint answers every request with `reply`, or never.
 async fn connect_to_mock(reply: Option<&'static str>) -> Store {
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let config = StoreConfig {
-        endpoint: format!("http://{}", listener.local_addr().unwrap()),
+        endpoint: start_mock(reply).await,
         access_key_id: "key".into(),
         secret_access_key: "secret".into(),
         retry_timeout_ms: 0,
         ..Default::default()
     };
+    Store::new(config).unwrap()
+}
+
+/// Returns the endpoint.
+async fn start_mock(reply: Option<&'static str>) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let endpoint = format!("http://{}", listener.local_addr().unwrap());
     tokio::spawn(async move {
         while let Ok((mut stream, _)) = listener.accept().await {
             tokio::spawn(async move {
@@ -30,7 +36,7 @@ async fn connect_to_mock(reply: Option<&'static str>) -> Store {
             });
         }
     });
-    Store::new(config).unwrap()
+    endpoint
 }
 
 /// Returns the error of each operation.
@@ -111,4 +117,17 @@ async fn shared_uploads_continue_after_a_panic_of_the_dispatcher() {
     assert_eq!(results.last(), Some(&Err(ErrorKind::Unavailable)));
     uploader.set_node_count(1);
     uploader.upload("data".into()).await.unwrap();
+}
+
+#[tokio::test]
+async fn ranged_get_follows_a_redirect() {
+    let target = start_mock(Some(
+        "HTTP/1.1 206 Partial Content\r\nContent-Range: bytes 0-3/4\r\nContent-Length: 4\r\n\r\ndata",
+    ))
+    .await;
+    let redirect = format!(
+        "HTTP/1.1 307 Temporary Redirect\r\nLocation: {target}/key\r\nContent-Length: 0\r\n\r\n"
+    );
+    let store = connect_to_mock(Some(redirect.leak())).await;
+    assert_eq!(store.get_range("key", 0..4, Maintenance).await.unwrap(), "data");
 }
