@@ -19,8 +19,10 @@ impl Cleaner<'_> {
         let state = self.leader.context.replica.clone_state();
         self.round_count += 1;
         let Some(owned_since_ms) = state.get_ownership_start_ms() else { return Ok(()) };
+        // Forgetting a deregistered table frees its blocks, and writes no archive object.
+        let sweep_key = (state.archive.last_object_id, state.removed_tables.len());
         if !self.round_count.is_multiple_of(ARCHIVE_SWEEP_ROUND_COUNT)
-            || state.archive.last_object_id == self.swept_object_id
+            || sweep_key == self.archive_sweep_key
         {
             return Ok(());
         }
@@ -39,7 +41,7 @@ impl Cleaner<'_> {
             }
         }
         delete_keys(self.leader, &candidates.into_values().collect::<Vec<_>>()).await?;
-        self.swept_object_id = state.archive.last_object_id;
+        self.archive_sweep_key = sweep_key;
         Ok(())
     }
 }

@@ -47,8 +47,8 @@ struct Cleaner<'a> {
     /// The oldest retained version of each table, at its last check.
     oldest_states: Mutex<BTreeMap<TableId, TableState>>,
     round_count: u64,
-    /// The newest archive object at the last sweep of the archive.
-    swept_object_id: Option<u64>,
+    /// The newest archive object and the number of removed tables at the last sweep of the archive.
+    archive_sweep_key: (Option<u64>, usize),
     /// The last shared object of an unfinished pass.
     shared_object_cursor: Option<SharedObjectId>,
     /// The cleanup time of the last pass over the shared objects.
@@ -100,7 +100,7 @@ impl<'a> Cleaner<'a> {
             reader: ArchiveReader::new(leader.context.store.clone(), Priority::Maintenance),
             oldest_states: Mutex::default(),
             round_count: 0,
-            swept_object_id: None,
+            archive_sweep_key: (None, 0),
             shared_object_cursor: None,
             shared_pass_finished_at_ms: 0,
             uploads_listed_at_ms: 0,
