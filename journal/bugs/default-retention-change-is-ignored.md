@@ -6,9 +6,10 @@ Found by a model testing the clients.
 
 **Cause.** The default was copied into each table at its creation.
 
-**Fix.** Each new leader logs its default. If that is higher than the last, the live tables that have the earlier value,
-and whose retention was never changed, are extended. Following a lower default was rejected: one voter with a wrong
-setting would expire versions at its election.
+**Fix.** A table records whether it took the default. Each new leader logs its default, which extends those live and
+dropped tables that have less. Following a lower default was rejected: one voter with a wrong setting would expire
+versions at its election. The first fix compared each retention with the previous default instead of recording its
+origin, and missed tables once the default had been lowered (`raised_retention_skips_older_tables`).
 
-**Cost.** One record for each election. A default that is raised in the same restart as the upgrade to format 4 reaches
-only new tables, since earlier formats did not record it.
+**Cost.** One record and one pass over the tables for each election. A table of format 3 counts as having the default
+if its retention was never changed and equals 7 days or a logged default.

@@ -11,4 +11,4 @@ table, even with that key revoked (`read_key_blocks_leases`).
 deregistration is always admitted. A limit for each kind was rejected, since one reader would still block the others.
 So was ending leases at the revocation, which would make a key rotation expire versions in use.
 
-**Cost.** 33 bytes a lease in catalog format 4. The bound is now 1,000 leases and 100 for each key.
+**Cost.** 33 bytes a lease in catalog format 4. The bound is now 3,101 leases a table.

@@ -15,7 +15,7 @@ Others took a step that could fail after the change.
 
 | Route | Now |
 |---|---|
-| Commands on a table | A refusal for the table's absence goes through the log, where it finds the first outcome. The digest holds a hash of the request by name beside that of the command by id. Either matches, so stored digests stay valid |
+| Commands on a table | A refusal for the table's absence or namespace (`repeated_tag_command_denied_after_move`) goes through the log, where it finds the first outcome. The digest holds a hash of the request by name beside that of the command by id. Either matches, so stored digests stay valid |
 | `create` with `exist_ok`, or `overwrite` by a write key | The catalog decides whether the name is taken |
 | `version/create` and batches | The commit's id derives from the staged key. After any failure the node compares it with the id of the version |
 | Rejected writes | They are found like commits, and keep their kind after a deregistration or a rename. Whether an overwrite makes `TableNotFound` a `Conflict` is recorded under a derived id |

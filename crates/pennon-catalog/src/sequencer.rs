@@ -260,7 +260,13 @@ impl SequencerTask {
             let has_room = pipeline.has_room();
             tokio::select! {
                 biased;
-                Some(outputs) = pipeline.proposals.next() => pipeline.answer_batch(outputs?),
+                Some(outputs) = pipeline.proposals.next() => {
+                    // Backfills are dated now.
+                    if pipeline.proposed_batches.front().is_some_and(|it| !it.backfills.is_empty()) {
+                        clock.wait_for_confirmation().await;
+                    }
+                    pipeline.answer_batch(outputs?);
+                }
                 requests = self.0.wait_for_requests(IDLE_TICK_INTERVAL), if has_room => {
                     clock.wait_for_confirmation().await;
                     pipeline.decide_requests(requests);

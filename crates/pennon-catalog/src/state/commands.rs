@@ -88,8 +88,12 @@ impl CatalogState {
                     .map(CommandResult::Table);
             }
             Command::DeclareTable { name, retention_s, properties } => {
-                let retention_s = retention_s.unwrap_or(context.default_retention_s);
-                return self.declare_table(name, retention_s, properties).map(CommandResult::Table);
+                let duration_s = retention_s.unwrap_or(context.default_retention_s);
+                let info = self.declare_table(name, duration_s, properties)?;
+                if retention_s.is_some() {
+                    self.record_chosen_retention(info.id)?;
+                }
+                return Ok(CommandResult::Table(info));
             }
             Command::RegisterTable(registration) => {
                 return self.register_table(registration, context).map(CommandResult::Table);

@@ -9,6 +9,8 @@ const MAX_LEASE_COUNT: usize = 1000;
 /// A key may hold this many leases on a table whose limit others have reached. The root key and
 /// the nodes count as one key.
 const RESERVED_LEASE_COUNT: usize = 100;
+/// Beyond this only the root key and the nodes get their reserve: an administrator can create keys.
+const MAX_TOTAL_LEASE_COUNT: usize = 3000;
 
 impl CatalogState {
     /// Precedes a new lease. At the limit, it ends the leases of revoked keys.
@@ -43,6 +45,11 @@ impl CatalogState {
             leases.len() < MAX_LEASE_COUNT || own_count < RESERVED_LEASE_COUNT,
             LimitExceeded,
             "the table has {MAX_LEASE_COUNT} leases, and the API key holds {own_count} of them"
+        );
+        ensure!(
+            leases.len() < MAX_TOTAL_LEASE_COUNT || api_key_hash.is_none(),
+            LimitExceeded,
+            "the table has {MAX_TOTAL_LEASE_COUNT} leases"
         );
         let is_paused = !leases.values().all(is_reader);
         self.get_table_mut(table_id)?.leases = leases;

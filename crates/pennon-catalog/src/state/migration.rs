@@ -33,6 +33,7 @@ impl CatalogState {
         }
         if previous_version < FormatVersion::V4 && !self.is_replaying_version_3() {
             self.distrust_unrecorded_names(previous_version);
+            self.reset_retention_origins();
             self.migrate_from_version_3();
         }
     }

@@ -22,11 +22,20 @@ impl CatalogState {
             // An overwrite must not shorten the retention that was chosen for the name.
             default_retention_s = default_retention_s.max(info.retention_s);
         }
+        let chosen_retention_s = declared_info
+            .filter(|info| !self.tables[&info.id].retention.follows_default(&[]))
+            .map(|info| info.retention_s);
+        let chosen_retention_s = retention_s.or(chosen_retention_s);
         let declared_info = declared_info.filter(|info| !info.is_created);
         let retention_s = retention_s.or(declared_info.map(|info| info.retention_s));
         let properties = declared_info.iter().flat_map(|info| info.properties.clone()).collect();
         let staged_name = name.build_staged_name(TableId(self.next_table_id));
-        self.add_empty_table(&staged_name, retention_s.unwrap_or(default_retention_s), &properties)
+        let retention_s = retention_s.unwrap_or(default_retention_s);
+        let info = self.add_empty_table(&staged_name, retention_s, &properties)?;
+        if chosen_retention_s == Some(retention_s) {
+            self.record_chosen_retention(info.id)?;
+        }
+        Ok(info)
     }
 
     pub(super) fn publish_table(

@@ -41,6 +41,9 @@ pub(crate) struct Retention {
     /// When a higher default last extended the duration, or 0.
     #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_4")]
     extended_at_ms: u64,
+    /// Whether the table was created with the default. Format version 3 did not record it.
+    #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_4")]
+    pub(super) is_inherited: Option<bool>,
 }
 
 impl Retention {
@@ -54,6 +57,7 @@ impl Retention {
             manifest_time_ms: 0,
             fence_version: Version(0),
             extended_at_ms: 0,
+            is_inherited: Some(true),
         }
     }
 
@@ -101,9 +105,11 @@ impl Retention {
         }
     }
 
-    /// Whether the table has had `retention_s` from its creation or from the default.
-    pub(super) fn has_initial_duration(&self, retention_s: u64) -> bool {
-        self.changed_at_ms == 0 && self.duration_ms == retention_s.saturating_mul(1000)
+    /// Whether the user has chosen no duration. Without a record of that, the duration must be one
+    /// of `known_defaults_s`.
+    pub(super) fn follows_default(&self, known_defaults_s: &[u64]) -> bool {
+        let is_default = known_defaults_s.contains(&(self.duration_ms / 1000));
+        self.changed_at_ms == 0 && self.is_inherited.unwrap_or(is_default)
     }
 
     /// As [`Self::set_duration`], but it does not count as the user's choice.

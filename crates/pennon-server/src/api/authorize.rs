@@ -126,23 +126,30 @@ impl Authorizer {
         let catalog = &self.cluster.catalog;
         catalog.pass_read_barrier().await?;
         let metadata = catalog.get_metadata();
+        let mut is_table_denied = false;
         if let Err(error) = authorize_command(&metadata, principal, &command) {
-            // An earlier attempt may have removed the table or the key, or may land once it is back.
+            // The table or the key may have left since an earlier attempt, or may come back.
             let is_admin = principal.get_grant(&metadata)?.permission == Permission::Admin;
             let is_revocation = is_admin && matches!(command, Command::RevokeApiKey { .. });
-            if error.kind != ErrorKind::TableNotFound && !is_revocation {
+            if !is_table_command(&command) && !is_revocation {
                 return Err(error);
             }
+            is_table_denied = !is_revocation && error.kind == ErrorKind::PermissionDenied;
             options.refusal.get_or_insert(error);
         }
         options.api_key_hash = principal.get_catalog_key_hash();
         let result = catalog.execute_with_options(transaction_id, command, options).await?;
         if let CommandResult::Table(info) = &result {
-            // The outcome may be that of another key's request.
-            principal
-                .check_permission(&metadata, &info.name.namespace, Permission::Read)
-                .map_err(|_| build_not_found_error(info.id))?;
+            let namespace = &info.name.namespace;
+            is_table_denied |=
+                principal.check_permission(&metadata, namespace, Permission::Read).is_err();
         }
+        // The outcome may be that of another key's request.
+        ensure!(
+            !is_table_denied,
+            OutcomeUnknown,
+            "a request with this transaction id has landed on a table that the API key may not use"
+        );
         Ok(result)
     }
 
@@ -177,6 +184,22 @@ fn check_table<'a>(
         "the API key lacks the {permission:?} permission on table {table_id}"
     );
     Ok(info)
+}
+
+/// Whether the permission for `command` depends on where a table is at the time.
+fn is_table_command(command: &Command) -> bool {
+    matches!(
+        command,
+        Command::DropTable { .. }
+            | Command::RenameTable { .. }
+            | Command::SetRetention { .. }
+            | Command::CreateTag { .. }
+            | Command::UpdateTag { .. }
+            | Command::DeleteTag { .. }
+            | Command::AcquireLease { .. }
+            | Command::RenewLease { .. }
+            | Command::ReleaseLease { .. }
+    )
 }
 
 fn authorize_command(
