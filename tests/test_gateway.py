@@ -110,8 +110,10 @@ def test_errors_name_the_party_at_fault(cluster: Cluster, table: RemoteTable) ->
     plain = PlainTable(cluster, table.name)
     data_file = plain.write(make_rows([1]), "create").get_fragments()[0].data_files()[0]
     key = f"{plain.location}/data/{data_file.path}"
-    cluster.connect_store().delete_object(Bucket=cluster.ready["store"]["bucket"], Key=key)
+    # Warming reads only the head's files.
+    plain.write(make_rows([2]), "overwrite")
     table.post("register", {"location": plain.location})
+    cluster.connect_store().delete_object(Bucket=cluster.ready["store"]["bucket"], Key=key)
     with pytest.raises(ApiError, match="500 Internal"):
         table.take(row_ids=[0], version=1)
 
