@@ -163,6 +163,12 @@ impl PageCache {
         self.ram.contains_extent(key) || self.is_on_disk(key)
     }
 
+    /// The number of records of an extent that either tier holds whole. It reads none.
+    pub fn get_record_count(&self, key: ExtentKey) -> Option<u32> {
+        let count_on_disk = || self.disk.as_ref()?.get_record_count(key);
+        self.ram.get_record_count(key).or_else(count_on_disk)
+    }
+
     /// Changes the eviction class of a cached extent, as when a second copy becomes the primary.
     pub fn set_admission(&self, key: ExtentKey, admission: Admission) {
         self.set_queue(key, admission.into());

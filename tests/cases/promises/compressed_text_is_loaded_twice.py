@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A miss storm on a table that pylance wrote, with a vector and 4 KB of text in each row, reads
 twice the table's bytes from the store (the limit is 1.2 times). With --control the text has 400
 bytes.

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A reply grows its reservation in steps, and fails at once if another one waits to grow.
 docs/http-api.md says that it waits 10 s.
 """

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """After one column is dropped, a cold take of 65,536 rows loads its extents one at a time, and
 takes over 20 s instead of 1 s, close to the 30 s of read_timeout (README: a miss takes one to three
 store round trips). With --control no column is dropped.

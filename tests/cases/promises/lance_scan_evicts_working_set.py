@@ -1,4 +1,3 @@
-# expected-failure: strict
 """One pylance scan of a table of 2.5 times the cache evicts another table's whole working set,
 which takes a third of the cache. With --control there is no scan.
 """

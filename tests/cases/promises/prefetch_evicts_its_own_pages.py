@@ -1,4 +1,3 @@
-# expected-failure: strict
 """On a full cache, a prefetch of a third of the capacity reports that its whole plan is cached, and
 the scan that follows reads most of the plan from the store again. With --control the cache is empty
 before.

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """Four large REST takes miss on another shard of a large table, while the store is slow. With
 --control the same takes miss on the node's own shard.
 """

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A table's rows decode to over four times their size in the file, so its extents are split. After
 `pennon drain` of its nodes, the new replicas are reported warm and read the table from the store.
 With --control the repeated text is short, and no extent is split.

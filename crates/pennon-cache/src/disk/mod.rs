@@ -162,6 +162,10 @@ impl DiskTier {
         !self.has_stalled_read() && self.shared.index.read_entry(key, |_| ()).is_some()
     }
 
+    pub fn get_record_count(&self, key: ExtentKey) -> Option<u32> {
+        self.shared.index.read_entry(key, |entry| count_records(&entry.location))
+    }
+
     /// `None`, counted as a skipped write, if the write queue is full.
     pub fn try_reserve_write(&self, extent: &Extent) -> Option<OwnedSemaphorePermit> {
         let permit = self.write_queue.try_reserve_write(extent);
@@ -197,10 +201,7 @@ impl DiskTier {
     pub fn remove_extent(&self, key: ExtentKey) -> u32 {
         let mut record_count = 0;
         self.shared.index.update_entry(key, |entry| {
-            record_count = match entry?.location {
-                Location::Queued(extent) => extent.get_record_count(),
-                Location::Stored { layout, .. } => layout.get_record_count(),
-            };
+            record_count = count_records(&entry?.location);
             None
         });
         record_count
@@ -245,6 +246,13 @@ impl DiskTier {
             disk_skipped_write_count: counters.skipped_write_count.load(Relaxed),
             ..Default::default()
         }
+    }
+}
+
+fn count_records(location: &Location) -> u32 {
+    match location {
+        Location::Queued(extent) => extent.get_record_count(),
+        Location::Stored { layout, .. } => layout.get_record_count(),
     }
 }
 

@@ -189,6 +189,17 @@ impl RamTier {
         Some(entry.into_extent())
     }
 
+    pub fn get_record_count(&self, key: ExtentKey) -> Option<u32> {
+        Some(
+            self.index
+                .find_entry(EntryId::for_extent(key))?
+                .get_contents()
+                .0
+                .len()
+                .saturating_sub(1) as u32,
+        )
+    }
+
     pub fn contains_extent(&self, key: ExtentKey) -> bool {
         self.index.find_entry(EntryId::for_extent(key)).is_some()
     }

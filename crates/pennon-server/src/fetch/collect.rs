@@ -118,16 +118,24 @@ pub async fn collect_reply(
     } else {
         Box::pin(pages.copy_cached_rows(&references, &mut buffer, Admission::Normal)).await?;
     }
-    let mut has_shard_miss = false;
+    // A slow reply of another shard takes the permit of a miss without being one.
+    let mut is_miss = permit.is_miss();
     if !buffer.list_missing_positions().is_empty() && origin != FetchOrigin::Shard {
         check_origin()?;
         let row_ids: Vec<_> = row_ids.iter().flatten().copied().collect();
-        has_shard_miss =
-            Box::pin(fetch_from_other_shards(fetcher, &source, version, &row_ids, &mut buffer))
-                .await?;
+        is_miss |= Box::pin(fetch_from_other_shards(
+            fetcher,
+            &source,
+            version,
+            &row_ids,
+            &mut buffer,
+            permit,
+        ))
+        .await?;
     }
     if let missing_row_count @ 1.. = buffer.list_missing_positions().len() {
         let unit = admit_miss(missing_row_count)?;
+        is_miss = true;
         buffer.change_class(MemoryClass::Miss);
         let options = if is_scan { LoadOptions::SCAN } else { LoadOptions::DEMAND };
         Box::pin(pages.load_missing_rows(&source, &references, &mut buffer, options, unit)).await?;
@@ -137,6 +145,6 @@ pub async fn collect_reply(
     let mut body = fetcher.encode_reply(request, &schemas, version, row_ids.into_iter(), rows)?;
     let last_part = body.parts.pop().unwrap_or_default();
     body.parts.push(reservation.attach(last_part));
-    set_miss_flag(&mut body, has_shard_miss || permit.is_miss());
+    set_miss_flag(&mut body, is_miss);
     Ok(body)
 }

@@ -1,17 +1,18 @@
 //! Asks other nodes for rows that are not placed on this one.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, pin::pin, time::Duration};
 
 use bytes::Bytes;
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use pennon_core::{NodeId, Result, RowId, Version};
 use pennon_proto::service::{FetchReply, FetchRequest, RowSelector, VersionSelector};
 use pennon_transport::encode_message;
 
-use super::Fetcher;
+use super::{Fetcher, limits::FetchPermit, waiting::MAX_FORWARDED_HIT_DURATION};
 use crate::{
     cluster::peers::method,
     pages::{RowBuffer, RowSource},
+    runtime::MemoryClass,
 };
 
 /// After this, the node answers by itself.
@@ -50,6 +51,7 @@ pub async fn fetch_from_other_shards(
     version: Version,
     row_ids: &[RowId],
     buffer: &mut RowBuffer,
+    permit: &FetchPermit<'_>,
 ) -> Result<bool> {
     let mut positions_by_replicas = BTreeMap::<Vec<NodeId>, Vec<usize>>::new();
     for position in buffer.list_missing_positions() {
@@ -79,12 +81,22 @@ pub async fn fetch_from_other_shards(
     }
     let mut replies = stream::iter(fetches).buffer_unordered(SHARD_CONCURRENCY);
     let mut is_miss = false;
-    while let Some(reply) = replies.next().await {
+    let mut hit_timeout = pin!(tokio::time::sleep(MAX_FORWARDED_HIT_DURATION).fuse());
+    loop {
+        let reply = tokio::select! {
+            biased;
+            reply = replies.next() => reply,
+            () = &mut hit_timeout => {
+                permit.record_miss()?;
+                buffer.change_class(MemoryClass::Miss);
+                continue;
+            }
+        };
+        let Some(reply) = reply else { return Ok(is_miss) };
         let Some((positions, reply)) = reply else { continue };
         is_miss |= reply.is_miss;
         for (&position, row) in positions.iter().zip(reply.iter_rows()) {
             row.map_or(Ok(()), |(_, row)| buffer.store_row(position, row))?;
         }
     }
-    Ok(is_miss)
 }

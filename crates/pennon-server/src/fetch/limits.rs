@@ -68,6 +68,21 @@ impl FetchLimits {
         Ok(FetchPermit { limits: self, row_count, state: Mutex::new((permit, false)) })
     }
 
+    /// As [`Self::acquire_permit`]. A large fetch may wait seconds for the memory of its reply, so it
+    /// can also use the larger limit of misses.
+    pub fn acquire_either_permit(&self, row_count: usize) -> Result<FetchPermit<'_>> {
+        let limits = [&self.waiting_rows, &self.missing_rows].into_iter();
+        match limits
+            .filter(|_| row_count > MAX_SMALL_ROW_COUNT)
+            .find_map(|it| it.try_acquire(row_count))
+        {
+            Some(permit) => {
+                Ok(FetchPermit { limits: self, row_count, state: Mutex::new((permit, false)) })
+            }
+            None => self.acquire_permit(row_count),
+        }
+    }
+
     pub fn refuse_fetch(&self, reason: &str) -> Error {
         self.refused_fetches.increment(1);
         Error::new(ErrorKind::Overloaded, reason)

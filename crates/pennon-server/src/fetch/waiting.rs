@@ -23,7 +23,7 @@ use crate::{
 };
 
 /// A forwarded fetch that takes longer counts against the limit on misses.
-const MAX_FORWARDED_HIT_DURATION: Duration = Duration::from_millis(20);
+pub(super) const MAX_FORWARDED_HIT_DURATION: Duration = Duration::from_millis(20);
 
 pub async fn answer_large_fetch(
     fetcher: &Arc<Fetcher>,
@@ -60,7 +60,7 @@ async fn route_and_read(
     has_passed_barrier: bool,
 ) -> Result<Body> {
     let (table_id, row_count) = (request.table_id, count_rows(&request.rows));
-    let permit = &fetcher.limits.acquire_permit(row_count)?;
+    let permit = &fetcher.limits.acquire_either_permit(row_count)?;
     if fetcher.tables.read_table(table_id, |table| table.is_warm.load(Ordering::Relaxed))
         != Some(true)
     {

@@ -7,6 +7,7 @@ use futures::{
     FutureExt,
     future::{BoxFuture, try_join_all},
 };
+use pennon_cache::Extent;
 use pennon_core::Result;
 
 use super::{
@@ -14,6 +15,10 @@ use super::{
     measure_chunk,
 };
 use crate::runtime::{MemoryClass, Reservation};
+
+/// The read-ahead of one fetch is this share of the node's memory, as a divisor, which the cache's
+/// queue of scans holds.
+const READ_AHEAD_DIVISOR: usize = 64;
 
 /// Rows with the same assembly.
 pub(super) struct GroupedRows {
@@ -67,10 +72,36 @@ impl PageStore {
         positions.retain(|&position| references[position].records.is_some());
         // The rows of one extent then share a chunk.
         positions.sort_unstable_by_key(|&position| references[position].address);
-        let mut positions = &positions[..];
+        let (mut positions, mut chunks) = (&positions[..], Vec::new());
         while !positions.is_empty() {
-            let (row_count, _) = measure_chunk(positions.iter().map(|&it| &references[it]));
+            let (row_count, size_bytes) =
+                measure_chunk(positions.iter().map(|&it| &references[it]));
             let chunk = positions.split_off(..row_count).expect("a chunk is a prefix");
+            let extents = chunk.chunk_by(|&left, &right| {
+                references[left].address.0 == references[right].address.0
+            });
+            chunks.push((chunk, size_bytes + (extents.count() - 1) * Extent::TARGET_BYTES));
+        }
+        let max_window_bytes = self.runtime.memory.get_total_bytes() as usize / READ_AHEAD_DIVISOR;
+        let mut window_end = 0;
+        for (index, &(chunk, _)) in chunks.iter().enumerate() {
+            // The chunks are assembled in turn, so the extents of several are first cached at once.
+            if index == window_end {
+                let mut window_bytes = 0;
+                let window = chunks[index..].iter().take_while(|(_, size_bytes)| {
+                    window_bytes += size_bytes;
+                    window_bytes <= max_window_bytes
+                });
+                window_end += window.count().max(1);
+                if let window @ [_, _, ..] = &chunks[index..window_end] {
+                    let rows = window
+                        .iter()
+                        .flat_map(|it| it.0)
+                        .map(|&it| references[it].clone())
+                        .collect();
+                    self.cache_rows(source, rows, options, unit).await?;
+                }
+            }
             let rows = source.group_rows(chunk.iter().map(|&it| (it, &references[it])));
             let mut loads = Vec::new();
             for GroupedRows { groups, .. } in &rows {

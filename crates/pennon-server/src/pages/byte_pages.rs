@@ -77,6 +77,15 @@ impl StoredFile {
     }
 }
 
+impl LoadOptions {
+    /// For a read of `range` of a file.
+    pub fn for_range(range: &Range<u64>, priority: Priority) -> Self {
+        let is_scan = priority == Priority::Maintenance
+            || range.end.saturating_sub(range.start) >= BYTE_EXTENT_BYTES;
+        Self { priority, admission: if is_scan { Admission::Scan } else { Admission::Normal } }
+    }
+}
+
 /// The store's errors name its URL and keys, which are not for clients.
 fn redact_store_error(cause: Error) -> Error {
     if cause.kind == ErrorKind::NotFound {
@@ -145,25 +154,26 @@ impl PageStore {
         range: Range<u64>,
         priority: Priority,
     ) -> Result<Bytes> {
+        let options = LoadOptions::for_range(&range, priority);
+        self.read_stored_range(file, range, options).await
+    }
+
+    /// As [`Self::read_stored_file`], for a part of a read with `options`.
+    pub async fn read_stored_range(
+        self: &Arc<Self>,
+        file: &StoredFile,
+        range: Range<u64>,
+        options: LoadOptions,
+    ) -> Result<Bytes> {
         ensure!(
             range.start <= range.end && range.end <= file.size_bytes,
             InvalidInput,
             "the range {range:?} is not within the {} bytes of the file",
             file.size_bytes
         );
-        let is_scan =
-            priority == Priority::Maintenance || range.end - range.start >= BYTE_EXTENT_BYTES;
-        let admission = if is_scan { Admission::Scan } else { Admission::Normal };
         let mut data = Vec::with_capacity((range.end - range.start) as usize);
         let mut reads = stream::iter(StoredFile::get_extent_indexes(&range))
-            .map(|extent_index| {
-                self.read_extent_part(
-                    file,
-                    extent_index,
-                    &range,
-                    LoadOptions { priority, admission },
-                )
-            })
+            .map(|extent_index| self.read_extent_part(file, extent_index, &range, options))
             .buffered(READ_CONCURRENCY);
         while let Some(parts) = reads.try_next().await? {
             parts.iter().for_each(|part| data.extend_from_slice(part));
@@ -189,7 +199,13 @@ impl PageStore {
             (file.get_extent_key(extent_index), file.get_extent_range(extent_index));
         let start = range.start.max(extent_range.start) - extent_range.start;
         let end = range.end.min(extent_range.end) - extent_range.start;
-        if end - start < BYTE_EXTENT_BYTES / 4 {
+        // A scan also makes small reads, of footers and narrow columns, whose extents its large reads
+        // would promote if they counted as hits. The large reads of an index do count.
+        if options.admission == Admission::Scan && !file.key.contains("/_indices/") {
+            if let Some(extent) = self.cache.get_extent(key).await {
+                return Ok(vec![extent.get_data().slice(start as usize..end as usize)]);
+            }
+        } else if end - start < BYTE_EXTENT_BYTES / 4 {
             let page_indexes = start / PAGE_BYTES..end.div_ceil(PAGE_BYTES);
             let addresses: Vec<_> = page_indexes.clone().map(|index| (key, index as u32)).collect();
             let trim_page = |(page, index): (Option<Bytes>, u64)| {

@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     FragmentPages, LoadOptions, PageStore, RowSource, Schemas,
+    recorded_reads::RecordedReads,
     row_extent::{RowExtent, build_split_marker, estimate_row_bytes},
     small_fragment::SmallFragment,
 };
@@ -272,7 +273,7 @@ impl ExtentLoad {
             }
             None => {
                 let files = page_store.open_store_reader(source.table_id, false, options.priority);
-                (MemoryClass::Load, options.priority, files.await?)
+                (MemoryClass::Load, options.priority, RecordedReads::new(files.await?) as _)
             }
         };
         let (schema, row_count) = (&source.schemas.lance, extent.offsets.len());
@@ -297,6 +298,7 @@ impl ExtentLoad {
             if max_bytes == extent.get_max_bytes() || estimated_bytes > extent.get_max_bytes() {
                 return Ok(build_split_marker());
             }
+            let _recorded_memory = page_store.runtime.memory.track(self.estimate_file_bytes());
             drop((batch, memory));
             max_bytes = extent.get_max_bytes();
             memory = self.reserve_decoding(class, max_bytes, priority).await?;

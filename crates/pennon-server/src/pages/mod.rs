@@ -10,6 +10,7 @@ mod fill_groups;
 mod key_pages;
 mod miss_signal;
 mod read_ahead;
+mod recorded_reads;
 mod row_buffer;
 mod row_extent;
 mod row_load;
@@ -37,7 +38,7 @@ pub use self::{
     key_pages::{MIN_CACHED_RUN_ROW_COUNT, convert_to_extent},
     miss_signal::{signal_miss, watch_for_miss},
     row_buffer::RowBuffer,
-    row_extent::{UNCOMMITTED_ROW, estimate_row_bytes},
+    row_extent::{RowExtent, UNCOMMITTED_ROW, estimate_row_bytes},
     row_load::LoadUnit,
     row_pages::{LoadOptions, RowReference, RowSource, measure_chunk},
     schemas::{SchemaCache, Schemas},

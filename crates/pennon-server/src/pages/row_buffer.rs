@@ -1,20 +1,27 @@
 //! Copies of the rows that one request has collected, and the memory that is reserved for them.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use pennon_core::{Result, ensure, limits::MAX_FETCH_REPLY_BYTES};
+use pennon_core::{ErrorKind, Result, ensure, limits::MAX_FETCH_REPLY_BYTES};
+use tokio::time::Instant;
 
 use super::schemas::NamedProjection;
 use crate::runtime::{MemoryBudget, MemoryClass, Reservation};
 
 /// A row's reference, its entry in the reply and the allocator's header.
 const ROW_OVERHEAD_BYTES: usize = 160;
+/// An estimate of all rows is raised by this share, as a divisor.
+const MARGIN_DIVISOR: usize = 8;
+/// A reservation that fails sooner was refused because another was growing, and did not time out.
+const MAX_REFUSAL_DELAY: Duration = Duration::from_secs(1);
 
 pub struct RowBuffer {
     rows: Vec<Option<Bytes>>,
     projection: Option<NamedProjection>,
     size_bytes: usize,
+    /// The most that is reserved for rows that have not been read.
+    max_bytes: usize,
     reservation: Reservation,
 }
 
@@ -26,7 +33,8 @@ impl RowBuffer {
         projection: Option<NamedProjection>,
     ) -> Self {
         let reservation = memory.create_empty_reservation(MemoryClass::Reply);
-        Self { rows: vec![None; row_count], projection, size_bytes: 0, reservation }
+        let max_bytes = MAX_FETCH_REPLY_BYTES.min(memory.get_max_bytes(MemoryClass::Reply));
+        Self { rows: vec![None; row_count], projection, size_bytes: 0, max_bytes, reservation }
     }
 
     /// Waits until `added_bytes` more are reserved than the rows take.
@@ -34,12 +42,43 @@ impl RowBuffer {
         self.reservation.resize(self.get_used_bytes() + added_bytes).await
     }
 
+    /// As [`Self::reserve_bytes`], after `read_count` positions have been read. If that needs more
+    /// memory, it reserves for all the remaining rows, because two growing buffers cannot both wait.
+    /// Returns false if it had to drop the rows to wait.
+    pub async fn reserve_chunk(&mut self, read_count: usize, added_bytes: usize) -> Result<bool> {
+        let required_bytes = self.get_used_bytes() + added_bytes;
+        if required_bytes <= self.reservation.get_size_bytes() {
+            return Ok(true);
+        }
+        let remaining_bytes = self.size_bytes * (self.rows.len() - read_count) / read_count.max(1);
+        let margin_bytes = (self.size_bytes + remaining_bytes) / MARGIN_DIVISOR;
+        let size_bytes = (required_bytes + remaining_bytes + margin_bytes)
+            .min(self.max_bytes)
+            .max(required_bytes);
+        let started_at = Instant::now();
+        match self.reservation.resize(size_bytes).await {
+            Err(error)
+                if error.kind == ErrorKind::Overloaded
+                    && started_at.elapsed() < MAX_REFUSAL_DELAY =>
+            {
+                self.drop_rows();
+                self.reservation.resize(size_bytes).await.map(|()| false)
+            }
+            result => result.map(|()| true),
+        }
+    }
+
+    fn drop_rows(&mut self) {
+        self.rows.fill(None);
+        self.size_bytes = 0;
+        self.reservation.shrink_to(0);
+    }
+
     /// Moves the rows to the memory of `class`, or drops them if it has no room.
     pub fn change_class(&mut self, class: MemoryClass) {
         self.reservation.shrink_to(self.get_used_bytes());
         if !self.reservation.try_change_class(class) {
-            self.rows.fill(None);
-            self.size_bytes = 0;
+            self.drop_rows();
         }
     }
 

@@ -52,20 +52,21 @@ impl RowExtent {
         Self { key, offsets: start..self.offsets.end.min(start.saturating_add(row_count)) }
     }
 
+    /// The parts of this extent if it is split.
+    pub fn iter_parts(&self) -> impl Iterator<Item = Self> {
+        let get_part = |offset| (offset < self.offsets.end).then(|| self.get_part(offset));
+        std::iter::successors(get_part(self.offsets.start), move |part| get_part(part.offsets.end))
+    }
+
     /// The extents to cache for these rows, each with the offsets of its records. A marker has
     /// none. `measure_bytes` gives the size of a range of rows.
     pub fn list_parts(&self, measure_bytes: &impl Fn(&Range<u32>) -> usize) -> Vec<Self> {
         if measure_bytes(&self.offsets) <= self.get_max_bytes() {
             return vec![self.clone()];
         }
-        let mut offset = self.offsets.start;
-        let mut parts = vec![Self { key: self.key, offsets: offset..offset }];
-        while offset < self.offsets.end {
-            let part = self.get_part(offset);
-            parts.extend(part.list_parts(measure_bytes));
-            offset = part.offsets.end;
-        }
-        parts
+        let marker = Self { key: self.key, offsets: self.offsets.start..self.offsets.start };
+        let parts = self.iter_parts().flat_map(|part| part.list_parts(measure_bytes));
+        std::iter::once(marker).chain(parts).collect()
     }
 }
 

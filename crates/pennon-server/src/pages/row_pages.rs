@@ -133,7 +133,10 @@ impl PageStore {
         while start < references.len() {
             let (row_count, size_bytes) = measure_chunk(&references[start..]);
             // The disk's buffers and the copies.
-            buffer.reserve_bytes(2 * size_bytes).await?;
+            if !buffer.reserve_chunk(start, 2 * size_bytes).await? {
+                start = 0;
+                continue;
+            }
             let rows = self.read_cached_rows(&references[start..][..row_count], admission).await;
             buffer.store_rows(start, rows)?;
             start += row_count;

@@ -55,6 +55,7 @@ pub(super) async fn start_download(
     range: Range<u64>,
     memory: &Arc<MemoryBudget>,
 ) -> Result<BoxStream<'static, Result<Bytes>>> {
+    let object = object.with_requested_range(&range);
     let size_bytes = (range.end - range.start) as usize;
     if size_bytes <= PIECE_BYTES || object.is_in_memory() {
         let reserved_bytes = size_bytes.min(memory.get_max_bytes(MemoryClass::Reply));

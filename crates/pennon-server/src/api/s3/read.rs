@@ -10,7 +10,7 @@ use super::caller::Caller;
 use crate::{
     api::Services,
     lance_files::{ObjectPath, get_deletion_file, get_manifest, get_tag_file},
-    pages::StoredFile,
+    pages::{LoadOptions, StoredFile},
 };
 
 #[derive(Clone)]
@@ -23,6 +23,7 @@ enum Contents {
 pub(super) struct Object {
     services: Arc<Services>,
     contents: Contents,
+    load_options: LoadOptions,
     pub size_bytes: u64,
     pub e_tag: String,
 }
@@ -77,7 +78,18 @@ impl Object {
         caller.confirm_access()?;
         let e_tag =
             compute_e_tag(info.id, key, tagged_version.map_or(size_bytes, |version| version.0));
-        Ok(Self { services: services.clone(), contents, size_bytes, e_tag })
+        Ok(Self {
+            services: services.clone(),
+            contents,
+            load_options: LoadOptions::for_range(&(0..size_bytes), Priority::Demand),
+            size_bytes,
+            e_tag,
+        })
+    }
+
+    /// Sets the range of the whole request, which decides whether its parts are cached as a scan's.
+    pub fn with_requested_range(self, range: &Range<u64>) -> Self {
+        Self { load_options: LoadOptions::for_range(range, Priority::Demand), ..self }
     }
 
     pub fn is_in_memory(&self) -> bool {
@@ -90,7 +102,7 @@ impl Object {
             Contents::Generated(bytes) => Ok(bytes.slice(range.start as usize..range.end as usize)),
 
             Contents::Stored(file) => {
-                self.services.pages.read_stored_file(file, range, Priority::Demand).await
+                self.services.pages.read_stored_range(file, range, self.load_options).await
             }
         }
     }

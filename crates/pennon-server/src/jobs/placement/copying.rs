@@ -29,8 +29,9 @@ const HOT_COPY_COUNT: usize = 4;
 /// The keys in one request that asks a peer which extents it has.
 const MAX_LOOKUP_KEY_COUNT: usize = 1024;
 pub const PEER_TIMEOUT: Duration = Duration::from_secs(2);
-/// A compaction during one pass makes new extents, which the next pass copies.
-const MAX_PASS_COUNT: usize = 3;
+/// A compaction during one pass makes new extents, which the next pass copies. So does each of the
+/// up to three levels of a split extent.
+const MAX_PASS_COUNT: usize = 5;
 
 pub struct TableCopy<'a> {
     pub placer: &'a Placer,
@@ -88,7 +89,7 @@ impl TableCopy<'_> {
             return None;
         }
         let missing_extents: Vec<_> = iter_shard_extents(fragments, &placement, self.shards)
-            .filter(|extent| !cache.contains(extent.key))
+            .flat_map(|extent| extent.list_missing_parts(cache))
             .collect();
         // After a split, the replicas of other shards may hold an extent.
         let mut holder_ids = placement.shards.concat();

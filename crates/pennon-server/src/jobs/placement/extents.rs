@@ -1,16 +1,38 @@
 //! The row pages of a table's shards.
 
+use std::ops::Range;
+
 use foldhash::HashSet;
 use pennon_cache::{Admission, ExtentKey, PageCache};
 use pennon_core::TablePlacement;
 
 use super::ShardIndexes;
-use crate::{pages::FragmentPages, tables::Table};
+use crate::{
+    pages::{FragmentPages, RowExtent},
+    tables::Table,
+};
 
 pub struct ShardExtent {
     pub key: ExtentKey,
     pub shard_index: u32,
     pub estimated_bytes: u64,
+    offsets: Range<u32>,
+}
+
+impl ShardExtent {
+    /// The extent if it is not cached, or else the missing parts of a split one.
+    pub fn list_missing_parts(self, cache: &PageCache) -> Vec<Self> {
+        match cache.get_record_count(self.key) {
+            None => vec![self],
+            Some(0) => (RowExtent::new(self.key, self.offsets).iter_parts())
+                .flat_map(|it| {
+                    Self { key: it.get_key(), offsets: it.offsets, ..self }
+                        .list_missing_parts(cache)
+                })
+                .collect(),
+            Some(_) => Vec::new(),
+        }
+    }
 }
 
 pub fn list_head_pages(table: &Table) -> Vec<FragmentPages> {
@@ -47,7 +69,7 @@ pub fn iter_shard_extents(
                 .filter_map(|offset| fragment.row_ids.get_row_id(offset))
                 .map(|row_id| placement.get_shard_index(row_id) as u32)
                 .find(|shard_index| shards.contains(shard_index))?;
-            Some(ShardExtent { key, shard_index, estimated_bytes })
+            Some(ShardExtent { key, shard_index, estimated_bytes, offsets })
         })
     })
 }

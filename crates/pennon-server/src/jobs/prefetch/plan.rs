@@ -11,6 +11,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
+use pennon_cache::Admission;
 use pennon_core::{
     DataFile, Fragment, Index, Result, TableId, TableInfo, TableState, ensure, error,
     layout::FileNamer, limits::MAX_FETCH_ROW_COUNT,
@@ -31,7 +32,11 @@ use crate::{
 const MAX_JOB_COUNT: usize = 64;
 const MAX_WAIT: Duration = Duration::from_secs(60);
 const LOAD_CONCURRENCY: usize = 32;
+/// A pass can evict pages that were cached before it, or that are behind others with more hits.
+const MAX_PASS_COUNT: usize = 3;
 
+/// A file, the index of one of its extents, and the bytes of the plan in that extent.
+type PlannedExtent = (StoredFile, u64, u64);
 type FileRanges = (StoredFile, Vec<Range<u64>>);
 
 pub struct Job {
@@ -185,31 +190,54 @@ impl Planner {
         let needs_row_pages =
             self.plan.columns.is_none() && 2 * report.total_bytes <= capacity_bytes;
         progress.send_modify(|progress| *progress = Ok(report));
-        let prefetcher = &self.prefetcher;
-        let load_extent = async |(file, extent_index, size_bytes): (StoredFile, u64, u64)| {
-            if !prefetcher.pages.cache.contains(file.get_extent_key(extent_index)) {
-                prefetcher
-                    .pages
-                    .load_byte_extent(&file, extent_index, LoadOptions::PREFETCH)
-                    .await?;
-            }
-            progress.send_modify(|progress| {
-                progress.iter_mut().for_each(|report| report.cached_bytes += size_bytes)
-            });
-            Ok(())
-        };
-        stream::iter(extents)
-            .map(Ok)
-            .try_for_each_concurrent(LOAD_CONCURRENCY, load_extent)
-            .await?;
+        for _ in 0..MAX_PASS_COUNT {
+            self.load_extents(&extents, progress).await?;
+        }
         if needs_row_pages {
             let row_ids: Vec<_> =
                 whole_fragments.iter().flat_map(|fragment| self.sample_row_ids(fragment)).collect();
             for chunk in row_ids.chunks(LOAD_CONCURRENCY) {
                 self.warm_row_pages(chunk.to_vec()).await?;
             }
+            self.load_extents(&extents, progress).await?;
         }
+        self.list_missing_extents(&extents, progress);
         Ok(())
+    }
+
+    /// Also reports the size of the others as cached.
+    fn list_missing_extents(
+        &self,
+        extents: &[PlannedExtent],
+        progress: &watch::Sender<Result<PrefetchReport>>,
+    ) -> Vec<PlannedExtent> {
+        let cache = &self.prefetcher.pages.cache;
+        let is_missing =
+            |(file, index, _): &&PlannedExtent| !cache.contains(file.get_extent_key(*index));
+        let missing_extents: Vec<_> = extents.iter().filter(is_missing).cloned().collect();
+        let missing_bytes: u64 = missing_extents.iter().map(|extent| extent.2).sum();
+        progress.send_modify(|progress| {
+            progress.iter_mut().for_each(|it| it.cached_bytes = it.total_bytes - missing_bytes)
+        });
+        missing_extents
+    }
+
+    async fn load_extents(
+        &self,
+        extents: &[PlannedExtent],
+        progress: &watch::Sender<Result<PrefetchReport>>,
+    ) -> Result<()> {
+        // In probation, a plan of over a tenth of a full cache would evict its own pages.
+        let options = LoadOptions { admission: Admission::Protected, ..LoadOptions::PREFETCH };
+        let load_extent = async |(file, extent_index, size_bytes): PlannedExtent| {
+            self.prefetcher.pages.load_byte_extent(&file, extent_index, options).await?;
+            progress.send_modify(|progress| {
+                progress.iter_mut().for_each(|report| report.cached_bytes += size_bytes)
+            });
+            Ok(())
+        };
+        let missing_extents = stream::iter(self.list_missing_extents(extents, progress));
+        missing_extents.map(Ok).try_for_each_concurrent(LOAD_CONCURRENCY, load_extent).await
     }
 
     /// One live row of each extent of the fragment's row pages.
