@@ -1,5 +1,6 @@
-"""A voter gets an empty disk with room for 4 MiB a file, less than the leader's snapshot.
-`--control` leaves out the limit.
+"""A voter gets an empty disk with room for 4 MiB a file, less than the leader's snapshot. It must
+exit with the error, but runs on and reports only `its log is behind`, and the leader sends the
+snapshot again without end. `--control` leaves out the limit.
 """
 
 import os

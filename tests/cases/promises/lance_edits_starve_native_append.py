@@ -1,5 +1,5 @@
 """24 pylance jobs each update one column in their own fragment. A native append of a new key must
-land. The control has one job.
+land, but all of its 32 attempts lose to those commits. The control has one job.
 """
 
 import threading

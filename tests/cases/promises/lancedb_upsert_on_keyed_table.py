@@ -1,8 +1,9 @@
 # expected-failure: strict
 # needs: cluster
-"""Existing LanceDB and pylance jobs write to a table that Pennon created with a primary key. The
-local control fails too: the cause is in LanceDB 0.42, and it is triggered by the declared key that
-Pennon needs. Casting the input to table.schema avoids it. The docs say LanceDB works unmodified.
+"""Existing LanceDB and pylance jobs write to a table that Pennon created with a primary key. Each
+`merge_insert` of LanceDB fails with a schema error. The local control fails too: the cause is in
+LanceDB 0.42, and it is triggered by the declared key that Pennon needs. Casting the input to
+table.schema avoids it. The docs say LanceDB works unmodified.
 """
 
 import os

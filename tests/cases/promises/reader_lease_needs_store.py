@@ -1,4 +1,7 @@
-"""No voter reaches the store. With `--control` the last commit has 1,000 rows."""
+"""No voter reaches the store. Leases must continue, but a reader lease on the head of an idle table
+fails if its last commit has over 1,024 rows and is older than `transaction_lifetime_s`. With
+`--control` the last commit has 1,000 rows.
+"""
 
 import time
 

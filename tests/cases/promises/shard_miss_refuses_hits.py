@@ -1,5 +1,6 @@
-"""Four large REST takes miss on another shard of a large table, while the store is slow. With
---control the same takes miss on the node's own shard.
+"""Four large REST takes miss on another shard of a large table, while the store is slow. Takes of
+200 cached rows of another table are then refused with `Overloaded`. With --control the same takes
+miss on the node's own shard.
 """
 
 import collections

@@ -1,5 +1,5 @@
 """Both followers are killed. docs/cli.md says that `leader_id` of `pennon status --json` is null
-without a leader.
+without a leader. It still names the deposed leader.
 """
 
 import json
