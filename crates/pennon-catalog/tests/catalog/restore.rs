@@ -1,5 +1,7 @@
 //! Restores that are interrupted or meet other changes, and the one after a forced admission.
 
+use std::time::Duration;
+
 use pennon_core::{ApiKeyInfo, ErrorKind, Grant, NodeId, Permission, TransactionId, Version};
 use pennon_proto::catalog::{Command, CommandResult};
 use pennon_store::{OWNER_KEY, Priority};
@@ -147,7 +149,7 @@ async fn expired_dropped_table_with_deleted_blocks_does_not_stop_the_archive() {
     let store = earlier.store.clone();
     drop(earlier);
     let cluster =
-        Cluster::start_with(1, store, 3_600_000, |config| config.cleanup_interval_ms = 60_000)
+        Cluster::start_with(1, store, 3_600_000, |config| config.cleanup_interval_ms = 600_000)
             .await;
     let writer = Writer::connect(&cluster).await;
     let archive_keys = cluster.list_keys("_pennon/archive/").await;
@@ -157,6 +159,9 @@ async fn expired_dropped_table_with_deleted_blocks_does_not_stop_the_archive() {
 
     for identifier in ["a", "b", "c"] {
         writer.create_table(identifier, None).await;
-        writer.execute(Command::Archive).await.unwrap();
+        // The timeout ends before the purge of the table, which would also end a stall.
+        let archive =
+            tokio::time::timeout(Duration::from_secs(60), writer.execute(Command::Archive));
+        archive.await.expect("the archive is stalled").unwrap();
     }
 }
