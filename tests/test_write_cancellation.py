@@ -50,11 +50,12 @@ def test_closed_connection_cancels_a_write_that_was_forwarded(private_cluster):
 
 def test_timed_out_writes_leave_the_queue_but_a_started_update_lands(private_cluster):
     table = create_table(private_cluster, write_timeout_s=2)
-    private_cluster.set_store_behavior(latency_ms=[5000, 5000])
+    private_cluster.set_store_behavior(error_rate=1)
     with ThreadPoolExecutor(8) as executor:
         updates = [executor.submit(table.update, build_row(1)) for _ in range(8)]
     assert all(isinstance(it.exception(), pennon.OutcomeUnknownError) for it in updates)
     wait_for_cancellations(private_cluster, 7)
+    private_cluster.set_store_behavior(error_rate=0)
     wait_until(lambda: table.get([1]).to_pylist() == build_row(1).to_pylist(), "an update lands")
     assert table.snapshot().version == 2
 
