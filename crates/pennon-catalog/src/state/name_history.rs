@@ -6,7 +6,7 @@
 
 use imbl::OrdMap;
 use pennon_core::{TableId, TableInfo, TableName, stored_format::FormatVersion};
-use pennon_proto::catalog::MetadataChange;
+use pennon_proto::catalog::{MetadataChange, Registration};
 use serde::{Deserialize, Serialize};
 
 use super::{CatalogState, RestoreStatus, former_heads::FormerHeads};
@@ -33,6 +33,11 @@ impl NameHistory {
         if self.former_tables.len() > MAX_NAME_COUNT {
             self.mark_incomplete();
         }
+    }
+
+    pub(super) fn record_registration(&mut self, table_id: TableId, registration: &Registration) {
+        let name_hash = hash_name(&registration.name);
+        self.former_heads.record_registration(name_hash, table_id, registration);
     }
 
     pub(super) fn mark_incomplete(&mut self) {
@@ -63,12 +68,8 @@ impl CatalogState {
             let removed_table = self.removed_tables.get(&table_id).map(|removed| &removed.table);
             let table = self.tables.get(&table_id).or(removed_table);
             if let Some(table) = table.filter(|_| !self.is_replaying_version_3()) {
-                let version = table.history.get_head().version;
-                self.name_history.former_heads.record_head(
-                    hash_name(&info.name),
-                    table_id,
-                    version,
-                );
+                let (name_hash, head) = (hash_name(&info.name), table.history.get_head());
+                self.name_history.former_heads.record_head(name_hash, &info.location, head);
             }
         }
         let former_heads = &self.name_history.former_heads;

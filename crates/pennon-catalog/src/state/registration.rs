@@ -111,7 +111,9 @@ impl CatalogState {
             };
             table.pins.insert(version, pin);
         }
-        self.add_table(info, table)
+        self.check_new_table_name(name)?;
+        self.name_history.record_registration(table_id, registration);
+        Ok(self.insert_table(info, table))
     }
 
     /// The checks of a registration that need nothing from the bucket.
