@@ -49,8 +49,6 @@ pub struct ClientIdentity {
     pub api_key: String,
     /// Whether the client has protocol version 1.
     pub is_outdated: bool,
-    /// Whether the client has the protocol version of this build. Release 16d2364 has version 4.
-    pub is_current: bool,
 }
 
 impl fmt::Debug for Credential {
@@ -157,8 +155,7 @@ async fn identify_remote(
     let (id, nonce) = match hello {
         Hello::ApiKey(api_key) => {
             let is_outdated = version == BASE_PROTOCOL_VERSION;
-            let is_current = version == CLIENT_PROTOCOL_VERSION;
-            let identity = ClientIdentity { api_key, is_outdated, is_current };
+            let identity = ClientIdentity { api_key, is_outdated };
             return Ok((RemoteIdentity::ApiKey(identity), None));
         }
         Hello::Node { id, nonce } => (id, nonce),
