@@ -88,6 +88,27 @@ def test_dropped_table_is_kept_for_its_retention(cluster: Cluster, unique_name: 
         database.undrop_table("absent")
 
 
+def test_earlier_table_is_undropped_only_by_id_once_the_last_one_is_purged(
+    cluster: Cluster, unique_name: str
+) -> None:
+    database = pennon.connect(cluster.url, cluster.api_key)
+    table_ids = []
+    for key, retention_s in enumerate([3600, 1]):
+        rows = [{"id": key}]
+        table = database.create_table(unique_name, rows, primary_key="id", retention_s=retention_s)
+        table_ids.append(table.describe().table_id)
+        database.drop_table(unique_name)
+    for _ in range(2):
+        wait_for_cleanup(cluster)
+
+    with pytest.raises(pennon.PennonError, match=f"table_id {table_ids[0]}"):
+        database.undrop_table(unique_name)
+    with pytest.raises(pennon.PennonError, match="was dropped within its retention"):
+        database.undrop_table(unique_name, table_id=table_ids[1])
+    database.undrop_table(unique_name, table_id=table_ids[0])
+    assert database.open_table(unique_name).get(keys=[0]).num_rows == 1
+
+
 def test_new_owner_of_a_namespace_cannot_undrop_its_earlier_tables(
     cluster: Cluster, unique_name: str
 ) -> None:

@@ -272,3 +272,21 @@ print(scan_keys(table))
             env=os.environ | {"SSL_CERT_FILE": cluster.ready["ca_file"]},
         )
     assert output == b"[1, 2]\n"
+
+
+def test_compaction_lease_is_renewed_and_released_only_with_write_permission(
+    tenants: Tenants,
+) -> None:
+    reader, writer = (
+        RemoteTable(tenants.create_key(permission), tenants.own_table.name)
+        for permission in ["read", "write"]
+    )
+    lease_id = tenants.own_table.post(
+        "lease/acquire", WRITE_ROUTES["lease/acquire"] | {"duration_s": 600}
+    )["lease_id"]
+    for route in ["lease/renew", "lease/release"]:
+        body = READ_ROUTES[route] | {"lease_id": lease_id}
+        body |= {"duration_s": 600} if "duration_s" in body else {}
+        with pytest.raises(ApiError, match="may not acquire"):
+            reader.post(route, body)
+        writer.post(route, body)

@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
@@ -295,3 +296,61 @@ def test_pinned_read_needs_the_id_only_for_a_version_of_the_earlier_table(
         target.post("count_rows", {"version": 1})
     assert target.take(keys=[4], version=2, table_id=target.get_id()).num_rows == 1
     assert target.take(keys=[5], version=3).num_rows == 1
+
+
+def test_pinned_read_needs_no_id_after_the_same_table_is_registered_again(cluster, target):
+    replace_by_overwrite(cluster, target)
+    assert target.insert(make_rows([3])) == 2
+    target.post("tags/create", {"tag": "second", "version": 2})
+    for _ in range(2):
+        replace_by_registration(cluster, target)
+        assert target.take(keys=[3], version=2).num_rows == 1
+    target.post("tags/delete", {"tag": "second"})
+    with pytest.raises(ApiError, match="table_id"):
+        target.take(keys=[1], version=1)
+
+
+@pytest.mark.parametrize("is_rebuilt", [False, True])
+def test_pinned_read_needs_the_id_after_another_table_is_registered(cluster, target, is_rebuilt):
+    location = target.post("deregister")["location"]
+    if is_rebuilt:
+        store, (bucket, prefix) = cluster.connect_store(), location.split("/", 3)[2:]
+        for entry in store.list_objects_v2(Bucket=bucket, Prefix=f"{prefix}/")["Contents"]:
+            store.delete_object(Bucket=bucket, Key=entry["Key"])
+    else:
+        location = cluster.get_store_uri(target.name.replace("$", "-"))
+    lance.write_dataset(make_rows([7]), location, storage_options=cluster.get_store_options())
+    target.post("register", {"location": location})
+    with pytest.raises(ApiError, match="table_id"):
+        target.post("count_rows", {"version": 1})
+
+
+@pytest.mark.parametrize("has_table_id", [False, True])
+def test_write_by_name_is_refused_if_its_table_is_renamed_during_the_upload(
+    cluster, target, has_table_id
+):
+    body = encode_ipc(make_rows([3]))
+    query = {"transaction_id": cluster.api.post("/v1/transaction-id")["transaction_id"]}
+    query |= {"table_id": target.get_id()} if has_table_id else {}
+
+    def generate_chunks() -> Iterator[bytes]:
+        yield body[:-20]
+        time.sleep(1)
+        replace_by_renames(cluster, target)
+        yield body[-20:]
+
+    def send_upsert(rows: Any) -> int:
+        try:
+            target.upsert(rows, **query)
+        except ApiError as error:
+            return error.status
+        return 200
+
+    status = send_upsert(generate_chunks())
+    backup = RemoteTable(target.api, target.name.replace("$t", "$backup"))
+    # A slow node may resolve the name after the rename.
+    if status == 200:
+        assert scan_keys(backup if has_table_id else target) == [1, 2, 3]
+    else:
+        assert send_upsert(make_rows([3])) == status == (404 if has_table_id else 409)
+        assert scan_keys(target) == scan_keys(backup) == [1, 2]

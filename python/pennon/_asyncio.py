@@ -84,8 +84,8 @@ class AsyncDatabase(DatabaseBase):
     async def drop_table(self, name: str) -> None:
         await run_call(self._client.drop_table(name))
 
-    async def undrop_table(self, name: str) -> None:
-        await run_call(self._client.undrop_table(name))
+    async def undrop_table(self, name: str, *, table_id: int | None = None) -> None:
+        await run_call(self._client.undrop_table(name, table_id))
 
     async def list_tables(self, namespace: str = "") -> list[str]:
         return await run_call(self._client.list_tables(split_namespace(namespace)))

@@ -91,9 +91,9 @@ class Database(DatabaseBase):
     def drop_table(self, name: str) -> None:
         self._client.drop_table(name).wait()
 
-    def undrop_table(self, name: str) -> None:
-        """Brings back the table that was last dropped under `name`, within its retention."""
-        self._client.undrop_table(name).wait()
+    def undrop_table(self, name: str, *, table_id: int | None = None) -> None:
+        """Brings back the last table that was dropped as `name`, or the one with `table_id`."""
+        self._client.undrop_table(name, table_id).wait()
 
     def list_tables(self, namespace: str = "") -> list[str]:
         """The names of the readable tables in and below `namespace`."""

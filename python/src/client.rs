@@ -101,8 +101,11 @@ impl Client {
         self.0.prepare_call(|client| async move { client.drop_table(&name).await })
     }
 
-    fn undrop_table(&self, name: String) -> PyResult<Call> {
-        self.0.prepare_call(|client| async move { client.undrop_table(&name).await })
+    fn undrop_table(&self, name: String, table_id: Option<u64>) -> PyResult<Call> {
+        let table_id = table_id.map(pennon_core::TableId);
+        self.0.prepare_call(
+            |client| async move { client.undrop_table_with_id(&name, table_id).await },
+        )
     }
 
     fn list_tables(&self, namespace: Vec<String>) -> PyResult<Call> {

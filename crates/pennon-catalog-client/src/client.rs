@@ -272,17 +272,18 @@ impl CatalogClient {
 
     /// A rejection is not recorded: call [`Self::reject`] before a client sees it.
     pub async fn commit(&self, request: CommitRequest) -> Result<CommitResult> {
-        self.commit_with_digest(request, RequestDigest::default()).await
+        self.commit_with_digest(request, RequestDigest::default(), None).await
     }
 
     /// As [`Self::commit`], for a transaction id that a client chose. It is refused if another
-    /// request has used the id.
+    /// request has used the id, or if the table does not have `table_name`.
     pub async fn commit_with_digest(
         &self,
         request: CommitRequest,
         digest: RequestDigest,
+        table_name: Option<TableName>,
     ) -> Result<CommitResult> {
-        self.decide_one(CommitOperation::Commit(vec![request], digest)).await
+        self.decide_one(CommitOperation::Commit(vec![request], digest, table_name)).await
     }
 
     /// Commits to distinct tables. All land, or none does.
@@ -291,7 +292,7 @@ impl CatalogClient {
         requests: Vec<CommitRequest>,
     ) -> Result<Vec<CommitResult>> {
         self.shared
-            .decide_operation(CommitOperation::Commit(requests, RequestDigest::default()))
+            .decide_operation(CommitOperation::Commit(requests, RequestDigest::default(), None))
             .await
     }
 

@@ -350,7 +350,7 @@ impl Leader {
     ) -> Result<Vec<CommitResult>> {
         let (mut lance_table_id, mut max_interval) = (None, Duration::ZERO);
         let request = match operation {
-            CommitOperation::Commit(requests, digest) => {
+            CommitOperation::Commit(requests, digest, table_name) => {
                 requests
                     .iter()
                     .try_for_each(|request| self.check_transaction_time(request.transaction_id))?;
@@ -359,7 +359,7 @@ impl Leader {
                 lance_table_id = lance_request.map(|request| request.table_id);
                 let intervals = requests.iter().map(|request| self.compute_max_interval(request));
                 max_interval = intervals.min().unwrap_or_default();
-                Request::Commit(requests, digest, prepared)
+                Request::Commit(requests, digest, table_name, prepared)
             }
             CommitOperation::Reject { transaction_id, table_id, digest, error } => {
                 self.check_transaction_time(transaction_id)?;

@@ -127,7 +127,7 @@ impl RestorePlan {
         let live_tables = catalog.metadata.tables.values().filter(|info| !info.name.is_staged());
         let dropped_tables =
             catalog.dropped_tables.iter().map(|dropped| (&dropped.info, Some(dropped)));
-        let mut imports = Vec::new();
+        let (mut imports, now_ms) = (Vec::new(), context.get_unix_time_ms().max(catalog.clock_ms));
         for (info, dropped_table) in live_tables.map(|info| (info, None)).chain(dropped_tables) {
             let archive =
                 catalog.tables.get(&info.id).filter(|archive| archive.open_span.is_some());
@@ -153,8 +153,8 @@ impl RestorePlan {
                 let Some(archive) = archive else {
                     return Ok(TableImport::new_empty(info, retention));
                 };
-                let is_expired = dropped_table
-                    .is_some_and(|dropped| dropped.expires_at_ms <= context.get_unix_time_ms());
+                let is_expired =
+                    dropped_table.is_some_and(|dropped| dropped.expires_at_ms <= now_ms);
                 let import = match build_import(&context.archive, info, archive, retention).await {
                     // The earlier cluster may have deleted any of its blocks, so the import refers to none.
                     Ok(TableImport { head, .. }) if is_expired => {
@@ -173,17 +173,17 @@ impl RestorePlan {
     /// Finishes the restore that the state has started.
     pub async fn import_catalog(self, leader: &LeaderHandle) -> Result<()> {
         let Self { object_id, catalog, imports } = self;
-        let ArchivedCatalog { metadata, metadata_version, owned_since_ms, .. } = catalog;
+        let transaction_floor_ms = choose_transaction_floor(leader, &catalog).await?;
+        let ArchivedCatalog {
+            metadata, metadata_version, owned_since_ms, deregistered_tables, ..
+        } = catalog;
         let ClusterMetadata { namespaces, api_keys, .. } = metadata;
         let import = MetadataImport {
             object_id,
             metadata: ClusterMetadata { namespaces, api_keys, ..ClusterMetadata::default() },
             metadata_version,
-            transaction_floor_ms: choose_transaction_floor(
-                &leader.context,
-                catalog.max_transaction_ms,
-            )
-            .await,
+            transaction_floor_ms,
+            deregistered_tables,
         };
         leader.submit_recovery_step(RecoveryStep::ImportMetadata(Box::new(import))).await?;
         let submit_import =
@@ -193,16 +193,23 @@ impl RestorePlan {
     }
 }
 
-/// Returns a floor above the ids that may have landed, and below new ones. If this cluster's clock
-/// is behind `max_transaction_ms`, it waits, unless it refuses such an id as being from the future.
-async fn choose_transaction_floor(context: &Context, max_transaction_ms: u64) -> u64 {
-    let floor_ms = context.get_unix_time_ms().saturating_sub(CLIENT_CLOCK_MARGIN_MS);
-    let lead_ms = (max_transaction_ms + 1).saturating_sub(floor_ms);
-    if lead_ms > context.config.transaction_lifetime_s * 1000 {
-        return floor_ms;
+/// Returns a floor above the ids that may have landed, and below new ones. It waits for the clock to
+/// pass those ids. If they are too far ahead for that, catalog time continues from the archive's.
+async fn choose_transaction_floor(leader: &LeaderHandle, catalog: &ArchivedCatalog) -> Result<u64> {
+    let context = &leader.context;
+    let lifetime_ms = context.config.transaction_lifetime_s * 1000;
+    // The earlier cluster had forgotten the ids below its own floor.
+    let min_floor_ms =
+        catalog.clock_ms.saturating_sub(lifetime_ms).max(catalog.max_transaction_ms + 1);
+    if min_floor_ms > context.get_unix_time_ms() + lifetime_ms {
+        let clock_ms = catalog.clock_ms.max(min_floor_ms - lifetime_ms);
+        tracing::warn!(clock_ms, "catalog time steps forward to that of the archive");
+        leader.submit_recovery_step(RecoveryStep::AdvanceClock { clock_ms }).await?;
+        context.catalog_clock.observe_committed_time(clock_ms);
     }
-    tokio::time::sleep(Duration::from_millis(lead_ms)).await;
-    floor_ms + lead_ms
+    let floor_ms = context.get_unix_time_ms().saturating_sub(CLIENT_CLOCK_MARGIN_MS);
+    tokio::time::sleep(Duration::from_millis(min_floor_ms.saturating_sub(floor_ms))).await;
+    Ok(floor_ms.max(min_floor_ms))
 }
 
 async fn build_import(

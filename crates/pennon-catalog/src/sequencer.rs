@@ -7,7 +7,8 @@
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesOrdered};
-use pennon_core::{CommitRequest, RequestDigest, Result, TableId, Version, error};
+use pennon_core::{CommitRequest, RequestDigest, Result, TableId, TableName, Version, error};
+use pennon_proto::catalog::Command;
 use pennon_raft::{Proposal, Term};
 use tokio::{sync::oneshot, time::Instant};
 
@@ -33,7 +34,7 @@ const TABLE_VISIT_PERIOD: Duration = Duration::from_secs(2);
 const EXTRA_TABLE_VISIT_COUNT: usize = 120;
 
 pub(crate) enum Request {
-    Commit(Vec<CommitRequest>, RequestDigest, Option<PreparedCommit>),
+    Commit(Vec<CommitRequest>, RequestDigest, Option<TableName>, Option<PreparedCommit>),
     Record(Record),
 }
 
@@ -90,12 +91,16 @@ struct Pipeline {
     /// Set from the failure of a delta, such as on a table that was dropped meanwhile, until no
     /// entry is in flight. What was resolved against that delta is void.
     is_speculation_void: bool,
+    /// Commits are checked against the applied names, so none is decided behind a rename.
+    has_rename_in_flight: bool,
     ticked_at: Option<Instant>,
 }
 
 impl Pipeline {
     fn has_room(&self) -> bool {
-        self.proposals.len() < MAX_IN_FLIGHT_ENTRY_COUNT && !self.is_speculation_void
+        self.proposals.len() < MAX_IN_FLIGHT_ENTRY_COUNT
+            && !self.is_speculation_void
+            && !self.has_rename_in_flight
     }
 
     fn decide_requests(&mut self, requests: Vec<(Request, Reply)>) {
@@ -105,8 +110,8 @@ impl Pipeline {
         for (request, reply) in requests {
             match request {
                 Request::Record(record) => records.push((record, reply)),
-                Request::Commit(requests, digest, prepared) => {
-                    let lookup = state.look_up_commit(&requests, digest);
+                Request::Commit(requests, digest, table_name, prepared) => {
+                    let lookup = state.look_up_commit(&requests, digest, table_name.as_ref());
                     commits.push((lookup, requests, digest, prepared, reply));
                 }
             }
@@ -152,6 +157,7 @@ impl Pipeline {
         }
         // After the commits, so that a rejection or a drop in the same batch fails no delta.
         for (record, reply) in records {
+            self.has_rename_in_flight |= matches!(&record, Record::Command { command, .. } if matches!(**command, Command::RenameTable { .. }));
             self.add_record(&record, None, Some(reply));
         }
         self.propose_open_batch();
@@ -230,6 +236,7 @@ impl Pipeline {
             let _ = reply.send(output);
         }
         self.is_speculation_void &= !self.proposals.is_empty();
+        self.has_rename_in_flight &= !self.proposals.is_empty();
         self.date_backfills(backfills);
     }
 }
@@ -248,6 +255,7 @@ impl SequencerTask {
             proposals: FuturesOrdered::new(),
             proposed_batches: VecDeque::new(),
             is_speculation_void: false,
+            has_rename_in_flight: false,
             ticked_at: None,
         };
         let default_retention = Record::SetDefaultRetention(context.config.default_retention_s);

@@ -81,9 +81,21 @@ impl Client {
 
     /// Brings back the table that was last dropped under this name, within its retention.
     pub async fn undrop_table(&self, identifier: &str) -> Result<()> {
-        let name = TableName::parse_identifier(identifier, TableName::DELIMITER);
+        self.undrop_table_with_id(identifier, None).await
+    }
+
+    /// As [`Self::undrop_table`]. `table_id` selects an earlier table of the name.
+    pub async fn undrop_table_with_id(
+        &self,
+        identifier: &str,
+        table_id: Option<TableId>,
+    ) -> Result<()> {
         let undrop = |is_cluster_admin| {
-            self.execute(Command::UndropTable { name: name.clone(), is_cluster_admin })
+            let name = TableName::parse_identifier(identifier, TableName::DELIMITER);
+            self.execute(match table_id {
+                Some(table_id) => Command::UndropTableById { name, table_id, is_cluster_admin },
+                None => Command::UndropTable { name, is_cluster_admin },
+            })
         };
         match undrop(false).await {
             Err(refusal) if refusal.kind == ErrorKind::PermissionDenied => undrop(true)

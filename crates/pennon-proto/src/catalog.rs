@@ -87,7 +87,8 @@ pub struct HeartbeatReply {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum CommitOperation {
     /// Commits to distinct tables. All land in one log entry, or none does.
-    Commit(Vec<CommitRequest>, RequestDigest),
+    /// With a name, it fails with `TableNotFound` unless the first table has that name.
+    Commit(Vec<CommitRequest>, RequestDigest, Option<TableName>),
     /// Records a final rejection, unless the transaction already has an outcome.
     Reject { transaction_id: TransactionId, table_id: TableId, digest: RequestDigest, error: Error },
     /// Keeps an id and its outcome for `transaction_lifetime_s` from now. Fails with `Expired` if

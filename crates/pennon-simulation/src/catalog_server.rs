@@ -203,7 +203,7 @@ fn is_membership_change(method: u8, body: &[u8]) -> bool {
 fn disguise_repeat(operation: &mut CommitOperation) {
     static SEEN_IDS: Mutex<BTreeSet<TransactionId>> = Mutex::new(BTreeSet::new());
     let parts = match operation {
-        CommitOperation::Commit(requests, _) => {
+        CommitOperation::Commit(requests, ..) => {
             requests.iter_mut().map(|it| (&mut it.transaction_id, it.table_id)).collect()
         }
         CommitOperation::Reject { transaction_id, table_id, .. } => {

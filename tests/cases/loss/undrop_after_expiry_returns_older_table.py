@@ -1,4 +1,3 @@
-# expected-failure: strict
 """Two tables are dropped under one name, the second with a short retention. Once that has passed,
 `pennon undrop` exits 0, prints nothing, and puts the first table under the name, so applications
 read obsolete rows. With --control the second table is still within its retention.

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """During the upload of an insert into `t`, an operator renames `t` to `old`, reads the latest rows
 of `old`, and creates a new `t` from them. The insert then gets 200 and lands in `old`. No serial
 order gives that: before the rename the copy has the row, and after it the row is in the new `t` or

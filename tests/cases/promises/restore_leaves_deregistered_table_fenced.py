@@ -1,4 +1,3 @@
-# expected-failure: strict
 """The last PUT of a deregistration fails, so the call answers that the catalog will make the
 directory writable. Every catalog disk is lost before the next round of cleanup. After `pennon
 restore` the table is in no catalog and Lance can never write it. --control only restarts the

@@ -9,7 +9,7 @@ use pennon_store::{Priority, Store};
 use super::{
     ARCHIVE_PREFIX, Trailer, decode_block, format::FOOTER_BYTES, format_object_key, parse_object_id,
 };
-use crate::state::{DroppedTable, Retention, TableArchive};
+use crate::state::{DeregisteredTable, DroppedTable, Retention, TableArchive};
 
 #[derive(Default)]
 pub(crate) struct ArchivedCatalog {
@@ -18,6 +18,7 @@ pub(crate) struct ArchivedCatalog {
     pub retentions: OrdMap<TableId, Retention>,
     pub tables: OrdMap<TableId, TableArchive>,
     pub dropped_tables: Vec<DroppedTable>,
+    pub deregistered_tables: Vec<DeregisteredTable>,
     pub owned_since_ms: u64,
     pub clock_ms: u64,
     pub max_transaction_ms: u64,
@@ -61,6 +62,7 @@ pub(crate) async fn load_catalog(store: &Store, object_id: u64) -> Result<Archiv
         catalog.metadata_version = trailer.update.metadata_version;
         catalog.clock_ms = trailer.update.clock_ms;
         catalog.max_transaction_ms = trailer.max_transaction_ms;
+        catalog.deregistered_tables = trailer.deregistered_tables;
         for update in &trailer.tables {
             catalog.tables.entry(update.table_id).or_default().apply_update(update);
         }

@@ -10,7 +10,9 @@ use pennon_core::{
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::state::{ArchiveUpdate, DroppedTable, Retention, TableArchive, TableUpdate};
+use crate::state::{
+    ArchiveUpdate, DeregisteredTable, DroppedTable, Retention, TableArchive, TableUpdate,
+};
 
 pub(crate) const ARCHIVE_PREFIX: &str = "_pennon/archive/";
 pub(crate) const FOOTER_BYTES: u64 = 8;
@@ -36,6 +38,9 @@ pub(crate) struct Trailer {
     /// The highest timestamp of a recent transaction id, or 0.
     #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_4")]
     pub max_transaction_ms: u64,
+    /// Those whose directory may still have its fence.
+    #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_4")]
+    pub deregistered_tables: Vec<DeregisteredTable>,
 }
 
 pub(crate) fn format_object_key(object_id: u64) -> String {

@@ -106,7 +106,11 @@ impl CatalogState {
                 }
             }
             Command::UndropTable { name, is_cluster_admin } => {
-                return self.undrop_table(name, *is_cluster_admin).map(CommandResult::Table);
+                return self.undrop_table(name, None, *is_cluster_admin).map(CommandResult::Table);
+            }
+            &Command::UndropTableById { ref name, table_id, is_cluster_admin } => {
+                let info = self.undrop_table(name, Some(table_id), is_cluster_admin)?;
+                return Ok(CommandResult::Table(info));
             }
             Command::DeregisterTable { table_id, lease_id } => {
                 self.deregister_table(*table_id, *lease_id)?
@@ -151,12 +155,14 @@ impl CatalogState {
                     .map(CommandResult::Lease);
             }
             Command::RenewLease { table_id, lease_id, duration_s } => {
+                self.check_lease_permission(*table_id, *lease_id, context.api_key_hash)?;
                 let expires_at_ms = self.compute_expiry_ms(*duration_s, context)?;
                 let lease = self.get_table_mut(*table_id)?.leases.get_mut(lease_id);
                 let lease = lease.ok_or_else(|| build_lease_not_found(*lease_id))?;
                 lease.expires_at_ms = expires_at_ms;
             }
             Command::ReleaseLease { table_id, lease_id } => {
+                self.check_lease_permission(*table_id, *lease_id, context.api_key_hash)?;
                 let table = self.get_table_mut(*table_id)?;
                 table.leases.remove(lease_id).ok_or_else(|| build_lease_not_found(*lease_id))?;
                 let is_paused = table.has_compaction_lease();

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use foldhash::HashSet;
 use pennon_core::{
     CommitRequest, CommitResult, Conflict, Delta, Error, FileLocation, Operation, RequestDigest,
-    Result, Version, ensure, error,
+    Result, TableName, Version, ensure, error,
 };
 use pennon_proto::catalog::FeedEvent;
 
@@ -30,6 +30,7 @@ impl CatalogState {
         &self,
         requests: &[CommitRequest],
         digest: RequestDigest,
+        table_name: Option<&TableName>,
     ) -> Result<CommitLookup> {
         let count = requests.len();
         ensure!(count > 0, InvalidInput, "the commit names no table");
@@ -50,6 +51,9 @@ impl CatalogState {
             let is_repeated = requests[..index].iter().any(|other| other.table_id == table_id);
             ensure!(!is_repeated, InvalidInput, "the commit names table {table_id} twice");
             tables.push(self.get_table(table_id)?.clone());
+        }
+        if let Some(name) = table_name {
+            self.check_name_owner(name, Some(requests[0].table_id))?;
         }
         Ok(CommitLookup::Tables(tables))
     }

@@ -7,7 +7,10 @@ use pennon_core::{
 use pennon_proto::catalog::{Command, MetadataChange, RENAMED_KEY_SUFFIX};
 use serde::{Deserialize, Serialize};
 
-use super::{CatalogState, DroppedTable, Pin, RemovedTable, Retention, TableArchive, TableRecord};
+use super::{
+    CatalogState, DeregisteredTable, DroppedTable, Pin, RemovedTable, Retention, TableArchive,
+    TableRecord,
+};
 use crate::ownership::needs_ownership_lease;
 
 /// A table from the archive of an earlier cluster. It gets a new id.
@@ -46,6 +49,7 @@ pub(crate) struct MetadataImport {
     pub metadata_version: u64,
     /// The archive holds no outcomes, so every transaction id below this may have landed.
     pub transaction_floor_ms: u64,
+    pub deregistered_tables: Vec<DeregisteredTable>,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -128,6 +132,9 @@ impl CatalogState {
             return;
         }
         self.floors.transaction_ms = self.floors.transaction_ms.max(import.transaction_floor_ms);
+        for table in &import.deregistered_tables {
+            self.import_deregistered_table(table.clone());
+        }
         for (path, properties) in import.metadata.namespaces.clone() {
             let new_properties = self.metadata.namespaces.get(&path).cloned().unwrap_or_default();
             let properties = properties.into_iter().chain(new_properties).collect();

@@ -1,6 +1,8 @@
-//! The limit on a table's leases, with which no API key can lock out another.
+//! What an API key may do with a table's leases. No key can lock out another.
 
-use pennon_core::{ApiKeyHash, Result, TableId, ensure, stored_format::FormatVersion};
+use pennon_core::{
+    ApiKeyHash, LeaseId, Permission, Result, TableId, ensure, stored_format::FormatVersion,
+};
 use pennon_proto::catalog::LeaseKind;
 
 use super::{CatalogState, table::Lease};
@@ -13,6 +15,32 @@ const RESERVED_LEASE_COUNT: usize = 100;
 const MAX_TOTAL_LEASE_COUNT: usize = 3000;
 
 impl CatalogState {
+    /// Precedes a renewal or a release, which need the permission that the acquisition needs. The
+    /// cache node has checked the permission to read.
+    pub(super) fn check_lease_permission(
+        &self,
+        table_id: TableId,
+        lease_id: LeaseId,
+        api_key_hash: Option<ApiKeyHash>,
+    ) -> Result<()> {
+        let Some(hash) = api_key_hash.filter(|hash| *hash != UNKNOWN_API_KEY_HASH) else {
+            return Ok(());
+        };
+        let namespace = &self.get_table_info(table_id)?.name.namespace;
+        let is_allowed = match self.get_table(table_id)?.leases.get(&lease_id).map(|it| it.kind) {
+            None | Some(LeaseKind::Reader(_)) => true,
+            Some(LeaseKind::Compaction) => (self.metadata.api_keys.get(&hash))
+                .is_some_and(|key| key.grant.is_allowed(namespace, Permission::Write)),
+            Some(LeaseKind::Deregistration) => false,
+        };
+        ensure!(
+            is_allowed,
+            PermissionDenied,
+            "the API key may not acquire a lease of the kind of lease {lease_id}"
+        );
+        Ok(())
+    }
+
     /// Precedes a new lease. At the limit, it ends the leases of revoked keys.
     pub(super) fn admit_lease(
         &mut self,

@@ -57,7 +57,7 @@ pub(crate) use self::{
     marking::TableVerdicts,
     outcomes::COMMAND_SCOPE,
     recovery::RecoveryStep,
-    removal::{DroppedTable, RemovedTable},
+    removal::{DeregisteredTable, DroppedTable, RemovedTable},
     stored_object::{StoredObject, has_unknown_deletion_file, iter_objects, list_objects},
     table::{Pin, Retention, TableRecord},
 };

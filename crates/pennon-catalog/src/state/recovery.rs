@@ -37,6 +37,10 @@ pub(crate) enum RecoveryStep {
         /// Whether lost entries may have given a name to a table.
         may_lack_names: bool,
     },
+    /// The time of the restored archive, whose cluster's clocks were ahead.
+    AdvanceClock {
+        clock_ms: u64,
+    },
 }
 
 impl CatalogState {
@@ -49,6 +53,9 @@ impl CatalogState {
             RecoveryStep::RecordClaim => {
                 self.next_table_id += 1;
                 self.archive.needs_directory = true;
+            }
+            RecoveryStep::AdvanceClock { clock_ms } => {
+                self.floors.clock_ms = self.floors.clock_ms.max(clock_ms)
             }
             RecoveryStep::StartRestore => self.start_restore(None),
             RecoveryStep::ImportMetadata(ref import) => self.import_metadata(import),

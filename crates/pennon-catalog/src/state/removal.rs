@@ -2,11 +2,14 @@
 
 use std::sync::Arc;
 
-use pennon_core::{Conflict, Error, LeaseId, Result, TableId, TableInfo, TableName, ensure, error};
+use pennon_core::{
+    Conflict, Error, LeaseId, Result, TableId, TableInfo, TableName, TableState, Version, ensure,
+    error,
+};
 use pennon_proto::catalog::{FeedEvent, LeaseKind, MetadataChange};
 use serde::{Deserialize, Serialize};
 
-use super::{CatalogState, TableRecord};
+use super::{CatalogState, Retention, TableRecord};
 
 /// How long after the end of a deregistration's lease one of its store requests may take effect.
 /// Its node closes their connections within 14 s of that end.
@@ -47,11 +50,33 @@ pub(crate) struct DroppedTable {
     /// Orders the drops that share one tick.
     #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_4")]
     pub metadata_version: u64,
+    /// Whether a table that was dropped later under the name has been purged.
+    #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_4")]
+    pub is_superseded: bool,
+}
+
+/// What cleanup needs to remove the fence of a deregistered table.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct DeregisteredTable {
+    /// A restore keeps it, as no request can name the table.
+    table_id: TableId,
+    location: String,
+    head_version: Version,
+    head_timestamp_ms: u64,
+    retention: Retention,
 }
 
 impl DroppedTable {
     fn get_drop_order(&self) -> (u64, u64) {
         (self.dropped_at_ms, self.metadata_version)
+    }
+
+    /// Whether an undrop of the name means this table and not `other`. A drop with retention 0 is a
+    /// purge, which no undrop can mean.
+    fn supersedes(&self, other: &Self) -> bool {
+        self.info.name == other.info.name
+            && self.get_drop_order() > other.get_drop_order()
+            && self.expires_at_ms > self.dropped_at_ms
     }
 }
 
@@ -167,6 +192,7 @@ impl CatalogState {
                 dropped_at_ms: removed_at_ms,
                 expires_at_ms: removed_at_ms.saturating_add(table.retention.get_duration_ms()),
                 is_namespace_dropped: false,
+                is_superseded: false,
                 metadata_version: if self.is_replaying_version_3() {
                     0
                 } else {
@@ -184,23 +210,36 @@ impl CatalogState {
         Ok(())
     }
 
-    /// Brings back the table that was last dropped under `name`, with its id.
+    /// Brings back the table that was last dropped under `name`, or else `table_id`, with its id.
     pub(super) fn undrop_table(
         &mut self,
         name: &TableName,
+        table_id: Option<TableId>,
         is_cluster_admin: bool,
     ) -> Result<Arc<TableInfo>> {
         let dropped_tables = self.iter_dropped_tables().filter(|(dropped, _)| {
-            dropped.info.name == *name && self.floors.clock_ms < dropped.expires_at_ms
+            dropped.info.name == *name
+                && self.floors.clock_ms < dropped.expires_at_ms
+                && table_id.is_none_or(|table_id| table_id == dropped.info.id)
         });
-        let (dropped, table) =
-            dropped_tables.max_by_key(|(dropped, _)| dropped.get_drop_order()).ok_or_else(
-                || error!(TableNotFound, "no table {name} was dropped within its retention"),
-            )?;
+        let (dropped, table) = dropped_tables
+            .max_by_key(|(dropped, _)| dropped.get_drop_order())
+            .ok_or_else(|| {
+            let id = table_id.map(|id| format!(" with id {id}")).unwrap_or_default();
+            error!(TableNotFound, "no table {name}{id} was dropped within its retention")
+        })?;
         ensure!(
             is_cluster_admin || !dropped.is_namespace_dropped,
             PermissionDenied,
             "the namespace of table {name} was dropped too, so undropping it needs admin permission on the root namespace"
+        );
+        let is_superseded = dropped.is_superseded
+            || self.iter_dropped_tables().any(|(later, _)| later.supersedes(dropped));
+        ensure!(
+            !is_superseded || table_id.is_some() || self.is_replaying_version_3(),
+            TableNotFound,
+            "the table that was last dropped as {name} is past its retention; to undrop the earlier table of that name, give its table_id {}",
+            dropped.info.id
         );
         self.check_new_table_name(name)?;
         let (info, mut table) = (dropped.info.clone(), table.clone());
@@ -224,23 +263,33 @@ impl CatalogState {
     }
 
     pub(super) fn record_dropped_namespace(&mut self, path: &[String]) {
-        let dropped_tables =
-            self.iter_dropped_tables().filter(|(dropped, _)| dropped.info.name.namespace == path);
-        for table_id in dropped_tables.map(|(dropped, _)| dropped.info.id).collect::<Vec<_>>() {
-            if let Some(dropped) = &mut self.removed_tables[&table_id].dropped_table {
-                dropped.is_namespace_dropped = true;
-            }
-        }
+        self.update_dropped_tables(
+            |dropped| dropped.info.name.namespace == path,
+            |dropped| dropped.is_namespace_dropped = true,
+        );
     }
 
     pub(super) fn forget_removed_table(&mut self, table_id: TableId) {
-        if self
-            .removed_tables
-            .remove(&table_id)
-            .is_some_and(|removed| removed.dropped_table.is_some())
-        {
-            // The next archive object then omits it, so that a restore does not purge it again.
-            self.change_metadata(MetadataChange::Table(table_id, None));
+        let removed = self.removed_tables.remove(&table_id);
+        let Some(purged) = removed.and_then(|removed| removed.dropped_table) else { return };
+        if !self.is_replaying_version_3() {
+            self.update_dropped_tables(
+                |dropped| purged.supersedes(dropped),
+                |dropped| dropped.is_superseded = true,
+            );
+        }
+        // The next archive object then omits it, so that a restore does not purge it again.
+        self.change_metadata(MetadataChange::Table(table_id, None));
+    }
+
+    fn update_dropped_tables(
+        &mut self,
+        is_selected: impl Fn(&DroppedTable) -> bool,
+        update: impl Fn(&mut DroppedTable),
+    ) {
+        let dropped_tables = self.iter_dropped_tables().filter(|(dropped, _)| is_selected(dropped));
+        for table_id in dropped_tables.map(|(dropped, _)| dropped.info.id).collect::<Vec<_>>() {
+            self.removed_tables[&table_id].dropped_table.iter_mut().for_each(&update);
         }
     }
 
@@ -248,6 +297,35 @@ impl CatalogState {
         self.removed_tables
             .values()
             .filter_map(|removed| Some((removed.dropped_table.as_ref()?, &removed.table)))
+    }
+
+    /// Cleanup forgets a deregistered table only once its fence is gone.
+    pub fn list_deregistered_tables(&self) -> Vec<DeregisteredTable> {
+        let removed_tables = self.removed_tables.values().filter(|removed| !removed.is_dropped);
+        Vec::from_iter(removed_tables.map(|RemovedTable { table, location, .. }| {
+            let head = table.history.get_head();
+            DeregisteredTable {
+                table_id: head.table_id,
+                location: location.clone(),
+                head_version: head.version,
+                head_timestamp_ms: head.timestamp_ms,
+                retention: table.retention,
+            }
+        }))
+    }
+
+    pub(super) fn import_deregistered_table(&mut self, import: DeregisteredTable) {
+        let DeregisteredTable { table_id, location, retention, .. } = import;
+        let head = TableState {
+            version: import.head_version,
+            timestamp_ms: import.head_timestamp_ms,
+            ..TableState::new_uncommitted(table_id)
+        };
+        let removed_at_ms = self.floors.clock_ms;
+        let table = Arc::new(TableRecord::new(head, retention, removed_at_ms));
+        let removed =
+            RemovedTable { table, location, removed_at_ms, is_dropped: false, dropped_table: None };
+        self.removed_tables.insert(table_id, removed);
     }
 
     pub fn iter_purgeable_tables(&self) -> impl Iterator<Item = (&TableId, &RemovedTable)> {

@@ -22,7 +22,7 @@ use tokio::{net::TcpListener, runtime::Runtime};
 use tokio_util::sync::CancellationToken;
 
 const CLUSTER_SECRET: &str = "test cluster secret";
-const TEST_TIMEOUT: Duration = Duration::from_secs(60);
+pub const TEST_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub async fn wait_until(description: &str, mut condition: impl AsyncFnMut() -> bool) {
     let poll = async {

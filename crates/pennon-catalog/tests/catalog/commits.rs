@@ -2,13 +2,14 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use pennon_core::{ErrorKind, FileId, FileLocation, Intent, Version, error};
 use pennon_proto::catalog::Command;
+use tokio::time::timeout;
 
 use crate::{
-    cluster::{Cluster, RecordingSink, wait_until},
-    writer::Writer,
+    cluster::{Cluster, RecordingSink, TEST_TIMEOUT, wait_until},
+    writer::{Writer, parse_name},
 };
 
 #[tokio::test]
@@ -59,6 +60,35 @@ async fn large_commits_land_and_conflict_beside_small_ones() {
     reader.pass_read_barrier().await.unwrap();
     let head = sink.get_head(table.id).unwrap();
     assert_eq!((head.version, head.count_live_rows()), (Version(24), 900_020));
+}
+
+#[tokio::test]
+async fn commit_by_name_never_lands_after_a_rename() {
+    let cluster = Cluster::start(3).await;
+    let writer = Writer::connect(&cluster).await;
+    let (client, table) = (&writer.client, writer.create_table("t", None).await);
+    let commit =
+        |request| client.commit_with_digest(request, Default::default(), Some(table.name.clone()));
+    let first_request = writer.build_key_append(&table, 1, 0);
+    let first_result = commit(first_request.clone()).await.unwrap();
+    let commit_until_refused = async |writer_index: u64| {
+        for key in (writer_index << 32) + 1.. {
+            if let Err(error) = commit(writer.build_key_append(&table, 1, key)).await {
+                return assert_eq!(error.kind, ErrorKind::TableNotFound);
+            }
+        }
+    };
+    let rename = async {
+        let new_name = parse_name("renamed");
+        writer.execute(Command::RenameTable { table_id: table.id, new_name }).await.unwrap();
+        writer.get_head(&table).await.version
+    };
+
+    let commits = join_all((0..32).map(commit_until_refused));
+    let (version, _) = timeout(TEST_TIMEOUT, join(rename, commits)).await.unwrap();
+
+    assert_eq!(writer.get_head(&table).await.version, version);
+    assert_eq!(commit(first_request).await.unwrap(), first_result);
 }
 
 #[tokio::test]

@@ -79,7 +79,14 @@ async fn restore_of_format_version_3_that_a_new_table_has_blocked_finishes_after
 
 #[tokio::test]
 async fn id_that_is_ahead_of_the_clock_does_not_land_again_after_a_restore() {
-    let earlier = Cluster::start(1).await;
+    for clock_offset_ms in [0, 3_600_000] {
+        check_repeat_after_restore(clock_offset_ms).await;
+    }
+}
+
+async fn check_repeat_after_restore(earlier_clock_offset_ms: u64) {
+    let store = pennon_store::Store::new_in_memory().into();
+    let earlier = Cluster::start_with(1, store, earlier_clock_offset_ms, |_| {}).await;
     let old_writer = Writer::connect(&earlier).await;
     let table = old_writer.create_table("t", None).await;
     let mut request = old_writer.build_key_append(&table, 1, 1);
@@ -92,6 +99,7 @@ async fn id_that_is_ahead_of_the_clock_does_not_land_again_after_a_restore() {
     let table = writer.client.get_metadata().tables.values().next().unwrap().clone();
     request.table_id = table.id;
     assert_eq!(writer.client.commit(request).await.unwrap_err().kind, ErrorKind::OutcomeUnknown);
+    let writer = Writer { clock: writer.client.build_clock(), ..writer };
     writer.client.commit(writer.build_key_append(&table, 2, 2)).await.unwrap();
 }
 

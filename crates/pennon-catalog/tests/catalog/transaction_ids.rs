@@ -84,7 +84,7 @@ async fn commit_does_not_get_the_outcome_of_another_operation_or_other_rows() {
     let writer = Writer::connect(&cluster).await;
     let (client, table) = (&writer.client, writer.create_table("t", None).await);
     let request = writer.build_key_append(&table, 1, 1);
-    let commit = |digest| client.commit_with_digest(request.clone(), digest);
+    let commit = |digest| client.commit_with_digest(request.clone(), digest, None);
     let reject = |digest| {
         let error = error!(DuplicateKey, "key 1 exists");
         client.reject_with_digest(request.transaction_id, table.id, digest, error)

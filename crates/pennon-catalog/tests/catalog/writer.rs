@@ -15,7 +15,7 @@ use crate::cluster::Cluster;
 
 pub struct Writer {
     pub client: CatalogClient,
-    clock: Clock,
+    pub clock: Clock,
 }
 
 pub fn parse_name(identifier: &str) -> TableName {

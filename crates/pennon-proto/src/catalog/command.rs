@@ -187,6 +187,12 @@ pub enum Command {
         #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_3")]
         deregistration_lease_id: Option<LeaseId>,
     },
+    /// As `UndropTable`, for any table that was dropped under `name`.
+    UndropTableById {
+        name: TableName,
+        table_id: TableId,
+        is_cluster_admin: bool,
+    },
 }
 
 /// What a cache node adds to a command. None of it tells a request from its repeat but `alias`.

@@ -224,7 +224,8 @@ fn authorize_command(
         Command::DropTable { table_id } | Command::SetRetention { table_id, .. } => {
             check_table(table_id, Admin)
         }
-        Command::UndropTable { name, is_cluster_admin: false } => {
+        Command::UndropTable { name, is_cluster_admin: false }
+        | Command::UndropTableById { name, is_cluster_admin: false, .. } => {
             check_namespace(&name.namespace, Admin)
         }
         Command::RenameTable { table_id, new_name } => {
@@ -236,7 +237,7 @@ fn authorize_command(
         | Command::AcquireLease { table_id, kind: LeaseKind::Compaction, .. } => {
             check_table(table_id, Write)
         }
-        // Only the holder of a lease knows its random id.
+        // The catalog knows the kind of a lease, and checks the permission for it.
         Command::AcquireLease { table_id, kind: LeaseKind::Reader(_), .. }
         | Command::RenewLease { table_id, .. }
         | Command::ReleaseLease { table_id, .. } => check_table(table_id, Read),

@@ -253,10 +253,11 @@ impl RpcHandler {
     }
 
     async fn run_forwarded_write(&self, body: Bytes) -> Result<Body> {
-        let (request, key_hash): (WriteRequest, _) =
+        let (request, key_hash, table_name): (WriteRequest, _, _) =
             decode_request_within(&body, MAX_WRITE_INTEGER_BYTES)?;
-        let (_write, caller) =
-            self.forwarded_writes.register_write(request.transaction_id, Caller::new(key_hash));
+        let (_write, caller) = self
+            .forwarded_writes
+            .register_write(request.transaction_id, Caller::new(key_hash, table_name));
         let Services { cluster, writer, .. } = &*self.services;
         if caller.check_permission(&cluster.catalog, Some(request.table_id)).is_err() {
             // The other node may know a newer key or table name.

@@ -34,7 +34,7 @@ pub mod method {
     pub const HAS_EXTENTS: u8 = 76;
     /// An empty body to the node's last `LoadReport`.
     pub const GET_LOAD_REPORT: u8 = 77;
-    /// A `WriteRequest` and the hash of its API key, if that is revocable, to its `CommitResult`.
+    /// A `WriteRequest` and the arguments of its `Caller`, to its `CommitResult`.
     pub const FORWARD_WRITE: u8 = 80;
     /// Served by `Writer::serve_claim_request`.
     pub const CLAIM_KEYS: u8 = 83;

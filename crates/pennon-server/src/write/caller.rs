@@ -9,7 +9,7 @@ use std::{
 };
 
 use pennon_catalog_client::CatalogClient;
-use pennon_core::{ApiKeyHash, Permission, Result, TableId, ensure, error};
+use pennon_core::{ApiKeyHash, Permission, Result, TableId, TableName, ensure, error};
 use tokio::time::Instant;
 
 /// A commit is not authorized by older grants.
@@ -22,6 +22,8 @@ pub struct Caller(Arc<CallerState>);
 #[derive(Default)]
 struct CallerState {
     key_hash: Option<ApiKeyHash>,
+    /// If the request gave no table id: the name that its table must have at the commit.
+    table_name: Option<TableName>,
     /// `None` if there is no key to check.
     arrived_at: Option<Instant>,
     has_stopped_waiting: AtomicBool,
@@ -34,9 +36,10 @@ pub struct ConnectionGuard(Caller);
 
 impl Caller {
     /// `key_hash` is `None` for the root key, which cannot be revoked.
-    pub(crate) fn new(key_hash: Option<ApiKeyHash>) -> Self {
+    pub(crate) fn new(key_hash: Option<ApiKeyHash>, table_name: Option<TableName>) -> Self {
         Self(Arc::new(CallerState {
             key_hash,
+            table_name,
             arrived_at: key_hash.map(|_| Instant::now()),
             ..Default::default()
         }))
@@ -44,6 +47,10 @@ impl Caller {
 
     pub(super) fn get_key_hash(&self) -> Option<ApiKeyHash> {
         self.0.key_hash
+    }
+
+    pub(super) fn get_table_name(&self) -> Option<&TableName> {
+        self.0.table_name.as_ref()
     }
 
     /// Hold the result in a future that is dropped when the caller's connection closes.

@@ -213,7 +213,8 @@ impl<'a> Forwarder<'a> {
             return None;
         }
         let forward = async {
-            let body = encode_message(&(request, transaction.get_caller().get_key_hash()))?;
+            let caller = transaction.get_caller();
+            let body = encode_message(&(request, caller.get_key_hash(), caller.get_table_name()))?;
             let reply = cluster.peers.call(primary, method::FORWARD_WRITE, body, FORWARD_TIMEOUT);
             decode_message(&reply.await?).map_err(|cause| {
                 error!(OutcomeUnknown, "cannot decode the primary's reply: {cause}")

@@ -153,7 +153,8 @@ impl Transaction {
         self.caller.refresh_grants(&self.catalog).await?;
         self.check_caller()?;
         self.is_submitted.store(true, Relaxed);
-        let commit = self.catalog.commit_with_digest(request, self.get_digest());
+        let table_name = self.caller.get_table_name().cloned();
+        let commit = self.catalog.commit_with_digest(request, self.get_digest(), table_name);
         let result = self.track_request(commit).await;
         self.is_submitted.store(result.is_ok(), Relaxed);
         result

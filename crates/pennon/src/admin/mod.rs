@@ -10,7 +10,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
 use pennon_client::{Client, ClientOptions};
-use pennon_core::{NamespacePath, NodeId, TableName};
+use pennon_core::{NamespacePath, NodeId, TableId, TableName};
 use pennon_proto::catalog::Command;
 
 #[derive(Args)]
@@ -74,6 +74,9 @@ pub enum AdminCommand {
     /// Brings back a dropped table within its retention
     Undrop {
         table: String,
+        /// Selects an earlier table of the name instead of the last one
+        #[arg(long)]
+        table_id: Option<u64>,
         #[command(flatten)]
         target: Target,
     },
@@ -127,8 +130,8 @@ pub async fn run_command(command: AdminCommand) -> Result<()> {
         AdminCommand::Retention { table, retention_s, target } => {
             tables::set_retention(&target, &table, retention_s).await
         }
-        AdminCommand::Undrop { table, target } => {
-            Ok(target.connect().await?.undrop_table(&table).await?)
+        AdminCommand::Undrop { table, table_id, target } => {
+            Ok(target.connect().await?.undrop_table_with_id(&table, table_id.map(TableId)).await?)
         }
         AdminCommand::Namespaces(Targeted { command, target }) => {
             target.execute(command.into()).await

@@ -35,7 +35,7 @@ impl Principal {
 
     /// Lets a write that has been authorized check the key again.
     pub fn create_caller(&self) -> Caller {
-        Caller::new(self.get_catalog_key_hash())
+        Caller::new(self.get_catalog_key_hash(), None)
     }
 
     /// `None` for the root key, which is not in the catalog.

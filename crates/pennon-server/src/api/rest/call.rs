@@ -27,6 +27,7 @@ use crate::{
         body::{BufferedBody, read_body},
     },
     runtime::Reservation,
+    write::Caller,
 };
 
 const DEFAULT_PAGE_SIZE: usize = 10_000;
@@ -311,6 +312,12 @@ impl Call {
             info.name
         );
         Ok(info)
+    }
+
+    /// For a write to the table of the route, which may be renamed before the commit.
+    pub fn create_write_caller(&self) -> Caller {
+        let table_name = self.expected_table_id.is_none().then(|| self.get_table_name());
+        Caller::new(self.principal.get_catalog_key_hash(), table_name)
     }
 
     /// Fails if the `version` of a read may be that of an earlier table of the name.

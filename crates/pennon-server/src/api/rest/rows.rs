@@ -233,7 +233,7 @@ async fn write_body(
     body: Body,
 ) -> Result<(TransactionId, CommitResult)> {
     let options = build_write_options(call, table_id)?;
-    let (caller, transaction_id) = (call.principal.create_caller(), call.get_transaction_id()?);
+    let (caller, transaction_id) = (call.create_write_caller(), call.get_transaction_id()?);
     let _connection_guard = caller.watch_connection();
     let transaction =
         Transaction::new(&call.services.cluster.catalog, transaction_id, caller, Some(table_id));
@@ -324,8 +324,7 @@ pub(super) async fn delete_rows(
     let (writer, transaction_id) = (call.services.writer.clone(), call.get_transaction_id()?);
     let request = options.build_request(transaction_id, operation);
     let result =
-        write::write_rows(&writer, request, Destination::Primary, call.principal.create_caller())
-            .await;
+        write::write_rows(&writer, request, Destination::Primary, call.create_write_caller()).await;
     let result = result.map_err(|error| add_retry_hint(error, transaction_id))?;
     Ok(Json(json!({"version": result.version, "transaction_id": transaction_id})))
 }
@@ -349,7 +348,7 @@ pub(super) async fn commit_transaction(
         table_id,
         transaction_id,
         request.transaction,
-        call.principal.create_caller(),
+        call.create_write_caller(),
     )
     .await?;
     Ok(Json(json!({"version": result.version, "transaction_id": transaction_id})))

@@ -75,8 +75,8 @@ async fn find_landed_table(
     let (rejection_kind, is_deregistered) = (commit.rejection_kind, commit.table.is_none());
     match (match_repeat(call, commit), rejection_kind, resolved_info) {
         (Err(_), Some(kind), Err(error)) => Err(restate_rejection(kind, error.clone())),
-        (Err(_), Some(kind), Ok(_)) if is_deregistered => {
-            Err(restate_rejection(kind, error!(TableNotFound, "its table is deregistered")))
+        (Err(_), Some(kind), Ok(_)) if is_deregistered || kind == ErrorKind::TableNotFound => {
+            Err(restate_rejection(kind, error!(TableNotFound, "its table has left the name")))
         }
         (Err(_), Some(_), Ok(_)) => Ok(None),
         (definition, ..) => Ok(Some((table_id, definition?, rejection_kind.is_some()))),
