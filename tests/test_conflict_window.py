@@ -203,3 +203,14 @@ def test_update_outlasts_the_version_that_it_started_at(tmp_path: Path) -> None:
             deletes.result()
         expected = [{"id": key, "count": key, "text": texts[key]} for key in keys[::100]]
         assert table.get(list(keys[::100])).to_pylist() == expected
+
+
+def test_update_is_not_refused_for_the_memory_of_its_spool(tmp_path: Path) -> None:
+    row_count = 300_000
+    rows = pa.table({"id": [f"k{key}" for key in range(row_count)], "alpha": range(row_count)})
+    arguments = ["--cache-nodes=1", "--catalog-nodes=1", "--memory-bytes=128MiB"]
+    with start_cluster(tmp_path, *arguments) as cluster:
+        database = pennon.connect(cluster.url, cluster.api_key)
+        table = database.create_table("t", rows.append_column("beta", rows["alpha"]), "id")
+        assert len(table.update(rows).row_ids) == row_count
+        assert table.get(["k299999"])["beta"].to_pylist() == [299_999]

@@ -9,8 +9,6 @@ use tokio::time::Instant;
 use super::schemas::NamedProjection;
 use crate::runtime::{MemoryBudget, MemoryClass, Reservation};
 
-/// A row's reference, its entry in the reply and the allocator's header.
-const ROW_OVERHEAD_BYTES: usize = 160;
 /// An estimate of all rows is raised by this share, as a divisor.
 const MARGIN_DIVISOR: usize = 8;
 /// A reservation that fails sooner was refused because another was growing, and did not time out.
@@ -26,6 +24,9 @@ pub struct RowBuffer {
 }
 
 impl RowBuffer {
+    /// A row's reference, its entry in the reply and the allocator's header.
+    pub const ROW_OVERHEAD_BYTES: usize = 160;
+
     /// Only the columns of `projection` are kept and counted.
     pub fn new(
         memory: &Arc<MemoryBudget>,
@@ -125,6 +126,6 @@ impl RowBuffer {
     }
 
     fn get_used_bytes(&self) -> usize {
-        self.size_bytes + self.rows.len() * ROW_OVERHEAD_BYTES
+        self.size_bytes + self.rows.len() * Self::ROW_OVERHEAD_BYTES
     }
 }

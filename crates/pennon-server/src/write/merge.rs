@@ -25,7 +25,7 @@ use super::{
     spooled_rows::{MIN_SPOOLED_RUN_COUNT, SPOOLED_ROW_BYTES, SpooledRows},
     staging::{FileBuilder, FileStager, MAX_INLINE_BYTES, StagedRows},
 };
-use crate::fetch::FetchedRows;
+use crate::{fetch::FetchedRows, pages::RowBuffer};
 
 /// The size of the stored rows is unknown until some have been read.
 pub(super) const FIRST_READ_ROW_COUNT: usize = 32;
@@ -52,13 +52,15 @@ struct Merge<'a> {
     merged_row_count: usize,
 }
 
-/// The stored rows to read at a time, if `row_count` of them took `size_bytes`.
+/// The stored rows to read at a time, if `row_count` of them took `size_bytes`. A larger fetch would
+/// wait in the pool `large`, for the write's own memory or behind a request that waits for it.
 pub(super) fn compute_read_row_count(
     stager: &FileStager,
     row_count: usize,
     size_bytes: usize,
 ) -> usize {
-    (stager.get_slice_bytes() * row_count / size_bytes.max(1)).clamp(1, MAX_READ_ROW_COUNT)
+    let buffer_bytes = size_bytes + RowBuffer::ROW_OVERHEAD_BYTES * row_count;
+    (stager.get_slice_bytes() * row_count / buffer_bytes.max(1)).clamp(1, MAX_READ_ROW_COUNT)
 }
 
 impl Write<'_> {
@@ -101,9 +103,17 @@ impl Write<'_> {
             for (index, segment) in segments.iter().enumerate() {
                 memory.require_commit(key_size.estimate_list_bytes())?;
                 if merged[index].is_none() {
-                    let is_large = key_size.key_count >= MIN_SPOOLED_RUN_COUNT;
-                    merged[index] =
-                        Some(self.merge_segment(mode, stager, segment, is_large, memory).await?);
+                    let may_spool = key_size.key_count >= MIN_SPOOLED_RUN_COUNT;
+                    let result = self.merge_segment(mode, stager, segment, may_spool, memory).await;
+                    merged[index] = Some(match result {
+                        // Spooling only saves loads, so its memory must not cause a refusal.
+                        Err(error) if may_spool && error.kind == ErrorKind::LimitExceeded => {
+                            memory.require_commit(key_size.estimate_list_bytes())?;
+                            Box::pin(self.merge_segment(mode, stager, segment, false, memory))
+                                .await?
+                        }
+                        result => result?,
+                    });
                 }
                 if validated_at.elapsed() > VALIDATION_INTERVAL {
                     for segment in merged.iter_mut().flatten() {
@@ -172,12 +182,12 @@ impl Write<'_> {
         mode: WriteMode,
         stager: FileStager<'_>,
         segment: &Segment,
-        is_large: bool,
+        may_spool: bool,
         memory: &mut WorkingMemory,
     ) -> Result<MergedSegment> {
         let read_version = self.table.get_version();
         let (files, absent_keys) = (stager.start_files(), KeyList::default());
-        let spooled_rows = match is_large {
+        let spooled_rows = match may_spool {
             true => Box::pin(self.spool_stored_rows(stager, segment, memory)).await?,
             false => None,
         };
@@ -224,9 +234,11 @@ impl Write<'_> {
         let columns =
             columns.filter(|name| *name == key_name || may_omit_column(&input_schema, name));
         let spooled_rows = self.spool_rows(stager, &keys, columns.cloned().collect()).await;
-        Ok(spooled_rows
+        let spooled_rows = spooled_rows
             .inspect_err(|error| tracing::debug!(%error, "cannot spool stored rows"))
-            .unwrap_or(None))
+            .unwrap_or(None);
+        let range_bytes = spooled_rows.as_ref().map_or(0, SpooledRows::get_range_bytes);
+        memory.require_keys(other_key_bytes + range_bytes).map(|()| spooled_rows)
     }
 
     /// `None` if the rows must be read in smaller slices.

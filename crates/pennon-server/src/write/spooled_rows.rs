@@ -30,6 +30,10 @@ pub struct SpooledRows {
 }
 
 impl SpooledRows {
+    pub fn get_range_bytes(&self) -> usize {
+        size_of_val(&self.ranges[..])
+    }
+
     pub fn measure_rows(&self, key_indexes: Range<usize>) -> usize {
         self.ranges[key_indexes].iter().map(Range::len).sum()
     }
