@@ -1,6 +1,8 @@
 """The Python client commits the values that its input had when the client read them."""
 
 import asyncio
+import contextlib
+import sqlite3
 import threading
 
 import numpy as np
@@ -207,3 +209,62 @@ def test_reader_may_reuse_the_buffer_of_a_nested_dictionary(database, unique_nam
         unique_name, pa.RecordBatchReader.from_batches(batch.schema, generate_batches())
     )
     assert table.take(range(3))["values"].to_pylist() == [[index, None] for index in range(3)]
+
+
+class FailingBatches:
+    """An iterator of three batches. With `has_failure`, it fails once, before the second."""
+
+    def __init__(self, has_failure):
+        self.keys = iter([0, None, 1, 2] if has_failure else [0, 1, 2])
+
+    def __iter__(self):
+        return self
+
+    def __next__(self):
+        if (key := next(self.keys)) is None:
+            raise ConnectionError("the source has failed")
+        return build_batch(key)
+
+
+@pytest.mark.parametrize("can_restart", [True, False])
+def test_partly_read_arrow_stream_is_written_whole_or_refused(database, unique_name, can_restart):
+    class Stream:
+        batches = None
+
+        def __arrow_c_stream__(self, requested_schema=None):
+            if self.batches is None or can_restart:
+                self.batches = FailingBatches(has_failure=self.batches is None)
+            return pa.RecordBatchReader.from_batches(SCHEMA, self.batches).__arrow_c_stream__()
+
+    table, stream = database.create_table(unique_name, SCHEMA), Stream()
+    with pytest.raises(Exception, match="the source has failed"):
+        table.append(stream)
+    if can_restart:
+        assert table.take(table.append(stream).row_ids)["id"].to_pylist() == [0, 1, 2]
+    else:
+        for _ in range(2):
+            with pytest.raises(pennon.InvalidInputError, match="new reader"):
+                table.append(stream)
+        assert table.snapshot().version == 1
+
+
+@pytest.mark.parametrize("is_thread_bound", [True, False])
+def test_asyncio_reads_on_the_event_loop_only_beside_a_thread_bound_sqlite_connection(
+    cluster, unique_name, is_thread_bound
+):
+    connection, threads = sqlite3.connect(":memory:", check_same_thread=is_thread_bound), set()
+
+    def generate_batches():
+        for (key,) in connection.execute("VALUES (1), (2)"):
+            threads.add(threading.current_thread())
+            yield build_batch(key)
+
+    async def append_rows():
+        database = await pennon.connect_async(cluster.url, cluster.api_key)
+        table = await database.create_table(unique_name, SCHEMA)
+        await table.append(pa.RecordBatchReader.from_batches(SCHEMA, generate_batches()))
+        assert (await table.describe()).row_count == 2
+
+    with contextlib.closing(connection):
+        asyncio.run(append_rows())
+    assert (threading.current_thread() in threads) == is_thread_bound

@@ -12,6 +12,7 @@ import pyarrow as pa
 
 from . import _native
 from ._errors import InvalidInputError
+from ._sqlite import has_thread_bound_connection
 
 _MAX_INLINE_BYTES = 16 << 20
 """Copying a larger table would stall an event loop for more than a few milliseconds."""
@@ -35,11 +36,19 @@ _strong_states: OrderedDict[int, tuple[object, _StreamState]] = OrderedDict()
 """By `id`, for streams that cannot be hashed or weakly referenced."""
 
 
+def _is_single_use(stream: object) -> bool:
+    """Any other stream may restart when it is opened again, and give new rows, as a query does."""
+    return isinstance(stream, (Iterator, pa.RecordBatchReader))
+
+
+def _has_more_rows(stream: object) -> bool:
+    with pa.RecordBatchReader.from_stream(stream) as reader:
+        return any(batch.num_rows > 0 for batch in reader)
+
+
 def _get_stream_state(stream: object) -> _StreamState:
-    # Any other stream may give new rows each time, as a query does.
-    is_single_use = isinstance(stream, (Iterator, pa.RecordBatchReader))
     try:
-        return _weak_states.setdefault(stream, _StreamState(can_keep_rows=is_single_use))
+        return _weak_states.setdefault(stream, _StreamState(can_keep_rows=_is_single_use(stream)))
     except TypeError:
         if len(_strong_states) > _MAX_STRONG_REFERENCE_COUNT:
             _strong_states.popitem(last=False)
@@ -101,11 +110,14 @@ class RowSource:
         data = self._data
         if isinstance(data, pa.Table) and data.get_total_buffer_size() <= _MAX_INLINE_BYTES:
             return self.encode_rows()
+        if not isinstance(data, pa.Table) and await has_thread_bound_connection():
+            return self.encode_rows()
         return await asyncio.to_thread(self.encode_rows)
 
     def _read_batches(self, state: _StreamState) -> Iterator[pa.RecordBatch]:
         message = "an earlier call has consumed rows of this stream; pass a new reader"
-        if state.is_read_in_part:
+        may_be_remainder = state.is_read_in_part
+        if may_be_remainder and _is_single_use(self._stream):
             raise InvalidInputError(message)
         state.is_read_in_part, row_count = True, 0
         # Arrow's C stream interface would not give the schema of each batch.
@@ -114,6 +126,9 @@ class RowSource:
                 raise asyncio.CancelledError
             row_count += batch.num_rows
             yield batch
+        # Only a stream that restarts has rows after it was read to its end.
+        if may_be_remainder and not _has_more_rows(self._stream):
+            raise InvalidInputError(message)
         state.is_read_in_part = False
         if state.has_given_rows and row_count == 0:
             raise InvalidInputError(message)
