@@ -214,3 +214,70 @@ def test_update_is_not_refused_for_the_memory_of_its_spool(tmp_path: Path) -> No
         table = database.create_table("t", rows.append_column("beta", rows["alpha"]), "id")
         assert len(table.update(rows).row_ids) == row_count
         assert table.get(["k299999"])["beta"].to_pylist() == [299_999]
+
+
+def rename_column(dataset: lance.LanceDataset, name: str, new_name: str) -> None:
+    dataset.alter_columns({"path": name, "name": new_name})
+
+
+def replace_written_column(dataset: lance.LanceDataset) -> None:
+    dataset.drop_columns(["count"])
+    rename_column(dataset, "original", "count")
+
+
+def write_key_before_rename(dataset: lance.LanceDataset) -> None:
+    dataset.update({"original": "7"}, "id = 0")
+    rename_column(dataset, "twice", "new")
+
+
+def write_other_key_between_changes(dataset: lance.LanceDataset) -> None:
+    rename_column(dataset, "twice", "new")
+    dataset.delete("id = 1")
+    dataset.drop_columns(["original"])
+
+
+@pytest.mark.parametrize(
+    ("change_table", "is_rejected"),
+    [
+        (lambda dataset: dataset.drop_columns(["original"]), False),
+        (lambda dataset: dataset.drop_columns(["twice"]), False),
+        (lambda dataset: rename_column(dataset, "twice", "new"), False),
+        (lambda dataset: dataset.add_columns(pa.field("new", pa.int64())), False),
+        (write_other_key_between_changes, False),
+        (lambda dataset: dataset.add_columns({"new": "count * 3"}), True),
+        (lambda dataset: dataset.checkout_version(1).restore(), True),
+        (replace_written_column, True),
+        (write_key_before_rename, True),
+    ],
+    ids=[
+        "drop",
+        "drop_file",
+        "rename",
+        "add_null",
+        "other_key",
+        "backfill",
+        "restore",
+        "replace",
+        "same_key",
+    ],
+)
+def test_snapshot_update_conflicts_only_with_a_schema_change_that_concerns_it(
+    database: pennon.Database,
+    table: RemoteTable,
+    change_table: Callable[[lance.LanceDataset], None],
+    is_rejected: bool,
+) -> None:
+    rows = pa.table({"id": [0, 1], "count": [1, 1], "original": [2, 2]})
+    counters = database.create_table(table.name, rows, "id")
+    counters.upsert(rows.slice(0, 1))
+    table.open_lance().add_columns({"twice": "count * 2"})
+    snapshot = counters.snapshot()
+    change_table(table.open_lance())
+    [expected] = counters.get([0]).to_pylist()
+    if is_rejected:
+        with pytest.raises(pennon.ConflictError):
+            snapshot.update([{"id": 0, "count": 5}])
+    else:
+        snapshot.update([{"id": 0, "count": 5}])
+        expected["count"] = 5
+    assert counters.get([0]).to_pylist() == [expected]

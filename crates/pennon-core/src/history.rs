@@ -232,6 +232,17 @@ impl TableHistory {
         keys: &KeyList,
         row_ids: &[RowId],
     ) -> Result<()> {
+        self.check_conflicts_except(base_version, keys, row_ids, &[])
+    }
+
+    /// As [`Self::check_conflicts`], without the commits that made `skipped_versions`.
+    pub fn check_conflicts_except(
+        &self,
+        base_version: Version,
+        keys: &KeyList,
+        row_ids: &[RowId],
+        skipped_versions: &[Version],
+    ) -> Result<()> {
         if keys.is_empty() && row_ids.is_empty() {
             return Ok(());
         }
@@ -244,7 +255,7 @@ impl TableHistory {
             entries.filter(|entry| entry.signature.intersects(&signature)).map(Entry::get_delta)
         };
         let (mut write_set, mut row_result) = (None, Ok(()));
-        for delta in iter_candidates() {
+        for delta in iter_candidates().filter(|delta| !skipped_versions.contains(&delta.version)) {
             let result = write_set
                 .get_or_insert_with(|| WriteSet::new(keys, row_ids, iter_candidates()))
                 .check_against(&delta, base_version);

@@ -20,6 +20,7 @@ mod manifest;
 mod metadata_cache;
 mod names;
 mod read;
+mod schema_change;
 mod small_decode;
 mod small_file;
 mod small_footer;
@@ -29,6 +30,7 @@ mod storable_fields;
 mod stored_types;
 mod transaction;
 mod translate;
+mod value_limit;
 
 pub use column_groups::{ColumnGroups, group_columns};
 pub use definition::{TableSchema, build_definition};
@@ -53,9 +55,11 @@ pub use names::*;
 pub use read::{
     get_column_ranges, read_fragment, read_fragment_prefix, read_fragment_row, take_fragment_rows,
 };
+pub use schema_change::is_unrelated_schema_change;
 pub use source::{FileSource, WHOLE_FILE_BYTES, disable_read_splitting};
 pub use translate::{
     HistoryTranslator, RowTransaction, TableSource, TranslatedCommit,
     build_registered_transaction_id, check_data_replacement, check_unique_keys, translate_manifest,
     translate_row_transaction,
 };
+pub use value_limit::{LimitedSource, ValueLimit};

@@ -50,7 +50,8 @@ pub async fn read_fragment(
 
 /// As [`read_fragment`], for the leading rows of `offsets` that decode to about `max_bytes` or
 /// less, and at least one. A file's size says nothing about that: its values may be compressed.
-/// Beyond `max_bytes`, it decodes at most 8 rows or one 64th of `offsets`.
+/// Beyond `max_bytes`, it decodes at most 8 rows or one 64th of `offsets`, and fewer if the limit
+/// of `source` requires it.
 pub async fn read_fragment_prefix(
     schema: &TableSchema,
     fragment: &Fragment,
@@ -59,13 +60,36 @@ pub async fn read_fragment_prefix(
     max_bytes: usize,
     source: Arc<dyn FileSource>,
 ) -> Result<RecordBatch> {
-    let (row_count, end_offset) = (offsets.len() as u32, offsets.end);
-    let batch_row_count = match max_bytes {
+    let row_count = offsets.len() as u32;
+    let max_row_count = match max_bytes {
         usize::MAX => row_count,
-        _ => row_count.div_ceil(MAX_BATCH_COUNT).max(MIN_BATCH_ROW_COUNT),
+        _ => row_count.div_ceil(MAX_BATCH_COUNT).max(MIN_BATCH_ROW_COUNT).min(row_count),
     };
-    let batch_row_count = limit_batch_row_count(schema, batch_row_count);
-    let start_offset = offsets.start;
+    let max_row_count = limit_batch_row_count(schema, max_row_count);
+    let get_batch_row_count =
+        || source.get_value_limit().map_or(max_row_count, |it| it.limit_row_count(max_row_count));
+    loop {
+        let (batch_row_count, offsets, source) =
+            (get_batch_row_count(), offsets.clone(), source.clone());
+        let read =
+            read_batches(schema, fragment, offsets, columns, max_bytes, batch_row_count, source);
+        match read.await {
+            Err(_) if get_batch_row_count() < batch_row_count => {}
+            result => return result,
+        }
+    }
+}
+
+async fn read_batches(
+    schema: &TableSchema,
+    fragment: &Fragment,
+    offsets: Range<u32>,
+    columns: Option<&[String]>,
+    max_bytes: usize,
+    batch_row_count: u32,
+    source: Arc<dyn FileSource>,
+) -> Result<RecordBatch> {
+    let (row_count, start_offset, end_offset) = (offsets.len() as u32, offsets.start, offsets.end);
     let read_rows = |reader: FragmentReader| async move {
         let mut tasks = reader.take_range(start_offset..end_offset, batch_row_count).await?;
         let (mut batches, mut remaining_bytes) = (Vec::new(), max_bytes);
@@ -88,6 +112,7 @@ pub async fn read_fragment_prefix(
     let max_whole_bytes = if row_count == fragment.physical_row_count { max_bytes } else { 0 };
     let selection = RowSelection {
         row_count: row_count as usize,
+        batch_row_count: batch_row_count as usize,
         end_offset,
         max_whole_bytes,
         is_sparse: false,
@@ -113,7 +138,13 @@ pub async fn take_fragment_rows(
     let may_read_whole = row_count < fragment.physical_row_count as usize
         || offsets.iter().copied().eq(0..fragment.physical_row_count);
     let max_whole_bytes = if may_read_whole { MAX_WHOLE_TAKE_BYTES } else { 0 };
-    let selection = RowSelection { row_count, end_offset, max_whole_bytes, is_sparse: false };
+    let selection = RowSelection {
+        row_count,
+        batch_row_count: row_count,
+        end_offset,
+        max_whole_bytes,
+        is_sparse: false,
+    };
     let batch = read_with(schema, fragment, selection, columns, source, read_rows).await?;
     if batch.num_rows() == row_count {
         return Ok(batch);
@@ -134,7 +165,13 @@ pub async fn read_fragment_row(
         Ok(vec![reader.take_as_batch(&[offset], None).await?])
     };
     let end_offset = offset.saturating_add(1);
-    let selection = RowSelection { row_count: 1, end_offset, max_whole_bytes: 0, is_sparse: true };
+    let selection = RowSelection {
+        row_count: 1,
+        batch_row_count: 1,
+        end_offset,
+        max_whole_bytes: 0,
+        is_sparse: true,
+    };
     read_with(schema, fragment, selection, None, source, read_rows).await
 }
 
@@ -149,6 +186,8 @@ fn limit_batch_row_count(schema: &TableSchema, row_count: u32) -> u32 {
 
 struct RowSelection {
     row_count: usize,
+    /// The rows that are decoded at a time.
+    batch_row_count: usize,
     end_offset: u32,
     /// An uncompressed file of up to this size may be returned whole.
     max_whole_bytes: usize,
@@ -159,7 +198,7 @@ struct RowSelection {
 async fn read_with<F: Future<Output = lance_core::Result<Vec<RecordBatch>>>>(
     schema: &TableSchema,
     fragment: &Fragment,
-    RowSelection { row_count, end_offset, max_whole_bytes, is_sparse }: RowSelection,
+    RowSelection { row_count, batch_row_count, end_offset, max_whole_bytes, is_sparse }: RowSelection,
     columns: Option<&[String]>,
     source: Arc<dyn FileSource>,
     read_rows: impl Fn(FragmentReader) -> F,
@@ -179,6 +218,7 @@ async fn read_with<F: Future<Output = lance_core::Result<Vec<RecordBatch>>>>(
         (RecordBatch::new_empty(output_schema.clone()).columns().to_vec(), row_count)
     } else {
         let mut store = FragmentStore::new(&fragment.files, source);
+        store.batch_row_count = batch_row_count;
         if is_sparse {
             store.max_block_bytes = MIN_BLOCK_BYTES;
         } else if columns.is_none() {

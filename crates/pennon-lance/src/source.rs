@@ -4,7 +4,7 @@ use std::{
     fmt,
     ops::Range,
     panic::AssertUnwindSafe,
-    sync::{Arc, LazyLock, OnceLock},
+    sync::{Arc, LazyLock, OnceLock, atomic::AtomicUsize},
 };
 
 use async_trait::async_trait;
@@ -30,7 +30,7 @@ use pennon_core::{DataFile, Error, Result, TableId, error};
 use url::Url;
 
 use crate::{
-    TableSchema,
+    TableSchema, ValueLimit,
     error::Context,
     fragment::{REPLACED_FIELD_ID, build_file_message},
     metadata_cache::FragmentMetadata,
@@ -64,6 +64,11 @@ pub trait FileSource: Send + Sync + 'static {
     /// File metadata is cached under this id and the file's.
     fn get_table_id(&self) -> TableId;
 
+    /// See [`crate::LimitedSource`].
+    fn get_value_limit(&self) -> Option<&ValueLimit> {
+        None
+    }
+
     /// `range` is relative to the start of `file`, and within it.
     async fn read_range(&self, file: &DataFile, range: Range<u64>) -> Result<Bytes>;
 
@@ -84,6 +89,9 @@ pub(crate) struct FragmentStore {
     /// Lance flattens errors to text, so the first one of `source` is kept here.
     source_error: OnceLock<Error>,
     pub max_block_bytes: usize,
+    /// The rows that Lance decodes at a time.
+    pub batch_row_count: usize,
+    decompressed_bytes: AtomicUsize,
     /// For each file, the buffers that are read in shared ranges.
     pub shared_buffers: Arc<OnceLock<Vec<Vec<Range<u64>>>>>,
 }
@@ -100,6 +108,8 @@ impl FragmentStore {
             metadata,
             source_error,
             max_block_bytes: MAX_BLOCK_BYTES,
+            batch_row_count: 1,
+            decompressed_bytes: 0.into(),
             shared_buffers,
         }
     }
@@ -188,6 +198,9 @@ impl FragmentStore {
             file.id,
             file.size_bytes
         );
+        if let Some(limit) = self.source.get_value_limit() {
+            limit.check_values(&bytes, self.batch_row_count, &self.decompressed_bytes)?;
+        }
         Ok(self
             .metadata
             .as_ref()

@@ -76,6 +76,11 @@ fn contains_any_id(field: &Field, field_ids: &[i32]) -> bool {
 }
 
 impl TableSchema {
+    /// If not, [`Self::list_omitted_field_ids`] is always empty.
+    pub fn has_omittable_fields(&self) -> bool {
+        !self.file_layout.omittable_fields.is_empty()
+    }
+
     /// The argument of [`Self::omit_fields`] for the rows of `fragment`. Fragments with different
     /// results cannot be merged into one file.
     pub fn list_omitted_field_ids(&self, fragment: &Fragment) -> Vec<i32> {

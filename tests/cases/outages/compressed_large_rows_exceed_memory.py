@@ -1,4 +1,3 @@
-# expected-failure: strict
 """Ten Lance appends store 80 sparse masks of 50 MiB, which Lance compresses by default. One cold
 get of ten `name` values takes a 1 GiB node far over its budget. With --control the masks have 50
 KiB.

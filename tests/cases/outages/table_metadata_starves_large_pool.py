@@ -1,4 +1,3 @@
-# expected-failure: strict
 """Idle tables are tracked at 16 times their schema's size and never evicted. The excess is taken
 from the pool `large` until none is left.
 """

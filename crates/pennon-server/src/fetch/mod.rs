@@ -228,7 +228,7 @@ impl Fetcher {
             addresses.push(index.get_locator().get_record_address(*location));
             is_assembled |= index.get_locator().is_assembled(*location);
         }
-        let schemas = shared_index.schemas.as_ref().ok()?;
+        let schemas = &shared_index.schemas.as_ref().ok()?.get_schemas();
         check_request(schemas, request, addresses.len() < located_rows.len()).ok()?;
         let mut assemblies = RowAssemblies::default();
         if is_assembled {

@@ -15,7 +15,7 @@ use pennon_rows::RowAssembler;
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
-use super::{FragmentPages, PageLayout, RecordAddress, RowSource, Schemas};
+use super::{FragmentPages, PageLayout, RecordAddress, RowSource, SchemaSlot, Schemas};
 
 /// The distinct lists of files' fields that are remembered for one schema.
 const MAX_ASSEMBLY_COUNT: usize = 256;
@@ -50,7 +50,7 @@ impl AssemblyCache {
 impl Schemas {
     /// `None` if the pages of a fragment with `files` hold the rows of this schema.
     pub fn find_assembly(&self, files: &[DataFile]) -> Option<Arc<RowAssembly>> {
-        if matches!(files, [file] if file.lance_metadata == self.lance.get_file_metadata()) {
+        if matches!(files, [file] if file.lance_metadata == self.summary.file_metadata) {
             return None;
         }
         let key = files.iter().fold(0_u128, |hash, file| {
@@ -85,13 +85,13 @@ impl Schemas {
     }
 }
 
-impl PageKeys for Schemas {
+impl PageKeys for SchemaSlot {
     fn get_layout_hash(&self) -> u64 {
-        self.lance.get_layout_hash()
+        self.get_schemas().summary.layout_hash
     }
 
     fn is_assembled(&self, fragment: &Fragment) -> bool {
-        self.find_assembly(&fragment.files).is_some()
+        self.get_schemas().find_assembly(&fragment.files).is_some()
     }
 }
 
@@ -105,7 +105,7 @@ impl RowAssembly {
     ) -> impl Iterator<Item = RecordAddress> {
         self.groups.iter().map(move |group| {
             let files = group.files.iter().map(|(index, data)| (&fragment.files[*index], data));
-            let layout_hash = group.schemas.get_layout_hash();
+            let layout_hash = group.schemas.summary.layout_hash;
             PageLayout::from_files(table_id, layout_hash, files, fragment.physical_row_count)
                 .get_record_address(offset)
         })

@@ -278,16 +278,13 @@ impl ExtentLoad {
         };
         let (schema, row_count) = (&source.schemas.lance, extent.offsets.len());
         loop {
-            let offsets = extent.offsets.clone();
-            let batch = read_fragment_prefix(
-                schema,
-                &pages.fragment,
-                offsets,
-                None,
-                max_bytes,
-                files.clone(),
-            )
-            .await?;
+            let read = |files| {
+                let offsets = extent.offsets.clone();
+                read_fragment_prefix(schema, &pages.fragment, offsets, None, max_bytes, files)
+            };
+            let batch = page_store
+                .read_within_memory(files.clone(), &mut memory, (class, priority), read)
+                .await?;
             if batch.num_rows() == row_count {
                 let rows = source.schemas.codec.encode_batch(&batch)?;
                 memory.shrink_to(rows.data.len());

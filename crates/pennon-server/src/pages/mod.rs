@@ -8,6 +8,7 @@ mod extent_load;
 mod fill;
 mod fill_groups;
 mod key_pages;
+mod large_values;
 mod miss_signal;
 mod read_ahead;
 mod recorded_reads;
@@ -41,7 +42,7 @@ pub use self::{
     row_extent::{RowExtent, UNCOMMITTED_ROW, estimate_row_bytes},
     row_load::LoadUnit,
     row_pages::{LoadOptions, RowReference, RowSource, measure_chunk},
-    schemas::{SchemaCache, Schemas},
+    schemas::{SchemaCache, SchemaSlot, Schemas},
     upload_fill::{UploadContents, UploadPart},
 };
 use crate::{cluster::ClusterView, runtime::NodeRuntime};

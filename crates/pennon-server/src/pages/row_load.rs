@@ -11,7 +11,7 @@ use std::{sync::Arc, time::Instant};
 use bytes::Bytes;
 use pennon_cache::Extent;
 use pennon_core::{Result, TableState};
-use pennon_lance::{WHOLE_FILE_BYTES, read_fragment_row, take_fragment_rows};
+use pennon_lance::{LimitedSource, WHOLE_FILE_BYTES, read_fragment_row, take_fragment_rows};
 
 use super::{
     LoadOptions, PageStore, RowReference, RowSource, estimate_row_bytes, read_ahead::is_small_table,
@@ -135,9 +135,14 @@ impl PageStore {
         let size_bytes = READER_BYTES + 3 * rows.len() * estimate_row_bytes(&pages.fragment);
         let _memory = self.reserve_load(MemoryClass::Decode, size_bytes, priority).await?;
         let offsets: Vec<_> = rows.iter().map(|row| row.offset).collect();
+        let (schema, files) = (&source.schemas.lance, LimitedSource::new(files));
         let batch =
-            take_fragment_rows(&source.schemas.lance, &pages.fragment, &offsets, None, files);
-        let records = source.schemas.codec.encode_batch(&batch.await?)?;
+            take_fragment_rows(schema, &pages.fragment, &offsets, None, files.clone()).await;
+        if batch.is_err() && files.limit.has_stopped_read() {
+            // The fetch then loads each row or extent under its own reservation.
+            return Ok(());
+        }
+        let records = source.schemas.codec.encode_batch(&batch?)?;
         for (row, record) in rows.iter().zip(records.iter_rows()) {
             let record = Extent::from_record(records.data.slice_ref(record));
             self.cache.insert_record(row.address, &record, admission).await;
@@ -195,7 +200,9 @@ impl PageStore {
             metrics::counter!("pennon_row_store_loads_total").increment(1);
             let files =
                 page_store.open_store_reader(source.table_id, true, options.priority).await?;
-            let batch = read_fragment_row(&source.schemas.lance, &fragment, offset, files).await?;
+            let read = |files| read_fragment_row(&source.schemas.lance, &fragment, offset, files);
+            let pool = (MemoryClass::Load, options.priority);
+            let batch = page_store.read_within_memory(files, &mut memory, pool, read).await?;
             let row = source.schemas.codec.encode_batch(&batch)?.data;
             memory.shrink_to(row.len());
             Ok(memory.attach(row))

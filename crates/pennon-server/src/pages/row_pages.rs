@@ -46,7 +46,7 @@ pub struct RowSource {
 impl RowSource {
     /// The pages of whole rows of this schema. See [`Self::list_groups`] for those that are read.
     pub fn get_pages(&self, fragment: &Arc<Fragment>) -> FragmentPages {
-        FragmentPages::new(self.table_id, self.schemas.lance.get_layout_hash(), fragment.clone())
+        FragmentPages::new(self.table_id, self.schemas.summary.layout_hash, fragment.clone())
     }
 
     pub fn reference_rows(

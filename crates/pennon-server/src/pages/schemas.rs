@@ -1,8 +1,11 @@
 //! The parsed forms of a table's schema.
 
-use std::sync::{Arc, Weak};
+use std::{
+    ops::Deref,
+    sync::{Arc, OnceLock, Weak},
+};
 
-use arc_swap::ArcSwap;
+use arc_swap::{ArcSwap, Guard};
 use bytes::Bytes;
 use foldhash::HashMap;
 use parking_lot::Mutex;
@@ -16,20 +19,36 @@ const MAX_PROJECTION_COUNT: usize = 16;
 
 pub type NamedProjection = Arc<(Vec<String>, Projection)>;
 
+/// It dereferences to the parsed forms, which are built again if they were released.
 pub struct Schemas {
-    pub lance: TableSchema,
-    pub codec: RowCodec,
-    /// An Arrow IPC stream with no rows.
-    pub ipc: Bytes,
     /// A definition with this schema. Its other properties may differ from a given version's.
     pub(crate) definition: TableDefinition,
+    pub(crate) summary: SchemaSummary,
+    parsed: OnceLock<ParsedSchemas>,
     /// The most recently added first.
     projections: ArcSwap<Vec<NamedProjection>>,
     pub(super) assemblies: AssemblyCache,
 }
 
-impl Schemas {
-    pub fn new(definition: &TableDefinition) -> Result<Self> {
+/// What the periodic jobs of an idle table need.
+#[derive(Clone)]
+pub struct SchemaSummary {
+    pub layout_hash: u64,
+    pub file_metadata: Bytes,
+    pub has_legacy_format: bool,
+    pub has_omittable_fields: bool,
+}
+
+#[derive(Clone)]
+pub struct ParsedSchemas {
+    pub lance: TableSchema,
+    pub codec: RowCodec,
+    /// An Arrow IPC stream with no rows.
+    pub ipc: Bytes,
+}
+
+impl ParsedSchemas {
+    fn new(definition: &TableDefinition) -> Result<Self> {
         let lance = TableSchema::new(definition)?;
         // An earlier release accepted any size from Lance clients.
         pennon_rows::check_null_row_size(lance.get_arrow_schema())?;
@@ -37,10 +56,58 @@ impl Schemas {
             codec: RowCodec::new(lance.get_arrow_schema().clone())?,
             ipc: write_ipc_stream(lance.get_arrow_schema(), &[])?,
             lance,
-            definition: definition.clone(),
-            projections: ArcSwap::default(),
-            assemblies: AssemblyCache::default(),
         })
+    }
+
+    /// An estimate of this value's share of the memory.
+    fn estimate_size_bytes(&self) -> usize {
+        /// Lance and Arrow each parse the schema twice, into several times its encoded size.
+        const PARSED_BYTES_PER_IPC_BYTE: usize = 16;
+        // Each value refers to the Arrow schema twice: through `lance` and through `codec`.
+        let user_count = Arc::strong_count(self.lance.get_arrow_schema()).div_ceil(2);
+        self.ipc.len() * PARSED_BYTES_PER_IPC_BYTE / user_count
+    }
+}
+
+impl Deref for Schemas {
+    type Target = ParsedSchemas;
+
+    #[inline]
+    fn deref(&self) -> &ParsedSchemas {
+        let parse = || ParsedSchemas::new(&self.definition).expect("it was parsed before");
+        self.parsed.get_or_init(parse)
+    }
+}
+
+impl Schemas {
+    pub fn new(definition: &TableDefinition) -> Result<Self> {
+        let parsed = ParsedSchemas::new(definition)?;
+        let summary = SchemaSummary {
+            layout_hash: parsed.lance.get_layout_hash(),
+            file_metadata: parsed.lance.get_file_metadata().clone(),
+            has_legacy_format: parsed.lance.has_legacy_format(),
+            has_omittable_fields: parsed.lance.has_omittable_fields(),
+        };
+        Ok(Self::from_parts(definition, summary, parsed.into()))
+    }
+
+    fn from_parts(
+        definition: &TableDefinition,
+        summary: SchemaSummary,
+        parsed: OnceLock<ParsedSchemas>,
+    ) -> Self {
+        let (projections, assemblies) = Default::default();
+        Self { definition: definition.clone(), summary, parsed, projections, assemblies }
+    }
+
+    /// An estimate of the memory that [`SchemaSlot::release_parsed_schemas`] frees.
+    pub fn estimate_parsed_bytes(&self) -> usize {
+        self.parsed.get().map_or(0, ParsedSchemas::estimate_size_bytes)
+            + self.assemblies.estimate_size_bytes()
+    }
+
+    pub fn estimate_size_bytes(&self) -> usize {
+        size_of::<Self>() + self.definition.lance_manifest.len() + self.estimate_parsed_bytes()
     }
 
     pub(crate) fn get_projection(&self, columns: &[String]) -> Result<NamedProjection> {
@@ -81,14 +148,8 @@ impl SchemaCache {
     pub fn create_schemas(&self, definition: &TableDefinition) -> Result<Arc<Schemas>> {
         let other = self.0.lock().get(&definition.schema_hash).and_then(Weak::upgrade);
         if let Some(other) = other.filter(|other| other.definition == *definition) {
-            return Ok(Arc::new(Schemas {
-                lance: other.lance.clone(),
-                codec: other.codec.clone(),
-                ipc: other.ipc.clone(),
-                definition: other.definition.clone(),
-                projections: ArcSwap::default(),
-                assemblies: AssemblyCache::default(),
-            }));
+            let Schemas { definition, summary, parsed, .. } = &*other;
+            return Ok(Arc::new(Schemas::from_parts(definition, summary.clone(), parsed.clone())));
         }
         let schemas = Arc::new(Schemas::new(definition)?);
         let mut entries = self.0.lock();
@@ -100,15 +161,23 @@ impl SchemaCache {
     }
 }
 
-impl Schemas {
-    /// An estimate of this value's share of the memory of the parsed schema.
-    pub fn estimate_size_bytes(&self) -> usize {
-        /// Lance and Arrow each parse the schema twice, into several times its encoded size.
-        const PARSED_BYTES_PER_IPC_BYTE: usize = 16;
-        // Each value refers to the Arrow schema twice: through `lance` and through `codec`.
-        let user_count = Arc::strong_count(self.lance.get_arrow_schema()).div_ceil(2);
-        size_of::<Self>()
-            + self.ipc.len() * PARSED_BYTES_PER_IPC_BYTE / user_count
-            + self.assemblies.estimate_size_bytes()
+/// Holds one schema for a table and its indexes.
+pub struct SchemaSlot(ArcSwap<Schemas>);
+
+impl SchemaSlot {
+    pub fn new(schemas: Arc<Schemas>) -> Arc<Self> {
+        Arc::new(Self(schemas.into()))
+    }
+
+    #[inline]
+    pub fn get_schemas(&self) -> Guard<Arc<Schemas>> {
+        self.0.load()
+    }
+
+    /// The memory is freed once the requests that use it have finished.
+    pub fn release_parsed_schemas(&self) {
+        let old = self.0.load();
+        let schemas = Schemas::from_parts(&old.definition, old.summary.clone(), OnceLock::new());
+        self.0.store(schemas.into());
     }
 }

@@ -7,7 +7,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use pennon_cache::{Admission, Extent};
 use pennon_core::{DataFile, Fragment, Result, TableId, TableInfo, ensure};
-use pennon_lance::{FileSource, read_fragment_prefix};
+use pennon_lance::{FileSource, read_fragment};
 use pennon_store::Priority;
 
 use super::{PageStore, RowSource, StoredFile};
@@ -24,15 +24,9 @@ impl PageStore {
         columns: Option<&[String]>,
         priority: Priority,
     ) -> Result<RecordBatch> {
-        let read = self.read_prefix_from_store(
-            source,
-            fragment,
-            offsets.clone(),
-            columns,
-            usize::MAX,
-            priority,
-        );
-        let batch = read.await?;
+        let files = self.open_range_reader(source, fragment, &offsets, priority).await?;
+        let batch =
+            read_fragment(&source.schemas.lance, fragment, offsets.clone(), columns, files).await?;
         ensure!(
             batch.num_rows() == offsets.len(),
             Internal,
@@ -43,20 +37,16 @@ impl PageStore {
         Ok(batch)
     }
 
-    /// The leading rows of `offsets` that decode to `max_bytes` or less, and at least one.
-    pub(crate) async fn read_prefix_from_store(
+    /// For one read of the rows at `offsets`.
+    pub(crate) async fn open_range_reader(
         self: &Arc<Self>,
         source: &RowSource,
         fragment: &Fragment,
-        offsets: Range<u32>,
-        columns: Option<&[String]>,
-        max_bytes: usize,
+        offsets: &Range<u32>,
         priority: Priority,
-    ) -> Result<RecordBatch> {
-        let is_whole_fragment = offsets == (0..fragment.physical_row_count);
-        let reader = self.open_store_reader(source.table_id, is_whole_fragment, priority).await?;
-        read_fragment_prefix(&source.schemas.lance, fragment, offsets, columns, max_bytes, reader)
-            .await
+    ) -> Result<Arc<dyn FileSource>> {
+        let is_whole_fragment = *offsets == (0..fragment.physical_row_count);
+        self.open_store_reader(source.table_id, is_whole_fragment, priority).await
     }
 
     pub(super) async fn open_store_reader(

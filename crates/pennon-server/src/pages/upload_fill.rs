@@ -93,7 +93,8 @@ impl PageStore {
         let files = vec![file];
         let fragment = Fragment { id, physical_row_count, files, row_ids, lineage, lance_metadata };
         let pages = source.get_pages(&Arc::new(fragment));
-        let (Schemas { lance, codec, .. }, fragment) = (&*source.schemas, &pages.fragment);
+        let (lance, codec, fragment) =
+            (&source.schemas.lance, &source.schemas.codec, &pages.fragment);
         let fill_extent = |extent_index| {
             let (extent, reader) = (RowExtent::from_index(&pages, extent_index), reader.clone());
             async move {

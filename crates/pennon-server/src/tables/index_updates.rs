@@ -81,7 +81,7 @@ impl Table {
             if size_check.is_err() {
                 self.head_index.store(None);
             } else if !self.advance_index(&registry, &history).await {
-                let schemas = self.get_schema(&history.get_head().definition);
+                let schemas = self.get_schema_slot(&history.get_head().definition);
                 // No row of a schema that cannot be parsed is read.
                 let page_keys =
                     schemas.clone().map_or(Arc::new(0_u64) as Arc<dyn PageKeys>, |it| it);

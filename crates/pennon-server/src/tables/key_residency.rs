@@ -171,7 +171,10 @@ impl TableRegistry {
             (is_due, index.get_resident_key_bytes())
         };
         let (is_due, resident_bytes) = index.read(inspect).await;
-        let has_key = index.schemas.as_ref().is_ok_and(|it| it.definition.primary_key.is_some());
+        let has_key = index
+            .schemas
+            .as_ref()
+            .is_ok_and(|it| it.get_schemas().definition.primary_key.is_some());
         if is_due && has_key {
             self.schedule_key_maintenance(table);
         }

@@ -11,6 +11,7 @@ use pennon_cache::CacheStatistics;
 use super::{
     Table, TableRegistry,
     history_budget::{HistoryBudget, MemoryUsage},
+    schema_budget::SchemaBudget,
 };
 use crate::pages::FragmentPages;
 
@@ -42,6 +43,7 @@ impl TableRegistry {
     pub async fn run_maintenance(self: Arc<Self>, retention: Duration) {
         let mut budget =
             HistoryBudget::new(self.runtime.memory.get_total_bytes() as usize, retention);
+        let mut schema_budget = SchemaBudget::new(self.runtime.memory.get_total_bytes() as usize);
         for round in 0u64.. {
             let now_ms = self.cluster.catalog.get_time_ms();
             let tables = self.list_open_tables();
@@ -51,6 +53,7 @@ impl TableRegistry {
             let is_cache_full = measure_utilization(&statistics) >= FULL_UTILIZATION;
             budget.update_demand(pin_age.unwrap_or_default(), is_cache_full);
             let limits = budget.get_limits();
+            schema_budget.release_idle_schemas(&tables);
             for table in &tables {
                 let maintain_table = async {
                     let fragments = table.truncate_history(now_ms, limits).await;

@@ -9,6 +9,7 @@ mod lookup;
 mod maintenance;
 mod pruning;
 mod registry;
+mod schema_budget;
 mod shared_index;
 mod snapshots;
 mod table;

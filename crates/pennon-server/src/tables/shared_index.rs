@@ -11,7 +11,7 @@ use pennon_index::{IndexGap, LocatedRows, PagedRuns, RowIndex};
 use pennon_proto::service::RowSelector;
 
 use super::{history_budget::MemoryUsage, key_directories::DirectoryList};
-use crate::pages::{RowSource, Schemas};
+use crate::pages::{RowSource, SchemaSlot};
 
 /// How long a thread spins on the index's lock before it does other work instead.
 const MAX_SPIN_DURATION: Duration = Duration::from_micros(40);
@@ -38,7 +38,7 @@ pub fn locate_rows(
 pub struct SharedRowIndex {
     index: RwLock<RowIndex>,
     /// An error if Pennon cannot serve rows of this schema.
-    pub schemas: Result<Arc<Schemas>>,
+    pub schemas: Result<Arc<SchemaSlot>>,
     /// The runs that the last lookup probed, and the directories that it arranged them by.
     paged_runs: Mutex<Option<(DirectoryList, Arc<PagedRuns>)>>,
     /// Held by the task that follows the pending compactions.
@@ -48,7 +48,7 @@ pub struct SharedRowIndex {
 }
 
 impl SharedRowIndex {
-    pub fn new(index: RowIndex, schemas: Result<Arc<Schemas>>) -> Arc<Self> {
+    pub fn new(index: RowIndex, schemas: Result<Arc<SchemaSlot>>) -> Arc<Self> {
         Arc::new(Self {
             index: RwLock::new(index),
             schemas,
@@ -59,7 +59,10 @@ impl SharedRowIndex {
     }
 
     pub fn get_row_source(&self, table_id: TableId) -> Result<RowSource> {
-        Ok(RowSource { table_id, schemas: self.schemas.clone()? })
+        Ok(RowSource {
+            table_id,
+            schemas: self.schemas.as_ref().map_err(Clone::clone)?.get_schemas().clone(),
+        })
     }
 
     pub(super) fn get_paged_runs(&self, directories: &DirectoryList) -> Option<Arc<PagedRuns>> {

@@ -24,7 +24,7 @@ use super::{
     snapshots::SnapshotCache,
     versions::StateQueries,
 };
-use crate::pages::{RowSource, SchemaCache, Schemas};
+use crate::pages::{RowSource, SchemaCache, SchemaSlot, Schemas};
 
 /// How long after a read by a Lance client a table's new files are cached as byte pages.
 const GATEWAY_READER_LIFETIME: Duration = Duration::from_secs(600);
@@ -69,7 +69,7 @@ pub struct Table {
     pub(super) snapshots: SnapshotCache,
     pub(super) state_queries: StateQueries,
     pub(super) keys: TableKeys,
-    schemas: Mutex<VecDeque<Arc<Schemas>>>,
+    schemas: Mutex<VecDeque<Arc<SchemaSlot>>>,
     schema_cache: Arc<SchemaCache>,
     /// Signals a change to `version`, `head_index` or `closing_error`.
     pub(super) changed: Notify,
@@ -199,15 +199,27 @@ impl Table {
     }
 
     pub fn get_schema(&self, definition: &TableDefinition) -> Result<Arc<Schemas>> {
-        let mut cached_schemas = self.schemas.lock();
-        let is_match = |schemas: &&Arc<Schemas>| have_same_rows(&schemas.definition, definition);
-        if let Some(schemas) = cached_schemas.iter().find(is_match) {
-            return Ok(schemas.clone());
+        Ok(self.get_schema_slot(definition)?.get_schemas().clone())
+    }
+
+    pub(super) fn get_schema_slot(&self, definition: &TableDefinition) -> Result<Arc<SchemaSlot>> {
+        let mut slots = self.schemas.lock();
+        let is_match =
+            |slot: &&Arc<SchemaSlot>| have_same_rows(&slot.get_schemas().definition, definition);
+        if let Some(slot) = slots.iter().find(is_match) {
+            return Ok(slot.clone());
         }
-        let schemas = self.schema_cache.create_schemas(definition)?;
-        cached_schemas.push_front(schemas.clone());
-        cached_schemas.truncate(MAX_SCHEMA_COUNT);
-        Ok(schemas)
+        let slot = SchemaSlot::new(self.schema_cache.create_schemas(definition)?);
+        slots.push_front(slot.clone());
+        slots.truncate(MAX_SCHEMA_COUNT);
+        Ok(slot)
+    }
+
+    /// The schemas whose parsed forms take at least `min_bytes`, each with that size.
+    pub(super) fn list_large_schemas(&self, min_bytes: usize) -> Vec<(Arc<SchemaSlot>, usize)> {
+        let slots = self.schemas.lock();
+        let sizes = slots.iter().map(|slot| (slot, slot.get_schemas().estimate_parsed_bytes()));
+        sizes.filter(|it| it.1 >= min_bytes).map(|(slot, size)| (slot.clone(), size)).collect()
     }
 
     pub fn get_row_source(&self, definition: &TableDefinition) -> Result<RowSource> {
@@ -320,7 +332,7 @@ impl Table {
             history_bytes += index.measure_memory().await.total_bytes;
         }
         let schema_bytes: usize =
-            self.schemas.lock().iter().map(|schemas| schemas.estimate_size_bytes()).sum();
+            self.schemas.lock().iter().map(|slot| slot.get_schemas().estimate_size_bytes()).sum();
         let head_bytes = size_of::<Self>()
             + STATE_BYTES
             + schema_bytes

@@ -129,7 +129,8 @@ impl TableSchedule {
             self.busy_ids.contains(fragment_id) || self.full_fragments.contains_key(fragment_id)
         };
         // The merge reports a schema that cannot be parsed.
-        let schemas = table.get_schema(&state.definition);
+        let schemas = table.get_schema(&state.definition).ok();
+        let schemas = schemas.filter(|schemas| schemas.summary.has_omittable_fields);
         let list_omitted_field_ids = |fragment: &_| {
             schemas.as_ref().map_or(Vec::new(), |it| it.lance.list_omitted_field_ids(fragment))
         };
@@ -367,7 +368,7 @@ impl Scheduler {
             })
             .filter(|_| {
                 let schemas = table.get_schema(&state.definition);
-                !schemas.is_ok_and(|schemas| schemas.lance.has_legacy_format())
+                !schemas.is_ok_and(|schemas| schemas.summary.has_legacy_format)
             })
     }
 

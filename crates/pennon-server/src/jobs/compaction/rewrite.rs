@@ -2,6 +2,7 @@
 
 use std::{iter, sync::Arc};
 
+use arrow::array::RecordBatch;
 use bytes::Bytes;
 use pennon_core::{
     CommitRequest, CompactionIntent, DataFile, Error, ErrorKind, FileLocation, Fragment,
@@ -9,14 +10,18 @@ use pennon_core::{
     layout,
 };
 use pennon_lance::{DictionaryBudget, FileEncoder, TableSchema, encode_file, has_long_lineage};
+use pennon_rows::measure_json_tree;
 use pennon_store::Priority;
 
 use super::{
     Compactor,
-    chunks::{ChunkReader, SourceRow},
+    chunks::{CHUNK_BYTES, ChunkReader, SourceRow},
     planner::CompactionPlan,
 };
-use crate::tables::Table;
+use crate::{
+    runtime::{MemoryBudget, MemoryClass, Reservation},
+    tables::Table,
+};
 
 /// Merges the sources of `plan`, into one file unless their dictionary values exceed its keys or Lance
 /// cannot encode their rows together. Returns the sources that cannot be merged with others.
@@ -187,19 +192,21 @@ async fn write_file(
     fragment: &mut Fragment,
 ) -> Result<DataFile> {
     let info = compactor.cluster.get_table_info(state.table_id).await?;
-    let id = compactor.cluster.create_file_id();
+    let (id, budget) = (compactor.cluster.create_file_id(), &compactor.runtime.memory);
     let key = layout::get_standalone_object_key(&info.location, id);
     let mut upload = compactor.store.start_upload(&key, Priority::Maintenance);
     let mut batch = reader.read_chunk(&mut rows).await?;
     let (remaining_data, lance_metadata) = if rows.is_empty() && !has_long_lineage(fragment) {
+        let _tree_memory = reserve_json_tree(budget, batch.as_ref()).await?;
         // This encodes a small file on the calling thread.
         let (data, lance_metadata) = encode_file(schema, batch.as_slice()).await?;
         (vec![data], lance_metadata)
     } else {
         let mut encoder = FileEncoder::for_fragment(schema, &state.definition, fragment)?;
         while let Some(chunk) = batch.take() {
+            let tree_memory = reserve_json_tree(budget, Some(&chunk)).await?;
             let parts = encoder.write_batch(&chunk).await?;
-            drop(chunk);
+            drop((chunk, tree_memory));
             for data in parts {
                 upload.write(data).await?;
             }
@@ -214,4 +221,44 @@ async fn write_file(
     }
     let size_bytes = upload.finish().await?;
     Ok(DataFile { id, location: FileLocation::Standalone, size_bytes, lance_metadata })
+}
+
+/// Covers Lance's parsing of the JSON values of `batch`, which can exceed the whole pool of merges.
+async fn reserve_json_tree(
+    budget: &Arc<MemoryBudget>,
+    batch: Option<&RecordBatch>,
+) -> Result<Option<Reservation>> {
+    let class = MemoryClass::Request;
+    match batch.map_or(0, |batch| measure_json_tree(batch, batch.schema_ref())) {
+        // An ordinary merge must not wait behind writes.
+        ..=CHUNK_BYTES => Ok(None),
+        size_bytes => {
+            budget.reserve(class, size_bytes.min(budget.get_max_bytes(class))).await.map(Some)
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::{
+        array::StringArray,
+        datatypes::{DataType, Field, Schema},
+    };
+
+    use super::*;
+
+    #[tokio::test]
+    async fn only_a_large_json_tree_is_reserved_and_none_is_refused() {
+        let budget = MemoryBudget::open_for_test(128 << 20).await;
+        let metadata = [("ARROW:extension:name".to_owned(), "arrow.json".to_owned())];
+        let field = Field::new("shape", DataType::Utf8, true).with_metadata(metadata.into());
+        let schema = Arc::new(Schema::new(vec![field]));
+        let max_bytes = budget.get_max_bytes(MemoryClass::Request);
+        for (element_count, expected_bytes) in [(100, None), (900_000, Some(max_bytes))] {
+            let texts = StringArray::from(vec![format!("{:?}", vec![0; element_count])]);
+            let batch = RecordBatch::try_new(schema.clone(), vec![Arc::new(texts)]).unwrap();
+            let memory = reserve_json_tree(&budget, Some(&batch)).await.unwrap();
+            assert_eq!(memory.map(|it| it.get_size_bytes()), expected_bytes);
+        }
+    }
 }

@@ -5,11 +5,15 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc};
 use bytes::Bytes;
 use futures::future::try_join_all;
 use pennon_core::{FragmentState, Result};
+use pennon_lance::{LimitedSource, read_fragment_prefix};
 use pennon_rows::EncodedRows;
 use pennon_store::Priority;
 
 use super::chunks::{CHUNK_BYTES, SourceRow};
-use crate::pages::{PageStore, RowSource, estimate_row_bytes};
+use crate::{
+    pages::{PageStore, RowSource, estimate_row_bytes},
+    runtime::{MemoryBudget, MemoryClass},
+};
 
 const MAX_READ_CONCURRENCY: usize = 32;
 const MAX_BUFFERED_BYTES: usize = 32 << 20;
@@ -20,6 +24,7 @@ const MIN_READ_BYTES: usize = 256 << 10;
 
 pub struct StoreRows<'a> {
     pages: &'a Arc<PageStore>,
+    budget: &'a Arc<MemoryBudget>,
     source: RowSource,
     fragments: &'a [FragmentState],
     /// The rows of earlier reads, by source index and first offset. The sources of a merge
@@ -36,6 +41,7 @@ impl<'a> StoreRows<'a> {
     /// It holds about `max_bytes` at most.
     pub fn new(
         pages: &'a Arc<PageStore>,
+        budget: &'a Arc<MemoryBudget>,
         source: RowSource,
         fragments: &'a [FragmentState],
         max_bytes: usize,
@@ -43,6 +49,7 @@ impl<'a> StoreRows<'a> {
         let max_bytes = max_bytes.min(MAX_BUFFERED_BYTES);
         Self {
             pages,
+            budget,
             source,
             fragments,
             buffers: BTreeMap::new(),
@@ -80,8 +87,10 @@ impl<'a> StoreRows<'a> {
         }
         let missing_rows = rows.iter().zip(&*values).filter(|row| row.1.is_none());
         let reads = self.plan_reads(missing_rows.map(|row| row.0));
-        let buffers = try_join_all(reads.iter().map(|read| self.read_range(read))).await?;
+        let buffers = (0..).zip(&reads).map(|(index, read)| self.read_range(read, index == 0));
+        let buffers = try_join_all(buffers).await?;
         for (read, buffer) in reads.iter().zip(buffers) {
+            let Some(buffer) = buffer else { continue };
             self.size_bytes += buffer.data.len();
             self.buffers.insert((read.source_index, read.offsets.start), buffer);
         }
@@ -132,18 +141,29 @@ impl<'a> StoreRows<'a> {
         reads
     }
 
-    /// Returns at least the first row of `read`.
-    async fn read_range(&self, read: &RangeRead) -> Result<EncodedRows> {
+    /// Returns at least the first row of `read`, or `None` if it meets a value of many megabytes and
+    /// `is_required` is false.
+    async fn read_range(&self, read: &RangeRead, is_required: bool) -> Result<Option<EncodedRows>> {
         metrics::counter!("pennon_compaction_store_reads_total").increment(1);
-        let batch = self.pages.read_prefix_from_store(
-            &self.source,
-            &self.fragments[read.source_index as usize].fragment,
-            read.offsets.clone(),
-            None,
-            read.max_bytes,
-            Priority::Maintenance,
-        );
-        self.source.schemas.codec.encode_batch(&batch.await?)
+        let (Self { pages, source, .. }, priority) = (self, Priority::Maintenance);
+        let fragment = &self.fragments[read.source_index as usize].fragment;
+        let files = pages.open_range_reader(source, fragment, &read.offsets, priority).await?;
+        let read_prefix = |files| {
+            let (schema, offsets) = (&source.schemas.lance, read.offsets.clone());
+            read_fragment_prefix(schema, fragment, offsets, None, read.max_bytes, files)
+        };
+        let mut memory = self.budget.create_empty_reservation(MemoryClass::Load);
+        let batch = if is_required {
+            let pool = (MemoryClass::Load, priority);
+            pages.read_within_memory(files, &mut memory, pool, read_prefix).await?
+        } else {
+            let files = LimitedSource::new(files);
+            match read_prefix(files.clone()).await {
+                Err(_) if files.limit.raise_limit().is_some() => return Ok(None),
+                batch => batch?,
+            }
+        };
+        source.schemas.codec.encode_batch(&batch).map(Some)
     }
 }
 

@@ -1,0 +1,110 @@
+//! Stops a read before Lance decompresses more than its caller has memory for.
+//!
+//! Lance reports no decoded size in advance. But it stores each value or block that it compresses
+//! with zstd as the decoded length, in 8 bytes, and a frame. So the bytes that it reads give the sizes.
+//! Other data with that pattern only raises the estimate.
+
+use std::{
+    ops::Range,
+    sync::{
+        Arc, LazyLock,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use memchr::memmem::Finder;
+use pennon_core::{DataFile, Result, TableId, error};
+
+use crate::FileSource;
+
+const ZSTD_MAGIC_NUMBER: [u8; 4] = [0x28, 0xB5, 0x2F, 0xFD];
+const INITIAL_MAX_BYTES: usize = 4 << 20;
+
+/// The decompressed bytes of one batch. Both sizes are powers of two.
+pub struct ValueLimit {
+    max_bytes: AtomicUsize,
+    /// Covers the largest value for which a read was stopped.
+    value_bytes: AtomicUsize,
+}
+
+impl ValueLimit {
+    /// The most rows, up to `row_count`, that a batch may have.
+    pub(crate) fn limit_row_count(&self, row_count: u32) -> u32 {
+        let max_row_count = self.max_bytes.load(Relaxed) / self.value_bytes.load(Relaxed);
+        (row_count as usize).min(max_row_count).max(1) as u32
+    }
+
+    /// Checks `data`, which a read in batches of `row_count` rows has requested. `total_bytes` sums
+    /// the values of all its requests.
+    pub(crate) fn check_values(
+        &self,
+        data: &[u8],
+        row_count: usize,
+        total_bytes: &AtomicUsize,
+    ) -> Result<()> {
+        let (sum_bytes, value_bytes) =
+            iter_value_sizes(data).fold((0, 0), |(sum, max), size| (sum + size, size.max(max)));
+        let sum_bytes = total_bytes.fetch_add(sum_bytes, Relaxed) + sum_bytes;
+        let max_bytes = self.max_bytes.load(Relaxed);
+        if sum_bytes.min(value_bytes.saturating_mul(row_count)) <= max_bytes {
+            return Ok(());
+        }
+        self.value_bytes.fetch_max(value_bytes.next_power_of_two(), Relaxed);
+        Err(error!(
+            LimitExceeded,
+            "{row_count} values of up to {value_bytes} bytes may exceed the limit of {max_bytes}"
+        ))
+    }
+
+    /// Whether a read was stopped.
+    pub fn has_stopped_read(&self) -> bool {
+        self.value_bytes.load(Relaxed) > 1
+    }
+
+    /// If one value has exceeded the limit, raises it for that value, and returns the new limit.
+    pub fn raise_limit(&self) -> Option<usize> {
+        let value_bytes = self.value_bytes.load(Relaxed);
+        (self.max_bytes.fetch_max(value_bytes, Relaxed) < value_bytes).then_some(value_bytes)
+    }
+}
+
+fn iter_value_sizes(data: &[u8]) -> impl Iterator<Item = usize> {
+    static FINDER: LazyLock<Finder> = LazyLock::new(|| Finder::new(&ZSTD_MAGIC_NUMBER));
+    let lengths = FINDER.find_iter(data).filter_map(|offset| data[..offset].last_chunk());
+    let sizes = lengths.filter_map(|length| u32::try_from(u64::from_le_bytes(*length)).ok());
+    sizes.map(|size_bytes| size_bytes as usize)
+}
+
+/// A source whose reads of rows fail if a batch would exceed `limit`.
+pub struct LimitedSource {
+    source: Arc<dyn FileSource>,
+    pub limit: ValueLimit,
+}
+
+impl LimitedSource {
+    pub fn new(source: Arc<dyn FileSource>) -> Arc<Self> {
+        let limit = ValueLimit { max_bytes: INITIAL_MAX_BYTES.into(), value_bytes: 1.into() };
+        Arc::new(Self { source, limit })
+    }
+}
+
+#[async_trait]
+impl FileSource for LimitedSource {
+    fn get_table_id(&self) -> TableId {
+        self.source.get_table_id()
+    }
+
+    fn get_value_limit(&self) -> Option<&ValueLimit> {
+        Some(&self.limit)
+    }
+
+    async fn read_range(&self, file: &DataFile, range: Range<u64>) -> Result<Bytes> {
+        self.source.read_range(file, range).await
+    }
+
+    async fn read_shared_range(&self, file: &DataFile, range: Range<u64>) -> Result<Bytes> {
+        self.source.read_shared_range(file, range).await
+    }
+}
