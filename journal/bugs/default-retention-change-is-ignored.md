@@ -13,3 +13,6 @@ origin, and missed tables once the default had been lowered (`raised_retention_s
 
 **Cost.** One record and one pass over the tables for each election. A table of format 3 counts as having the default
 if its retention was never changed and equals 7 days or a logged default.
+
+A restore imported its tables after the leader had logged the default, so they kept the earlier one until the next
+election (`restore_ignores_default_retention`). The end of a restore now applies it again.

@@ -29,3 +29,7 @@ Lance commit. Unmeasured.
 
 **Still open.** A repeated `version/create` gets 404 once its table is dropped or renamed. A request that revoked
 its own key gets 401 on its repeat.
+
+A repeat of `version/create` or of a batch still got a definite refusal once one of its tables was renamed, dropped or
+overwritten (`repeated_batch_commit_denied_after_drop`). Before such a refusal the node now asks the catalog which
+transaction made that version in the manifest's directory, and answers `OutcomeUnknown` if it was this one.

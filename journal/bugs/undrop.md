@@ -5,6 +5,7 @@ Found by a model testing the clients.
 | Case | Cause | Fix |
 |---|---|---|
 | `undrop_returns_earlier_table` | Two drops in one tick were ordered by table id | A drop records the metadata version |
+| `undrop_after_restore_returns_earlier_table` | Drops were ordered by time first, and the earlier cluster was ahead | They are ordered by that version, which grows across a restore |
 | `undropped_table_not_found` | A lagging feed closed a request's table handle with a drop that had been undone before the request began | Such an error counts only if the table is absent after a read barrier. Otherwise it is `Unavailable`, which clients repeat |
 | `lease_lost_after_undrop` | The client stopped renewing at the first `TableNotFound` | It goes on, and an undrop extends leases by the time since the drop |
 

@@ -17,8 +17,9 @@ use pennon_core::{
 };
 use pennon_proto::catalog::{
     BUCKET_TOKEN_TIMEOUT, BucketTokenReply, CatalogStatus, Clock, Command, CommandOptions,
-    CommandResult, CommitOperation, LandedCommit, LoadReport, Query, QueryResult, RoundLane,
-    SharedRounds, TableStatus, VersionInfo, VersionRange, build_system_clock, method,
+    CommandResult, CommitOperation, LARGE_COMMIT_BYTES, LandedCommit, LoadReport,
+    MAX_LARGE_COMMIT_WAIT, Query, QueryResult, RoundLane, SharedRounds, TableStatus, VersionInfo,
+    VersionRange, build_system_clock, method,
 };
 use pennon_transport::{
     Body, Channel, Connector, Credential, TcpConnector, decode_message, encode_message,
@@ -339,6 +340,16 @@ impl CatalogClient {
         send_query!(self, LandedCommit { transaction_id })
     }
 
+    /// See [`Query::TransactionsAtKey`].
+    pub async fn list_transactions_at_key(
+        &self,
+        key: String,
+        version: Version,
+    ) -> Result<Vec<TransactionId>> {
+        let _permit = self.shared.acquire_version_read_permit().await?;
+        send_query!(self, TransactionsAtKey { key, version })
+    }
+
     /// Any retained version, from the archive if necessary.
     pub async fn get_table_state(&self, table_id: TableId, version: Version) -> Result<TableState> {
         let _permit = self.shared.acquire_version_read_permit().await?;
@@ -605,7 +616,9 @@ impl Shared {
             let _permit = self.request_permits.acquire().await;
             commit_groups::send_operation(session, body.clone()).await
         };
-        self.retry_on_leader(self.request_timeout, send_operation).await
+        let is_large = body.len() >= LARGE_COMMIT_BYTES;
+        let max_wait = if is_large { 2 * MAX_LARGE_COMMIT_WAIT } else { Duration::ZERO };
+        self.retry_on_leader(self.request_timeout + max_wait, send_operation).await
     }
 
     async fn call<T: DeserializeOwned>(

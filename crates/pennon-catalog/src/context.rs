@@ -14,6 +14,7 @@ use pennon_transport::{decode_message, encode_message};
 
 use crate::{
     archive::ArchiveReader,
+    archived_conflicts::ArchivedConflicts,
     bucket_state::BucketState,
     clock::CatalogClock,
     config::CatalogConfig,
@@ -34,6 +35,7 @@ pub(crate) struct Context {
     pub store: Arc<Store>,
     pub bucket: BucketState,
     pub archive: ArchiveReader,
+    pub archived_conflicts: ArchivedConflicts,
     pub replica: Arc<Replica>,
     pub raft: Arc<RaftNode<Machine>>,
     pub threads: Threads,

@@ -3,14 +3,17 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::{FutureExt, future::join_all};
+use futures::{
+    FutureExt,
+    future::{OptionFuture, join_all},
+};
 use pennon_core::{
-    CommitRequest, CommitResult, Intent, LeaseId, RequestDigest, Result, TransactionId, ensure,
-    error,
+    CommitRequest, CommitResult, ErrorKind, Intent, LeaseId, RequestDigest, Result, TableName,
+    TransactionId, ensure, error,
 };
 use pennon_proto::catalog::{
     BarrierReply, BarrierRequest, Command, CommandOptions, CommandResult, CommitOperation,
-    FeedEvent, Heartbeat, HeartbeatReply, LeaseKind, method,
+    FeedEvent, Heartbeat, HeartbeatReply, LARGE_COMMIT_BYTES, LeaseKind, method,
 };
 use pennon_raft::Term;
 use pennon_transport::{Body, decode_message, encode_message, run_detached};
@@ -23,8 +26,10 @@ use crate::{
     archiver::archive_state,
     cleanup::{check_registration, run_cleanup},
     clock::sample_voter_clocks,
+    command_order::CommandOrder,
     context::Context,
     forced_recovery::{needs_recovery, run_recovery},
+    history_budget::{ArchiveBacklog, truncate_histories},
     isolation::watch_for_isolation,
     leader_handle::LeaderHandle,
     ownership::{claim_bucket, claim_bucket_for_metadata, needs_ownership_lease},
@@ -45,7 +50,9 @@ const MIN_BARRIER_INTERVAL_US: u32 = 1800;
 /// The interval grows with the number of nodes, so the leader gets at most 17,000 barriers a second.
 const BARRIER_INTERVAL_PER_SESSION_US: u32 = 60;
 /// A larger commit or feed batch is not coded on the connection's task, which has other requests.
-const MAX_INLINE_BYTES: usize = 1 << 20;
+const MAX_INLINE_BYTES: usize = LARGE_COMMIT_BYTES;
+/// More of a table's history may be truncated while a write is checked against the archive.
+const MAX_ATTEMPT_COUNT: usize = 8;
 /// How far a lease's start may be ahead of catalog time, which lags the wall clocks slightly.
 const MAX_LEASE_LEAD_MS: u64 = 1000;
 
@@ -55,6 +62,8 @@ pub(crate) struct Leader {
     pub handle: Arc<LeaderHandle>,
     pub nodes: Arc<NodeMonitor>,
     archive_lock: tokio::sync::Mutex<()>,
+    backlog: ArchiveBacklog,
+    command_order: CommandOrder,
     /// Lets concurrent declarations of the first tables share one claim of the bucket.
     first_claim: tokio::sync::OnceCell<()>,
     /// Set once the state is known not to be behind the archive.
@@ -80,10 +89,19 @@ impl Leader {
         };
         tasks.spawn_on(run_sequencer, &sequencer_thread);
         let handle = Arc::new(LeaderHandle::new(context.clone(), sequencer));
-        let (nodes, archive_lock, first_claim) = Default::default();
+        let (nodes, archive_lock, backlog, command_order, first_claim) = Default::default();
         let recovery = tokio::sync::SetOnce::new_with((!needs_recovery(&context)).then_some(()));
-        let leader =
-            Arc::new(Self { context, term, handle, nodes, archive_lock, first_claim, recovery });
+        let leader = Arc::new(Self {
+            context,
+            term,
+            handle,
+            nodes,
+            archive_lock,
+            backlog,
+            command_order,
+            first_claim,
+            recovery,
+        });
         tasks.spawn_on(leader.handle.clone().run_read_rounds(), &raft);
         tasks.spawn(leader.nodes.clone().run(leader.handle.clone()));
         for job in [
@@ -112,11 +130,21 @@ impl Leader {
         let replica = &self.context.replica;
         match method {
             method::COMMIT if body.len() > MAX_INLINE_BYTES => {
-                run_detached(self.decide_large_commits(body)).await
+                run_detached(async move {
+                    let size_bytes = body.len();
+                    let permit = self.backlog.admit_large_request(size_bytes).await?;
+                    let outcomes = self.clone().decide_large_commits(body).await;
+                    self.backlog.record_request(size_bytes, Some(permit));
+                    outcomes
+                })
+                .await
             }
             method::COMMIT => {
                 let operations: Vec<CommitOperation> = decode_message(&body)?;
-                self.decide_commits(operations.into_iter().map(|operation| (operation, None))).await
+                let operations = operations.into_iter().map(|operation| (operation, None));
+                let outcomes = self.decide_commits(operations).await;
+                self.backlog.record_request(body.len(), None);
+                outcomes
             }
             method::READ_BARRIER => {
                 encode_message(&self.pass_read_barrier(decode_message(&body)?).await?)
@@ -162,6 +190,8 @@ impl Leader {
             method::EXECUTE => {
                 run_detached(async move {
                     let (transaction_id, command, options) = decode_message(&body)?;
+                    let lock = self.command_order.find_lock(&command);
+                    let _guard = OptionFuture::from(lock.map(|lock| lock.lock())).await;
                     let needs_lease = needs_ownership_lease(&command);
                     let execution = self.execute_with_options(transaction_id, command, options);
                     encode_message(&match needs_lease {
@@ -348,18 +378,9 @@ impl Leader {
         operation: CommitOperation,
         prepared: Option<PreparedCommit>,
     ) -> Result<Vec<CommitResult>> {
-        let (mut lance_table_id, mut max_interval) = (None, Duration::ZERO);
-        let request = match operation {
+        let output = match operation {
             CommitOperation::Commit(requests, digest, table_name) => {
-                requests
-                    .iter()
-                    .try_for_each(|request| self.check_transaction_time(request.transaction_id))?;
-                let lance_request =
-                    requests.iter().find(|request| matches!(request.intent, Intent::Lance { .. }));
-                lance_table_id = lance_request.map(|request| request.table_id);
-                let intervals = requests.iter().map(|request| self.compute_max_interval(request));
-                max_interval = intervals.min().unwrap_or_default();
-                Request::Commit(requests, digest, table_name, prepared)
+                self.submit_commits(requests, digest, table_name, prepared).await?
             }
             CommitOperation::Reject { transaction_id, table_id, digest, error } => {
                 self.check_transaction_time(transaction_id)?;
@@ -369,21 +390,60 @@ impl Leader {
                     "{:?} is not a rejection",
                     error.kind
                 );
-                Request::Record(Record::Reject { transaction_id, table_id, digest, error })
+                let record = Record::Reject { transaction_id, table_id, digest, error };
+                self.handle.sequencer.submit_record(record).await?
             }
             CommitOperation::Renew(transaction_id) => {
                 self.check_transaction_time(transaction_id)?;
-                Request::Record(Record::RenewTransaction(transaction_id))
+                self.handle
+                    .sequencer
+                    .submit_record(Record::RenewTransaction(transaction_id))
+                    .await?
             }
         };
-        let output = self.handle.sequencer.submit_request(request, max_interval).await?;
-        if let Some(table_id) = lance_table_id {
-            renumber_if_due(&self.handle, table_id).await;
-        }
         match output {
             Output::Commits(results) => Ok(results),
             _ => Err(error!(InvalidInput, "the transaction id belongs to a command")),
         }
+    }
+
+    async fn submit_commits(
+        &self,
+        requests: Vec<CommitRequest>,
+        digest: RequestDigest,
+        table_name: Option<TableName>,
+        mut prepared: Option<PreparedCommit>,
+    ) -> Result<Output> {
+        requests.iter().try_for_each(|it| self.check_transaction_time(it.transaction_id))?;
+        let intervals = requests.iter().map(|request| self.compute_max_interval(request));
+        let max_interval = intervals.min().unwrap_or_default();
+        let (mut requests, mut attempt_count) = (Arc::new(requests), 0);
+        let output = loop {
+            let request =
+                Request::Commit(requests.clone(), digest, table_name.clone(), prepared.take());
+            attempt_count += 1;
+            match self.handle.sequencer.submit_request(request, max_interval).await {
+                Err(error)
+                    if error.kind == ErrorKind::Expired && attempt_count < MAX_ATTEMPT_COUNT =>
+                {
+                    let mut is_advanced = false;
+                    for request in Arc::make_mut(&mut requests) {
+                        let conflicts = &self.context.archived_conflicts;
+                        is_advanced |=
+                            Box::pin(conflicts.advance_write(&self.context, request)).await?;
+                    }
+                    if !is_advanced {
+                        return Err(error);
+                    }
+                }
+                output => break output?,
+            }
+        };
+        if let Some(request) = requests.iter().find(|it| matches!(it.intent, Intent::Lance { .. }))
+        {
+            renumber_if_due(&self.handle, request.table_id).await;
+        }
+        Ok(output)
     }
 
     /// How long after the previous log entry that of `request` may be. A write that has spent long
@@ -434,7 +494,11 @@ impl Leader {
         let _guard = self.archive_lock.lock().await;
         self.check_recovered()?;
         claim_bucket_for_metadata(&self.handle, is_requested).await?;
-        archive_state(&self.handle).await
+        let archive = async {
+            archive_state(&self.handle).await?;
+            truncate_histories(&self.handle).await
+        };
+        self.backlog.run_archive(archive).await
     }
 
     async fn run_archiver(self: Arc<Self>) {
@@ -450,7 +514,11 @@ impl Leader {
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         ticks.reset();
         loop {
-            ticks.tick().await;
+            tokio::select! {
+                biased;
+                _ = ticks.tick() => {}
+                () = self.backlog.wait_for_demand() => {}
+            }
             if let Err(error) = self.write_archive(false).await {
                 tracing::warn!(%error, "cannot archive");
             }

@@ -1,15 +1,18 @@
 //! Commit sequencing, change feed, placement, archive and cleanup.
 
 mod archive;
+mod archived_conflicts;
 mod archiver;
 mod bucket_guard;
 mod bucket_state;
 mod cleanup;
 mod clock;
+mod command_order;
 mod config;
 mod context;
 mod feed;
 mod forced_recovery;
+mod history_budget;
 mod inspection;
 mod isolation;
 mod leader;

@@ -313,6 +313,7 @@ impl CatalogNode {
             replica,
             raft,
             threads,
+            archived_conflicts: Default::default(),
             contact_count: Default::default(),
         });
         let (leader, failure) = Default::default();

@@ -2,7 +2,9 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use pennon_core::{ErrorKind, Result, TableId, TableInfo, TableState, Version, ensure, error};
+use pennon_core::{
+    ErrorKind, Result, TableId, TableInfo, TableState, TransactionId, Version, ensure, error,
+};
 use pennon_proto::catalog::{Query, QueryResult, VersionInfo, VersionRange};
 
 use crate::{
@@ -42,9 +44,13 @@ pub(crate) async fn answer_query(context: &Context, query: Query) -> Result<Quer
             QueryResult::TableStatus(TableView::new(context, table_id)?.table.get_status())
         }
         Query::Conflicts { table_id, base_version, keys, row_ids } => {
-            let history = TableView::new(context, table_id)?.table.history.clone();
-            let check_conflicts = move || history.check_conflicts(base_version, &keys, &row_ids);
-            QueryResult::Conflicts(context.run_blocking(check_conflicts).await??)
+            let check = context.archived_conflicts.check_conflicts(
+                context,
+                table_id,
+                base_version,
+                (keys, row_ids),
+            );
+            QueryResult::Conflicts(check.await?)
         }
         Query::Backfills { table_id, sent_at_ms } => {
             let view = TableView::new(context, table_id)?;
@@ -70,6 +76,9 @@ pub(crate) async fn answer_query(context: &Context, query: Query) -> Result<Quer
         }
         Query::LandedCommit { transaction_id } => {
             QueryResult::LandedCommit(context.replica.state.lock().find_commit(transaction_id))
+        }
+        Query::TransactionsAtKey { key, version } => {
+            QueryResult::TransactionsAtKey(list_transactions_at_key(context, &key, version).await?)
         }
         Query::Versions { table_id, range } => {
             QueryResult::Versions(TableView::new(context, table_id)?.list_versions(range).await?)
@@ -97,6 +106,31 @@ pub(crate) async fn answer_query(context: &Context, query: Query) -> Result<Quer
             })?)
         }
     })
+}
+
+async fn list_transactions_at_key(
+    context: &Context,
+    key: &str,
+    version: Version,
+) -> Result<Vec<TransactionId>> {
+    let state = context.replica.clone_state();
+    let live_tables =
+        state.metadata.tables.values().map(|it| (&it.location, &state.tables[&it.id]));
+    let removed_tables = state.removed_tables.values().map(|it| (&it.location, &it.table));
+    let tables = live_tables.chain(removed_tables).filter(|(location, table)| {
+        key.strip_prefix(*location).is_some_and(|path| path.starts_with('/'))
+            && (Version::FIRST..=table.get_version()).contains(&version)
+    });
+    let tables = Vec::from_iter(tables.map(|(_, table)| table.clone()));
+    drop(state);
+    let mut transaction_ids = Vec::new();
+    for table in tables {
+        match context.archive.load_pin(&table, version).await {
+            Err(error) if error.kind == ErrorKind::VersionNotFound => {}
+            pin => transaction_ids.push(pin?.info.transaction_id),
+        }
+    }
+    Ok(transaction_ids)
 }
 
 impl<'a> TableView<'a> {

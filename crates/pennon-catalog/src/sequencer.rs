@@ -34,7 +34,7 @@ const TABLE_VISIT_PERIOD: Duration = Duration::from_secs(2);
 const EXTRA_TABLE_VISIT_COUNT: usize = 120;
 
 pub(crate) enum Request {
-    Commit(Vec<CommitRequest>, RequestDigest, Option<TableName>, Option<PreparedCommit>),
+    Commit(Arc<Vec<CommitRequest>>, RequestDigest, Option<TableName>, Option<PreparedCommit>),
     Record(Record),
 }
 

@@ -139,9 +139,13 @@ impl Delta {
             + operation_bytes
             + measure_transaction_properties(&change.transaction_properties)
             + fragment_bytes.sum::<usize>()
-            + change.written_keys.get_size_bytes()
-            + size_of_val(change.deleted_rows.as_slice())
+            + self.get_write_set_bytes()
             + size_of_val(change.removed_fragment_ids.as_slice())
+    }
+
+    /// The memory of the keys and the deleted rows, which no state shares.
+    pub fn get_write_set_bytes(&self) -> usize {
+        self.change.written_keys.get_size_bytes() + size_of_val(self.change.deleted_rows.as_slice())
     }
 
     /// Whether the commit may have changed rows that `change` does not list.

@@ -59,8 +59,12 @@ impl Entry {
         }
     }
 
+    pub fn find_decoded_delta(&self) -> Option<&Delta> {
+        if let StoredDelta::Decoded(delta) = &self.delta { Some(delta) } else { None }
+    }
+
     pub fn is_compaction(&self) -> bool {
-        matches!(&self.delta, StoredDelta::Decoded(delta) if delta.operation == Operation::Compaction)
+        self.find_decoded_delta().is_some_and(|delta| delta.operation == Operation::Compaction)
     }
 
     /// The size of the entry, and the part of it that is a decoded delta.

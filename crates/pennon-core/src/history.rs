@@ -189,6 +189,13 @@ impl TableHistory {
         self.deltas.find_size_limit_version(max_bytes)
     }
 
+    /// The deltas other than small writes, oldest first.
+    pub fn iter_large_deltas(&self) -> impl Iterator<Item = &Delta> {
+        let entries = self.iter_entries_after(Version(0));
+        let count = if self.deltas.decoded_bytes == 0 { 0 } else { entries.len() };
+        entries.take(count).filter_map(Entry::find_decoded_delta)
+    }
+
     /// Makes `version`, or the head if that is older, the oldest version.
     pub fn truncate_before(&mut self, version: Version) {
         let Version(version) = version.min(self.head.version);
@@ -254,20 +261,9 @@ impl TableHistory {
                 self.deltas.iter_candidates(base_version, self.head.version, hashes.as_deref());
             entries.filter(|entry| entry.signature.intersects(&signature)).map(Entry::get_delta)
         };
-        let (mut write_set, mut row_result) = (None, Ok(()));
-        for delta in iter_candidates().filter(|delta| !skipped_versions.contains(&delta.version)) {
-            let result = write_set
-                .get_or_insert_with(|| WriteSet::new(keys, row_ids, iter_candidates()))
-                .check_against(&delta, base_version);
-            let conflict = result.as_ref().err().and_then(|error| error.conflict.as_ref());
-            let is_row_conflict =
-                conflict.is_some_and(|it| it.key.is_none() && it.row_id.is_some());
-            match is_row_conflict && !keys.is_empty() {
-                true => row_result = row_result.and(result),
-                false => result?,
-            }
-        }
-        row_result?;
+        let iter_deltas =
+            || iter_candidates().filter(|delta| !skipped_versions.contains(&delta.version));
+        check_deltas(base_version, keys, row_ids, iter_deltas)?;
         ensure!(
             base_version >= self.conflict_floor,
             Expired,
@@ -310,6 +306,28 @@ impl TableHistory {
         let indexes = self.relocations.len() - count..self.relocations.len();
         indexes.map(|index| self.relocations[index].as_ref())
     }
+}
+
+/// The check of [`TableHistory::check_conflicts`]. `iter_deltas` returns the newest first.
+pub fn check_deltas<I: Iterator<Item = Arc<Delta>>>(
+    base_version: Version,
+    keys: &KeyList,
+    row_ids: &[RowId],
+    iter_deltas: impl Fn() -> I,
+) -> Result<()> {
+    let (mut write_set, mut row_result) = (None, Ok(()));
+    for delta in iter_deltas() {
+        let result = write_set
+            .get_or_insert_with(|| WriteSet::new(keys, row_ids, iter_deltas()))
+            .check_against(&delta, base_version);
+        let conflict = result.as_ref().err().and_then(|error| error.conflict.as_ref());
+        let is_row_conflict = conflict.is_some_and(|it| it.key.is_none() && it.row_id.is_some());
+        match is_row_conflict && !keys.is_empty() {
+            true => row_result = row_result.and(result),
+            false => result?,
+        }
+    }
+    row_result
 }
 
 struct WriteSet<'a> {

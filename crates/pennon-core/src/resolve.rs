@@ -127,9 +127,8 @@ fn resolve_write(history: &TableHistory, write: &WriteIntent) -> Result<(Operati
     );
     let mut rows: Vec<DeletedRow> = write.replaced_rows.iter().map(|(_, row)| *row).collect();
     rows.extend(&write.deleted_rows);
-    let row_ids: Vec<RowId> = rows.iter().map(|row| row.row_id).collect();
     let base_version = write.base_version.min(write.resolved_version);
-    history.check_conflicts(base_version, &write.written_keys, &row_ids)?;
+    history.check_conflicts(base_version, &write.written_keys, &write.list_row_ids())?;
     if !write.fragments.is_empty() && write.schema_hash != head.definition.schema_hash {
         let message = format!("the schema changed after base version {base_version}");
         return Err(build_conflict(head.version, message));
@@ -167,7 +166,27 @@ fn follow_relocations(
     if moved_rows.is_empty() {
         return Ok(());
     }
-    for delta in history.iter_relocations_after(resolved_version) {
+    move_rows(&mut moved_rows, history.iter_relocations_after(resolved_version));
+    for (fragment_id, rows) in moved_rows {
+        let state = head.fragments.get(&fragment_id);
+        for row in rows {
+            ensure!(
+                state.is_some_and(|state| row.is_live_in(state)),
+                Expired,
+                "the address of row {} at version {resolved_version} has expired",
+                row.row_id
+            );
+        }
+    }
+    Ok(())
+}
+
+/// `moved_rows` are grouped by their fragment, before and after.
+fn move_rows<'a>(
+    moved_rows: &mut BTreeMap<FragmentId, Vec<&mut DeletedRow>>,
+    relocations: impl Iterator<Item = &'a Delta>,
+) {
+    for delta in relocations {
         let output = delta.change.added_fragments.first().map(|state| &state.fragment);
         let merges = output.into_iter().flat_map(|output| {
             delta.change.removed_fragment_ids.iter().map(|source_id| (*source_id, output.id))
@@ -182,18 +201,27 @@ fn follow_relocations(
             moved_rows.entry(fragment_id).or_default().append(&mut rows);
         }
     }
-    for (fragment_id, rows) in moved_rows {
-        let state = head.fragments.get(&fragment_id);
-        for row in rows {
-            ensure!(
-                state.is_some_and(|state| row.is_live_in(state)),
-                Expired,
-                "the address of row {} at version {resolved_version} has expired",
-                row.row_id
-            );
-        }
+}
+
+impl WriteIntent {
+    /// The row ids that the write replaces or deletes.
+    pub fn list_row_ids(&self) -> Vec<RowId> {
+        let rows = self.replaced_rows.iter().map(|(_, row)| row).chain(&self.deleted_rows);
+        rows.map(|row| row.row_id).collect()
     }
-    Ok(())
+
+    /// Makes `version` the oldest one that the write depends on. No commit up to it may conflict with
+    /// the write, and `relocations` must be all those since the base version, oldest first.
+    pub fn advance_to(&mut self, version: Version, relocations: &[Arc<Delta>]) {
+        let mut moved_rows = BTreeMap::<_, Vec<_>>::new();
+        for row in self.replaced_rows.iter_mut().map(|(_, row)| row).chain(&mut self.deleted_rows) {
+            moved_rows.entry(row.address.fragment_id).or_default().push(row);
+        }
+        let relocations = relocations.iter().map(Arc::as_ref);
+        move_rows(&mut moved_rows, relocations.filter(|it| it.version > self.resolved_version));
+        self.base_version = self.base_version.max(version);
+        self.resolved_version = self.resolved_version.max(version);
+    }
 }
 
 /// Finds the versions that created rows. Consecutive rows of one run take one lookup.

@@ -84,6 +84,10 @@ pub struct HeartbeatReply {
     pub transaction_lifetime_s: u64,
 }
 
+/// A commit request of more bytes may wait for the archive, for up to [`MAX_LARGE_COMMIT_WAIT`].
+pub const LARGE_COMMIT_BYTES: usize = 1 << 20;
+pub const MAX_LARGE_COMMIT_WAIT: std::time::Duration = std::time::Duration::from_secs(20);
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum CommitOperation {
     /// Commits to distinct tables. All land in one log entry, or none does.
@@ -148,6 +152,11 @@ pub enum Query {
         table_id: TableId,
         version: Version,
     },
+    /// The transaction that made `version` in each live or removed table whose directory has `key`.
+    TransactionsAtKey {
+        key: String,
+        version: Version,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -165,6 +174,7 @@ pub enum QueryResult {
     LandedCommit(Option<LandedCommit>),
     Backfills(()),
     BaseState(TableState),
+    TransactionsAtKey(Vec<TransactionId>),
 }
 
 /// The table of a rejection whose request found none. Every request with its id gets that rejection.

@@ -26,7 +26,7 @@ use super::{
     decoded_cache::DecodedCache,
     format::{decode_block, format_object_key},
 };
-use crate::state::{BlockAddress, Pin, Span, TableRecord};
+use crate::state::{BlockAddress, Pin, Span, TableArchive, TableRecord};
 
 const CACHE_BYTES: u64 = 32 << 20;
 /// Maintenance visits the tables in the order of their blocks, so one request serves many of them.
@@ -121,7 +121,7 @@ impl ArchiveReader {
         let mut checkpoint = match table.archive.excerpts.get(&version) {
             Some(address) => self.read_block(*address).await?,
             None => {
-                let span = self.load_span(table, version).await?;
+                let span = self.load_span(&table.archive, version).await?;
                 let (mut checkpoint, deltas): (Checkpoint, _) = futures::try_join!(
                     self.read_block(span.checkpoint),
                     self.read_deltas(table, &span, span.first_version.get_next()..=version)
@@ -163,7 +163,7 @@ impl ArchiveReader {
         {
             return Ok(Arc::new(TableHistory::new(self.load_state(table, version).await?)));
         }
-        let span = self.load_span(table, version).await?;
+        let span = self.load_span(&table.archive, version).await?;
         let (table_id, last_version) = (table.history.get_head().table_id, span.get_last_version());
         let replay_span = async {
             let (checkpoint, deltas): (Checkpoint, _) = futures::try_join!(
@@ -195,6 +195,22 @@ impl ArchiveReader {
         }
         let deltas = table.history.iter_deltas_after(Version(versions.start().0 - 1));
         Ok(deltas.take_while(|delta| versions.contains(&delta.version)).collect())
+    }
+
+    /// The deltas of the segment that holds `version`, or none. They keep their archived table id.
+    pub async fn load_segment(
+        &self,
+        archive: &TableArchive,
+        version: Version,
+    ) -> Result<Vec<Arc<Delta>>> {
+        match self.load_span(archive, version).await {
+            Ok(span) if span.first_version < version => {
+                let index = span.segments.partition_point(|it| it.last_version < version);
+                self.read_block(span.segments[index].address).await
+            }
+            Err(error) if error.kind != ErrorKind::VersionNotFound => Err(error),
+            _ => Ok(Vec::new()),
+        }
     }
 
     /// `None` for the oldest version of a registered table.
@@ -290,7 +306,7 @@ impl ArchiveReader {
         table: &TableRecord,
         versions: RangeInclusive<Version>,
     ) -> Result<Vec<Arc<Delta>>> {
-        match self.load_span(table, *versions.start()).await {
+        match self.load_span(&table.archive, *versions.start()).await {
             Ok(span) if span.first_version < *versions.start() => {
                 self.read_deltas(table, &span, versions).await
             }
@@ -300,12 +316,11 @@ impl ArchiveReader {
     }
 
     /// The oldest span that holds `version`.
-    async fn load_span(&self, table: &TableRecord, version: Version) -> Result<Arc<Span>> {
-        let closed_span =
-            table.archive.closed_spans.iter().find(|span| span.last_version >= version);
+    async fn load_span(&self, archive: &TableArchive, version: Version) -> Result<Arc<Span>> {
+        let closed_span = archive.closed_spans.iter().find(|span| span.last_version >= version);
         let span = match closed_span.filter(|span| span.first_version <= version) {
             Some(closed_span) => Some(self.read_block(closed_span.address).await?),
-            None => table.archive.open_span.clone(),
+            None => archive.open_span.clone(),
         };
         span.filter(|span| (span.first_version..=span.get_last_version()).contains(&version))
             .ok_or_else(|| error!(VersionNotFound, "version {version} is not in the archive"))

@@ -56,6 +56,12 @@ impl CatalogState {
         context: &CommandContext,
     ) -> Result<CommandResult> {
         let clock_ms = self.floors.clock_ms;
+        // The command may have waited since the cache node checked its key.
+        ensure!(
+            !self.is_key_revoked(context.api_key_hash),
+            Unauthenticated,
+            "the API key was revoked during the request"
+        );
         if let Some((name, table_id)) = context.named_table.as_deref() {
             self.check_name_owner(name, Some(*table_id))?;
         }
@@ -116,7 +122,10 @@ impl CatalogState {
                 self.deregister_table(*table_id, *lease_id)?
             }
             Command::RenameTable { table_id, new_name } => {
-                self.get_table(*table_id)?;
+                let table = self.get_table(*table_id)?;
+                if !self.is_replaying_version_3() {
+                    table.check_not_frozen()?;
+                }
                 self.check_new_table_name(new_name)?;
                 self.update_table_info(*table_id, |info| info.name = new_name.clone());
             }

@@ -189,6 +189,9 @@ impl CatalogState {
             finished_at_ms: self.floors.clock_ms,
             end_table_id: TableId(self.next_table_id),
         };
+        if let Some(retention_s) = self.default_retention_s {
+            self.set_default_retention(retention_s);
+        }
     }
 
     /// The live tables of a finished restore, with their latest versions.

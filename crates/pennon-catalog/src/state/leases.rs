@@ -15,6 +15,12 @@ const RESERVED_LEASE_COUNT: usize = 100;
 const MAX_TOTAL_LEASE_COUNT: usize = 3000;
 
 impl CatalogState {
+    pub(super) fn is_key_revoked(&self, api_key_hash: Option<ApiKeyHash>) -> bool {
+        api_key_hash.is_some_and(|hash| {
+            hash != UNKNOWN_API_KEY_HASH && !self.metadata.api_keys.contains_key(&hash)
+        })
+    }
+
     /// Precedes a renewal or a release, which need the permission that the acquisition needs. The
     /// cache node has checked the permission to read.
     pub(super) fn check_lease_permission(
@@ -61,11 +67,7 @@ impl CatalogState {
         if kind == LeaseKind::Deregistration {
             return Ok(());
         }
-        let is_revoked = |lease: &Lease| {
-            lease.api_key_hash.is_some_and(|hash| {
-                hash != UNKNOWN_API_KEY_HASH && !self.metadata.api_keys.contains_key(&hash)
-            })
-        };
+        let is_revoked = |lease: &Lease| self.is_key_revoked(lease.api_key_hash);
         let is_reader = |lease: &Lease| matches!(lease.kind, LeaseKind::Reader(_));
         leases = leases.into_iter().filter(|(_, lease)| !is_revoked(lease)).collect();
         let own_count = leases.values().filter(|lease| lease.api_key_hash == api_key_hash).count();

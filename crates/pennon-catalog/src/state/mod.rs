@@ -30,7 +30,7 @@ mod stored_object;
 mod table;
 mod version_1_cleanup;
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use imbl::OrdMap;
 use pennon_core::{
@@ -59,7 +59,7 @@ pub(crate) use self::{
     recovery::RecoveryStep,
     removal::{DeregisteredTable, DroppedTable, RemovedTable},
     stored_object::{StoredObject, has_unknown_deletion_file, iter_objects, list_objects},
-    table::{Pin, Retention, TableRecord},
+    table::{MAX_LARGE_DELTA_BYTES, Pin, Retention, TableRecord},
 };
 
 /// Leaves room for a million table ids for each second between the creation of two clusters.
@@ -125,6 +125,8 @@ pub(crate) enum Record {
     Recovery(RecoveryStep),
     /// A new leader's `default_retention_s`.
     SetDefaultRetention(u64),
+    /// Makes an archived version the oldest that each of these tables holds in memory.
+    TruncateHistories(BTreeMap<TableId, pennon_core::Version>),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -239,6 +241,16 @@ impl CatalogState {
             }
             Record::Recovery(step) => self.apply_recovery_step(step),
             Record::SetDefaultRetention(retention_s) => self.set_default_retention(*retention_s),
+            Record::TruncateHistories(versions) => {
+                for (&table_id, &version) in versions {
+                    let table = self.find_archived_table_mut(table_id);
+                    if let Some(table) =
+                        table.filter(|it| it.history.get_oldest_version() < version)
+                    {
+                        table.truncate_history(version);
+                    }
+                }
+            }
             Record::ImportTable(import) => self.import_table(TableImport::clone(import))?,
             Record::Placement { changes, incarnations } => {
                 self.incarnations.extend(incarnations.iter().copied());

@@ -12,6 +12,7 @@ use super::{
     CatalogState, Pin, Retention, TableRecord,
     commands::{CommandContext, check_name, check_properties},
     initial_placement::build_initial_placement,
+    stored_object::{StoredObject, iter_added_objects, list_objects},
     table::Export,
 };
 
@@ -88,6 +89,7 @@ impl CatalogState {
             result.map_err(|cause| error!(InvalidInput, "the history is inconsistent: {cause}"))?;
         }
         if !self.is_replaying_version_3() {
+            table.retention.max_registered_name_ms = find_max_name_ms(registration);
             table.history.date_backfill(table.get_version(), 0);
         }
         if !self.is_replaying_version_1() {
@@ -197,6 +199,19 @@ impl CatalogState {
         );
         Ok(())
     }
+}
+
+/// The highest timestamp in the name of a file that a cluster has written.
+fn find_max_name_ms(
+    Registration { tagged_states, oldest_state, deltas, .. }: &Registration,
+) -> u64 {
+    let objects = tagged_states.iter().chain([oldest_state]).flat_map(list_objects);
+    let objects = objects.chain(deltas.iter().flat_map(|delta| iter_added_objects(&delta.change)));
+    let get_name_ms = |object| match object {
+        StoredObject::Standalone(id) => id.get_timestamp_ms(),
+        _ => 0,
+    };
+    objects.map(get_name_ms).max().unwrap_or(0)
 }
 
 fn build_table_info(

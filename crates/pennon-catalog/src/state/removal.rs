@@ -47,7 +47,7 @@ pub(crate) struct DroppedTable {
     pub expires_at_ms: u64,
     /// A later namespace of the same name may belong to someone else.
     pub is_namespace_dropped: bool,
-    /// Orders the drops that share one tick.
+    /// Orders the drops whatever the clocks, also across a restore. 0 before format version 4.
     #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_4")]
     pub metadata_version: u64,
     /// Whether a table that was dropped later under the name has been purged.
@@ -68,7 +68,7 @@ pub(crate) struct DeregisteredTable {
 
 impl DroppedTable {
     fn get_drop_order(&self) -> (u64, u64) {
-        (self.dropped_at_ms, self.metadata_version)
+        (self.metadata_version, self.dropped_at_ms)
     }
 
     /// Whether an undrop of the name means this table and not `other`. A drop with retention 0 is a

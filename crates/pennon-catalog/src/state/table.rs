@@ -20,7 +20,7 @@ use super::{
 /// An idle table keeps the delta of its head, which its manifest needs, if it lists no more rows.
 const MAX_KEPT_DELTA_ROW_COUNT: usize = 1024;
 /// A bulk load shortens the conflict window of its table to this many bytes of keys and rows.
-const MAX_LARGE_DELTA_BYTES: usize = 512 << 20;
+pub(crate) const MAX_LARGE_DELTA_BYTES: usize = 512 << 20;
 
 /// A version is retained while it is the head or was replaced at or after the horizon.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -44,6 +44,9 @@ pub(crate) struct Retention {
     /// Whether the table was created with the default. Format version 3 did not record it.
     #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_4")]
     pub(super) is_inherited: Option<bool>,
+    /// The highest timestamp in the names of the registered files. Another cluster's time may be ahead.
+    #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_4")]
+    pub(super) max_registered_name_ms: u64,
 }
 
 impl Retention {
@@ -58,6 +61,7 @@ impl Retention {
             fence_version: Version(0),
             extended_at_ms: 0,
             is_inherited: Some(true),
+            max_registered_name_ms: 0,
         }
     }
 
@@ -82,7 +86,8 @@ impl Retention {
 
     /// Whether the name of `object` shows that Pennon wrote it after the registration.
     pub fn is_later_upload(&self, object: &StoredObject) -> bool {
-        matches!(object, StoredObject::Standalone(id) if id.get_timestamp_ms() > self.started_at_ms)
+        let max_registered_ms = self.started_at_ms.max(self.max_registered_name_ms);
+        matches!(object, StoredObject::Standalone(id) if id.get_timestamp_ms() > max_registered_ms)
     }
 
     /// The files that a table was registered with stay until the user has set its retention.

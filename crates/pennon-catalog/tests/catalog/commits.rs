@@ -3,7 +3,10 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use futures::future::{join, join_all};
-use pennon_core::{ErrorKind, FileId, FileLocation, Intent, Version, error};
+use pennon_core::{
+    CompactionIntent, DeletedRow, ErrorKind, FileId, FileLocation, Fragment, FragmentId, Intent,
+    KeyList, RowAddress, RowId, Version, WriteIntent, error,
+};
 use pennon_proto::catalog::Command;
 use tokio::time::timeout;
 
@@ -60,6 +63,60 @@ async fn large_commits_land_and_conflict_beside_small_ones() {
     reader.pass_read_barrier().await.unwrap();
     let head = sink.get_head(table.id).unwrap();
     assert_eq!((head.version, head.count_live_rows()), (Version(24), 900_020));
+}
+
+#[tokio::test]
+async fn base_version_outlasts_the_deltas_that_a_bulk_load_truncates() {
+    let cluster = Cluster::start(1).await;
+    let writer = Writer::connect(&cluster).await;
+    let (client, table) = (&writer.client, writer.create_table("t", None).await);
+    for key in [1, 2] {
+        client.commit(writer.build_key_append(&table, 1, key)).await.unwrap();
+    }
+    let base = writer.get_head(&table).await;
+    let build_delete = |write: WriteIntent| {
+        let (base_version, resolved_version) = (base.version, base.version);
+        writer.build_request(
+            &table,
+            Intent::Write(WriteIntent { base_version, resolved_version, ..write }),
+        )
+    };
+    let source = &base.fragments[&FragmentId(0)].fragment;
+    let compaction = CompactionIntent {
+        read_version: base.version,
+        source_fragment_ids: vec![source.id],
+        fragment: Fragment {
+            files: vec![writer.new_file(FileLocation::Standalone)],
+            ..(**source).clone()
+        },
+    };
+    client.commit(writer.build_request(&table, Intent::Compaction(compaction))).await.unwrap();
+    let winner = client.commit(writer.build_key_append(&table, 1, 3)).await.unwrap();
+    // Each has 30 MB of keys.
+    for index in 0..4 {
+        let mut written_keys = KeyList::default();
+        (0..30_000)
+            .for_each(|key| written_keys.push_bytes(format!("{index}{key:1000}").as_bytes()));
+        client
+            .commit(build_delete(WriteIntent { written_keys, ..Default::default() }))
+            .await
+            .unwrap();
+    }
+    writer.execute(Command::Archive).await.unwrap();
+
+    assert_eq!(client.get_status().await.unwrap().backlog.recent_version_count, 2);
+    let loser = writer.build_key_append(&table, base.version.0, 3);
+    let Intent::Write(write) = &loser.intent else { unreachable!() };
+    let check_result =
+        client.check_conflicts(table.id, base.version, &write.written_keys, &[]).await;
+    for error in [check_result.unwrap_err(), client.commit(loser).await.unwrap_err()] {
+        assert_eq!(error.conflict.unwrap().winning_version, winner.version);
+    }
+    client.commit(writer.build_key_append(&table, base.version.0, 4)).await.unwrap();
+    let address = RowAddress { fragment_id: source.id, offset: 0 };
+    let deleted_rows = vec![DeletedRow { row_id: RowId(0), address }];
+    client.commit(build_delete(WriteIntent { deleted_rows, ..Default::default() })).await.unwrap();
+    assert_eq!(writer.get_head(&table).await.count_live_rows(), 3);
 }
 
 #[tokio::test]

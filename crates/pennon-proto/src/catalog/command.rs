@@ -17,8 +17,8 @@ pub enum LeaseKind {
     Reader(Version),
     /// Suspends compaction of the table.
     Compaction,
-    /// Freezes the table: the catalog refuses commits, changes of tags and exports with `Conflict`,
-    /// and cleanup marks none of its files. It ends any earlier lease of this kind.
+    /// Freezes the table: the catalog refuses commits, renames, changes of tags and exports with
+    /// `Conflict`, and cleanup marks none of its files. It ends any earlier lease of this kind.
     Deregistration,
 }
 

@@ -25,7 +25,7 @@ use super::peers::{
 /// One task drives a connection, which limits it to about one core.
 const CONNECTION_COUNT: usize = 4;
 /// A waiting call probes the peer this often.
-const PROBE_INTERVAL: Duration = Duration::from_millis(500);
+pub(super) const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 const PING_TIMEOUT: Duration = Duration::from_millis(1500);
 const CONNECTION_PING_INTERVAL: Duration = Duration::from_secs(2);
 const PING_RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -129,9 +129,13 @@ impl PeerLink {
     }
 
     async fn wait_for_silence(self: &Arc<Self>) -> Error {
+        // A call that starts during a probe takes its verdict.
+        let mut has_probe = *self.health.borrow() != Health::Answering;
         loop {
-            sleep(PROBE_INTERVAL).await;
-            self.start_probe();
+            if !std::mem::take(&mut has_probe) {
+                sleep(PROBE_INTERVAL).await;
+                self.start_probe();
+            }
             let mut health = self.health.subscribe();
             let verdict = health.wait_for(|health| *health != Health::Probing).await;
             if verdict.is_ok_and(|health| *health == Health::Silent) {
@@ -140,7 +144,7 @@ impl PeerLink {
         }
     }
 
-    fn start_probe(self: &Arc<Self>) {
+    pub fn start_probe(self: &Arc<Self>) {
         let start = |health: &mut Health| {
             let is_idle = *health == Health::Answering;
             *health = if is_idle { Health::Probing } else { *health };

@@ -11,7 +11,7 @@ use pennon_core::{NodeId, Result, ensure, error};
 use pennon_transport::{Body, Channel, Credential, TcpConnector, encode_message};
 use tokio::runtime::Handle;
 
-use super::peer_link::PeerLink;
+use super::peer_link::{PROBE_INTERVAL, PeerLink};
 use crate::CacheConfig;
 
 /// The methods that cache nodes serve to each other.
@@ -84,6 +84,18 @@ impl Peers {
         timeout: Duration,
     ) -> Result<Bytes> {
         self.get_link(node_id)?.call(method, body.into(), timeout).await
+    }
+
+    /// Runs `calls`, which try `node_ids` in turn. If that is slow, all of them are probed at once, so
+    /// that the waits for several silent peers overlap.
+    pub async fn probe_during<T>(&self, node_ids: &[NodeId], calls: impl Future<Output = T>) -> T {
+        let mut calls = std::pin::pin!(calls);
+        if let Ok(result) = tokio::time::timeout(PROBE_INTERVAL, &mut calls).await {
+            return result;
+        }
+        let peer_ids = node_ids.iter().filter(|node_id| **node_id != self.node_id);
+        peer_ids.filter_map(|id| self.get_link(*id).ok()).for_each(|link| link.start_probe());
+        calls.await
     }
 
     /// Those of the extents that `node_id` has cached.

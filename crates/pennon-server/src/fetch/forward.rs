@@ -28,19 +28,22 @@ pub async fn forward_fetch(
     method: u8,
     request: &FetchRequest,
 ) -> Option<Result<Bytes>> {
-    for &node_id in replicas.iter().filter(|node_id| **node_id != fetcher.cluster.info.id) {
-        metrics::counter!("pennon_forwarded_fetches_total").increment(1);
-        match fetcher
-            .cluster
-            .peers
-            .call(node_id, method, encode_message(request).ok()?, FORWARD_TIMEOUT)
-            .await
-        {
-            Err(error) if error.kind.is_transient() => {}
-            result => return Some(result),
+    let forward = async {
+        for &node_id in replicas.iter().filter(|node_id| **node_id != fetcher.cluster.info.id) {
+            metrics::counter!("pennon_forwarded_fetches_total").increment(1);
+            match fetcher
+                .cluster
+                .peers
+                .call(node_id, method, encode_message(request).ok()?, FORWARD_TIMEOUT)
+                .await
+            {
+                Err(error) if error.kind.is_transient() => {}
+                result => return Some(result),
+            }
         }
-    }
-    None
+        None
+    };
+    fetcher.cluster.peers.probe_during(replicas, forward).await
 }
 
 /// Stores the missing rows of shards that this node does not hold, without caching them. `row_ids`

@@ -23,6 +23,7 @@ pub use self::{
     commit::{StagedManifest, commit_staged_manifests, stage_manifest},
     handle::{Handle, RequestGuard, reserve_commit_lock_for_retry},
     peer::handle_peer_request,
+    repeats::select_unmatched_error,
     staged_commits::MAX_FILE_CHECK_AGE,
     translate::commit_transaction,
 };

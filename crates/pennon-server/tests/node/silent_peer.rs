@@ -3,7 +3,7 @@
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering},
+        atomic::{AtomicBool, AtomicUsize, Ordering},
     },
     time::Duration,
 };
@@ -19,6 +19,7 @@ use crate::cluster::{Cluster, NODE_IDS, wait_until};
 #[derive(Default)]
 struct SilentHandler {
     is_answering: AtomicBool,
+    request_count: AtomicUsize,
 }
 
 impl Handler for SilentHandler {
@@ -29,6 +30,7 @@ impl Handler for SilentHandler {
     }
 
     async fn handle(&self, (): &(), _: u8, _: Bytes) -> Result<Body> {
+        self.request_count.fetch_add(1, Ordering::Relaxed);
         if !self.is_answering.load(Ordering::Relaxed) {
             std::future::pending::<()>().await;
         }
@@ -66,4 +68,10 @@ async fn call_to_a_silent_peer_does_not_wait_for_its_timeout() {
     handler.is_answering.store(true, Ordering::Relaxed);
     let recovery = async { while call_peer().await.is_err() {} };
     tokio::time::timeout(Duration::from_secs(60), recovery).await.unwrap();
+
+    // A slow call to another peer has this one probed before its turn.
+    handler.is_answering.store(false, Ordering::Relaxed);
+    handler.request_count.store(0, Ordering::Relaxed);
+    let slow_call = wait_until(|| handler.request_count.load(Ordering::Relaxed) > 0);
+    node.cluster.peers.probe_during(&[id], slow_call).await;
 }

@@ -13,7 +13,10 @@ use super::{
     json::JsonCall,
 };
 use crate::{
-    lance_commit::{StagedManifest, commit_staged_manifests, reserve_commit_lock_for_retry},
+    lance_commit::{
+        StagedManifest, commit_staged_manifests, reserve_commit_lock_for_retry,
+        select_unmatched_error,
+    },
     lance_files::{ObjectPath, get_manifest_key, parse_staging_node_id},
     pages::Schemas,
 };
@@ -210,12 +213,19 @@ async fn commit_versions(
     let (mut manifests, mut versions) = (Vec::<StagedManifest>::new(), Vec::new());
     for (name, request) in requests {
         refuse_branch(request.branch.as_deref())?;
-        let (info, version) =
-            (call.find_table(&name, Permission::Write)?, parse_version(request.version)?);
-        let key = request.manifest_path;
+        let (key, version) = (request.manifest_path, parse_version(request.version)?);
+        let table = call
+            .find_table(&name, Permission::Write)
+            .and_then(|info| Ok((ObjectPath::parse(info.id, &info.location, &key)?, info)));
+        let (path, info) = match table {
+            Err(refusal) if call.services.authorizer.has_write_grant(&call.principal) => {
+                let committer = &call.services.committer;
+                return Err(select_unmatched_error(committer, &key, version, refusal).await);
+            }
+            table => table?,
+        };
         ensure!(
-            ObjectPath::parse(info.id, &info.location, &key)?
-                == ObjectPath::StagedManifest(version),
+            path == ObjectPath::StagedManifest(version),
             InvalidInput,
             "manifest_path {key:?} is not a staged manifest of version {version}"
         );

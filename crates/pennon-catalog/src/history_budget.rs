@@ -1,0 +1,150 @@
+//! Bounds the memory of the keys and deleted rows of recent commits, over all tables.
+//!
+//! A delta stays in memory until it is archived, so a large commit waits while too many bytes are not
+//! archived. Archived deltas beyond a budget are truncated, and [`crate::archived_conflicts`] keeps
+//! them in the conflict window.
+
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+};
+
+use parking_lot::Mutex;
+use pennon_core::{Result, TableId, Version, error};
+use pennon_proto::catalog::MAX_LARGE_COMMIT_WAIT;
+use tokio::{
+    sync::{Notify, OwnedSemaphorePermit, Semaphore},
+    time::timeout,
+};
+
+use crate::{
+    leader_handle::LeaderHandle,
+    state::{CatalogState, Record},
+};
+
+/// Of the requests of large commits. One that is larger still is admitted alone.
+const MAX_UNARCHIVED_BYTES: usize = 96 << 20;
+/// Of the requests that wait for admission. A further one is refused at once.
+const MAX_WAITING_BYTES: usize = 256 << 20;
+/// Commit requests of this size start an archive before its interval has passed.
+const EARLY_ARCHIVE_BYTES: usize = MAX_UNARCHIVED_BYTES / 2;
+/// The budgets for archived deltas, each after the least size of those that it counts. Bulk loads
+/// have their own, so that they truncate no table that has only ordinary commits.
+const ARCHIVED_BUDGETS: [(usize, usize); 2] = [(256 << 10, 64 << 20), (1, 256 << 20)];
+
+/// Permits of `size_bytes`, or all `max_bytes` of them.
+fn count_permits(size_bytes: usize, max_bytes: usize) -> u32 {
+    size_bytes.min(max_bytes) as u32
+}
+
+pub(crate) struct ArchiveBacklog {
+    unarchived_permits: Arc<Semaphore>,
+    waiting_permits: Semaphore,
+    /// Those of the large commits that have been decided since the last archive started.
+    decided_permits: Mutex<Vec<OwnedSemaphorePermit>>,
+    /// Of all commit requests that have been decided since then.
+    decided_bytes: AtomicUsize,
+    needs_archive: Notify,
+}
+
+impl Default for ArchiveBacklog {
+    fn default() -> Self {
+        Self {
+            unarchived_permits: Arc::new(Semaphore::new(MAX_UNARCHIVED_BYTES)),
+            waiting_permits: Semaphore::new(MAX_WAITING_BYTES),
+            decided_permits: Mutex::default(),
+            decided_bytes: AtomicUsize::new(0),
+            needs_archive: Notify::new(),
+        }
+    }
+}
+
+impl ArchiveBacklog {
+    /// Pass the result to [`Self::record_request`].
+    pub async fn admit_large_request(&self, size_bytes: usize) -> Result<OwnedSemaphorePermit> {
+        let count = count_permits(size_bytes, MAX_UNARCHIVED_BYTES);
+        if let Ok(permit) = self.unarchived_permits.clone().try_acquire_many_owned(count) {
+            return Ok(permit);
+        }
+        let wait_for_permit = async {
+            let waiting_count = count_permits(size_bytes, MAX_WAITING_BYTES);
+            let _waiting_permit = self.waiting_permits.try_acquire_many(waiting_count).ok()?;
+            if !self.decided_permits.lock().is_empty() {
+                self.needs_archive.notify_one();
+            }
+            self.unarchived_permits.clone().acquire_many_owned(count).await.ok()
+        };
+        timeout(MAX_LARGE_COMMIT_WAIT, wait_for_permit).await.ok().flatten().ok_or_else(|| {
+            error!(
+                Overloaded,
+                "a commit of {size_bytes} bytes must wait until earlier large commits are archived"
+            )
+        })
+    }
+
+    /// Follows the decision of each commit request.
+    pub fn record_request(&self, size_bytes: usize, permit: Option<OwnedSemaphorePermit>) {
+        let mut is_awaited = false;
+        if let Some(permit) = permit {
+            self.decided_permits.lock().push(permit);
+            is_awaited = self.waiting_permits.available_permits() < MAX_WAITING_BYTES;
+        }
+        let previous_bytes = self.decided_bytes.fetch_add(size_bytes, Relaxed);
+        if is_awaited || previous_bytes + size_bytes >= EARLY_ARCHIVE_BYTES {
+            self.needs_archive.notify_one();
+        }
+    }
+
+    /// Returns when an archive should start before its interval has passed.
+    pub async fn wait_for_demand(&self) {
+        self.needs_archive.notified().await
+    }
+
+    /// `archive` must archive everything that is committed when it starts.
+    pub async fn run_archive(&self, archive: impl Future<Output = Result<()>>) -> Result<()> {
+        let permit_count = self.decided_permits.lock().len();
+        self.decided_bytes.store(0, Relaxed);
+        archive.await?;
+        self.decided_permits.lock().drain(..permit_count);
+        Ok(())
+    }
+}
+
+/// Follows each archive.
+pub(crate) async fn truncate_histories(leader: &LeaderHandle) -> Result<()> {
+    let state = leader.context.replica.clone_state();
+    let versions = leader.context.run_blocking(move || plan_truncation(&state)).await?;
+    if !versions.is_empty() {
+        leader.sequencer.submit_record(Record::TruncateHistories(versions)).await?;
+    }
+    Ok(())
+}
+
+/// The new oldest version of each table that has deltas beyond a budget. The newest deltas stay.
+fn plan_truncation(state: &CatalogState) -> BTreeMap<TableId, Version> {
+    let mut deltas = Vec::new();
+    for (table_id, table) in state.iter_archived_tables() {
+        let archived_version = table.archive.get_last_version();
+        let archived_deltas =
+            table.history.iter_large_deltas().take_while(|it| it.version <= archived_version);
+        deltas.extend(
+            archived_deltas
+                .map(|it| (it.timestamp_ms, it.version, table_id, it.get_write_set_bytes())),
+        );
+    }
+    deltas.sort_unstable();
+    let (mut versions, mut used_bytes) = (BTreeMap::new(), [0; ARCHIVED_BUDGETS.len()]);
+    for (_, version, table_id, size_bytes) in deltas.into_iter().rev() {
+        let index = ARCHIVED_BUDGETS.iter().position(|(min_bytes, _)| size_bytes >= *min_bytes);
+        let Some(index) = index.filter(|_| !versions.contains_key(&table_id)) else { continue };
+        if used_bytes[index] + size_bytes > ARCHIVED_BUDGETS[index].1 {
+            versions.insert(table_id, version);
+        } else {
+            used_bytes[index] += size_bytes;
+        }
+    }
+    versions
+}
