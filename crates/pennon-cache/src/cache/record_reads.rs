@@ -26,12 +26,6 @@ pub enum RecordLookup<T> {
     Miss,
 }
 
-impl<T> RecordLookup<T> {
-    pub fn into_ram_hit(self) -> Option<T> {
-        if let Self::InRam(result) = self { Some(result) } else { None }
-    }
-}
-
 /// Where the records that RAM lacks are on the disk.
 pub struct DiskRead {
     /// The positions of their requests, in the order of the requests' addresses.
@@ -108,6 +102,16 @@ impl PageCache {
         })
     }
 
+    /// Calls `read` with all the records if they are in RAM. It counts no hit, so use it for
+    /// maintenance that reads extents whether or not a request needs them.
+    pub fn peek_records<T>(
+        &self,
+        requests: &[Request],
+        read: impl FnOnce(&[&[u8]]) -> T,
+    ) -> Option<T> {
+        self.ram.peek_records(requests, read)
+    }
+
     /// Performs the `disk_read` that [`Self::locate_records`] returned for `requests`, and calls
     /// `read` with all the records, in the buffers of the disk and in RAM. `None` if one is damaged
     /// or has been evicted meanwhile.
@@ -128,7 +132,7 @@ impl PageCache {
         let ram_requests: SmallVec<[_; 16]> = (requests.iter().zip(&disk_records))
             .filter_map(|(request, record)| record.is_none().then_some(*request))
             .collect();
-        let result = self.ram.reborrow_records(&ram_requests, |ram_records| {
+        let result = self.ram.peek_records(&ram_requests, |ram_records| {
             let mut ram_records = ram_records.iter().copied();
             let records =
                 disk_records.iter().filter_map(|record| record.or_else(|| ram_records.next()));

@@ -170,8 +170,8 @@ impl RamTier {
         self.index.borrow_records(requests, self.disk.is_some(), true, read)
     }
 
-    /// Borrows records whose hits have been counted. `None` if one is absent.
-    pub fn reborrow_records<T>(
+    /// Borrows records without counting hits. `None` if one is absent.
+    pub fn peek_records<T>(
         &self,
         requests: &[(ExtentKey, u32)],
         read: impl FnOnce(&[&[u8]]) -> T,

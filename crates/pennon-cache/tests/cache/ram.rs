@@ -47,8 +47,12 @@ async fn extents_of_any_size_are_returned_whole_and_by_record() {
         for (index, lookup) in lookups {
             assert!(lookup == extent.get_record(index).map_or(Lookup::Miss, Lookup::Hit));
             assert!(lookup == cache.get_record(key, index));
-            let record =
-                cache.locate_records(&[(key, index)], |records| records[0].to_vec()).into_ram_hit();
+            let copy_record = |records: &[&[u8]]| records[0].to_vec();
+            let record = match cache.locate_records(&[(key, index)], copy_record) {
+                pennon_cache::RecordLookup::InRam(record) => Some(record),
+                _ => None,
+            };
+            assert!(record == cache.peek_records(&[(key, index)], copy_record));
             assert!(record.map(Into::into) == extent.get_record(index));
         }
         cache.remove(key);

@@ -114,7 +114,8 @@ impl PageStore {
         }
     }
 
-    /// The keys of a run, if all its rows are in RAM.
+    /// The keys of a run, if all its rows are in RAM. It counts no hit: every merged or pruned fragment
+    /// is read here, and its extents would outlast those that fetches read.
     pub(crate) fn read_keys_in_memory(
         &self,
         source: &RowSource,
@@ -127,7 +128,7 @@ impl PageStore {
             let addresses: Vec<_> =
                 offsets.clone().map(|offset| layout.get_record_address(offset)).collect();
             let extract_keys = |rows: &[&[u8]]| source.extract_keys(rows, offsets.clone());
-            let chunk_keys = self.cache.locate_records(&addresses, extract_keys).into_ram_hit();
+            let chunk_keys = self.cache.peek_records(&addresses, extract_keys);
             let Some(chunk_keys) = chunk_keys.transpose()?.flatten() else { return Ok(None) };
             keys.extend(chunk_keys);
         }
