@@ -1,11 +1,13 @@
 """Commits and listings of Lance handles that have not seen the table's latest versions."""
 
 from concurrent.futures import ThreadPoolExecutor
+from typing import Any
 
 import lance
 import pyarrow as pa
 import pytest
 from cluster import ApiError, RemoteTable
+from lance.namespace import RestNamespace
 from rows import make_rows, scan_keys
 
 LANCE_ERRORS = (OSError, ValueError, RuntimeError)
@@ -20,6 +22,24 @@ def test_page_of_newest_versions_is_complete_after_an_upload(table: RemoteTable)
     lance.fragment.write_fragments(make_rows([1]), dataset)
     versions = [entry["version"] for entry in dataset.versions(limit=500, descending=True)]
     assert versions == list(range(601, 101, -1))
+
+
+def test_column_is_dropped_after_a_race_with_many_appends(table: RemoteTable) -> None:
+    """Lance refuses a Project if the listing of its second attempt is abridged."""
+    table.create(make_rows([0]))
+    table.post("lease/acquire", {"kind": "compaction", "duration_s": 600})
+    keys = iter(range(600))
+
+    class DelayedNamespace(RestNamespace):
+        def create_table_version(self, request: Any) -> Any:
+            with ThreadPoolExecutor(64) as executor:
+                list(executor.map(lambda key: table.insert(make_rows([key])), keys))
+            return super().create_table_version(request)
+
+    namespace = DelayedNamespace(uri=table.api.url, **{"header.x-api-key": table.api.api_key})
+    lance.dataset(namespace_client=namespace, table_id=[table.name]).drop_columns(["text"])
+    assert table.get_version() == 602
+    assert "text" not in table.open_lance().schema.names
 
 
 @pytest.mark.parametrize("upserted_keys", [[1], [0, 1, 2]])

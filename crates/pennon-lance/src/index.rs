@@ -13,8 +13,12 @@ use crate::error::Context;
 const ROW_ID_INDEX_TYPES: [&str; 9] =
     ["bitmap", "btree", "inverted", "json", "labellist", "minhashlsh", "ngram", "rtree", "vector"];
 
-pub(crate) fn build_index_message(index: &Index) -> Result<pb::IndexMetadata> {
+/// A segment that a renumbering has kept gets its version, because a merged segment inherits the
+/// version of its oldest source, and must pass [`check_index_numbering`].
+pub(crate) fn build_index_message(state: &TableState, index: &Index) -> Result<pb::IndexMetadata> {
     let mut message = decode_index_message(index)?;
+    let first_version = state.numbering.first_version.unwrap_or_default();
+    message.dataset_version = message.dataset_version.max(first_version.0);
     if let Some(mut fragment_ids) = index.fragment_ids.clone() {
         // As Lance does: a client reads this section at the offsets of its own staged manifest.
         fragment_ids.optimize();
@@ -70,20 +74,10 @@ pub(crate) fn translate_index(
 
 /// Refuses a new index whose build began before a renumbering. Its coverage, and its row addresses,
 /// would refer to other fragments.
-pub(crate) fn check_index_numbering(
-    parent: &TableState,
-    indices: &[Index],
-    read_version: Version,
-) -> Result<()> {
+pub(crate) fn check_index_numbering(parent: &TableState, indices: &[Index]) -> Result<()> {
     let is_new = |index: &&Index| parent.indices.iter().all(|old| old.uuid != index.uuid);
     for index in indices.iter().filter(is_new) {
-        let get_version = |index| decode_index_message(index).map(|it| Version(it.dataset_version));
-        // A merged segment has the version of its oldest source, which the renumbering has kept.
-        let mut sources = parent.indices.iter().filter(|old| old.name == index.name);
-        let version = match sources.any(|old| get_version(old) == get_version(index)) {
-            true => read_version,
-            false => get_version(index)?,
-        };
+        let version = Version(decode_index_message(index)?.dataset_version);
         ensure!(
             !parent.is_renumbered_after(version),
             InvalidInput,

@@ -124,7 +124,8 @@ fn encode_manifest_file(
 ) -> Result<Bytes> {
     let mut file = Vec::new();
     if !state.indices.is_empty() {
-        let indices = state.indices.iter().map(build_index_message).collect::<Result<_>>()?;
+        let indices = state.indices.iter().map(|index| build_index_message(state, index));
+        let indices = indices.collect::<Result<_>>()?;
         let section = pb::IndexSection { indices }.encode_to_vec();
         message.index_section = Some(append_section(&mut file, &[&section])?);
     }

@@ -1,6 +1,7 @@
 """pylance and boto3, through the gateway and straight on the bucket."""
 
 import contextlib
+import dataclasses
 import os
 import subprocess
 import sys
@@ -102,6 +103,15 @@ def build_table_options(cluster, name="t", url=None):
 
 def open_dataset(cluster, name="t", version=None):
     return lance.dataset(version=version, **build_table_options(cluster, name))
+
+
+def append_fragment(dataset, rows, fragment_id):
+    """Appends `rows` as the fragment `fragment_id`, after which the table's ids continue."""
+    (fragment,) = lance.fragment.write_fragments(
+        rows, dataset, storage_options=dataset.latest_storage_options()
+    )
+    operation = lance.LanceOperation.Append([dataclasses.replace(fragment, id=fragment_id)])
+    lance.LanceDataset.commit(dataset, operation, dataset.version)
 
 
 def connect_gateway(cluster, name="t"):

@@ -26,7 +26,7 @@ use pennon_core::{
     DeletedRow, FragmentId, Intent, KeyList, Result, TableState, Version, ensure, error,
     format_key, layout::FileNamer,
 };
-pub use permissions::check_data_replacement;
+pub use permissions::{check_data_replacement, has_unknown_read_version};
 pub use rebase::{RowTransaction, translate_row_transaction};
 
 use self::{
@@ -158,7 +158,7 @@ pub async fn translate_manifest(
     if is_restore {
         change.restores_old_numbering = parent.is_renumbered_after(base.version);
     } else {
-        check_index_numbering(parent, &state.indices, permissions.read_version)?;
+        check_index_numbering(parent, &state.indices)?;
     }
     if state.definition.has_stable_row_ids && !is_restore {
         check_row_ids(parent, &state, &change)?;
@@ -200,10 +200,12 @@ pub async fn translate_manifest(
         change.removed_fragment_ids.clear();
     }
     let keeps_other_rows = written.fragment_ids.len() < state.fragments.len();
+    let dependency_version =
+        permissions.find_dependency_version(&base, &state, manifest.is_writer_gap_aware())?;
     let (parent_version, transaction) = (parent.version, manifest.transaction);
     Ok(TranslatedCommit {
         intent: Intent::Lance { parent_version, change, transaction, is_row_level },
-        dependency_version: permissions.find_dependency_version(&base, &state)?,
+        dependency_version,
         new_keys: if keeps_other_rows { written.keys } else { KeyList::default() },
         released_rows: ReleasedRows::AbsentFrom { state, read_fragment_ids: written.fragment_ids },
     })

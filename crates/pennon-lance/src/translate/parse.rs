@@ -53,6 +53,15 @@ impl ParsedManifest {
         Ok(Self { transaction, message, message_offset: message_offset as usize, indices })
     }
 
+    /// Whether the writer checks an edit or an index against versions that its listing lacks.
+    pub fn is_writer_gap_aware(&self) -> bool {
+        const FIRST_GAP_AWARE_RELEASE: u64 = 15;
+        self.message.writer_version.as_ref().is_some_and(|writer| {
+            let major_version = writer.version.split('.').next().and_then(|it| it.parse().ok());
+            writer.library == "lance" && major_version >= Some(FIRST_GAP_AWARE_RELEASE)
+        })
+    }
+
     /// Declares the primary key of `base` again, if the manifest has its column and declares no key.
     ///
     /// An overwrite takes its schema from the caller's rows, which rarely have Lance's key metadata.

@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 
+use bytes::Bytes;
 use lance_table::{
     format::{
         pb::{self, transaction::Operation},
@@ -14,7 +15,7 @@ use pennon_core::{
 };
 use prost::Message;
 
-use super::{file_fields::collect_field_ids, fragments::find_message};
+use super::{file_fields::collect_field_ids, fragments::find_message, parse::ParsedManifest};
 use crate::{
     definition::decode_definition, error::Context, fragment::build_deletion_message,
     index::decode_index_message,
@@ -32,7 +33,7 @@ pub(super) enum Base {
 #[derive(Default)]
 pub(super) struct Permissions {
     pub base: Base,
-    pub read_version: Version,
+    read_version: Version,
     operation_name: &'static str,
     data_file_paths: HashSet<String>,
     deletion_file_ids: HashSet<u64>,
@@ -241,13 +242,15 @@ impl Permissions {
         &self,
         base: &TableState,
         state: &TableState,
+        is_writer_gap_aware: bool,
     ) -> Result<Option<Version>> {
         match self.operation_name {
-            "Rewrite" | "Merge" | "Project" | "DataReplacement" | "CompositeOperation" => {
-                Ok(Some(self.read_version))
-            }
+            "Append" | "Overwrite" | "Restore" | "ReserveFragments" | "UpdateConfig" => Ok(None),
+            "CreateIndex" if is_writer_gap_aware => Ok(None),
+            // See `has_unknown_read_version`. `check_state` checks the deletion files of a Delete.
+            "Delete" => Ok(None),
             "Update" => self.find_update_read_version(base, state),
-            _ => Ok(None),
+            _ => Ok(Some(self.read_version)),
         }
     }
 
@@ -399,6 +402,15 @@ impl Permissions {
         }
         Ok(())
     }
+}
+
+/// Whether the manifest is of an edit that depends on every version after the one that it read, and
+/// that neither names that version nor was checked by its writer. Lance overwrites the `read_version`
+/// of an Update and of a Delete.
+pub fn has_unknown_read_version(manifest_file: &Bytes) -> Result<bool> {
+    let manifest = ParsedManifest::parse(manifest_file)?;
+    let operation_name = Permissions::from_transaction(&manifest.transaction)?.operation_name;
+    Ok(!manifest.is_writer_gap_aware() && matches!(operation_name, "Update" | "Delete"))
 }
 
 /// Refuses a DataReplacement whose client may not have seen a version below `end_version`. It conflicts

@@ -11,7 +11,7 @@ use futures::future::{join_all, try_join_all};
 use pennon_core::{
     CommitRequest, Error, ErrorKind, Intent, NodeId, Result, TableId, Version, ensure, error,
 };
-use pennon_lance::check_data_replacement;
+use pennon_lance::{DECODED_MANIFEST_FACTOR, check_data_replacement, has_unknown_read_version};
 use pennon_transport::run_detached;
 use tokio::time::{Instant, sleep};
 
@@ -22,7 +22,9 @@ use super::{
     repeats::{check_repeat, derive_transaction_id},
     staged_commits::{PreparedCommit, STAGED_COMMIT_LIFETIME},
     table_source::release_lease,
+    translate::check_retained_versions,
 };
+use crate::runtime::MemoryClass;
 
 /// A Lance client does not repeat `version/create`, so the node waits this long for a leader.
 const CATALOG_TIMEOUT: Duration = Duration::from_secs(25);
@@ -50,6 +52,12 @@ pub async fn stage_manifest(
     manifest: Bytes,
 ) -> Result<()> {
     let (table_id, checked_at) = (staged.table_id, Instant::now());
+    // After a lost race the client lists only newer versions, so this must not wait for its retry.
+    if let Err(error) = check_passed_gaps(committer, handle, staged, &manifest).await {
+        handle.gaps.lock().record_refusal(staged.version);
+        handle.finish_commit(CommitOutcome::Refused);
+        return Err(error);
+    }
     let request = PeerRequest::PrepareCommit { table_id, version: staged.version, manifest };
     let commit = retry_transient_errors(|| async {
         match send_request(committer, committer.cluster.find_primary(table_id), request.clone())
@@ -75,6 +83,26 @@ pub async fn stage_manifest(
     }
     let (memory, key) = (&committer.runtime.memory, staged.key.clone());
     committer.staged_commits.insert(memory, key, commit, handle.clone(), checked_at).await
+}
+
+/// Refuses an edit that may have read a version before an expired one, and does not say which.
+async fn check_passed_gaps(
+    committer: &LanceCommitter,
+    handle: &Handle,
+    &StagedManifest { table_id, version, .. }: &StagedManifest,
+    manifest: &Bytes,
+) -> Result<()> {
+    if version <= Version::FIRST || !handle.gaps.lock().may_precede(version) {
+        return Ok(());
+    }
+    let memory_bytes = manifest.len() * DECODED_MANIFEST_FACTOR;
+    let reservation = committer.runtime.memory.reserve(MemoryClass::Request, memory_bytes).await?;
+    if !has_unknown_read_version(manifest)? {
+        return Ok(());
+    }
+    drop(reservation);
+    let parent_version = Version(version.0 - 1);
+    retry_transient_errors(|| check_retained_versions(committer, table_id, Version(0), parent_version)).await
 }
 
 /// Commits all of `manifests`, each as exactly the version that it names, or none of them.

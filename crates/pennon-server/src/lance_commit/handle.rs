@@ -26,6 +26,7 @@ use super::{
         CATCH_UP_VERSIONS_PER_S, MAX_CATCH_UP_VERSION_COUNT, MIN_CATCH_UP_VERSION_COUNT,
     },
     commit_lock::{Activity, CommitLock, Holder},
+    gaps::{GaplessListing, PassedGaps},
     lock_queue::LockRequest,
     peer::{PeerRequest, send_request},
 };
@@ -77,8 +78,8 @@ impl Default for HandleRegistry {
 impl HandleRegistry {
     pub fn get_handle(&self, handle_id: u64, table_id: TableId) -> Arc<Handle> {
         let create_handle = || {
-            let (activity, state, lock_request_lock) = Default::default();
-            let handle = Handle { id: handle_id, table_id, activity, state, lock_request_lock };
+            let (activity, state, gaps, lock_request_lock) = Default::default();
+            let handle = Handle { id: handle_id, table_id, activity, state, gaps, lock_request_lock };
             Ok::<_, std::convert::Infallible>(Arc::new(handle))
         };
         let Ok(handle) = self.handles.get_or_insert_with(&handle_id, create_handle);
@@ -110,6 +111,7 @@ pub struct Handle {
     table_id: TableId,
     activity: Arc<Mutex<Activity>>,
     state: Mutex<HandleState>,
+    pub(super) gaps: Mutex<PassedGaps>,
     /// Threads that share the handle share one commit lock.
     lock_request_lock: tokio::sync::Mutex<()>,
 }
@@ -137,7 +139,11 @@ struct HandleState {
 
 impl HandleState {
     /// Lance 15 redoes an edit after any gap, so an edit may catch up for as long as its work took.
+    /// It refuses a drop or a rename of a column after a gap, and those upload no file.
     fn compute_catch_up_version_count(&self) -> u64 {
+        if self.uncommitted_keys.is_empty() {
+            return MAX_CATCH_UP_VERSION_COUNT;
+        }
         let duration = self.data_read_times.map_or(Duration::ZERO, |(first, _)| first.elapsed());
         match (self.has_uploaded_deletions, self.failed_attempt_count) {
             (false, _) => MIN_CATCH_UP_VERSION_COUNT,
@@ -250,7 +256,17 @@ impl Handle {
         is_commit.then(|| Abridgement::new(known_version, version_count, state.manifest_read_count))
     }
 
-    /// Call this before each further page of that listing, which follows `last_version`.
+    /// Call this after [`Self::start_listing`].
+    pub fn start_gapless_listing(&self) -> GaplessListing {
+        self.gaps.lock().start_listing();
+        GaplessListing { is_commit: self.state.lock().has_begun_commit, ..Default::default() }
+    }
+
+    pub fn record_passed_gap(&self, listing: GaplessListing) {
+        self.gaps.lock().insert(listing);
+    }
+
+    /// Call this before each further page of an abridged listing, which follows `last_version`.
     pub fn continue_listing(
         &self,
         abridgement: &mut Abridgement,

@@ -8,6 +8,7 @@
 mod abridgement;
 mod commit;
 mod commit_lock;
+mod gaps;
 mod handle;
 mod lock_queue;
 mod peer;
@@ -21,6 +22,7 @@ use std::sync::Arc;
 pub use self::{
     abridgement::Abridgement,
     commit::{StagedManifest, commit_staged_manifests, stage_manifest},
+    gaps::GaplessListing,
     handle::{Handle, RequestGuard, reserve_commit_lock_for_retry},
     peer::handle_peer_request,
     repeats::select_unmatched_error,

@@ -46,7 +46,7 @@ pub(super) async fn prepare_staged_manifest(
             let commit = translate_manifest(&parent, manifest, source.clone()).await?;
             if let Some(read_version) = commit.dependency_version.filter(|it| *it < parent.version)
             {
-                check_retained_versions(&source.committer, &parent, read_version).await?;
+                check_retained_versions(&source.committer, table_id, read_version, parent.version).await?;
             }
             let mut key_check = check_new_keys(&source, &commit).await;
             // Lance redoes a `merge_insert` only if the schema of its own handle declares the key.
@@ -67,21 +67,22 @@ pub(super) async fn prepare_staged_manifest(
     committer.runtime.background.run(prepare).await
 }
 
-/// Fails if a version between `read_version` and `parent` has expired.
-async fn check_retained_versions(
+/// Fails if a version between `read_version` and `parent_version` has expired.
+pub(super) async fn check_retained_versions(
     committer: &LanceCommitter,
-    parent: &TableState,
+    table_id: TableId,
     read_version: Version,
+    parent_version: Version,
 ) -> Result<()> {
     /// Versions expire oldest first, and only tags and leases keep any among the expired ones.
     const MAX_CHECKED_VERSION_COUNT: u64 = 1000;
-    let version_count = (parent.version.0 - read_version.0).min(MAX_CHECKED_VERSION_COUNT);
+    let version_count = (parent_version.0 - read_version.0).min(MAX_CHECKED_VERSION_COUNT);
     let range = VersionRange {
         after: Some(read_version),
         limit: version_count as usize,
         is_descending: false,
     };
-    let versions = committer.cluster.catalog.list_versions(parent.table_id, range).await?;
+    let versions = committer.cluster.catalog.list_versions(table_id, range).await?;
     ensure!(
         versions.last().is_some_and(|last| last.version.0 == read_version.0 + version_count)
             && versions.len() == range.limit,

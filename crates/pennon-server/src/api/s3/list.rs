@@ -9,7 +9,7 @@ use pennon_transport::read_unix_time_ms;
 use serde::{Deserialize, Serialize};
 
 use super::{caller::Caller, read::compute_e_tag};
-use crate::lance_commit::Abridgement;
+use crate::lance_commit::{Abridgement, GaplessListing};
 use crate::lance_files::{
     ListingSnapshot, REFS_DIRECTORY, TAG_SUFFIX, TAGS_DIRECTORY, VERSIONS_DIRECTORY,
     VIRTUAL_FILE_DIRECTORIES, VirtualFiles, get_manifest, get_manifest_key, get_tag_file,
@@ -50,6 +50,7 @@ pub(super) struct Cursor {
     pub start_after: Option<String>,
     pub snapshot: Option<ListingSnapshot>,
     pub abridgement: Option<Abridgement>,
+    pub gapless_listing: Option<GaplessListing>,
 }
 
 impl Cursor {
@@ -68,6 +69,7 @@ pub(super) struct Listing {
     /// Present if the listing includes virtual files.
     pub snapshot: Option<ListingSnapshot>,
     pub abridgement: Option<Abridgement>,
+    pub gapless_listing: Option<GaplessListing>,
     pub objects: Vec<ListedObject>,
     pub common_prefixes: Vec<String>,
     /// The next page starts after this string.
@@ -85,7 +87,7 @@ struct Page {
 pub(super) async fn list_objects(
     caller: &Caller,
     prefix: &str,
-    Cursor { start_after, mut snapshot, mut abridgement }: Cursor,
+    Cursor { start_after, mut snapshot, mut abridgement, mut gapless_listing }: Cursor,
     delimiter: Option<&str>,
     max_key_count: usize,
 ) -> Result<Listing> {
@@ -103,6 +105,7 @@ pub(super) async fn list_objects(
     if let (Some(handle), VERSIONS_DIRECTORY, None) = (&caller.handle, relative_prefix, start_after)
     {
         abridgement = handle.start_listing(&caller.services.committer).await;
+        gapless_listing = Some(handle.start_gapless_listing());
     }
     let mut pages = Vec::new();
     let is_grouped = delimiter == Some("/") && !relative_prefix.contains('/');
@@ -127,7 +130,7 @@ pub(super) async fn list_objects(
         let newer_key = max_version
             .map(|version| get_manifest_key(&caller.info, Version(version.0.saturating_add(1))));
         let start_after = start_after.max(newer_key.as_deref());
-        pages.push(list_manifests(caller, start_after, abridgement.as_mut()).await?);
+        pages.push(list_manifests(caller, start_after, abridgement.as_mut(), &mut gapless_listing).await?);
     }
     if overlaps(TAGS_DIRECTORY) {
         pages.push(list_tags(caller, max_version).await?);
@@ -150,7 +153,7 @@ pub(super) async fn list_objects(
         listing.continuation_key =
             start_version.map(|version| get_manifest_key(&caller.info, version));
     }
-    Ok(Listing { snapshot, abridgement, ..listing })
+    Ok(Listing { snapshot, abridgement, gapless_listing, ..listing })
 }
 
 async fn take_snapshot(caller: &Caller) -> Result<ListingSnapshot> {
@@ -262,6 +265,7 @@ async fn list_manifests(
     caller: &Caller,
     start_after: Option<&str>,
     mut abridgement: Option<&mut Abridgement>,
+    gapless_listing: &mut Option<GaplessListing>,
 ) -> Result<Page> {
     let Caller { services, info, .. } = caller;
     if !info.is_created && !caller.read_current_info().await?.is_created {
@@ -304,6 +308,16 @@ async fn list_manifests(
     let range = VersionRange { after, limit, is_descending: true };
     let mut versions = services.cluster.catalog.list_versions(info.id, range).await?;
     let mut last_version = versions.get(limit - 1).map(|last| last.version);
+    if let (Some(handle), Some(listing)) = (handle, gapless_listing.as_mut()) {
+        match listing.count_consecutive_versions(after, &versions) {
+            0 => gapless_listing.take().into_iter().for_each(|it| handle.record_passed_gap(it)),
+            version_count => {
+                versions.truncate(version_count);
+                last_version = versions.last().map(|last| last.version);
+                last_version.take_if(|last| *last == Version::FIRST);
+            }
+        }
+    }
     if let Some(abridgement) = abridgement.filter(|abridgement| abridgement.is_started()) {
         let head = services.tables.get_table_state(&table, abridgement.head_version).await?;
         abridgement.filter_versions(&mut versions, &head);
@@ -330,6 +344,9 @@ async fn list_manifests(
         }
     });
     let objects: Vec<_> = objects.buffered(concurrency).try_collect().await?;
+    if let Some(handle) = handle.filter(|_| objects.contains(&None)) {
+        gapless_listing.take().into_iter().for_each(|it| handle.record_passed_gap(it));
+    }
     Ok(Page { objects: objects.into_iter().flatten().collect(), last_key })
 }
 

@@ -250,7 +250,8 @@ impl S3 for Gateway {
             is_truncated: Some(listing.continuation_key.is_some()),
             next_continuation_token: listing.continuation_key.map(|key| {
                 let (snapshot, abridgement) = (listing.snapshot, listing.abridgement);
-                Cursor { start_after: Some(key), snapshot, abridgement }.format_token()
+                let gapless_listing = listing.gapless_listing;
+                Cursor { start_after: Some(key), snapshot, abridgement, gapless_listing }.format_token()
             }),
             ..Default::default()
         }))
