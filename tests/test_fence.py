@@ -166,7 +166,11 @@ def test_direct_tag_or_branch_is_a_fork_that_stops_cleanup(
     with pytest.raises(ApiError, match=rf"forked: .*/{ref_name}\.json"):
         table.post("deregister")
 
-    (dataset.branches if ref_kind == "branch" else dataset.tags).delete(ref_name)
+    if ref_kind == "branch":
+        key = f"{plain_table.location}/_refs/branches/{ref_name}.json"
+        cluster.connect_store().delete_object(Bucket="pennon", Key=key)
+    else:
+        dataset.tags.delete(ref_name)
     wait_for_data_deletion(cluster, plain_table)
     table.post("deregister")
 

@@ -114,5 +114,8 @@ def test_location_that_a_uri_would_change_is_refused(
     for entry in store.list_objects_v2(Bucket=bucket, Prefix=f"{table.name}/source/")["Contents"]:
         data = store.get_object(Bucket=bucket, Key=entry["Key"])["Body"].read()
         store.put_object(Bucket=bucket, Key=entry["Key"].replace("source", directory), Body=data)
+    plain_table = PlainTable(cluster, f"{table.name}/{directory}")
+    objects = plain_table.list_objects()
     with pytest.raises(ApiError, match=r"InvalidInput.*location"):
-        table.post("register", {"location": f"{table.name}/{directory}"})
+        table.post("register", {"location": plain_table.location})
+    assert plain_table.list_objects() == objects

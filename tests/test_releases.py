@@ -4,13 +4,14 @@ import json
 import shutil
 import tarfile
 from collections.abc import Iterator
+from functools import partial
 from pathlib import Path
 from typing import Any
 
 import pyarrow as pa
 import pytest
 from bucket import find_plain_table
-from cluster import Api, ApiError, Cluster, RemoteTable, erase_catalog, start_cluster
+from cluster import Api, ApiError, Cluster, RemoteTable, erase_catalog, start_cluster, wait_until
 from release_fixture import FAST_STORE, describe_version, list_tags, list_versions, run_command
 from rows import make_rows, make_vector
 
@@ -100,6 +101,9 @@ def check_fences(cluster: Cluster) -> None:
         plain_table.wait_for_version(fenced_version)
         with pytest.raises(OSError, match="cannot be written"):
             plain_table.write(make_rows([1]), "append")
+    for name in ["in_log$registered_unchanged", "in_log$edited"]:
+        plain_table = find_plain_table(cluster, RemoteTable(cluster.api, name))
+        wait_until(partial(plain_table.list_objects, "_refs/branches/"), f"{name} has a guard")
 
 
 def check_cluster(cluster: Cluster, api_keys: dict[str, str], tables: dict[str, Any]) -> None:

@@ -9,7 +9,7 @@ newer column. An index of a dropped column made filtered scans fail, also from p
 
 **Fix:** Such a commit is refused unless every version after its read version is retained. For an Update that
 version is in its deletion files, and one that lacks a column of the rows that it replaces needs the whole
-history. Any other Update without a deletion file has no known read version, and is not checked. A new index
+history. [Any other Update](expired-column-update.md) is judged by its listing. A new index
 must name fields of the schema, and a new file must not hold a column under the id that it had before a cast.
 
 **Tests:** The cases `expired_schema_change_loses_column` and `index_of_removed_field_breaks_table`, and

@@ -7,7 +7,8 @@
 **Cause:** pylance declares the name, and sends nothing when its write fails.
 
 **Fix:** None was built. The server cannot tell a failed writer from a slow one, and accepting a second
-`declare` would end its meaning as a reservation.
+`declare` would end its meaning as a reservation. A timeout would not help the repeat of the case, which comes at
+once, and pylance's `declare` is the same request as that of a program that reserves a name.
 
 **Tests:** The case `failed_create`, an expected failure.
 

@@ -1,4 +1,4 @@
-# Old Lance releases ignored the fence
+# Old Lance releases ignored the fence (open before Lance 3)
 
 Found by a model testing older pylance releases. pylance 11 committed a delete or a restore straight in the
 bucket, and the cleanup of pylance 11 and 13 deleted files of tagged and live versions.
@@ -10,20 +10,29 @@ bucket, and the cleanup of pylance 11 and 13 deleted files of tagged and live ve
 | Option | Result |
 |---|---|
 | A tag on an old manifest | Not built. It stops only a cleanup with default options, and no commit |
-| A malformed branch file | Not built. From Lance's source, it stops every cleanup from release 3 on, but no commit, and it is one more object that a late PUT can revive |
+| A malformed branch file | Added later, as the cleanup guard. It stops no commit |
 | The reader flag `1<<8` | Not built. Lance 12 and 13 know it, and their cleanup deletes |
 | The reader flag `1<<11` | Chosen. It only declares a capability, and a table's definition never stores it |
 
-Lance's cleanup checks no flag of the manifests that it reads, so a handle of Lance 13 on a version from
-before the registration can still delete files. `deploy/direct-reader-policy.json` stops that. On MinIO, an
-identity with that policy read a table, its commit was
-refused, and its cleanup deleted nothing.
+The cleanup of Lance 13 checks no flag of the manifests that it reads, so a handle on a version from before the
+registration, or on an export of release 16d2364, still deleted files. A directory with such a manifest now gets a
+**cleanup guard**, a malformed branch file. pylance 3, 6, 11 and 13 failed on it and deleted nothing.
 
-An export of release 16d2364 that is no longer the newest has no reader flag either. The malformed branch file
-would cover both, and is still to be tried.
+- A registration writes it once the table has its id, and a deregistration before its writable manifests. Each
+  process checks it at its first export of a table, which covers earlier releases, a restore and a failed PUT.
+- Its name holds the table's id, so a late DELETE cannot remove the guard of the directory's next table.
+- A deregistration deletes it before the fence. The catalog does so after a crash, and again when it forgets a
+  removed table, for a late PUT. A later PUT blocks Lance's cleanup and loses nothing.
+- A valid branch of a missing version would keep branches usable, but by its source the cleanup ignores one.
 
-**Tests.** The four `old_lance_*.py` in `tests/cases/loss`. `old_lance_cleanup_of_earlier_version.py` is an
-expected failure.
+Releases before 3 read no branch file. pylance 0.38, 1 and 2 deleted nothing in the same test, and 0.25 deleted a
+live file. The other objects that its cleanup reads are the tags and the manifests, and a malformed one would
+break `tags.list()` or `versions()` of current Lance. `deploy/direct-reader-policy.json` stops every release. On
+MinIO, an identity with that policy read a table, its commit was refused, and its cleanup deleted nothing.
+
+**Tests.** The `old_lance_*.py` in `tests/cases/loss`, `tests/test_cleanup_guard.py` and `tests/test_releases.py`.
+`old_lance_cleanup_ignores_guard.py` is an expected failure.
 
 **Cost.** Lance 13 and older cannot read an export straight from the bucket. They read through the gateway,
-and read a deregistered table.
+and read a deregistered table. In a guarded directory no release can list or delete branches, so
+`test_direct_tag_or_branch_is_a_fork_that_stops_cleanup` now deletes the branch's file. A registration sends one more GET and PUT.

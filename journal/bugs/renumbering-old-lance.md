@@ -5,10 +5,14 @@
 **Symptom:** A session that outlived a cycle of fragment ids returned one row's `_rowid` for another, and a
 delete by that id removed the wrong row. pylance 11, 12, 13 and 15 pass.
 
-**Cause:** The release evidently caches a fragment's row ids by its id alone.
+**Cause:** Its `RowIdSequenceKey` is the fragment id alone, under the dataset's URI.
 
 **Fix:** None. A reader flag that Lance 10 does not know was tried on renumbered versions. It refused new
 sessions, which are safe, but `checkout_latest` of an open session accepted the version. It was removed.
+
+Refusing renumbered versions to the `User-Agent` `pylance/10` was built next, and the case still failed. Through a
+namespace, pylance 10 and 11 both send `object_store/0.13.2` to the gateway and no such header to the REST API, and
+a `user_agent` in the issued options is sent without the release. It was removed too.
 
 **Tests:** The case `renumbering_confuses_old_lance_session`, an expected failure.
 

@@ -1,6 +1,7 @@
 //! Ids, errors, table state, deltas and conflict rules. This crate does no I/O, reads no clock
 //! and does not import Lance: Lance metadata that Pennon does not interpret is kept as bytes.
 
+pub mod cleanup_guard;
 mod commit;
 mod deleted_runs;
 mod delta;

@@ -59,7 +59,7 @@ pub use schema_change::is_unrelated_schema_change;
 pub use source::{FileSource, WHOLE_FILE_BYTES, disable_read_splitting};
 pub use translate::{
     HistoryTranslator, RowTransaction, TableSource, TranslatedCommit,
-    build_registered_transaction_id, check_data_replacement, check_unique_keys, has_unknown_read_version, translate_manifest,
-    translate_row_transaction,
+    build_registered_transaction_id, check_data_replacement, check_unique_keys,
+    has_unknown_read_version, translate_manifest, translate_row_transaction,
 };
 pub use value_limit::{LimitedSource, ValueLimit};

@@ -30,7 +30,9 @@ with Cluster(*SMALL_CLUSTER) as cluster:
     dataset = open_dataset(cluster)
     options = {"num_partitions": 1, "ivf_centroids": np.zeros((1, 4), np.float32)}
     first_segment, second_segment = (
-        dataset.create_index_uncommitted("vector", "IVF_FLAT", "vector_idx", fragment_ids=[fragment_id], **options)
+        dataset.create_index_uncommitted(
+            "vector", "IVF_FLAT", "vector_idx", fragment_ids=[fragment_id], **options
+        )
         for fragment_id in [0, FIRST_RECYCLED_ID]
     )
     commit_segment(first_segment)

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """pylance 13 opens a version from before the registration straight in the bucket, and runs
 `cleanup_old_versions`. It deletes the data file of an acknowledged append. An export of release
 16d2364 can be opened likewise. With --control it opens the newest version, and is refused.

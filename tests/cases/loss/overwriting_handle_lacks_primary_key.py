@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A LanceDB handle overwrites a keyed table with rows that have no key metadata. Pennon keeps the
 key by changing the staged manifest, but the handle goes on with its own manifest, which has no key.
 Until it loads another writer's version, its `merge_insert` of a key that another client has just

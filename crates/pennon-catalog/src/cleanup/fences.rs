@@ -2,13 +2,15 @@
 
 use bytes::Bytes;
 use pennon_core::{
-    Result, TableId, Version, ensure,
+    Result, TableId, Version,
+    cleanup_guard::{format_guard_prefix, parse_guard_key},
+    ensure,
     manifest_fence::{has_fence, remove_fence},
 };
 use pennon_proto::catalog::Registration;
 use pennon_store::{ObjectInfo, Priority, Store};
 
-use super::Cleaner;
+use super::{Cleaner, deletion::delete_keys};
 use crate::{
     context::Context,
     leader_handle::run_all,
@@ -109,6 +111,7 @@ impl Cleaner<'_> {
         if self.unfenced_table_ids.lock().contains(&table_id) {
             return Ok(());
         }
+        self.delete_cleanup_guards(table_id, &removed.location).await?;
         let (store, head) = (&self.leader.context.store, removed.table.history.get_head());
         let manifests = list_manifests(store, &removed.location, Priority::Maintenance).await?;
         if let Some((_, object)) =
@@ -119,5 +122,18 @@ impl Cleaner<'_> {
         }
         self.unfenced_table_ids.lock().insert(table_id);
         Ok(())
+    }
+
+    /// Keeps that of a table that has been registered at `location` since, which has a higher id.
+    pub(super) async fn delete_cleanup_guards(
+        &self,
+        table_id: TableId,
+        location: &str,
+    ) -> Result<()> {
+        let (store, prefix) = (&self.leader.context.store, format_guard_prefix(location));
+        let objects = store.list(&prefix, Priority::Maintenance).await?;
+        let mut keys: Vec<_> = objects.into_iter().map(|object| object.key).collect();
+        keys.retain(|key| parse_guard_key(location, key).is_some_and(|id| id <= table_id));
+        delete_keys(self.leader, &keys).await
     }
 }

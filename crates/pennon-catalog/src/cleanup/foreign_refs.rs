@@ -3,7 +3,7 @@
 //! Neither needs a commit, so the fence does not refuse them. The catalog does not know which
 //! files they need, so each counts as a fork, and stops the table's cleanup and export.
 
-use pennon_core::{Result, TableId, TableInfo, Version};
+use pennon_core::{Result, TableId, TableInfo, Version, cleanup_guard::parse_guard_key};
 use pennon_store::{Priority, Store};
 use serde::Deserialize;
 
@@ -47,7 +47,7 @@ pub(super) async fn find_foreign_ref(
     for object in store.list(&format!("{location}/_refs/"), Priority::Maintenance).await? {
         let path = object.key[location.len() + 1..].to_owned();
         let Some(stem) = path.strip_suffix(".json") else { continue };
-        if stem.starts_with("_refs/branches/") {
+        if stem.starts_with("_refs/branches/") && parse_guard_key(location, &object.key).is_none() {
             return Ok(Some(path));
         }
         let Some(name) = stem.strip_prefix("_refs/tags/").map(String::from) else { continue };

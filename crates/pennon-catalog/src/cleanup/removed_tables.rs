@@ -45,6 +45,7 @@ impl Cleaner<'_> {
                 "location {location:?} of dropped table {table_id} overlaps that of another table"
             );
             self.delete_own_keys(state, removed).await?;
+            self.delete_cleanup_guards(table_id, location).await?;
             let store = &self.leader.context.store;
             if !store.get_late_write_duration(&format!("{location}/")).is_zero()
                 || self.inherited_purges.contains(&table_id)
@@ -54,6 +55,8 @@ impl Cleaner<'_> {
             }
         } else {
             self.unfence_table(table_id, removed).await?;
+            // The PUT of one may have arrived since the table was unfenced.
+            self.delete_cleanup_guards(table_id, &removed.location).await?;
         }
         self.leader.sequencer.submit_record(Record::ForgetRemovedTable(table_id)).await.map(drop)
     }

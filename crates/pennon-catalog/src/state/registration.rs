@@ -101,7 +101,13 @@ impl CatalogState {
         }
         table.export = Some(Export { version: table.get_version(), objects: Arc::default() });
         let mut info = build_table_info(name, location.clone(), retention_s, properties)?;
-        info.tags = tags.into();
+        // An older version that is not among `tagged_states` has lost its manifest or a file.
+        let is_kept = |version: &Version| {
+            self.is_replaying_version_3()
+                || *version >= oldest_state.version
+                || table.pins.contains_key(version)
+        };
+        info.tags = tags.clone().into_iter().filter(|(_, version)| is_kept(version)).collect();
         for version in table.iter_named_versions(&info).collect::<Vec<_>>() {
             let pin = match table.history.get_delta(version) {
                 Some(delta) => Pin::from_delta(&delta),

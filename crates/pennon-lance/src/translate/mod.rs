@@ -63,6 +63,8 @@ pub struct TranslatedCommit {
     pub new_keys: KeyList,
     /// The versions after it must all be retained: Lance 14 finds no conflict with an expired one.
     pub dependency_version: Option<Version>,
+    /// Whether the client's manifest lacks the primary key of the committed one, which it can load.
+    pub needs_reload: bool,
     /// The rows that may have one of `new_keys`.
     released_rows: ReleasedRows,
 }
@@ -124,10 +126,10 @@ pub async fn translate_manifest(
         Base::Empty => TableState::new_uncommitted(parent.table_id),
         Base::Restored(version) => source.retain_table_state(version).await?,
     };
-    match permissions.base {
-        Base::Empty => manifest.keep_primary_key(parent, false)?,
-        _ => manifest.keep_primary_key(&base, true)?,
-    }
+    let needs_reload = match permissions.base {
+        Base::Empty => manifest.keep_primary_key(parent, false)? && manifest.can_writer_reload(),
+        _ => manifest.keep_primary_key(&base, true).map(|_| false)?,
+    };
     let base_messages = build_state_message(&base, source.get_file_namer())?.fragments;
     let mut state = manifest.build_empty_state(parent)?;
     permissions.check_definition(&base, &state)?;
@@ -206,6 +208,7 @@ pub async fn translate_manifest(
     Ok(TranslatedCommit {
         intent: Intent::Lance { parent_version, change, transaction, is_row_level },
         dependency_version,
+        needs_reload,
         new_keys: if keeps_other_rows { written.keys } else { KeyList::default() },
         released_rows: ReleasedRows::AbsentFrom { state, read_fragment_ids: written.fragment_ids },
     })

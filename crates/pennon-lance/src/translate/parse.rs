@@ -55,28 +55,39 @@ impl ParsedManifest {
 
     /// Whether the writer checks an edit or an index against versions that its listing lacks.
     pub fn is_writer_gap_aware(&self) -> bool {
-        const FIRST_GAP_AWARE_RELEASE: u64 = 15;
-        self.message.writer_version.as_ref().is_some_and(|writer| {
-            let major_version = writer.version.split('.').next().and_then(|it| it.parse().ok());
-            writer.library == "lance" && major_version >= Some(FIRST_GAP_AWARE_RELEASE)
-        })
+        self.find_lance_major_version() >= Some(15)
+    }
+
+    /// Whether the writer loads the committed manifest if the reply to its commit does not locate it.
+    pub fn can_writer_reload(&self) -> bool {
+        self.find_lance_major_version() >= Some(14)
+    }
+
+    fn find_lance_major_version(&self) -> Option<u64> {
+        let writer = self.message.writer_version.as_ref().filter(|it| it.library == "lance")?;
+        writer.version.split('.').next()?.parse().ok()
     }
 
     /// Declares the primary key of `base` again, if the manifest has its column and declares no key.
     ///
     /// An overwrite takes its schema from the caller's rows, which rarely have Lance's key metadata.
-    /// The client keeps that schema for its later commits, in which `has_same_field_ids` holds.
-    pub fn keep_primary_key(&mut self, base: &TableState, has_same_field_ids: bool) -> Result<()> {
-        let Some(name) = &base.definition.primary_key else { return Ok(()) };
+    /// The client may keep that schema for its later commits, in which `has_same_field_ids` holds.
+    /// Returns whether it has declared the key.
+    pub fn keep_primary_key(
+        &mut self,
+        base: &TableState,
+        has_same_field_ids: bool,
+    ) -> Result<bool> {
+        let Some(name) = &base.definition.primary_key else { return Ok(false) };
         let is_key = |field: &Field| {
             field.unenforced_primary_key || field.unenforced_primary_key_position > 0
         };
         let fields = &mut self.message.fields;
         if fields.iter().any(is_key) {
-            return Ok(());
+            return Ok(false);
         }
         let base_fields = decode_definition(&base.definition)?.fields;
-        let Some(key) = base_fields.iter().find(|it| is_key(it)).cloned() else { return Ok(()) };
+        let Some(key) = base_fields.iter().find(|it| is_key(it)).cloned() else { return Ok(false) };
         let index = fields.iter().position(|field| has_same_field_ids && field.id == key.id);
         let has_name = |field: &Field| field.parent_id < 0 && field.name == *name;
         // A cast gives the column a new id at the same position, and may rename it too.
@@ -100,7 +111,7 @@ impl ParsedManifest {
                 .metadata
                 .extend(entries.filter(|(name, _)| name.starts_with(LANCE_UNENFORCED_PRIMARY_KEY)));
         }
-        Ok(())
+        Ok(fields.iter().any(is_key))
     }
 
     /// The manifest's state without its fragments. It never lowers the counters of `parent`.

@@ -133,6 +133,7 @@ pub async fn translate_row_transaction(
         intent: Intent::Write(write),
         new_keys,
         dependency_version: None,
+        needs_reload: false,
         released_rows,
     })
 }

@@ -10,6 +10,7 @@ use pennon_core::{
     TableState, Version, error,
     layout::{FileNamer, get_object_key},
     manifest_fence::remove_fence,
+    names::{check_new_location, check_new_name},
 };
 use pennon_lance::{
     DECODED_MANIFEST_FACTOR, FileSource, HistoryTranslator, TableSchema, TableSource,
@@ -71,6 +72,7 @@ pub async fn register_table(
     let register = async move {
         let registrar = &source.registrar;
         // A refusal after the fence is written would add a version to the directory.
+        check_new_name("table", &name.name).and(check_new_location(&source.location))?;
         let catalog = &registrar.cluster.catalog;
         catalog
             .check_registration(name.clone(), source.location.clone(), properties.clone())
@@ -78,7 +80,12 @@ pub async fn register_table(
         let (registration, fence) = read_registration(&source, name, properties).await?;
         let result = fence_and_register(registrar, registration, &fence).await;
         match &result {
-            Ok(info) => record_fence(&registrar.cluster, info.id, fence).await,
+            Ok(info) => {
+                tokio::join!(
+                    record_fence(&registrar.cluster, info.id, fence),
+                    write_cleanup_guard(registrar, info)
+                );
+            }
             Err(error) if error.kind == ErrorKind::OutcomeUnknown => {}
             Err(error) => withdraw_fence(&source, &fence, error).await.map_err(|cause| {
                 error!(
@@ -118,6 +125,14 @@ async fn record_fence(cluster: &ClusterView, table_id: TableId, Fence { key, ver
     }
 }
 
+async fn write_cleanup_guard(Registrar { runtime, store, .. }: &Registrar, info: &TableInfo) {
+    let mut directory =
+        Directory::new_empty(store, &runtime.memory, &info.location, Priority::Demand);
+    if let Err(error) = directory.write_cleanup_guard(info.id).await {
+        tracing::warn!(table_id = %info.id, %error, "the first export will write the cleanup guard");
+    }
+}
+
 /// Leaves the directory as writable as it was. The manifest at the fence's key may be another writer's.
 async fn withdraw_fence(source: &BucketTable, fence: &Fence, error: &Error) -> Result<()> {
     let (Registrar { runtime, store, .. }, priority) = (&*source.registrar, Priority::Demand);
@@ -151,6 +166,7 @@ async fn read_registration(
     else {
         return Err(error!(TableNotFound, "{location:?} has no manifest in _versions/"));
     };
+    let stored_keys = directory.list_file_keys().await?;
     let concurrency = (MAX_READ_AHEAD_BYTES / max_bytes.max(1)).clamp(1, MAX_READ_CONCURRENCY);
     source.reserve_memory(max_bytes * (concurrency + 2 * DECODED_MANIFEST_FACTOR as u64)).await?;
     let reads = manifests.into_iter().map(|(version, ObjectInfo { key, .. })| {
@@ -179,13 +195,31 @@ async fn read_registration(
                 "an old Lance release wrote it, so its {metadata} may be wrong; {remedy}"
             )));
         }
-        let delta = translator.translate_next(version, &file).await.map_err(name_version)?;
+        let delta = match translator.translate_next(version, &file).await {
+            // Cleanup leaves the manifests and tags of an earlier registration without their files.
+            Err(error)
+                if error.kind == ErrorKind::InvalidInput
+                    && version < head_version
+                    && let Some(key) =
+                        directory.find_missing_file(version, &stored_keys).await? =>
+            {
+                tracing::warn!(%version, key, "a version lacks a file, and is not registered");
+                continue;
+            }
+            delta => delta.map_err(name_version)?,
+        };
         states.push((translator.get_state().clone(), delta));
         head_file = file;
     }
     let schema = TableSchema::new(&translator.get_state().definition)?;
     pennon_rows::check_null_row_size(schema.get_arrow_schema())?;
-    directory.check_files_exist(head_version).await?;
+    if let Some(key) = directory.find_missing_file(head_version, &stored_keys).await? {
+        return Err(error!(
+            InvalidInput,
+            "version {head_version} names {key:?}, which is not in the bucket"
+        ));
+    }
+    drop(stored_keys);
     // Lance declares primary keys but does not enforce them.
     check_unique_keys(translator.get_state(), source.clone()).await?;
     let version = Version(head_version.0.saturating_add(1));

@@ -44,6 +44,13 @@ pub struct StagedManifest {
     pub node_id: NodeId,
 }
 
+/// What holds for at least one commit of a batch.
+#[derive(Default)]
+struct BatchSummary {
+    is_backfill: bool,
+    needs_reload: bool,
+}
+
 /// Checks `manifest` and keeps its intent. A lost race is reported by the commit, not here.
 pub async fn stage_manifest(
     committer: &Arc<LanceCommitter>,
@@ -102,18 +109,24 @@ async fn check_passed_gaps(
     }
     drop(reservation);
     let parent_version = Version(version.0 - 1);
-    retry_transient_errors(|| check_retained_versions(committer, table_id, Version(0), parent_version)).await
+    retry_transient_errors(|| {
+        check_retained_versions(committer, table_id, Version(0), parent_version)
+    })
+    .await
 }
 
 /// Commits all of `manifests`, each as exactly the version that it names, or none of them.
+/// Returns whether the client should load a committed manifest instead of keeping its own.
 pub async fn commit_staged_manifests(
     committer: &Arc<LanceCommitter>,
     manifests: Vec<StagedManifest>,
-) -> Result<()> {
+) -> Result<bool> {
     let committer = committer.clone();
     run_detached(async move {
         let result = match submit_commits(&committer, &manifests).await {
-            Err(error) => check_repeat(&committer, &manifests, error).await.map(|()| false),
+            Err(error) => {
+                check_repeat(&committer, &manifests, error).await.map(|()| BatchSummary::default())
+            }
             result => result,
         };
         let finish_commit = |staged: &StagedManifest| {
@@ -134,23 +147,23 @@ pub async fn commit_staged_manifests(
         let fences: Vec<_> =
             creations.map(|it| (committer.writer.fence_new_table)(it.table_id)).collect();
         join_all(fences).await;
-        let has_backfill = result?;
-        if has_backfill {
+        let BatchSummary { is_backfill, needs_reload } = result?;
+        if is_backfill {
             sleep(MAX_CLOCK_LAG).await;
         }
-        Ok(())
+        Ok(needs_reload)
     })
     .await
 }
 
-/// Returns whether one of the commits is a backfill.
 async fn submit_commits(
     committer: &Arc<LanceCommitter>,
     manifests: &[StagedManifest],
-) -> Result<bool> {
+) -> Result<BatchSummary> {
     let catalog = &committer.cluster.catalog;
     let commits =
         try_join_all(manifests.iter().map(|staged| get_prepared_commit(committer, staged))).await?;
+    let needs_reload = commits.iter().any(|commit| commit.needs_reload);
     let (mut requests, mut leases) = (Vec::new(), Vec::new());
     for (staged @ &StagedManifest { table_id, .. }, commit) in manifests.iter().zip(commits) {
         let transaction_id = derive_transaction_id(staged, catalog.get_time_ms());
@@ -168,7 +181,7 @@ async fn submit_commits(
         join_all(leases).await;
     }
     let is_backfill = |request: &CommitRequest| matches!(&request.intent, Intent::Lance { change, .. } if change.is_backfill);
-    result.map(|_| requests.iter().any(is_backfill))
+    result.map(|_| BatchSummary { is_backfill: requests.iter().any(is_backfill), needs_reload })
 }
 
 /// A delayed copy of the batch could otherwise land after an undrop or a thaw. A batch lands whole,

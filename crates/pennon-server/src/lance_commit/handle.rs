@@ -79,7 +79,8 @@ impl HandleRegistry {
     pub fn get_handle(&self, handle_id: u64, table_id: TableId) -> Arc<Handle> {
         let create_handle = || {
             let (activity, state, gaps, lock_request_lock) = Default::default();
-            let handle = Handle { id: handle_id, table_id, activity, state, gaps, lock_request_lock };
+            let handle =
+                Handle { id: handle_id, table_id, activity, state, gaps, lock_request_lock };
             Ok::<_, std::convert::Infallible>(Arc::new(handle))
         };
         let Ok(handle) = self.handles.get_or_insert_with(&handle_id, create_handle);

@@ -31,6 +31,8 @@ pub(super) struct PreparedCommit {
     pub intent: Intent,
     /// Retains the version that the commit restores. The committer releases it.
     pub lease_id: Option<LeaseId>,
+    /// See [`pennon_lance::TranslatedCommit::needs_reload`].
+    pub needs_reload: bool,
 }
 
 struct StagedCommit {
@@ -138,7 +140,7 @@ mod tests {
         let parent = TableState::new_uncommitted(TableId(1));
         let intent = pennon_lance::build_empty_commit(&parent, TransactionId::new(1, 1));
         let (commit, memory) = (
-            PreparedCommit { intent, lease_id: None },
+            PreparedCommit { intent, lease_id: None, needs_reload: false },
             MemoryBudget::open_for_test(192 << 20).await,
         );
         let handle = handle.get_handle(1, TableId(1));

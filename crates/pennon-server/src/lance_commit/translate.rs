@@ -46,7 +46,8 @@ pub(super) async fn prepare_staged_manifest(
             let commit = translate_manifest(&parent, manifest, source.clone()).await?;
             if let Some(read_version) = commit.dependency_version.filter(|it| *it < parent.version)
             {
-                check_retained_versions(&source.committer, table_id, read_version, parent.version).await?;
+                check_retained_versions(&source.committer, table_id, read_version, parent.version)
+                    .await?;
             }
             let mut key_check = check_new_keys(&source, &commit).await;
             // Lance redoes a `merge_insert` only if the schema of its own handle declares the key.
@@ -55,14 +56,15 @@ pub(super) async fn prepare_staged_manifest(
                     "; to replace that row, open the latest version and use merge_insert",
                 );
             }
-            check_next_version(table.get_version(), version).and(key_check).map(|()| commit.intent)
+            check_next_version(table.get_version(), version).and(key_check).map(|()| commit)
         };
-        let intent = translate.await;
+        let commit = translate.await;
         let lease_id = *source.lease_id.lock();
-        if intent.is_err() {
+        if commit.is_err() {
             release_lease(&source.committer, table_id, lease_id).await;
         }
-        Ok(PreparedCommit { intent: intent?, lease_id })
+        let TranslatedCommit { intent, needs_reload, .. } = commit?;
+        Ok(PreparedCommit { intent, lease_id, needs_reload })
     };
     committer.runtime.background.run(prepare).await
 }

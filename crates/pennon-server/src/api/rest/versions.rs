@@ -132,8 +132,10 @@ async fn list_manifests(
 pub(super) async fn create_version(
     JsonCall(call, request): JsonCall<CreateTableVersionRequest>,
 ) -> ApiResult<Json<CreateTableVersionResponse>> {
-    let version =
-        commit_versions(&call, vec![(call.get_table_name(), request)]).await?.pop().map(Box::new);
+    let (mut versions, needs_reload) =
+        commit_versions(&call, vec![(call.get_table_name(), request)]).await?;
+    // The field is optional. Without it, Lance reads the version back, and continues with that manifest.
+    let version = versions.pop().filter(|_| !needs_reload).map(Box::new);
     Ok(Json(CreateTableVersionResponse { version, ..Default::default() }))
 }
 
@@ -156,7 +158,7 @@ pub(super) async fn create_versions(
                 },
             )
         };
-    let versions =
+    let (versions, _) =
         commit_versions(&call, request.entries.into_iter().map(convert_entry).collect()).await?;
     Ok(Json(BatchCreateTableVersionsResponse::new(versions)))
 }
@@ -176,7 +178,8 @@ pub(super) async fn commit_tables(
         }
     };
     let requests = request.operations.into_iter().map(convert_operation).collect::<Result<_>>()?;
-    let results = commit_versions(&call, requests).await?.into_iter().map(|version| {
+    let (versions, _) = commit_versions(&call, requests).await?;
+    let results = versions.into_iter().map(|version| {
         let response =
             CreateTableVersionResponse { version: Some(Box::new(version)), ..Default::default() };
         CommitTableResult { create_table_version: Some(Box::new(response)), ..Default::default() }
@@ -189,10 +192,11 @@ fn parse_table_name(mut components: Vec<String>) -> TableName {
     TableName { namespace: components, name }
 }
 
+/// Also returns the result of [`commit_staged_manifests`].
 async fn commit_versions(
     call: &Call,
     requests: Vec<(TableName, CreateTableVersionRequest)>,
-) -> Result<Vec<TableVersion>> {
+) -> Result<(Vec<TableVersion>, bool)> {
     let table_count = requests.len();
     ensure!(table_count > 0, InvalidInput, "the batch is empty");
     ensure!(
@@ -242,6 +246,6 @@ async fn commit_versions(
         manifests.push(StagedManifest { table_id: info.id, version, key, node_id });
         versions.push(describe_manifest(&info, version, None));
     }
-    commit_staged_manifests(&call.services.committer, manifests).await?;
-    Ok(versions)
+    let needs_reload = commit_staged_manifests(&call.services.committer, manifests).await?;
+    Ok((versions, needs_reload))
 }

@@ -130,7 +130,9 @@ pub(super) async fn list_objects(
         let newer_key = max_version
             .map(|version| get_manifest_key(&caller.info, Version(version.0.saturating_add(1))));
         let start_after = start_after.max(newer_key.as_deref());
-        pages.push(list_manifests(caller, start_after, abridgement.as_mut(), &mut gapless_listing).await?);
+        pages.push(
+            list_manifests(caller, start_after, abridgement.as_mut(), &mut gapless_listing).await?,
+        );
     }
     if overlaps(TAGS_DIRECTORY) {
         pages.push(list_tags(caller, max_version).await?);

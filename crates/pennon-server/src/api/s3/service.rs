@@ -251,7 +251,8 @@ impl S3 for Gateway {
             next_continuation_token: listing.continuation_key.map(|key| {
                 let (snapshot, abridgement) = (listing.snapshot, listing.abridgement);
                 let gapless_listing = listing.gapless_listing;
-                Cursor { start_after: Some(key), snapshot, abridgement, gapless_listing }.format_token()
+                Cursor { start_after: Some(key), snapshot, abridgement, gapless_listing }
+                    .format_token()
             }),
             ..Default::default()
         }))

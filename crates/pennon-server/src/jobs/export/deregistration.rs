@@ -9,7 +9,7 @@
 //! Pennon never both accept commits. After a crash at that point, the catalog removes the fence.
 //!
 //! A store request may arrive late. Those for a key that Lance reuses are conditional. For the
-//! creation of a tag, and for a store that ignores the condition of a DELETE, the call also waits
+//! creation of a tag or a guard, and for a store that ignores the condition of a DELETE, the call also waits
 //! for its own unanswered requests, and the catalog delays an attempt that follows a change of tags.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
@@ -24,6 +24,7 @@ use pennon_store::Priority;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use super::{Directory, Exporter, table_export::TableExport, writer::ManifestRole};
+use crate::lance_files::REFS_DIRECTORY;
 
 /// How long a table stays frozen after the crash of the node that deregisters it.
 const FREEZE_DURATION_S: u64 = 20;
@@ -37,11 +38,12 @@ struct Deregistration {
     lease_id: LeaseId,
 }
 
-/// A directory that only the fence of its head keeps from being a plain Lance table.
+/// A directory that only the fence of its head and its cleanup guards keep from being a plain Lance table.
 struct FencedTable {
     directory: Directory,
     head_version: Version,
     head_timestamp_ms: u64,
+    guard_keys: Vec<String>,
 }
 
 /// Removes the table from the catalog. A call replaces any earlier one that is still running.
@@ -95,9 +97,12 @@ impl Deregistration {
     }
 
     async fn unfence_table(&self, table: Option<FencedTable>) -> Result<()> {
-        let Some(FencedTable { mut directory, head_version, head_timestamp_ms }) = table else {
+        let Some(FencedTable { mut directory, head_version, head_timestamp_ms, guard_keys }) =
+            table
+        else {
             return Ok(());
         };
+        directory.store.delete_many(&guard_keys, directory.priority).await?;
         directory.update_manifest(head_version, |file| remove_fence(&file, head_timestamp_ms)).await
     }
 
@@ -136,6 +141,10 @@ impl Deregistration {
         let versions: BTreeSet<_> =
             tags.values().copied().chain(unfinished_exports).chain([head_version]).collect();
         let stored_keys = export.writer.directory.list_file_keys().await?;
+        // The table outlives a failed attempt, and Lance 13 can open that attempt's writable manifests.
+        if versions.len() > 1 {
+            export.writer.directory.write_cleanup_guard(self.table_id).await?;
+        }
         // It would lead Lance to a writable manifest below the head.
         export.writer.directory.delete_version_hint().await?;
         let (mut written_versions, mut head_timestamp_ms) = (BTreeSet::new(), 0);
@@ -170,7 +179,8 @@ impl Deregistration {
             directory.write_tag(tag, *version, written_versions.contains(version)).await?;
         }
         directory.delete_tags(|name| !tags.contains_key(name)).await?;
-        sleep(directory.store.get_late_write_duration(&directory.format_tag_prefix())).await;
+        let refs_prefix = format!("{}/{REFS_DIRECTORY}", directory.location);
+        sleep(directory.store.get_late_write_duration(&refs_prefix)).await;
 
         // Manifests and tags have fixed keys, which a delayed write or deletion may have changed.
         let stored_keys = directory.list_file_keys().await?;
@@ -194,10 +204,8 @@ impl Deregistration {
             "the manifests or the tags in the bucket changed during the deregistration"
         );
         export.check_no_fork().await?;
-        Ok(Some(FencedTable {
-            directory: export.writer.directory,
-            head_version,
-            head_timestamp_ms,
-        }))
+        let directory = export.writer.directory;
+        let guard_keys = directory.list_cleanup_guard_keys().await?;
+        Ok(Some(FencedTable { directory, head_version, head_timestamp_ms, guard_keys }))
     }
 }

@@ -6,7 +6,9 @@ use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
 use futures::future::try_join_all;
 use pennon_core::{
-    Result, TableState, Version, ensure, error,
+    Result, TableState, Version,
+    cleanup_guard::parse_guard_key,
+    ensure, error,
     manifest_fence::{has_fence, is_generated_manifest, read_timestamp_ms},
 };
 use pennon_lance::{
@@ -60,7 +62,7 @@ impl ManifestKind {
 /// read-only manifest by a shorter one.
 pub(super) type ManifestKinds = HashMap<(Version, u64), ManifestKind>;
 
-pub(super) struct StoredKeys {
+pub struct StoredKeys {
     keys: HashSet<String>,
     reservation: Reservation,
 }
@@ -80,7 +82,7 @@ pub struct Directory {
 
 impl Directory {
     /// The directory of a new table, which needs no listing: a manifest is put only if it is absent.
-    pub(super) fn new_empty(
+    pub fn new_empty(
         store: &Arc<Store>,
         memory: &Arc<MemoryBudget>,
         location: &str,
@@ -158,9 +160,9 @@ impl Directory {
     }
 
     /// Adopts the `kinds` of an earlier listing.
-    pub(super) fn set_kinds(&mut self, mut kinds: ManifestKinds) {
-        kinds.retain(|(version, _), _| self.manifests.contains_key(version));
-        self.kinds = kinds;
+    pub(super) fn set_kinds(&mut self, kinds: ManifestKinds) {
+        self.kinds.extend(kinds);
+        self.kinds.retain(|(version, _), _| self.manifests.contains_key(version));
     }
 
     /// `None` if the bucket has no manifest of `version`. Cleanup may just have deleted it.
@@ -205,7 +207,7 @@ impl Directory {
     }
 
     /// The keys of the data and deletion files in the directory.
-    pub(super) async fn list_file_keys(&self) -> Result<StoredKeys> {
+    pub async fn list_file_keys(&self) -> Result<StoredKeys> {
         let mut stored_keys = StoredKeys {
             keys: HashSet::default(),
             reservation: self.memory.create_empty_reservation(MemoryClass::Request),
@@ -225,17 +227,14 @@ impl Directory {
         Ok(stored_keys)
     }
 
-    pub async fn check_files_exist(&mut self, version: Version) -> Result<()> {
-        let Some((_, keys)) = self.read_file_keys(version).await? else { return Ok(()) };
-        let stored_keys = self.list_file_keys().await?;
-        for key in keys {
-            ensure!(
-                stored_keys.keys.contains(&key),
-                InvalidInput,
-                "version {version} names {key:?}, which is not in the bucket"
-            );
-        }
-        Ok(())
+    /// The key of a data or deletion file of `version` that is not in `stored_keys`.
+    pub async fn find_missing_file(
+        &mut self,
+        version: Version,
+        stored_keys: &StoredKeys,
+    ) -> Result<Option<String>> {
+        let mut keys = self.read_file_keys(version).await?.into_iter().flat_map(|(_, keys)| keys);
+        Ok(keys.find(|key| !stored_keys.keys.contains(key)))
     }
 
     /// The kind of the manifest of `version`, if all its files are in `stored_keys`.
@@ -342,8 +341,9 @@ impl Directory {
     /// Refuses a table with branches, which share files that cleanup would not know to keep.
     pub async fn read_tags(&self) -> Result<BTreeMap<String, Version>> {
         let prefix = format!("{}/{BRANCHES_DIRECTORY}", self.location);
+        let branch_files = self.store.list_page(&prefix, None, self.priority).await?;
         ensure!(
-            self.store.list_page(&prefix, None, self.priority).await?.is_empty(),
+            branch_files.iter().all(|file| parse_guard_key(&self.location, &file.key).is_some()),
             Unsupported,
             "the table has branches, which are not supported"
         );

@@ -15,6 +15,7 @@
 
 mod deregistration;
 mod directory;
+mod guards;
 mod schedule;
 mod table_export;
 mod tags;

@@ -29,6 +29,8 @@ pub(super) struct ExportProgress {
     /// The last version that this process exported, and its objects.
     last_export: Option<(Version, CopyIds)>,
     manifest_kinds: ManifestKinds,
+    /// Whether the directory has a cleanup guard, or needs none.
+    is_guarded: bool,
     pub is_forked: bool,
     /// The store requests of the last attempt.
     pub request_count: usize,
@@ -51,12 +53,14 @@ pub(super) async fn export_archived_version(
     let mut export =
         TableExport::open(exporter, table_id, progress.last_export.as_ref(), Priority::Maintenance)
             .await?;
-    export.writer.directory.read_listing().await?;
-    export
-        .writer
-        .directory
-        .omit_checked_manifests(export.status.exported_version.unwrap_or_default());
-    export.writer.directory.set_kinds(std::mem::take(&mut progress.manifest_kinds));
+    let directory = &mut export.writer.directory;
+    directory.read_listing().await?;
+    if !progress.is_guarded && directory.needs_cleanup_guard().await? {
+        directory.write_cleanup_guard(table_id).await?;
+    }
+    progress.is_guarded = true;
+    directory.omit_checked_manifests(export.status.exported_version.unwrap_or_default());
+    directory.set_kinds(std::mem::take(&mut progress.manifest_kinds));
     let result = async {
         let fork = export.find_fork().await?;
         progress.is_forked = fork.is_some();
@@ -165,7 +169,7 @@ impl<'a> TableExport<'a> {
         self.writer.directory.request_count += 1;
         let path = self.exporter.cluster.catalog.find_foreign_ref(self.info.id).await?;
         Ok(path.map(|path| format!(
-            "a writer put {path} straight into the bucket, and cleanup has stopped to keep its files. Delete that tag or branch, or create the same tag through Pennon"
+            "a writer put {path} straight into the bucket, and cleanup has stopped to keep its files. Delete that file, or create the same tag through Pennon"
         )))
     }
 

@@ -1,0 +1,26 @@
+//! The file that stops Lance's cleanup in a directory that has a manifest without the fence.
+//!
+//! The cleanup of Lance 13 and older checks no flag of the manifests that it reads. It first reads
+//! every branch file, and fails on one that is malformed. The name of a guard holds its table's id,
+//! so a late DELETE cannot remove that of the directory's next table.
+
+use crate::TableId;
+
+const PATH_PREFIX: &str = "_refs/branches/pennon-guard-";
+const PATH_SUFFIX: &str = ".json";
+/// A JSON string, which Lance quotes in its error.
+pub const GUARD_CONTENTS: &str = r#""Pennon manages this table, and deletes its files. Deregister it to clean it up with Lance.""#;
+
+pub fn format_guard_prefix(location: &str) -> String {
+    format!("{location}/{PATH_PREFIX}")
+}
+
+pub fn format_guard_key(location: &str, table_id: TableId) -> String {
+    format!("{}{table_id}{PATH_SUFFIX}", format_guard_prefix(location))
+}
+
+/// The table that wrote `key`, if that is a guard of `location`.
+pub fn parse_guard_key(location: &str, key: &str) -> Option<TableId> {
+    let digits = key.strip_prefix(&format_guard_prefix(location))?.strip_suffix(PATH_SUFFIX)?;
+    digits.parse().ok().map(TableId)
+}
