@@ -138,7 +138,13 @@ pub async fn collect_reply(
         is_miss = true;
         buffer.change_class(MemoryClass::Miss);
         let options = if is_scan { LoadOptions::SCAN } else { LoadOptions::DEMAND };
+        buffer.may_drop_rows = true;
         Box::pin(pages.load_missing_rows(&source, &references, &mut buffer, options, unit)).await?;
+        if !std::mem::take(&mut buffer.may_drop_rows) {
+            Box::pin(pages.copy_cached_rows(&references, &mut buffer, options.admission)).await?;
+            Box::pin(pages.load_missing_rows(&source, &references, &mut buffer, options, unit))
+                .await?;
+        }
     }
     let (rows, reservation) = buffer.finish();
     let rows = ProjectedRows(rows.into_iter());

@@ -99,7 +99,7 @@ impl PageStore {
                         .flat_map(|it| it.0)
                         .map(|&it| references[it].clone())
                         .collect();
-                    self.cache_rows(source, rows, options, unit).await?;
+                    buffer.wait_for_load(self.cache_rows(source, rows, options, unit)).await?;
                 }
             }
             let rows = source.group_rows(chunk.iter().map(|&it| (it, &references[it])));
@@ -108,7 +108,8 @@ impl PageStore {
                 let load_group = |group| self.load_group(group, options, unit);
                 loads.push(try_join_all(groups.iter().map(load_group).collect::<Vec<_>>()));
             }
-            for (rows, groups) in rows.iter().zip(try_join_all(loads).await?) {
+            for (rows, groups) in rows.iter().zip(buffer.wait_for_load(try_join_all(loads)).await?)
+            {
                 for (index, &position) in rows.indexes.iter().enumerate() {
                     let records: Vec<_> =
                         groups.iter().map(|group| group.0[index].clone()).collect();

@@ -1,10 +1,10 @@
 //! Copies of the rows that one request has collected, and the memory that is reserved for them.
 
-use std::{sync::Arc, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use pennon_core::{ErrorKind, Result, ensure, limits::MAX_FETCH_REPLY_BYTES};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use super::schemas::NamedProjection;
 use crate::runtime::{MemoryBudget, MemoryClass, Reservation};
@@ -13,6 +13,8 @@ use crate::runtime::{MemoryBudget, MemoryClass, Reservation};
 const MARGIN_DIVISOR: usize = 8;
 /// A reservation that fails sooner was refused because another was growing, and did not time out.
 const MAX_REFUSAL_DELAY: Duration = Duration::from_secs(1);
+/// A large buffer is released for another request after a load has taken this long.
+const STALL_TIMEOUT: Duration = Duration::from_millis(500);
 
 pub struct RowBuffer {
     rows: Vec<Option<Bytes>>,
@@ -21,6 +23,8 @@ pub struct RowBuffer {
     /// The most that is reserved for rows that have not been read.
     max_bytes: usize,
     reservation: Reservation,
+    /// Whether [`Self::wait_for_load`] may drop the rows. It does so at most once.
+    pub may_drop_rows: bool,
 }
 
 impl RowBuffer {
@@ -35,7 +39,8 @@ impl RowBuffer {
     ) -> Self {
         let reservation = memory.create_empty_reservation(MemoryClass::Reply);
         let max_bytes = MAX_FETCH_REPLY_BYTES.min(memory.get_max_bytes(MemoryClass::Reply));
-        Self { rows: vec![None; row_count], projection, size_bytes: 0, max_bytes, reservation }
+        let rows = vec![None; row_count];
+        Self { rows, projection, size_bytes: 0, max_bytes, reservation, may_drop_rows: false }
     }
 
     /// Waits until `added_bytes` more are reserved than the rows take.
@@ -67,6 +72,22 @@ impl RowBuffer {
             }
             result => result.map(|()| true),
         }
+    }
+
+    /// Awaits `load`. If it stalls while other requests wait for the memory of the rows, drops them.
+    pub async fn wait_for_load<T>(&mut self, load: impl Future<Output = T>) -> T {
+        let mut load = pin!(load);
+        while self.may_drop_rows && self.reservation.is_large() {
+            match timeout(STALL_TIMEOUT, &mut load).await {
+                Ok(result) => return result,
+                Err(_) if self.reservation.is_contended() => {
+                    self.may_drop_rows = false;
+                    self.drop_rows();
+                }
+                Err(_) => {}
+            }
+        }
+        load.await
     }
 
     fn drop_rows(&mut self) {
@@ -109,10 +130,13 @@ impl RowBuffer {
         Ok(())
     }
 
-    /// Stores the rows that are present. The first has the position `start`.
+    /// Stores the rows that are present and that it lacks. The first has the position `start`.
     pub fn store_rows(&mut self, start: usize, rows: Vec<Option<Bytes>>) -> Result<()> {
         let mut rows = (start..).zip(rows).filter_map(|(position, row)| Some((position, row?)));
-        rows.try_for_each(|(position, row)| self.store_row(position, &row))
+        rows.try_for_each(|(position, row)| match self.rows[position] {
+            None => self.store_row(position, &row),
+            Some(_) => Ok(()),
+        })
     }
 
     pub fn list_missing_positions(&self) -> Vec<usize> {

@@ -263,7 +263,7 @@ impl PageStore {
         let mut rows = stream::iter(single_positions.concat())
             .map(load_row)
             .buffer_unordered(LOAD_CONCURRENCY);
-        while let Some((position, row)) = rows.next().await.transpose()? {
+        while let Some((position, row)) = buffer.wait_for_load(rows.next()).await.transpose()? {
             buffer.store_row(position, &row)?;
         }
         let describe_rows = |positions: Vec<usize>| {
@@ -283,7 +283,7 @@ impl PageStore {
                     load.await.map(|extent| (rows, extent))
                 });
             }
-            let Some(load) = loads.next().await else { return Ok(()) };
+            let Some(load) = buffer.wait_for_load(loads.next()).await else { return Ok(()) };
             let (MissingRows { pages, extent, positions }, rows) = load?;
             let mut absent_positions = Vec::new();
             for position in positions {

@@ -582,6 +582,16 @@ impl Reservation {
         self.try_resize(size_bytes).is_ok()
     }
 
+    /// Whether it is in the pool that large hits, misses and writes share.
+    pub fn is_large(&self) -> bool {
+        self.pool_id == PoolId::Large && self.size_bytes > 0
+    }
+
+    /// As [`MemoryBudget::is_pool_contended`].
+    pub fn is_contended(&self) -> bool {
+        self.budget.is_pool_contended(self.class, self.size_bytes)
+    }
+
     /// Does nothing if the reservation is already smaller.
     pub fn shrink_to(&mut self, size_bytes: usize) {
         if size_bytes < self.size_bytes {
