@@ -46,5 +46,5 @@ mimalloc's heap profiler (`MIMALLOC_PROFILE`) showed 55 MB in the connections to
 the size of recent replies, and reqwest has no setting for it. Ranged reads now use hyper directly, with 32 KiB. A connection
 runs on the runtime that opened it, so a shared pool woke the workers 17,000 times a second. Each runtime now has its own pool.
 
-35 to 135 MB are still unexplained, most under overload. That includes the pool, and the 50 MB of the executable offset most of
+The first arena kept its huge pages until [a later fix](bugs/heap-huge-pages.md). 35 to 135 MB were unexplained here, most under overload. That includes the pool, and the 50 MB of the executable offset most of
 the base. The cache still has no floor against it, since a floor would let the process exceed `memory_bytes`.

@@ -28,12 +28,30 @@ pub fn apply_memory_budget(budget_bytes: u64) {
     let delay = PURGE_DELAYS_MS.into_iter().find(|(min_bytes, _)| budget_bytes >= *min_bytes);
     if delay.is_none() {
         LARGE_BLOCKS.set_capacity((budget_bytes / LARGE_BLOCK_DIVISOR) as usize);
+        #[cfg(target_os = "linux")]
+        disable_heap_huge_pages();
     }
     // SAFETY: the values are valid for their options, and no other thread reads those yet.
     unsafe {
         sys::mi_option_set_default(sys::mi_option_allow_thp, delay.is_some().into());
         sys::mi_option_set_default(sys::mi_option_purge_delay, delay.map_or(0, |delay| delay.1));
     }
+}
+
+/// mimalloc maps its first arena before `main`, and requests huge pages for it. The first write to a
+/// free range would make 2 MiB resident, which mimalloc never returns because it has not used them.
+#[cfg(target_os = "linux")]
+fn disable_heap_huge_pages() -> Option<()> {
+    use nix::libc::{MADV_NOHUGEPAGE, madvise};
+    let mappings = std::fs::read_to_string("/proc/self/maps").ok()?;
+    let parse_range = |line: &str| {
+        let mut addresses = line.split(['-', ' ']).map(|it| usize::from_str_radix(it, 16).ok());
+        Some(addresses.next()??..addresses.next()??)
+    };
+    let heap_address = mappings.as_ptr().addr();
+    let arena = mappings.lines().filter_map(parse_range).find(|it| it.contains(&heap_address))?;
+    // SAFETY: the range is mapped, and the advice does not change its contents.
+    (unsafe { madvise(arena.start as *mut _, arena.len(), MADV_NOHUGEPAGE) } == 0).then_some(())
 }
 
 /// Keeps the allocator from stalling a thread for 10 ms or more. See `journal/catalog-threads.md`.
