@@ -18,15 +18,17 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use pennon_cache::PageCache;
 use pennon_core::{Error, Result, ensure, error};
 use pennon_store::Priority;
+use scopeguard::ScopeGuard;
 use tokio::{
     sync::Notify,
     time::{Instant, sleep, timeout},
 };
+
+use super::wait_queue::WaitQueue;
 
 /// The code, thread stacks, metadata and allocator state of an idle process.
 const BASE_BYTES: u64 = 64 << 20;
@@ -109,37 +111,32 @@ const SHARE_COUNT: u64 = 64;
 struct Pool {
     max_bytes: usize,
     used_bytes: AtomicUsize,
-    waiter_count: AtomicUsize,
-    /// Orders the waiters: only its holder waits for `released`.
-    queue: tokio::sync::Mutex<()>,
+    /// The waiters with [`Priority::Demand`].
+    queue: WaitQueue,
     /// The waiters with [`Priority::Prefetch`] and with [`Priority::Maintenance`], and their order.
     background_waiter_counts: [AtomicUsize; 2],
     background_queues: [tokio::sync::Mutex<()>; 2],
     /// Held by the one reservation that waits to grow. Two could wait for each other.
     growth_lock: tokio::sync::Mutex<()>,
+    /// Wakes the first of each background queue.
     released: Notify,
     refused_at: Mutex<Option<Instant>>,
-    /// When the first waiter of `queue` arrived.
-    queued_at: Mutex<Option<Instant>>,
 }
 
 impl Pool {
     fn new(max_bytes: u64) -> Self {
-        let (used_bytes, waiter_count, queue, growth_lock, released, refused_at) =
-            Default::default();
-        let (background_waiter_counts, background_queues, queued_at) = Default::default();
+        let (used_bytes, queue, growth_lock, released, refused_at) = Default::default();
+        let (background_waiter_counts, background_queues) = Default::default();
         let max_bytes = max_bytes as usize;
         Self {
             max_bytes,
             used_bytes,
-            waiter_count,
             queue,
             background_waiter_counts,
             background_queues,
             growth_lock,
             released,
             refused_at,
-            queued_at,
         }
     }
 
@@ -148,44 +145,26 @@ impl Pool {
         self.used_bytes.fetch_update(SeqCst, SeqCst, add).is_ok()
     }
 
-    async fn wait_until(&self, is_growth: bool, try_acquire: impl Fn() -> bool) {
-        let queued_at = Instant::now();
-        let try_acquire = || {
-            *self.queued_at.lock() = Some(queued_at);
-            try_acquire()
-        };
-        self.wait_in_queue(&self.waiter_count, (!is_growth).then_some(&self.queue), try_acquire)
-            .await
-    }
-
     /// Acquires `size_bytes` once no higher priority waits and half of the pool would stay free. A
     /// larger reservation waits until the pool is empty.
     async fn acquire_in_background(&self, size_bytes: usize, priority: Priority) {
         let level = usize::from(priority == Priority::Maintenance);
         let try_acquire = || {
-            let mut counts =
-                self.background_waiter_counts[..level].iter().chain([&self.waiter_count]);
-            counts.all(|count| count.load(SeqCst) == 0)
+            self.queue.count_waiters() == 0
+                && self.background_waiter_counts[..level]
+                    .iter()
+                    .all(|count| count.load(SeqCst) == 0)
                 && self.try_acquire(size_bytes, size_bytes.max(self.max_bytes / 2))
         };
-        let queue = Some(&self.background_queues[level]);
-        self.wait_in_queue(&self.background_waiter_counts[level], queue, try_acquire).await
-    }
-
-    async fn wait_in_queue(
-        &self,
-        waiter_count: &AtomicUsize,
-        queue: Option<&tokio::sync::Mutex<()>>,
-        try_acquire: impl Fn() -> bool,
-    ) {
+        let waiter_count = &self.background_waiter_counts[level];
         waiter_count.fetch_add(1, SeqCst);
-        // Lower priorities may have waited for this queue to empty.
+        // A lower priority may have waited for this queue to empty.
         scopeguard::defer! {
             if waiter_count.fetch_sub(1, SeqCst) == 1 {
-                self.release(0);
+                self.wake_background_waiters();
             }
         }
-        let _queue_guard = OptionFuture::from(queue.map(tokio::sync::Mutex::lock)).await;
+        let _queue_guard = self.background_queues[level].lock().await;
         loop {
             let released = pin!(self.released.notified());
             if try_acquire() {
@@ -195,10 +174,8 @@ impl Pool {
         }
     }
 
-    fn release(&self, size_bytes: usize) {
-        self.used_bytes.fetch_sub(size_bytes, SeqCst);
-        let mut counts = self.background_waiter_counts.iter().chain([&self.waiter_count]);
-        if counts.any(|count| count.load(SeqCst) > 0) {
+    fn wake_background_waiters(&self) {
+        if self.background_waiter_counts.iter().any(|count| count.load(SeqCst) > 0) {
             self.released.notify_waiters();
         }
     }
@@ -251,7 +228,7 @@ impl MemoryBudget {
     /// The share of [`Self::get_max_bytes`] that is not reserved. It is 0 while anyone waits.
     pub fn get_free_share(&self, class: MemoryClass) -> f32 {
         let pool = self.get_pool(self.select_pool(class, usize::MAX));
-        match pool.waiter_count.load(SeqCst) {
+        match pool.queue.count_waiters() {
             0 => 1.0 - pool.used_bytes.load(SeqCst) as f32 / pool.max_bytes as f32,
             _ => 0.0,
         }
@@ -259,14 +236,12 @@ impl MemoryBudget {
 
     /// The waiters with [`Priority::Demand`] for a large reservation of `class`.
     pub fn count_waiters(&self, class: MemoryClass) -> usize {
-        self.get_pool(self.select_pool(class, usize::MAX)).waiter_count.load(SeqCst)
+        self.get_pool(self.select_pool(class, usize::MAX)).queue.count_waiters()
     }
 
     /// How long the first waiter for a large reservation of `class` has waited.
     pub fn get_queueing_delay(&self, class: MemoryClass) -> Duration {
-        let pool = self.get_pool(self.select_pool(class, usize::MAX));
-        let queued_at = pool.queued_at.lock().filter(|_| pool.waiter_count.load(SeqCst) > 0);
-        queued_at.map_or(Duration::ZERO, |queued_at| queued_at.elapsed())
+        self.get_pool(self.select_pool(class, usize::MAX)).queue.get_delay()
     }
 
     /// Waits behind earlier callers. Fails with `LimitExceeded` above [`Self::get_max_bytes`], and
@@ -323,7 +298,7 @@ impl MemoryBudget {
     /// As [`Self::is_contended`], for only the pool that holds a reservation of `size_bytes`.
     pub fn is_pool_contended(&self, class: MemoryClass, size_bytes: usize) -> bool {
         let pool = self.get_pool(self.select_pool(class, size_bytes));
-        pool.waiter_count.load(SeqCst) > 0
+        pool.queue.count_waiters() > 0
             || pool.refused_at.lock().is_some_and(|time| time.elapsed() < CONTENTION_DURATION)
     }
 
@@ -459,6 +434,33 @@ impl MemoryBudget {
         pool.try_acquire(size_bytes, max_bytes.saturating_sub(excess_bytes))
     }
 
+    /// Acquires `size_bytes` in the order of the pool's queue. A cancelled call holds nothing.
+    async fn acquire_in_order(
+        &self,
+        pool_id: PoolId,
+        class: MemoryClass,
+        size_bytes: usize,
+        is_growth: bool,
+    ) {
+        let queue = &self.get_pool(pool_id).queue;
+        let (sequence_number, granted) = queue.add_waiter(class, size_bytes, is_growth);
+        let cancellation_guard = scopeguard::guard((), |()| {
+            let is_granted = !queue.remove_waiter(sequence_number);
+            self.release_bytes(pool_id, if is_granted { size_bytes } else { 0 });
+        });
+        // Memory may have been released before the waiter was added.
+        self.release_bytes(pool_id, 0);
+        granted.await.ok();
+        ScopeGuard::into_inner(cancellation_guard);
+    }
+
+    fn release_bytes(&self, pool_id: PoolId, size_bytes: usize) {
+        let pool = self.get_pool(pool_id);
+        pool.used_bytes.fetch_sub(size_bytes, SeqCst);
+        pool.queue.grant_waiters(|class, size_bytes| self.try_acquire(pool_id, class, size_bytes));
+        pool.wake_background_waiters();
+    }
+
     fn refuse_reservation(&self, class: MemoryClass, size_bytes: usize) -> Error {
         *self.get_pool(self.select_pool(class, size_bytes)).refused_at.lock() =
             Some(Instant::now());
@@ -506,9 +508,8 @@ impl Reservation {
             let (pool, is_growth) = (budget.get_pool(pool_id), held_bytes > 0);
             let growth_guard = is_growth.then(|| pool.growth_lock.try_lock());
             let _growth_guard = growth_guard.transpose().map_err(|_| refuse())?;
-            let acquire = pool.wait_until(is_growth, || {
-                budget.try_acquire(pool_id, class, size_bytes - held_bytes)
-            });
+            let acquire =
+                budget.acquire_in_order(pool_id, class, size_bytes - held_bytes, is_growth);
             Box::pin(timeout(RESERVATION_TIMEOUT, acquire)).await.map_err(|_| refuse())?;
         }
         self.finish_growth(pool_id, held_bytes, size_bytes);
@@ -565,7 +566,7 @@ impl Reservation {
     }
 
     fn try_acquire(&self, pool_id: PoolId, held_bytes: usize, size_bytes: usize) -> bool {
-        (held_bytes > 0 || self.budget.get_pool(pool_id).waiter_count.load(SeqCst) == 0)
+        (held_bytes > 0 || self.budget.get_pool(pool_id).queue.count_waiters() == 0)
             && self.budget.try_acquire(pool_id, self.class, size_bytes - held_bytes)
     }
 
@@ -595,7 +596,7 @@ impl Reservation {
     /// Does nothing if the reservation is already smaller.
     pub fn shrink_to(&mut self, size_bytes: usize) {
         if size_bytes < self.size_bytes {
-            self.budget.get_pool(self.pool_id).release(self.size_bytes - size_bytes);
+            self.budget.release_bytes(self.pool_id, self.size_bytes - size_bytes);
             self.size_bytes = size_bytes;
         }
     }
@@ -689,6 +690,22 @@ mod tests {
         drop(first.await.unwrap());
         drop(second.await.unwrap());
         assert_eq!(budget.count_used_bytes(), 0);
+    }
+
+    #[tokio::test]
+    async fn released_memory_goes_to_all_waiters_without_their_help() {
+        let budget = MemoryBudget::open_for_test(TOTAL_BYTES).await;
+        let holder = budget.reserve(Load, budget.get_max_bytes(Load)).await.unwrap();
+        let mut waiters: Vec<_> = (0..100).map(|_| Box::pin(budget.reserve(Load, 1000))).collect();
+        for waiter in &mut waiters {
+            assert!(poll!(waiter).is_pending());
+        }
+        drop(holder);
+        assert_eq!((budget.count_waiters(Load), budget.count_used_bytes()), (0, 100_000));
+        let last_reservation = waiters.pop().unwrap().await.unwrap();
+        // These are cancelled after their grant.
+        drop(waiters);
+        assert_eq!(budget.count_used_bytes(), last_reservation.get_size_bytes() as u64);
     }
 
     #[tokio::test]

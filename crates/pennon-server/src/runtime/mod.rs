@@ -10,6 +10,7 @@ pub(crate) mod rpc_threads;
 mod shedding;
 mod thread_pool;
 mod transport_memory;
+mod wait_queue;
 
 use std::sync::Arc;
 

@@ -1,0 +1,15 @@
+# Misses were refused far below the store's limit
+
+**Found.** The project's own runs of `bulk-edits.toml` with half its cache failed from 0 to 36% of the fetches, depending on the host. A model traced
+it: nodes refused with "too many loads are waiting" at a fifth of the store's rate limit, often with under 4 of the pool's 30 MB reserved.
+
+**Cause.** The waiters for a pool queued on a mutex, and each took its memory and woke the next. Loads run on threads of low priority that poll
+every 2 ms, so the queue advanced by one load for each wake-up, whatever memory was free. New loads joined it, so it never emptied.
+
+**Fix.** Whoever releases memory grants it to all the waiters that it suffices for (`runtime/wait_queue.rs`).
+
+**Test.** `released_memory_goes_to_all_waiters_without_their_help`.
+
+RESULTS
+
+**Cost.** A release takes a lock while its pool has waiters.
