@@ -122,4 +122,4 @@ So paged keys are fast while their pages stay on the disk, and collapse when the
 |---|---|
 | Build a compacted fragment's directory before rows move to it | In the second run's build. It showed no gain, and was left out |
 | Probe the runs outside directories only for keys that were not found | Not built: of a key that a Lance client wrote twice, it could return the older row |
-| Let the disk evict key pages after all rows | Not tried, and the next step |
+| Let the disk evict key pages after all rows | Done for directories: see [the bug](bugs/overloaded-shard-causes-loads.md) |

@@ -147,6 +147,14 @@ impl PageCache {
         only_copy_share >= MIN_FULL_SHARE
     }
 
+    /// Counts a hit of the extent in the largest tier, and reads nothing.
+    pub fn record_hit(&self, key: ExtentKey) {
+        match &self.disk {
+            Some(disk) => disk.record_hit(key),
+            None => drop(self.ram.get_record(key, 0)),
+        }
+    }
+
     /// Call it when a request needs an extent that is not cached.
     pub fn record_miss(&self, key: ExtentKey) {
         self.get_recent_evictions().record_miss(key, Instant::now());

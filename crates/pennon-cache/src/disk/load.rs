@@ -1,7 +1,9 @@
 //! Detects a sustained queueing delay of the reads that requests wait for.
 //!
-//! A burst or one stall of the device is queued. Once even the fastest read has been slow for two
-//! windows, the queue is limited to what the device completes in `TARGET_DELAY`.
+//! A burst or one stall of the device is queued. Once even the fastest read has been slow for
+//! `SUSTAINED_WINDOW_COUNT` windows, the queue is limited to what the device completes in
+//! `TARGET_DELAY`. It stays limited until the mean read is fast: a ring with few reads is fast again
+//! as soon as the limit applies, while the others are still saturated.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -10,6 +12,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 const WINDOW: Duration = Duration::from_millis(50);
+const SUSTAINED_WINDOW_COUNT: u8 = 8;
 const MIN_SLOW_LATENCY: Duration = Duration::from_millis(10);
 const TARGET_DELAY: Duration = Duration::from_millis(30);
 /// Enough to saturate a device.
@@ -22,12 +25,23 @@ struct Window {
     started_at: Instant,
     completed_count: u64,
     min_latency: Duration,
-    was_previous_slow: bool,
+    /// The sum over the completed reads.
+    total_latency: Duration,
+    /// The consecutive slow windows before this one, up to `SUSTAINED_WINDOW_COUNT`.
+    slow_window_count: u8,
 }
 
 impl Window {
-    fn new(started_at: Instant, was_previous_slow: bool) -> Self {
-        Self { started_at, completed_count: 0, min_latency: Duration::MAX, was_previous_slow }
+    fn new(started_at: Instant, slow_window_count: u8) -> Self {
+        let (min_latency, total_latency) = (Duration::MAX, Duration::ZERO);
+        Self { started_at, completed_count: 0, min_latency, total_latency, slow_window_count }
+    }
+
+    fn is_slow(&self) -> bool {
+        match self.slow_window_count {
+            ..SUSTAINED_WINDOW_COUNT => self.min_latency > MIN_SLOW_LATENCY,
+            _ => self.total_latency > MIN_SLOW_LATENCY * self.completed_count as u32,
+        }
     }
 }
 
@@ -51,7 +65,7 @@ impl ReadLoad {
             pending_count: 0.into(),
             pending_limit: MAX_PENDING_LIMIT.into(),
             start_permits: Semaphore::new(MAX_STARTED_READ_COUNT as usize),
-            window: Mutex::new(Window::new(now, false)),
+            window: Mutex::new(Window::new(now, 0)),
         }
     }
 
@@ -74,19 +88,24 @@ impl<'a> PendingReads<'a> {
     pub fn complete_reads(self, now: Instant) {
         let mut window = self.load.window.lock();
         window.completed_count += self.read_count;
-        window.min_latency = window.min_latency.min(now - self.started_at);
-        let (duration, is_slow) = (now - window.started_at, window.min_latency > MIN_SLOW_LATENCY);
+        let (latency, duration) = (now - self.started_at, now - window.started_at);
+        window.min_latency = window.min_latency.min(latency);
+        window.total_latency += latency * self.read_count as u32;
         if duration < WINDOW {
             return;
         }
-        let pending_limit = if is_slow && window.was_previous_slow {
+        let slow_window_count = match window.is_slow() {
+            true => SUSTAINED_WINDOW_COUNT.min(window.slow_window_count + 1),
+            false => 0,
+        };
+        let pending_limit = if slow_window_count == SUSTAINED_WINDOW_COUNT {
             (window.completed_count as f64 * TARGET_DELAY.div_duration_f64(duration)) as u64
         } else {
             MAX_PENDING_LIMIT
         };
         let pending_limit = pending_limit.clamp(MIN_PENDING_LIMIT, MAX_PENDING_LIMIT);
         self.load.pending_limit.store(pending_limit, Relaxed);
-        *window = Window::new(now, is_slow);
+        *window = Window::new(now, slow_window_count);
     }
 }
 
@@ -126,10 +145,27 @@ mod tests {
         assert!(!is_overloaded(MAX_PENDING_LIMIT - 1));
         complete_reads(220..400, 1);
 
-        complete_reads(400..600, 20);
+        complete_reads(400..700, 20);
+        assert!(!is_overloaded(MAX_PENDING_LIMIT - 1));
+        complete_reads(700..900, 20);
         assert!(!is_overloaded(1470) && is_overloaded(1530));
 
-        complete_reads(600..660, 1);
+        complete_reads(900..960, 1);
         assert!(!is_overloaded(MAX_PENDING_LIMIT - 1));
+    }
+
+    #[test]
+    fn fast_reads_of_an_idle_ring_do_not_lift_the_limit() {
+        let started_at = Instant::now();
+        let load = ReadLoad::new(started_at);
+        let get_time = |time_ms| started_at + Duration::from_millis(time_ms);
+        for time_ms in 30..1000 {
+            load.add_reads(20, get_time(time_ms - 30)).complete_reads(get_time(time_ms));
+            if time_ms > 500 {
+                load.add_reads(1, get_time(time_ms - 2)).complete_reads(get_time(time_ms));
+                let _reads = load.add_reads(700, started_at);
+                assert!(load.is_overloaded(), "the limit was lifted at {time_ms} ms");
+            }
+        }
     }
 }

@@ -25,7 +25,7 @@ use crate::{
 };
 
 /// The misses of a fetch of this many rows are cached as a scan's.
-const MIN_SCAN_ROW_COUNT: usize = 128;
+pub const MIN_SCAN_ROW_COUNT: usize = 128;
 /// A fetch waits for its missing extents before it reads any row, if the node has this much memory
 /// for each row. The extents of a larger one might not all stay cached.
 const BYTES_PER_AWAITED_ROW: u64 = 8 * Extent::TARGET_BYTES as u64;
@@ -130,6 +130,7 @@ pub async fn collect_reply(
             &row_ids,
             &mut buffer,
             permit,
+            is_scan,
         ))
         .await?;
     }

@@ -6,7 +6,7 @@ use pennon_index::LocatedRows;
 use pennon_proto::service::FetchRequest;
 use pennon_transport::Body;
 
-use super::{Fetcher, RecordAddresses, ReplySchemas};
+use super::{FetchOrigin, Fetcher, RecordAddresses, ReplySchemas};
 use crate::{
     pages::RowAssemblies,
     runtime::{MemoryClass, rpc_threads},
@@ -26,8 +26,10 @@ pub struct DiskHit {
 }
 
 impl Fetcher {
-    pub(super) fn check_disk_load(&self) -> Result<()> {
-        if self.pages.cache.is_disk_overloaded() {
+    /// The node that asks a shard has admitted the fetch and has done most of its reads, which a
+    /// refusal would waste. The limits on waiting rows and on replies still bound such requests.
+    pub(super) fn check_disk_load(&self, origin: FetchOrigin) -> Result<()> {
+        if origin != FetchOrigin::Shard && self.pages.cache.is_disk_overloaded() {
             return Err(self.limits.refuse_fetch("too many reads are waiting for the disk"));
         }
         Ok(())
@@ -37,10 +39,11 @@ impl Fetcher {
     pub(super) async fn answer_disk_hit(
         &self,
         request: &FetchRequest,
+        origin: FetchOrigin,
         hit: Box<DiskHit>,
     ) -> Option<Result<Body>> {
         let cache = &self.pages.cache;
-        if let Err(error) = self.check_disk_load() {
+        if let Err(error) = self.check_disk_load(origin) {
             return Some(Err(error));
         }
         // The reads wake this thread a second time, so polling pays at half the rate of fetches.

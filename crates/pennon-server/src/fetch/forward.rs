@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, pin::pin, time::Duration};
 
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream};
-use pennon_core::{NodeId, Result, RowId, Version};
+use pennon_core::{ErrorKind, NodeId, Result, RowId, Version};
 use pennon_proto::service::{FetchReply, FetchRequest, RowSelector, VersionSelector};
 use pennon_transport::encode_message;
 
@@ -21,14 +21,20 @@ const FORWARD_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_SHARD_ROW_COUNT: usize = 128;
 const SHARD_CONCURRENCY: usize = 8;
 
-/// The answer of the first other node in `replicas` that gives one.
+/// The answer of the first other node in `replicas` that gives one. `None` means that this node must
+/// load the rows.
+///
+/// Loading costs an overloaded replica more than the fetch that it refused, and evicts this node's
+/// own rows. So the refusal is the answer, unless the client's fetch `is_scan` and evicts nothing.
 pub async fn forward_fetch(
     fetcher: &Fetcher,
     replicas: &[NodeId],
     method: u8,
     request: &FetchRequest,
+    is_scan: bool,
 ) -> Option<Result<Bytes>> {
     let forward = async {
+        let mut refusal = None;
         for &node_id in replicas.iter().filter(|node_id| **node_id != fetcher.cluster.info.id) {
             metrics::counter!("pennon_forwarded_fetches_total").increment(1);
             match fetcher
@@ -37,11 +43,14 @@ pub async fn forward_fetch(
                 .call(node_id, method, encode_message(request).ok()?, FORWARD_TIMEOUT)
                 .await
             {
+                Err(error) if error.kind == ErrorKind::Overloaded && !is_scan => {
+                    refusal = Some(error)
+                }
                 Err(error) if error.kind.is_transient() => {}
                 result => return Some(result),
             }
         }
-        None
+        refusal.map(Err)
     };
     fetcher.cluster.peers.probe_during(replicas, forward).await
 }
@@ -55,6 +64,7 @@ pub async fn fetch_from_other_shards(
     row_ids: &[RowId],
     buffer: &mut RowBuffer,
     permit: &FetchPermit<'_>,
+    is_scan: bool,
 ) -> Result<bool> {
     let mut positions_by_replicas = BTreeMap::<Vec<NodeId>, Vec<usize>>::new();
     for position in buffer.list_missing_positions() {
@@ -77,8 +87,9 @@ pub async fn fetch_from_other_shards(
                     known_schema_hash: Some(source.schemas.definition.schema_hash),
                 };
                 let reply =
-                    forward_fetch(fetcher, replicas, method::FETCH_FROM_SHARD, &request).await;
-                Some((positions, reply?.and_then(FetchReply::decode).ok()?))
+                    forward_fetch(fetcher, replicas, method::FETCH_FROM_SHARD, &request, is_scan)
+                        .await;
+                Some((positions, reply?.and_then(FetchReply::decode)))
             });
         }
     }
@@ -96,7 +107,11 @@ pub async fn fetch_from_other_shards(
             }
         };
         let Some(reply) = reply else { return Ok(is_miss) };
-        let Some((positions, reply)) = reply else { continue };
+        let (positions, reply) = match reply {
+            Some((positions, Ok(reply))) => (positions, reply),
+            Some((_, Err(error))) if error.kind == ErrorKind::Overloaded => return Err(error),
+            _ => continue,
+        };
         is_miss |= reply.is_miss;
         for (&position, row) in positions.iter().zip(reply.iter_rows()) {
             row.map_or(Ok(()), |(_, row)| buffer.store_row(position, row))?;

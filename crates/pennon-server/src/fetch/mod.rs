@@ -168,7 +168,7 @@ impl Fetcher {
                 InlineFetch::Done(result) => return result,
                 InlineFetch::NeedsBarrier => {}
                 InlineFetch::NeedsDisk(hit) => {
-                    match Box::pin(self.answer_disk_hit(request, hit)).await {
+                    match Box::pin(self.answer_disk_hit(request, origin, hit)).await {
                         Some(result) => return result,
                         None => break,
                     }

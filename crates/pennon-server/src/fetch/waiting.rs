@@ -12,8 +12,11 @@ use scopeguard::ScopeGuard;
 use tokio::time::timeout;
 
 use super::{
-    FetchOrigin, Fetcher, check_request, collect::collect_reply, count_rows,
-    forward::forward_fetch, limits::FetchPermit,
+    FetchOrigin, Fetcher, check_request,
+    collect::{MIN_SCAN_ROW_COUNT, collect_reply},
+    count_rows,
+    forward::forward_fetch,
+    limits::FetchPermit,
 };
 use crate::{
     cluster::peers::method,
@@ -74,8 +77,8 @@ async fn route_and_read(
             RowSelector::Keys(_) => None,
         };
         let replicas = fetcher.cluster.list_replicas(table_id, first_row_id);
-        let mut forward =
-            Box::pin(forward_fetch(fetcher, &replicas, method::FETCH_FROM_REPLICA, request));
+        let (method, is_scan) = (method::FETCH_FROM_REPLICA, row_count >= MIN_SCAN_ROW_COUNT);
+        let mut forward = Box::pin(forward_fetch(fetcher, &replicas, method, request, is_scan));
         let result = match Box::pin(timeout(MAX_FORWARDED_HIT_DURATION, &mut forward)).await {
             Ok(result) => result,
             Err(_) => {
@@ -92,7 +95,7 @@ async fn route_and_read(
     }
 
     // Before the key lookup, which can read more pages than the rows take.
-    fetcher.check_disk_load()?;
+    fetcher.check_disk_load(origin)?;
     let table = fetcher.tables.open_table(table_id).await?;
     let version = match has_passed_barrier {
         true => table.select_version(request.version)?,

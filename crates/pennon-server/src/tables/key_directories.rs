@@ -72,6 +72,14 @@ impl KeyDirectories {
         }
     }
 
+    /// Makes the pages outlast rows. Without one of them, a lookup reads every run of its directory.
+    pub fn protect_pages(&self, cache: &PageCache) {
+        let list = self.0.lock().list.clone();
+        for directory in list.iter().flat_map(|list| list.iter()) {
+            directory.iter_extent_keys().for_each(|key| cache.record_hit(key));
+        }
+    }
+
     /// The next merge of `live_runs`, unless a rebuild is being delayed.
     pub async fn plan_merge(
         &self,
@@ -165,9 +173,8 @@ async fn build_directory(
     let (directory, extents) = builder.finish();
     for (key, records) in extents {
         let extent = convert_to_extent(records);
-        pages.cache.insert_with_backpressure(key, extent, Admission::Normal).await;
-        // A hit makes the page outlast the runs and rows that are cached at the same time.
-        pages.cache.get_record(key, 0);
+        pages.cache.insert_with_backpressure(key, extent, Admission::Protected).await;
+        pages.cache.record_hit(key);
         tokio::task::yield_now().await;
     }
     metrics::counter!("pennon_key_directory_builds_total").increment(1);

@@ -155,6 +155,9 @@ impl TableRegistry {
         if keys.last_activity.lock().0 != activity {
             *keys.last_activity.lock() = (activity, Instant::now());
         }
+        if keys.last_activity.lock().1.elapsed() < IDLE_TIME {
+            keys.directories.protect_pages(&self.pages.cache);
+        }
         let inspect = |index: &RowIndex| {
             let row_count = index.get_locator().get_live_row_count() as usize;
             let is_small = row_count <= self.key_budget.max_table_row_count;

@@ -191,3 +191,26 @@ async fn pruned_rows_and_their_keys_are_read_from_the_store() {
         fixture.check_version(1, 0..ROW_COUNT).await;
     }
 }
+
+#[tokio::test]
+async fn directory_of_an_active_table_outlasts_rows() {
+    let Fixture { node, table, .. } = &Fixture::start().await;
+    let (cache, directories) = (&node.pages.cache, &table.keys.directories);
+    let runs = node.source.list_key_runs(&node.fragment_pages.fragment);
+    let merge = pennon_index::DirectoryMerge { runs, replaced_directories: Vec::new() };
+    directories.apply_merge(&node.pages, &node.source, merge).await.unwrap();
+    let list = directories.get_list(cache, TABLE_ID).await;
+    let extent = pennon_cache::Extent::from_chunks(vec![0; 500_000].into(), 4000);
+    cache.set_reserved_bytes(u64::MAX);
+    let extent_count = cache.get_statistics().disk_capacity_bytes / 500_000;
+    for key in (0..3 * u128::from(extent_count)).map(ExtentKey) {
+        let admission = pennon_cache::Admission::Protected;
+        cache.insert_with_backpressure(key, extent.clone(), admission).await;
+        if key.0 % 10 == 0 {
+            cache.flush().await;
+            node.tables.check_keys(table).await;
+        }
+    }
+    assert!(cache.get_statistics().disk_eviction_count > extent_count);
+    assert!(list[0].iter_extent_keys().all(|key| cache.contains(key)));
+}

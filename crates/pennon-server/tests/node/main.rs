@@ -4,6 +4,7 @@ mod cluster;
 mod commit_groups;
 mod faults;
 mod limits;
+mod overload;
 mod released_client;
 mod silent_peer;
 
