@@ -10,6 +10,11 @@ every 2 ms, so the queue advanced by one load for each wake-up, whatever memory 
 
 **Test.** `released_memory_goes_to_all_waiters_without_their_help`.
 
-RESULTS
+One run each on 32 shared cores. The machine was busier during the first.
+
+| Build | Busy cores | Failed fetches, of 360,097 | Store reads a second, of 22,000 | Misses' p50, ms |
+|---|---|---|---|---|
+| Before | 30 | 57,884 | 4,660 | 239 |
+| After | 19, and 32 at times | 22 | 6,709 | 87 |
 
 **Cost.** A release takes a lock while its pool has waiters.

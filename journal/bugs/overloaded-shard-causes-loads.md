@@ -21,7 +21,14 @@ falls after 400 ms, as that of an RPC thread does. `only_sustained_delay_limits_
 
 **Results.** One run each, on 32 cores that other work shared, so the load average matters as much as the build.
 
-RESULTS
+| Rows | Build | Load average | Answered a second | Timeouts | Hits' p50, ms | Commit p99, ms | Reads of the device a second |
+|---|---|---|---|---|---|---|---|
+| 12 million, 25 s | Before, with a heap profiler | 110 | 933 | 8,057 | 293 | 516 | 60,000 |
+| | The first three fixes, and no huge pages | 30 | 3,814 | 233 | 8 | 326 | 53,000 |
+| 30 million | Before | 180 | 359 | 12,869 | 557 | 1,925 | 35,000 |
+| | All fixes | 50 | 1,988 | 4,320 | 34 | 406 | 85,000 |
+
+With 30 million rows an answered fetch takes about 42 reads, so 4,000 a second exceed this disk.
 
 **Cost.** A small fetch that reaches the wrong node now fails with `Overloaded` while all its replicas refuse it. At the start of an
 overload, reads queue for 300 ms longer.
