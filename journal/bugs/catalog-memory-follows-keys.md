@@ -18,6 +18,7 @@ wait while 96 MiB of them are not archived, and start an archive early. The case
 
 **Tests.** The case, and `base_version_outlasts_the_deltas_that_a_bulk_load_truncates`.
 
-**Cost.** Bulk commits go no faster than the archive, about 40 MB of keys a second, and stop after 96 MiB while the
+**Cost.** Bulk commits go no faster than the archive, at most 40 MB of keys a second and half that for the commits of the case, and stop after 96 MiB while the
 leader cannot write it. A compaction that has read a truncated version fails and starts again. A record in format 4.
-Commits of up to 1 MiB never wait, so they are bounded only while the archive works.
+Commits under 16 KiB never wait, so they are bounded only while the archive keeps up. At first only those over 1 MiB
+waited, and eight writers of 720 KB each outran the archive, to 1,779 MiB. They now peak at 588 MiB.

@@ -17,9 +17,9 @@ use pennon_core::{
 };
 use pennon_proto::catalog::{
     BUCKET_TOKEN_TIMEOUT, BucketTokenReply, CatalogStatus, Clock, Command, CommandOptions,
-    CommandResult, CommitOperation, LARGE_COMMIT_BYTES, LandedCommit, LoadReport,
-    MAX_LARGE_COMMIT_WAIT, Query, QueryResult, RoundLane, SharedRounds, TableStatus, VersionInfo,
-    VersionRange, build_system_clock, method,
+    CommandResult, CommitOperation, LandedCommit, LoadReport, MAX_ARCHIVE_WAIT,
+    MIN_THROTTLED_COMMIT_BYTES, Query, QueryResult, RoundLane, SharedRounds, TableStatus,
+    VersionInfo, VersionRange, build_system_clock, method,
 };
 use pennon_transport::{
     Body, Channel, Connector, Credential, TcpConnector, decode_message, encode_message,
@@ -602,7 +602,7 @@ impl Shared {
         let offset_ns = self.started_at.elapsed().as_nanos() as u64;
         let pass_barrier =
             |session: Arc<Session>| async move { session.pass_read_barrier(lane_index).await };
-        let result = self.retry_on_leader(self.barrier_timeout, pass_barrier).await;
+        let result = self.retry_on_leader(self.barrier_timeout, Duration::ZERO, pass_barrier).await;
         self.barrier_rounds.set_min_interval_us(result.map_err(convert_read_error)?);
         self.last_barrier_offset_ns.fetch_max(offset_ns + 1, Ordering::Release);
         Ok(())
@@ -616,9 +616,9 @@ impl Shared {
             let _permit = self.request_permits.acquire().await;
             commit_groups::send_operation(session, body.clone()).await
         };
-        let is_large = body.len() >= LARGE_COMMIT_BYTES;
-        let max_wait = if is_large { 2 * MAX_LARGE_COMMIT_WAIT } else { Duration::ZERO };
-        self.retry_on_leader(self.request_timeout + max_wait, send_operation).await
+        let is_throttled = body.len() >= MIN_THROTTLED_COMMIT_BYTES;
+        let max_wait = if is_throttled { MAX_ARCHIVE_WAIT } else { Duration::ZERO };
+        self.retry_on_leader(self.request_timeout, max_wait, send_operation).await
     }
 
     async fn call<T: DeserializeOwned>(
@@ -646,14 +646,15 @@ impl Shared {
                 session.connection.call(method, body?).await
             }
         };
-        decode_message(&self.retry_on_leader(call_timeout, send_request).await?)
+        decode_message(&self.retry_on_leader(call_timeout, Duration::ZERO, send_request).await?)
     }
 
     /// Repeats an idempotent request after transient errors. It fails with `OutcomeUnknown` if any
-    /// attempt may have taken effect.
+    /// attempt may have taken effect. The last one may outlast `call_timeout` by `max_wait`.
     async fn retry_on_leader<T, F: Future<Output = Result<T>>>(
         &self,
         call_timeout: Duration,
+        max_wait: Duration,
         start_attempt: impl Fn(Arc<Session>) -> F,
     ) -> Result<T> {
         let deadline = Instant::now() + call_timeout;
@@ -666,12 +667,16 @@ impl Shared {
             };
             let started_at = Instant::now();
             let attempt = session.closed.run_until_cancelled(start_attempt(session.clone()));
-            let error = match timeout_at(deadline, attempt).await {
+            let error = match timeout_at(deadline + max_wait, attempt).await {
                 Ok(Some(Err(error))) if error.kind.is_transient() => error,
                 Ok(Some(result)) => return result,
                 Ok(None) => error!(OutcomeUnknown, "the catalog leader changed"),
                 Err(_) => {
-                    error!(OutcomeUnknown, "the catalog did not answer within {call_timeout:?}")
+                    error!(
+                        OutcomeUnknown,
+                        "the catalog did not answer within {:?}",
+                        call_timeout + max_wait
+                    )
                 }
             };
             is_outcome_unknown |= error.kind == ErrorKind::OutcomeUnknown;

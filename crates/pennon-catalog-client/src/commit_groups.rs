@@ -11,13 +11,12 @@ use std::{
 use bytes::Bytes;
 use parking_lot::Mutex;
 use pennon_core::{CommitResult, Result, ensure, error};
-use pennon_proto::catalog::method;
+use pennon_proto::catalog::{MIN_THROTTLED_COMMIT_BYTES, method};
 use pennon_transport::{decode_message, encode_message};
 use tokio::sync::oneshot;
 
 use crate::session::Session;
 
-/// A larger operation is sent alone.
 const MAX_GROUP_BYTES: usize = 256 << 10;
 
 type Outcome = Result<Vec<CommitResult>>;
@@ -48,7 +47,8 @@ pub(crate) async fn send_operation(session: Arc<Session>, operation: Bytes) -> O
 }
 
 fn join_group(session: Arc<Session>, operation: Bytes, sender: oneshot::Sender<Outcome>) {
-    if let Some(group) = NEWEST_GROUP.with_borrow(Weak::upgrade)
+    let is_alone = operation.len() >= MIN_THROTTLED_COMMIT_BYTES;
+    if let Some(group) = NEWEST_GROUP.with_borrow(Weak::upgrade).filter(|_| !is_alone)
         && Arc::ptr_eq(&group.session, &session)
         && let Some(members) = &mut *group.members.lock()
         && members.size_bytes + operation.len() <= MAX_GROUP_BYTES
@@ -58,7 +58,9 @@ fn join_group(session: Arc<Session>, operation: Bytes, sender: oneshot::Sender<O
     let mut members = Members::default();
     members.add_operation(operation, sender);
     let group = Arc::new(Group { session, members: Mutex::new(Some(members)) });
-    NEWEST_GROUP.set(Arc::downgrade(&group));
+    if !is_alone {
+        NEWEST_GROUP.set(Arc::downgrade(&group));
+    }
     tokio::spawn(async move { group.session.closed.run_until_cancelled(group.send()).await });
 }
 

@@ -14,7 +14,7 @@ use std::{
 
 use parking_lot::Mutex;
 use pennon_core::{Result, TableId, Version, error};
-use pennon_proto::catalog::MAX_LARGE_COMMIT_WAIT;
+use pennon_proto::catalog::MAX_ARCHIVE_WAIT;
 use tokio::{
     sync::{Notify, OwnedSemaphorePermit, Semaphore},
     time::timeout,
@@ -25,7 +25,7 @@ use crate::{
     state::{CatalogState, Record},
 };
 
-/// Of the requests of large commits. One that is larger still is admitted alone.
+/// For each [`CommitSize`]. A request that is larger still is admitted alone.
 const MAX_UNARCHIVED_BYTES: usize = 96 << 20;
 /// Of the requests that wait for admission. A further one is refused at once.
 const MAX_WAITING_BYTES: usize = 256 << 20;
@@ -40,10 +40,17 @@ fn count_permits(size_bytes: usize, max_bytes: usize) -> u32 {
     size_bytes.min(max_bytes) as u32
 }
 
+/// Each has its own backlog, so that a bulk load makes no ordinary commit wait.
+#[derive(Clone, Copy)]
+pub(crate) enum CommitSize {
+    Medium,
+    Large,
+}
+
 pub(crate) struct ArchiveBacklog {
-    unarchived_permits: Arc<Semaphore>,
+    unarchived_permits: [Arc<Semaphore>; 2],
     waiting_permits: Semaphore,
-    /// Those of the large commits that have been decided since the last archive started.
+    /// Those of the commits that have been decided since the last archive started.
     decided_permits: Mutex<Vec<OwnedSemaphorePermit>>,
     /// Of all commit requests that have been decided since then.
     decided_bytes: AtomicUsize,
@@ -53,7 +60,9 @@ pub(crate) struct ArchiveBacklog {
 impl Default for ArchiveBacklog {
     fn default() -> Self {
         Self {
-            unarchived_permits: Arc::new(Semaphore::new(MAX_UNARCHIVED_BYTES)),
+            unarchived_permits: std::array::from_fn(|_| {
+                Semaphore::new(MAX_UNARCHIVED_BYTES).into()
+            }),
             waiting_permits: Semaphore::new(MAX_WAITING_BYTES),
             decided_permits: Mutex::default(),
             decided_bytes: AtomicUsize::new(0),
@@ -64,9 +73,14 @@ impl Default for ArchiveBacklog {
 
 impl ArchiveBacklog {
     /// Pass the result to [`Self::record_request`].
-    pub async fn admit_large_request(&self, size_bytes: usize) -> Result<OwnedSemaphorePermit> {
+    pub async fn admit_request(
+        &self,
+        size: CommitSize,
+        size_bytes: usize,
+    ) -> Result<OwnedSemaphorePermit> {
+        let permits = &self.unarchived_permits[size as usize];
         let count = count_permits(size_bytes, MAX_UNARCHIVED_BYTES);
-        if let Ok(permit) = self.unarchived_permits.clone().try_acquire_many_owned(count) {
+        if let Ok(permit) = permits.clone().try_acquire_many_owned(count) {
             return Ok(permit);
         }
         let wait_for_permit = async {
@@ -75,12 +89,12 @@ impl ArchiveBacklog {
             if !self.decided_permits.lock().is_empty() {
                 self.needs_archive.notify_one();
             }
-            self.unarchived_permits.clone().acquire_many_owned(count).await.ok()
+            permits.clone().acquire_many_owned(count).await.ok()
         };
-        timeout(MAX_LARGE_COMMIT_WAIT, wait_for_permit).await.ok().flatten().ok_or_else(|| {
+        timeout(MAX_ARCHIVE_WAIT, wait_for_permit).await.ok().flatten().ok_or_else(|| {
             error!(
                 Overloaded,
-                "a commit of {size_bytes} bytes must wait until earlier large commits are archived"
+                "a commit of {size_bytes} bytes must wait until earlier commits are archived"
             )
         })
     }

@@ -13,7 +13,7 @@ use pennon_core::{
 };
 use pennon_proto::catalog::{
     BarrierReply, BarrierRequest, Command, CommandOptions, CommandResult, CommitOperation,
-    FeedEvent, Heartbeat, HeartbeatReply, LARGE_COMMIT_BYTES, LeaseKind, method,
+    FeedEvent, Heartbeat, HeartbeatReply, LeaseKind, MIN_THROTTLED_COMMIT_BYTES, method,
 };
 use pennon_raft::Term;
 use pennon_transport::{Body, decode_message, encode_message, run_detached};
@@ -29,7 +29,7 @@ use crate::{
     command_order::CommandOrder,
     context::Context,
     forced_recovery::{needs_recovery, run_recovery},
-    history_budget::{ArchiveBacklog, truncate_histories},
+    history_budget::{ArchiveBacklog, CommitSize, truncate_histories},
     isolation::watch_for_isolation,
     leader_handle::LeaderHandle,
     ownership::{claim_bucket, claim_bucket_for_metadata, needs_ownership_lease},
@@ -50,7 +50,7 @@ const MIN_BARRIER_INTERVAL_US: u32 = 1800;
 /// The interval grows with the number of nodes, so the leader gets at most 17,000 barriers a second.
 const BARRIER_INTERVAL_PER_SESSION_US: u32 = 60;
 /// A larger commit or feed batch is not coded on the connection's task, which has other requests.
-const MAX_INLINE_BYTES: usize = LARGE_COMMIT_BYTES;
+const MAX_INLINE_BYTES: usize = 1 << 20;
 /// More of a table's history may be truncated while a write is checked against the archive.
 const MAX_ATTEMPT_COUNT: usize = 8;
 /// How far a lease's start may be ahead of catalog time, which lags the wall clocks slightly.
@@ -132,17 +132,25 @@ impl Leader {
             method::COMMIT if body.len() > MAX_INLINE_BYTES => {
                 run_detached(async move {
                     let size_bytes = body.len();
-                    let permit = self.backlog.admit_large_request(size_bytes).await?;
-                    let outcomes = self.clone().decide_large_commits(body).await;
-                    self.backlog.record_request(size_bytes, Some(permit));
-                    outcomes
+                    let outcomes = self.clone().decide_large_commits(body);
+                    self.throttle_commit(CommitSize::Large, size_bytes, outcomes).await
                 })
                 .await
             }
             method::COMMIT => {
                 let operations: Vec<CommitOperation> = decode_message(&body)?;
+                let is_throttled = operations.len() == 1 && body.len() > MIN_THROTTLED_COMMIT_BYTES;
                 let operations = operations.into_iter().map(|operation| (operation, None));
-                let outcomes = self.decide_commits(operations).await;
+                let outcomes = self.decide_commits(operations);
+                if is_throttled {
+                    return Box::pin(self.throttle_commit(
+                        CommitSize::Medium,
+                        body.len(),
+                        outcomes,
+                    ))
+                    .await;
+                }
+                let outcomes = outcomes.await;
                 self.backlog.record_request(body.len(), None);
                 outcomes
             }
@@ -346,6 +354,18 @@ impl Leader {
             }
         }
         Ok(CommandResult::Done)
+    }
+
+    async fn throttle_commit(
+        &self,
+        size: CommitSize,
+        size_bytes: usize,
+        decide: impl Future<Output = Result<Body>>,
+    ) -> Result<Body> {
+        let permit = self.backlog.admit_request(size, size_bytes).await?;
+        let outcomes = decide.await;
+        self.backlog.record_request(size_bytes, Some(permit));
+        outcomes
     }
 
     async fn decide_large_commits(self: Arc<Self>, body: Bytes) -> Result<Body> {

@@ -84,9 +84,9 @@ pub struct HeartbeatReply {
     pub transaction_lifetime_s: u64,
 }
 
-/// A commit request of more bytes may wait for the archive, for up to [`MAX_LARGE_COMMIT_WAIT`].
-pub const LARGE_COMMIT_BYTES: usize = 1 << 20;
-pub const MAX_LARGE_COMMIT_WAIT: std::time::Duration = std::time::Duration::from_secs(20);
+/// An operation of this size is sent alone, and may wait for the archive for [`MAX_ARCHIVE_WAIT`].
+pub const MIN_THROTTLED_COMMIT_BYTES: usize = 16 << 10;
+pub const MAX_ARCHIVE_WAIT: std::time::Duration = std::time::Duration::from_secs(20);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum CommitOperation {

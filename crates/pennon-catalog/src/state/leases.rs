@@ -99,3 +99,37 @@ pub(super) fn deserialize_api_key_hash<'de, D: serde::Deserializer<'de>>(
         false => serde::Deserialize::deserialize(deserializer),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use pennon_core::{ApiKeyInfo, Grant, TableName};
+    use pennon_proto::catalog::Command;
+
+    use super::*;
+    use crate::state::CommandContext;
+
+    #[test]
+    fn many_keys_hold_a_bounded_number_of_leases() {
+        let mut state = CatalogState::default();
+        state.start_entry(FormatVersion::CURRENT);
+        let name = TableName::parse_identifier("t", TableName::DELIMITER);
+        let table_id = state.declare_table(&name, 60, &[].into()).unwrap().id;
+        let acquire =
+            Command::AcquireLease { table_id, kind: LeaseKind::Compaction, duration_s: 60 };
+        for index in 1..=40 {
+            let (hash, grant) =
+                ([index; 32], Grant { namespace: Vec::new(), permission: Permission::Write });
+            let info = ApiKeyInfo { name: index.to_string(), grant };
+            let mut context = CommandContext::default();
+            state.apply_command(&Command::CreateApiKey { hash, info }, &context).unwrap();
+            context.api_key_hash = Some(hash);
+            for number in 0..RESERVED_LEASE_COUNT as u64 {
+                context.lease_id = LeaseId(u64::from(index) << 32 | number);
+                let _ = state.apply_command(&acquire, &context);
+            }
+        }
+
+        assert_eq!(state.tables[&table_id].leases.len(), MAX_TOTAL_LEASE_COUNT);
+        state.apply_command(&acquire, &CommandContext::default()).unwrap();
+    }
+}
