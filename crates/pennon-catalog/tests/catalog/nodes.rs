@@ -83,7 +83,10 @@ async fn time_goes_on_after_every_clock_was_ahead() {
     let mut cluster = Cluster::start(1).await;
     let writer = Writer::connect(&cluster).await;
     cluster.advance_clock(1_000_000);
+    let advanced_time_ms = cluster.build_clock()();
     let table_id = writer.create_table("t", None).await.id;
+    // The client dates its ids by the last heartbeat, which may precede the jump.
+    wait_until("a heartbeat", async || writer.client.get_time_ms() >= advanced_time_ms).await;
     cluster.reset_clock();
     cluster.restart_all_nodes().await;
 
