@@ -268,3 +268,37 @@ def test_asyncio_reads_on_the_event_loop_only_beside_a_thread_bound_sqlite_conne
     with contextlib.closing(connection):
         asyncio.run(append_rows())
     assert (threading.current_thread() in threads) == is_thread_bound
+
+
+def test_json_keys_are_normalized_in_every_lookup(cluster, database, unique_name):
+    keys = [f'{{"b": {index}, "a": 1.50}}' for index in range(2000)]
+    schema = pa.schema({"id": pa.json_(), "value": pa.int64(), "other": pa.int64()})
+    table = database.create_table(unique_name, schema, primary_key="id")
+    table.append([{"id": key, "value": 0, "other": 7} for key in keys])
+    snapshot = table.snapshot()
+    table.upsert([{"id": key, "value": 1} for key in keys])
+    assert snapshot.get([*keys, "[ 0 ]"])["value"].to_pylist() == [0] * len(keys)
+    assert table.get(keys[:1], ["value", "other"]).to_pylist() == [{"value": 1, "other": 7}]
+    with pytest.raises(pennon.InvalidInputError):
+        table.get(["{"])
+    table.delete(keys[1:])
+    assert table.describe().row_count == 1
+
+
+def test_asyncio_write_with_an_id_uses_the_schema_of_its_commit(cluster, database, unique_name):
+    async def write_and_repeat():
+        client = await pennon.connect_async(cluster.url, cluster.api_key)
+        table = await client.create_table(unique_name, [{"id": 0}], "id")
+        other_table, rows = database.open_table(unique_name), [{"id": 1, "labels": {"a": "b"}}]
+        field = pa.field("labels", pa.map_(pa.string(), pa.string()))
+        other_table.snapshot().to_lance().add_columns(field)
+        transaction_id = client.create_transaction_id()
+        result = await table.append(rows, transaction_id=transaction_id)
+        other_table.snapshot().to_lance().drop_columns(["labels"])
+        assert (
+            database.open_table(unique_name).append(rows, transaction_id=transaction_id) == result
+        )
+        with pytest.raises(pennon.InvalidInputError, match="already used"):
+            await table.append([{"id": 2, "labels": {}}], transaction_id=transaction_id)
+
+    asyncio.run(write_and_repeat())

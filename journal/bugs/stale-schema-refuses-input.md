@@ -13,13 +13,19 @@ It converted with its cached schema, which no refusal refreshed.
 ## Fix
 
 After `InvalidInput` the handle reads the schema, and repeats the call once if that has changed. An iterator
-of keys is collected first, or the repeat would delete nothing. A write that the node has rejected under a
-caller's `transaction_id` stays rejected, and the next call succeeds.
+of keys is collected first, or the repeat would delete nothing.
+
+A model that tested this found three gaps. A refusal under a caller's `transaction_id` used up the id, so such a write
+now reads the schema first if it has dicts or unknown columns. The repeat of a landed write was converted with a later
+schema and denied, so the schema is now that of the version which the id has made, if that is still readable. And a
+snapshot's delete used the handle's cached schema, which an older snapshot had replaced, and now uses its own.
 
 ## Tests
 
-The case `stale_handle_refuses_keys`, and `test_iterator_of_keys_outlasts_a_change_of_the_key_type`.
+The cases `stale_handle_refuses_keys`, `stale_schema_uses_up_transaction_id`, `repeat_denied_after_schema_change` and
+`old_snapshot_blocks_snapshot_delete`, `test_asyncio_write_with_an_id_uses_the_schema_of_its_commit`, and
+`test_iterator_of_keys_outlasts_a_change_of_the_key_type`.
 
 ## Cost
 
-One request after such an error.
+One request after such an error. Two before a write of dicts with a caller's id. The protocol has a new request, `FindCommit`.

@@ -112,28 +112,40 @@ class AsyncTable(TableBase):
     async def _write_rows(
         self, data: Rows, mode: WriteMode, base_version: int | None, transaction_id: str | None
     ) -> CommitResult:
-        async def write_rows() -> CommitResult:
-            with self._open_rows(data, mode) as source:
+        async def write_rows(schema: pa.Schema) -> CommitResult:
+            source = self._open_rows(schema, data, mode)
+            if transaction_id and has_python_values(data) and source.depends_on_schema(schema):
+                new_schema = await self._find_schema(transaction_id, schema)
+                if not new_schema.equals(schema, check_metadata=True):
+                    source = self._open_rows(new_schema, data, mode)
+            with source:
                 rows = await source.encode_rows_async()
                 call = self._prepare_write(rows, mode, base_version, transaction_id)
                 return CommitResult(*await run_call(call))
 
-        return await (
-            self._run_with_current_schema(write_rows) if has_python_values(data) else write_rows()
-        )
+        if has_python_values(data):
+            return await self._run_with_current_schema(write_rows, transaction_id)
+        return await write_rows(self._get_cached_schema())
 
-    async def _run_with_current_schema(self, operation: Callable[[], Awaitable[T]]) -> T:
-        schema = self._table.get_cached_schema()
+    async def _run_with_current_schema(
+        self, operation: Callable[[pa.Schema], Awaitable[T]], transaction_id: str | None = None
+    ) -> T:
+        schema = self._get_cached_schema()
         try:
-            return await operation()
+            return await operation(schema)
         except InvalidInputError as error:
             if error.kind != "InvalidInput":
                 raise
-            with suppress(PennonError):
-                await self.snapshot()
-            if self._get_cached_schema().equals(pa.schema(schema or []), check_metadata=True):
+            new_schema = await self._find_schema(transaction_id, schema)
+            if new_schema.equals(schema, check_metadata=True):
                 raise
-        return await operation()
+        return await operation(new_schema)
+
+    async def _find_schema(self, transaction_id: str | None, default: pa.Schema) -> pa.Schema:
+        with suppress(PennonError):
+            snapshot = await run_call(self._table.open_commit_snapshot(transaction_id))
+            return pa.schema(snapshot.get_schema())
+        return default
 
     async def delete(
         self,
@@ -145,7 +157,10 @@ class AsyncTable(TableBase):
     ) -> CommitResult:
         keys, row_ids = collect_iterator(keys), collect_iterator(row_ids)
         result = await self._run_with_current_schema(
-            lambda: run_call(self._prepare_delete(keys, row_ids, base_version, transaction_id))
+            lambda schema: run_call(
+                self._prepare_delete(schema, keys, row_ids, base_version, transaction_id)
+            ),
+            transaction_id,
         )
         return CommitResult(*result)
 
@@ -174,7 +189,7 @@ class AsyncTable(TableBase):
     ) -> pa.Table:
         keys = collect_iterator(keys)
         rows = await self._run_with_current_schema(
-            lambda: run_call(self._table.fetch(self._convert_keys(keys), columns, with_row_id))
+            lambda schema: run_call(self._prepare_get(schema, keys, columns, with_row_id))
         )
         return import_rows(rows)
 
@@ -219,7 +234,9 @@ class AsyncSnapshot(SnapshotBase[AsyncTable]):
         row_ids: Values | None = None,
         transaction_id: str | None = None,
     ) -> CommitResult:
-        call = self._writer._prepare_delete(keys, row_ids, self.version, transaction_id)
+        call = self._writer._prepare_delete(
+            self.schema, keys, row_ids, self.version, transaction_id
+        )
         return CommitResult(*await run_call(call))
 
     async def prefetch(

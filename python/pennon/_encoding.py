@@ -90,6 +90,16 @@ class RowSource:
         if error_type is None and not isinstance(self._data, pa.Table):
             _remove_stream_state(self._stream)
 
+    def depends_on_schema(self, schema: pa.Schema) -> bool:
+        """Whether Python values that were converted with `schema` may differ with another."""
+
+        def has_struct(data_type: pa.DataType) -> bool:
+            children = (data_type.field(index).type for index in range(data_type.num_fields))
+            return pa.types.is_struct(data_type) or any(map(has_struct, children))
+
+        names = set(schema.names)
+        return any(it.name not in names or has_struct(it.type) for it in self._data.schema)
+
     def encode_rows(self) -> _native.EncodedRows:
         data, table_schema = self._data, self._table_schema
         if isinstance(data, pa.Table):

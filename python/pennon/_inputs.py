@@ -169,28 +169,45 @@ def _convert_polars_frame(frame: Any) -> pa.Table:
 
 def _convert_pandas_frame(frame: Any, schema: pa.Schema | None, keeps_omitted: bool) -> pa.Table:
     """A named index holds columns. What pandas counts as missing, NaN included, is null."""
-    for name in reversed(frame.index.names):
-        if name is not None:
-            with report_conversion_errors(name):
-                frame = _move_index_to_column(frame, name)
-    list_names([frame.columns], "")
+    columns = [*_list_index_columns(frame), *frame.items()]
+    names = [name for name, _ in columns]
+    list_names([names], "")
     arrays, fields = [], []
-    targets = _build_targets(frame.columns, schema, keeps_omitted)
-    for (name, series), target in zip(frame.items(), targets, strict=True):
+    targets = _build_targets(names, schema, keeps_omitted)
+    for (name, series), target in zip(columns, targets, strict=True):
         arrays.append(_convert_pandas_series(series, target))
         fields.append(target.build_field(name, arrays[-1]))
     return pa.table(arrays, schema=pa.schema(fields))
 
 
-def _move_index_to_column(frame: Any, name: str) -> Any:
-    if name not in frame.columns:
-        return frame.reset_index([name])
-    # `set_index(name, drop=False)` leaves the same values in both.
-    column, index = frame[[name]].set_index(name).index, frame.index.get_level_values(name)
+def _list_index_columns(frame: Any) -> Iterator[tuple[str, Any]]:
+    """`reset_index` would convert the integers of a level with a missing value to floats."""
+    for position, name in enumerate(frame.index.names):
+        if name is None:
+            continue
+        with report_conversion_errors(name):
+            level = _get_index_level(frame.index, position)
+            # `set_index(name, drop=False)` leaves the same values in both.
+            column = next((series for other, series in frame.items() if other == name), None)
+            if column is not None and not _have_same_values(column, level):
+                raise ValueError("the data frame's index has the same name and other values")
+        if column is None:
+            yield name, level
+
+
+def _get_index_level(index: Any, position: int) -> Any:
+    values = index.get_level_values(position)
+    series = values.to_series(index=range(len(values)))
+    if hasattr(index, "levels") and series.dtype != index.levels[position].dtype:
+        level = index.levels[position].tolist()
+        items = [None if code < 0 else level[code] for code in index.codes[position]]
+        return type(series)(items, dtype=object)
+    return series
+
+
+def _have_same_values(left: Any, right: Any) -> bool:
     # `equals` is false between a nullable or Arrow type and a NumPy one.
-    if not column.equals(index) and _list_pandas_values(column) != _list_pandas_values(index):
-        raise ValueError("the data frame's index has the same name and other values")
-    return frame
+    return left.array.equals(right.array) or _list_pandas_values(left) == _list_pandas_values(right)
 
 
 def _list_pandas_values(series: Any) -> list[Any]:

@@ -111,14 +111,15 @@ class TableBase:
     def _get_cached_schema(self) -> pa.Schema:
         return pa.schema(self._table.get_cached_schema() or [])
 
-    def _convert_keys(self, keys: Values) -> _native.Keys:
-        return convert_keys(keys, find_key_field(self._get_cached_schema()))
+    def _prepare_get(
+        self, schema: pa.Schema, keys: Values, columns: Sequence[str] | None, with_row_id: bool
+    ) -> _native.Call[_native.ArrowBatch]:
+        return self._table.fetch(convert_keys(keys, find_key_field(schema)), columns, with_row_id)
 
     def _prepare_snapshot(self, version: int | None) -> _native.Call[_native.Snapshot]:
         return self._table.open_snapshot(_check_version(version, "version"))
 
-    def _open_rows(self, data: Rows, mode: WriteMode) -> RowSource:
-        schema = self._get_cached_schema()
+    def _open_rows(self, schema: pa.Schema, data: Rows, mode: WriteMode) -> RowSource:
         return RowSource(data, convert_rows(data, schema, keeps_omitted=mode != "append"))
 
     def _prepare_write(
@@ -133,6 +134,7 @@ class TableBase:
 
     def _prepare_delete(
         self,
+        schema: pa.Schema,
         keys: Values | None,
         row_ids: Values | None,
         base_version: int | None,
@@ -140,7 +142,7 @@ class TableBase:
     ) -> _native.Call[tuple[int, list[int]]]:
         rows: _native.Keys | list[int]
         if keys is not None and row_ids is None:
-            rows = self._convert_keys(keys)
+            rows = convert_keys(keys, find_key_field(schema))
         elif row_ids is not None and keys is None:
             rows = convert_row_ids(row_ids)
         else:

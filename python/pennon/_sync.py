@@ -130,29 +130,43 @@ class Table(TableBase):
     def _write_rows(
         self, data: Rows, mode: WriteMode, base_version: int | None, transaction_id: str | None
     ) -> CommitResult:
-        def write_rows() -> CommitResult:
-            with self._open_rows(data, mode) as source:
+        def write_rows(schema: pa.Schema) -> CommitResult:
+            source = self._open_rows(schema, data, mode)
+            # A refusal would be the outcome of the id, so the schema must be right at once.
+            if transaction_id and has_python_values(data) and source.depends_on_schema(schema):
+                new_schema = self._find_schema(transaction_id, schema)
+                if not new_schema.equals(schema, check_metadata=True):
+                    source = self._open_rows(new_schema, data, mode)
+            with source:
                 rows = source.encode_rows()
                 call = self._prepare_write(rows, mode, base_version, transaction_id)
                 return CommitResult(*call.wait())
 
-        return (
-            self._run_with_current_schema(write_rows) if has_python_values(data) else write_rows()
-        )
+        if has_python_values(data):
+            return self._run_with_current_schema(write_rows, transaction_id)
+        return write_rows(self._get_cached_schema())
 
-    def _run_with_current_schema(self, operation: Callable[[], T]) -> T:
+    def _run_with_current_schema(
+        self, operation: Callable[[pa.Schema], T], transaction_id: str | None = None
+    ) -> T:
         """Repeats an operation whose input was refused after a conversion with a stale schema."""
-        schema = self._table.get_cached_schema()
+        schema = self._get_cached_schema()
         try:
-            return operation()
+            return operation(schema)
         except InvalidInputError as error:
             if error.kind != "InvalidInput":
                 raise
-            with suppress(PennonError):
-                self.snapshot()
-            if self._get_cached_schema().equals(pa.schema(schema or []), check_metadata=True):
+            new_schema = self._find_schema(transaction_id, schema)
+            if new_schema.equals(schema, check_metadata=True):
                 raise
-        return operation()
+        return operation(new_schema)
+
+    def _find_schema(self, transaction_id: str | None, default: pa.Schema) -> pa.Schema:
+        """The schema with which `transaction_id` has landed, or else the latest."""
+        with suppress(PennonError):
+            snapshot = self._table.open_commit_snapshot(transaction_id).wait()
+            return pa.schema(snapshot.get_schema())
+        return default
 
     def delete(
         self,
@@ -165,7 +179,10 @@ class Table(TableBase):
         """Raises `ConflictError` if a commit after `base_version` wrote one of the rows."""
         keys, row_ids = collect_iterator(keys), collect_iterator(row_ids)
         result = self._run_with_current_schema(
-            lambda: self._prepare_delete(keys, row_ids, base_version, transaction_id).wait()
+            lambda schema: self._prepare_delete(
+                schema, keys, row_ids, base_version, transaction_id
+            ).wait(),
+            transaction_id,
         )
         return CommitResult(*result)
 
@@ -193,7 +210,7 @@ class Table(TableBase):
         """As `Snapshot.get` at the latest version, in one request."""
         keys = collect_iterator(keys)
         rows = self._run_with_current_schema(
-            lambda: self._table.fetch(self._convert_keys(keys), columns, with_row_id).wait()
+            lambda schema: self._prepare_get(schema, keys, columns, with_row_id).wait()
         )
         return import_rows(rows)
 
@@ -249,7 +266,9 @@ class Snapshot(SnapshotBase[Table]):
         transaction_id: str | None = None,
     ) -> CommitResult:
         """As `Table.delete`, with this version as the base version."""
-        call = self._writer._prepare_delete(keys, row_ids, self.version, transaction_id)
+        call = self._writer._prepare_delete(
+            self.schema, keys, row_ids, self.version, transaction_id
+        )
         return CommitResult(*call.wait())
 
     def prefetch(

@@ -104,6 +104,19 @@ impl Table {
         })
     }
 
+    /// The version that `transaction_id` has made, or else the latest.
+    fn open_commit_snapshot(&self, transaction_id: Option<&str>) -> PyResult<Call> {
+        let transaction_id = transaction_id.map(parse_transaction_id).transpose()?;
+        let executor = self.0.executor;
+        self.0.prepare_call(move |table| async move {
+            let version = match transaction_id {
+                Some(transaction_id) => table.find_commit(transaction_id).await?,
+                None => None,
+            };
+            Ok(Snapshot(Attached::new(executor, table.open_snapshot(version).await?)))
+        })
+    }
+
     fn register_external_client(&self) -> PyResult<()> {
         self.0.get_value().map(pennon_client::Table::register_external_client)
     }

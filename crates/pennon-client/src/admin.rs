@@ -1,8 +1,8 @@
 //! Listings, and changes to the catalog other than commits.
 
 use pennon_core::{
-    ApiKeyInfo, ErrorKind, NamespacePath, NodeId, Result, TableId, TableInfo, TableName, Version,
-    follow_table_name,
+    ApiKeyInfo, ErrorKind, NamespacePath, NodeId, Result, TableId, TableInfo, TableName,
+    TransactionId, Version, follow_table_name,
 };
 use pennon_proto::{
     admin::{AdminRequest, DroppedIndex, TableSummary},
@@ -163,6 +163,13 @@ impl Table {
         let versions: Vec<VersionInfo> = self.client.query(request).await?;
         versions.iter().for_each(|info| self.record_version(info.version));
         Ok(versions)
+    }
+
+    /// The version that `transaction_id` has made, within the lifetime of its outcome.
+    pub async fn find_commit(&self, transaction_id: TransactionId) -> Result<Option<Version>> {
+        let request = AdminRequest::FindCommit { table_id: self.get_id(), transaction_id };
+        let version: Option<Version> = self.client.query(request).await?;
+        Ok(version.inspect(|version| self.record_version(*version)))
     }
 
     pub async fn get_status(&self) -> Result<TableStatus> {

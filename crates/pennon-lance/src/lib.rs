@@ -13,6 +13,7 @@ mod file_schema;
 mod flags;
 mod fragment;
 mod index;
+mod json_keys;
 mod jsonb;
 mod key_column;
 mod lineage;

@@ -38,6 +38,8 @@ pub enum AdminRequest {
         command: Command,
         table: (TableName, TableId),
     },
+    /// `Option<Version>`: the table's version that the transaction made, if its outcome is remembered.
+    FindCommit { table_id: TableId, transaction_id: TransactionId },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

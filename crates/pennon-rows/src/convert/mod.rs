@@ -8,10 +8,13 @@ mod scalar;
 use std::{panic::AssertUnwindSafe, sync::Arc};
 
 use arrow::{
-    array::{Array, ArrayRef, AsArray, RecordBatch, RecordBatchOptions, new_null_array},
+    array::{
+        Array, ArrayRef, AsArray, RecordBatch, RecordBatchOptions, UInt64Array, downcast_run_array,
+        new_null_array,
+    },
     buffer::NullBuffer,
-    compute::{CastOptions, cast_with_options, take},
-    datatypes::{DataType, Field, Schema},
+    compute::{CastOptions, cast, cast_with_options, take},
+    datatypes::{DataType, Field, Schema, UInt64Type},
 };
 pub(crate) use json::MAX_ELEMENT_COUNT as MAX_JSON_ELEMENT_COUNT;
 pub use json::MAX_JSON_DEPTH;
@@ -105,13 +108,23 @@ fn unpack_values(array: &ArrayRef) -> arrow::error::Result<ArrayRef> {
             if dictionary.values().is_empty() {
                 return Ok(new_null_array(get_value_type(array.data_type()), array.len()));
             }
-            unpack_values(&take(dictionary.values(), dictionary.keys(), None)?)
+            unpack_values(&take_values(dictionary.values(), dictionary.keys())?)
         }
         DataType::RunEndEncoded(_, values) => {
             unpack_values(&cast_exactly(array, values.data_type())?)
         }
         _ => Ok(array.clone()),
     }
+}
+
+/// Arrow's `take` of a run-end array ignores the validity of the indices.
+fn take_values(values: &ArrayRef, indices: &dyn Array) -> arrow::error::Result<ArrayRef> {
+    downcast_run_array!(values => {
+        let indices = cast(indices, &DataType::UInt64)?;
+        let find_run = |index: u64| values.get_physical_index(index as usize) as u64;
+        let indices = indices.as_primitive::<UInt64Type>().iter();
+        take_values(values.values(), &UInt64Array::from_iter(indices.map(|it| it.map(find_run))))
+    }, _ => take(values, indices, None))
 }
 
 /// Fails where Arrow's default cast gives a null.

@@ -56,6 +56,18 @@ pub(crate) async fn answer_request(
             services.authorizer.confirm_read(principal, table_id)?;
             encode_message(&status)
         }
+        AdminRequest::FindCommit { table_id, transaction_id } => {
+            services.authorizer.authorize_table(principal, table_id, Permission::Write).await?;
+            let mut version = None;
+            if catalog.find_commit(transaction_id).await?.is_some_and(|it| it.table_id == table_id)
+            {
+                // The rejection of an id that has landed records nothing, and returns its result.
+                let error = error!(Expired, "the outcome of {transaction_id} is forgotten");
+                version = Some(catalog.reject(transaction_id, table_id, error).await?.version);
+            }
+            services.authorizer.confirm_read(principal, table_id)?;
+            encode_message(&version)
+        }
         AdminRequest::GetCachedBytes(table_id) => {
             services.authorizer.authorize_table(principal, table_id, Permission::Read).await?;
             let table = services.tables.get_table(table_id);

@@ -301,6 +301,12 @@ fn check_request(schemas: &Schemas, request: &FetchRequest, has_absent_row: bool
         && let Some(field) = schemas.lance.get_primary_key_field()
     {
         pennon_rows::check_keys(keys, field)?;
+        // The fetch that waits then looks up the stored form.
+        ensure!(
+            schemas.lance.normalize_keys(keys)?.is_none(),
+            Unavailable,
+            "the keys were looked up before their JSON was normalized"
+        );
     }
     ensure!(
         matches!(request.version, VersionSelector::Pinned(_))

@@ -1,6 +1,7 @@
 //! Fetches that wait: for another node, a subscription, an index, the disk or the store.
 
 use std::{
+    borrow::Cow,
     sync::{Arc, atomic::Ordering},
     time::Duration,
 };
@@ -110,9 +111,14 @@ async fn route_and_read(
     let read = async {
         // A version that only compactions have replaced thus outlasts its retention and its files.
         let source_version = table.read_history(|history| history.find_equivalent_version(version));
+        let mut request = Cow::Borrowed(request);
         let rows = fetcher.tables.reference_rows(&table, &request.rows, source_version);
-        let rows = watch_for_miss(rows, || permit.record_miss()).await?;
-        read_rows(fetcher, &table, request, origin, version, rows, permit).await
+        let mut rows = watch_for_miss(rows, || permit.record_miss()).await?;
+        if normalize_absent_keys(&mut request, &rows)? {
+            let lookup = fetcher.tables.reference_rows(&table, &request.rows, source_version);
+            rows = Box::pin(watch_for_miss(lookup, || permit.record_miss())).await?;
+        }
+        read_rows(fetcher, &table, &request, origin, version, rows, permit).await
     };
     let body = match read.await {
         Err(error) if error.kind == ErrorKind::NotFound => {
@@ -137,8 +143,13 @@ async fn read_from_own_files(
 ) -> Result<Body> {
     let state = fetcher.cluster.catalog.get_table_state(table.get_id(), version).await?;
     let read = async {
-        let rows = fetcher.tables.reference_state_rows(table, &request.rows, state).await?;
-        read_rows(fetcher, table, request, origin, version, rows, permit).await
+        let mut request = Cow::Borrowed(request);
+        let tables = &fetcher.tables;
+        let mut rows = tables.reference_state_rows(table, &request.rows, state.clone()).await?;
+        if normalize_absent_keys(&mut request, &rows)? {
+            rows = tables.reference_state_rows(table, &request.rows, state).await?;
+        }
+        read_rows(fetcher, table, &request, origin, version, rows, permit).await
     };
     match read.await {
         Err(error) if error.kind == ErrorKind::NotFound => {
@@ -152,6 +163,18 @@ async fn read_from_own_files(
         }
         result => result,
     }
+}
+
+/// Returns whether the keys of `request` have changed, and must be looked up again.
+fn normalize_absent_keys(request: &mut Cow<FetchRequest>, rows: &ReferencedRows) -> Result<bool> {
+    if let RowSelector::Keys(keys) = &request.rows
+        && rows.references.len() < rows.row_ids.len()
+        && let Some(keys) = rows.source.schemas.lance.normalize_keys(keys)?
+    {
+        request.to_mut().rows = RowSelector::Keys(keys);
+        return Ok(true);
+    }
+    Ok(false)
 }
 
 async fn read_rows(

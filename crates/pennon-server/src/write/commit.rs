@@ -112,7 +112,8 @@ impl<'a> Write<'a> {
                         *keys = convert_typed_keys(keys, &key_schema, key_field)?;
                     }
                     check_keys(keys, key_field)?;
-                    *keys = remove_repeated_keys(keys);
+                    let stored_keys = schemas.lance.normalize_keys(keys)?;
+                    *keys = remove_repeated_keys(stored_keys.as_ref().unwrap_or(keys));
                     self.lock_keys(keys, &[]).await?
                 }
                 RowSelector::RowIds(ids) => self.lock_keys(&KeyList::default(), ids).await?,

@@ -97,6 +97,7 @@ impl<'a> FileStager<'a> {
                         error!(InvalidInput, "the primary key column {name:?} is missing")
                     })?;
                 let new_keys = encode_keys(conform_batch(&key_column, &schema)?.column(0))?;
+                let new_keys = self.schemas.lance.normalize_keys(&new_keys)?.unwrap_or(new_keys);
                 key_size.add(KeyListSize::measure(&new_keys))?;
                 memory.require_keys(key_size.estimate_list_bytes())?;
                 keys.append_keys(&new_keys);
