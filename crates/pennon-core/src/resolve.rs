@@ -366,11 +366,15 @@ fn resolve_compaction(history: &TableHistory, compaction: &CompactionIntent) -> 
 
 /// An index of row ids that covers all the sources covers the new fragment. An index of row
 /// addresses loses its coverage of them. Returns `None` if no index changes.
+///
+/// Lance 14 filters out an index's entries of deleted rows only if it covers a fragment that has
+/// deletions or is gone. So an index keeps one such source, unless it already covers a removed one.
 fn move_index_coverage(
     head: &TableState,
     source_ids: &[FragmentId],
     new_id: FragmentId,
 ) -> Result<Option<Arc<Vec<Index>>>> {
+    let edited_source_id = source_ids.iter().find(|id| head.fragments[*id].deletions.is_some());
     let source_ids: RoaringBitmap = source_ids.iter().map(|id| id.0).collect();
     let mut indices = head.indices.clone();
     for (position, index) in head.indices.iter().enumerate() {
@@ -385,6 +389,9 @@ fn move_index_coverage(
                 return Err(build_conflict(head.version, message));
             }
             new_covered_ids.insert(new_id.0);
+            if covered_ids.iter().all(|id| head.fragments.contains_key(&FragmentId(id))) {
+                new_covered_ids.extend(edited_source_id.map(|id| id.0));
+            }
         }
         Arc::make_mut(&mut indices)[position].fragment_ids = Some(new_covered_ids);
     }

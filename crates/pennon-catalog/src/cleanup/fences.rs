@@ -18,7 +18,7 @@ use crate::{
 };
 
 /// The objects in `_versions/`, each with its version if it is a manifest.
-async fn list_manifests(
+pub(super) async fn list_manifests(
     store: &Store,
     location: &str,
     priority: Priority,

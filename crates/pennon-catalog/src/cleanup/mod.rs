@@ -14,6 +14,7 @@ mod foreign_refs;
 mod manifests;
 mod orphans;
 mod reachability;
+mod registered_tags;
 mod removed_tables;
 mod replaced_files;
 mod shared_objects;

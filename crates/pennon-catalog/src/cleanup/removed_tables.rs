@@ -68,8 +68,10 @@ impl Cleaner<'_> {
             removed.table.retention.protects_registered_files()
                 && StoredObject::from_relative_key(&key[removed.location.len() + 1..]).is_manifest()
         };
+        let tag_keys = self.restore_registered_tags(removed).await?;
+        let own_keys = self.list_own_keys(state, removed).await?.into_iter();
         let (manifest_keys, keys): (Vec<_>, Vec<_>) =
-            self.list_own_keys(state, removed).await?.into_iter().partition(is_reusable);
+            own_keys.filter(|key| !tag_keys.contains(key)).partition(is_reusable);
         delete_keys(self.leader, &keys).await?;
         if !manifest_keys.is_empty() {
             claim_bucket(self.leader).await?;

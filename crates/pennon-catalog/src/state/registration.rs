@@ -98,6 +98,7 @@ impl CatalogState {
         if self.log_format_version >= FormatVersion::V3 {
             table.bucket_tags = tags.clone().into_iter().collect();
             table.has_registered_bucket_tags = true;
+            table.registered_tags = tags.into();
         }
         table.export = Some(Export { version: table.get_version(), objects: Arc::default() });
         let mut info = build_table_info(name, location.clone(), retention_s, properties)?;

@@ -210,6 +210,9 @@ pub(crate) struct TableRecord {
     /// The pin of the newest truncated delta, so that a lease on an idle table needs no archive.
     #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_4")]
     truncated_pin: Option<Pin>,
+    /// The tags that the table was registered with. A restore loses them.
+    #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_4")]
+    pub registered_tags: OrdMap<String, Version>,
 }
 
 impl TableRecord {
@@ -228,6 +231,7 @@ impl TableRecord {
             max_shared_lag_ms: Some(0),
             bucket_tags: OrdSet::new(),
             has_registered_bucket_tags: false,
+            registered_tags: OrdMap::new(),
             protected_objects: OrdMap::new(),
             late_requests: LateRequests::None,
             truncated_pin: None,

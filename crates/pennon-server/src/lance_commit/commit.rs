@@ -24,7 +24,7 @@ use super::{
     table_source::release_lease,
     translate::check_retained_versions,
 };
-use crate::runtime::MemoryClass;
+use crate::{runtime::MemoryClass, write::Caller};
 
 /// A Lance client does not repeat `version/create`, so the node waits this long for a leader.
 const CATALOG_TIMEOUT: Duration = Duration::from_secs(25);
@@ -120,10 +120,11 @@ async fn check_passed_gaps(
 pub async fn commit_staged_manifests(
     committer: &Arc<LanceCommitter>,
     manifests: Vec<StagedManifest>,
+    caller: Caller,
 ) -> Result<bool> {
     let committer = committer.clone();
     run_detached(async move {
-        let result = match submit_commits(&committer, &manifests).await {
+        let result = match submit_commits(&committer, &manifests, &caller).await {
             Err(error) => {
                 check_repeat(&committer, &manifests, error).await.map(|()| BatchSummary::default())
             }
@@ -159,6 +160,7 @@ pub async fn commit_staged_manifests(
 async fn submit_commits(
     committer: &Arc<LanceCommitter>,
     manifests: &[StagedManifest],
+    caller: &Caller,
 ) -> Result<BatchSummary> {
     let catalog = &committer.cluster.catalog;
     let commits =
@@ -170,8 +172,12 @@ async fn submit_commits(
         requests.push(CommitRequest { transaction_id, table_id, intent: commit.intent });
         leases.push(release_lease(committer, table_id, commit.lease_id));
     }
-    let result = match retry_transient_errors(|| catalog.commit_atomically(requests.clone())).await
-    {
+    let commit = || async {
+        caller.refresh_grants(catalog).await?;
+        manifests.iter().try_for_each(|it| caller.check_permission(catalog, Some(it.table_id)))?;
+        catalog.commit_atomically(requests.clone()).await
+    };
+    let result = match retry_transient_errors(commit).await {
         Err(error) if !error.kind.is_transient() => {
             record_rejection(committer, &requests[0], error).await
         }

@@ -243,7 +243,12 @@ pub(super) async fn deregister_table(
     JsonCall(call, _): JsonCall<EmptyRequest>,
 ) -> ApiResult<Json<DeregisterTableResponse>> {
     let info = call.resolve_table(Permission::Admin).await?;
-    export::deregister_table(&call.services.registrar.exporter, info.id).await?;
+    export::deregister_table(
+        &call.services.registrar.exporter,
+        info.id,
+        call.principal.create_caller(),
+    )
+    .await?;
     Ok(Json(DeregisterTableResponse {
         id: get_identifier(&info.name),
         // The gateway no longer serves the table, so this is its location in the store.

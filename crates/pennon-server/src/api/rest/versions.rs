@@ -209,7 +209,8 @@ async fn commit_versions(
         Unsupported,
         "the metadata of a version is not supported"
     );
-    call.principal.create_caller().refresh_grants(&call.services.cluster.catalog).await?;
+    let caller = call.principal.create_caller();
+    caller.refresh_grants(&call.services.cluster.catalog).await?;
     // The name only has to match the table id in the manifest's path, so a stale one is harmless.
     if requests.iter().any(|(name, _)| call.find_table(name, Permission::Write).is_err()) {
         call.services.cluster.catalog.pass_read_barrier().await?;
@@ -246,6 +247,6 @@ async fn commit_versions(
         manifests.push(StagedManifest { table_id: info.id, version, key, node_id });
         versions.push(describe_manifest(&info, version, None));
     }
-    let needs_reload = commit_staged_manifests(&call.services.committer, manifests).await?;
+    let needs_reload = commit_staged_manifests(&call.services.committer, manifests, caller).await?;
     Ok((versions, needs_reload))
 }

@@ -82,7 +82,7 @@ pub(super) struct Caller {
     pub info: Arc<TableInfo>,
     /// Present if the caller may write.
     pub handle: Option<Arc<Handle>>,
-    principal: Principal,
+    pub principal: Principal,
     _request_guard: Option<RequestGuard>,
 }
 

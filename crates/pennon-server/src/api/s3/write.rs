@@ -48,7 +48,12 @@ pub(super) async fn put_object(
             let staged = describe_manifest(version, format!("{key}-{}", uuid::Uuid::new_v4()));
             stage_manifest(&services.committer, handle, &staged, data).await?;
             caller.read_current_info().await?;
-            commit_staged_manifests(&services.committer, vec![staged]).await?;
+            commit_staged_manifests(
+                &services.committer,
+                vec![staged],
+                caller.principal.create_caller(),
+            )
+            .await?;
         }
         ObjectPath::Tag(tag) => {
             let version = put_tag(caller, tag, &data, is_create_only).await?;

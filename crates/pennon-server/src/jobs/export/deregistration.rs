@@ -24,7 +24,7 @@ use pennon_store::Priority;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use super::{Directory, Exporter, table_export::TableExport, writer::ManifestRole};
-use crate::lance_files::REFS_DIRECTORY;
+use crate::{lance_files::REFS_DIRECTORY, write::Caller};
 
 /// How long a table stays frozen after the crash of the node that deregisters it.
 const FREEZE_DURATION_S: u64 = 20;
@@ -36,6 +36,7 @@ struct Deregistration {
     exporter: Arc<Exporter>,
     table_id: TableId,
     lease_id: LeaseId,
+    caller: Caller,
 }
 
 /// A directory that only the fence of its head and its cleanup guards keep from being a plain Lance table.
@@ -47,7 +48,11 @@ struct FencedTable {
 }
 
 /// Removes the table from the catalog. A call replaces any earlier one that is still running.
-pub async fn deregister_table(exporter: &Arc<Exporter>, table_id: TableId) -> Result<()> {
+pub async fn deregister_table(
+    exporter: &Arc<Exporter>,
+    table_id: TableId,
+    caller: Caller,
+) -> Result<()> {
     let (background, exporter) = (&exporter.runtime.background, exporter.clone());
     let deregister = async move {
         let (kind, duration_s) = (LeaseKind::Deregistration, FREEZE_DURATION_S);
@@ -58,7 +63,9 @@ pub async fn deregister_table(exporter: &Arc<Exporter>, table_id: TableId) -> Re
                 Err(error) if error.kind == ErrorKind::Conflict => sleep(FREEZE_RETRY_DELAY).await,
                 result => {
                     let lease_id = result?.into_lease()?;
-                    return Deregistration { exporter, table_id, lease_id }.run(requested_at).await;
+                    return Deregistration { exporter, table_id, lease_id, caller }
+                        .run(requested_at)
+                        .await;
                 }
             }
         }
@@ -68,7 +75,7 @@ pub async fn deregister_table(exporter: &Arc<Exporter>, table_id: TableId) -> Re
 
 impl Deregistration {
     async fn run(&self, lease_requested_at: Instant) -> Result<()> {
-        let Self { ref exporter, table_id, lease_id } = *self;
+        let Self { ref exporter, table_id, lease_id, ref caller } = *self;
         let catalog = &exporter.cluster.catalog;
         let remove = async {
             let table = tokio::select! {
@@ -79,6 +86,8 @@ impl Deregistration {
                 }
                 result = self.write_plain_table() => result,
             }?;
+            caller.refresh_grants(catalog).await?;
+            caller.check_permission(catalog, Some(table_id))?;
             catalog.execute(Command::DeregisterTable { table_id, lease_id }).await.map(|_| table)
         };
         match remove.await {
@@ -108,7 +117,7 @@ impl Deregistration {
 
     /// Returns the error of the first renewal that fails.
     async fn renew_lease(&self, mut requested_at: Instant) -> Error {
-        let Self { ref exporter, table_id, lease_id } = *self;
+        let Self { ref exporter, table_id, lease_id, .. } = *self;
         loop {
             sleep_until(requested_at + RENEWAL_INTERVAL).await;
             let deadline = requested_at + 2 * RENEWAL_INTERVAL;

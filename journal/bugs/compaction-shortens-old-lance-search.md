@@ -1,0 +1,15 @@
+# A compaction shortened the searches of Lance 14
+
+**Found by:** a model testing Lance clients.
+
+**Symptom:** After a delete and Pennon's compaction, a vector search of pylance 14 for 10 neighbors returned 2.
+
+**Cause:** The index's coverage moved to a fragment without deletions. Lance 14 then builds no mask for the index's
+entries of deleted rows. Lance 15 builds one whenever a fragment has been removed.
+
+**Fix:** The coverage keeps the id of one source with deletions, unless it already names a removed fragment. An index
+that an earlier release or a Lance client compacted stays affected until it is built again.
+
+**Tests:** The case `compaction_shortens_old_lance_search`.
+
+**Cost:** Lance 14 builds that mask for each version that it searches. Not measured.
