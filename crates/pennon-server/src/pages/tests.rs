@@ -38,35 +38,36 @@ async fn concurrent_misses_share_one_load_and_release_its_memory() {
 
 #[tokio::test]
 async fn fetched_extent_outlasts_one_that_only_a_key_run_has_read() {
-    let texts = generate_texts(600, 4000);
-    let node = TestNode::start(&texts).await;
-    let TestNode { pages, source, fragment_pages, .. } = &node;
-    for index in 0..fragment_pages.count_extents() {
-        pages.load_row_extent(source, fragment_pages, index, LoadOptions::DEMAND).await.unwrap();
-    }
-    check_offsets(&node, &texts, 0..10).await.unwrap();
-    let read_count = node.count_store_reads();
-    for run in source.list_key_runs(&fragment_pages.fragment) {
-        pages.load_key_run(source, &run, LoadOptions::PREFETCH).await.unwrap();
-    }
-    assert_eq!(node.count_store_reads(), read_count);
-
-    let is_in_ram = |offset| {
-        let address = fragment_pages.layout.get_record_address(offset);
-        pages.cache.peek_records(&[address], |_| ()).is_some()
-    };
-    assert!(is_in_ram(0) && is_in_ram(599));
-    pages.cache.set_reserved_bytes(u64::MAX);
-    let filler = Extent::from_chunks(vec![0; 128 << 10].into(), 4096);
-    for key in (0..1024).map(ExtentKey).take_while(|_| is_in_ram(599)) {
-        pages.cache.insert_with_backpressure(key, filler.clone(), Admission::Normal).await;
-        while pages.cache.get_statistics().memory_live_bytes
-            > pages.cache.get_statistics().memory_capacity_bytes
-        {
-            tokio::task::yield_now().await;
+    // Extents with equal hit counts leave in the order of their insertion, which one case contradicts.
+    for (fetched_offset, unread_offset) in [(0, 599), (590, 0)] {
+        let texts = generate_texts(600, 4000);
+        let node = TestNode::start(&texts).await;
+        let TestNode { pages, source, fragment_pages, .. } = &node;
+        for index in 0..fragment_pages.count_extents() {
+            let load = pages.load_row_extent(source, fragment_pages, index, LoadOptions::DEMAND);
+            load.await.unwrap();
         }
+        check_offsets(&node, &texts, fetched_offset..fetched_offset + 10).await.unwrap();
+        for run in source.list_key_runs(&fragment_pages.fragment) {
+            assert!(pages.read_keys_in_memory(source, &run).unwrap().is_some());
+        }
+
+        let is_in_ram = |offset| {
+            let address = fragment_pages.layout.get_record_address(offset);
+            pages.cache.peek_records(&[address], |_| ()).is_some()
+        };
+        pages.cache.set_reserved_bytes(u64::MAX);
+        let filler = Extent::from_chunks(vec![0; 128 << 10].into(), 4096);
+        for key in (0..1024).map(ExtentKey).take_while(|_| is_in_ram(unread_offset)) {
+            pages.cache.insert_with_backpressure(key, filler.clone(), Admission::Normal).await;
+            while pages.cache.get_statistics().memory_live_bytes
+                > pages.cache.get_statistics().memory_capacity_bytes
+            {
+                tokio::task::yield_now().await;
+            }
+        }
+        assert_eq!([fetched_offset, unread_offset].map(is_in_ram), [true, false]);
     }
-    assert_eq!([0, 599].map(is_in_ram), [true, false]);
 }
 
 fn generate_compressible_texts() -> Vec<String> {
