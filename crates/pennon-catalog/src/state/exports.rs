@@ -4,12 +4,12 @@
 //! and its objects first. They stay until a later version is recorded as exported, whatever becomes
 //! of that writer and whatever another one records meanwhile.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use pennon_core::{LeaseId, Result, TableId, Version, ensure, error};
 use pennon_proto::catalog::LeaseKind;
 
-use super::{CatalogState, CommandContext, StoredObject, TableRecord, table::Export};
+use super::{CatalogState, CommandContext, Deferral, StoredObject, TableRecord, table::Export};
 
 impl CatalogState {
     pub(super) fn protect_exported_objects(
@@ -72,7 +72,12 @@ impl CatalogState {
         }
         self.add_pin(table_id, context)?;
         let clock_ms = self.floors.clock_ms;
-        self.get_table_mut(table_id)?.set_export(Export { version, objects }, clock_ms);
+        let rechecks_copies = !self.is_replaying_version_3();
+        let table = self.get_table_mut(table_id)?;
+        if rechecks_copies {
+            table.recheck_replaced_copies(version, &objects, clock_ms);
+        }
+        table.set_export(Export { version, objects }, clock_ms);
         Ok(())
     }
 
@@ -113,6 +118,26 @@ impl TableRecord {
         let exported_version = self.get_status().exported_version.unwrap_or_default();
         ensure!(version >= exported_version, Conflict, "version {exported_version} is exported");
         self.check_unmarked_since(objects, 0)
+    }
+
+    /// The export of `version` includes the manifests that a failed deregistration rewrote for older
+    /// versions. The copies that those named before must not wait for the next export.
+    fn recheck_replaced_copies(
+        &mut self,
+        version: Version,
+        objects: &[StoredObject],
+        clock_ms: u64,
+    ) {
+        let versions = objects.iter().filter_map(StoredObject::get_manifest_version);
+        let versions = BTreeSet::from_iter(versions.filter(|other| *other < version));
+        if versions.is_empty() {
+            return;
+        }
+        for (object, deferral) in &self.garbage.deferred.clone() {
+            if matches!(deferral, Deferral::Pin(version) if versions.contains(version)) {
+                self.garbage.deferred.insert(object.clone(), Deferral::Horizon(clock_ms));
+            }
+        }
     }
 
     /// Moves the objects of earlier versions that `export` does not list to the garbage list.

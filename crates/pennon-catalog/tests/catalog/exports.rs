@@ -99,6 +99,33 @@ async fn manifest_stays_while_its_version_is_tagged_and_no_deleted_key_is_reused
 }
 
 #[tokio::test]
+async fn copy_is_deleted_once_the_manifest_of_its_tag_is_rewritten() {
+    let cluster = Cluster::start(1).await;
+    let writer = Writer::connect(&cluster).await;
+    let table = writer.create_table("t", Some(0)).await;
+    let copy_key = put_file(&cluster, &table, "data/a.lance").await;
+    let manifest_key = format!("{}/_versions/1.manifest", table.location);
+    // The length of the message, one fragment with that file, and a footer with offset 0.
+    let manifest = [&b"\x0d\0\0\0\x12\x0b\x12\x09\x0a\x07a.lance"[..], &[0; 16]].concat();
+    cluster.store.put(&manifest_key, manifest.into(), Priority::Demand).await.unwrap();
+    protect_object(&writer, &table, 1, &copy_key, None).await.unwrap();
+    record_export(&writer, &table, 1, &manifest_key).await.unwrap();
+    writer.create_tag(&table, "v", 1).await.unwrap();
+    writer.append_file(&cluster, &table, FileLocation::Standalone).await;
+    let next_key = put_file(&cluster, &table, "_versions/2.manifest").await;
+    record_export(&writer, &table, 2, &next_key).await.unwrap();
+    run_cleanup(&cluster, &writer).await;
+    assert!(cluster.has_object(&copy_key).await);
+
+    protect_object(&writer, &table, 2, &manifest_key, None).await.unwrap();
+    cluster.put_object(&manifest_key).await;
+    record_export(&writer, &table, 2, &next_key).await.unwrap();
+    run_cleanup(&cluster, &writer).await;
+
+    assert_eq!(find_objects(&cluster, [&copy_key, &manifest_key]).await, [false, true]);
+}
+
+#[tokio::test]
 async fn frozen_table_takes_no_commit_tag_export_or_deletion() {
     let cluster = Cluster::start(1).await;
     let writer = Writer::connect(&cluster).await;
