@@ -17,3 +17,4 @@ Tagged states are encoded as differences, in the log and in snapshots.
 `tagged_registration_deposes_leader`, and the test in `state_diffs.rs`.
 
 **Cost.** A second connection between voters, and a new encoding in format 4. Other commits still wait behind a large entry.
+Splitting it was not built: a commit to the same table between the parts would void them.

@@ -12,6 +12,7 @@ commit while a rename is in flight, so the check needs no field in the log. A ch
 window between its read barrier and the commit.
 
 **Tests.** The case `write_by_name_lands_in_renamed_table`, `commit_by_name_never_lands_after_a_rename`, and
-`test_write_by_name_is_refused_if_its_table_is_renamed_during_the_upload`.
+`test_write_by_name_is_refused_if_its_table_is_renamed_during_the_upload`. They cover the check of the name.
+None fails without the hold behind a rename in flight, whose window is one round of the log.
 
 **Cost.** A rename holds all commits for one round of the log. A field in two messages between nodes.
