@@ -17,4 +17,7 @@ One run each on 32 shared cores. The machine was busier during the first.
 | Before | 30 | 57,884 | 4,660 | 239 |
 | After | 19, and 32 at times | 22 | 6,709 | 87 |
 
+A quarter of `small-commits.toml` on nodes of 400 MB (see [small-tables.md](../small-tables.md)) failed 52% of its fetches in 25 s, at 3,680 store reads a second. With
+this fix and [heap-huge-pages.md](heap-huge-pages.md) it failed 12% in 40 s, at 5,316 of the store's 5,500, and the caches kept 95 MB. Its full size was not run.
+
 **Cost.** A release takes a lock while its pool has waiters.

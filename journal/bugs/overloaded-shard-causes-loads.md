@@ -12,12 +12,14 @@ tens of times there, and the disk was saturated: 60,000 reads a second, where fi
 | Each shard admitted its part of a fetch separately, after the first node had paid for the key lookup | The disk's limit does not apply to a shard's request | Only the runs below |
 | One fast read, as of a ring with little to do, lifted the limit on the disk's queue to 4,096. Hits took 300 to 550 ms, and thousands timed out | The limit stays until the mean read is fast | `fast_reads_of_an_idle_ring_do_not_lift_the_limit` |
 | The disk evicted key directories that were in use, since it learns of a hit in RAM only when RAM evicts. A lookup then reads every run | A directory starts as protected, and counts as hit each second while its table is active | `directory_of_an_active_table_outlasts_rows` |
+| The pages of a merge with an evicted source were loaded as a prefetch, which waited 10 s behind the misses. All merges of the table waited for that, and fragments grew from 2,800 to 17,800 in a minute | Such a load of up to 4 MiB has the priority of a miss. A larger one is skipped while misses queue | `compaction_of_partly_cached_rows_does_not_wait_for_misses_to_end` |
 | The RAM tier had shrunk to 12 MB | [heap-huge-pages.md](heap-huge-pages.md) | |
 | Loads queued although their pool was empty | [memory-queue-convoy.md](memory-queue-convoy.md) | |
 
 The limit also fell after 100 ms of slow reads, so a short stall of the device failed fetches that the queue could hold. In
 `disk-tier.toml` at 4,000 fetches a second, 1,161 failed within one second of a node's return, while no hit took over 243 ms. It now
-falls after 400 ms, as that of an RPC thread does. `only_sustained_delay_limits_the_queue` has the new duration.
+falls after 400 ms, as that of an RPC thread does. `only_sustained_delay_limits_the_queue` has the new duration. The next such run failed none, but on a
+quieter machine. Neither run refused a fetch at the loss itself, which the first report had.
 
 **Results.** One run each, on 32 cores that other work shared, so the load average matters as much as the build.
 
@@ -26,9 +28,20 @@ falls after 400 ms, as that of an RPC thread does. `only_sustained_delay_limits_
 | 12 million, 25 s | Before, with a heap profiler | 110 | 933 | 8,057 | 293 | 516 | 60,000 |
 | | The first three fixes, and no huge pages | 30 | 3,814 | 233 | 8 | 326 | 53,000 |
 | 30 million | Before | 180 | 359 | 12,869 | 557 | 1,925 | 35,000 |
-| | All fixes | 50 | 1,988 | 4,320 | 34 | 406 | 85,000 |
+| | All fixes but that of merges | 50 | 1,988 | 4,320 | 34 | 406 | 85,000 |
 
 With 30 million rows an answered fetch takes about 42 reads, so 4,000 a second exceed this disk.
+
+With 12 million rows and `cache.disk_ratio=3`, the rate went from 2,000 to 10,000 fetches a second for 35 s. The nodes answered 4,400 to 8,800 of them,
+as the device gave 50,000 to 98,000 reads. None timed out, the commit p99 was 272 ms, and the fetch p99 was 4 ms a second after the end.
+`bench capacity` needs an idle machine and was not run, so the share of the capacity is not measured.
+
+With `cache.disk_ratio=1.15` and 6,000 fetches a second for 25 s, fragments went from 882 to 5,855 without the fix of merges, and from 968 to 805 with it.
+
+**Open.** In that last run 6,645 fetches still timed out instead of being refused, two nodes [exceeded their memory](heap-huge-pages.md), and one lost
+two directories, for a reason that was not traced. It answered 1,800 to 3,100 fetches a second, and 1,900 to 2,000 of 2,000 afterwards.
+
+**What failed.** 32 more threads for small background reads did not keep the merges going: they waited for memory, not for the disk.
 
 **Cost.** A small fetch that reaches the wrong node now fails with `Overloaded` while all its replicas refuse it. At the start of an
 overload, reads queue for 300 ms longer.

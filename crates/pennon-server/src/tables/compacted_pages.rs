@@ -13,11 +13,13 @@ use bytes::Bytes;
 use pennon_cache::Admission;
 use pennon_core::{Delta, Fragment, FragmentId, FragmentState, Result, Version};
 use pennon_index::RowIndex;
+use pennon_lance::WHOLE_FILE_BYTES;
 use pennon_store::Priority;
 
 use super::{SharedRowIndex, Table, TableRegistry};
-use crate::pages::{
-    FragmentPages, LoadOptions, MIN_CACHED_RUN_ROW_COUNT, RowSource, UNCOMMITTED_ROW,
+use crate::{
+    pages::{FragmentPages, LoadOptions, MIN_CACHED_RUN_ROW_COUNT, RowSource, UNCOMMITTED_ROW},
+    runtime::MemoryClass,
 };
 
 /// A fetch that located a row just before the switch reads the old page within this time.
@@ -178,7 +180,7 @@ impl PageMover {
     }
 
     /// Caches one extent of the new fragment if all its rows are cached. If only some are, it loads
-    /// the extent for a table that is being fetched.
+    /// the extent for a table that is being fetched, unless the fragment is large and misses queue.
     async fn build_extent(
         &self,
         state: &FragmentState,
@@ -223,7 +225,13 @@ impl PageMover {
             && self.table.is_recently_fetched()
         {
             drop(rows);
-            let options = LoadOptions { priority: Priority::Prefetch, admission };
+            // The table's later merges wait for this load, and a prefetch yields to every miss.
+            let priority = match self.registry.runtime.memory.count_waiters(MemoryClass::Load) {
+                _ if pages.fragment.get_size_bytes() <= WHOLE_FILE_BYTES => Priority::Demand,
+                0 => Priority::Prefetch,
+                _ => return,
+            };
+            let options = LoadOptions { priority, admission };
             if let Err(error) =
                 page_store.load_row_extent(&self.source, pages, extent_index, options).await
             {

@@ -7,7 +7,7 @@ use pennon_core::*;
 use pennon_proto::service::{FetchRequest, RowSelector, VersionSelector};
 
 use super::{Table, history_budget::HistoryLimits};
-use crate::{pages::LoadOptions, test_node::*};
+use crate::{pages::LoadOptions, runtime::MemoryClass, test_node::*};
 
 const ROW_COUNT: u32 = 600;
 
@@ -212,5 +212,25 @@ async fn directory_of_an_active_table_outlasts_rows() {
         }
     }
     assert!(cache.get_statistics().disk_eviction_count > extent_count);
+    // Only small extents evict the directory's copy in RAM.
+    let extent = pennon_cache::Extent::from_chunks(vec![0; 8000].into(), 4000);
+    for key in (1 << 20..).take(4000).map(ExtentKey) {
+        cache.insert_with_backpressure(key, extent.clone(), pennon_cache::Admission::Normal).await;
+    }
     assert!(list[0].iter_extent_keys().all(|key| cache.contains(key)));
+}
+
+#[tokio::test]
+async fn compaction_of_partly_cached_rows_does_not_wait_for_misses_to_end() {
+    let fixture = Fixture::start().await;
+    let Fixture { node, table, .. } = &fixture;
+    let memory = &node.runtime.memory;
+    fixture.delete_even_rows().await;
+    node.pages.cache.remove(node.fragment_pages.layout.get_extent_key(0));
+    let size_bytes = memory.get_max_bytes(MemoryClass::Load) / 2;
+    let _miss_memory = memory.reserve(MemoryClass::Load, size_bytes).await.unwrap();
+    let read_count = node.count_store_reads();
+    fixture.compact_odd_rows().await;
+    node.tables.wait_for_compacted_pages(table).await;
+    assert!(node.count_store_reads() > read_count, "the load of the new extent never started");
 }
