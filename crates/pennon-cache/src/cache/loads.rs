@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::Shared;
-use pennon_core::{Result, error};
+use pennon_core::{ErrorKind, Result, error};
 use tokio::sync::oneshot;
 
 use super::PageCache;
@@ -59,6 +59,33 @@ impl PageCache {
             }
         };
         self.share_load(EntryId::for_extent(key), start_load).await
+    }
+
+    /// As [`Self::get_or_load`], for a source that may have been created just before the call. Only
+    /// a load that started after the call can report that the source does not exist.
+    pub async fn get_or_load_recent<F>(
+        self: &Arc<Self>,
+        key: ExtentKey,
+        admission: Admission,
+        loader: impl Fn() -> F,
+    ) -> Result<Extent>
+    where
+        F: Future<Output = Result<Extent>> + Send + 'static,
+    {
+        use ErrorKind::{NotFound, TableNotFound, VersionNotFound};
+        let mut is_own_load = false;
+        let start_load = || {
+            is_own_load = true;
+            loader()
+        };
+        let result = self.get_or_load(key, admission, start_load).await;
+        match result.as_ref().map_err(|error| error.kind) {
+            // The joined load has ended, so any other started after this call.
+            Err(NotFound | TableNotFound | VersionNotFound) if !is_own_load => {
+                self.get_or_load(key, admission, loader).await
+            }
+            _ => result,
+        }
     }
 
     /// As [`Self::get_or_load`], for one record of an extent that is not cached. The record is

@@ -180,6 +180,18 @@ async fn concurrent_misses_share_a_load_that_survives_its_first_caller() {
 }
 
 #[tokio::test]
+async fn earlier_load_cannot_report_that_a_recent_source_is_absent() {
+    let (cache, key) = (open_cache(64 * MIB).await, get_key(1));
+    let (sender, receiver) = oneshot::channel();
+    let earlier_call = cache.get_or_load(key, Normal, || receiver.map(Result::unwrap));
+    assert!(earlier_call.now_or_never().is_none());
+    let later_call = cache.get_or_load_recent(key, Normal, || async { Ok(generate_extent(1, 3)) });
+    let end_earlier_load = async { sender.send(Err(error!(NotFound, "not created yet"))) };
+    let (result, _) = tokio::join!(biased; later_call, end_earlier_load);
+    assert_eq!(result, Ok(generate_extent(1, 3)));
+}
+
+#[tokio::test]
 async fn failed_or_panicked_load_is_not_cached() {
     let (cache, key) = (open_cache(64 * MIB).await, get_key(1));
     let failed =

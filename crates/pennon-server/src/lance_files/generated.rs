@@ -179,7 +179,7 @@ impl FragmentHistory for RetainedFragment<'_> {
 pub(super) async fn load_cached_file<F: Future<Output = Result<Bytes>> + Send + 'static>(
     files: &Arc<GeneratedFiles>,
     identity: String,
-    generate: impl FnOnce(Arc<GeneratedFiles>) -> F,
+    generate: impl Fn(Arc<GeneratedFiles>) -> F,
 ) -> Result<Bytes> {
     static PROCESS_KEY: LazyLock<[u8; 32]> = LazyLock::new(rand::random);
     let identity = format!("{identity} {}", files.cluster.catalog.get_recovery_epoch());
@@ -189,7 +189,8 @@ pub(super) async fn load_cached_file<F: Future<Output = Result<Bytes>> + Send + 
         let file = generate(files.clone());
         async move { Ok(Extent::from_chunks(file.await?, usize::MAX)) }
     };
-    Ok(files.pages.cache.get_or_load(key, Admission::Scan, load_extent).await?.get_data().clone())
+    let extent = files.pages.cache.get_or_load_recent(key, Admission::Scan, load_extent).await?;
+    Ok(extent.get_data().clone())
 }
 
 /// The contents of a file in `_refs/tags/`.

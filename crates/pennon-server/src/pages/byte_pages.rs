@@ -120,7 +120,7 @@ impl PageStore {
             async move { pages.read_object_size(&key).await.map(encode_object_size) }
         };
         let size_key = get_object_size_key(table_id, key);
-        let extent = self.cache.get_or_load(size_key, Admission::Normal, read_size).await?;
+        let extent = self.cache.get_or_load_recent(size_key, Admission::Normal, read_size).await?;
         Ok(extent.get_data().as_ref().get_u64_le())
     }
 
