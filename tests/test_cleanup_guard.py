@@ -1,8 +1,10 @@
 """The branch file that stops the cleanup of old Lance releases, from its PUT to its deletion."""
 
+import json
+
 import pytest
 from bucket import find_plain_table
-from cluster import ApiError, RemoteTable, start_cluster, wait_until
+from cluster import REPOSITORY_ROOT, ApiError, RemoteTable, start_cluster, wait_until
 from rows import make_rows
 from store_proxy import start_proxied_cluster
 from test_cleanup import SETTINGS as CLEANUP_SETTINGS
@@ -79,3 +81,9 @@ def test_direct_commit_to_a_declared_table_is_reported_as_a_fork(tmp_path):
         table.post("declare")
         find_plain_table(cluster, table).write(make_rows([1]), "create")
         wait_until(lambda: cluster.sum_metric("pennon_forked_tables") == 1, "the fork is reported")
+
+
+def test_bucket_policy_grants_nothing():
+    """The manual attaches it to every identity, also to one that may read no table."""
+    policy = json.loads((REPOSITORY_ROOT / "deploy/direct-reader-policy.json").read_text())
+    assert {statement["Effect"] for statement in policy["Statement"]} == {"Deny"}

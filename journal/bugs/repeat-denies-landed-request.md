@@ -27,8 +27,7 @@ Matching by the id alone was rejected: it would give one request the outcome of 
 **Cost.** One more log entry for a `TableNotFound` with a transaction id, and a lookup of one delta for a failed
 Lance commit. Unmeasured.
 
-**Still open.** A repeated `version/create` gets 404 once its table is dropped or renamed. A request that revoked
-its own key gets 401 on its repeat.
+**Limit.** A request that revoked its own key gets 401 on its repeat.
 
 A repeat of `version/create` or of a batch still got a definite refusal once one of its tables was renamed, dropped or
 overwritten (`repeated_batch_commit_denied_after_drop`). Before such a refusal the node now asks the catalog which
