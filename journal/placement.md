@@ -113,4 +113,4 @@ left dead rows behind. Smaller blocks of row ids, so that such a table can be sp
 
 The two runs on 32 cores had fetch p99s of 13.9 and 120 ms, 21.0 and 281 ms in the worst 10 s, commit p99s of 162 and 155 ms,
 and 1,507 and 1,573 fetches a CPU-second. No fetch failed. Run alternately, three times each, 8f4e5eb later had a fetch p99
-of 6.1 to 6.5 ms and 16d2364 of 88 to 99 ms, so this is a regression.
+of 6.1 to 6.5 ms and 16d2364 of 88 to 99 ms, so this was a regression. [hot-table-evicts-fetched-rows.md](bugs/hot-table-evicts-fetched-rows.md) has its cause.

@@ -1,0 +1,42 @@
+# The workloads after the fixes since 16d2364
+
+Every run of a release build, on idle 32-core AMD EPYC virtual machines. Each section had its own machine. Latencies are
+in ms. No run had a violation or a failed fetch.
+
+## What the first fixes cost
+
+In this order. "Fixed" is 95e7979 with the change of 0e959aa.
+
+| Workload | Build | Result | Fetch p99 | Worst 10 s | Misses, % | Commit p99 | Fetches a CPU-second | Stolen cores |
+|---|---|---|---|---|---|---|---|---|
+| `hubline` | 16d2364 | Pass | 10.05 | 12.7 | 0 | 120 | 16,776 | 0.33 |
+| `hot-table-writers` | 16d2364 | **Fail** | 91.14 | 203.8 | 2.842 | 145 | 3,398 | 0 |
+| `hubline` | Fixed | Pass | 7.65 | 8.2 | 0 | 115 | 18,260 | 0.03 |
+| `hot-table-writers` | Fixed | Pass | 8.10 | 9.2 | 0.018 | 144 | 3,528 | 0 |
+| `hubline` | 16d2364 | Pass | 8.16 | 9.0 | 0 | 177 | 17,713 | 0.08 |
+| `hubline` | Fixed | Pass | 7.93 | 8.9 | 0 | 116 | 18,022 | 0.03 |
+| `hot-table-writers` | Fixed | Pass | 8.06 | 9.3 | 0.026 | 144 | 3,659 | 0 |
+| `hubline` | 16d2364 | Pass | 7.58 | 8.3 | 0 | 114 | 19,337 | 0.01 |
+| `hubline` | Fixed | Pass | 7.52 | 8.6 | 0 | 114 | 18,937 | 0.01 |
+| `hot-table-writers` | Fixed | Pass | 8.00 | 8.8 | 0 | 145 | 3,763 | 0 |
+
+The medians of `hubline` are 17,713 fetches a CPU-second before and 18,260 after. The difference is within the range of
+16d2364's runs, so no cost shows.
+
+## e068a09
+
+| Workload | Result | Fetch p99 | Worst 10 s | Misses, % | Commit p99 | Fetches a CPU-second | Stolen cores |
+|---|---|---|---|---|---|---|---|
+| `hot-table-writers` | Pass | 9.98 | 11.6 | 0 | 153 | 2,443 | 0.04 |
+| `hubline` | Pass | 8.10 | 8.8 | 0 | 115 | 18,090 | 0.01 |
+| `bulk-edits` | Pass | 7.93 | 8.0 | 0.006 | 197 | 2,106 | 0 |
+| `leader-pause` | Pass | 6.50 | 11.6 | 0 | 119 | 8,057 | 0.16 |
+| `hot-table-writers` | Pass | 9.47 | 12.5 | 0.037 | 155 | 2,979 | 0.15 |
+| `hubline` | **Disturbed** | 52.99 | 95.7 | 0 | 220 | 14,913 | 2.26 |
+| `small-commits` | Pass | 6.37 | | 0 | 107 | 10,730 | 0.01 |
+| `hot-table-writers` | Pass | 8.32 | 9.5 | 0.002 | 146 | 3,496 | 0 |
+| `hubline` | Pass | 9.02 | 10.0 | 0 | 116 | 16,743 | 0.27 |
+| `cold-tables` | Pass | 7.13 | 7.7 | 0.598 | 116 | 7,999 | 0 |
+| `smoke` | Pass | 0.74 | 0.9 | 0 | 103 | 3,484 | 0 |
+
+In the disturbed run, the generator's own start delay had a p99 of 5.4 ms, against a limit of 3.
