@@ -70,3 +70,27 @@ of `random` pass even without the fix, so a new Raft test shows the bug: it fail
 750a646 had raised the limit on misses by a quarter, to 1,024 of the test's fetches, and the test was raised to
 match. 5ee49d2 restored the limit of 819 but left the test, which would have passed that regression again. With
 1,000 fetches it passed 6 of 6 runs.
+
+## Later changes
+
+| Change | Reviewed by | Verdict |
+|---|---|---|
+| 95e7979: `test_timed_out_writes_leave_the_queue_but_a_started_update_lands` | a model | As strict. The old latency equalled the store's timeout of 5 s, and the assertions are the same |
+| fd09374: `test_direct_tag_or_branch_is_a_fork_that_stops_cleanup` | a model | It follows a documented cost: the cleanup guard breaks `branches.delete`, which the manual of 16d2364 advised. The test now requires that error, and that the branch's file stays. Lance refuses to branch from a fenced manifest, so no unguarded variant was added |
+| fd09374: `test_drop_keeps_the_objects_of_a_registered_export` | a model | Weaker: any second object passed as the guard. It now requires the guard's exact key |
+| fd09374: `test_names.py`, `test_releases.py` | a model | Stricter |
+| d7a0283: `only_sustained_delay_limits_the_queue` | a model | It follows a [documented change](bugs/overloaded-shard-causes-loads.md) from 100 to 400 ms, which no promise forbids, and checks both sides of the new duration |
+| 24cc476: `time_goes_on_after_every_clock_was_ahead` | a model | As strict, and it hides no bug. An id that predates a step of catalog time by over 120 s gets `OutcomeUnknown`. A client learns the time from each heartbeat, every 150 ms, and from each new session |
+| d1b3a4b: `id_that_is_ahead_of_the_clock_does_not_land_again_after_a_restore` | a model | A new variant, but the original one became weaker: its last id came from catalog time, so a restore that stepped the time instead of waiting would pass. That id should come from the wall clock |
+| d1b3a4b: the undrop tests, and `disguise_repeat` in the simulation | a model | Additions, and a pattern for a new field. The undrop case's body is unchanged |
+| 6265825: `call_to_a_silent_peer_does_not_wait_for_its_timeout` | a model | Stricter: one more step |
+| 0e959aa: `extents_of_any_size_are_returned_whole_and_by_record` | a model | Stricter: it checks `peek_records` too |
+| eeeaa35: `fetched_extent_outlasts_one_that_only_a_key_run_has_read` | a model | Stricter: both orders of insertion, and the run must come from cached rows |
+| `tests/cases`, from e1ae4e1 to 962cecb | a model | Eight cases lost only their `expected-failure` line, and one was reformatted. None was removed |
+| 0745897: `test_table_ids.py` | a model | As strict. A rebased commit now follows its table through a rename, and the test requires that the name's new table is unchanged |
+| d7e6f4d: the scan variant of `test_rows_that_only_the_primary_loaded_reach_the_second_copy` | a model | Justified. It omits `warmed_bytes > 0`, which the other variants keep, and requires that the second copy serves every row without a load |
+| 1e76805: `split_extents_are_read_back_from_the_disk` | a model | As strict: a part is on the disk only, and every row is then read with no store read |
+| a75b48a: `test_errors_name_the_party_at_fault` | a model | As strict. Only the set-up changed, since a registration refuses a head that lacks a file |
+| a267e48: the case `failed_warming_counts_as_warm` | a model | As strict. It still fails on the previous release, which read 31 MB of 31 MB |
+| a720c6b: the simulation's cleanup checker | a model | Stricter. Any clock jump had exempted retention and leases. Now only a quorum of fast clocks exempts retention, and only two wrong clocks exempt leases |
+| 5daebf8: the removed case `direct_restore_is_not_reported_as_fork` | a model | Justified. It no longer reached the restore, and `direct_restore_of_registered_version_is_discarded` does |

@@ -167,7 +167,10 @@ def test_direct_tag_or_branch_is_a_fork_that_stops_cleanup(
         table.post("deregister")
 
     if ref_kind == "branch":
+        with pytest.raises(OSError, match="Pennon manages this table"):
+            dataset.branches.delete(ref_name)
         key = f"{plain_table.location}/_refs/branches/{ref_name}.json"
+        assert key in plain_table.list_objects("_refs/branches/")
         cluster.connect_store().delete_object(Bucket="pennon", Key=key)
     else:
         dataset.tags.delete(ref_name)

@@ -38,7 +38,9 @@ def test_drop_keeps_the_objects_of_a_registered_export(tmp_path: Path, is_read_o
 
         table = RemoteTable(cluster.api, "t")
         table.post("register", {"location": copy.uri})
-        _guard_path, fence_path = sorted(list_paths(copy) - original_paths)
+        guard_path = f"/_refs/branches/pennon-guard-{table.get_id()}.json"
+        (fence_path,) = list_paths(copy) - original_paths - {guard_path}
+        assert guard_path in list_paths(copy)
         copy.wait_for_version(table.insert(make_rows([50])))
         wait_until(lambda: fence_path not in list_paths(copy), "cleanup deletes the fence")
         table.post("drop")
