@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import hashlib
 from collections import OrderedDict
 from collections.abc import Iterator, Sized
 from dataclasses import dataclass
@@ -27,6 +28,7 @@ class _StreamState:
     can_keep_rows: bool
     has_given_rows: bool = False
     is_read_in_part: bool = False
+    first_batch_digest: bytes | None = None
     rows: _native.EncodedRows | None = None
     table_schema: pa.Schema | None = None
 
@@ -126,18 +128,28 @@ class RowSource:
 
     def _read_batches(self, state: _StreamState) -> Iterator[pa.RecordBatch]:
         message = "an earlier call has consumed rows of this stream; pass a new reader"
-        may_be_remainder = state.is_read_in_part
-        if may_be_remainder and _is_single_use(self._stream):
+        is_single_use, was_read_in_part = _is_single_use(self._stream), state.is_read_in_part
+        if was_read_in_part and is_single_use:
             raise InvalidInputError(message)
+        if not was_read_in_part:
+            state.first_batch_digest = None
+        expected_digest = state.first_batch_digest
         state.is_read_in_part, row_count = True, 0
         # Arrow's C stream interface would not give the schema of each batch.
         for batch in self._data:
+            if not is_single_use and row_count == 0 and batch.num_rows > 0:
+                digest = hashlib.sha256(batch.serialize()).digest()
+                if expected_digest not in (None, digest):
+                    raise InvalidInputError(message)
+                state.first_batch_digest = digest
             if self._is_closed:
                 raise asyncio.CancelledError
             row_count += batch.num_rows
             yield batch
-        # Only a stream that restarts has rows after it was read to its end.
-        if may_be_remainder and not _has_more_rows(self._stream):
+        if was_read_in_part and row_count == 0:
+            raise InvalidInputError(message)
+        # The remainder of one iterator may start with an equal batch, but does not restart.
+        if expected_digest is not None and not _has_more_rows(self._stream):
             raise InvalidInputError(message)
         state.is_read_in_part = False
         if state.has_given_rows and row_count == 0:
