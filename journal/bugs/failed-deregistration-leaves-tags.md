@@ -12,6 +12,11 @@ for Pennon's own by its modification time.
 them for a table that was restored from the archive or loaded from an earlier release's snapshot. A registration
 [leaves out](cleaned-table-cannot-be-registered.md) a tag whose version is gone.
 
-**Tests:** The case `failed_deregistration_leaves_tags`.
+That first fix missed a tag whose file the deregistration had deleted, as a model testing it found. The purge now
+creates that file again, if a deregistration was attempted and the tag's manifest predates the registration. The new
+file has the tag's version but not its metadata. On such a table, a registered tag that Lance deletes in the bucket
+between the drop and the purge also comes back.
+
+**Tests:** The cases `failed_deregistration_leaves_tags` and `failed_deregistration_deletes_registered_tag`.
 
 **Cost:** One more field in a table's record, and one GET for each such tag in a purge.
