@@ -81,7 +81,7 @@ match. 5ee49d2 restored the limit of 819 but left the test, which would have pas
 | fd09374: `test_names.py`, `test_releases.py` | a model | Stricter |
 | d7a0283: `only_sustained_delay_limits_the_queue` | a model | It follows a [documented change](bugs/overloaded-shard-causes-loads.md) from 100 to 400 ms, which no promise forbids, and checks both sides of the new duration |
 | 24cc476: `time_goes_on_after_every_clock_was_ahead` | a model | As strict, and it hides no bug. An id that predates a step of catalog time by over 120 s gets `OutcomeUnknown`. A client learns the time from each heartbeat, every 150 ms, and from each new session |
-| d1b3a4b: `id_that_is_ahead_of_the_clock_does_not_land_again_after_a_restore` | a model | A new variant, but the original one became weaker: its last id came from catalog time, so a restore that stepped the time instead of waiting would pass. That id should come from the wall clock |
+| d1b3a4b: `id_that_is_ahead_of_the_clock_does_not_land_again_after_a_restore` | a model | A new variant, but the original one became weaker: its last id came from catalog time, so a restore that stepped the time instead of waiting would pass. Fixed: with no clock offset, that id comes from the wall clock again |
 | d1b3a4b: the undrop tests, and `disguise_repeat` in the simulation | a model | Additions, and a pattern for a new field. The undrop case's body is unchanged |
 | 6265825: `call_to_a_silent_peer_does_not_wait_for_its_timeout` | a model | Stricter: one more step |
 | 0e959aa: `extents_of_any_size_are_returned_whole_and_by_record` | a model | Stricter: it checks `peek_records` too |

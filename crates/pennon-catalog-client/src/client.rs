@@ -12,8 +12,9 @@ use std::{
 
 use futures::future::select_ok;
 use pennon_core::{
-    ClusterMetadata, CommitRequest, CommitResult, Delta, Error, ErrorKind, KeyList, RequestDigest,
-    Result, RowId, TableId, TableName, TableState, TransactionId, Version, ensure, error,
+    ApiKeyHash, ClusterMetadata, CommitRequest, CommitResult, Delta, Error, ErrorKind, KeyList,
+    RequestDigest, Result, RowId, TableId, TableName, TableState, TransactionId, Version, ensure,
+    error,
 };
 use pennon_proto::catalog::{
     BUCKET_TOKEN_TIMEOUT, BucketTokenReply, CatalogStatus, Clock, Command, CommandOptions,
@@ -284,7 +285,19 @@ impl CatalogClient {
         digest: RequestDigest,
         table_name: Option<TableName>,
     ) -> Result<CommitResult> {
-        self.decide_one(CommitOperation::Commit(vec![request], digest, table_name)).await
+        self.commit_with_api_key(request, digest, table_name, None).await
+    }
+
+    /// As [`Self::commit_with_digest`]. It is refused if the key loses its permission while the
+    /// commit waits in the leader.
+    pub async fn commit_with_api_key(
+        &self,
+        request: CommitRequest,
+        digest: RequestDigest,
+        table_name: Option<TableName>,
+        key_hash: Option<ApiKeyHash>,
+    ) -> Result<CommitResult> {
+        self.decide_one(CommitOperation::Commit(vec![request], digest, table_name, key_hash)).await
     }
 
     /// Commits to distinct tables. All land, or none does.
@@ -293,7 +306,12 @@ impl CatalogClient {
         requests: Vec<CommitRequest>,
     ) -> Result<Vec<CommitResult>> {
         self.shared
-            .decide_operation(CommitOperation::Commit(requests, RequestDigest::default(), None))
+            .decide_operation(CommitOperation::Commit(
+                requests,
+                RequestDigest::default(),
+                None,
+                None,
+            ))
             .await
     }
 

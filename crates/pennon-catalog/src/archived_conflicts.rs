@@ -3,29 +3,64 @@
 use std::{sync::Arc, time::Duration};
 
 use pennon_core::{
-    CommitRequest, Delta, ErrorKind, Intent, KeyList, Result, RowId, TableId, Version,
+    CommitRequest, Delta, Error, ErrorKind, Intent, KeyList, Result, RowId, TableId, Version,
     check_deltas, ensure, error,
 };
-use tokio::{sync::Semaphore, time::timeout};
+use quick_cache::sync::Cache;
+use tokio::{
+    sync::{Mutex, Semaphore},
+    time::timeout,
+};
+use xxhash_rust::xxh3::Xxh3;
 
 use crate::{context::Context, state::MAX_LARGE_DELTA_BYTES};
 
-/// A check holds one segment of the archive in memory.
-const MAX_CONCURRENT_CHECK_COUNT: usize = 2;
+/// A permit covers one segment of the archive in memory, so a long check delays no other for long.
+const MAX_CONCURRENT_SEGMENT_COUNT: usize = 2;
+const MAX_CACHED_CHECK_COUNT: usize = 256;
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(2);
 
-pub(crate) struct ArchivedConflicts(Semaphore);
+pub(crate) struct ArchivedConflicts {
+    segment_permits: Semaphore,
+    /// By table, base version and hash of the write set. A check can outlast the timeout of its
+    /// request, and the retry then resumes it.
+    checks: Cache<(TableId, Version, u128), Arc<Mutex<CheckedRange>>>,
+}
 
 impl Default for ArchivedConflicts {
     fn default() -> Self {
-        Self(Semaphore::new(MAX_CONCURRENT_CHECK_COUNT))
+        Self {
+            segment_permits: Semaphore::new(MAX_CONCURRENT_SEGMENT_COUNT),
+            checks: Cache::new(MAX_CACHED_CHECK_COUNT),
+        }
     }
 }
 
-/// The commits after a base version that do not conflict with its write.
+/// The commits after a base version that have been compared with its write.
+#[derive(Clone)]
 struct CheckedRange {
     last_version: Version,
+    size_bytes: usize,
+    /// Empty if there is a conflict.
     relocations: Vec<Arc<Delta>>,
+    conflict: Option<Error>,
+}
+
+fn hash_write_set((keys, row_ids): &(KeyList, Vec<RowId>)) -> u128 {
+    let mut hasher = Xxh3::new();
+    hasher.update(&keys.len().to_le_bytes());
+    for key in keys.iter() {
+        hasher.update(&key.len().to_le_bytes());
+        hasher.update(key);
+    }
+    row_ids.iter().for_each(|row_id| hasher.update(&row_id.0.to_le_bytes()));
+    hasher.digest128()
+}
+
+async fn wait_in_queue<T>(acquire: impl Future<Output = T>) -> Result<T> {
+    timeout(QUEUE_TIMEOUT, acquire).await.map_err(|_| {
+        error!(Overloaded, "the check of the base version against the archive is not complete")
+    })
 }
 
 impl ArchivedConflicts {
@@ -84,26 +119,34 @@ impl ArchivedConflicts {
             Result::Ok(is_in_window.then(|| (table.archive.clone(), oldest.version, floor_ms)))
         };
         let Some((archive, last_version, floor_ms)) = read_table()? else { return Ok(None) };
-        let _permit = timeout(QUEUE_TIMEOUT, self.0.acquire()).await.map_err(|_| {
-            error!(Overloaded, "other writes are checking their base versions against the archive")
+        let hashed_set = write_set.clone();
+        let hash = context.run_blocking(move || hash_write_set(&hashed_set)).await?;
+        let cache_key = (table_id, base_version, hash);
+        let shared_range = self.checks.get_or_insert_with(&cache_key, || {
+            let (last_version, relocations) = (base_version, Vec::new());
+            let range = CheckedRange { last_version, size_bytes: 0, relocations, conflict: None };
+            Result::Ok(Arc::new(Mutex::new(range)))
         })?;
-        let (mut version, mut size_bytes) = (base_version, 0);
-        let (mut relocations, mut conflict) = (Vec::new(), None);
-        while version < last_version {
+        let mut range = wait_in_queue(shared_range.lock()).await?;
+        while range.last_version < last_version {
+            let _permit = wait_in_queue(self.segment_permits.acquire()).await?;
+            let version = range.last_version;
             let mut deltas = context.archive.load_segment(&archive, version.get_next()).await?;
             deltas.retain(|delta| delta.version > version && delta.version <= last_version);
             let Some(last_delta) = deltas.last() else { return Ok(None) };
-            version = last_delta.version;
+            let checked_version = last_delta.version;
             if deltas.iter().any(|delta| delta.timestamp_ms < floor_ms && !delta.is_relocation()) {
                 return Ok(None);
             }
-            size_bytes += deltas.iter().map(|delta| delta.get_write_set_bytes()).sum::<usize>();
+            let size_bytes = range.size_bytes
+                + deltas.iter().map(|delta| delta.get_write_set_bytes()).sum::<usize>();
             ensure!(
                 size_bytes <= MAX_LARGE_DELTA_BYTES,
                 Expired,
                 "over {MAX_LARGE_DELTA_BYTES} bytes of keys and row ids follow base version {base_version}"
             );
-            relocations.extend(deltas.iter().filter(|delta| delta.is_relocation()).cloned());
+            let relocations =
+                Vec::from_iter(deltas.iter().filter(|it| it.is_relocation()).cloned());
             let write_set = write_set.clone();
             let check = move || {
                 let (keys, row_ids) = &*write_set;
@@ -111,8 +154,18 @@ impl ArchivedConflicts {
                 let iter_deltas = || deltas.iter().rev().filter(|_| has_rows).cloned();
                 check_deltas(base_version, keys, row_ids, iter_deltas)
             };
-            conflict = context.run_blocking(check).await?.err().or(conflict);
+            let conflict = context.run_blocking(check).await?.err().or(range.conflict.take());
+            match conflict {
+                Some(_) => range.relocations.clear(),
+                None => range.relocations.extend(relocations),
+            }
+            (range.last_version, range.size_bytes) = (checked_version, size_bytes);
+            range.conflict = conflict;
         }
-        conflict.map_or(Ok(Some(CheckedRange { last_version, relocations })), Err)
+        // They can be large, and a write that has no conflict needs no retry.
+        if !range.relocations.is_empty() {
+            self.checks.remove(&cache_key);
+        }
+        range.conflict.clone().map_or_else(|| Ok(Some(range.clone())), Err)
     }
 }

@@ -8,8 +8,8 @@ use futures::{
     future::{OptionFuture, join_all},
 };
 use pennon_core::{
-    CommitRequest, CommitResult, ErrorKind, Intent, LeaseId, RequestDigest, Result, TableName,
-    TransactionId, ensure, error,
+    ApiKeyHash, CommitRequest, CommitResult, ErrorKind, Intent, LeaseId, RequestDigest, Result,
+    TableName, TransactionId, ensure, error,
 };
 use pennon_proto::catalog::{
     BarrierReply, BarrierRequest, Command, CommandOptions, CommandResult, CommitOperation,
@@ -141,7 +141,7 @@ impl Leader {
                 let operations: Vec<CommitOperation> = decode_message(&body)?;
                 let is_throttled = operations.len() == 1 && body.len() > MIN_THROTTLED_COMMIT_BYTES;
                 let operations = operations.into_iter().map(|operation| (operation, None));
-                let outcomes = self.decide_commits(operations);
+                let outcomes = self.decide_commits(operations, is_throttled);
                 if is_throttled {
                     return Box::pin(self.throttle_commit(
                         CommitSize::Medium,
@@ -381,15 +381,17 @@ impl Leader {
             };
             Result::Ok(Vec::from_iter(operations.into_iter().map(prepare_commit)))
         };
-        self.decide_commits(self.context.run_blocking(prepare).await??.into_iter()).await
+        self.decide_commits(self.context.run_blocking(prepare).await??.into_iter(), true).await
     }
 
     /// Each operation has its own outcome.
     async fn decide_commits(
         &self,
         operations: impl Iterator<Item = (CommitOperation, Option<PreparedCommit>)>,
+        is_throttled: bool,
     ) -> Result<Body> {
-        let decide_commit = |(operation, prepared)| self.decide_commit(operation, prepared);
+        let decide_commit =
+            |(operation, prepared)| self.decide_commit(operation, prepared, is_throttled);
         encode_message(&join_all(operations.map(decide_commit)).await)
     }
 
@@ -397,10 +399,14 @@ impl Leader {
         &self,
         operation: CommitOperation,
         prepared: Option<PreparedCommit>,
+        is_throttled: bool,
     ) -> Result<Vec<CommitResult>> {
         let output = match operation {
-            CommitOperation::Commit(requests, digest, table_name) => {
-                self.submit_commits(requests, digest, table_name, prepared).await?
+            CommitOperation::Commit(requests, digest, table_name, key_hash) => {
+                if is_throttled {
+                    self.check_write_permission(key_hash, &requests)?;
+                }
+                self.submit_commits(requests, digest, table_name, key_hash, prepared).await?
             }
             CommitOperation::Reject { transaction_id, table_id, digest, error } => {
                 self.check_transaction_time(transaction_id)?;
@@ -427,11 +433,24 @@ impl Leader {
         }
     }
 
+    /// Follows each wait for the archive, which outlasts the cache node's check of the key.
+    fn check_write_permission(
+        &self,
+        key_hash: Option<ApiKeyHash>,
+        requests: &[CommitRequest],
+    ) -> Result<()> {
+        let Some(key_hash) = key_hash else { return Ok(()) };
+        let state = self.context.replica.state.lock();
+        let mut table_ids = requests.iter().map(|request| Some(request.table_id));
+        table_ids.try_for_each(|id| state.metadata.check_write_permission(&key_hash, id))
+    }
+
     async fn submit_commits(
         &self,
         requests: Vec<CommitRequest>,
         digest: RequestDigest,
         table_name: Option<TableName>,
+        key_hash: Option<ApiKeyHash>,
         mut prepared: Option<PreparedCommit>,
     ) -> Result<Output> {
         requests.iter().try_for_each(|it| self.check_transaction_time(it.transaction_id))?;
@@ -455,6 +474,7 @@ impl Leader {
                     if !is_advanced {
                         return Err(error);
                     }
+                    self.check_write_permission(key_hash, &requests)?;
                 }
                 output => break output?,
             }

@@ -18,7 +18,7 @@ pub(crate) struct PreparedCommit {
 impl PreparedCommit {
     /// `None` unless `operation` is a commit to one table that succeeds in `state`.
     pub fn prepare(operation: &CommitOperation, state: CatalogState, now_ms: u64) -> Option<Self> {
-        let CommitOperation::Commit(requests, digest, _) = operation else { return None };
+        let CommitOperation::Commit(requests, digest, ..) = operation else { return None };
         let [request] = requests.as_slice() else { return None };
         let history = state.get_table(request.table_id).ok()?.history.clone();
         drop(state);

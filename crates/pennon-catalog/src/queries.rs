@@ -24,6 +24,8 @@ pub(crate) struct TableView<'a> {
     table: Arc<TableRecord>,
     info: Arc<TableInfo>,
     clock_ms: u64,
+    /// The start of the conflict window.
+    transaction_floor_ms: u64,
 }
 
 pub(crate) async fn answer_query(context: &Context, query: Query) -> Result<QueryResult> {
@@ -141,6 +143,7 @@ impl<'a> TableView<'a> {
             table: state.get_table(table_id)?.clone(),
             info: state.get_table_info(table_id)?.clone(),
             clock_ms: state.floors.clock_ms,
+            transaction_floor_ms: state.floors.transaction_ms,
         })
     }
 
@@ -164,7 +167,8 @@ impl<'a> TableView<'a> {
         if let Some(state) = self.table.history.get_state(version) {
             return Ok(state);
         }
-        self.check_retained(version).await.map_err(|error| match error.kind {
+        let horizon_ms = self.get_horizon_ms().min(self.transaction_floor_ms);
+        self.check_retained_since(version, horizon_ms).await.map_err(|error| match error.kind {
             ErrorKind::VersionNotFound => error!(Expired, "the read version has expired: {error}"),
             _ => error,
         })?;
@@ -183,6 +187,11 @@ impl<'a> TableView<'a> {
     }
 
     async fn check_retained(&self, version: Version) -> Result<()> {
+        self.check_retained_since(version, self.get_horizon_ms()).await
+    }
+
+    /// `horizon_ms` is at most the horizon of the table's retention.
+    async fn check_retained_since(&self, version: Version, horizon_ms: u64) -> Result<()> {
         let (name, head_version) = (&self.info.name, self.table.get_version());
         ensure!(
             (Version::FIRST..=head_version).contains(&version),
@@ -193,7 +202,7 @@ impl<'a> TableView<'a> {
             return Ok(());
         }
         let oldest_version =
-            self.reader.find_oldest_retained_version(&self.table, self.get_horizon_ms()).await?;
+            self.reader.find_oldest_retained_version(&self.table, horizon_ms).await?;
         ensure!(
             version >= oldest_version,
             VersionNotFound,

@@ -178,6 +178,27 @@ pub struct ClusterMetadata {
 }
 
 impl ClusterMetadata {
+    /// Fails if a key that was authorized at the start of its write no longer is.
+    pub fn check_write_permission(
+        &self,
+        key_hash: &ApiKeyHash,
+        table_id: Option<TableId>,
+    ) -> crate::Result<()> {
+        let key = self.api_keys.get(key_hash).ok_or_else(|| {
+            crate::error!(Unauthenticated, "the API key was revoked during the request")
+        })?;
+        // The catalog answers a write to a dropped table, which may be a repeat.
+        if let Some(info) = table_id.and_then(|table_id| self.tables.get(&table_id)) {
+            crate::ensure!(
+                key.grant.is_allowed(&info.name.namespace, Permission::Write),
+                PermissionDenied,
+                "table {} left the API key's namespace during the request",
+                info.id
+            );
+        }
+        Ok(())
+    }
+
     pub fn find_api_key_hash(&self, prefix: &ApiKeyHashPrefix) -> Option<ApiKeyHash> {
         let mut lower_bound = ApiKeyHash::default();
         lower_bound[..prefix.len()].copy_from_slice(prefix);

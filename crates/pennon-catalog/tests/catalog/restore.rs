@@ -99,7 +99,11 @@ async fn check_repeat_after_restore(earlier_clock_offset_ms: u64) {
     let table = writer.client.get_metadata().tables.values().next().unwrap().clone();
     request.table_id = table.id;
     assert_eq!(writer.client.commit(request).await.unwrap_err().kind, ErrorKind::OutcomeUnknown);
-    let writer = Writer { clock: writer.client.build_clock(), ..writer };
+    // With no offset, an id from the wall clock must be valid as soon as the restore returns.
+    let writer = match earlier_clock_offset_ms {
+        0 => writer,
+        _ => Writer { clock: writer.client.build_clock(), ..writer },
+    };
     writer.client.commit(writer.build_key_append(&table, 2, 2)).await.unwrap();
 }
 

@@ -9,7 +9,7 @@ use std::{
 };
 
 use pennon_catalog_client::CatalogClient;
-use pennon_core::{ApiKeyHash, Permission, Result, TableId, TableName, ensure, error};
+use pennon_core::{ApiKeyHash, Result, TableId, TableName};
 use tokio::time::Instant;
 
 /// A commit is not authorized by older grants.
@@ -92,21 +92,7 @@ impl Caller {
         table_id: Option<TableId>,
     ) -> Result<()> {
         let Some(key_hash) = &self.0.key_hash else { return Ok(()) };
-        catalog.read_metadata(|metadata| {
-            let key = metadata.api_keys.get(key_hash).ok_or_else(|| {
-                error!(Unauthenticated, "the API key was revoked during the request")
-            })?;
-            // The catalog answers a write to a dropped table, which may be a repeat.
-            if let Some(info) = table_id.and_then(|table_id| metadata.tables.get(&table_id)) {
-                ensure!(
-                    key.grant.is_allowed(&info.name.namespace, Permission::Write),
-                    PermissionDenied,
-                    "table {} left the API key's namespace during the request",
-                    info.id
-                );
-            }
-            Ok(())
-        })
+        catalog.read_metadata(|metadata| metadata.check_write_permission(key_hash, table_id))
     }
 }
 

@@ -154,7 +154,8 @@ impl Transaction {
         self.check_caller()?;
         self.is_submitted.store(true, Relaxed);
         let table_name = self.caller.get_table_name().cloned();
-        let commit = self.catalog.commit_with_digest(request, self.get_digest(), table_name);
+        let (digest, key_hash) = (self.get_digest(), self.caller.get_key_hash());
+        let commit = self.catalog.commit_with_api_key(request, digest, table_name, key_hash);
         let result = self.track_request(commit).await;
         self.is_submitted.store(result.is_ok(), Relaxed);
         result
