@@ -220,52 +220,22 @@ def rename_column(dataset: lance.LanceDataset, name: str, new_name: str) -> None
     dataset.alter_columns({"path": name, "name": new_name})
 
 
-def replace_written_column(dataset: lance.LanceDataset) -> None:
-    dataset.drop_columns(["count"])
-    rename_column(dataset, "original", "count")
-
-
-def write_key_before_rename(dataset: lance.LanceDataset) -> None:
-    dataset.update({"original": "7"}, "id = 0")
-    rename_column(dataset, "twice", "new")
-
-
-def write_other_key_between_changes(dataset: lance.LanceDataset) -> None:
-    rename_column(dataset, "twice", "new")
-    dataset.delete("id = 1")
-    dataset.drop_columns(["original"])
-
-
 @pytest.mark.parametrize(
-    ("change_table", "is_rejected"),
+    "change_table",
     [
-        (lambda dataset: dataset.drop_columns(["original"]), False),
-        (lambda dataset: dataset.drop_columns(["twice"]), False),
-        (lambda dataset: rename_column(dataset, "twice", "new"), False),
-        (lambda dataset: dataset.add_columns(pa.field("new", pa.int64())), False),
-        (write_other_key_between_changes, False),
-        (lambda dataset: dataset.add_columns({"new": "count * 3"}), True),
-        (lambda dataset: dataset.checkout_version(1).restore(), True),
-        (replace_written_column, True),
-        (write_key_before_rename, True),
+        lambda dataset: dataset.drop_columns(["original"]),
+        lambda dataset: dataset.drop_columns(["twice"]),
+        lambda dataset: rename_column(dataset, "twice", "new"),
+        lambda dataset: dataset.add_columns(pa.field("new", pa.int64())),
+        lambda dataset: dataset.add_columns({"new": "count * 3"}),
+        lambda dataset: dataset.checkout_version(1).restore(),
     ],
-    ids=[
-        "drop",
-        "drop_file",
-        "rename",
-        "add_null",
-        "other_key",
-        "backfill",
-        "restore",
-        "replace",
-        "same_key",
-    ],
+    ids=["drop", "drop_file", "rename", "add_null", "backfill", "restore"],
 )
-def test_snapshot_update_conflicts_only_with_a_schema_change_that_concerns_it(
+def test_snapshot_update_conflicts_with_every_schema_change(
     database: pennon.Database,
     table: RemoteTable,
     change_table: Callable[[lance.LanceDataset], None],
-    is_rejected: bool,
 ) -> None:
     rows = pa.table({"id": [0, 1], "count": [1, 1], "original": [2, 2]})
     counters = database.create_table(table.name, rows, "id")
@@ -274,10 +244,6 @@ def test_snapshot_update_conflicts_only_with_a_schema_change_that_concerns_it(
     snapshot = counters.snapshot()
     change_table(table.open_lance())
     [expected] = counters.get([0]).to_pylist()
-    if is_rejected:
-        with pytest.raises(pennon.ConflictError):
-            snapshot.update([{"id": 0, "count": 5}])
-    else:
+    with pytest.raises(pennon.ConflictError):
         snapshot.update([{"id": 0, "count": 5}])
-        expected["count"] = 5
     assert counters.get([0]).to_pylist() == [expected]

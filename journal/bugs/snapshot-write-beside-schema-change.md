@@ -1,14 +1,16 @@
-# A snapshot's update conflicted with a change of another column
+# A snapshot's update conflicts with a change of another column (open)
 
 **Found.** By a model testing the clients. `snapshot.update` got `Conflict` after a drop, rename or null add of a column
 that it did not write, as on 16d2364. The docs promised both that and the opposite.
 
 **Cause.** The catalog lets every schema change conflict with older base versions, since it does not know a write's columns.
 
-**Fix.** After such a conflict the node checks that each of those commits kept all rows, the files of the remaining fields
-and the written columns, and that no other commit wrote one of the keys. It then repeats the write from the last of them.
-A node that has truncated its history past the base version still reports the conflict.
+**Failed attempt.** In dd4155b the node checked after such a conflict that each of those commits had kept all rows, the files of the
+remaining fields and the written columns, and then repeated the write from the last of them. The independent check of edits
+reported 20 missed conflicts in its first run, since it holds the product to the released rule that a schema change conflicts with
+every older base version. That rule is the safe one: the node knows which columns a write gives, but not which ones its caller
+read, and a rename can give such a name other values. The attempt is reverted, and the conflict is a known issue.
 
-**Test.** `test_snapshot_update_conflicts_only_with_a_schema_change_that_concerns_it`.
+**Test.** `test_snapshot_update_conflicts_with_every_schema_change`, whose first four variants fail with the attempt.
 
-**Cost.** Such a write is converted twice. Other writes do nothing more.
+**Cost.** The caller retries from a new snapshot.

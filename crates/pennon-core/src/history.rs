@@ -239,17 +239,6 @@ impl TableHistory {
         keys: &KeyList,
         row_ids: &[RowId],
     ) -> Result<()> {
-        self.check_conflicts_except(base_version, keys, row_ids, &[])
-    }
-
-    /// As [`Self::check_conflicts`], without the commits that made `skipped_versions`.
-    pub fn check_conflicts_except(
-        &self,
-        base_version: Version,
-        keys: &KeyList,
-        row_ids: &[RowId],
-        skipped_versions: &[Version],
-    ) -> Result<()> {
         if keys.is_empty() && row_ids.is_empty() {
             return Ok(());
         }
@@ -261,9 +250,7 @@ impl TableHistory {
                 self.deltas.iter_candidates(base_version, self.head.version, hashes.as_deref());
             entries.filter(|entry| entry.signature.intersects(&signature)).map(Entry::get_delta)
         };
-        let iter_deltas =
-            || iter_candidates().filter(|delta| !skipped_versions.contains(&delta.version));
-        check_deltas(base_version, keys, row_ids, iter_deltas)?;
+        check_deltas(base_version, keys, row_ids, iter_candidates)?;
         ensure!(
             base_version >= self.conflict_floor,
             Expired,

@@ -21,7 +21,6 @@ mod manifest;
 mod metadata_cache;
 mod names;
 mod read;
-mod schema_change;
 mod small_decode;
 mod small_file;
 mod small_footer;
@@ -56,7 +55,6 @@ pub use names::*;
 pub use read::{
     get_column_ranges, read_fragment, read_fragment_prefix, read_fragment_row, take_fragment_rows,
 };
-pub use schema_change::is_unrelated_schema_change;
 pub use source::{FileSource, WHOLE_FILE_BYTES, disable_read_splitting};
 pub use translate::{
     HistoryTranslator, RowTransaction, TableSource, TranslatedCommit,

@@ -49,9 +49,7 @@ impl Write<'_> {
                 result => return result,
             };
             if error.kind == ErrorKind::Conflict && self.options.base_version.is_some() {
-                let version = self.find_equivalent_base_version(&error, &mut input).boxed().await?;
-                self.options.base_version = Some(version.ok_or(error)?);
-                continue;
+                return Err(error);
             }
             // This node may lag behind the catalog, or a column was added during the write.
             self.pass_read_barrier().await?;

@@ -16,7 +16,6 @@ mod memory;
 mod merge;
 mod remote_claims;
 mod routing;
-mod schema_changes;
 mod spooled_rows;
 mod staging;
 mod state;

@@ -128,11 +128,6 @@ impl Input {
         &self.segments
     }
 
-    /// Whether the last segment has arrived.
-    pub fn is_received(&self) -> bool {
-        self.reader.is_none()
-    }
-
     /// The segment, if it is the whole input.
     pub fn get_only_segment(&self) -> Option<&Segment> {
         self.segments.first().filter(|_| self.segments.len() == 1 && self.reader.is_none())
