@@ -41,6 +41,10 @@ With `cache.disk_ratio=1.15` and 6,000 fetches a second for 25 s, fragments went
 **Open.** In that last run 6,645 fetches still timed out instead of being refused, two nodes [exceeded their memory](heap-huge-pages.md), and one lost
 two directories, for a reason that was not traced. It answered 1,800 to 3,100 fetches a second, and 1,900 to 2,000 of 2,000 afterwards.
 
+**A new bug.** A model testing the first fix cut one node from the store. Its loads queued, so the healthy nodes passed its refusals on for as
+long as that lasted (`store_partition_of_primary_refuses_reads`). A node whose reads have had no answer for a second now tells a peer `Unavailable`,
+and the peer loads the rows.
+
 **What failed.** 32 more threads for small background reads did not keep the merges going: they waited for memory, not for the disk.
 
 **Cost.** A small fetch that reaches the wrong node now fails with `Overloaded` while all its replicas refuse it. At the start of an

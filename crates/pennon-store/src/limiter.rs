@@ -33,6 +33,7 @@ const RESERVED_SHARE: f64 = 1.0 / 16.0;
 const DECREASE_FACTOR: f64 = 0.7;
 /// Throttling counts as ended this long after the last decrease.
 const THROTTLING_TIMEOUT: Duration = Duration::from_secs(5);
+const UNRESPONSIVE_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_WAITING_COUNT: usize = 65_536;
 
 struct State {
@@ -41,6 +42,8 @@ struct State {
     epoch: u64,
     /// The time of the last decrease, until throttling has ended.
     decreased_at: Option<Instant>,
+    /// The start of the first request after the store's last answer.
+    unanswered_since: Option<Instant>,
     in_flight_counts: [usize; 3],
     queues: [VecDeque<oneshot::Sender<Permit>>; 3],
 }
@@ -78,6 +81,7 @@ impl Limiter {
             limit: max_limit,
             epoch: 0,
             decreased_at: None,
+            unanswered_since: None,
             in_flight_counts: [0; 3],
             queues: Default::default(),
         };
@@ -110,7 +114,12 @@ impl Limiter {
         is_idle.then(|| self.issue_permit(&mut state, Priority::Demand as usize))
     }
 
+    pub fn is_store_unresponsive(&self) -> bool {
+        self.state.lock().unanswered_since.is_some_and(|time| time.elapsed() > UNRESPONSIVE_TIMEOUT)
+    }
+
     fn issue_permit(self: &Arc<Self>, state: &mut State, level: usize) -> Permit {
+        state.unanswered_since.get_or_insert_with(Instant::now);
         state.in_flight_counts[level] += 1;
         Permit { limiter: Some(self.clone()), level, epoch: state.epoch }
     }
@@ -121,6 +130,7 @@ impl Permit {
     pub fn report_answer(self, is_throttled: bool) {
         let Some(limiter) = &self.limiter else { return };
         let mut state = limiter.state.lock();
+        state.unanswered_since = None;
         state.decreased_at.take_if(|time| time.elapsed() >= THROTTLING_TIMEOUT);
         if !is_throttled {
             let increase = if state.decreased_at.is_some() { 1.0 / state.limit } else { 1.0 };

@@ -219,6 +219,11 @@ impl Store {
         self.writes.execute_request(request, permit, send).await
     }
 
+    /// Whether the store has neither served nor throttled a read for a second after one was sent.
+    pub fn is_unresponsive(&self) -> bool {
+        self.reads.limiter.is_store_unresponsive()
+    }
+
     pub fn get_statistics(&self) -> StoreStatistics {
         StoreStatistics {
             read_count: self.reads.get_request_count(),

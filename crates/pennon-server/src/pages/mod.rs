@@ -50,7 +50,7 @@ use crate::{cluster::ClusterView, runtime::NodeRuntime};
 pub struct PageStore {
     cluster: Arc<ClusterView>,
     runtime: Arc<NodeRuntime>,
-    store: Arc<Store>,
+    pub(crate) store: Arc<Store>,
     pub cache: Arc<PageCache>,
     fill_groups: fill_groups::FillGroups,
 
