@@ -20,6 +20,8 @@ from support.store_proxies import start_store_proxy
 
 TABLE_NAMES = [f"t{index}" for index in range(6)]
 ROW_COUNT, WARM_UP_S, DURATION_S = 20_000, 5, 20
+# A refusal is immediate, so the bug gives over 200. An answer may take many seconds.
+MAX_REFUSAL_COUNT = 20
 is_store_reachable, is_finished = threading.Event(), threading.Event()
 
 
@@ -64,7 +66,7 @@ with Cluster(
     for future in futures:
         future.result()
 finish(
-    all(counts["ok"] > counts.total() / 2 for counts in outcomes.values()),
-    "the healthy nodes answer most takes of every table",
+    all(counts.total() - counts["ok"] <= MAX_REFUSAL_COUNT for counts in outcomes.values()),
+    f"the healthy nodes refuse at most {MAX_REFUSAL_COUNT} takes of each table",
     {name: dict(counts) for name, counts in outcomes.items()},
 )
