@@ -14,12 +14,7 @@ commit would be sent many times, and would lose its position in the queue to sma
 **Cost.** 33 bytes in a commit request.
 
 **Remaining limits.** Each write with a truncated base version still reads the segments itself, in sequence, and
-the leader reads two segments at a time. A commit of a Lance manifest (`commit_atomically`) carries no key, so one
-over 16 KiB that waits for the archive can still land up to 20 s after a revocation. No case covers that.
+the leader reads two segments at a time.
 
-With 160 MB of keys after their base version, one-row writes land at about one a second in the whole cluster.
-While a commit waits for the archive, small writes of its table can wait as long.
-
-**Failed attempt.** A cache of the hashes of each segment's keys, to skip segments that cannot conflict. 60 such
-upserts still took 57 s on a loaded machine, so it was not kept. The likely cause, not confirmed: their keys were
-also written before the base version, in a segment that the bulk load shared. Hashes for each delta would avoid that.
+At first the commit of a Lance manifest carried no key, and still landed after a revocation
+(`revoked_lance_commit_lands_after_archive_wait`). It now carries it too.

@@ -9,11 +9,11 @@ Found by a model testing earlier fixes.
 
 A model that tested both fixes found two gaps. A stream that gives a queue's next page at each opening passed for one that
 restarts, so its retry lost rows (`stream_probe_discards_rows`). A retry must now also start with the same batch, which costs
-a hash of that batch. A queue whose pages start with equal batches still passes. **Open:** beside an unrelated `sqlite3`
+a hash of that batch. A queue whose pages start with equal batches still passes (`stream_with_equal_batches_loses_rows`): the client sees what a restarted stream would give. **Open:** beside an unrelated `sqlite3`
 connection, a reader that waits for the event loop blocks it (`sqlite_connection_deadlocks_async_write`), as every such reader
 did in 16d2364. Nothing tells which connection a generator will use.
 
-Other thread-bound sources are not detected: pass `reader.read_all()`. A fixed-size list of UUIDs is read as bytes on
+Other thread-bound sources are not detected (`thread_bound_reader_fails_under_asyncio`): pass `reader.read_all()`. A fixed-size list of UUIDs is read as bytes on
 16d2364 too, because Lance stores no extension type for such elements.
 
 ## Tests

@@ -300,19 +300,15 @@ impl CatalogClient {
         self.decide_one(CommitOperation::Commit(vec![request], digest, table_name, key_hash)).await
     }
 
-    /// Commits to distinct tables. All land, or none does.
+    /// Commits to distinct tables. All land, or none does. `key_hash` is as in
+    /// [`Self::commit_with_api_key`].
     pub async fn commit_atomically(
         &self,
         requests: Vec<CommitRequest>,
+        key_hash: Option<ApiKeyHash>,
     ) -> Result<Vec<CommitResult>> {
-        self.shared
-            .decide_operation(CommitOperation::Commit(
-                requests,
-                RequestDigest::default(),
-                None,
-                None,
-            ))
-            .await
+        let operation = CommitOperation::Commit(requests, RequestDigest::default(), None, key_hash);
+        self.shared.decide_operation(operation).await
     }
 
     /// Returns the earlier outcome of the transaction, or else records `error` as its outcome.

@@ -213,14 +213,14 @@ async fn multi_table_commit_lands_entirely_or_not_at_all() {
     {
         let requests =
             vec![writer.build_key_append(&first, 1, 1), writer.build_key_append(other, 1, 7)];
-        assert_eq!(client.commit_atomically(requests).await.unwrap_err().kind, expected_kind);
+        assert_eq!(client.commit_atomically(requests, None).await.unwrap_err().kind, expected_kind);
     }
 
     let requests =
         vec![writer.build_key_append(&first, 1, 1), writer.build_key_append(&second, 1, 8)];
-    let results = client.commit_atomically(requests.clone()).await.unwrap();
+    let results = client.commit_atomically(requests.clone(), None).await.unwrap();
     assert_eq!([results[0].version, results[1].version], [Version(2), Version(3)]);
-    assert_eq!(client.commit_atomically(requests).await.unwrap(), results);
+    assert_eq!(client.commit_atomically(requests, None).await.unwrap(), results);
 }
 
 #[tokio::test]

@@ -175,7 +175,7 @@ async fn submit_commits(
     let commit = || async {
         caller.refresh_grants(catalog).await?;
         manifests.iter().try_for_each(|it| caller.check_permission(catalog, Some(it.table_id)))?;
-        catalog.commit_atomically(requests.clone()).await
+        catalog.commit_atomically(requests.clone(), caller.get_key_hash()).await
     };
     let result = match retry_transient_errors(commit).await {
         Err(error) if !error.kind.is_transient() => {

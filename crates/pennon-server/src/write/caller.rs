@@ -45,7 +45,7 @@ impl Caller {
         }))
     }
 
-    pub(super) fn get_key_hash(&self) -> Option<ApiKeyHash> {
+    pub(crate) fn get_key_hash(&self) -> Option<ApiKeyHash> {
         self.0.key_hash
     }
 

@@ -90,7 +90,7 @@ async fn send_transaction(node: &CacheNode, (transaction_id, writes): Transactio
             requests.push(prepare_request(node, transaction_id, write).await?);
         }
         start = get_timestamp();
-        node.catalog.commit_atomically(requests).await
+        node.catalog.commit_atomically(requests, None).await
     };
     let results = match commit.await {
         Err(error) if !error.kind.is_transient() => {
