@@ -1,7 +1,7 @@
 # The workloads after the fixes since 16d2364
 
 Every run of a release build, on idle 32-core AMD EPYC virtual machines. Each section had its own machine. Latencies are
-in ms. No run had a violation or a failed fetch.
+in ms. No run had a violation, and only the last of `hubline` had failed fetches.
 
 ## What the first fixes cost
 
@@ -40,3 +40,18 @@ The medians of `hubline` are 17,713 fetches a CPU-second before and 18,260 after
 | `smoke` | Pass | 0.74 | 0.9 | 0 | 103 | 3,484 | 0 |
 
 In the disturbed run, the generator's own start delay had a p99 of 5.4 ms, against a limit of 3.
+
+## 0ab96dd
+
+| Workload | Result | Fetch p99 | Worst 10 s | Misses, % | Commit p99 | Fetches a CPU-second | Stolen cores |
+|---|---|---|---|---|---|---|---|
+| `hot-table-writers` | Pass | 8.96 | 9.9 | 0.001 | 147 | 2,794 | 0 |
+| `hubline` | **Fail** | 110.59 | 182.3 | 0 | 1,147 | 14,831 | 3.12 |
+| `hot-rewrites` | Pass | 7.97 | 8.2 | 0.002 | 114 | 2,722 | 0 |
+| `hot-table-writers` | Pass | 9.21 | 10.7 | 0 | 148 | 2,960 | 0 |
+| `node-replacement` | Pass | 7.62 | 8.3 | 0 | 109 | 2,116 | 0.01 |
+| `hot-table-writers` | Pass | 10.37 | 14.5 | 0.028 | 156 | 2,695 | 0.13 |
+| `disk-tier` | Pass | 9.09 | 9.2 | 0 | 113 | 3,818 | 0 |
+
+In the run of `hubline`, 5,066 fetches failed, against a limit of 1,159. The generator's start delay had a p99 of 20.9 ms,
+which makes the run invalid. The host is the likely cause, but the run was not repeated, so **0ab96dd has no valid run of `hubline`**.
