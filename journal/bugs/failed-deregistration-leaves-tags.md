@@ -12,11 +12,11 @@ for Pennon's own by its modification time.
 them for a table that was restored from the archive or loaded from an earlier release's snapshot. A registration
 [leaves out](cleaned-table-cannot-be-registered.md) a tag whose version is gone.
 
-That first fix missed a tag whose file the deregistration had deleted, as a model testing it found. The purge now
-creates that file again, if a deregistration was attempted and the tag's manifest predates the registration. The new
-file has the tag's version but not its metadata. On such a table, a registered tag that Lance deletes in the bucket
-between the drop and the purge also comes back.
+**Open:** That fix misses a tag whose file the deregistration has deleted, as a model testing it found. In a17cfe0 the purge
+created that file again, if a deregistration had been attempted and the tag's manifest predated the registration. The case passed, but
+ten seeds of the simulation's `lifecycle` scenarios reported such tag files as leaks, so it is reverted. Whether the model or the
+fix is wrong was not determined.
 
-**Tests:** The cases `failed_deregistration_leaves_tags` and `failed_deregistration_deletes_registered_tag`.
+**Tests:** The cases `failed_deregistration_leaves_tags` and `failed_deregistration_deletes_registered_tag`, an expected failure.
 
 **Cost:** One more field in a table's record, and one GET for each such tag in a purge.

@@ -1,3 +1,4 @@
+# expected-failure: strict
 """A table is registered with the tag `a`, which is then deleted through Pennon. A deregistration
 deletes the tag's file, and fails on a later listing. The table is dropped with no retention set, so
 the purge must leave it as registered, but the tag is gone.

@@ -26,9 +26,8 @@ def build_rows(row_count, dimension):
     )
 
 
-with Cluster(
-    "--catalog-nodes", 1, "--cache-nodes", 2, "--memory-bytes", "320MiB", *FAST_STORE
-) as cluster:
+def count_outcomes(cluster):
+    """Returns None, before any large take, if no node holds `small` and one of two shards."""
 
     def take_rows(node, name, row_ids):
         return cluster.post(f"/v1/table/{name}/take", {"row_ids": list(row_ids)}, url=node["url"])
@@ -49,9 +48,14 @@ with Cluster(
     for node in cluster.caches:
         cluster.start(node, wait=False)
     time.sleep(10)
-    node = next(node for node in cluster.caches if not is_forwarded(node, "small", 0))
-    is_remote = [is_forwarded(node, "large", block * BLOCK_ROW_COUNT) for block in range(2)]
-    assert sorted(is_remote) == [False, True], f"the node must hold one of two shards: {is_remote}"
+    # The planner decides when the table is split, and which node gets each shard.
+    for node in cluster.caches * 10:
+        is_remote = [is_forwarded(node, "large", block * BLOCK_ROW_COUNT) for block in range(2)]
+        if sorted(is_remote) == [False, True] and not is_forwarded(node, "small", 0):
+            break
+        time.sleep(1)
+    else:
+        return None
     take_rows(node, "small", range(200)).raise_for_status()
     store = cluster.ready["store"]
     requests.put(
@@ -76,4 +80,15 @@ with Cluster(
             outcomes["answered" if response.ok else response.json()["message"]] += 1
             time.sleep(0.01)
     print("status codes of the large takes:", [miss.result().status_code for miss in misses])
+    return outcomes
+
+
+for _ in range(4):
+    with Cluster(
+        "--catalog-nodes", 1, "--cache-nodes", 2, "--memory-bytes", "320MiB", *FAST_STORE
+    ) as cluster:
+        outcomes = count_outcomes(cluster)
+    if outcomes is not None:
+        break
+assert outcomes is not None, "a node must hold one of two shards"
 finish(set(outcomes) == {"answered"}, "every take of cached rows is answered", dict(outcomes))

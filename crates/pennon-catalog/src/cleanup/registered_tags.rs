@@ -5,14 +5,14 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use pennon_core::{Result, Version};
 use pennon_store::Priority;
-use serde_json::{Map, Value, json};
+use serde_json::{Map, Value};
 
 use super::{Cleaner, fences::list_manifests};
 use crate::{leader_handle::run_all, ownership::claim_bucket, state::RemovedTable};
 
 impl Cleaner<'_> {
-    /// Restores the tags that a failed deregistration has moved or deleted. Returns the keys of all
-    /// tags of the registration.
+    /// Moves back the tags that a failed deregistration has moved. Returns the keys of all tags of
+    /// the registration.
     pub(super) async fn restore_registered_tags(
         &self,
         removed: &RemovedTable,
@@ -29,18 +29,10 @@ impl Cleaner<'_> {
         for (name, &version) in &table.registered_tags {
             let manifest = manifests.iter().find(|(it, _)| *it == Some(version));
             let move_back = move |file: Option<Bytes>| {
-                let (_, manifest) = manifest?;
-                let Some(file) = file else {
-                    // A newer manifest may be of another table, written at `location` since the drop.
-                    let is_restorable = table.has_attempted_deregistration()
-                        && table.retention.precedes_registration(manifest.modified_at_ms);
-                    let tag = json!({"branch": null, "version": version.0, "manifestSize": manifest.size_bytes});
-                    return is_restorable.then(|| tag.to_string().into());
-                };
-                let mut fields: Map<String, Value> = serde_json::from_slice(&file).ok()?;
+                let mut fields: Map<String, Value> = serde_json::from_slice(&file?).ok()?;
                 let moved_version =
                     Version(fields.insert("version".into(), version.0.into())?.as_u64()?);
-                fields.insert("manifestSize".into(), manifest.size_bytes.into());
+                fields.insert("manifestSize".into(), manifest?.1.size_bytes.into());
                 let is_moved = moved_version != version
                     && table.bucket_tags.contains(&(name.clone(), moved_version));
                 is_moved.then(|| Value::Object(fields).to_string().into())

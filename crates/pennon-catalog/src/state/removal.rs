@@ -123,10 +123,6 @@ impl TableRecord {
         }
     }
 
-    pub fn has_attempted_deregistration(&self) -> bool {
-        !matches!(self.late_requests, LateRequests::None)
-    }
-
     fn find_deregistration_lease(&self) -> Option<LeaseId> {
         let lease = self.leases.iter().find(|(_, lease)| lease.kind == LeaseKind::Deregistration);
         lease.map(|(lease_id, _)| *lease_id)
