@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import sqlite3
 import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pandas as pd
@@ -239,35 +240,67 @@ def test_partly_read_arrow_stream_is_written_whole_or_refused(database, unique_n
     table, stream = database.create_table(unique_name, SCHEMA), Stream()
     with pytest.raises(Exception, match="the source has failed"):
         table.append(stream)
+    for _ in range(2):
+        with pytest.raises(pennon.InvalidInputError, match="new reader"):
+            table.append(stream)
+    assert table.snapshot().version == 1
     if can_restart:
-        assert table.take(table.append(stream).row_ids)["id"].to_pylist() == [0, 1, 2]
-    else:
-        for _ in range(2):
-            with pytest.raises(pennon.InvalidInputError, match="new reader"):
-                table.append(stream)
-        assert table.snapshot().version == 1
+        result = table.append(pa.RecordBatchReader.from_stream(stream))
+        assert table.take(result.row_ids)["id"].to_pylist() == [0, 1, 2]
+
+
+def test_retry_never_takes_the_next_page_of_a_stream(database, unique_name):
+    keys = [1, 2]
+
+    class PagedStream:
+        def __arrow_c_stream__(self, requested_schema=None):
+            return pa.table(build_batch(keys.pop(0))).__arrow_c_stream__()
+
+    table = database.create_table(unique_name, build_batch(1), primary_key="id")
+    stream, transaction_id = PagedStream(), database.create_transaction_id()
+    for _ in range(2):
+        with pytest.raises(pennon.DuplicateKeyError):
+            table.append(stream, transaction_id=transaction_id)
+        with pytest.raises(pennon.InvalidInputError, match="new reader"):
+            table.upsert(stream)
+    assert keys == [2]
+
+
+def test_asyncio_reader_may_wait_for_the_default_executor(cluster, unique_name):
+    async def append_rows():
+        database = await pennon.connect_async(cluster.url, cluster.api_key)
+        table, loop = await database.create_table(unique_name, SCHEMA), asyncio.get_running_loop()
+        loop.set_default_executor(ThreadPoolExecutor(1))
+        batches = (
+            asyncio.run_coroutine_threadsafe(asyncio.to_thread(build_batch, key), loop).result(30)
+            for key in range(2)
+        )
+        return await table.append(pa.RecordBatchReader.from_batches(SCHEMA, batches))
+
+    assert len(asyncio.run(append_rows()).row_ids) == 2
 
 
 @pytest.mark.parametrize("is_thread_bound", [True, False])
-def test_asyncio_reads_on_the_event_loop_only_beside_a_thread_bound_sqlite_connection(
-    cluster, unique_name, is_thread_bound
-):
+def test_asyncio_reads_a_reader_on_one_other_thread(cluster, unique_name, is_thread_bound):
     connection, threads = sqlite3.connect(":memory:", check_same_thread=is_thread_bound), set()
 
     def generate_batches():
-        for (key,) in connection.execute("VALUES (1), (2)"):
+        for key in range(2):
             threads.add(threading.current_thread())
-            yield build_batch(key)
+            yield build_batch(*connection.execute("SELECT ?", [key]).fetchone())
 
     async def append_rows():
         database = await pennon.connect_async(cluster.url, cluster.api_key)
         table = await database.create_table(unique_name, SCHEMA)
-        await table.append(pa.RecordBatchReader.from_batches(SCHEMA, generate_batches()))
-        assert (await table.describe()).row_count == 2
+        expected_error = pytest.raises(sqlite3.ProgrammingError, match="same thread")
+        with expected_error if is_thread_bound else contextlib.nullcontext():
+            await table.append(pa.RecordBatchReader.from_batches(SCHEMA, generate_batches()))
+        assert (await table.describe()).row_count == (0 if is_thread_bound else 2)
 
     with contextlib.closing(connection):
         asyncio.run(append_rows())
-    assert (threading.current_thread() in threads) == is_thread_bound
+    assert len(threads) == 1
+    assert threading.current_thread() not in threads
 
 
 def test_json_keys_are_normalized_in_every_lookup(cluster, database, unique_name):

@@ -1,27 +1,35 @@
-# Python refused streams that 16d2364 accepted
+# Python guessed how a stream behaves, and lost rows or deadlocked
 
-Found by a model testing earlier fixes.
+Found by models testing earlier fixes.
 
-| Symptom | Cause | Fix |
-|---|---|---|
-| After an error in mid-stream, an object that gives a fresh Arrow stream each time was refused for good | It cannot be told from a wrapper of one iterator, whose remainder must not be written | It is read to its end and then opened once more. Only a stream that restarts has rows then |
-| An asyncio write from a reader over `sqlite3` failed | Readers are now read on another thread. The error ends the generator, so no fallback can follow it | If the loop's thread has a thread-bound connection, the reader is read on the loop |
+## The retry of a stream that is no iterator
 
-A model that tested both fixes found two gaps. A stream that gives a queue's next page at each opening passed for one that
-restarts, so its retry lost rows (`stream_probe_discards_rows`). A retry must now also start with the same batch, which costs
-a hash of that batch. A queue whose pages start with equal batches still passes (`stream_with_equal_batches_loses_rows`): the client sees what a restarted stream would give. **Open:** beside an unrelated `sqlite3`
-connection, a reader that waits for the event loop blocks it (`sqlite_connection_deadlocks_async_write`), as every such reader
-did in 16d2364. Nothing tells which connection a generator will use.
+Such an object may restart when it is opened again, as a query does, or continue, as a queue does.
 
-Other thread-bound sources are not detected (`thread_bound_reader_fails_under_asyncio`): pass `reader.read_all()`. A fixed-size list of UUIDs is read as bytes on
-16d2364 too, because Lance stores no extension type for such elements.
+| Attempt | Failure |
+|---|---|
+| Open it once more after the retry: only a restarting stream has rows then | A queue has its next page (`stream_probe_discards_rows`) |
+| Also require the same first batch | A queue of equal batches passes (`stream_with_equal_batches_loses_rows`). So did any queue whose page had been read whole before the write failed |
+
+No observation separates the two, so the probes are gone: a stream that a failed call has opened is never read again.
+A repeat with the same transaction id sends the copy, and any other call is refused.
+
+## The thread of a reader under asyncio
+
+16d2364 read on the event loop, which a slow reader stalled (`async_reader_blocks_event_loop`). On another thread, a
+reader over `sqlite3` failed, and the error ends the generator, so no fallback can follow it. A scan of the garbage
+collector's objects for such a connection then chose the loop for unrelated readers too, which deadlocked those that wait
+for the loop (`sqlite_connection_deadlocks_async_write`).
+
+The scan is gone, and a reader always gets a thread of its own. The default executor would deadlock readers that wait
+for it. **Open, with no fix possible:** a thread-bound reader fails with its own error and writes nothing
+(`thread_bound_reader_fails_under_asyncio`). A reader does not expose its source, and code that blocks on the loop's thread
+stalls the loop. An immediate error with a one-line remedy, `reader.read_all()`, is the lesser harm.
 
 ## Tests
 
-`test_partly_read_arrow_stream_is_written_whole_or_refused` and
-`test_asyncio_reads_on_the_event_loop_only_beside_a_thread_bound_sqlite_connection`.
+Those cases, `test_retry_never_takes_the_next_page_of_a_stream` and `test_asyncio_reader_may_wait_for_the_default_executor`.
 
 ## Cost
 
-Such a retry reads one more batch. In a process that has imported `sqlite3`, each asyncio write from a reader scans the
-objects of the garbage collector once.
+The retry of a query object needs `RecordBatchReader.from_stream(query)`. Each asyncio write from a reader starts a thread.

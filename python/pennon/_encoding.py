@@ -3,17 +3,22 @@
 from __future__ import annotations
 
 import asyncio
-import hashlib
+import contextvars
+import threading
+import weakref
 from collections import OrderedDict
-from collections.abc import Iterator, Sized
-from dataclasses import dataclass
-from weakref import WeakKeyDictionary
+from collections.abc import Callable, Iterator, Sized
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, field
+from typing import TypeAlias
 
 import pyarrow as pa
 
 from . import _native
-from ._errors import InvalidInputError
-from ._sqlite import has_thread_bound_connection
+from ._errors import InvalidInputError, find_transaction_id
+
+ArrowRows: TypeAlias = "pa.Table | Callable[[], pa.RecordBatchReader]"
+"""A stream is opened only if it must be read, because opening one may consume its rows."""
 
 _MAX_INLINE_BYTES = 16 << 20
 """Copying a larger table would stall an event loop for more than a few milliseconds."""
@@ -25,72 +30,67 @@ _MAX_STRONG_REFERENCE_COUNT = 256
 class _StreamState:
     """What the calls since the last successful write have taken from a caller's stream."""
 
-    can_keep_rows: bool
-    has_given_rows: bool = False
-    is_read_in_part: bool = False
-    first_batch_digest: bytes | None = None
+    reference: object
+    """The stream, or a weak reference to it, so that no other object inherits the state."""
+    read_lock: threading.Lock = field(default_factory=threading.Lock)
+    """Held for good once a call may have consumed rows."""
     rows: _native.EncodedRows | None = None
     table_schema: pa.Schema | None = None
+    transaction_id: str | None = None
+    """Of the last call that sent `rows`."""
 
 
-_weak_states: WeakKeyDictionary[object, _StreamState] = WeakKeyDictionary()
-_strong_states: OrderedDict[int, tuple[object, _StreamState]] = OrderedDict()
-"""By `id`, for streams that cannot be hashed or weakly referenced."""
-
-
-def _is_single_use(stream: object) -> bool:
-    """Any other stream may restart when it is opened again, and give new rows, as a query does."""
-    return isinstance(stream, (Iterator, pa.RecordBatchReader))
-
-
-def _has_more_rows(stream: object) -> bool:
-    with pa.RecordBatchReader.from_stream(stream) as reader:
-        return any(batch.num_rows > 0 for batch in reader)
+# Both by the `id` of the stream.
+_weak_states: dict[int, _StreamState] = {}
+_strong_states: OrderedDict[int, _StreamState] = OrderedDict()
 
 
 def _get_stream_state(stream: object) -> _StreamState:
+    key, states = id(stream), _weak_states
     try:
-        return _weak_states.setdefault(stream, _StreamState(can_keep_rows=_is_single_use(stream)))
+        reference = weakref.ref(stream, lambda _: states.pop(key, None))
     except TypeError:
-        if len(_strong_states) > _MAX_STRONG_REFERENCE_COUNT:
+        if key not in _strong_states and len(_strong_states) >= _MAX_STRONG_REFERENCE_COUNT:
             _strong_states.popitem(last=False)
-        return _strong_states.setdefault(id(stream), (stream, _StreamState(can_keep_rows=False)))[1]
-
-
-def _remove_stream_state(stream: object) -> None:
-    try:
-        _weak_states.pop(stream, None)
-    except TypeError:
-        _strong_states.pop(id(stream), None)
+        return _strong_states.setdefault(key, _StreamState(stream))
+    return states.setdefault(key, _StreamState(reference))
 
 
 class RowSource:
     """The rows of one call. Its `with` block must last until the write has succeeded.
 
-    A retry of a failed call with the same stream writes the same rows, or is refused.
+    A retry of a failed call with the same stream writes the same rows, or is refused. It never
+    reads the stream again: one that continues cannot be told from one that restarts.
     """
 
     def __init__(
         self,
         argument: object,
-        data: pa.Table | pa.RecordBatchReader,
+        data: ArrowRows,
         table_schema: pa.Schema | None = None,
+        transaction_id: str | None = None,
     ) -> None:
         """`data` was converted from the caller's `argument`."""
-        # Reading does not consume an object that has a length.
-        is_collection = isinstance(argument, Sized) and not isinstance(argument, Iterator)
-        self._stream = data if is_collection else argument
+        self._argument = argument
         self._data = data
         self._table_schema = table_schema
+        self._transaction_id = transaction_id
+        self._sent_state: _StreamState | None = None
+        self._has_started_reading = False
         self._is_closed = False
 
     def __enter__(self) -> RowSource:
         return self
 
-    def __exit__(self, error_type: type[BaseException] | None, *_: object) -> None:
+    def __exit__(self, error_type: object, error: BaseException | None, traceback: object) -> None:
         self._is_closed = True
-        if error_type is None and not isinstance(self._data, pa.Table):
-            _remove_stream_state(self._stream)
+        if self._sent_state is None:
+            return
+        if error is None:
+            _weak_states.pop(id(self._argument), None)
+            _strong_states.pop(id(self._argument), None)
+        else:
+            self._sent_state.transaction_id = self._transaction_id or find_transaction_id(error)
 
     def depends_on_schema(self, schema: pa.Schema) -> bool:
         """Whether Python values that were converted with `schema` may differ with another."""
@@ -100,58 +100,64 @@ class RowSource:
             return pa.types.is_struct(data_type) or any(map(has_struct, children))
 
         names = set(schema.names)
-        return any(it.name not in names or has_struct(it.type) for it in self._data.schema)
+        fields = self._data.schema if isinstance(self._data, pa.Table) else []
+        return any(it.name not in names or has_struct(it.type) for it in fields)
 
     def encode_rows(self) -> _native.EncodedRows:
-        data, table_schema = self._data, self._table_schema
+        data = self._data
         if isinstance(data, pa.Table):
             return _native.encode_rows(
-                data.schema, data.to_batches(), table_schema, is_stream=False
+                data.schema, data.to_batches(), self._table_schema, is_stream=False
             )
-        state = _get_stream_state(self._stream)
-        if state.rows is not None and state.table_schema == table_schema:
-            return state.rows
-        rows = _native.encode_rows(
-            data.schema, self._read_batches(state), table_schema, is_stream=True
-        )
-        if state.can_keep_rows:
-            state.rows, state.table_schema = rows, table_schema
+        is_single_use = isinstance(self._argument, (Iterator, pa.RecordBatchReader))
+        if isinstance(self._argument, Sized) and not is_single_use:
+            # Reading does not consume a collection.
+            return self._encode_stream(data())
+        state = _get_stream_state(self._argument)
+        # Any other stream may be a query, whose earlier result is stale for a new write.
+        is_repeat = self._transaction_id and self._transaction_id == state.transaction_id
+        if state.read_lock.acquire(blocking=False):
+            try:
+                rows = self._encode_stream(data())
+            finally:
+                if is_single_use and not self._has_started_reading:
+                    state.read_lock.release()
+            if isinstance(state.reference, weakref.ref):
+                state.rows, state.table_schema = rows, self._table_schema
+        elif (
+            (is_single_use or is_repeat)
+            and state.rows is not None
+            and state.table_schema == self._table_schema
+        ):
+            rows = state.rows
+        else:
+            raise InvalidInputError(
+                "an earlier call has consumed rows of this stream, so this call sent nothing; pass "
+                "a new reader, such as pyarrow.RecordBatchReader.from_stream(data) if data restarts"
+            )
+        self._sent_state = state
         return rows
 
     async def encode_rows_async(self) -> _native.EncodedRows:
         data = self._data
-        if isinstance(data, pa.Table) and data.get_total_buffer_size() <= _MAX_INLINE_BYTES:
-            return self.encode_rows()
-        if not isinstance(data, pa.Table) and await has_thread_bound_connection():
-            return self.encode_rows()
-        return await asyncio.to_thread(self.encode_rows)
+        if isinstance(data, pa.Table):
+            is_small = data.get_total_buffer_size() <= _MAX_INLINE_BYTES
+            return self.encode_rows() if is_small else await asyncio.to_thread(self.encode_rows)
+        # A reader may wait for the loop's default executor, so it must not occupy that.
+        executor = ThreadPoolExecutor(1, "pennon-reader")
+        future = executor.submit(contextvars.copy_context().run, self.encode_rows)
+        executor.shutdown(wait=False)
+        return await asyncio.wrap_future(future)
 
-    def _read_batches(self, state: _StreamState) -> Iterator[pa.RecordBatch]:
-        message = "an earlier call has consumed rows of this stream; pass a new reader"
-        is_single_use, was_read_in_part = _is_single_use(self._stream), state.is_read_in_part
-        if was_read_in_part and is_single_use:
-            raise InvalidInputError(message)
-        if not was_read_in_part:
-            state.first_batch_digest = None
-        expected_digest = state.first_batch_digest
-        state.is_read_in_part, row_count = True, 0
-        # Arrow's C stream interface would not give the schema of each batch.
-        for batch in self._data:
-            if not is_single_use and row_count == 0 and batch.num_rows > 0:
-                digest = hashlib.sha256(batch.serialize()).digest()
-                if expected_digest not in (None, digest):
-                    raise InvalidInputError(message)
-                state.first_batch_digest = digest
-            if self._is_closed:
-                raise asyncio.CancelledError
-            row_count += batch.num_rows
-            yield batch
-        if was_read_in_part and row_count == 0:
-            raise InvalidInputError(message)
-        # The remainder of one iterator may start with an equal batch, but does not restart.
-        if expected_digest is not None and not _has_more_rows(self._stream):
-            raise InvalidInputError(message)
-        state.is_read_in_part = False
-        if state.has_given_rows and row_count == 0:
-            raise InvalidInputError(message)
-        state.has_given_rows = row_count > 0
+    def _encode_stream(self, reader: pa.RecordBatchReader) -> _native.EncodedRows:
+        def read_batches() -> Iterator[pa.RecordBatch]:
+            self._has_started_reading = True
+            # Arrow's C stream interface would not give the schema of each batch.
+            for batch in reader:
+                if self._is_closed:
+                    raise asyncio.CancelledError
+                yield batch
+
+        return _native.encode_rows(
+            reader.schema, read_batches(), self._table_schema, is_stream=True
+        )

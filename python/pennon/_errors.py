@@ -2,6 +2,7 @@
 
 import functools
 import inspect
+import re
 from collections.abc import Callable
 from typing import Any, TypeVar
 
@@ -108,6 +109,12 @@ def build_error(
     if isinstance(error, ConflictError) and conflict is not None:
         error.winning_version, error.key, error.row_id = conflict
     return error
+
+
+def find_transaction_id(error: BaseException) -> str | None:
+    """The id with which the message of an `OutcomeUnknownError` says to repeat the call."""
+    match = re.search(r'transaction_id="([^"]+)"', str(error))
+    return match[1] if match else None
 
 
 def _raise_if_input_error(function: Callable[..., Any], error: Exception) -> None:

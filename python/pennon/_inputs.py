@@ -8,7 +8,7 @@ from typing import Any, Protocol, TypeAlias
 import pyarrow as pa
 
 from . import _native
-from ._encoding import RowSource
+from ._encoding import ArrowRows, RowSource
 from ._errors import InvalidInputError
 from ._values import Target, build_array, classify_value, list_names, report_conversion_errors
 
@@ -24,9 +24,7 @@ Values: TypeAlias = Iterable[Any]
 """A list, or a pyarrow, NumPy, pandas or Polars array."""
 
 
-def convert_rows(
-    data: Rows, schema: pa.Schema | None, keeps_omitted: bool = False
-) -> pa.Table | pa.RecordBatchReader:
+def convert_rows(data: Rows, schema: pa.Schema | None, keeps_omitted: bool = False) -> ArrowRows:
     """The server converts the result to the table's types, so `schema` may be stale.
 
     A value that a dict omits is null. With `keeps_omitted`, an omitted column is marked as such,
@@ -36,14 +34,14 @@ def convert_rows(
         data = pa.Table.from_batches([data])
     if isinstance(data, (pa.Table, pa.RecordBatchReader)):
         list_names([data.schema.names], "")
-        return data
+        return data if isinstance(data, pa.Table) else lambda: data
     kind = classify_value(data)
     if kind == "pandas.DataFrame":
         return _convert_pandas_frame(data, schema, keeps_omitted)
     if kind == "polars.DataFrame":
         return _convert_polars_frame(data)
     if hasattr(data, "__arrow_c_stream__"):
-        return _open_stream(data)
+        return lambda: _open_stream(data)
     if not isinstance(data, Sequence) or not all(isinstance(row, Mapping) for row in data):
         raise InvalidInputError(
             f"data must be Arrow data, a data frame or a list of dicts, not {type(data).__name__}"
@@ -64,7 +62,8 @@ def convert_initial_rows(data: Rows | pa.Schema, schema: pa.Schema | None) -> Ro
 
 def has_python_values(data: object) -> bool:
     """Whether the conversion of `data` depends on a schema, and can be repeated."""
-    return isinstance(data, Sequence) or classify_value(data) == "pandas.DataFrame"
+    is_list = isinstance(data, Sequence) and not hasattr(data, "__arrow_c_stream__")
+    return is_list or classify_value(data) == "pandas.DataFrame"
 
 
 def collect_iterator(values: Any) -> Any:

@@ -119,8 +119,11 @@ class TableBase:
     def _prepare_snapshot(self, version: int | None) -> _native.Call[_native.Snapshot]:
         return self._table.open_snapshot(_check_version(version, "version"))
 
-    def _open_rows(self, schema: pa.Schema, data: Rows, mode: WriteMode) -> RowSource:
-        return RowSource(data, convert_rows(data, schema, keeps_omitted=mode != "append"))
+    def _open_rows(
+        self, schema: pa.Schema, data: Rows, mode: WriteMode, transaction_id: str | None
+    ) -> RowSource:
+        rows = convert_rows(data, schema, keeps_omitted=mode != "append")
+        return RowSource(data, rows, transaction_id=transaction_id)
 
     def _prepare_write(
         self,

@@ -131,12 +131,12 @@ class Table(TableBase):
         self, data: Rows, mode: WriteMode, base_version: int | None, transaction_id: str | None
     ) -> CommitResult:
         def write_rows(schema: pa.Schema) -> CommitResult:
-            source = self._open_rows(schema, data, mode)
+            source = self._open_rows(schema, data, mode, transaction_id)
             # A refusal would be the outcome of the id, so the schema must be right at once.
             if transaction_id and has_python_values(data) and source.depends_on_schema(schema):
                 new_schema = self._find_schema(transaction_id, schema)
                 if not new_schema.equals(schema, check_metadata=True):
-                    source = self._open_rows(new_schema, data, mode)
+                    source = self._open_rows(new_schema, data, mode, transaction_id)
             with source:
                 rows = source.encode_rows()
                 call = self._prepare_write(rows, mode, base_version, transaction_id)

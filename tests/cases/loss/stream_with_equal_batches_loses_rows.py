@@ -1,4 +1,3 @@
-# expected-failure: strict
 """An Arrow stream that is no iterator gives the next 3 batches of a queue each time it is opened,
 and all batches are equal. An append fails after 2 batches. Its retry takes the stream for one that
 restarts, and is acknowledged without the consumed rows. With --control the batches differ.

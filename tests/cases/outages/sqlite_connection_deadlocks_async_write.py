@@ -1,4 +1,3 @@
-# expected-failure: strict
 """An asyncio append gets a reader whose batches come from the event loop, through
 `run_coroutine_threadsafe`. The process also has an unrelated open `sqlite3` connection. The
 reader is then copied on the loop's thread, so it waits for the loop that it blocks: a
