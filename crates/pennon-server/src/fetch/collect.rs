@@ -71,13 +71,6 @@ pub async fn collect_reply(
         };
         if runtime.memory.get_queueing_delay(MemoryClass::Load) > MAX_LOAD_QUEUEING_DELAY / divisor
         {
-            // The asking node may still reach the store, and then loads the rows itself.
-            let is_forwarded = matches!(origin, FetchOrigin::Peer | FetchOrigin::Shard);
-            ensure!(
-                !is_forwarded || !pages.store.is_unresponsive(),
-                Unavailable,
-                "the object store does not answer this node"
-            );
             return Err(limits.refuse_fetch("too many loads are waiting for the object store"));
         }
         permit.record_miss().map(|()| unit)

@@ -2,6 +2,7 @@
 
 use std::{
     borrow::Cow,
+    pin::pin,
     sync::{Arc, atomic::Ordering},
     time::Duration,
 };
@@ -120,7 +121,14 @@ async fn route_and_read(
         }
         read_rows(fetcher, &table, &request, origin, version, rows, permit).await
     };
-    let body = match read.await {
+    let read = pin!(read);
+    let result = match origin {
+        FetchOrigin::Client | FetchOrigin::Hedge => read.await,
+        FetchOrigin::Peer | FetchOrigin::Shard => {
+            fetcher.pages.read_for_peer(read, || permit.is_miss()).await
+        }
+    };
+    let body = match result {
         Err(error) if error.kind == ErrorKind::NotFound => {
             Box::pin(read_from_own_files(fetcher, &table, request, origin, version, permit)).await
         }

@@ -309,6 +309,7 @@ impl PageStore {
             priority: if is_demand { Priority::Demand } else { Priority::Prefetch },
             admission: if is_scan { Admission::Scan } else { Admission::Normal },
         };
-        encode_extents(&[(key, self.load_byte_extent(&file, extent_index, options).await?)])
+        let load = self.load_byte_extent(&file, extent_index, options);
+        encode_extents(&[(key, self.read_for_peer(load, || true).await?)])
     }
 }

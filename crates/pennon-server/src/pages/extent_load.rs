@@ -107,8 +107,8 @@ impl PageStore {
         if *is_demand && !self.cache.contains(extent.get_key()) {
             self.select_load_unit(&source, head, 0, false);
         }
-        let rows = self.load_extent(&source, &pages, extent.clone(), options).await?;
-        encode_extents(&[(extent.get_key(), rows)])
+        let load = self.load_extent(&source, &pages, extent.clone(), options);
+        encode_extents(&[(extent.get_key(), self.read_for_peer(load, || true).await?)])
     }
 
     /// The reachable nodes that should hold an extent, this one included, the primary first.

@@ -10,6 +10,7 @@ mod fill_groups;
 mod key_pages;
 mod large_values;
 mod miss_signal;
+mod peer_reads;
 mod read_ahead;
 mod recorded_reads;
 mod row_buffer;
