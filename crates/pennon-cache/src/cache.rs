@@ -147,10 +147,11 @@ impl PageCache {
         only_copy_share >= MIN_FULL_SHARE
     }
 
-    /// Counts a hit of the extent in the largest tier, and reads nothing.
-    pub fn record_hit(&self, key: ExtentKey) {
+    /// For about ten seconds, the disk evicts the extent after all unprotected ones of its queue,
+    /// however often those are hit. With no disk tier, it counts one hit in RAM.
+    pub fn protect_extent(&self, key: ExtentKey) {
         match &self.disk {
-            Some(disk) => disk.record_hit(key),
+            Some(disk) => disk.protect_extent(key),
             None => drop(self.ram.get_record(key, 0)),
         }
     }

@@ -20,6 +20,12 @@ const LARGE_BLOCK_DIVISOR: u64 = 32;
 /// `journal/resident-memory.md`.
 const PURGE_DELAYS_MS: [(u64, std::ffi::c_long); 2] = [(8 << 30, 2000), (4 << 30, 25)];
 
+/// Under a smaller budget, the partly used pages that each thread keeps would displace the whole cache.
+/// See `journal/bugs/small-node-under-misses.md`.
+const MIN_PAGE_RETENTION_BUDGET_BYTES: u64 = 512 << 20;
+/// The allocations that miss mimalloc's fast path between two collections of a thread's free pages.
+const COLLECTION_INTERVAL: std::ffi::c_long = 200;
+
 /// Under a small budget, returns freed memory to the kernel at once and in small pages. The page
 /// cache maps its own huge pages either way, and `MIMALLOC_*` variables take precedence.
 ///
@@ -35,6 +41,11 @@ pub fn apply_memory_budget(budget_bytes: u64) {
     unsafe {
         sys::mi_option_set_default(sys::mi_option_allow_thp, delay.is_some().into());
         sys::mi_option_set_default(sys::mi_option_purge_delay, delay.map_or(0, |delay| delay.1));
+        if budget_bytes < MIN_PAGE_RETENTION_BUDGET_BYTES {
+            sys::mi_option_set_default(sys::mi_option_generic_collect, COLLECTION_INTERVAL);
+            sys::mi_option_set_default(sys::mi_option_page_full_retain, 0);
+            sys::mi_option_set_default(sys::mi_option_page_reclaim_on_free, -1);
+        }
     }
 }
 

@@ -4,7 +4,8 @@ use std::collections::HashMap;
 use std::hash::BuildHasher;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::time::Instant;
 
 use foldhash::fast::RandomState;
 use parking_lot::{Mutex, RwLock};
@@ -18,6 +19,7 @@ use crate::{Extent, ExtentKey, prefetch_line};
 /// Small shards keep the pause of a growing hash table short.
 const SHARD_COUNT: usize = 256;
 const MAX_PREFETCH_COUNT: usize = 16;
+const PROTECTION_DURATION_S: u32 = 10;
 /// The allocator's rounding of a layout, the key in its region's list with spare capacity, and the
 /// key in its queue.
 const STORED_OVERHEAD_BYTES: usize =
@@ -37,6 +39,8 @@ pub(super) struct Entry {
     /// Seeds the checksums. It identifies one insert, wherever its pages are moved.
     pub nonce: u64,
     pub hit_count: AtomicU8,
+    /// In seconds since the index was created.
+    pub protected_until_s: AtomicU32,
     /// It is in the queues only while the extent is stored.
     pub position: Position,
 }
@@ -74,6 +78,7 @@ pub(super) struct Index {
     /// In pages. They are reused at once: a late reader fails its checksum.
     pub holes: Mutex<Holes>,
     layout_bytes: AtomicU64,
+    created_at: Instant,
 }
 
 impl Index {
@@ -86,6 +91,7 @@ impl Index {
             queues: Mutex::new(EvictionQueues::new()),
             holes: Mutex::default(),
             layout_bytes: 0.into(),
+            created_at: Instant::now(),
         }
     }
 
@@ -106,7 +112,25 @@ impl Index {
             Location::Stored { .. } => 0,
         };
         let position = self.queues.lock().create_position(queue, new_bytes);
-        Entry { location, nonce, hit_count: 0.into(), position }
+        Entry { location, nonce, hit_count: 0.into(), protected_until_s: 0.into(), position }
+    }
+
+    fn get_age_s(&self) -> u32 {
+        self.created_at.elapsed().as_secs() as u32
+    }
+
+    pub fn protect_entry(&self, key: ExtentKey) {
+        let end_s = self.get_age_s() + PROTECTION_DURATION_S;
+        self.read_entry(key, |entry| entry.protected_until_s.store(end_s, Relaxed));
+    }
+
+    pub fn is_protected(&self, key: ExtentKey) -> bool {
+        let end_s = self.read_entry(key, |entry| entry.protected_until_s.load(Relaxed));
+        end_s.is_some_and(|end_s| end_s > self.get_age_s())
+    }
+
+    pub fn record_hit(&self, key: ExtentKey) {
+        self.read_entry(key, |entry| entry.hit_count.fetch_max(1, Relaxed));
     }
 
     /// Moves the key's entry to the end of `queue`, unless it has that class.

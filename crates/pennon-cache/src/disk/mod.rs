@@ -213,7 +213,11 @@ impl DiskTier {
 
     /// Counts a hit that the RAM tier has served.
     pub fn record_hit(&self, key: ExtentKey) {
-        self.shared.index.read_entry(key, |entry| entry.hit_count.fetch_max(1, Relaxed));
+        self.shared.index.record_hit(key);
+    }
+
+    pub fn protect_extent(&self, key: ExtentKey) {
+        self.shared.index.protect_entry(key);
     }
 
     pub async fn flush_writes(&self) {
@@ -311,6 +315,26 @@ mod tests {
             tokio::task::yield_now().await;
         }
         assert!(is_readable(&disk, 0).await && is_readable(&disk, 1).await);
+    }
+
+    #[tokio::test]
+    async fn protected_extent_outlasts_those_that_are_read_and_cannot_block_the_tier() {
+        let (_directory, disk) = open_tier();
+        disk.shared.device.page_limit.store((32 << 20) / PAGE_BYTES as u64, Relaxed);
+        for number in 0..60 {
+            insert_extents(&disk, number..number + 1).await;
+            disk.protect_extent(ExtentKey(0));
+            disk.record_hit(ExtentKey(0));
+            for key in (1..=number.into()).map(ExtentKey) {
+                disk.shared.index.read_entry(key, |entry| entry.hit_count.store(8, Relaxed));
+            }
+        }
+        assert!(disk.get_statistics().disk_eviction_count > 0 && is_readable(&disk, 0).await);
+        for number in 60..120 {
+            (0..number.into()).for_each(|key| disk.protect_extent(ExtentKey(key)));
+            insert_extents(&disk, number..number + 1).await;
+            assert!(is_readable(&disk, number).await);
+        }
     }
 
     #[tokio::test]

@@ -167,6 +167,8 @@ impl Writer {
         if page_count > count_extent_pages(index.region_page_count).into() {
             return None;
         }
+        // The consecutive protected victims. If one recurs, its queue has only protected extents.
+        let mut skipped_keys = HashSet::new();
         loop {
             if let Some(pages) = self.allocate_pages(page_count) {
                 return Some(pages);
@@ -179,6 +181,13 @@ impl Writer {
             let is_fitting = queues.get_total_bytes() <= capacity_bytes;
             let (position, key) = queues.find_victim(capacity_bytes)?;
             drop(queues);
+            if !index.is_protected(key) {
+                skipped_keys.clear();
+            } else if skipped_keys.insert(key) {
+                index.record_hit(key);
+                index.process_victim(key, position);
+                continue;
+            }
             let victim_queue = position.get_queue();
             // A small extent of a scan may still take the scans' share.
             let is_outranked = match queue {

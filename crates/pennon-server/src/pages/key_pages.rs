@@ -166,7 +166,7 @@ impl PageStore {
         drop(reservation);
         if run.fragment.get_size_bytes() < MIN_COLUMN_READ_BYTES
             && self.runtime.memory.get_free_share(MemoryClass::Load) > MIN_FREE_LOAD_SHARE
-            && let Some(keys) = self.load_row_keys(source, run, priority).await?
+            && let Some(keys) = self.load_row_keys(source, run).await?
         {
             return Ok(encode_run(keys));
         }
@@ -197,10 +197,10 @@ impl PageStore {
         self: &Arc<Self>,
         source: &RowSource,
         run: &KeyRun,
-        priority: Priority,
     ) -> Result<Option<KeyEntries>> {
         let ((source, pages), mut keys) = (source.find_key_group(&run.fragment), Vec::new());
-        let options = LoadOptions { priority, admission: Admission::Normal };
+        // Lookups join the load of the run, and a lower priority would yield to every miss.
+        let options = LoadOptions::DEMAND;
         // An extent's row count is a power of two that divides a full run's.
         let first_index = pages.layout.get_extent_index(run.offsets.start);
         for extent_index in first_index..pages.layout.count_extents(run.offsets.end) {

@@ -183,3 +183,15 @@ async fn key_run_is_built_while_misses_hold_all_memory_for_loads() {
     let extent = node.pages.load_key_run(&node.source, run, LoadOptions::DEMAND).await.unwrap();
     assert_eq!(run.decode_keys(extent.get_data()).count(), 100);
 }
+
+#[tokio::test]
+async fn lookup_that_joins_the_prefetch_of_a_key_run_does_not_wait_for_misses_to_end() {
+    let node = TestNode::start(&generate_texts(100, 100)).await;
+    let (memory, class) = (&node.runtime.memory, crate::runtime::MemoryClass::Load);
+    let _misses = memory.reserve(class, memory.get_max_bytes(class) / 2).await.unwrap();
+    let run = &node.source.list_key_runs(&node.fragment_pages.fragment)[0];
+    let load_run = |options| node.pages.load_key_run(&node.source, run, options);
+    let (_, lookup) =
+        tokio::join!(biased; load_run(LoadOptions::PREFETCH), load_run(LoadOptions::DEMAND));
+    lookup.unwrap();
+}

@@ -76,7 +76,7 @@ impl KeyDirectories {
     pub fn protect_pages(&self, cache: &PageCache) {
         let list = self.0.lock().list.clone();
         for directory in list.iter().flat_map(|list| list.iter()) {
-            directory.iter_extent_keys().for_each(|key| cache.record_hit(key));
+            directory.iter_extent_keys().for_each(|key| cache.protect_extent(key));
         }
     }
 
@@ -174,7 +174,7 @@ async fn build_directory(
     for (key, records) in extents {
         let extent = convert_to_extent(records);
         pages.cache.insert_with_backpressure(key, extent, Admission::Protected).await;
-        pages.cache.record_hit(key);
+        pages.cache.protect_extent(key);
         tokio::task::yield_now().await;
     }
     metrics::counter!("pennon_key_directory_builds_total").increment(1);
