@@ -23,6 +23,7 @@ use crate::{
     source::{FragmentStore, MIN_BLOCK_BYTES},
     split_lists::{merge_file_batches, split_projection},
     stored_types::{convert_from_stored_types, restore_nullability},
+    value_limit::{MIN_CHECKED_FILE_BYTES, find_lz4_dictionary},
 };
 
 /// A bounded read decodes this many rows at a time, or more if that makes too many batches.
@@ -217,6 +218,7 @@ async fn read_with<F: Future<Output = lance_core::Result<Vec<RecordBatch>>>>(
     let (arrays, row_count) = if row_count == 0 || column_indices.is_empty() {
         (RecordBatch::new_empty(output_schema.clone()).columns().to_vec(), row_count)
     } else {
+        let has_limit = source.get_value_limit().is_some();
         let mut store = FragmentStore::new(&fragment.files, source);
         store.batch_row_count = batch_row_count;
         if is_sparse {
@@ -232,8 +234,15 @@ async fn read_with<F: Future<Output = lance_core::Result<Vec<RecordBatch>>>>(
         }
         let projection = project_schema(schema, &column_indices);
         let shared_buffers = store.shared_buffers.clone();
+        let dictionary_offsets = store.dictionary_offsets.clone();
         let batches = store.run_operation(schema, physical_row_count, |fragment| async move {
             let scheduler = build_scheduler(&fragment).await?;
+            if has_limit {
+                let (files, field_ids) = (fragment.metadata().files.iter(), projection.field_ids());
+                let offsets =
+                    files.map(|file| list_dictionaries(&fragment, &scheduler, file, &field_ids));
+                dictionary_offsets.set(try_join_all(offsets).await?).ok();
+            }
             if is_sparse {
                 let files = fragment.metadata().files.iter();
                 let buffers = files.map(|file| list_narrow_buffers(&fragment, &scheduler, file));
@@ -352,6 +361,24 @@ async fn list_file_ranges(
         .filter_map(|(_, &index)| metadata.column_infos.get(usize::try_from(index).ok()?))
         .flat_map(|column| iter_column_buffers(column, size));
     Ok(ranges.chain(std::iter::once(metadata.num_data_bytes..size)).collect())
+}
+
+/// The offsets of the dictionaries of `file` that a read of `field_ids` must check.
+async fn list_dictionaries(
+    fragment: &FileFragment,
+    scheduler: &Arc<ScanScheduler>,
+    file: &LanceDataFile,
+    field_ids: &[i32],
+) -> lance_core::Result<Vec<u64>> {
+    if file.file_size_bytes.get().map_or(0, u64::from) < MIN_CHECKED_FILE_BYTES
+        || !file.fields.iter().any(|id| field_ids.contains(id))
+        || file.file_version()? == ConcreteFileVersion::V1
+    {
+        return Ok(Vec::new());
+    }
+    let metadata = read_file_metadata(fragment, scheduler, file).await?;
+    let pages = metadata.column_infos.iter().flat_map(|column| column.page_infos.iter());
+    Ok(pages.filter_map(find_lz4_dictionary).collect())
 }
 
 /// The buffers of the smallest columns of `file`.

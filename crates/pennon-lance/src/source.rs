@@ -92,6 +92,9 @@ pub(crate) struct FragmentStore {
     /// The rows that Lance decodes at a time.
     pub batch_row_count: usize,
     decompressed_bytes: AtomicUsize,
+    dictionary_bytes: AtomicUsize,
+    /// For each file, where its dictionaries that are compressed with LZ4 start.
+    pub dictionary_offsets: Arc<OnceLock<Vec<Vec<u64>>>>,
     /// For each file, the buffers that are read in shared ranges.
     pub shared_buffers: Arc<OnceLock<Vec<Vec<Range<u64>>>>>,
 }
@@ -110,6 +113,8 @@ impl FragmentStore {
             max_block_bytes: MAX_BLOCK_BYTES,
             batch_row_count: 1,
             decompressed_bytes: 0.into(),
+            dictionary_bytes: 0.into(),
+            dictionary_offsets: Arc::default(),
             shared_buffers,
         }
     }
@@ -200,6 +205,11 @@ impl FragmentStore {
         );
         if let Some(limit) = self.source.get_value_limit() {
             limit.check_values(&bytes, self.batch_row_count, &self.decompressed_bytes)?;
+            let offsets = self.dictionary_offsets.get().into_iter().flat_map(|it| &it[file_index]);
+            for offset in offsets.filter(|offset| range.contains(offset)) {
+                let dictionary = &bytes[(offset - range.start) as usize..];
+                limit.check_dictionary(dictionary, &self.dictionary_bytes)?;
+            }
         }
         Ok(self
             .metadata

@@ -2,7 +2,8 @@
 //!
 //! Lance reports no decoded size in advance. But it stores each value or block that it compresses
 //! with zstd as the decoded length, in 8 bytes, and a frame. So the bytes that it reads give the sizes.
-//! Other data with that pattern only raises the estimate.
+//! Other data with that pattern only raises the estimate. A dictionary, which Lance decodes whole, is
+//! compressed with LZ4. That has no magic number, so the file's metadata locates its length.
 
 use std::{
     ops::Range,
@@ -14,6 +15,12 @@ use std::{
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use lance_encoding::{
+    decoder::{PageEncoding, PageInfo},
+    format::metadata::{
+        CompressionScheme, PageLayout, compressive_encoding::Compression, page_layout::Layout,
+    },
+};
 use memchr::memmem::Finder;
 use pennon_core::{DataFile, Result, TableId, error};
 
@@ -21,12 +28,17 @@ use crate::FileSource;
 
 const ZSTD_MAGIC_NUMBER: [u8; 4] = [0x28, 0xB5, 0x2F, 0xFD];
 const INITIAL_MAX_BYTES: usize = 4 << 20;
+/// LZ4 expands at most 255 times, so the dictionaries of a smaller file are within any limit.
+pub(crate) const MIN_CHECKED_FILE_BYTES: u64 = INITIAL_MAX_BYTES as u64 / 255;
+const DICTIONARY_BUFFER_INDEX: usize = 2;
 
-/// The decompressed bytes of one batch. Both sizes are powers of two.
+/// The decompressed bytes of one batch. All sizes are powers of two.
 pub struct ValueLimit {
     max_bytes: AtomicUsize,
     /// Covers the largest value for which a read was stopped.
     value_bytes: AtomicUsize,
+    /// Covers the dictionaries for which a read was stopped.
+    dictionary_bytes: AtomicUsize,
 }
 
 impl ValueLimit {
@@ -58,16 +70,50 @@ impl ValueLimit {
         ))
     }
 
-    /// Whether a read was stopped.
-    pub fn has_stopped_read(&self) -> bool {
-        self.value_bytes.load(Relaxed) > 1
+    /// Checks the dictionary at the start of `data`. `total_bytes` sums the dictionaries of one read.
+    pub(crate) fn check_dictionary(&self, data: &[u8], total_bytes: &AtomicUsize) -> Result<()> {
+        let size_bytes = data.first_chunk().map_or(0, |size| u32::from_le_bytes(*size) as usize);
+        let sum_bytes = total_bytes.fetch_add(size_bytes, Relaxed) + size_bytes;
+        let max_bytes = self.max_bytes.load(Relaxed);
+        if sum_bytes <= max_bytes {
+            return Ok(());
+        }
+        self.dictionary_bytes.fetch_max(sum_bytes.next_power_of_two(), Relaxed);
+        Err(error!(
+            LimitExceeded,
+            "dictionaries of {sum_bytes} bytes exceed the limit of {max_bytes}"
+        ))
     }
 
-    /// If one value has exceeded the limit, raises it for that value, and returns the new limit.
-    pub fn raise_limit(&self) -> Option<usize> {
-        let value_bytes = self.value_bytes.load(Relaxed);
-        (self.max_bytes.fetch_max(value_bytes, Relaxed) < value_bytes).then_some(value_bytes)
+    /// Whether a read was stopped.
+    pub fn has_stopped_read(&self) -> bool {
+        self.get_required_bytes() > 1
     }
+
+    /// If one value or the dictionaries have exceeded the limit, raises it and returns the new one.
+    pub fn raise_limit(&self) -> Option<usize> {
+        let size_bytes = self.get_required_bytes();
+        (self.max_bytes.fetch_max(size_bytes, Relaxed) < size_bytes).then_some(size_bytes)
+    }
+
+    fn get_required_bytes(&self) -> usize {
+        self.value_bytes.load(Relaxed).max(self.dictionary_bytes.load(Relaxed))
+    }
+}
+
+/// The file offset of the dictionary of `page`, if it has one that is compressed with LZ4.
+pub(crate) fn find_lz4_dictionary(page: &PageInfo) -> Option<u64> {
+    let PageEncoding::Structural(PageLayout { layout: Some(Layout::MiniBlockLayout(layout)) }) =
+        &page.encoding
+    else {
+        return None;
+    };
+    let Compression::General(encoding) = layout.dictionary.as_ref()?.compression.as_ref()? else {
+        return None;
+    };
+    let (offset, _) = page.buffer_offsets_and_sizes.get(DICTIONARY_BUFFER_INDEX)?;
+    (encoding.compression.as_ref()?.scheme() == CompressionScheme::CompressionAlgorithmLz4)
+        .then_some(*offset)
 }
 
 fn iter_value_sizes(data: &[u8]) -> impl Iterator<Item = usize> {
@@ -85,7 +131,11 @@ pub struct LimitedSource {
 
 impl LimitedSource {
     pub fn new(source: Arc<dyn FileSource>) -> Arc<Self> {
-        let limit = ValueLimit { max_bytes: INITIAL_MAX_BYTES.into(), value_bytes: 1.into() };
+        let limit = ValueLimit {
+            max_bytes: INITIAL_MAX_BYTES.into(),
+            value_bytes: 1.into(),
+            dictionary_bytes: 1.into(),
+        };
         Arc::new(Self { source, limit })
     }
 }

@@ -24,6 +24,8 @@ impl PageStore {
         read: impl Fn(Arc<dyn FileSource>) -> F,
     ) -> Result<RecordBatch> {
         let (files, initial_bytes) = (LimitedSource::new(files), memory.get_size_bytes());
+        // What exceeds the whole pool is still taken from the cache.
+        let mut _excess_memory = None;
         loop {
             let result = read(files.clone()).await;
             let Some(value_bytes) = files.limit.raise_limit().filter(|_| result.is_err()) else {
@@ -32,6 +34,7 @@ impl PageStore {
             memory.shrink_to(0);
             let size_bytes = initial_bytes + VALUE_COPY_COUNT * value_bytes;
             *memory = self.reserve_load(class, size_bytes, priority).await?;
+            _excess_memory = Some(self.runtime.memory.track(size_bytes - memory.get_size_bytes()));
         }
     }
 }
