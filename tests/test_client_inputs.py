@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import sqlite3
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -335,3 +336,43 @@ def test_asyncio_write_with_an_id_uses_the_schema_of_its_commit(cluster, databas
             await table.append([{"id": 2, "labels": {}}], transaction_id=transaction_id)
 
     asyncio.run(write_and_repeat())
+
+
+def test_any_slice_of_lists_of_runs_keeps_its_values(database, unique_name):
+    runs = pa.RunEndEncodedArray.from_arrays([2, 4, 5, 7], ["a", "b", None, "c"])[1:]
+    lists = pa.ListArray.from_arrays([0, 0, 3, 3, None, 6], runs)
+    columns = {
+        "list": lists,
+        "nested": pa.ListArray.from_arrays([0, 1, 1, 2, 3, 5], lists),
+        "struct": pa.StructArray.from_arrays([lists, runs[:5]], ["list", "run"]),
+        "dictionary": pa.DictionaryArray.from_arrays([0] * 5, lists[2:3]),
+    }
+    rows = pa.table(columns)
+    table = database.create_table(unique_name, rows.schema)
+    for start, end in itertools.combinations(range(6), 2):
+        part = rows[start:end]
+        assert table.take(table.append(part).row_ids).to_pylist() == part.to_pylist()
+
+
+def test_arrow_scalars_of_any_type_are_values(database, unique_name):
+    tensors = pa.FixedShapeTensorArray.from_numpy_ndarray(np.arange(8.0).reshape(2, 2, 2))
+    columns = {
+        "tensor": tensors,
+        "struct": pa.StructArray.from_arrays([tensors], ["tensor"]),
+        "run": pa.RunEndEncodedArray.from_arrays([1, 2], [7, 8]),
+    }
+    table = database.create_table(unique_name, pa.table(columns))
+    result = table.append([{}, {name: column[1] for name, column in columns.items()}])
+    expected_rows = [dict.fromkeys(columns), pa.table(columns).to_pylist()[1]]
+    assert table.take(result.row_ids).to_pylist() == expected_rows
+
+
+def test_whitespace_counts_toward_the_size_of_a_json_key(database, unique_name):
+    schema = pa.schema({"id": pa.json_(), "value": pa.int64()})
+    table, key = database.create_table(unique_name, schema, primary_key="id"), "[1]".ljust(1024)
+    rows = [{"id": key, "value": 1}]
+    for call, argument in [(table.append, rows), (table.upsert, rows), (table.get, [key])]:
+        with pytest.raises(pennon.InvalidInputError, match="1023 bytes"):
+            call(argument)
+    table.append([{"id": key[:-1]}])
+    assert table.get([key[:-1]])["id"].to_pylist() == ["[1]"]

@@ -17,7 +17,7 @@ of keys is collected first, or the repeat would delete nothing.
 
 A model that tested this found three gaps. A refusal under a caller's `transaction_id` used up the id, so such a write
 now reads the schema first if it has dicts or unknown columns. The repeat of a landed write was converted with a later
-schema and denied, so the schema is now that of the version which the id has made, if that is still readable. And a
+schema and denied, so the schema is now that of the version which the id has made. And a
 snapshot's delete used the handle's cached schema, which an older snapshot had replaced, and now uses its own.
 
 ## Tests

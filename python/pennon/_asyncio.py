@@ -142,10 +142,7 @@ class AsyncTable(TableBase):
         return await operation(new_schema)
 
     async def _find_schema(self, transaction_id: str | None, default: pa.Schema) -> pa.Schema:
-        with suppress(PennonError):
-            snapshot = await run_call(self._table.open_commit_snapshot(transaction_id))
-            return pa.schema(snapshot.get_schema())
-        return default
+        return pa.schema(await run_call(self._table.find_write_schema(transaction_id)) or default)
 
     async def delete(
         self,

@@ -163,10 +163,7 @@ class Table(TableBase):
 
     def _find_schema(self, transaction_id: str | None, default: pa.Schema) -> pa.Schema:
         """The schema with which `transaction_id` has landed, or else the latest."""
-        with suppress(PennonError):
-            snapshot = self._table.open_commit_snapshot(transaction_id).wait()
-            return pa.schema(snapshot.get_schema())
-        return default
+        return pa.schema(self._table.find_write_schema(transaction_id).wait() or default)
 
     def delete(
         self,

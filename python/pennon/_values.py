@@ -159,7 +159,16 @@ def _build_scalars(values: list[Any], kind: str, types: set[type]) -> pa.Array:
         data_type = present_values[0].type
         if any(value.type != data_type for value in present_values):
             raise ValueError("it mixes Arrow scalars of different types")
-        return pa.array(values, data_type)
+        if isinstance(data_type, pa.BaseExtensionType):
+            null = pa.nulls(1, data_type.storage_type)[0]
+            items = [null if it is None or not it.is_valid else it.value for it in values]
+            return data_type.wrap_array(_build_scalars(items, kind, types))
+        if data_type.num_fields == 0:
+            return pa.array(values, data_type)
+        # `pa.array` takes no scalars that contain a run-end encoding or an extension type.
+        return pa.concat_arrays(
+            [pa.nulls(1, data_type) if value is None else pa.repeat(value, 1) for value in values]
+        )
     if kind in ("datetime64", "timedelta64"):
         if len({value.dtype for value in present_values}) > 1:
             raise ValueError(f"it mixes {kind} values of different units")

@@ -6,7 +6,7 @@ use arrow::{
 };
 use pennon_client::{RowSelector, WriteOperation};
 use pennon_core::{KeyList, Result, RowId, error};
-use pennon_rows::{encode_keys, read_ipc_stream, write_ipc_stream};
+use pennon_rows::{encode_keys, is_key_field, read_ipc_stream, write_ipc_stream};
 use pyo3::{
     prelude::*,
     types::{PyBool, PyList},
@@ -16,8 +16,6 @@ use crate::{
     arrow_import::{import_field, import_table},
     call::convert_error,
 };
-
-const PRIMARY_KEY_METADATA: &str = "lance-schema:unenforced-primary-key";
 
 #[pyclass(frozen)]
 pub struct Keys {
@@ -42,9 +40,7 @@ impl TickKeys {
     }
 
     pub fn convert_for_schema(&self, schema: &Schema) -> Result<RowSelector> {
-        let key_field = schema.fields().iter().find(|field| {
-            field.metadata().get(PRIMARY_KEY_METADATA).is_some_and(|value| value == "true")
-        });
+        let key_field = schema.fields().iter().find(|field| is_key_field(field));
         encode_batches(&self.0, key_field.map(AsRef::as_ref)).map(RowSelector::Keys)
     }
 }

@@ -104,16 +104,24 @@ impl Table {
         })
     }
 
-    /// The version that `transaction_id` has made, or else the latest.
-    fn open_commit_snapshot(&self, transaction_id: Option<&str>) -> PyResult<Call> {
+    /// The schema with which `transaction_id` has committed, or else the latest if it is readable.
+    fn find_write_schema(&self, transaction_id: Option<&str>) -> PyResult<Call> {
         let transaction_id = transaction_id.map(parse_transaction_id).transpose()?;
-        let executor = self.0.executor;
         self.0.prepare_call(move |table| async move {
-            let version = match transaction_id {
-                Some(transaction_id) => table.find_commit(transaction_id).await?,
-                None => None,
-            };
-            Ok(Snapshot(Attached::new(executor, table.open_snapshot(version).await?)))
+            if let Some(id) = transaction_id {
+                match table.find_commit_schema(id).await {
+                    Ok(Some(schema)) => return Ok(Some(ArrowSchema(schema))),
+                    Err(cause) if cause.kind.is_transient() => {
+                        return Err(error!(
+                            OutcomeUnknown,
+                            "cannot tell whether an earlier call has committed: {cause}; repeat the call with transaction_id=\"{id}\""
+                        ));
+                    }
+                    Ok(None) | Err(_) => {}
+                }
+            }
+            let snapshot = table.open_snapshot(None).await.ok();
+            Ok(snapshot.map(|snapshot| ArrowSchema(snapshot.get_schema().clone())))
         })
     }
 

@@ -1,5 +1,7 @@
 //! Listings, and changes to the catalog other than commits.
 
+use arrow::datatypes::SchemaRef;
+use bytes::Bytes;
 use pennon_core::{
     ApiKeyInfo, ErrorKind, NamespacePath, NodeId, Result, TableId, TableInfo, TableName,
     TransactionId, Version, follow_table_name,
@@ -11,7 +13,7 @@ use pennon_proto::{
     },
     service::method,
 };
-
+use pennon_rows::read_ipc_stream;
 use serde::de::DeserializeOwned;
 
 use crate::{Client, Table, request::Request};
@@ -165,11 +167,14 @@ impl Table {
         Ok(versions)
     }
 
-    /// The version that `transaction_id` has made, within the lifetime of its outcome.
-    pub async fn find_commit(&self, transaction_id: TransactionId) -> Result<Option<Version>> {
+    /// The schema with which `transaction_id` has committed, within the lifetime of its outcome.
+    pub async fn find_commit_schema(
+        &self,
+        transaction_id: TransactionId,
+    ) -> Result<Option<SchemaRef>> {
         let request = AdminRequest::FindCommit { table_id: self.get_id(), transaction_id };
-        let version: Option<Version> = self.client.query(request).await?;
-        Ok(version.inspect(|version| self.record_version(*version)))
+        let ipc_stream: Option<Bytes> = self.client.query(request).await?;
+        ipc_stream.map(|ipc_stream| Ok(read_ipc_stream(ipc_stream)?.0)).transpose()
     }
 
     pub async fn get_status(&self) -> Result<TableStatus> {

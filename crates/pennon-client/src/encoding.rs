@@ -14,7 +14,7 @@ use pennon_rows::{IpcStreamDecoder, build_stream_error, check_batch_schema, hash
 
 use crate::{
     run_computation,
-    splitting::{copy_dictionaries, split_batch},
+    splitting::{compact_run_lists, copy_dictionaries, split_batch},
 };
 
 /// A spooling encoder moves its buffer to a temporary file at this size.
@@ -68,6 +68,7 @@ impl RowEncoder {
     pub fn push_batch(&mut self, batch: &RecordBatch) -> Result<()> {
         check_batch_schema(batch.schema_ref(), &self.schema)?;
         let write_part = |part: &RecordBatch| {
+            let part = &*compact_run_lists(part)?;
             // The writer keeps each dictionary, and omits the next one if it compares as equal.
             match self.is_streaming {
                 true => self.writer.write(&copy_dictionaries(part)?),

@@ -1,7 +1,11 @@
 //! Splits a record batch by size. The node decodes whole batches, and makes its files of them.
 
+use std::borrow::Cow;
+
 use arrow::{
-    array::{Array, ArrayData, ArrayRef, AsArray, RecordBatch, UInt64Array, make_array},
+    array::{
+        Array, ArrayData, ArrayRef, AsArray, MutableArrayData, RecordBatch, UInt64Array, make_array,
+    },
     buffer::{Buffer, NullBuffer},
     compute::take,
     datatypes::DataType,
@@ -77,6 +81,49 @@ fn remove_unused_values(data: ArrayData) -> Result<ArrayData, ArrowError> {
             data.into_builder().child_data(children).build()?
         }
     })
+}
+
+/// Arrow's IPC writer gives an empty slice of a run-end array a run of length 0, which is invalid.
+/// Returns `batch` with lists that hold only their own elements, so that the writer slices none.
+pub(crate) fn compact_run_lists(batch: &RecordBatch) -> Result<Cow<'_, RecordBatch>, ArrowError> {
+    if !batch.columns().iter().any(|column| has_runs(column.data_type())) {
+        return Ok(Cow::Borrowed(batch));
+    }
+    let columns = batch.columns().iter().map(|it| compact_run_data(it.to_data()).map(make_array));
+    RecordBatch::try_new(batch.schema(), columns.collect::<Result<_, _>>()?).map(Cow::Owned)
+}
+
+fn has_runs(data_type: &DataType) -> bool {
+    use DataType::*;
+    match data_type {
+        RunEndEncoded(..) => true,
+        List(field)
+        | LargeList(field)
+        | ListView(field)
+        | LargeListView(field)
+        | FixedSizeList(field, _)
+        | Map(field, _) => has_runs(field.data_type()),
+        Struct(fields) => fields.iter().any(|field| has_runs(field.data_type())),
+        Dictionary(_, value_type) => has_runs(value_type),
+        _ => false,
+    }
+}
+
+fn compact_run_data(mut data: ArrayData) -> Result<ArrayData, ArrowError> {
+    if !has_runs(data.data_type()) {
+        return Ok(data);
+    }
+    if data.is_empty() {
+        return Ok(ArrayData::new_empty(data.data_type()));
+    }
+    if matches!(data.data_type(), DataType::List(_) | DataType::LargeList(_) | DataType::Map(..)) {
+        let mut copy = MutableArrayData::new(vec![&data], false, data.len());
+        copy.try_extend(0, 0, data.len())?;
+        data = copy.freeze();
+    }
+    let children = data.child_data().iter().cloned().map(compact_run_data);
+    let children = children.collect::<Result<_, _>>()?;
+    data.into_builder().child_data(children).build()
 }
 
 /// Returns `batch` with dictionary values that share no memory with it.

@@ -126,6 +126,18 @@ impl TableHistory {
         Some(state)
     }
 
+    /// The definition at `version`, or at the nearest held version. It builds no state.
+    pub fn get_definition(&self, version: Version) -> &Arc<crate::TableDefinition> {
+        let checkpoint = self.checkpoints.iter().rev().find(|state| state.version <= version);
+        let state = checkpoint.map_or(&self.oldest, Arc::as_ref);
+        let delta_count = version.0.saturating_sub(state.version.0) as usize;
+        // Only small writes are held encoded, and they have no definition.
+        (self.iter_entries_after(state.version).take(delta_count))
+            .filter_map(|entry| entry.find_decoded_delta()?.change.definition.as_ref())
+            .next_back()
+            .unwrap_or(&state.definition)
+    }
+
     /// The delta that produced `version`. The oldest version has none.
     pub fn get_delta(&self, version: Version) -> Option<Arc<Delta>> {
         self.deltas.get_entry(version).map(Entry::get_delta)

@@ -38,7 +38,8 @@ pub enum AdminRequest {
         command: Command,
         table: (TableName, TableId),
     },
-    /// `Option<Version>`: the table's version that the transaction made, if its outcome is remembered.
+    /// `Option<Bytes>`: the table's schema at the transaction's commit, as an Arrow IPC stream, if
+    /// that outcome is remembered.
     FindCommit { table_id: TableId, transaction_id: TransactionId },
 }
 

@@ -185,7 +185,8 @@ pub const UNRESOLVED_TABLE_ID: TableId = TableId(u64::MAX);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LandedCommit {
     pub table_id: TableId,
-    /// The table's last name and definition. `None` if it was deregistered.
+    /// The table's last name, and its definition at the commit or else its last. `None`
+    /// if it was deregistered.
     pub table: Option<(TableName, Arc<TableDefinition>)>,
     /// Set if the outcome is a rejection instead.
     pub rejection_kind: Option<pennon_core::ErrorKind>,

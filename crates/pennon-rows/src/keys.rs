@@ -22,6 +22,11 @@ use crate::{
 const MAX_KEY_SCHEMA_BYTES: usize = 64 << 10;
 const END_OF_STREAM_BYTES: usize = 8;
 
+/// Whether a table's schema marks `field` as its primary key.
+pub fn is_key_field(field: &Field) -> bool {
+    field.metadata().get("lance-schema:unenforced-primary-key").is_some_and(|value| value == "true")
+}
+
 /// Whether a column of this type can be a primary key.
 pub fn is_key_type(data_type: &DataType) -> bool {
     let data_type = get_value_type(data_type);
@@ -139,7 +144,9 @@ pub fn check_keys(keys: &KeyList, key_field: &Field) -> Result<()> {
         (None, Some(bytes), &DataType::FixedSizeBinary(width)) => bytes.len() == width as usize,
         (None, Some(bytes), _) => !key_type.is_string() || str::from_utf8(bytes).is_ok(),
     };
-    let Some(key) = keys.iter().find(|key| !is_valid(key)) else { return Ok(()) };
+    let Some(key) = keys.iter().find(|key| !is_valid(key)) else {
+        return keys.iter().filter_map(decode_bytes_key).try_for_each(check_key_size);
+    };
     let description = match decode_integer_key(key) {
         Some(value) => format!("the integer {value}"),
         None => format!("the string {:?}", format!("{:.80}", format_key(key))),
@@ -149,6 +156,17 @@ pub fn check_keys(keys: &KeyList, key_field: &Field) -> Result<()> {
         InvalidInput,
         "{description} is not a value of the primary key {name:?}, which has type {key_type}"
     ))
+}
+
+pub(crate) fn check_key_size(value: &[u8]) -> Result<()> {
+    ensure!(
+        value.len() < MAX_KEY_BYTES,
+        LimitExceeded,
+        "a primary key of {} bytes exceeds the limit of {} bytes",
+        value.len(),
+        MAX_KEY_BYTES - 1
+    );
+    Ok(())
 }
 
 fn check_no_nulls(array: &dyn Array) -> Result<()> {
@@ -201,13 +219,7 @@ pub fn encode_keys(array: &dyn Array) -> Result<KeyList> {
                 return encode_keys(&cast_array(&DataType::Int64)?);
             }
             for value in cast_array(&DataType::LargeBinary)?.as_binary::<i64>().iter().flatten() {
-                ensure!(
-                    value.len() < MAX_KEY_BYTES,
-                    LimitExceeded,
-                    "a primary key of {} bytes exceeds the limit of {} bytes",
-                    value.len(),
-                    MAX_KEY_BYTES - 1
-                );
+                check_key_size(value)?;
                 keys.push_bytes(value);
             }
         }

@@ -45,7 +45,7 @@ pub use ipc::{
 };
 pub use keys::{
     check_keys, convert_json_keys, convert_keys, convert_typed_keys, encode_keys,
-    encode_valid_keys, is_key_type,
+    encode_valid_keys, is_key_field, is_key_type,
 };
 pub use measure::{MAX_DECODED_BYTES, count_rows_within, measure_json_tree, measure_rows};
 pub use omitted::{

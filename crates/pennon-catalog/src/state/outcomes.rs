@@ -104,17 +104,19 @@ impl CatalogState {
         let keys =
             (transaction_id, TableId(COMMAND_SCOPE.0 + 1))..(transaction_id, UNRESOLVED_TABLE_ID);
         let (&(_, table_id), outcome) = self.outcomes.0.range(keys).next()?;
-        let rejection_kind = match outcome {
-            Outcome::Committed(..) => None,
-            Outcome::Other(result, _) => Some(result.as_ref().as_ref().err()?.kind),
+        let (version, rejection_kind) = match outcome {
+            Outcome::Committed(result, _) => (Some(result.version), None),
+            Outcome::Other(result, _) => (None, Some(result.as_ref().as_ref().err()?.kind)),
         };
         let table = self.metadata.tables.get(&table_id).zip(self.tables.get(&table_id));
         let table = table.or_else(|| {
             let removed = self.removed_tables.get(&table_id)?;
             Some((&removed.dropped_table.as_ref()?.info, &removed.table))
         });
-        let table = table
-            .map(|(info, table)| (info.name.clone(), table.history.get_head().definition.clone()));
+        let table = table.map(|(info, table)| {
+            let version = version.unwrap_or(table.get_version());
+            (info.name.clone(), table.history.get_definition(version).clone())
+        });
         Some(LandedCommit { table_id, table, rejection_kind })
     }
 

@@ -22,6 +22,7 @@ use pennon_core::{Result, ensure, error};
 
 use crate::{
     dictionary::build_dictionary,
+    keys::{check_key_size, is_key_field},
     measure::{MAX_DECODED_BYTES, measure_rows},
     path::Path,
     types::{self, OmittedFields, get_value_type},
@@ -95,6 +96,11 @@ fn convert_array(
         }
     };
     if types::is_json_field(field) {
+        if is_key_field(field) {
+            // A lookup applies the limit before the text is normalized, so a write does too.
+            let texts = path.add_context(cast(&values, &DataType::LargeBinary))?;
+            texts.as_binary::<i64>().iter().flatten().try_for_each(check_key_size)?;
+        }
         json::check_values(&values, path)?;
     }
     path.add_context(cast_exactly(&values, field.data_type()))

@@ -10,7 +10,9 @@ use pennon_transport::{Body, encode_message};
 use super::{
     Services,
     auth::{self, Principal},
+    repeats::authorize_repeat,
 };
+use crate::pages::Schemas;
 
 pub(crate) async fn answer_request(
     services: &Services,
@@ -57,16 +59,11 @@ pub(crate) async fn answer_request(
             encode_message(&status)
         }
         AdminRequest::FindCommit { table_id, transaction_id } => {
-            services.authorizer.authorize_table(principal, table_id, Permission::Write).await?;
-            let mut version = None;
-            if catalog.find_commit(transaction_id).await?.is_some_and(|it| it.table_id == table_id)
-            {
-                // The rejection of an id that has landed records nothing, and returns its result.
-                let error = error!(Expired, "the outcome of {transaction_id} is forgotten");
-                version = Some(catalog.reject(transaction_id, table_id, error).await?.version);
-            }
-            services.authorizer.confirm_read(principal, table_id)?;
-            encode_message(&version)
+            let commit = catalog.find_commit(transaction_id).await?;
+            let table = (commit.filter(|it| it.table_id == table_id))
+                .and_then(|commit| authorize_repeat(services, principal, commit).ok());
+            let schemas = table.map(|(_, definition)| Schemas::new(&definition)).transpose()?;
+            encode_message(&schemas.map(|schemas| schemas.ipc.clone()))
         }
         AdminRequest::GetCachedBytes(table_id) => {
             services.authorizer.authorize_table(principal, table_id, Permission::Read).await?;

@@ -56,7 +56,7 @@ pub async fn authorize_write(
     }
 }
 
-/// Returns the last name and definition of the table of `commit`.
+/// Returns [`LandedCommit::table`].
 pub fn authorize_repeat(
     services: &Services,
     principal: &Principal,

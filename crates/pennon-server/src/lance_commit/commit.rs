@@ -7,7 +7,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::future::{join_all, try_join_all};
+use futures::future::join_all;
 use pennon_core::{
     CommitRequest, Error, ErrorKind, Intent, NodeId, Result, TableId, Version, ensure, error,
 };
@@ -164,7 +164,13 @@ async fn submit_commits(
 ) -> Result<BatchSummary> {
     let catalog = &committer.cluster.catalog;
     let commits =
-        try_join_all(manifests.iter().map(|staged| get_prepared_commit(committer, staged))).await?;
+        join_all(manifests.iter().map(|staged| get_prepared_commit(committer, staged))).await;
+    // In the repeat of a batch that lost a race, the other tables' manifests are no longer staged.
+    let mut errors = commits.iter().filter_map(|commit| commit.as_ref().err());
+    if let Some(conflict) = errors.find(|error| error.kind == ErrorKind::Conflict) {
+        return Err(conflict.clone());
+    }
+    let commits = commits.into_iter().collect::<Result<Vec<_>>>()?;
     let needs_reload = commits.iter().any(|commit| commit.needs_reload);
     let (mut requests, mut leases) = (Vec::new(), Vec::new());
     for (staged @ &StagedManifest { table_id, .. }, commit) in manifests.iter().zip(commits) {

@@ -16,7 +16,7 @@ use pennon_proto::catalog::{Command, CommandOptions, CommandResult, UNRESOLVED_T
 
 use super::{
     Service,
-    error::ApiError,
+    error::{ApiError, add_retry_hint},
     parameters::{TABLE_ID, TABLE_ID_HEADER, TableRoute, parse_parameters},
     replacement::ResolvedName,
 };
@@ -299,19 +299,20 @@ impl Call {
     /// `depends_on_read` through them must identify the table that it read.
     pub async fn resolve_written_table(&self, depends_on_read: bool) -> Result<Arc<TableInfo>> {
         let info = self.resolve_table(Permission::Write).await?;
-        let is_identified = || {
-            let catalog = &self.services.cluster.catalog;
-            self.expected_table_id.is_some()
-                || catalog
-                    .read_metadata(|metadata| metadata.is_name_unambiguous(&info.name, info.id))
-        };
         ensure!(
-            !depends_on_read || is_identified(),
+            !depends_on_read || self.is_table_identified(&info),
             InvalidInput,
             "the name {} may have meant another table, so a write with a base version or row ids needs {TABLE_ID}: the {TABLE_ID_HEADER} header of the read that gave them",
             info.name
         );
         Ok(info)
+    }
+
+    /// Whether the call cannot have meant another table than `info` at an earlier time.
+    pub fn is_table_identified(&self, info: &TableInfo) -> bool {
+        let catalog = &self.services.cluster.catalog;
+        self.expected_table_id.is_some()
+            || catalog.read_metadata(|metadata| metadata.is_name_unambiguous(&info.name, info.id))
     }
 
     /// For a write to the table of the route, which may be renamed before the commit.
@@ -352,10 +353,12 @@ impl Call {
         command: Command,
         options: CommandOptions,
     ) -> Result<CommandResult> {
+        let transaction_id = self.get_transaction_id()?;
         self.services
             .authorizer
-            .execute_command(&self.principal, self.get_transaction_id()?, command, options)
+            .execute_command(&self.principal, transaction_id, command, options)
             .await
+            .map_err(|error| add_retry_hint(error, transaction_id))
     }
 }
 

@@ -5,7 +5,7 @@ use axum::{
     http::StatusCode,
     response::{IntoResponse, Response},
 };
-use pennon_core::{Error, ErrorKind};
+use pennon_core::{Error, ErrorKind, TransactionId, error};
 use pennon_lance::NamespaceErrorCode as Code;
 use serde_json::json;
 
@@ -32,6 +32,19 @@ impl ApiError {
             ErrorKind::AlreadyExists => Self { code: Code::NamespaceAlreadyExists, ..error.into() },
             _ => error.into(),
         }
+    }
+}
+
+/// The client may not know the id, because the node chooses one by default.
+pub(super) fn add_retry_hint(error: Error, transaction_id: TransactionId) -> Error {
+    match error.kind {
+        ErrorKind::OutcomeUnknown => {
+            error!(
+                OutcomeUnknown,
+                "{error}; repeat the request with transaction_id={transaction_id}"
+            )
+        }
+        _ => error,
     }
 }
 

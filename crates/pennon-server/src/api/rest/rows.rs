@@ -25,7 +25,7 @@ use serde_json::{Value, json};
 use super::{
     arrow_reply::encode_batches,
     call::{Call, TableReply, build_table_reply, parse_mode},
-    error::ApiResult,
+    error::{ApiResult, add_retry_hint},
     json::JsonCall,
     parameters::TABLE_ID_HEADER,
     tables::{get_properties, vend_new_table_credentials},
@@ -125,6 +125,7 @@ async fn write_new_table(
             chunks,
         )
         .await
+        .map_err(|error| add_retry_hint(error, transaction.get_id()))
     };
     Ok(Arc::new(call.services.runtime.background.run(create).await?.info))
 }
@@ -253,19 +254,6 @@ async fn write_body(
     call.services.runtime.background.run(write).await
 }
 
-/// The client may not know the id, because the node chooses one by default.
-fn add_retry_hint(error: Error, transaction_id: TransactionId) -> Error {
-    match error.kind {
-        ErrorKind::OutcomeUnknown => {
-            error!(
-                OutcomeUnknown,
-                "{error}; repeat the request with transaction_id={transaction_id}"
-            )
-        }
-        _ => error,
-    }
-}
-
 /// Keys still need [`convert_keys`].
 fn parse_row_selector(row_ids: Option<Vec<RowId>>, keys: Option<&[Value]>) -> Result<RowSelector> {
     let values = match (row_ids, keys) {
@@ -350,7 +338,8 @@ pub(super) async fn commit_transaction(
         request.transaction,
         call.create_write_caller(),
     )
-    .await?;
+    .await
+    .map_err(|error| add_retry_hint(error, transaction_id))?;
     Ok(Json(json!({"version": result.version, "transaction_id": transaction_id})))
 }
 

@@ -20,6 +20,8 @@ pub(super) async fn resolve_write_target(
     depends_on_read: bool,
 ) -> Result<TableId> {
     let info = call.resolve_written_table(depends_on_read).await;
+    let transaction_id =
+        transaction_id.filter(|_| !info.as_ref().is_ok_and(|info| call.is_table_identified(info)));
     match find_landed_table(call, transaction_id, info.as_deref()).await? {
         Some((table_id, ..)) => Ok(table_id),
         None => Ok(info?.id),
@@ -27,6 +29,7 @@ pub(super) async fn resolve_write_target(
 }
 
 /// As [`resolve_write_target`], for a request that `parse` interprets with the table's schema.
+/// A repeat gets the schema of its commit, since the primary key may have changed.
 pub(super) async fn resolve_and_parse_write<T>(
     call: &Call,
     depends_on_read: bool,
@@ -48,28 +51,24 @@ pub(super) async fn resolve_and_parse_write<T>(
     }
 }
 
-/// Asks the catalog only if the request is about to be refused, or if its name may have meant
-/// another table during an earlier attempt. The flag tells whether that attempt was rejected.
+/// The table of an earlier attempt. The flag tells whether that attempt was rejected.
 async fn find_landed_table(
     call: &Call,
     transaction_id: Option<TransactionId>,
     resolved_info: Result<&TableInfo, &Error>,
 ) -> Result<Option<(TableId, Arc<TableDefinition>, bool)>> {
     let catalog = &call.services.cluster.catalog;
-    let is_decided = match resolved_info {
-        Ok(info) => {
-            call.expected_table_id.is_some()
-                || catalog.read_metadata(|it| it.is_name_unambiguous(&info.name, info.id))
-        }
-        Err(error) => error.kind.is_transient() || error.kind == ErrorKind::PermissionDenied,
-    };
+    let is_decided = resolved_info
+        .is_err_and(|error| error.kind.is_transient() || error.kind == ErrorKind::PermissionDenied);
     let Some(transaction_id) = transaction_id.filter(|_| !is_decided) else { return Ok(None) };
     if let Err(error) = resolved_info {
         record_refusal(&call.services, transaction_id, call.expected_table_id, error).await?;
     }
     let Some(commit) = catalog.find_transaction(transaction_id).await? else { return Ok(None) };
     let table_id = commit.table_id;
-    if call.expected_table_id.is_some_and(|expected_id| expected_id != table_id) {
+    let only_id =
+        resolved_info.ok().filter(|info| call.is_table_identified(info)).map(|info| info.id);
+    if call.expected_table_id.or(only_id).is_some_and(|expected_id| expected_id != table_id) {
         return Ok(None);
     }
     let (rejection_kind, is_deregistered) = (commit.rejection_kind, commit.table.is_none());

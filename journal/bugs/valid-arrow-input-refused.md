@@ -1,0 +1,13 @@
+# Unusual Arrow input was refused
+
+Suspected by models testing the clients, and reproduced by the model that fixed it.
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| Lists of run-end encoded values were refused if all were empty | arrow-rs writes an empty slice of such values as a run of length 0 | The client copies these lists, so that the writer slices none | `test_any_slice_of_lists_of_runs_keeps_its_values` |
+| A tensor scalar in a dict raised `NotImplementedError`. Run-end scalars were refused | `pyarrow.array` does not take them | They are built from their storage, or concatenated | `test_arrow_scalars_of_any_type_are_values` |
+| An append took a JSON key that whitespace made longer than 1,023 bytes, and `get` refused it | Only the append normalized the key before it applied the limit | The limit applies to the given text everywhere. The other rule would leave a lookup's parsing unbounded | `test_whitespace_counts_toward_the_size_of_a_json_key` |
+
+## Cost
+
+One more copy of such lists. A REST request with a key over the limit gets `LimitExceeded`, as a Python one did.
