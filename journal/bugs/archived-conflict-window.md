@@ -13,8 +13,7 @@ commit would be sent many times, and would lose its position in the queue to sma
 
 **Cost.** 33 bytes in a commit request.
 
-**Remaining limits.** Each write with a truncated base version still reads the segments itself, in sequence, and
-the leader reads two segments at a time.
+Each write still read the segments itself: see [old-base-writes-reread-archive.md](old-base-writes-reread-archive.md).
 
 At first the commit of a Lance manifest carried no key, and still landed after a revocation
 (`revoked_lance_commit_lands_after_archive_wait`). It now carries it too.

@@ -12,3 +12,4 @@ because two renames leave none.
 **Cost.** On such a cluster every REST write with a base version or row ids needs `table_id`.
 
 **Still open.** A catalog that went from format 2 to 3 under release 16d2364 keeps no sign of that, so its names stay trusted.
+For reads, see [former-heads-after-restore.md](former-heads-after-restore.md).

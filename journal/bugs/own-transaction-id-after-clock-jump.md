@@ -12,3 +12,5 @@ Ids from `POST /v1/transaction-id` and from the native clients work.
 |---|---|
 | A second floor that follows the wall clocks | They reach the times of ids that have landed and been forgotten, which would land twice |
 | Slowing catalog time until the clocks catch up | Clients extrapolate it at full speed, and the check of backfills needs their estimate not to be ahead |
+| Shifting a client's id by the offset | An id from the time of the wrong clocks, repeated one offset later, would land twice |
+| Keeping outcomes until the wall clocks pass them | It takes memory in proportion to the offset, which has no bound, and cleanup relies on the floor following catalog time |

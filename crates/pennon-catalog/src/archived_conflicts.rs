@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use pennon_core::{
     CommitRequest, Delta, Error, ErrorKind, Intent, KeyList, Result, RowId, TableId, Version,
-    check_deltas, ensure, error,
+    WriteSummary, check_summaries, ensure, error,
 };
 use quick_cache::sync::Cache;
 use tokio::{
@@ -13,15 +13,28 @@ use tokio::{
 };
 use xxhash_rust::xxh3::Xxh3;
 
-use crate::{context::Context, state::MAX_LARGE_DELTA_BYTES};
+use crate::{
+    archive::DecodedCache,
+    context::Context,
+    state::{BlockAddress, MAX_LARGE_DELTA_BYTES},
+};
 
 /// A permit covers one segment of the archive in memory, so a long check delays no other for long.
 const MAX_CONCURRENT_SEGMENT_COUNT: usize = 2;
+/// A comparison sorts the hashes of its write.
+const MAX_CONCURRENT_COMPARISON_COUNT: usize = 2;
+/// About 32 million keys and rows.
+const SUMMARY_CACHE_BYTES: u64 = 256 << 20;
 const MAX_CACHED_CHECK_COUNT: usize = 256;
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(2);
+/// After a failed read, the checks that waited for it repeat it one at a time.
+const LOAD_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub(crate) struct ArchivedConflicts {
     segment_permits: Semaphore,
+    comparison_permits: Semaphore,
+    /// All checks share one read of each segment.
+    segments: DecodedCache<BlockAddress, Arc<[ArchivedCommit]>>,
     /// By table, base version and hash of the write set. A check can outlast the timeout of its
     /// request, and the retry then resumes it.
     checks: Cache<(TableId, Version, u128), Arc<Mutex<CheckedRange>>>,
@@ -31,8 +44,33 @@ impl Default for ArchivedConflicts {
     fn default() -> Self {
         Self {
             segment_permits: Semaphore::new(MAX_CONCURRENT_SEGMENT_COUNT),
+            comparison_permits: Semaphore::new(MAX_CONCURRENT_COMPARISON_COUNT),
+            segments: DecodedCache::new(SUMMARY_CACHE_BYTES),
             checks: Cache::new(MAX_CACHED_CHECK_COUNT),
         }
+    }
+}
+
+struct ArchivedCommit {
+    summary: WriteSummary,
+    timestamp_ms: u64,
+    write_set_bytes: usize,
+    relocation: Option<Arc<Delta>>,
+}
+
+impl ArchivedCommit {
+    fn new(delta: Delta) -> Self {
+        Self {
+            summary: WriteSummary::new(&delta),
+            timestamp_ms: delta.timestamp_ms,
+            write_set_bytes: delta.get_write_set_bytes(),
+            relocation: delta.is_relocation().then(|| Arc::new(delta)),
+        }
+    }
+
+    fn get_size_bytes(&self) -> u64 {
+        let relocation_bytes = self.relocation.as_ref().map_or(0, |delta| delta.get_size_bytes());
+        (size_of::<Self>() + self.summary.get_heap_bytes() + relocation_bytes) as u64
     }
 }
 
@@ -101,6 +139,30 @@ impl ArchivedConflicts {
             .is_some())
     }
 
+    /// Frees the segments that have left the conflict window, which starts at `floor_ms`.
+    pub fn remove_expired_segments(&self, floor_ms: u64) {
+        self.segments
+            .retain_values(|commits| commits.last().is_some_and(|it| it.timestamp_ms >= floor_ms));
+    }
+
+    async fn load_segment(
+        &self,
+        context: &Context,
+        address: BlockAddress,
+    ) -> Result<Arc<[ArchivedCommit]>> {
+        let load = async {
+            let _permit = wait_in_queue(self.segment_permits.acquire()).await?;
+            let deltas: Vec<Delta> = context.archive.read_uncached_block(address).await?;
+            let summarize = || Arc::<[_]>::from_iter(deltas.into_iter().map(ArchivedCommit::new));
+            let commits = context.run_blocking(summarize).await?;
+            let size_bytes = commits.iter().map(ArchivedCommit::get_size_bytes).sum();
+            Ok((commits, size_bytes))
+        };
+        timeout(LOAD_TIMEOUT, self.segments.get_or_load(address, load))
+            .await
+            .map_err(|_| error!(Unavailable, "the archive was not read within {LOAD_TIMEOUT:?}"))?
+    }
+
     /// Checks the truncated commits after `base_version`. `None` if there are none, or if they are not
     /// all in the conflict window.
     async fn check_archive(
@@ -129,31 +191,34 @@ impl ArchivedConflicts {
         })?;
         let mut range = wait_in_queue(shared_range.lock()).await?;
         while range.last_version < last_version {
-            let _permit = wait_in_queue(self.segment_permits.acquire()).await?;
             let version = range.last_version;
-            let mut deltas = context.archive.load_segment(&archive, version.get_next()).await?;
-            deltas.retain(|delta| delta.version > version && delta.version <= last_version);
-            let Some(last_delta) = deltas.last() else { return Ok(None) };
-            let checked_version = last_delta.version;
-            if deltas.iter().any(|delta| delta.timestamp_ms < floor_ms && !delta.is_relocation()) {
+            let Some(address) = context.archive.find_segment(&archive, version.get_next()).await?
+            else {
+                return Ok(None);
+            };
+            let segment = self.load_segment(context, address).await?;
+            let count_up_to = |version| segment.partition_point(|it| it.summary.version <= version);
+            let indexes = count_up_to(version)..count_up_to(last_version);
+            let commits = &segment[indexes.clone()];
+            let Some(last_commit) = commits.last() else { return Ok(None) };
+            let checked_version = last_commit.summary.version;
+            if commits.iter().any(|it| it.timestamp_ms < floor_ms && it.relocation.is_none()) {
                 return Ok(None);
             }
-            let size_bytes = range.size_bytes
-                + deltas.iter().map(|delta| delta.get_write_set_bytes()).sum::<usize>();
+            let size_bytes =
+                range.size_bytes + commits.iter().map(|it| it.write_set_bytes).sum::<usize>();
             ensure!(
                 size_bytes <= MAX_LARGE_DELTA_BYTES,
                 Expired,
                 "over {MAX_LARGE_DELTA_BYTES} bytes of keys and row ids follow base version {base_version}"
             );
-            let relocations =
-                Vec::from_iter(deltas.iter().filter(|it| it.is_relocation()).cloned());
+            let relocations = Vec::from_iter(commits.iter().filter_map(|it| it.relocation.clone()));
             let write_set = write_set.clone();
             let check = move || {
-                let (keys, row_ids) = &*write_set;
-                let has_rows = !keys.is_empty() || !row_ids.is_empty();
-                let iter_deltas = || deltas.iter().rev().filter(|_| has_rows).cloned();
-                check_deltas(base_version, keys, row_ids, iter_deltas)
+                let summaries = segment[indexes].iter().rev().map(|commit| &commit.summary);
+                check_summaries(base_version, &write_set.0, &write_set.1, summaries)
             };
+            let _permit = wait_in_queue(self.comparison_permits.acquire()).await?;
             let conflict = context.run_blocking(check).await?.err().or(range.conflict.take());
             match conflict {
                 Some(_) => range.relocations.clear(),

@@ -139,6 +139,7 @@ fn build_trailer(state: &CatalogState, update: ArchiveUpdate) -> Trailer {
         owned_since_ms: state.get_ownership_start_ms().unwrap_or(state.created_at_ms),
         max_transaction_ms: state.get_max_transaction_ms(),
         deregistered_tables: state.list_deregistered_tables(),
+        former_heads: state.find_unarchived_former_heads(update.has_directory),
         update,
         tables: Vec::new(),
     }

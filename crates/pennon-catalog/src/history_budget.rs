@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use pennon_core::{Result, TableId, Version, error};
 use pennon_proto::catalog::MAX_ARCHIVE_WAIT;
 use tokio::{
-    sync::{Notify, OwnedSemaphorePermit, Semaphore},
+    sync::{Notify, OwnedSemaphorePermit, Semaphore, SemaphorePermit},
     time::timeout,
 };
 
@@ -50,6 +50,7 @@ pub(crate) enum CommitSize {
 pub(crate) struct ArchiveBacklog {
     unarchived_permits: [Arc<Semaphore>; 2],
     waiting_permits: Semaphore,
+    repeat_permits: Semaphore,
     /// Those of the commits that have been decided since the last archive started.
     decided_permits: Mutex<Vec<OwnedSemaphorePermit>>,
     /// Of all commit requests that have been decided since then.
@@ -64,6 +65,7 @@ impl Default for ArchiveBacklog {
                 Semaphore::new(MAX_UNARCHIVED_BYTES).into()
             }),
             waiting_permits: Semaphore::new(MAX_WAITING_BYTES),
+            repeat_permits: Semaphore::new(MAX_UNARCHIVED_BYTES),
             decided_permits: Mutex::default(),
             decided_bytes: AtomicUsize::new(0),
             needs_archive: Notify::new(),
@@ -99,6 +101,18 @@ impl ArchiveBacklog {
         })
     }
 
+    /// Bounds the memory of decoded requests whose transaction already has an outcome.
+    pub async fn admit_repeat(&self, size_bytes: usize) -> Result<SemaphorePermit<'_>> {
+        let acquire =
+            self.repeat_permits.acquire_many(count_permits(size_bytes, MAX_UNARCHIVED_BYTES));
+        timeout(MAX_ARCHIVE_WAIT, acquire).await.ok().and_then(Result::ok).ok_or_else(|| {
+            error!(
+                OutcomeUnknown,
+                "the repeat of a commit has waited {MAX_ARCHIVE_WAIT:?} behind others"
+            )
+        })
+    }
+
     /// Follows the decision of each commit request.
     pub fn record_request(&self, size_bytes: usize, permit: Option<OwnedSemaphorePermit>) {
         let mut is_awaited = false;
@@ -130,6 +144,7 @@ impl ArchiveBacklog {
 /// Follows each archive.
 pub(crate) async fn truncate_histories(leader: &LeaderHandle) -> Result<()> {
     let state = leader.context.replica.clone_state();
+    leader.context.archived_conflicts.remove_expired_segments(state.floors.transaction_ms);
     let versions = leader.context.run_blocking(move || plan_truncation(&state)).await?;
     if !versions.is_empty() {
         leader.sequencer.submit_record(Record::TruncateHistories(versions)).await?;

@@ -131,9 +131,10 @@ impl Leader {
         match method {
             method::COMMIT if body.len() > MAX_INLINE_BYTES => {
                 run_detached(async move {
-                    let size_bytes = body.len();
+                    let (size_bytes, transaction_id) = (body.len(), peek_transaction_id(&body));
                     let outcomes = self.clone().decide_large_commits(body);
-                    self.throttle_commit(CommitSize::Large, size_bytes, outcomes).await
+                    self.throttle_commit(CommitSize::Large, size_bytes, transaction_id, outcomes)
+                        .await
                 })
                 .await
             }
@@ -141,11 +142,12 @@ impl Leader {
                 let operations: Vec<CommitOperation> = decode_message(&body)?;
                 let is_throttled = operations.len() == 1 && body.len() > MIN_THROTTLED_COMMIT_BYTES;
                 let operations = operations.into_iter().map(|operation| (operation, None));
-                let outcomes = self.decide_commits(operations, is_throttled);
+                let outcomes = self.decide_commits(operations);
                 if is_throttled {
                     return Box::pin(self.throttle_commit(
                         CommitSize::Medium,
                         body.len(),
+                        peek_transaction_id(&body),
                         outcomes,
                     ))
                     .await;
@@ -356,16 +358,27 @@ impl Leader {
         Ok(CommandResult::Done)
     }
 
+    /// A repeat adds nothing to the backlog, so it does not wait for the archive.
     async fn throttle_commit(
         &self,
         size: CommitSize,
         size_bytes: usize,
+        transaction_id: Option<TransactionId>,
         decide: impl Future<Output = Result<Body>>,
     ) -> Result<Body> {
-        let permit = self.backlog.admit_request(size, size_bytes).await?;
-        let outcomes = decide.await;
-        self.backlog.record_request(size_bytes, Some(permit));
-        outcomes
+        let is_repeat =
+            || transaction_id.is_some_and(|id| self.context.replica.state.lock().has_outcome(id));
+        if !is_repeat() {
+            let permit = self.backlog.admit_request(size, size_bytes).await;
+            // An earlier request may have been decided during the wait.
+            if !is_repeat() {
+                let (permit, outcomes) = (permit?, decide.await);
+                self.backlog.record_request(size_bytes, Some(permit));
+                return outcomes;
+            }
+        }
+        let _permit = self.backlog.admit_repeat(size_bytes).await?;
+        decide.await
     }
 
     async fn decide_large_commits(self: Arc<Self>, body: Bytes) -> Result<Body> {
@@ -381,17 +394,15 @@ impl Leader {
             };
             Result::Ok(Vec::from_iter(operations.into_iter().map(prepare_commit)))
         };
-        self.decide_commits(self.context.run_blocking(prepare).await??.into_iter(), true).await
+        self.decide_commits(self.context.run_blocking(prepare).await??.into_iter()).await
     }
 
     /// Each operation has its own outcome.
     async fn decide_commits(
         &self,
         operations: impl Iterator<Item = (CommitOperation, Option<PreparedCommit>)>,
-        is_throttled: bool,
     ) -> Result<Body> {
-        let decide_commit =
-            |(operation, prepared)| self.decide_commit(operation, prepared, is_throttled);
+        let decide_commit = |(operation, prepared)| self.decide_commit(operation, prepared);
         encode_message(&join_all(operations.map(decide_commit)).await)
     }
 
@@ -399,13 +410,9 @@ impl Leader {
         &self,
         operation: CommitOperation,
         prepared: Option<PreparedCommit>,
-        is_throttled: bool,
     ) -> Result<Vec<CommitResult>> {
         let output = match operation {
             CommitOperation::Commit(requests, digest, table_name, key_hash) => {
-                if is_throttled {
-                    self.check_write_permission(key_hash, &requests)?;
-                }
                 self.submit_commits(requests, digest, table_name, key_hash, prepared).await?
             }
             CommitOperation::Reject { transaction_id, table_id, digest, error } => {
@@ -433,18 +440,6 @@ impl Leader {
         }
     }
 
-    /// Follows each wait for the archive, which outlasts the cache node's check of the key.
-    fn check_write_permission(
-        &self,
-        key_hash: Option<ApiKeyHash>,
-        requests: &[CommitRequest],
-    ) -> Result<()> {
-        let Some(key_hash) = key_hash else { return Ok(()) };
-        let state = self.context.replica.state.lock();
-        let mut table_ids = requests.iter().map(|request| Some(request.table_id));
-        table_ids.try_for_each(|id| state.metadata.check_write_permission(&key_hash, id))
-    }
-
     async fn submit_commits(
         &self,
         requests: Vec<CommitRequest>,
@@ -458,8 +453,13 @@ impl Leader {
         let max_interval = intervals.min().unwrap_or_default();
         let (mut requests, mut attempt_count) = (Arc::new(requests), 0);
         let output = loop {
-            let request =
-                Request::Commit(requests.clone(), digest, table_name.clone(), prepared.take());
+            let request = Request::Commit(
+                requests.clone(),
+                digest,
+                table_name.clone(),
+                key_hash,
+                prepared.take(),
+            );
             attempt_count += 1;
             match self.handle.sequencer.submit_request(request, max_interval).await {
                 Err(error)
@@ -474,7 +474,6 @@ impl Leader {
                     if !is_advanced {
                         return Err(error);
                     }
-                    self.check_write_permission(key_hash, &requests)?;
                 }
                 output => break output?,
             }
@@ -563,5 +562,15 @@ impl Leader {
                 tracing::warn!(%error, "cannot archive");
             }
         }
+    }
+}
+
+/// The first transaction id of an encoded list that holds one [`CommitOperation::Commit`]. It does not
+/// decode the keys, which may take hundreds of megabytes.
+fn peek_transaction_id(encoded_operations: &[u8]) -> Option<TransactionId> {
+    // The operation count, the variant, the request count, and the first field of a request.
+    match postcard::from_bytes::<(usize, u32, usize, TransactionId)>(encoded_operations) {
+        Ok((1, 0, 1.., transaction_id)) => Some(transaction_id),
+        _ => None,
     }
 }

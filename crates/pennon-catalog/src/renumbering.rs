@@ -33,7 +33,7 @@ pub(crate) async fn renumber_if_due(leader: &LeaderHandle, table_id: TableId) {
     }
     let transaction_id = leader.context.new_transaction_id();
     let request = CommitRequest { transaction_id, table_id, intent: Intent::Renumbering };
-    let request = Request::Commit(vec![request].into(), RequestDigest::default(), None, None);
+    let request = Request::Commit(vec![request].into(), RequestDigest::default(), None, None, None);
     match leader.sequencer.submit_request(request, Duration::ZERO).await {
         Ok(_) => {
             metrics::counter!("pennon_catalog_renumberings_total").increment(1);

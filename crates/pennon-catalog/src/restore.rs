@@ -174,6 +174,7 @@ impl RestorePlan {
     pub async fn import_catalog(self, leader: &LeaderHandle) -> Result<()> {
         let Self { object_id, catalog, imports } = self;
         let transaction_floor_ms = choose_transaction_floor(leader, &catalog).await?;
+        let former_heads = catalog.build_former_heads();
         let ArchivedCatalog {
             metadata, metadata_version, owned_since_ms, deregistered_tables, ..
         } = catalog;
@@ -184,6 +185,7 @@ impl RestorePlan {
             metadata_version,
             transaction_floor_ms,
             deregistered_tables,
+            former_heads,
         };
         leader.submit_recovery_step(RecoveryStep::ImportMetadata(Box::new(import))).await?;
         let submit_import =
@@ -198,9 +200,9 @@ impl RestorePlan {
 async fn choose_transaction_floor(leader: &LeaderHandle, catalog: &ArchivedCatalog) -> Result<u64> {
     let context = &leader.context;
     let lifetime_ms = context.config.transaction_lifetime_s * 1000;
-    // The earlier cluster had forgotten the ids below its own floor.
+    // Catalog time must not go back either: the retentions hold times up to the archive's.
     let min_floor_ms =
-        catalog.clock_ms.saturating_sub(lifetime_ms).max(catalog.max_transaction_ms + 1);
+        catalog.clock_ms.saturating_sub(CLIENT_CLOCK_MARGIN_MS).max(catalog.max_transaction_ms + 1);
     if min_floor_ms > context.get_unix_time_ms() + lifetime_ms {
         let clock_ms = catalog.clock_ms.max(min_floor_ms - lifetime_ms);
         tracing::warn!(clock_ms, "catalog time steps forward to that of the archive");

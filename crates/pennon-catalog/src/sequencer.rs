@@ -7,7 +7,9 @@
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesOrdered};
-use pennon_core::{CommitRequest, RequestDigest, Result, TableId, TableName, Version, error};
+use pennon_core::{
+    ApiKeyHash, CommitRequest, RequestDigest, Result, TableId, TableName, Version, error,
+};
 use pennon_proto::catalog::Command;
 use pennon_raft::{Proposal, Term};
 use tokio::{sync::oneshot, time::Instant};
@@ -34,7 +36,13 @@ const TABLE_VISIT_PERIOD: Duration = Duration::from_secs(2);
 const EXTRA_TABLE_VISIT_COUNT: usize = 120;
 
 pub(crate) enum Request {
-    Commit(Arc<Vec<CommitRequest>>, RequestDigest, Option<TableName>, Option<PreparedCommit>),
+    Commit(
+        Arc<Vec<CommitRequest>>,
+        RequestDigest,
+        Option<TableName>,
+        Option<ApiKeyHash>,
+        Option<PreparedCommit>,
+    ),
     Record(Record),
 }
 
@@ -91,8 +99,9 @@ struct Pipeline {
     /// Set from the failure of a delta, such as on a table that was dropped meanwhile, until no
     /// entry is in flight. What was resolved against that delta is void.
     is_speculation_void: bool,
-    /// Commits are checked against the applied names, so none is decided behind a rename.
-    has_rename_in_flight: bool,
+    /// Commits are checked against the applied names and API keys, so none is decided behind a rename
+    /// or a revocation.
+    has_access_change_in_flight: bool,
     ticked_at: Option<Instant>,
 }
 
@@ -100,7 +109,7 @@ impl Pipeline {
     fn has_room(&self) -> bool {
         self.proposals.len() < MAX_IN_FLIGHT_ENTRY_COUNT
             && !self.is_speculation_void
-            && !self.has_rename_in_flight
+            && !self.has_access_change_in_flight
     }
 
     fn decide_requests(&mut self, requests: Vec<(Request, Reply)>) {
@@ -110,8 +119,13 @@ impl Pipeline {
         for (request, reply) in requests {
             match request {
                 Request::Record(record) => records.push((record, reply)),
-                Request::Commit(requests, digest, table_name, prepared) => {
-                    let lookup = state.look_up_commit(&requests, digest, table_name.as_ref());
+                Request::Commit(requests, digest, table_name, key_hash, prepared) => {
+                    let lookup = state.look_up_commit(
+                        &requests,
+                        digest,
+                        table_name.as_ref(),
+                        key_hash.as_ref(),
+                    );
                     commits.push((lookup, requests, digest, prepared, reply));
                 }
             }
@@ -157,7 +171,7 @@ impl Pipeline {
         }
         // After the commits, so that a rejection or a drop in the same batch fails no delta.
         for (record, reply) in records {
-            self.has_rename_in_flight |= matches!(&record, Record::Command { command, .. } if matches!(**command, Command::RenameTable { .. }));
+            self.has_access_change_in_flight |= matches!(&record, Record::Command { command, .. } if matches!(**command, Command::RenameTable { .. } | Command::RevokeApiKey { .. }));
             self.add_record(&record, None, Some(reply));
         }
         self.propose_open_batch();
@@ -236,7 +250,7 @@ impl Pipeline {
             let _ = reply.send(output);
         }
         self.is_speculation_void &= !self.proposals.is_empty();
-        self.has_rename_in_flight &= !self.proposals.is_empty();
+        self.has_access_change_in_flight &= !self.proposals.is_empty();
         self.date_backfills(backfills);
     }
 }
@@ -255,7 +269,7 @@ impl SequencerTask {
             proposals: FuturesOrdered::new(),
             proposed_batches: VecDeque::new(),
             is_speculation_void: false,
-            has_rename_in_flight: false,
+            has_access_change_in_flight: false,
             ticked_at: None,
         };
         let default_retention = Record::SetDefaultRetention(context.config.default_retention_s);

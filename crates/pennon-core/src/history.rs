@@ -308,17 +308,28 @@ impl TableHistory {
 }
 
 /// The check of [`TableHistory::check_conflicts`]. `iter_deltas` returns the newest first.
-pub fn check_deltas<I: Iterator<Item = Arc<Delta>>>(
+pub(crate) fn check_deltas<I: Iterator<Item = Arc<Delta>>>(
     base_version: Version,
     keys: &KeyList,
     row_ids: &[RowId],
     iter_deltas: impl Fn() -> I,
 ) -> Result<()> {
-    let (mut write_set, mut row_result) = (None, Ok(()));
-    for delta in iter_deltas() {
-        let result = write_set
+    let mut write_set = None;
+    let results = iter_deltas().map(|delta| {
+        write_set
             .get_or_insert_with(|| WriteSet::new(keys, row_ids, iter_deltas()))
-            .check_against(&delta, base_version);
+            .check_against(&delta, base_version)
+    });
+    select_conflict(keys, results)
+}
+
+/// The first failure of `results`, unless that names only a row and a later one names one of `keys`.
+pub(crate) fn select_conflict(
+    keys: &KeyList,
+    results: impl Iterator<Item = Result<()>>,
+) -> Result<()> {
+    let mut row_result = Ok(());
+    for result in results {
         let conflict = result.as_ref().err().and_then(|error| error.conflict.as_ref());
         let is_row_conflict = conflict.is_some_and(|it| it.key.is_none() && it.row_id.is_some());
         match is_row_conflict && !keys.is_empty() {
@@ -358,18 +369,26 @@ impl<'a> WriteSet<'a> {
             .map(|key| format_key(&key));
         let row_id =
             change.deleted_rows.iter().map(|row| row.row_id).find(|id| self.row_ids.contains(id));
-        let subject = match (&key, row_id) {
-            (Some(key), _) => format!("wrote key {key}"),
-            (None, Some(row_id)) => format!("wrote row {row_id}"),
-            (None, None) if delta.is_table_level() => "rewrote the table or its schema".to_owned(),
-            (None, None) => return Ok(()),
-        };
-        let winning_version = delta.version;
-        Err(Error::from_conflict(
-            Conflict { winning_version, key, row_id },
-            format!("version {winning_version} {subject} after base version {base_version}"),
-        ))
+        let overlap = Conflict { winning_version: delta.version, key, row_id };
+        check_overlap(overlap, delta.is_table_level(), base_version)
     }
+}
+
+/// `overlap` has a key and a row that a write shares with a later commit, if there are any.
+pub(crate) fn check_overlap(
+    overlap: Conflict,
+    is_table_level: bool,
+    base_version: Version,
+) -> Result<()> {
+    let subject = match (&overlap.key, overlap.row_id) {
+        (Some(key), _) => format!("wrote key {key}"),
+        (None, Some(row_id)) => format!("wrote row {row_id}"),
+        (None, None) if is_table_level => "rewrote the table or its schema".to_owned(),
+        (None, None) => return Ok(()),
+    };
+    let message =
+        format!("version {} {subject} after base version {base_version}", overlap.winning_version);
+    Err(Error::from_conflict(overlap, message))
 }
 
 /// The hashes of the keys and the row ids that `deltas` wrote. `None` if over `max_count`.

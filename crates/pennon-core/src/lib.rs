@@ -28,6 +28,7 @@ pub mod stored_format;
 mod table;
 mod version_sequence;
 mod write_filter;
+mod write_summary;
 mod written_keys;
 
 pub use commit::*;
@@ -47,4 +48,5 @@ pub use restores::DeletionRestores;
 pub use row_ids::*;
 pub use table::*;
 pub use version_sequence::*;
+pub use write_summary::*;
 pub use written_keys::{WrittenKey, WrittenKeys};

@@ -1,7 +1,7 @@
 //! The keys of a commit. Every catalog node holds them for minutes, so the consecutive integers of a
 //! bulk load are stored as runs.
 
-use std::ops::Deref;
+use std::ops::{Deref, Range};
 
 use serde::{Deserialize, Serialize};
 
@@ -58,10 +58,19 @@ impl WrittenKeys {
         self.list.get_size_bytes() + size_of_val(&*self.runs)
     }
 
+    /// Those that are not part of a run.
+    pub(crate) fn get_listed_keys(&self) -> &KeyList {
+        &self.list
+    }
+
+    pub(crate) fn iter_runs(&self) -> impl Iterator<Item = Range<i128>> + Clone {
+        self.runs
+            .iter()
+            .map(|&(first, length)| first.into()..i128::from(first) + i128::from(length))
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = WrittenKey<'_>> + Clone {
-        let values = self.runs.iter().flat_map(|&(first_value, length)| {
-            (0..length).map(move |index| i128::from(first_value) + i128::from(index))
-        });
+        let values = self.iter_runs().flatten();
         let integer_keys = values.map(|value| WrittenKey::Integer(IntegerKey::new(value)));
         self.list.iter().map(WrittenKey::Listed).chain(integer_keys)
     }

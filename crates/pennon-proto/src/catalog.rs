@@ -92,7 +92,7 @@ pub const MAX_ARCHIVE_WAIT: std::time::Duration = std::time::Duration::from_secs
 pub enum CommitOperation {
     /// Commits to distinct tables. All land in one log entry, or none does.
     /// With a name, it fails with `TableNotFound` unless the first table has that name.
-    /// With an API key, the leader checks its permission again if the commit may have waited there.
+    /// With an API key, it fails unless that key may write the tables when the leader decides it.
     Commit(Vec<CommitRequest>, RequestDigest, Option<TableName>, Option<pennon_core::ApiKeyHash>),
     /// Records a final rejection, unless the transaction already has an outcome.
     Reject { transaction_id: TransactionId, table_id: TableId, digest: RequestDigest, error: Error },

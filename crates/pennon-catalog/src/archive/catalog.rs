@@ -9,7 +9,9 @@ use pennon_store::{Priority, Store};
 use super::{
     ARCHIVE_PREFIX, Trailer, decode_block, format::FOOTER_BYTES, format_object_key, parse_object_id,
 };
-use crate::state::{DeregisteredTable, DroppedTable, Retention, TableArchive};
+use crate::state::{
+    DeregisteredTable, DroppedTable, FormerHeads, Retention, TableArchive, compute_table_id_range,
+};
 
 #[derive(Default)]
 pub(crate) struct ArchivedCatalog {
@@ -22,6 +24,25 @@ pub(crate) struct ArchivedCatalog {
     pub owned_since_ms: u64,
     pub clock_ms: u64,
     pub max_transaction_ms: u64,
+    /// `None` before format version 4.
+    former_heads: Option<FormerHeads>,
+}
+
+impl ArchivedCatalog {
+    pub fn build_former_heads(&self) -> FormerHeads {
+        if let Some(former_heads) = &self.former_heads {
+            return former_heads.clone();
+        }
+        let dropped_tables = self.dropped_tables.iter().map(|DroppedTable { info, .. }| {
+            let span = self.tables.get(&info.id).and_then(|archive| archive.open_span.as_ref());
+            (&info.name, info.id, span.map(|span| span.get_last_version()))
+        });
+        // A cluster that was itself restored has later ids, and marks every name as reused.
+        let ClusterMetadata { tables, tables_with_reused_name, .. } = &self.metadata;
+        let table_ids = tables_with_reused_name.range(compute_table_id_range(self.owned_since_ms));
+        let reused_names = table_ids.filter_map(|table_id| Some(&tables.get(table_id)?.name));
+        FormerHeads::from_old_archive(dropped_tables, reused_names)
+    }
 }
 
 /// The highest object id within `ids`.
@@ -63,6 +84,7 @@ pub(crate) async fn load_catalog(store: &Store, object_id: u64) -> Result<Archiv
         catalog.clock_ms = trailer.update.clock_ms;
         catalog.max_transaction_ms = trailer.max_transaction_ms;
         catalog.deregistered_tables = trailer.deregistered_tables;
+        catalog.former_heads = trailer.former_heads.or(catalog.former_heads);
         for update in &trailer.tables {
             catalog.tables.entry(update.table_id).or_default().apply_update(update);
         }

@@ -16,7 +16,7 @@ impl<K, V> Weighter<K, (V, u64)> for SizeWeighter {
     }
 }
 
-pub(super) struct DecodedCache<K, V>(Cache<K, (V, u64), SizeWeighter>);
+pub(crate) struct DecodedCache<K, V>(Cache<K, (V, u64), SizeWeighter>);
 
 impl<K: Clone + Eq + Hash, V: Clone> DecodedCache<K, V> {
     pub fn new(capacity_bytes: u64) -> Self {
@@ -27,6 +27,10 @@ impl<K: Clone + Eq + Hash, V: Clone> DecodedCache<K, V> {
             .build();
         let options = options.expect("both capacities are set");
         Self(Cache::with_options(options, SizeWeighter, Default::default(), Default::default()))
+    }
+
+    pub fn retain_values(&self, is_kept: impl Fn(&V) -> bool) {
+        self.0.retain(|_, (value, _)| is_kept(value));
     }
 
     /// Concurrent callers share one `load`, which returns the value and its size. A value of over half

@@ -11,7 +11,8 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::state::{
-    ArchiveUpdate, DeregisteredTable, DroppedTable, Retention, TableArchive, TableUpdate,
+    ArchiveUpdate, DeregisteredTable, DroppedTable, FormerHeads, Retention, TableArchive,
+    TableUpdate,
 };
 
 pub(crate) const ARCHIVE_PREFIX: &str = "_pennon/archive/";
@@ -41,6 +42,9 @@ pub(crate) struct Trailer {
     /// Those whose directory may still have its fence.
     #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_4")]
     pub deregistered_tables: Vec<DeregisteredTable>,
+    /// Present with a directory, and when it has changed.
+    #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_4")]
+    pub former_heads: Option<FormerHeads>,
 }
 
 pub(crate) fn format_object_key(object_id: u64) -> String {

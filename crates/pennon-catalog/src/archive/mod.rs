@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::{
     catalog::{ArchivedCatalog, find_newest_object_id, load_catalog},
+    decoded_cache::DecodedCache,
     format::{
         ARCHIVE_PREFIX, Trailer, decode_block, encode_block, format_object_key, parse_object_id,
     },

@@ -197,19 +197,19 @@ impl ArchiveReader {
         Ok(deltas.take_while(|delta| versions.contains(&delta.version)).collect())
     }
 
-    /// The deltas of the segment that holds `version`, or none. They keep their archived table id.
-    pub async fn load_segment(
+    /// The segment that holds the delta of `version`. Its deltas keep their archived table id.
+    pub async fn find_segment(
         &self,
         archive: &TableArchive,
         version: Version,
-    ) -> Result<Vec<Arc<Delta>>> {
+    ) -> Result<Option<BlockAddress>> {
         match self.load_span(archive, version).await {
             Ok(span) if span.first_version < version => {
                 let index = span.segments.partition_point(|it| it.last_version < version);
-                self.read_block(span.segments[index].address).await
+                Ok(Some(span.segments[index].address))
             }
             Err(error) if error.kind != ErrorKind::VersionNotFound => Err(error),
-            _ => Ok(Vec::new()),
+            _ => Ok(None),
         }
     }
 

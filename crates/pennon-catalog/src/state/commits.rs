@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use foldhash::HashSet;
 use pennon_core::{
-    CommitRequest, CommitResult, Conflict, Delta, Error, FileLocation, Operation, RequestDigest,
-    Result, TableName, Version, ensure, error,
+    ApiKeyHash, CommitRequest, CommitResult, Conflict, Delta, Error, FileLocation, Operation,
+    RequestDigest, Result, TableName, Version, ensure, error,
 };
 use pennon_proto::catalog::FeedEvent;
 
@@ -31,6 +31,7 @@ impl CatalogState {
         requests: &[CommitRequest],
         digest: RequestDigest,
         table_name: Option<&TableName>,
+        key_hash: Option<&ApiKeyHash>,
     ) -> Result<CommitLookup> {
         let count = requests.len();
         ensure!(count > 0, InvalidInput, "the commit names no table");
@@ -50,6 +51,9 @@ impl CatalogState {
         for (index, &CommitRequest { table_id, .. }) in requests.iter().enumerate() {
             let is_repeated = requests[..index].iter().any(|other| other.table_id == table_id);
             ensure!(!is_repeated, InvalidInput, "the commit names table {table_id} twice");
+            if let Some(key_hash) = key_hash {
+                self.metadata.check_write_permission(key_hash, Some(table_id))?;
+            }
             tables.push(self.get_table(table_id)?.clone());
         }
         if let Some(name) = table_name {

@@ -1,15 +1,18 @@
 //! The versions that earlier tables had under a name.
 //!
 //! A read that gives a name and such a version may mean an earlier table. Unlike a write, it is
-//! refused only for a reuse that is on record, so a restore or an upgrade breaks no read.
+//! refused only for a reuse that is on record, so a restore or an upgrade breaks no other read.
 
 use imbl::OrdMap;
-use pennon_core::{TableId, TableState, Version};
+use pennon_core::{TableId, TableName, TableState, Version};
 use pennon_proto::catalog::Registration;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::name_history::MAX_NAME_COUNT;
+use super::name_history::{MAX_NAME_COUNT, hash_name};
+
+/// The bound for a table that is known to have had a name, but not up to which version.
+const UNKNOWN_VERSION: Version = Version(u64::MAX);
 
 /// The last table that left a name.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -17,52 +20,97 @@ struct FormerHead {
     table_id: TableId,
     version: Version,
     /// [`hash_commit`] of `version`.
-    commit_hash: u64,
+    commit_hash: Option<u64>,
     /// The highest version of the other tables that left the name.
     other_version: Option<Version>,
 }
 
-/// By the hash of a name.
+/// The archive holds it too.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct FormerHeads(OrdMap<u64, FormerHead>);
+pub(crate) struct FormerHeads {
+    /// By the hash of a name.
+    heads: OrdMap<u64, FormerHead>,
+    /// The highest version of the evicted names. Any name without an entry may be one of them.
+    evicted_version: Option<Version>,
+}
 
 impl FormerHeads {
-    pub fn record_head(&mut self, name_hash: u64, location: &str, head: &TableState) {
-        if self.0.len() >= MAX_NAME_COUNT && !self.0.contains_key(&name_hash) {
-            // The neighbor of a hash is an arbitrary name, and the same on every voter.
-            let neighbor = self.0.get_next(&name_hash).or_else(|| self.0.get_prev(&name_hash));
-            let evicted_hash = *neighbor.expect("the map is full").0;
-            self.0.remove(&evicted_hash);
+    pub(super) fn record_head(&mut self, name_hash: u64, location: &str, head: &TableState) {
+        let commit_hash = hash_commit(location, head.timestamp_ms);
+        self.insert_head(name_hash, head.table_id, head.version, Some(commit_hash));
+    }
+
+    /// For a name that a format before version 4 shows as reused.
+    pub(super) fn record_unknown_head(&mut self, name_hash: u64) {
+        self.insert_head(name_hash, TableId::default(), UNKNOWN_VERSION, None);
+    }
+
+    /// What an archive of a format before version 4 shows: the last version of each dropped table,
+    /// and the names that some other table has had.
+    pub fn from_old_archive<'a>(
+        dropped_tables: impl Iterator<Item = (&'a TableName, TableId, Option<Version>)>,
+        reused_names: impl Iterator<Item = &'a TableName>,
+    ) -> Self {
+        let mut heads = Self::default();
+        for (name, table_id, version) in dropped_tables {
+            heads.insert_head(hash_name(name), table_id, version.unwrap_or(UNKNOWN_VERSION), None);
         }
-        let TableState { table_id, version, timestamp_ms, .. } = *head;
-        let commit_hash = hash_commit(location, timestamp_ms);
+        reused_names.for_each(|name| heads.record_unknown_head(hash_name(name)));
+        heads
+    }
+
+    fn insert_head(
+        &mut self,
+        name_hash: u64,
+        table_id: TableId,
+        version: Version,
+        commit_hash: Option<u64>,
+    ) {
         let other_version = self.find_head(name_hash, table_id);
-        self.0.insert(name_hash, FormerHead { table_id, version, commit_hash, other_version });
+        if self.heads.len() >= MAX_NAME_COUNT && !self.heads.contains_key(&name_hash) {
+            // The neighbor of a hash is an arbitrary name, and the same on every voter.
+            let neighbor =
+                self.heads.get_next(&name_hash).or_else(|| self.heads.get_prev(&name_hash));
+            let (&evicted_hash, head) = neighbor.expect("the map is full");
+            self.evicted_version =
+                self.evicted_version.max(head.other_version).max(Some(head.version));
+            self.heads.remove(&evicted_hash);
+        }
+        self.heads.insert(name_hash, FormerHead { table_id, version, commit_hash, other_version });
+    }
+
+    /// `new_ids` has the new id of each restored table, by its old one.
+    pub(super) fn replace_table_ids(&mut self, new_ids: &OrdMap<TableId, TableId>) {
+        for (name_hash, head) in self.heads.clone() {
+            if let Some(&table_id) = new_ids.get(&head.table_id) {
+                self.heads.insert(name_hash, FormerHead { table_id, ..head });
+            }
+        }
     }
 
     /// A directory that still has the head of the last table has that table's earlier versions
     /// too, so they count as those of `table_id`.
-    pub fn record_registration(
+    pub(super) fn record_registration(
         &mut self,
         name_hash: u64,
         table_id: TableId,
         Registration { location, tagged_states, oldest_state, deltas, .. }: &Registration,
     ) {
-        let Some(former_head) = self.0.get_mut(&name_hash) else { return };
+        let Some(former_head) = self.heads.get_mut(&name_hash) else { return };
         let states = tagged_states.iter().chain([oldest_state]);
         let mut commits = (states.map(|state| (state.version, state.timestamp_ms)))
             .chain(deltas.iter().map(|delta| (delta.version, delta.timestamp_ms)));
         if commits.any(|(version, timestamp_ms)| {
             version == former_head.version
-                && hash_commit(location, timestamp_ms) == former_head.commit_hash
+                && Some(hash_commit(location, timestamp_ms)) == former_head.commit_hash
         }) {
             former_head.table_id = table_id;
         }
     }
 
     /// A bound on the versions that tables other than `table_id` had under the name.
-    pub fn find_head(&self, name_hash: u64, table_id: TableId) -> Option<Version> {
-        let head = self.0.get(&name_hash)?;
+    pub(super) fn find_head(&self, name_hash: u64, table_id: TableId) -> Option<Version> {
+        let Some(head) = self.heads.get(&name_hash) else { return self.evicted_version };
         head.other_version.max((head.table_id != table_id).then_some(head.version))
     }
 }

@@ -8,8 +8,8 @@ use pennon_proto::catalog::{Command, MetadataChange, RENAMED_KEY_SUFFIX};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    CatalogState, DeregisteredTable, DroppedTable, Pin, RemovedTable, Retention, TableArchive,
-    TableRecord,
+    CatalogState, DeregisteredTable, DroppedTable, FormerHeads, Pin, RemovedTable, Retention,
+    TableArchive, TableRecord,
 };
 use crate::ownership::needs_ownership_lease;
 
@@ -50,6 +50,7 @@ pub(crate) struct MetadataImport {
     /// The archive holds no outcomes, so every transaction id below this may have landed.
     pub transaction_floor_ms: u64,
     pub deregistered_tables: Vec<DeregisteredTable>,
+    pub former_heads: FormerHeads,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -132,6 +133,7 @@ impl CatalogState {
             return;
         }
         self.floors.transaction_ms = self.floors.transaction_ms.max(import.transaction_floor_ms);
+        self.import_former_heads(import.former_heads.clone());
         for table in &import.deregistered_tables {
             self.import_deregistered_table(table.clone());
         }
@@ -163,6 +165,7 @@ impl CatalogState {
     pub(super) fn import_table(&mut self, import: TableImport) -> Result<()> {
         self.check_location(&import.info.location)?;
         let id = TableId(self.next_table_id);
+        self.name_history.imported_table_ids.insert(import.info.id, id);
         let head = TableState { table_id: id, ..import.head };
         let mut table = TableRecord::new(head, import.retention, self.floors.clock_ms);
         table.archive = import.archive;
@@ -189,6 +192,7 @@ impl CatalogState {
             finished_at_ms: self.floors.clock_ms,
             end_table_id: TableId(self.next_table_id),
         };
+        self.finish_name_import();
         if let Some(retention_s) = self.default_retention_s {
             self.set_default_retention(retention_s);
         }

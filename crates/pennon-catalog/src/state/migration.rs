@@ -32,6 +32,7 @@ impl CatalogState {
             self.migrate_name_history();
         }
         if previous_version < FormatVersion::V4 && !self.is_replaying_version_3() {
+            self.migrate_former_heads();
             self.distrust_unrecorded_names(previous_version);
             self.reset_retention_origins();
             self.migrate_from_version_3();

@@ -30,7 +30,7 @@ mod stored_object;
 mod table;
 mod version_1_cleanup;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use imbl::OrdMap;
 use pennon_core::{
@@ -51,6 +51,7 @@ pub(crate) use self::{
     commits::CommitLookup,
     deletion_marks::DeletionMarks,
     deletion_marks::MARK_LIFETIME_MS,
+    former_heads::FormerHeads,
     garbage::{Deferral, GarbageBatch, GarbageEntry, Verdict},
     import::{MetadataImport, RestoreStatus, TableImport},
     initial_placement::get_primary_rank,
@@ -329,7 +330,7 @@ impl CatalogState {
     }
 
     fn get_first_table_id(&self) -> u64 {
-        (self.created_at_ms / 1000 + 1) << ID_BITS_PER_SECOND
+        compute_table_id_range(self.created_at_ms).start.0
     }
 
     fn get_table_mut(&mut self, table_id: TableId) -> Result<&mut TableRecord> {
@@ -455,6 +456,12 @@ impl CatalogState {
             }
         }
     }
+}
+
+/// The ids that only a cluster with this creation time assigns.
+pub(crate) fn compute_table_id_range(created_at_ms: u64) -> Range<TableId> {
+    let time_s = created_at_ms / 1000 + 1;
+    TableId(time_s << ID_BITS_PER_SECOND)..TableId((time_s + 1) << ID_BITS_PER_SECOND)
 }
 
 /// Returns up to `table_count` ids from `cursor` on, and moves it past them, or back to the start.

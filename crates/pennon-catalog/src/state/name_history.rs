@@ -21,6 +21,12 @@ pub(super) struct NameHistory {
     has_overflowed: bool,
     #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_4")]
     former_heads: FormerHeads,
+    /// The metadata version that precedes the last change of `former_heads`.
+    #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_4")]
+    heads_changed_after_version: u64,
+    /// The new id of each table of the running restore, by its old one.
+    #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_4")]
+    pub imported_table_ids: OrdMap<TableId, TableId>,
 }
 
 impl NameHistory {
@@ -51,7 +57,7 @@ impl NameHistory {
 }
 
 /// The hash is stored, so it must not change between releases.
-fn hash_name(name: &TableName) -> u64 {
+pub(super) fn hash_name(name: &TableName) -> u64 {
     xxhash_rust::xxh3::xxh3_64(name.to_string().as_bytes())
 }
 
@@ -63,6 +69,7 @@ impl CatalogState {
         if old_info.map(|info| &info.name) == new_name {
             return;
         }
+        self.name_history.heads_changed_after_version = self.metadata_version;
         if let Some(info) = old_info.filter(|info| info.is_created && !info.name.is_staged()) {
             self.name_history.record_former_name(&info.name, table_id);
             let removed_table = self.removed_tables.get(&table_id).map(|removed| &removed.table);
@@ -72,12 +79,65 @@ impl CatalogState {
                 self.name_history.former_heads.record_head(name_hash, &info.location, head);
             }
         }
+        self.update_former_head(table_id, new_name);
+        self.update_name_reuse(table_id, new_name);
+    }
+
+    fn update_former_head(&mut self, table_id: TableId, name: Option<&TableName>) {
         let former_heads = &self.name_history.former_heads;
-        let version = new_name.and_then(|name| former_heads.find_head(hash_name(name), table_id));
+        let version = name.and_then(|name| former_heads.find_head(hash_name(name), table_id));
         if version != self.metadata.former_head_versions.get(&table_id).copied() {
             self.change_metadata(MetadataChange::FormerHead(table_id, version));
         }
-        self.update_name_reuse(table_id, new_name);
+    }
+
+    fn update_all_former_heads(&mut self) {
+        for (name, table_id) in &self.metadata.table_ids.clone() {
+            self.update_former_head(*table_id, Some(name));
+        }
+    }
+
+    /// The former heads for the next archive object, unless a restore finds them in an earlier one.
+    pub fn find_unarchived_former_heads(&self, has_directory: bool) -> Option<FormerHeads> {
+        let history = &self.name_history;
+        let is_changed = history.heads_changed_after_version >= self.archive.metadata_version;
+        (has_directory || is_changed).then(|| history.former_heads.clone())
+    }
+
+    /// Precedes the first table of a restore.
+    pub(super) fn import_former_heads(&mut self, former_heads: FormerHeads) {
+        self.name_history.former_heads = former_heads;
+        self.name_history.heads_changed_after_version = self.metadata_version;
+    }
+
+    /// Follows the last table of a restore, which is the same table under its new id.
+    pub(super) fn finish_name_import(&mut self) {
+        let history = &mut self.name_history;
+        history.former_heads.replace_table_ids(&std::mem::take(&mut history.imported_table_ids));
+        self.update_all_former_heads();
+    }
+
+    /// Format 3 recorded which tables left a name. The head of one that is still held bounds the
+    /// versions that it had then.
+    pub(super) fn migrate_former_heads(&mut self) {
+        let mut former_heads = FormerHeads::default();
+        let dropped_infos = self.iter_dropped_tables().map(|(dropped, _)| &dropped.info);
+        let dropped_names = dropped_infos.map(|info| (hash_name(&info.name), Some(info.id)));
+        for (name_hash, table_id) in dropped_names.chain(self.name_history.former_tables.clone()) {
+            let table = table_id.and_then(|id| match self.removed_tables.get(&id) {
+                Some(removed) => Some((&removed.location, &removed.table)),
+                None => Some((&self.metadata.tables.get(&id)?.location, self.tables.get(&id)?)),
+            });
+            match table {
+                Some((location, table)) => {
+                    former_heads.record_head(name_hash, location, table.history.get_head())
+                }
+                None => former_heads.record_unknown_head(name_hash),
+            }
+        }
+        self.name_history.imported_table_ids.clear();
+        self.import_former_heads(former_heads);
+        self.update_all_former_heads();
     }
 
     /// Of their former names, earlier format versions kept only those of the dropped tables.
@@ -121,6 +181,8 @@ impl CatalogState {
 #[cfg(test)]
 mod tests {
     use std::sync::Arc;
+
+    use pennon_core::{TableHistory, TableState, Version};
 
     use super::*;
 
@@ -175,6 +237,45 @@ mod tests {
 
             assert_eq!(is_unambiguous(&state, &info), expected);
         }
+    }
+
+    fn get_former_head(state: &CatalogState, info: &TableInfo) -> Option<u64> {
+        state.metadata.former_head_versions.get(&info.id).map(|version| version.0)
+    }
+
+    #[test]
+    fn upgrade_bounds_the_versions_of_each_name_that_format_version_3_shows_as_reused() {
+        let mut state = CatalogState::default();
+        state.start_entry(FormatVersion::V3);
+        state.next_table_id = state.get_first_table_id();
+        for identifier in ["dropped", "purged", "dropped_twice", "dropped_twice"] {
+            let table_id = create_table(&mut state, identifier).id;
+            let head = TableState { version: Version(7), ..TableState::new_uncommitted(table_id) };
+            state.get_table_mut(table_id).unwrap().history = TableHistory::new(head);
+            state.remove_table(table_id, true).unwrap();
+            if identifier == "purged" {
+                state.removed_tables.remove(&table_id);
+            }
+        }
+        let infos =
+            ["new", "dropped", "purged", "dropped_twice"].map(|it| create_table(&mut state, it));
+
+        state.start_entry(FormatVersion::V4);
+
+        let expected = [None, Some(7), Some(u64::MAX), Some(u64::MAX)];
+        assert_eq!(infos.map(|info| get_former_head(&state, &info)), expected);
+    }
+
+    #[test]
+    fn evicted_name_keeps_a_bound() {
+        let mut former_heads = FormerHeads::default();
+        let head = TableState { version: Version(7), ..TableState::new_uncommitted(TableId(1)) };
+        let mut name_hashes = 0..=MAX_NAME_COUNT as u64;
+        name_hashes.clone().for_each(|hash| former_heads.record_head(hash, "", &head));
+
+        assert!(
+            name_hashes.all(|hash| former_heads.find_head(hash, TableId(2)) == Some(head.version))
+        );
     }
 
     #[test]

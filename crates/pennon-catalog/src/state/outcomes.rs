@@ -73,6 +73,11 @@ impl CatalogState {
         Ok(())
     }
 
+    pub fn has_outcome(&self, transaction_id: TransactionId) -> bool {
+        let first_entry = self.outcomes.0.get_next(&(transaction_id, TableId(0)));
+        first_entry.is_some_and(|(key, _)| key.0 == transaction_id)
+    }
+
     /// The highest timestamp of a transaction id that has an outcome.
     pub fn get_max_transaction_ms(&self) -> u64 {
         self.outcomes.0.get_max().map_or(0, |((id, _), _)| id.get_timestamp_ms())

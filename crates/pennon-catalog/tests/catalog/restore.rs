@@ -177,3 +177,22 @@ async fn expired_dropped_table_with_deleted_blocks_does_not_stop_the_archive() {
         archive.await.expect("the archive is stalled").unwrap();
     }
 }
+
+#[tokio::test]
+async fn catalog_time_does_not_go_back_across_a_restore() {
+    let earlier = Cluster::start(1).await;
+    let old_writer = Writer::connect(&earlier).await;
+    let table = old_writer.create_table("t", None).await;
+    // No transaction id has the later time.
+    let request = old_writer.build_key_append(&table, 1, 1);
+    earlier.advance_clock(20);
+    let archived_at_ms = earlier.build_clock()();
+    wait_until("the step", async || old_writer.client.get_time_ms() >= archived_at_ms).await;
+    old_writer.client.commit(request).await.unwrap();
+    let (_cluster, writer) = replace_cluster(earlier, 0).await;
+
+    writer.execute(Command::Restore).await.unwrap();
+
+    let table = writer.create_table("u", None).await;
+    assert!(writer.get_head(&table).await.timestamp_ms >= archived_at_ms);
+}

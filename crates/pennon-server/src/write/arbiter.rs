@@ -34,15 +34,19 @@ const MAX_QUEUED_HASH_COUNT: usize = 4096;
 /// The capacity of a map that outlasts a burst.
 const IDLE_CAPACITY: usize = 16;
 
+/// With 32 bits, a write of 1,000 keys would collide with most bulk writes, and wait for them.
+type KeyHash = [u16; 3];
+
 /// The sorted, distinct hashes of a write's keys or row ids. A collision only delays a write.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct KeyHashes(Vec<u32>);
+pub struct KeyHashes(Vec<KeyHash>);
 
 impl KeyHashes {
     pub fn new(keys: &KeyList, row_ids: &[RowId]) -> Self {
         let row_hashes = row_ids.iter().map(|row_id| xxh3_64(&row_id.0.to_le_bytes()));
         let hashes = keys.iter().map(xxh3_64).chain(row_hashes);
-        let mut hashes: Vec<u32> = hashes.map(|hash| hash as u32).collect();
+        let mut hashes: Vec<KeyHash> =
+            hashes.map(|hash| [0, 16, 32].map(|shift| (hash >> shift) as u16)).collect();
         hashes.sort_unstable();
         hashes.dedup();
         Self(hashes)
@@ -97,7 +101,7 @@ struct State {
     last_id: u64,
     claims: HashMap<SequenceNumber, Claim>,
     /// The claims on each key: the one that has locked it, and then the others by age. None is empty.
-    queues: HashMap<u32, SmallVec<[SequenceNumber; 2]>>,
+    queues: HashMap<KeyHash, SmallVec<[SequenceNumber; 2]>>,
     bulk_claims: Vec<SequenceNumber>,
     /// The writer id of each reservation.
     reservations: BTreeSet<(u64, SequenceNumber)>,
@@ -410,6 +414,14 @@ mod tests {
         assert!(try_lock(&mut claim_keys(&arbiter, 3, &[10_000])));
         drop(bulk_write);
         assert!(try_lock(&mut claim_keys(&arbiter, 3, &[5])));
+    }
+
+    #[test]
+    fn disjoint_write_does_not_wait_for_a_million_keys() {
+        let arbiter = Arc::default();
+        let mut bulk_write = claim_keys(&arbiter, 1, &Vec::from_iter(0..1_000_000));
+        assert!(try_lock(&mut bulk_write));
+        assert!(try_lock(&mut claim_keys(&arbiter, 2, &Vec::from_iter(1_000_000..1_050_000))));
     }
 
     #[tokio::test(start_paused = true)]
