@@ -22,6 +22,10 @@ use crate::state::CatalogState;
 
 /// A session that is not polled for this long is closed, which bounds its queue.
 const SESSION_TIMEOUT: Duration = Duration::from_secs(10);
+/// A node holds deltas until it has indexed them. It gets at most this size of the large deltas that
+/// it has missed, over all tables, and in place of the others the state that they led to.
+const MAX_MISSED_BYTES: usize = 32 << 20;
+const MIN_LARGE_DELTA_BYTES: usize = 16 << 10;
 const MAX_SESSION_COUNT: usize = 10_000;
 const MAX_BATCH_EVENT_COUNT: usize = 4096;
 /// A batch takes no further event beyond this size.
@@ -119,9 +123,11 @@ impl Feed {
                 subscribers.retain(|subscriber| *subscriber != id);
             }
         }
+        let mut remaining_bytes = MAX_MISSED_BYTES;
         for (table_id, known_version) in request.added_tables {
             let session = feed.get_session(id)?;
-            if queue_missed_versions(session, state, table_id, known_version) {
+            if queue_missed_versions(session, state, table_id, known_version, &mut remaining_bytes)
+            {
                 let change_count = request.change_count;
                 session.push_event(FeedEvent::CaughtUp { table_id, change_count });
                 let subscribers = feed.subscribers.entry(table_id).or_default();
@@ -226,24 +232,39 @@ fn count_batch_events(events: &VecDeque<FeedEvent>) -> usize {
     events.iter().take(MAX_BATCH_EVENT_COUNT).take_while(add_event).count()
 }
 
-/// Returns whether the table exists.
+/// Removes the large deltas from the histories of `batch`. It is too slow for the state's lock.
+pub(crate) fn truncate_sent_histories(mut batch: FeedBatch) -> FeedBatch {
+    for event in &mut batch.events {
+        if let FeedEvent::InstallTable(history) = event {
+            history.truncate_before(history.find_size_limit_version(0));
+        }
+    }
+    batch
+}
+
+/// Subtracts the queued large deltas from `remaining_bytes`. Returns whether the table exists.
 fn queue_missed_versions(
     session: &mut Session,
     state: &CatalogState,
     table_id: TableId,
     known_version: Version,
+    remaining_bytes: &mut usize,
 ) -> bool {
     let Ok(table) = state.get_table(table_id) else {
         session.push_event(FeedEvent::DropTable(table_id));
         return false;
     };
-    if known_version < table.history.get_oldest_version() {
-        session.push_event(FeedEvent::InstallTable(Box::new(table.history.clone())));
-    } else {
-        for delta in table.history.iter_deltas_after(known_version) {
-            session.push_event(FeedEvent::Delta(delta));
+    if known_version >= table.history.get_oldest_version() {
+        let deltas: Vec<_> = table.history.iter_deltas_after(known_version).collect();
+        let sizes = deltas.iter().map(|delta| delta.get_size_bytes());
+        let large_delta_bytes: usize = sizes.filter(|size| *size >= MIN_LARGE_DELTA_BYTES).sum();
+        if large_delta_bytes <= *remaining_bytes {
+            *remaining_bytes -= large_delta_bytes;
+            deltas.into_iter().for_each(|delta| session.push_event(FeedEvent::Delta(delta)));
+            return true;
         }
     }
+    session.push_event(FeedEvent::InstallTable(Box::new(table.history.clone())));
     true
 }
 

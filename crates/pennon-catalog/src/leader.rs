@@ -28,6 +28,7 @@ use crate::{
     clock::sample_voter_clocks,
     command_order::CommandOrder,
     context::Context,
+    feed::truncate_sent_histories,
     forced_recovery::{needs_recovery, run_recovery},
     history_budget::{ArchiveBacklog, CommitSize, truncate_histories},
     isolation::watch_for_isolation,
@@ -161,9 +162,16 @@ impl Leader {
             }
             method::POLL_FEED => {
                 let batch = replica.feed.poll_events(decode_message(&body)?).await?;
-                let is_large = |event: &FeedEvent| matches!(event, FeedEvent::Delta(delta) if delta.get_size_bytes() > MAX_INLINE_BYTES);
+                let is_large = |event: &FeedEvent| match event {
+                    FeedEvent::Delta(delta) => delta.get_size_bytes() > MAX_INLINE_BYTES,
+                    event => matches!(event, FeedEvent::InstallTable(_)),
+                };
                 match batch.events.iter().any(is_large) {
-                    true => self.context.run_blocking(move || encode_message(&batch)).await?,
+                    true => {
+                        self.context
+                            .run_blocking(move || encode_message(&truncate_sent_histories(batch)))
+                            .await?
+                    }
                     false => encode_message(&batch),
                 }
             }
