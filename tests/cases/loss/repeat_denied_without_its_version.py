@@ -4,6 +4,7 @@ repeat raises `InvalidInputError`, which means that the write has not landed. Th
 """
 
 import itertools
+import time
 
 import pyarrow as pa
 from support.harness import (
@@ -29,7 +30,10 @@ new_keys = itertools.count(10)
 
 
 def advance_past_version(table, version):
-    table.append([{"id": next(new_keys)}])
+    """A node keeps a version that is being read, so this reads it only at the end."""
+    for _ in range(15):
+        time.sleep(1)
+        table.append([{"id": next(new_keys)}])
     return isinstance(attempt(lambda: table.snapshot(version))[0], pennon.NotFoundError)
 
 
