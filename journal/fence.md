@@ -35,9 +35,7 @@ Its rows must stay at version 1.
 
 The export costs a creation up to three more store round trips, and keeps version 1 until the next
 export. That version is not archived yet, which is safe, since a restore omits a table with no
-archived version. A name that is declared and has no version has no fence; fork detection covers it, and
-keeps the direct writer's files. A fenced placeholder for version 1 was not built: until the export replaced it,
-a reader of the bucket would get no rows for a version that has some, or the error of the withdrawn option.
+archived version. A declared name gets an unreadable placeholder for version 1 (`bugs/declared-table-has-no-fence.md`).
 
 ## Tables of the last release
 

@@ -75,11 +75,14 @@ def test_deletion_of_an_earlier_guard_keeps_that_of_the_next_table(tmp_path):
         assert key.endswith(f"-{table.get_id()}.json")
 
 
-def test_direct_commit_to_a_declared_table_is_reported_as_a_fork(tmp_path):
+def test_direct_commit_to_an_unfenced_declared_table_is_reported_as_a_fork(tmp_path):
     with start_cluster(tmp_path, "--cache-nodes=1", *EXPORT_OFTEN) as cluster:
         table = RemoteTable(cluster.api, "t")
         table.post("declare")
-        find_plain_table(cluster, table).write(make_rows([1]), "create")
+        plain_table = find_plain_table(cluster, table)
+        [fence_key] = plain_table.list_objects("_versions/")
+        cluster.connect_store().delete_object(Bucket="pennon", Key=fence_key)
+        plain_table.write(make_rows([1]), "create")
         wait_until(lambda: cluster.sum_metric("pennon_forked_tables") == 1, "the fork is reported")
 
 

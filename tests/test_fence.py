@@ -38,6 +38,20 @@ def check_writes_are_refused(plain_table: PlainTable) -> None:
             plain_table.write(make_rows([9]), mode)
 
 
+def test_declared_table_is_fenced_until_it_is_deregistered(
+    cluster: Cluster, table: RemoteTable
+) -> None:
+    table.post("declare")
+    plain_table = find_plain_table(cluster, table)
+    for mode in ["create", "append", "overwrite"]:
+        for has_v2_names in [True, False]:
+            with pytest.raises((OSError, ValueError), match="cannot be read"):
+                plain_table.write(make_rows([9]), mode, enable_v2_manifest_paths=has_v2_names)
+    assert not plain_table.list_objects("data/")
+    table.post("deregister")
+    assert plain_table.write(make_rows([2]), "create").version == 1
+
+
 @pytest.mark.parametrize("client", ["rest", "pylance"])
 def test_created_table_is_fenced_and_has_its_rows_at_version_1(
     cluster: Cluster, table: RemoteTable, client: str

@@ -13,3 +13,7 @@ that an earlier release or a Lance client compacted stays affected until it is b
 **Tests:** The case `compaction_shortens_old_lance_search`.
 
 **Cost:** Lance 14 builds that mask for each version that it searches. Not measured.
+
+A lead of wrong results from pylance 14's JSON, text and label indexes was not reproduced. JSON, inverted, n-gram and label-list queries of
+pylance 14.0.3 and 15 matched a model of 400 to 450 rows after upserts, deletes, index optimization and compaction: in plain Lance, through the
+gateway and with native writes, with and without stable row ids. Lance 14 refuses a JSON index with stable row ids. No run had a renumbering.

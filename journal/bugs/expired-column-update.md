@@ -22,9 +22,8 @@ its credentials, if any version has expired.
 | List a version in the gap that makes Lance conflict | Not built. `versions()` sends the same request |
 | Refuse every such edit of Lance 14 once a version has expired | Not built. A fresh handle would be refused for good |
 
-The gateway forgets a listing at the handle's next one, unless a file was uploaded before it, because `versions()`
-also passes the gap. So an edit that uploads nothing through its handle is missed if another thread starts a
-listing through that handle between the edit's last page and its manifest. That was not reproduced.
+The gateway forgot a listing at the handle's next one, which lost edits of threads. `shared-old-lance-handle.md`
+replaces that rule and the refusal.
 
 **Tests:** The cases `expired_column_update_is_reverted` and `index_misses_expired_column_update`.
 

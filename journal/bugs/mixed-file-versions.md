@@ -9,7 +9,8 @@ later version.
 table's definition.
 
 **Fix:** A generated manifest derives the flag from its fragments, which also repairs such tables.
+The newest export of an earlier release gets the flag together with its fence.
 
-**Tests:** The case `rebased_commit_makes_table_unreadable`.
+**Tests:** The cases `rebased_commit_makes_table_unreadable` and `old_export_of_mixed_formats_is_unreadable`.
 
 **Cost:** None.

@@ -1,4 +1,4 @@
-# Old Lance releases ignored the fence (open before Lance 3)
+# Old Lance releases ignored the fence (open for Lance 1, 2, and 0.18 and older)
 
 Found by a model testing older pylance releases. pylance 11 committed a delete or a restore straight in the
 bucket, and the cleanup of pylance 11 and 13 deleted files of tagged and live versions.
@@ -30,8 +30,13 @@ live file. The other objects that its cleanup reads are the tags and the manifes
 break `tags.list()` or `versions()` of current Lance. `deploy/direct-reader-policy.json` stops every release. On
 MinIO, an identity with that policy read a table, its commit was refused, and its cleanup deleted nothing.
 
+Every cleanup decodes the fence, though. Field 17 of a manifest is an integer in Lance 0.19 to 0.39 and reserved since, so the fence
+now holds it as a string, which costs three bytes. Lance 2 deletes only files that are older than the manifest that it opened, which
+still include those of a registered history. A malformed `_versions/pennon-guard-1.manifest` was tried on eight releases from 0.20 to 2.0.1,
+and stopped only 0.20: the others skip a name without a version, as current Lance does.
+
 **Tests.** The `old_lance_*.py` in `tests/cases/loss`, `tests/test_cleanup_guard.py` and `tests/test_releases.py`.
-`old_lance_cleanup_ignores_guard.py` is an expected failure.
+`old_lance_cleanup_deletes_registered_history.py` is an expected failure.
 
 **Cost.** Lance 13 and older cannot read an export straight from the bucket. They read through the gateway,
 and read a deregistered table. In a guarded directory no release can list or delete branches, so

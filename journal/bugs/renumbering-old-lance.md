@@ -14,6 +14,9 @@ Refusing renumbered versions to the `User-Agent` `pylance/10` was built next, an
 namespace, pylance 10 and 11 both send `object_store/0.13.2` to the gateway and no such header to the REST API, and
 a `user_agent` in the issued options is sent without the release. It was removed too.
 
+A field that only Lance 10 fails to decode, as in `old-lance-ignores-fence.md`, does not exist: the `table.proto` of Lance 11 removes
+none. Lance 10 looks up inline and external row ids by the fragment id alone, so no manifest can bypass its cache.
+
 **Tests:** The case `renumbering_confuses_old_lance_session`, an expected failure.
 
 **Cost:** None.

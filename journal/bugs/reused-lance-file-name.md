@@ -13,5 +13,6 @@ scans in a store outage. A tombstone in the store costs two requests and one per
 file of every Lance client.
 
 **Tests.** `recent_names_in_the_form_of_lance_are_refused_and_limit_no_new_name` in `pennon-catalog`.
+The case `reused_generated_name_reads_old_file` is an expected failure.
 
 **Cost.** Up to 32,768 hashes for each table in the catalog's state, a field of format 4.

@@ -15,13 +15,16 @@ use crate::{
 /// from opening the table: their cleanup, and some of their commits, ignore the writer flags.
 pub const FENCE_READER_FLAG: u64 = 1 << 11;
 
-const FENCE_BYTES: usize = 20;
+const FENCE_BYTES: usize = 23;
+/// Field 17 as an empty string. Lance 1 and later reserve and skip it. In Lance 0.19 to 0.39 it is an
+/// integer, so their cleanup, which reads every manifest and no flag, fails before it deletes anything.
+const RESERVED_FIELD: [u8; 3] = [0x8a, 0x01, 0];
 /// The keys of `reader_feature_flags` and `writer_feature_flags`.
 const FLAG_FIELD_KEYS: [u8; 2] = [9 << 3, 10 << 3];
-/// The highest field number with 14 zero bytes, which Lance skips. Tags and open handles hold the
+/// The highest field number with 17 zero bytes, which Lance skips. Tags and open handles hold the
 /// size of a manifest, so it must not change.
 const PADDING: [u8; FENCE_BYTES] =
-    [0xfa, 0xff, 0xff, 0xff, 0x0f, 14, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0];
+    [0xfa, 0xff, 0xff, 0xff, 0x0f, 17, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0];
 
 #[derive(Message)]
 struct ManifestHeader {
@@ -60,6 +63,7 @@ impl ManifestHeader {
             fence.extend((0..8).map(|index| (value >> (7 * index)) as u8 | 0x80));
             fence.push((value >> 56) as u8 & 0x7f);
         }
+        fence.extend(RESERVED_FIELD);
         fence
     }
 }

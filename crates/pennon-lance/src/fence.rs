@@ -15,7 +15,7 @@ use pennon_core::{
 use prost::Message;
 
 use crate::{
-    flags::{FLAG_EXPORTED, FRAGMENT_FLAGS},
+    flags::{FLAG_EXPORTED, FRAGMENT_FLAGS, compute_file_version_flag},
     manifest::{append_section, build_timestamp, build_writer_version, finish_manifest_file},
     translate::ParsedManifest,
 };
@@ -50,7 +50,8 @@ pub fn generate_next_fence(head_file: &Bytes, transaction_id: TransactionId) -> 
     let ParsedManifest { message: head, message_offset, .. } = ParsedManifest::parse(head_file)?;
     // The message holds the offsets of the sections before it.
     let mut file = head_file[..message_offset].to_vec();
-    let transaction = encode_empty_transaction(Version(head.version), transaction_id);
+    let transaction =
+        encode_transaction(Version(head.version), transaction_id, build_empty_operation());
     let message = pb::Manifest {
         version: head.version.saturating_add(1),
         timestamp: Some(build_timestamp(transaction_id.get_timestamp_ms())),
@@ -65,22 +66,75 @@ pub fn generate_next_fence(head_file: &Bytes, transaction_id: TransactionId) -> 
     add_fence(&finish_manifest_file(file, &[&message.encode_to_vec()])?)
 }
 
+/// Adds the fence to an export of an earlier release, and the flag of mixed file formats if it lacks it.
+pub fn upgrade_export(file: &Bytes) -> Result<Bytes> {
+    let ParsedManifest { mut message, message_offset, .. } = ParsedManifest::parse(file)?;
+    let flag = compute_file_version_flag(&message, &message.fragments);
+    if message.reader_feature_flags & flag == flag {
+        return add_fence(file);
+    }
+    message.reader_feature_flags |= flag;
+    message.writer_feature_flags |= flag;
+    add_fence(&finish_manifest_file(file[..message_offset].to_vec(), &[&message.encode_to_vec()])?)
+}
+
+/// The manifest that occupies version 1 of a declared table until its export. It has no timestamp, so
+/// it matches no commit. Lance refuses to read it, since the real version may have rows by then.
+pub fn generate_placeholder_fence() -> Result<Bytes> {
+    let message = pb::Manifest {
+        version: Version::FIRST.0,
+        writer_version: Some(build_writer_version()),
+        reader_feature_flags: FLAG_EXPORTED,
+        ..Default::default()
+    };
+    add_fence(&finish_manifest_file(Vec::new(), &[&message.encode_to_vec()])?)
+}
+
 /// A commit on `parent` that changes nothing, and conflicts with no write.
 pub fn build_empty_commit(parent: &TableState, transaction_id: TransactionId) -> Intent {
+    build_unchanged_version(parent, transaction_id, build_empty_operation())
+}
+
+/// As [`build_empty_commit`], but Lance redoes each update or delete that has read an older version.
+/// Its transaction is a Merge to the fragments and the schema of `parent_file`.
+pub fn build_barrier_commit(
+    parent: &TableState,
+    parent_file: &Bytes,
+    transaction_id: TransactionId,
+) -> Result<Intent> {
+    let pb::Manifest { fragments, fields: schema, schema_metadata, .. } =
+        ParsedManifest::parse(parent_file)?.message;
+    let merge = pb::transaction::Merge { fragments, schema, schema_metadata, ..Default::default() };
+    Ok(build_unchanged_version(parent, transaction_id, Operation::Merge(merge)))
+}
+
+fn build_unchanged_version(
+    parent: &TableState,
+    transaction_id: TransactionId,
+    operation: Operation,
+) -> Intent {
     let (next_fragment_id, next_row_id) = (parent.next_fragment_id, parent.next_row_id);
     Intent::Lance {
         parent_version: parent.version,
         change: Change { next_fragment_id, next_row_id, ..Change::default() },
-        transaction: encode_empty_transaction(parent.version, transaction_id),
+        transaction: encode_transaction(parent.version, transaction_id, operation),
         is_row_level: true,
     }
 }
 
-fn encode_empty_transaction(read_version: Version, transaction_id: TransactionId) -> Bytes {
+fn build_empty_operation() -> Operation {
+    Operation::UpdateConfig(Default::default())
+}
+
+fn encode_transaction(
+    read_version: Version,
+    transaction_id: TransactionId,
+    operation: Operation,
+) -> Bytes {
     let transaction = pb::Transaction {
         read_version: read_version.0,
         uuid: transaction_id.to_string(),
-        operation: Some(Operation::UpdateConfig(Default::default())),
+        operation: Some(operation),
         ..Default::default()
     };
     transaction.encode_to_vec().into()

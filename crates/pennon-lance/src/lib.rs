@@ -37,7 +37,10 @@ pub use definition::{TableSchema, build_definition};
 pub use dictionaries::DictionaryBudget;
 pub use encode::{FileEncoder, encode_file};
 pub use export::{list_manifest_files, rename_deletion_file};
-pub use fence::{build_empty_commit, find_outdated_metadata, generate_next_fence};
+pub use fence::{
+    build_barrier_commit, build_empty_commit, find_outdated_metadata, generate_next_fence,
+    generate_placeholder_fence, upgrade_export,
+};
 pub use file_schema::read_file_definition;
 pub use fragment::generate_deletion_file;
 pub use index::list_index_files;

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """pylance 0.25, whose cleanup reads no branch file, opens a version from before the registration
 straight in the bucket. Its `cleanup_old_versions` deletes the data file of an acknowledged append.
 With --control it is pylance 3, which the cleanup guard stops.

@@ -5,7 +5,7 @@ use pennon_core::{
     Result, TableId, Version,
     cleanup_guard::{format_guard_prefix, parse_guard_key},
     ensure,
-    manifest_fence::{has_fence, remove_fence},
+    manifest_fence::{has_fence, read_timestamp_ms, remove_fence},
 };
 use pennon_proto::catalog::Registration;
 use pennon_store::{ObjectInfo, Priority, Store};
@@ -119,6 +119,12 @@ impl Cleaner<'_> {
         {
             let unfence = |file: Option<Bytes>| remove_fence(&file?, head.timestamp_ms);
             store.update_object(&object.key, Priority::Maintenance, unfence).await?;
+        }
+        // A declared table has only the placeholder of version 1, which has no timestamp.
+        if let (Version(0), [(Some(Version::FIRST), object)]) = (head.version, &manifests[..]) {
+            let is_placeholder =
+                |file: &Bytes| has_fence(file) && read_timestamp_ms(file).is_none();
+            store.delete_if_matching(&object.key, Priority::Maintenance, is_placeholder).await?;
         }
         self.unfenced_table_ids.lock().insert(table_id);
         Ok(())

@@ -11,7 +11,9 @@ use futures::future::join_all;
 use pennon_core::{
     CommitRequest, Error, ErrorKind, Intent, NodeId, Result, TableId, Version, ensure, error,
 };
-use pennon_lance::{DECODED_MANIFEST_FACTOR, check_data_replacement, has_unknown_read_version};
+use pennon_lance::{
+    DECODED_MANIFEST_FACTOR, build_barrier_commit, check_data_replacement, has_unknown_read_version,
+};
 use pennon_transport::run_detached;
 use tokio::time::{Instant, sleep};
 
@@ -24,7 +26,7 @@ use super::{
     table_source::release_lease,
     translate::check_retained_versions,
 };
-use crate::{runtime::MemoryClass, write::Caller};
+use crate::{lance_files::get_manifest, runtime::MemoryClass, write::Caller};
 
 /// A Lance client does not repeat `version/create`, so the node waits this long for a leader.
 const CATALOG_TIMEOUT: Duration = Duration::from_secs(25);
@@ -61,7 +63,6 @@ pub async fn stage_manifest(
     let (table_id, checked_at) = (staged.table_id, Instant::now());
     // After a lost race the client lists only newer versions, so this must not wait for its retry.
     if let Err(error) = check_passed_gaps(committer, handle, staged, &manifest).await {
-        handle.gaps.lock().record_refusal(staged.version);
         handle.finish_commit(CommitOutcome::Refused);
         return Err(error);
     }
@@ -92,7 +93,8 @@ pub async fn stage_manifest(
     committer.staged_commits.insert(memory, key, commit, handle.clone(), checked_at).await
 }
 
-/// Refuses an edit that may have read a version before an expired one, and does not say which.
+/// Stops an edit that may have read a version before an expired one, and does not say which. A barrier
+/// takes its version, so that Lance redoes it on the latest one. If that fails, the edit is refused.
 async fn check_passed_gaps(
     committer: &LanceCommitter,
     handle: &Handle,
@@ -109,10 +111,29 @@ async fn check_passed_gaps(
     }
     drop(reservation);
     let parent_version = Version(version.0 - 1);
-    retry_transient_errors(|| {
-        check_retained_versions(committer, table_id, Version(0), parent_version)
-    })
-    .await
+    let check = || check_retained_versions(committer, table_id, Version(0), parent_version);
+    match retry_transient_errors(check).await {
+        Err(refusal) if refusal.kind == ErrorKind::InvalidInput => {
+            commit_barrier(committer, table_id, parent_version).await.map_err(|_| refusal)
+        }
+        result => result,
+    }
+}
+
+async fn commit_barrier(
+    committer: &LanceCommitter,
+    table_id: TableId,
+    parent_version: Version,
+) -> Result<()> {
+    let LanceCommitter { cluster, runtime, tables, files, .. } = committer;
+    let parent =
+        tables.get_table_state(&*tables.open_table(table_id).await?, parent_version).await?;
+    let parent_file = get_manifest(files, table_id, parent_version).await?;
+    let memory_bytes = parent_file.len() * DECODED_MANIFEST_FACTOR;
+    let _reservation = runtime.memory.reserve(MemoryClass::Request, memory_bytes).await?;
+    let transaction_id = cluster.catalog.new_transaction_id();
+    let intent = build_barrier_commit(&parent, &parent_file, transaction_id)?;
+    cluster.catalog.commit(CommitRequest { transaction_id, table_id, intent }).await.map(drop)
 }
 
 /// Commits all of `manifests`, each as exactly the version that it names, or none of them.

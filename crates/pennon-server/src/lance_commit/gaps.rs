@@ -3,8 +3,10 @@
 //! A committing client lists versions newest first, and asks for no page after the one with the
 //! version that it read. So a page ends at the first gap, and a request for the next shows that the
 //! client has read an older version. It then stages the version after the listing's newest.
+//!
+//! `versions()` passes the gap too, but threads share a handle, so a later listing cannot clear it.
 
-use std::collections::VecDeque;
+use std::collections::BTreeSet;
 
 use pennon_core::Version;
 use pennon_proto::catalog::VersionInfo;
@@ -16,8 +18,6 @@ const MAX_LISTING_COUNT: usize = 256;
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct GaplessListing {
     pub head_version: Version,
-    /// Whether the handle is known to stage a manifest next, unlike after `versions()`.
-    pub(super) is_commit: bool,
 }
 
 impl GaplessListing {
@@ -42,30 +42,26 @@ impl GaplessListing {
 pub(super) struct PassedGaps {
     /// Refreshed credentials name a new handle, which lacks the listings of the old one.
     has_listed: bool,
-    listings: VecDeque<GaplessListing>,
+    /// The newest version of each.
+    head_versions: BTreeSet<Version>,
 }
 
 impl PassedGaps {
-    /// Forgets the listings that no staged manifest will follow.
     pub fn start_listing(&mut self) {
         self.has_listed = true;
-        self.listings.retain(|listing| listing.is_commit);
     }
 
     pub fn insert(&mut self, listing: GaplessListing) {
-        self.listings.truncate(MAX_LISTING_COUNT - 1);
-        self.listings.push_front(listing);
+        self.head_versions.insert(listing.head_version);
+        if self.head_versions.len() > MAX_LISTING_COUNT {
+            self.head_versions.pop_first();
+        }
     }
 
     pub fn may_precede(&self, version: Version) -> bool {
-        !self.has_listed || self.listings.iter().any(|it| it.head_version.get_next() == version)
-    }
-
-    /// Lets the next listing forget one that preceded the refused `version`.
-    pub fn record_refusal(&mut self, version: Version) {
-        let mut listings = self.listings.iter_mut().filter(|listing| listing.is_commit);
-        if let Some(listing) = listings.find(|it| it.head_version.get_next() == version) {
-            listing.is_commit = false;
-        }
+        let parent_version = Version(version.0 - 1);
+        let may_be_evicted = self.head_versions.len() == MAX_LISTING_COUNT
+            && self.head_versions.first() > Some(&parent_version);
+        !self.has_listed || may_be_evicted || self.head_versions.contains(&parent_version)
     }
 }

@@ -257,10 +257,9 @@ impl Handle {
         is_commit.then(|| Abridgement::new(known_version, version_count, state.manifest_read_count))
     }
 
-    /// Call this after [`Self::start_listing`].
     pub fn start_gapless_listing(&self) -> GaplessListing {
         self.gaps.lock().start_listing();
-        GaplessListing { is_commit: self.state.lock().has_begun_commit, ..Default::default() }
+        GaplessListing::default()
     }
 
     pub fn record_passed_gap(&self, listing: GaplessListing) {

@@ -105,12 +105,11 @@ impl Deregistration {
         }
     }
 
-    async fn unfence_table(&self, table: Option<FencedTable>) -> Result<()> {
-        let Some(FencedTable { mut directory, head_version, head_timestamp_ms, guard_keys }) =
-            table
-        else {
-            return Ok(());
-        };
+    async fn unfence_table(&self, table: FencedTable) -> Result<()> {
+        let FencedTable { mut directory, head_version, head_timestamp_ms, guard_keys } = table;
+        if head_version < Version::FIRST {
+            return directory.delete_read_only_manifests(head_version).await;
+        }
         directory.store.delete_many(&guard_keys, directory.priority).await?;
         directory.update_manifest(head_version, |file| remove_fence(&file, head_timestamp_ms)).await
     }
@@ -131,8 +130,7 @@ impl Deregistration {
         }
     }
 
-    /// Returns `None` for a table with no version.
-    async fn write_plain_table(&self) -> Result<Option<FencedTable>> {
+    async fn write_plain_table(&self) -> Result<FencedTable> {
         let catalog = &self.exporter.cluster.catalog;
         // The bucket must not be ahead of the archive.
         catalog.execute(Command::Archive).await?;
@@ -143,7 +141,8 @@ impl Deregistration {
         export.check_no_fork().await?;
         let (head_version, tags) = (export.status.version, export.info.tags.clone());
         if head_version < Version::FIRST {
-            return Ok(None);
+            let (directory, guard_keys) = (export.writer.directory, Vec::new());
+            return Ok(FencedTable { directory, head_version, head_timestamp_ms: 0, guard_keys });
         }
         // The PUT of an unfinished export may yet arrive, and must find its key occupied.
         let unfinished_exports = catalog.list_unfinished_exports(self.table_id).await?;
@@ -215,6 +214,6 @@ impl Deregistration {
         export.check_no_fork().await?;
         let directory = export.writer.directory;
         let guard_keys = directory.list_cleanup_guard_keys().await?;
-        Ok(Some(FencedTable { directory, head_version, head_timestamp_ms, guard_keys }))
+        Ok(FencedTable { directory, head_version, head_timestamp_ms, guard_keys })
     }
 }

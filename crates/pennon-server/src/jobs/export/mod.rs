@@ -33,7 +33,7 @@ use tokio::time::sleep;
 pub use self::{
     deregistration::deregister_table,
     directory::Directory,
-    table_export::{LEASE_DURATION_S, fence_new_table},
+    table_export::{LEASE_DURATION_S, fence_declared_table, fence_new_table},
 };
 use self::{
     schedule::Schedule,

@@ -4,10 +4,12 @@ use std::{sync::Arc, time::Duration};
 
 use pennon_core::{
     CommitRequest, Delta, ErrorKind, Result, TableId, TableInfo, TableState, Version, ensure,
-    error,
-    manifest_fence::{add_fence, has_fence},
+    error, manifest_fence::has_fence,
 };
-use pennon_lance::{build_empty_commit, build_registered_transaction_id, is_read_only_manifest};
+use pennon_lance::{
+    build_empty_commit, build_registered_transaction_id, generate_placeholder_fence,
+    is_read_only_manifest, upgrade_export,
+};
 use pennon_proto::catalog::{Command, LeaseKind, TableStatus, VersionRange};
 use pennon_store::Priority;
 use tokio::time::{sleep, timeout};
@@ -85,16 +87,46 @@ pub(super) async fn export_archived_version(
     result
 }
 
-/// Exports version 1 of a new table at once, as its fence. The table exists whether or not this
-/// succeeds, so a failure is repeated in the background until the first regular export is due.
+/// Occupies the key of version 1 until [`fence_new_table`] replaces it. A late PUT finds that export.
+pub async fn fence_declared_table(exporter: &Exporter, info: &TableInfo) {
+    let Exporter { store, runtime, interval, .. } = exporter;
+    let directory = Directory::new_empty(store, &runtime.memory, &info.location, Priority::Demand);
+    let put_placeholder = move || {
+        let (store, key) = (directory.store.clone(), directory.format_manifest_key(Version::FIRST));
+        async move {
+            match store.put_if_absent(&key, generate_placeholder_fence()?, Priority::Demand).await {
+                Err(error) if error.kind == ErrorKind::AlreadyExists => Ok(()),
+                result => result,
+            }
+        }
+    };
+    write_fence(info.id, *interval, put_placeholder).await
+}
+
+/// Exports version 1 of a new table at once, as its fence.
 pub async fn fence_new_table(exporter: Arc<Exporter>, table_id: TableId) {
-    let Err(error) = export_first_version(&exporter, table_id, false).await else { return };
+    let (interval, mut is_retry) = (exporter.interval, false);
+    let export = move || {
+        let (exporter, is_retry) = (exporter.clone(), std::mem::replace(&mut is_retry, true));
+        async move { export_first_version(&exporter, table_id, is_retry).await }
+    };
+    write_fence(table_id, interval, export).await
+}
+
+/// The table exists whether or not `attempt` succeeds, so a failure is repeated in the background
+/// for `retry_duration`, by when the first regular export is due.
+async fn write_fence<F: Future<Output = Result<()>> + Send>(
+    table_id: TableId,
+    retry_duration: Duration,
+    mut attempt: impl FnMut() -> F + Send + 'static,
+) {
+    let Err(error) = attempt().await else { return };
     tracing::warn!(%table_id, %error, "a new table has no fence yet");
-    tokio::spawn(timeout(exporter.interval, async move {
+    tokio::spawn(timeout(retry_duration, async move {
         let mut result = Err(error);
         while result.is_err_and(|error| error.is_from_store || error.kind.is_transient()) {
             sleep(FENCE_RETRY_DELAY).await;
-            result = export_first_version(&exporter, table_id, true).await;
+            result = attempt().await;
         }
     }));
 }
@@ -111,7 +143,15 @@ async fn export_first_version(
     if is_retry {
         export.writer.directory.read_listing().await?;
     }
-    export.export_version(Version::FIRST).await
+    match export.export_version(Version::FIRST).await {
+        // The table was declared. Only a listed placeholder is replaced.
+        Err(error) if error.kind == ErrorKind::AlreadyExists => {
+            export = TableExport::open(exporter, table_id, None, Priority::Demand).await?;
+            export.writer.directory.read_listing().await?;
+            export.export_version(Version::FIRST).await
+        }
+        result => result,
+    }
 }
 
 /// Commits a version after `head_version` that changes nothing. Its export will be the fence.
@@ -202,7 +242,7 @@ impl<'a> TableExport<'a> {
         } else if directory.read_kind(newest_version).await?.is_some_and(|kind| !kind.has_fence) {
             let upgrade = |file| {
                 let is_outdated = is_read_only_manifest(&file) && !has_fence(&file);
-                add_fence(&file).ok().filter(|_| is_outdated)
+                upgrade_export(&file).ok().filter(|_| is_outdated)
             };
             directory.update_manifest(newest_version, upgrade).await?;
         }
