@@ -152,7 +152,11 @@ def _build_scalars(values: list[Any], kind: str, types: set[type]) -> pa.Array:
         return pa.array(_map_values(_to_decimal, values))
     if kind == "bytes":
         return pa.array(values if types == {bytes} else _map_values(bytes, values))
-    if kind in ("str", "bool", "date", "UUID"):
+    if kind == "UUID":
+        # Old releases of pyarrow convert no UUID object, and the oldest lack the type.
+        uuid_type = pa.uuid() if hasattr(pa, "uuid") else pa.binary(16)
+        return pa.array(_map_values(lambda value: value.bytes, values), uuid_type)
+    if kind in ("str", "bool", "date"):
         return pa.array(values)
     present_values = [value for value in values if value is not None]
     if kind == "Scalar":

@@ -9,7 +9,7 @@ use pennon_core::{KeyList, Result, RowId, error};
 use pennon_rows::{encode_keys, is_key_field, read_ipc_stream, write_ipc_stream};
 use pyo3::{
     prelude::*,
-    types::{PyBool, PyList},
+    types::{PyInt, PyList},
 };
 
 use crate::{
@@ -86,7 +86,9 @@ pub fn import_row_selector(rows: &Bound<'_, PyAny>) -> PyResult<RowSelector> {
         return Ok(RowSelector::Keys(rows.cast::<Keys>()?.get().encoded.clone()));
     };
     let convert_row_id = |item: Bound<'_, PyAny>| {
-        let row_id = item.extract().ok().filter(|_| !item.is_instance_of::<PyBool>());
+        // NumPy 1 converts its Booleans to integers too.
+        let is_boolean = !item.is_exact_instance_of::<PyInt>() && item.extract::<bool>().is_ok();
+        let row_id = item.extract().ok().filter(|_| !is_boolean);
         row_id.map(RowId).ok_or_else(|| {
             convert_error(error!(
                 InvalidInput,

@@ -64,7 +64,7 @@ impl Write<'_> {
         while !key_indexes.is_empty() {
             let (indexes, remaining_indexes) =
                 key_indexes.split_at(max_row_count.min(key_indexes.len()));
-            let keys = build_key_list(indexes.iter().map(|&index| keys[index]));
+            let keys = KeyList::from_iter(indexes.iter().map(|&index| keys[index]));
             let Some(stored) = self.fetch_stored_rows(&stager, keys, columns.clone()).await? else {
                 max_row_count = indexes.len().div_ceil(4);
                 continue;
@@ -92,7 +92,7 @@ impl Write<'_> {
         let (tables, pages) = (&self.writer.tables, &self.writer.pages);
         let (mut addresses, mut run_count) = (Vec::with_capacity(keys.len()), 0);
         for keys in keys.chunks(MAX_FETCH_ROW_COUNT) {
-            let selector = RowSelector::Keys(build_key_list(keys.iter().copied()));
+            let selector = RowSelector::Keys(KeyList::from_iter(keys.iter().copied()));
             let rows =
                 tables.reference_rows(&self.table, &selector, self.table.get_version()).await?;
             let missing_rows = pages.list_missing_rows(&rows.references);
@@ -112,10 +112,4 @@ impl Write<'_> {
             indexes
         }))
     }
-}
-
-fn build_key_list<'a>(keys: impl Iterator<Item = &'a [u8]>) -> KeyList {
-    let mut list = KeyList::default();
-    keys.for_each(|key| list.push_encoded(key));
-    list
 }
