@@ -24,7 +24,7 @@ Unexplained memory of three nodes of 400 MB, in a quarter of `small-commits.toml
 
 **Cost.** The heap of such a node has more TLB misses. Not measured.
 
-**Open.** 100 to 150 MB stay unexplained under sustained misses, and the cache still has no floor, which would let the process
+**Left for [a later fix](small-node-under-misses.md).** 100 to 150 MB stay unexplained under sustained misses, and the cache still has no floor, which would let the process
 exceed `memory_bytes`. In `narrow-rows.toml` with 12 million rows, a node of 300 MB whose disk was too small for its shards still had up to 207 MB
 unexplained, a cache of 12 MB, and 367 MB resident. A like run's heap profile found 73 MB in use, so most of it is probably sparse pages of the node's
 100 threads. It takes sustained overload, so no case shows it. The last variant was left out, because it slows the hit path and that cost was not measured.

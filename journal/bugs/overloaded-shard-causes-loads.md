@@ -9,7 +9,7 @@ tens of times there, and the disk was saturated: 60,000 reads a second, where fi
 | Cause | Fix | Test |
 |---|---|---|
 | A node whose request an overloaded shard or replica refused loaded the rows itself. That cost the other node a whole extent for each row, and evicted the node's own rows: 1,200 misses a second, on data that fit | The refusal is the answer, unless the fetch is a scan | `node_does_not_load_the_rows_that_their_replicas_refused` |
-| Each shard admitted its part of a fetch separately, after the first node had paid for the key lookup | The disk's limit does not apply to a shard's request | Only the runs below |
+| Each shard admitted its part of a fetch separately, after the first node had paid for the key lookup | The disk's limit does not apply to a shard's request | `overloaded_disk_refuses_the_fetch_of_a_client_but_not_that_of_a_shard` |
 | One fast read, as of a ring with little to do, lifted the limit on the disk's queue to 4,096. Hits took 300 to 550 ms, and thousands timed out | The limit stays until the mean read is fast | `fast_reads_of_an_idle_ring_do_not_lift_the_limit` |
 | The disk evicted key directories that were in use, since it learns of a hit in RAM only when RAM evicts. A lookup then reads every run | A directory starts as protected, and counts as hit each second while its table is active | `directory_of_an_active_table_outlasts_rows` |
 | The pages of a merge with an evicted source were loaded as a prefetch, which waited 10 s behind the misses. All merges of the table waited for that, and fragments grew from 2,800 to 17,800 in a minute | Such a load of up to 4 MiB has the priority of a miss. A larger one is skipped while misses queue | `compaction_of_partly_cached_rows_does_not_wait_for_misses_to_end` |
@@ -38,7 +38,7 @@ as the device gave 50,000 to 98,000 reads. None timed out, the commit p99 was 27
 
 With `cache.disk_ratio=1.15` and 6,000 fetches a second for 25 s, fragments went from 882 to 5,855 without the fix of merges, and from 968 to 805 with it.
 
-**Open.** In that last run 6,645 fetches still timed out instead of being refused, two nodes [exceeded their memory](heap-huge-pages.md), and one lost
+**Left for [a later fix](small-node-under-misses.md).** In that last run 6,645 fetches still timed out instead of being refused, two nodes [exceeded their memory](heap-huge-pages.md), and one lost
 two directories, for a reason that was not traced. It answered 1,800 to 3,100 fetches a second, and 1,900 to 2,000 of 2,000 afterwards.
 
 **A new bug.** A model testing the first fix cut one node from the store. Its loads queued, so the healthy nodes passed its refusals on for as

@@ -14,8 +14,8 @@ time. Large headers are spooled.
 Compressed rows of tens of megabytes were decoded 8 at a time before their size was known. Lance tells no
 decoded size in advance, and a gate on all first batches would queue every miss. But each zstd value starts with
 its decoded length, so the bytes that Lance requests are searched for those, and a read that would exceed 4 MiB
-a batch is repeated with fewer rows and a larger reservation. Large rows that only a dictionary or LZ4 compresses
-are not detected. That was not reproduced.
+a batch is repeated with fewer rows and a larger reservation. Dictionaries needed
+[another fix](compressed-dictionary.md).
 
 The parsed schemas of idle tables were never evicted. A table and its indexes now share one slot for each, whose
 parsed forms are released beyond a budget. Closing idle tables instead would stop their compaction and export.

@@ -1,6 +1,7 @@
 use std::sync::atomic::Ordering;
 
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
+use pennon_cache::{Admission, Extent, ExtentKey, Lookup};
 use pennon_core::{ErrorKind, KeyList, RowId, Version, limits::MAX_FETCH_ROW_COUNT};
 use pennon_proto::service::{FetchRequest, RowSelector, VersionSelector};
 
@@ -98,4 +99,26 @@ async fn stalled_misses_are_refused_and_take_nothing_from_a_hit() {
     assert!(!memory.is_contended(MemoryClass::Reply));
     let fetched = node.fetcher.fetch(&hit).await.unwrap();
     check_rows(&fetched.to_record_batch().unwrap(), &texts, 0..10);
+}
+
+#[tokio::test]
+async fn overloaded_disk_refuses_the_fetch_of_a_client_but_not_that_of_a_shard() {
+    let node = TestNode::start(&generate_texts(10, 10)).await;
+    node.tables.get_table(TABLE_ID).unwrap().is_warm.store(true, Ordering::Relaxed);
+    let cache = &node.pages.cache;
+    let extent = Extent::from_chunks(vec![0; 500_000].into(), 4000);
+    cache.set_reserved_bytes(u64::MAX);
+    for key in (0..60).map(ExtentKey) {
+        cache.insert_with_backpressure(key, extent.clone(), Admission::Normal).await;
+    }
+    cache.flush().await;
+    let key = (0..60).map(ExtentKey).find(|key| cache.get_record(*key, 0) == Lookup::OnDisk);
+    let addresses = [(key.unwrap(), 0)];
+    // A read counts as pending until it is polled again.
+    let mut reads: Vec<_> = (0..20_000).map(|_| Box::pin(cache.read_records(&addresses))).collect();
+    reads.retain_mut(|read| read.now_or_never().is_none());
+    let request = build_request(select_row_ids(0..1));
+    let error = node.fetcher.answer_fetch(&request, FetchOrigin::Client, None).await.unwrap_err();
+    assert!(error.message.contains("waiting for the disk"), "{error}");
+    node.fetcher.answer_fetch(&request, FetchOrigin::Shard, None).await.unwrap();
 }

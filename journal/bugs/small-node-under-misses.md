@@ -1,0 +1,39 @@
+# Sustained misses stalled a small node, and took it over its memory
+
+**Found.** A model found it while it tested [another fix](overloaded-shard-causes-loads.md). On nodes of 300 MiB whose disks were too
+small, fetches timed out, commits took 10 s, key directories were lost, and the peak RSS reached 381 MiB.
+
+| Cause | Fix | Test |
+|---|---|---|
+| The key run of a merged fragment loaded its rows as a prefetch, which yields to every miss. Lookups that joined the run's load waited with it, for up to 10 s | Those rows load with the priority of a miss | `lookup_that_joins_the_prefetch_of_a_key_run_does_not_wait_for_misses_to_end` |
+| A directory counted as hit once a second. When all extents are hit often, one eviction takes several passes over the queue, and the second evicted the directory | The disk skips a directory for 10 s after each refresh, unless its queue has nothing else | `protected_extent_outlasts_those_that_are_read_and_cannot_block_the_tier` |
+| Up to 209 MB were unexplained, which left the cache nothing to give up. Part of that was in the pages that mimalloc keeps for each thread | Under 512 MiB, a thread keeps no full page, reclaims none on a free, and collects 50 times as often | Only the runs below |
+
+**Results.** The settings are those of the case below, with 6 million rows and 25 s. One run each, on 32 cores that other work shared.
+
+| Build | Load average | Answered a second | Timeouts | Hits' p99, ms | Commit p99, ms | Lost directories | Peak RSS of each node, MiB |
+|---|---|---|---|---|---|---|---|
+| Before | 34 | 2,780 | 4,901 | 477 | 3,326 | 3 | 284, 312, 316 |
+| Before, with 4 workers and 128 store requests | 70 | 1,536 | 6,102 | 918 | 10,093 | 7 | 294, 286, 396 |
+| Only the allocator's options | 70 | 1,932 | 6,606 | 836 | 2,687 | 4 | 283, 308, 282 |
+| All fixes | 19 | 4,480 | 1,341 | 12 | 121 | 0 | 285, 364, 286 |
+| All fixes | 65 | 4,168 | 711 | 28 | 124 | 0 | 288, 280, 285 |
+
+**What failed.** Fewer threads and connections, in the second row, did not lower the peak.
+
+**Cost.** Such a node takes mimalloc's slow path more often, which is not measured by itself. A node without a disk tier still
+gives a directory only one hit a second.
+
+**Open.** `cases/outages/sustained_misses_time_out.py` shows the first, and checks the second.
+
+- Up to 1% of the fetches time out instead of being refused.
+- In one run, the least loaded node rose to 364 MiB and fell again between two samples, 4 s apart. It was not traced. A guess from
+  reading: a key run, or an extent from a peer, releases its reservation before it waits for the disk's writer.
+- The cache's only floor is eight segments. With 130 MB unexplained, it had 17 MB. A higher floor would exceed `memory_bytes`.
+
+**Leads that were read but not reproduced.**
+
+- A fetch can join a replica's prefetch that waits for memory on the primary.
+- A large miss grows its buffer without waiting. After it has dropped its rows, it gets `Overloaded` if the loaded ones
+  outgrow `misses` while `large` still has a waiter.
+- The merge of a cold value that needs over half of `loads` waits until that pool is empty, so misses that never pause postpone it.
