@@ -628,10 +628,13 @@ pub struct TrackedMemory {
 
 impl TrackedMemory {
     pub fn set_size_bytes(&mut self, size_bytes: usize) {
-        let used_bytes = &self.budget.get_pool(PoolId::Tracked).used_bytes;
-        used_bytes.fetch_add(size_bytes.wrapping_sub(self.size_bytes), SeqCst);
+        let Pool { used_bytes, max_bytes, .. } = self.budget.get_pool(PoolId::Tracked);
+        let previous_bytes = used_bytes.fetch_add(size_bytes.wrapping_sub(self.size_bytes), SeqCst);
         if size_bytes > std::mem::replace(&mut self.size_bytes, size_bytes) {
             self.budget.raise_allowance();
+        } else if previous_bytes > *max_bytes {
+            // Its waiters may have been blocked by the excess.
+            self.budget.release_bytes(PoolId::Large, 0);
         }
     }
 }
@@ -672,6 +675,16 @@ mod tests {
             reservations.push(budget.reserve(class, budget.get_max_bytes(class)).await.unwrap());
             assert!(BASE_BYTES + budget.count_used_bytes() + get_cache_bytes() <= TOTAL_BYTES);
         }
+    }
+
+    #[tokio::test]
+    async fn release_of_excess_tracked_memory_wakes_a_large_waiter() {
+        let budget = MemoryBudget::open_for_test(TOTAL_BYTES).await;
+        let (tracked, class) = (budget.track(TOTAL_BYTES as usize / 2), MemoryClass::Reply);
+        let mut waiter = pin!(budget.reserve(class, budget.get_max_bytes(class)));
+        assert!(poll!(&mut waiter).is_pending());
+        drop(tracked);
+        drop(waiter.await.unwrap());
     }
 
     #[tokio::test]
