@@ -7,6 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 use imbl::OrdMap;
 use pennon_core::{Result, Version, error};
+use pennon_proto::catalog::VersionInfo;
 use pennon_store::{Priority, Upload};
 use serde::Serialize;
 use tokio::time::{Instant, sleep_until};
@@ -24,6 +25,8 @@ use crate::{
 const MAX_SPAN_SEGMENT_COUNT: usize = 256;
 /// A span is closed once replaying it costs more than its checkpoint, and more than this.
 const MIN_SPAN_COST_BYTES: u64 = 512 << 10;
+/// From this mean size of its deltas, a segment gets a block that a list of versions reads instead.
+const MIN_SUMMARIZED_DELTA_BYTES: u64 = 4 << 10;
 /// What one more store request costs a reader, in bytes.
 const SEGMENT_COST_BYTES: u64 = 4 << 10;
 /// A span that is older than this many intervals, and than twice the retention, is closed, so that
@@ -240,7 +243,14 @@ impl TablePlan {
         let deltas = history.list_serializable_deltas(archive.get_last_version());
         if !deltas.is_empty() {
             let address = writer.write_block(&deltas).await?;
+            let mut info_bytes = 0;
+            if address.size_bytes >= MIN_SUMMARIZED_DELTA_BYTES * deltas.len() as u64 {
+                let deltas = history.iter_deltas_after(archive.get_last_version());
+                let infos = Vec::from_iter(deltas.map(|delta| VersionInfo::from(&*delta)));
+                info_bytes = writer.write_block(&infos).await?.size_bytes;
+            }
             update.segment = Some(Segment {
+                info_bytes,
                 address,
                 last_version: head.version,
                 last_timestamp_ms: head.timestamp_ms,

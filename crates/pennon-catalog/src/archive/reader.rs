@@ -26,13 +26,15 @@ use super::{
     decoded_cache::DecodedCache,
     format::{decode_block, format_object_key},
 };
-use crate::state::{BlockAddress, Pin, Span, TableArchive, TableRecord};
+use crate::state::{BlockAddress, Pin, Segment, Span, TableArchive, TableRecord};
 
 const CACHE_BYTES: u64 = 32 << 20;
 /// Maintenance visits the tables in the order of their blocks, so one request serves many of them.
 const CHUNK_BYTES: u64 = 128 << 10;
 const CHUNK_LOCK_COUNT: usize = 64;
 const MAX_CONCURRENT_READ_COUNT: usize = 64;
+/// Of the segments that are being decoded only for a list of their versions.
+const MAX_LISTED_SEGMENT_BYTES: u64 = 64 << 20;
 const REPLAYED_SPAN_CACHE_BYTES: u64 = 64 << 20;
 const TIMESTAMP_CACHE_BYTES: u64 = 4 << 20;
 /// The memory of a replayed span, as a multiple of the size of its blocks.
@@ -74,6 +76,7 @@ pub(crate) struct ArchiveReader {
     segment_timestamps: DecodedCache<BlockAddress, Arc<[u64]>>,
     /// Concurrent readers of a chunk share one request.
     chunk_locks: Vec<tokio::sync::Mutex<()>>,
+    listing_permits: tokio::sync::Semaphore,
     read_count: AtomicU64,
 }
 
@@ -87,6 +90,7 @@ impl ArchiveReader {
             cache: Mutex::default(),
             replayed_spans: DecodedCache::new(REPLAYED_SPAN_CACHE_BYTES),
             segment_timestamps: DecodedCache::new(TIMESTAMP_CACHE_BYTES),
+            listing_permits: tokio::sync::Semaphore::new(MAX_LISTED_SEGMENT_BYTES as usize),
             read_count: AtomicU64::default(),
         }
     }
@@ -247,10 +251,11 @@ impl ArchiveReader {
         let mut infos = Vec::new();
         while next_version <= last_version {
             if table.history.get_timestamp_ms(next_version).is_none() {
-                let deltas = self.load_archived_deltas(table, next_version..=last_version).await?;
-                if let Some(last_delta) = deltas.last() {
-                    next_version = last_delta.version.get_next();
-                    infos.extend(deltas.iter().map(|delta| VersionInfo::from(&**delta)));
+                let versions = next_version..=last_version.min(table.history.get_oldest_version());
+                let archived_infos = self.load_archived_infos(&table.archive, versions).await?;
+                if let Some(last_info) = archived_infos.last() {
+                    next_version = last_info.version.get_next();
+                    infos.extend(archived_infos);
                     continue;
                 }
             }
@@ -258,6 +263,42 @@ impl ArchiveReader {
             next_version = next_version.get_next();
         }
         Ok(infos)
+    }
+
+    /// The prefix of `versions` that segments hold, in two rounds of concurrent requests.
+    async fn load_archived_infos(
+        &self,
+        archive: &TableArchive,
+        versions: RangeInclusive<Version>,
+    ) -> Result<Vec<VersionInfo>> {
+        let (start, end) = versions.clone().into_inner();
+        let closed_spans = archive
+            .closed_spans
+            .iter()
+            .filter(|span| span.last_version >= start && span.first_version < end);
+        let first_version = (closed_spans.clone().next().map(|span| span.first_version))
+            .or(archive.open_span.as_ref().map(|span| span.first_version));
+        if first_version.is_none_or(|version| version >= start) {
+            return Ok(Vec::new());
+        }
+        let reads = closed_spans.map(|span| self.read_block::<Arc<Span>>(span.address)).collect();
+        let spans = run_reads(reads).await?;
+        let open_span = archive.open_span.as_ref().filter(|span| span.first_version < end);
+        let segments =
+            spans.iter().chain(open_span).flat_map(|span| iter_segments(span, &versions));
+        let reads = segments.map(|segment| self.read_infos(segment)).collect();
+        let infos = run_reads(reads).await?.into_iter().flatten();
+        Ok(infos.filter(|info| versions.contains(&info.version)).collect())
+    }
+
+    async fn read_infos(&self, segment: &Segment) -> Result<Vec<VersionInfo>> {
+        if let Some(address) = segment.find_info_address() {
+            return self.read_block(address).await;
+        }
+        let permit_count = segment.address.size_bytes.min(MAX_LISTED_SEGMENT_BYTES) as u32;
+        let _permit = self.listing_permits.acquire_many(permit_count).await;
+        let deltas: Vec<Delta> = self.read_block(segment.address).await?;
+        Ok(deltas.iter().map(VersionInfo::from).collect())
     }
 
     /// The oldest version that is the head or was replaced at or after `horizon_ms`.
@@ -290,8 +331,8 @@ impl ArchiveReader {
             return Ok(None);
         };
         let read_timestamps = async {
-            let deltas: Vec<Delta> = self.read_block(segment.address).await?;
-            let timestamps: Arc<[u64]> = deltas.iter().map(|delta| delta.timestamp_ms).collect();
+            let infos = self.read_infos(segment).await?;
+            let timestamps: Arc<[u64]> = infos.iter().map(|info| info.timestamp_ms).collect();
             Ok((timestamps.clone(), size_of_val(&*timestamps) as u64))
         };
         let timestamps =
@@ -332,15 +373,10 @@ impl ArchiveReader {
         span: &Span,
         versions: RangeInclusive<Version>,
     ) -> Result<Vec<Arc<Delta>>> {
-        let start =
-            span.segments.partition_point(|segment| segment.last_version < *versions.start());
-        let end = span.segments.partition_point(|segment| segment.last_version < *versions.end());
-        let segments =
-            span.segments.iter().take(end + 1).skip(start).filter(|_| !versions.is_empty());
-        let reads: Vec<_> =
+        let segments = iter_segments(span, &versions);
+        let reads =
             segments.map(|segment| self.read_block::<Vec<Delta>>(segment.address)).collect();
-        let segments: Vec<_> =
-            stream::iter(reads).buffered(MAX_CONCURRENT_READ_COUNT).try_collect().await?;
+        let segments = run_reads(reads).await?;
         let table_id = table.history.get_head().table_id;
         let deltas =
             segments.into_iter().flatten().filter(|delta| versions.contains(&delta.version));
@@ -394,4 +430,18 @@ impl ArchiveReader {
             Error::new(ErrorKind::Unavailable, format!("cannot read {key}: {cause}"))
         })
     }
+}
+
+/// The segments of `span` that may hold one of `versions`.
+fn iter_segments<'a>(
+    span: &'a Span,
+    versions: &RangeInclusive<Version>,
+) -> impl Iterator<Item = &'a Segment> + use<'a> {
+    let [start, end] = [versions.start(), versions.end()]
+        .map(|version| span.segments.partition_point(|segment| segment.last_version < *version));
+    span.segments.iter().take(if versions.is_empty() { 0 } else { end + 1 }).skip(start)
+}
+
+async fn run_reads<T>(reads: Vec<impl Future<Output = Result<T>>>) -> Result<Vec<T>> {
+    stream::iter(reads).buffered(MAX_CONCURRENT_READ_COUNT).try_collect().await
 }

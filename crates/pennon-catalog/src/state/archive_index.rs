@@ -21,6 +21,16 @@ pub(crate) struct Segment {
     pub address: BlockAddress,
     pub last_version: Version,
     pub last_timestamp_ms: u64,
+    /// The size of the next block if that lists the `VersionInfo` of each delta, or 0.
+    #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_4")]
+    pub info_bytes: u64,
+}
+
+impl Segment {
+    pub fn find_info_address(&self) -> Option<BlockAddress> {
+        let (offset, size_bytes) = (self.address.offset + self.address.size_bytes, self.info_bytes);
+        (size_bytes > 0).then_some(BlockAddress { offset, size_bytes, ..self.address })
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
