@@ -7,12 +7,16 @@ use std::collections::{HashMap, HashSet};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use lance_file::{format::pb::Field, version::ConcreteFileVersion};
+use lance_table::{
+    format::{Manifest, pb, storage_contract::validate_column_indices},
+    transaction::{Operation, validate_operation},
+};
 use pennon_core::{DataFile, Fragment, FragmentState, Result, TableDefinition, ensure};
 
 use super::{TableSource, fragments::FRAGMENT_CONCURRENCY};
 use crate::{
-    definition::decode_definition, file_schema::read_file_descriptor, flags::parse_file_version,
-    fragment::decode_file_message,
+    definition::decode_definition, error::Context, file_schema::read_file_descriptor,
+    flags::parse_file_version, fragment::decode_file_message,
 };
 
 /// A file that was written before more renames than this is refused.
@@ -44,6 +48,37 @@ pub(super) fn collect_field_ids<'a>(
         field_ids.extend(decode_file_message(&file.lance_metadata)?.fields);
     }
     Ok(field_ids)
+}
+
+/// Runs the checks of Lance's own commit, which an uncommitted transaction and an old client skip:
+/// the files must hold every non-nullable field, and give each leaf a column.
+fn validate_fragments(
+    definition: &TableDefinition,
+    new_fragments: &[&FragmentState],
+    source: &dyn TableSource,
+) -> Result<()> {
+    let mut fragments = Vec::new();
+    for FragmentState { fragment, .. } in new_fragments {
+        let build_file_message = |file: &DataFile| {
+            let path = source.get_file_namer().format_file_name(file);
+            Ok(pb::DataFile { path, ..decode_file_message(&file.lance_metadata)? })
+        };
+        let files = fragment.files.iter().map(build_file_message).collect::<Result<_>>()?;
+        fragments.push(pb::DataFragment { id: fragment.id.0.into(), files, ..Default::default() });
+    }
+    let pb::Manifest { fields, data_format, .. } = decode_definition(definition)?;
+    let validate = || {
+        let manifest = Manifest::try_from(pb::Manifest {
+            fields,
+            data_format,
+            fragments,
+            ..Default::default()
+        })?;
+        let append = Operation::Append { fragments: manifest.fragments.to_vec() };
+        validate_operation(Some(&manifest), &append)?;
+        validate_column_indices(&manifest)
+    };
+    validate().or_invalid("a new fragment does not match the table's schema")
 }
 
 /// Also refuses a mix of the legacy file format and later ones, which Lance cannot open.
@@ -110,5 +145,6 @@ pub(super) async fn check_file_fields(
         .iter()
         .flat_map(|it| it.fragment.files.iter().map(|file| (&*it.fragment, file)));
     let checks: Vec<_> = files.map(&check_file).collect();
-    stream::iter(checks).buffer_unordered(FRAGMENT_CONCURRENCY).try_collect().await
+    stream::iter(checks).buffer_unordered(FRAGMENT_CONCURRENCY).try_collect::<()>().await?;
+    validate_fragments(definition, &new_fragments, source)
 }
