@@ -1,0 +1,97 @@
+# expected-failure: strict
+"""Cleanup deletes a cached file with a name that Lance generated. 25 minutes later, by the voters'
+clocks, it deletes 33,000 orphans with such names. A client then commits other rows under the first
+name, and a scan returns the old rows. With --control there are no orphans, and the commit is refused.
+"""
+
+import secrets
+import tempfile
+import time
+import uuid
+from concurrent.futures import ThreadPoolExecutor
+
+import lance
+import pyarrow as pa
+from lance.file import LanceFileSession
+from support.clocks import build_clock_prefix
+from support.harness import (
+    FAST_STORE,
+    IS_CONTROL,
+    Cluster,
+    attempt,
+    finish,
+    get_location,
+    wait_until,
+)
+from support.lance_clients import Bucket, build_table_options, open_dataset
+
+ORPHAN_COUNT = 0 if IS_CONTROL else 33_000
+# The voters' clocks start this far behind the store's, which allows 900 s, and end this far ahead.
+OFFSET_S = 750
+SETTINGS = [
+    "default_retention_s=1",
+    "transaction_lifetime_s=2",
+    "orphan_age_s=8",
+    "archive_interval_ms=200",
+    "cleanup_interval_ms=200",
+]
+ARGUMENTS = [*(f"--catalog-set={it}" for it in SETTINGS), "--cache-set=export_interval_s=1"]
+
+
+def read_ids():
+    return open_dataset(cluster).to_table()["id"].to_pylist()
+
+
+def has_time_advanced():
+    response = cluster.post("/v1/transaction-id", {})
+    time_ms = uuid.UUID(response.json()["transaction_id"]).int >> 80 if response.ok else 0
+    return time_ms / 1000 > time.time() + OFFSET_S - 60
+
+
+def wait_for_deletions():
+    def count_files():
+        return bucket.client.list_objects_v2(Bucket=bucket.name, Prefix=prefix, MaxKeys=2)[
+            "KeyCount"
+        ]
+
+    assert wait_until(lambda: count_files() == 1, 180), "cleanup left files"
+
+
+with (
+    tempfile.TemporaryDirectory() as directory,
+    Cluster(
+        "--cache-nodes=1", *FAST_STORE, *ARGUMENTS, prefix=build_clock_prefix(directory, -OFFSET_S)
+    ) as cluster,
+):
+    cluster.kill(cluster.store)
+    cluster.start(cluster.store)
+    bucket, table_options = Bucket(cluster), build_table_options(cluster)
+    [fragment] = lance.write_dataset(pa.table({"id": [1]}), **table_options).get_fragments()
+    prefix = f"{get_location(cluster)}/data/"
+    assert read_ids() == [1]
+    lance.write_dataset(pa.table({"id": [0]}), mode="overwrite", **table_options)
+    wait_for_deletions()
+
+    for node in cluster.catalogs:
+        cluster.kill(node)
+    for node in cluster.catalogs:
+        cluster.start(node, wait=False, prefix=build_clock_prefix(directory, OFFSET_S))
+    assert wait_until(has_time_advanced, 60), "the catalog's time has not advanced"
+
+    [new_fragment] = lance.write_dataset(pa.table({"id": [2]}), f"{directory}/t").get_fragments()
+    new_path = f"{directory}/t/data/{new_fragment.data_files()[0].path}"
+    session = LanceFileSession(bucket.format_uri(prefix), storage_options=bucket.options)
+    orphan_names = [f"{index:024b}{secrets.token_hex(13)}.lance" for index in range(ORPHAN_COUNT)]
+    with ThreadPoolExecutor(8) as executor:
+        list(executor.map(lambda name: session.upload_file(new_path, name), orphan_names))
+    wait_for_deletions()
+
+    def commit_reused_name():
+        session.upload_file(new_path, fragment.data_files()[0].path)
+        dataset, append = open_dataset(cluster), lance.LanceOperation.Append([fragment.metadata])
+        attempt(lambda: lance.LanceDataset.commit(dataset, append, dataset.version))
+        return open_dataset(cluster).count_rows() == 2
+
+    expected_ids = [0, 2] if wait_until(commit_reused_name, 30) else [0]
+    ids = read_ids()
+finish(ids == expected_ids, expected_ids, ids)
