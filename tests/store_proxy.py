@@ -22,6 +22,8 @@ class StoreProxy(ThreadingHTTPServer):
         super().__init__(("127.0.0.1", 0), ProxyHandler)
         self.data_directory = data_directory
         self.is_delayed: Callable[[str, bytes], bool] = lambda method, target: False
+        self.is_refused: Callable[[str, bytes], bool] = lambda method, target: False
+        self.delay_reply: Callable[[str, bytes], None] = lambda method, target: None
         self.send_delayed: Callable[[], Reply] | None = None
 
     def send_to_store(self, method: str, path: str, headers: dict[str, str], body: bytes) -> Reply:
@@ -42,11 +44,15 @@ class ProxyHandler(BaseHTTPRequestHandler):
     def forward_request(self) -> None:
         proxy, body = self.server, self.rfile.read(int(self.headers.get("content-length", 0)))
         send = partial(proxy.send_to_store, self.command, self.path, dict(self.headers), body)
-        if proxy.send_delayed is None and proxy.is_delayed(self.command, self.path.encode() + body):
+        request = self.command, self.path.encode() + body
+        is_delayed = proxy.send_delayed is None and proxy.is_delayed(*request)
+        if is_delayed:
             proxy.send_delayed = send
+        if is_delayed or proxy.is_refused(*request):
             self.send_error(403)
             return
         status, headers, reply_body = send()
+        proxy.delay_reply(*request)
         self.send_response_only(status)
         for name, value in headers:
             if name.lower() != "transfer-encoding":

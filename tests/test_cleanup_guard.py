@@ -75,6 +75,18 @@ def test_deletion_of_an_earlier_guard_keeps_that_of_the_next_table(tmp_path):
         assert key.endswith(f"-{table.get_id()}.json")
 
 
+def test_dropped_table_without_a_guard_gets_one(tmp_path):
+    """Release 16d2364 wrote no guard."""
+    with start_cluster(
+        tmp_path, "--cache-nodes=1", "--catalog-set=cleanup_interval_ms=200"
+    ) as cluster:
+        table, plain_table = register_tagged_table(cluster)
+        [key] = list_guards(plain_table)
+        cluster.connect_store().delete_object(Bucket="pennon", Key=key)
+        table.post("drop")
+        wait_until(lambda: list_guards(plain_table) == [key], "cleanup writes the guard")
+
+
 def test_direct_commit_to_an_unfenced_declared_table_is_reported_as_a_fork(tmp_path):
     with start_cluster(tmp_path, "--cache-nodes=1", *EXPORT_OFTEN) as cluster:
         table = RemoteTable(cluster.api, "t")

@@ -2,6 +2,7 @@
 
 import os
 import signal
+import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor, wait
 from datetime import timedelta
@@ -315,3 +316,38 @@ def test_late_unconditional_delete_of_a_failed_deregistration_removes_no_tag(
         cluster.connect_store().delete_object(Bucket="pennon", Key=key)
         deregistration.result()
         check_table_is_plain(plain_table, {"golden": [1, 2]})
+
+
+@pytest.mark.parametrize("is_deleted_by_lance", [False, True])
+def test_late_creation_of_a_failed_deregistration_restores_no_tag(
+    tmp_path: Path, is_deleted_by_lance: bool
+) -> None:
+    with start_proxied_cluster(tmp_path) as (cluster, proxy):
+        table, plain_table = create_tagged_table(cluster)
+        proxy.is_delayed = lambda method, target: (
+            (method == "PUT" and b"golden.json{" in target)
+            or (method == "POST" and b"golden.json?uploadId" in target)
+        )
+        proxy.is_refused = lambda method, target: method == "DELETE"
+        with pytest.raises(ApiError, match="Internal"):
+            table.post("deregister")
+        assert proxy.send_delayed
+        if not is_deleted_by_lance:
+            table.post("tags/delete", {"tag": "golden"})
+        proxy.is_refused = lambda method, target: False
+        table.post("deregister")
+        if is_deleted_by_lance:
+            plain_table.open().tags.delete("golden")
+        proxy.send_delayed()
+        check_table_is_plain(plain_table, {})
+
+
+def test_store_refuses_a_late_delete_whatever_its_condition(tmp_path: Path) -> None:
+    with start_proxied_cluster(tmp_path) as (cluster, proxy):
+        table, plain_table = register_tagged_table(cluster)
+        table.post("tags/delete", {"tag": "golden"})
+        send_delete = delay_tag_request(proxy, table)
+        time.sleep(25)
+        # The file has not changed, so `If-Match` holds, as it always does on MinIO.
+        assert send_delete()[0] == 403
+        assert list(plain_table.open().tags.list()) == ["golden"]

@@ -68,3 +68,23 @@ def test_new_table_gets_its_fence_after_a_store_failure(tmp_path):
         plain_table = find_plain_table(cluster, table)
         plain_table.wait_for_version(1)
         check_writes_are_refused(plain_table)
+
+
+def test_loser_of_concurrent_registrations_leaves_the_table_fenced(tmp_path):
+    with start_proxied_cluster(tmp_path) as (cluster, proxy):
+        plain_table, indexes = PlainTable(cluster, "t.lance"), count()
+        stale_dataset = plain_table.write(make_rows([1]), "create")
+        body = {"location": plain_table.uri}
+
+        def register_after_the_fence(method, target):
+            if is_manifest_change(method, target) and next(indexes) == 0:
+                RemoteTable(cluster.api, "winner").post("register", body)
+
+        proxy.delay_reply = register_after_the_fence
+        with pytest.raises(ApiError):
+            RemoteTable(cluster.api, "loser").post("register", body)
+        assert RemoteTable(cluster.api, "winner").get_version() == 3
+        check_writes_are_refused(plain_table)
+        with pytest.raises((OSError, ValueError), match="cannot be written"):
+            stale_dataset.insert(make_rows([2]))
+        assert plain_table.open().version == 3

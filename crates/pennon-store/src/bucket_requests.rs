@@ -4,24 +4,27 @@
 //! drops the last slash of a key, and fails as a whole on a key that it cannot parse.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use chrono::{DateTime, Utc};
-use http::header::IF_MATCH;
-use object_store::aws::{AmazonS3, AwsAuthorizer, AwsCredentialProvider};
+use http::header::{DATE, IF_MATCH};
+use http::{HeaderValue, Method, Response};
+use object_store::aws::{AmazonS3, AwsAuthorizer};
 use object_store::client::{
     HttpClient, HttpConnector, HttpRequest, HttpRequestBody, ReqwestConnector,
 };
+use object_store::path::Path;
+use object_store::signer::{SignedUrlOptions, Signer};
 use pennon_core::{Result, error};
-use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
+use percent_encoding::{NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
 use crate::error::RefusedRequest;
 use crate::{MultipartUploadInfo, ObjectInfo, StoreConfig};
 
-/// The characters that S3's signature encodes in a path.
-const ENCODED_KEY_CHARACTERS: &AsciiSet =
-    &NON_ALPHANUMERIC.remove(b'/').remove(b'-').remove(b'.').remove(b'_').remove(b'~');
+/// How long the store accepts the signature of a conditional DELETE. Below `LATE_WRITE_LIFETIME`.
+const DELETE_SIGNATURE_LIFETIME_S: i64 = 20;
 
 type Cause = Box<dyn std::error::Error + Send + Sync>;
 
@@ -74,7 +77,7 @@ struct ListedUpload {
 
 pub(crate) struct BucketClient {
     client: HttpClient,
-    credentials: AwsCredentialProvider,
+    object_client: AmazonS3,
     bucket_url: String,
     region: String,
 }
@@ -86,7 +89,7 @@ impl BucketClient {
             .map_err(|cause| error!(InvalidInput, "invalid store configuration: {cause}"))?;
         Ok(Arc::new(Self {
             client,
-            credentials: object_client.credentials().clone(),
+            object_client: object_client.clone(),
             bucket_url: format!("{}/{}", config.endpoint.trim_end_matches('/'), config.bucket),
             region: config.region.clone(),
         }))
@@ -137,42 +140,56 @@ impl BucketClient {
         for (name, value) in query {
             url += &format!("&{name}={}", utf8_percent_encode(&value, NON_ALPHANUMERIC));
         }
-        let body = self.send_request(http::Request::get(url)).await?;
+        let body = self.send_get(url).await?.into_body();
         // Every field of a listing is optional, so another document would be an empty one.
         if !body.contains("<ListBucketResult") && !body.contains("<ListMultipartUploadsResult") {
-            return Err(wrap_cause("the reply is not an S3 listing".into()));
+            return Err(wrap_cause("the reply is not an S3 listing"));
         }
-        quick_xml::de::from_str(&body).map_err(|cause| wrap_cause(cause.into()))
+        quick_xml::de::from_str(&body).map_err(wrap_cause)
     }
 
+    /// The request is presigned with an expiry, so a store that ignores `If-Match` refuses a late one.
     pub async fn delete_object(&self, key: &str, e_tag: &str) -> object_store::Result<()> {
-        let url =
-            format!("{}/{}", self.bucket_url, utf8_percent_encode(key, ENCODED_KEY_CHARACTERS));
-        let builder = http::Request::delete(url);
-        self.send_request(builder.header(IF_MATCH, e_tag)).await.map(drop)
+        let clock_offset = self.read_store_time().await? - Utc::now();
+        let lifetime_s = (DELETE_SIGNATURE_LIFETIME_S + clock_offset.num_seconds()).max(1);
+        let (path, lifetime) = (Path::parse(key)?, Duration::from_secs(lifetime_s as u64));
+        let e_tag = HeaderValue::from_str(e_tag).map_err(wrap_cause)?;
+        let options = SignedUrlOptions::new().with_signed_header(IF_MATCH, e_tag.clone());
+        let url = self.object_client.signed_url_opts(Method::DELETE, &path, lifetime, &options);
+        let builder = http::Request::delete(url.await?.as_str()).header(IF_MATCH, e_tag);
+        let request = builder.body(HttpRequestBody::empty()).map_err(wrap_cause)?;
+        self.send_request(request).await.map(drop)
     }
 
-    /// Returns the body of a successful reply.
-    async fn send_request(&self, builder: http::request::Builder) -> object_store::Result<String> {
-        let credential = self.credentials.get_credential().await?;
-        let send = async {
-            let mut request: HttpRequest = builder.body(HttpRequestBody::empty())?;
-            AwsAuthorizer::new(&credential, "s3", &self.region)
-                .try_authorize(&mut request, None)?;
-            let response = self.client.execute(request).await?;
-            let status = response.status();
-            let body = String::from_utf8_lossy(&response.into_body().bytes().await?).into_owned();
-            if !status.is_success() {
-                return Err(RefusedRequest { status: status.as_u16(), body }.into());
-            }
-            Ok(body)
-        };
-        send.await.map_err(wrap_cause)
+    async fn read_store_time(&self) -> object_store::Result<DateTime<Utc>> {
+        let response = self.send_get(format!("{}?list-type=2&max-keys=1", self.bucket_url)).await?;
+        let date = response.headers().get(DATE).and_then(|date| date.to_str().ok());
+        Ok(DateTime::parse_from_rfc2822(date.unwrap_or_default()).map_err(wrap_cause)?.to_utc())
+    }
+
+    async fn send_get(&self, url: String) -> object_store::Result<Response<String>> {
+        let credential = self.object_client.credentials().get_credential().await?;
+        let mut request =
+            http::Request::get(url).body(HttpRequestBody::empty()).map_err(wrap_cause)?;
+        AwsAuthorizer::new(&credential, "s3", &self.region)
+            .try_authorize(&mut request, None)
+            .map_err(wrap_cause)?;
+        self.send_request(request).await
+    }
+
+    /// Fails unless the reply has a successful status.
+    async fn send_request(&self, request: HttpRequest) -> object_store::Result<Response<String>> {
+        let (head, body) = self.client.execute(request).await.map_err(wrap_cause)?.into_parts();
+        let body = String::from_utf8_lossy(&body.bytes().await.map_err(wrap_cause)?).into_owned();
+        if !head.status.is_success() {
+            return Err(wrap_cause(RefusedRequest { status: head.status.as_u16(), body }));
+        }
+        Ok(Response::from_parts(head, body))
     }
 }
 
-fn wrap_cause(source: Cause) -> object_store::Error {
-    object_store::Error::Generic { store: "S3", source }
+fn wrap_cause(cause: impl Into<Cause>) -> object_store::Error {
+    object_store::Error::Generic { store: "S3", source: cause.into() }
 }
 
 /// A store that ignores `encoding-type` does not repeat it in its reply.

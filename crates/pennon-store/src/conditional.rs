@@ -16,6 +16,16 @@ impl Store {
         self.update_object(key, priority, |_| Some(data.clone())).await
     }
 
+    /// Reads first, so that an object that exists causes no PUT that could arrive after its deletion.
+    pub async fn create_missing_object(
+        &self,
+        key: &str,
+        data: Bytes,
+        priority: Priority,
+    ) -> Result<()> {
+        self.update_object(key, priority, |file| file.is_none().then(|| data.clone())).await
+    }
+
     /// Stores what `update` makes of the present contents, if it returns anything. Fails with
     /// `Conflict` if other requests keep changing the object.
     pub async fn update_object(
@@ -37,7 +47,7 @@ impl Store {
     }
 
     /// Deletes the object only while it has contents that `is_expected` accepts. A store that
-    /// ignores `If-Match` on a DELETE, as MinIO does, checks them only before the request.
+    /// ignores `If-Match` on a DELETE, as MinIO does, accepts the request for 20 s after that check.
     pub async fn delete_if_matching(
         &self,
         key: &str,

@@ -36,6 +36,28 @@ impl Store {
         }
     }
 
+    /// Creates an object that another writer may delete. A late PUT would create it again, whereas a
+    /// multipart upload takes effect at most once, and never after [`Self::abort_uploads`].
+    pub async fn create_object_once(
+        self: &Arc<Self>,
+        key: &str,
+        data: Bytes,
+        priority: Priority,
+    ) -> Result<()> {
+        let mut upload = self.start_upload(key, priority);
+        upload.upload_id = Some(self.create_multipart(key, priority).await?);
+        upload.write(data).await?;
+        upload.finish().await.map(drop)
+    }
+
+    /// Aborts the unfinished multipart uploads of every client to keys under `prefix`.
+    pub async fn abort_uploads(&self, prefix: &str, priority: Priority) -> Result<()> {
+        for upload in self.list_multipart_uploads(prefix, priority).await? {
+            self.abort_multipart(&upload.key, &upload.upload_id, priority).await?;
+        }
+        Ok(())
+    }
+
     /// Returns the upload id.
     pub async fn create_multipart(&self, key: &str, priority: Priority) -> Result<String> {
         let send = |backend: Arc<dyn MultipartStore>, path: Path| async move {

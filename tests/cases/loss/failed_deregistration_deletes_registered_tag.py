@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A table is registered with the tag `a`, which is then deleted through Pennon. A deregistration
 deletes the tag's file, and fails on a later listing. The table is dropped with no retention set, so
 the purge must leave it as registered, but the tag is gone.
@@ -45,7 +44,10 @@ cluster.caches[0].config["store"] = cluster.store | {"endpoint": endpoint}
 with cluster:
     store, options = create_s3_client(cluster.store), cluster.get_storage_options()
     uri = f"s3://pennon/{LOCATION}"
-    lance.write_dataset(pa.table({"id": [0]}), uri, storage_options=options).tags.create("a", 1)
+    tags = lance.write_dataset(pa.table({"id": [0]}), uri, storage_options=options).tags
+    tags.create("a", 1)
+    tags.replace_metadata("a", {"model": "first"})
+    expected = [0], tags.list()
     cluster.post("table/t/register", {"location": uri}).raise_for_status()
     cluster.post("table/t/tags/delete", {"tag": "a"}).raise_for_status()
     cluster.connect().open_table("t").append([{"id": 1}])
@@ -55,5 +57,5 @@ with cluster:
     cluster.post("table/t/drop").raise_for_status()
     assert poll_until(lambda: not count_objects("_refs/branches/"), 45), "no purge"
     dataset = lance.dataset(uri, storage_options=options)
-    state = dataset.to_table()["id"].to_pylist(), list(dataset.tags.list())
-    finish(state == ([0], ["a"]), "the keys [0] and the tags ['a']", state)
+    state = dataset.to_table()["id"].to_pylist(), dataset.tags.list()
+    finish(state == expected, expected, state)

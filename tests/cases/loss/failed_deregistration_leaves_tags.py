@@ -17,7 +17,7 @@ from support.store_proxies import HandlerProxy, ProxyHandler
 
 class RefusingProxy(HandlerProxy):
     def intercept_request(self, handler):
-        is_refused = handler.command == "PUT" and handler.path.endswith("/z.json")
+        is_refused = handler.command == "PUT" and "/z.json" in handler.path
         if is_refused:
             handler.send_s3_error(403, "AccessDenied")
         return is_refused

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use pennon_core::{
     Result, TableId, Version,
-    cleanup_guard::{format_guard_prefix, parse_guard_key},
+    cleanup_guard::{GUARD_CONTENTS, format_guard_key, format_guard_prefix, parse_guard_key},
     ensure,
     manifest_fence::{has_fence, read_timestamp_ms, remove_fence},
 };
@@ -14,8 +14,12 @@ use super::{Cleaner, deletion::delete_keys};
 use crate::{
     context::Context,
     leader_handle::run_all,
+    ownership::claim_bucket,
     state::{RemovedTable, Retention, StoredObject},
 };
+
+/// Bounds the delay of a round of cleanup after a change of leader.
+const MAX_GUARD_CHECKS_PER_ROUND: usize = 256;
 
 /// The objects in `_versions/`, each with its version if it is a manifest.
 pub(super) async fn list_manifests(
@@ -89,6 +93,39 @@ pub(super) async fn check_modification_times(
 }
 
 impl Cleaner<'_> {
+    /// Writes the cleanup guard of each table that can be undropped and needs one. An earlier
+    /// release wrote none, and a dropped table has no export that would.
+    pub(super) async fn guard_dropped_tables(&self) -> Result<()> {
+        let state = self.leader.context.replica.clone_state();
+        self.guarded_table_ids.lock().retain(|id| state.removed_tables.contains_key(id));
+        let mut tasks = Vec::new();
+        for (dropped, _) in state.iter_dropped_tables() {
+            if state.floors.clock_ms < dropped.expires_at_ms
+                && !self.guarded_table_ids.lock().contains(&dropped.info.id)
+            {
+                tasks.push(self.guard_table(dropped.info.id, &dropped.info.location));
+            }
+        }
+        tasks.truncate(MAX_GUARD_CHECKS_PER_ROUND);
+        run_all(tasks).await
+    }
+
+    async fn guard_table(&self, table_id: TableId, location: &str) -> Result<()> {
+        let (store, priority) = (&self.leader.context.store, Priority::Maintenance);
+        let manifests = list_manifests(store, location, priority).await?;
+        let keys =
+            manifests.iter().filter_map(|(version, object)| Some(((*version)?, &object.key)));
+        if let Some((_, oldest_key)) = keys.min()
+            && !has_fence(&store.get(oldest_key, priority).await?)
+        {
+            claim_bucket(self.leader).await?;
+            let key = format_guard_key(location, table_id);
+            store.create_missing_object(&key, GUARD_CONTENTS.into(), priority).await?;
+        }
+        self.guarded_table_ids.lock().insert(table_id);
+        Ok(())
+    }
+
     /// Finishes the deregistrations whose node has failed after the table left the catalog.
     pub(super) async fn unfence_deregistered_tables(&self) -> Result<()> {
         let state = self.leader.context.replica.clone_state();

@@ -57,6 +57,8 @@ struct Cleaner<'a> {
     uploads_listed_at_ms: u64,
     /// The deregistered tables whose head is known to have no fence.
     unfenced_table_ids: Mutex<BTreeSet<TableId>>,
+    /// The dropped tables that are known to have a cleanup guard, or to need none.
+    guarded_table_ids: Mutex<BTreeSet<TableId>>,
     /// The tables for which an earlier leader may have deletions in flight.
     inherited_purges: BTreeSet<TableId>,
     started_at: Instant,
@@ -72,6 +74,7 @@ pub(crate) async fn run_cleanup(leader: Arc<LeaderHandle>) {
                 report_failure("check replaced files", cleaner.mark_replaced_files().await);
             }
             report_failure("remove fences", cleaner.unfence_deregistered_tables().await);
+            report_failure("guard dropped tables", cleaner.guard_dropped_tables().await);
             report_failure("purge removed tables", cleaner.purge_removed_tables().await);
             if cleaner.has_room_for_marks() {
                 report_failure("check shared objects", cleaner.mark_shared_objects().await);
@@ -106,6 +109,7 @@ impl<'a> Cleaner<'a> {
             shared_pass_finished_at_ms: 0,
             uploads_listed_at_ms: 0,
             unfenced_table_ids: Mutex::default(),
+            guarded_table_ids: Mutex::default(),
             inherited_purges: state.iter_purgeable_tables().map(|(id, _)| *id).collect(),
             started_at: Instant::now(),
         }

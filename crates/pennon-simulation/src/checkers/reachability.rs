@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
+use pennon_core::cleanup_guard::parse_guard_key;
 use pennon_core::layout::get_object_key;
 use pennon_core::{TableId, TableName, TableState, Version};
 
@@ -238,12 +239,17 @@ impl Model {
                 .filter(|table| key.starts_with(&format!("{}/_deletions/", table.location)));
             tables.flat_map(ModelTable::iter_readable_states).any(has_undecodable_file)
         };
+        let is_needed_guard = |key: &String| {
+            let mut tables = self.tables.iter().filter(|table| table.is_kept(get_elapsed_ms()));
+            tables.any(|table| parse_guard_key(&table.location, key).is_some())
+        };
         let leaked_keys: Vec<_> = stored_keys
             .iter()
             .filter(|key| {
                 !required_keys.contains_key(*key)
                     && !self.disowned_keys.contains(*key)
                     && !is_ambiguous(key)
+                    && !is_needed_guard(key)
             })
             .collect();
         ensure!(leaked_keys.is_empty(), "leak: nothing needs {leaked_keys:?}");

@@ -9,7 +9,7 @@
 //! Pennon never both accept commits. After a crash at that point, the catalog removes the fence.
 //!
 //! A store request may arrive late. Those for a key that Lance reuses are conditional. For the
-//! creation of a tag or a guard, and for a store that ignores the condition of a DELETE, the call also waits
+//! creation of a guard, and for a store that ignores the condition of a DELETE, the call also waits
 //! for its own unanswered requests, and the catalog delays an attempt that follows a change of tags.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
@@ -183,10 +183,11 @@ impl Deregistration {
         let directory = &mut export.writer.directory;
         directory.read_listing().await?;
         directory.delete_read_only_manifests(head_version).await?;
+        directory.store.abort_uploads(&directory.format_tag_prefix(), directory.priority).await?;
         for (tag, version) in &tags {
             directory.write_tag(tag, *version, written_versions.contains(version)).await?;
         }
-        directory.delete_tags(|name| !tags.contains_key(name)).await?;
+        directory.delete_tags(self.table_id, |name| !tags.contains_key(name)).await?;
         let refs_prefix = format!("{}/{REFS_DIRECTORY}", directory.location);
         sleep(directory.store.get_late_write_duration(&refs_prefix)).await;
 

@@ -8,12 +8,10 @@ use pennon_core::{
 use super::Directory;
 
 impl Directory {
-    /// Reads first, so that a guard that exists causes no PUT that could arrive after its deletion.
     pub async fn write_cleanup_guard(&mut self, table_id: TableId) -> Result<()> {
         let key = format_guard_key(&self.location, table_id);
         self.request_count += 2;
-        let create = |file: Option<_>| file.is_none().then(|| GUARD_CONTENTS.into());
-        self.store.update_object(&key, self.priority, create).await
+        self.store.create_missing_object(&key, GUARD_CONTENTS.into(), self.priority).await
     }
 
     /// Whether Lance 13 can open the oldest manifest. Releases that write no fence precede the others.
