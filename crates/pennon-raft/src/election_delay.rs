@@ -1,7 +1,7 @@
 //! Lets an election finish on slow disks.
 //!
-//! An election takes four syncs in sequence: the candidate and then its voters save the vote, and
-//! both save it again as committed. A node answers nothing while it saves, so with fixed timeouts
+//! An election takes syncs in sequence: the candidate and then its voters save the vote, and then the
+//! leader's first entry. A node answers nothing while it saves a vote, so with fixed timeouts
 //! each election would be interrupted by the next. A node that has seen one step take long therefore
 //! starts and supports no other campaign for as long as the remaining steps may take.
 

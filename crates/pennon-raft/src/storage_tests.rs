@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
+use futures::FutureExt;
 use openraft::storage::{RaftLogStorage, RaftLogStorageExt};
 use openraft::testing::log::{StoreBuilder, Suite};
 use openraft::{EntryPayload, StorageError};
@@ -96,6 +97,23 @@ async fn open_log(
 ) -> io::Result<(Log, JoinHandle<io::Result<()>>)> {
     let (log, writer) = Log::open(Arc::new(DiskFileSystem::open(path).unwrap()), options).await?;
     Ok((log, tokio::spawn(writer)))
+}
+
+#[tokio::test]
+async fn only_the_commit_of_a_durable_vote_waits_for_no_sync() {
+    let directory = TempDir::new().unwrap();
+    let (mut log, writer) = open_log(directory.path(), OPTIONS).await.unwrap();
+    assert!(log.save_vote(&Vote::new(1, 1)).now_or_never().is_none());
+    assert!(log.save_vote(&Vote::new_committed(1, 2)).now_or_never().is_none());
+    log.save_vote(&Vote::new(2, 1)).await.unwrap();
+    let vote = Vote::new_committed(2, 1);
+    log.save_vote(&vote).now_or_never().unwrap().unwrap();
+    let entry = Entry { log_id: get_log_id(0), payload: EntryPayload::Blank };
+    log.blocking_append([entry]).await.unwrap();
+    drop(log);
+    writer.await.unwrap().unwrap();
+    let (log, _) = open_log(directory.path(), OPTIONS).await.unwrap();
+    assert_eq!(log.lock_state().checkpoint.vote, Some(vote));
 }
 
 /// Writes entries 0 to 19 over several segments, and returns the segments' paths.

@@ -34,7 +34,8 @@ const MAX_WRITES_PER_SYNC: usize = 1024;
 
 struct Write {
     records: Vec<Record>,
-    callback: IOFlushed<Types>,
+    /// `None` for records that need no sync of their own, and are written with the next change.
+    callback: Option<IOFlushed<Types>>,
 }
 
 #[derive(Clone)]
@@ -94,7 +95,7 @@ impl Log {
     }
 
     pub fn set_cluster_id(&self, cluster_id: Option<u64>) -> io::Result<()> {
-        self.submit(IOFlushed::noop(), |checkpoint| {
+        self.submit(Some(IOFlushed::noop()), |checkpoint| {
             vec![Record::Checkpoint(Checkpoint { cluster_id, ..checkpoint })]
         })
     }
@@ -102,14 +103,14 @@ impl Log {
     /// Returns once every earlier change is durable.
     pub async fn flush(&self) -> io::Result<()> {
         let (sender, receiver) = Types::oneshot();
-        self.submit(IOFlushed::signal(sender), |_| Vec::new())?;
+        self.submit(Some(IOFlushed::signal(sender)), |_| Vec::new())?;
         receiver.await.map_err(|_| create_stopped_error())?
     }
 
     /// Queues the records under the lock, so that the disk gets them in the order of memory.
     fn submit(
         &self,
-        callback: IOFlushed<Types>,
+        callback: Option<IOFlushed<Types>>,
         build_records: impl FnOnce(Checkpoint) -> Vec<Record>,
     ) -> io::Result<()> {
         let mut state = self.lock_state();
@@ -131,6 +132,9 @@ async fn run_writer(
     let sync_seconds = metrics::histogram!("pennon_raft_log_sync_seconds");
     let (mut writes, mut removals) = (Vec::new(), JoinSet::new());
     while receiver.recv_many(&mut writes, MAX_WRITES_PER_SYNC).await > 0 {
+        if writes.iter().all(|write| write.callback.is_none()) {
+            continue;
+        }
         let started_at = Instant::now();
         let obsolete_names;
         (writer, writes, obsolete_names) = run_io(&file_system, move |file_system| {
@@ -140,7 +144,8 @@ async fn run_writer(
         })
         .await?;
         sync_seconds.record(started_at.elapsed());
-        writes.drain(..).for_each(|write| write.callback.io_completed(Ok(())));
+        let callbacks = writes.drain(..).filter_map(|write| write.callback);
+        callbacks.for_each(|callback| callback.io_completed(Ok(())));
         if !obsolete_names.is_empty() {
             while removals.try_join_next().is_some() {}
             removals.spawn(remove_files(file_system.clone(), obsolete_names));
@@ -196,9 +201,14 @@ impl RaftLogStorage<Types> for Log {
     }
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
-        self.submit(IOFlushed::noop(), |checkpoint| {
+        let saved_vote = self.lock_state().checkpoint.vote;
+        self.submit(None, |checkpoint| {
             vec![Record::Checkpoint(Checkpoint { vote: Some(*vote), ..checkpoint })]
         })?;
+        // Leader ids are totally ordered, so the durable vote refuses the same other leaders.
+        if vote.committed && saved_vote == Some(Vote { committed: false, ..*vote }) {
+            return Ok(());
+        }
         let started_at = Instant::now();
         self.flush().await.inspect(|()| self.election_delay.record_step(started_at))
     }
@@ -207,17 +217,17 @@ impl RaftLogStorage<Types> for Log {
     where
         I: IntoIterator<Item = Entry> + Send,
     {
-        self.submit(callback, |_| entries.into_iter().map(Record::Entry).collect())?;
+        self.submit(Some(callback), |_| entries.into_iter().map(Record::Entry).collect())?;
         self.appended.notify_waiters();
         Ok(())
     }
 
     async fn truncate_after(&mut self, last_log_id: Option<LogId>) -> io::Result<()> {
-        self.submit(IOFlushed::noop(), |_| vec![Record::Truncate(last_log_id.next_index())])
+        self.submit(Some(IOFlushed::noop()), |_| vec![Record::Truncate(last_log_id.next_index())])
     }
 
     async fn purge(&mut self, log_id: LogId) -> io::Result<()> {
-        self.submit(IOFlushed::noop(), |checkpoint| {
+        self.submit(Some(IOFlushed::noop()), |checkpoint| {
             vec![Record::Checkpoint(Checkpoint { last_purged: Some(log_id), ..checkpoint })]
         })
     }
