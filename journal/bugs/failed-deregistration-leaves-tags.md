@@ -12,11 +12,14 @@ for Pennon's own by its modification time.
 them for a table that was restored from the archive or loaded from an earlier release's snapshot. A registration
 [leaves out](cleaned-table-cannot-be-registered.md) a tag whose version is gone.
 
-**Open:** That fix misses a tag whose file the deregistration has deleted, as a model testing it found. In a17cfe0 the purge
-created that file again, if a deregistration had been attempted and the tag's manifest predated the registration. The case passed, but
-ten seeds of the simulation's `lifecycle` scenarios reported such tag files as leaks, so it is reverted. Whether the model or the
-fix is wrong was not determined.
+That fix missed a tag whose file the deregistration had deleted, as a model testing it found.
 
-**Tests:** The cases `failed_deregistration_leaves_tags` and `failed_deregistration_deletes_registered_tag`, an expected failure.
+| Option | Result |
+|---|---|
+| The purge creates any registered tag that is absent (a17cfe0) | Reverted, as the simulation reported leaks. It registers tags without their files, so it was right: the purge created files that no deregistration had deleted. The metadata was lost too |
+| Delete tags only after the table has left the catalog | Not built. Cleanup would have to finish that after a crash, and on MinIO its DELETE would race with a tag that Lance creates after the call |
+| Copy the file beside the cleanup guard before its deletion | Chosen. The purge restores exactly those files, and whatever deletes the guard deletes the copies |
 
-**Cost:** One more field in a table's record, and one GET for each such tag in a purge.
+**Tests:** The cases `failed_deregistration_leaves_tags` and `failed_deregistration_deletes_registered_tag`.
+
+**Cost:** One more field in a table's record, three requests for each deleted tag, and two GETs for each registered tag in a purge.

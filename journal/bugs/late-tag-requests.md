@@ -10,11 +10,19 @@ enough: on S3 an ETag is a digest, so it matches again if a later attempt keeps 
 adds a random field to the tag file. MinIO (release 2025-01-20) ignores the condition, so the store client
 also records unanswered writes, and the call waits 30 s after one.
 
-What remains needs a request that is over 30 s late: on MinIO a DELETE, and on any store the creation of a tag
-that was deleted since. No request condition can stop the second.
+That left requests that are over 30 s late: on MinIO a DELETE, and on any store the creation of a tag that was
+deleted since. No request condition stops either. The DELETE is now presigned, and expires after 20 s on the
+store's clock. A new tag is a multipart upload, whose id is void once it is completed or aborted. A model
+replayed every tag request of a deregistration against MinIO 23 s later. Before, one tag was removed and one
+came back. Now the DELETE gets 403 and the completion 404.
+
+No client can cancel a DELETE that a store has authenticated, and then applies over 10 s later without its
+condition. A node whose clock is over 30 s ahead of the store's also cannot sign so short an expiry.
 
 **Tests.** `late_delete_removes_tag.py` and `failed_deregistration_removes_tag_late.py` in `tests/cases/loss`.
 `test_late_delete_of_a_failed_deregistration_removes_no_tag` sent its DELETE after at most 25 s, and now sends
-it after the second call has returned.
+it after the second call has returned. `test_late_creation_of_a_failed_deregistration_restores_no_tag` and
+`test_store_refuses_a_late_delete_whatever_its_condition` cover the later requests.
 
-**Cost.** Two more reads and one more write for each deleted tag, one tag at a time.
+**Cost.** Two more reads and one more write for each deleted tag, one tag at a time. A new tag takes three writes, a
+conditional DELETE one more listing, and a deregistration or the purge of a table with tag files lists the multipart uploads.

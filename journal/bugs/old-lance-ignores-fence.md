@@ -20,6 +20,8 @@ registration, or on an export of release 16d2364, still deleted files. A directo
 
 - A registration writes it once the table has its id, and a deregistration before its writable manifests. Each
   process checks it at its first export of a table, which covers earlier releases, a restore and a failed PUT.
+- A dropped table has no export, so one that 16d2364 had dropped stayed unguarded until its undrop. Each leader now checks
+  the dropped tables once, with one listing and one GET each. The simulation's leak check accepts the guard of a table that is kept.
 - Its name holds the table's id, so a late DELETE cannot remove the guard of the directory's next table.
 - A deregistration deletes it before the fence. The catalog does so after a crash, and again when it forgets a
   removed table, for a late PUT. A later PUT blocks Lance's cleanup and loses nothing.

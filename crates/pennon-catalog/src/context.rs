@@ -41,6 +41,8 @@ pub(crate) struct Context {
     pub threads: Threads,
     /// The heartbeats, polls of the feed and searches for the leader that this node has received.
     pub contact_count: AtomicU64,
+    /// How often this node has read its cluster's owner marker in the store.
+    pub marker_read_count: AtomicU64,
 }
 
 impl Context {

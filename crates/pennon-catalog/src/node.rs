@@ -315,6 +315,7 @@ impl CatalogNode {
             threads,
             archived_conflicts: Default::default(),
             contact_count: Default::default(),
+            marker_read_count: Default::default(),
         });
         let (leader, failure) = Default::default();
         let state = Arc::new(NodeState { context: context.clone(), leader, failure });
@@ -382,7 +383,7 @@ impl Handler for CatalogNode {
                 self.state.check_cluster_id(decode_message(&body)?)?;
                 encode_message(&context.bucket.lend_lease()?)
             }
-            method::GET_WALL_TIME | method::GET_CONTACT_COUNT => {
+            method::GET_WALL_TIME | method::GET_CONTACT_COUNT | method::GET_MARKER_READ_COUNT => {
                 let (cluster_id, node_id): (u64, NodeId) = decode_message(&body)?;
                 self.state.check_cluster_id(cluster_id)?;
                 ensure!(
@@ -392,7 +393,8 @@ impl Handler for CatalogNode {
                 );
                 encode_message(&match method {
                     method::GET_WALL_TIME => (context.clock)(),
-                    _ => context.contact_count.load(Relaxed),
+                    method::GET_CONTACT_COUNT => context.contact_count.load(Relaxed),
+                    _ => context.marker_read_count.load(Relaxed),
                 })
             }
             method::FIND_BUCKET_TOKEN => {

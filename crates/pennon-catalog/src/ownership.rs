@@ -4,7 +4,7 @@
 //! would delete each other's. A cluster claims the bucket before its first table or archive object,
 //! and confirms the claim before it deletes. Only a restore replaces the claim of another cluster.
 
-use std::time::Duration;
+use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use pennon_core::{ErrorKind, Result, ensure, error};
 use pennon_proto::catalog::Command;
@@ -79,6 +79,7 @@ async fn read_marker(context: &Context) -> Result<Option<Marker>> {
     if marker.cluster_id == context.get_cluster_id()? {
         let lease_ms = marker.lease_ms.min(context.config.ownership_lease_ms);
         context.bucket.set_owner_marker(bytes);
+        context.marker_read_count.fetch_add(1, Relaxed);
         context.bucket.extend_lease(started_at, Duration::from_millis(lease_ms));
     }
     Ok(Some(marker))

@@ -57,6 +57,8 @@ pub mod method {
     pub const FIND_BUCKET_TOKEN: u8 = 152;
     /// As `GET_WALL_TIME`, to a number that rises while cache nodes reach the node.
     pub const GET_CONTACT_COUNT: u8 = 161;
+    /// As `GET_WALL_TIME`, to a number that rises while the node reaches the store.
+    pub const GET_MARKER_READ_COUNT: u8 = 162;
 }
 
 /// Returns the Unix time in milliseconds. The simulation injects its own.
