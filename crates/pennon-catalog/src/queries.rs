@@ -98,11 +98,7 @@ pub(crate) async fn answer_query(context: &Context, query: Query) -> Result<Quer
         Query::Delta { table_id, version } => {
             let view = TableView::new(context, table_id)?;
             view.check_retained(version).await?;
-            let delta =
-                match view.reader.load_history(&view.table, version).await?.get_delta(version) {
-                    None => view.reader.load_delta(&view.table, version).await?,
-                    delta => delta,
-                };
+            let delta = view.reader.load_delta(&view.table, version).await?;
             QueryResult::Delta(delta.ok_or_else(|| {
                 error!(NotFound, "version {version} was registered with no delta")
             })?)
@@ -172,7 +168,8 @@ impl<'a> TableView<'a> {
             ErrorKind::VersionNotFound => error!(Expired, "the read version has expired: {error}"),
             _ => error,
         })?;
-        self.reader.load_state(&self.table, version).await
+        let history = self.reader.load_history(&self.table, version).await?;
+        Ok(history.get_state(version).expect("the history holds the version"))
     }
 
     fn get_horizon_ms(&self) -> u64 {

@@ -19,6 +19,7 @@ use pennon_core::{
 use pennon_proto::catalog::VersionInfo;
 use pennon_store::{Priority, Store};
 use serde::de::DeserializeOwned;
+use tokio::sync::SemaphorePermit;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{
@@ -33,8 +34,9 @@ const CACHE_BYTES: u64 = 32 << 20;
 const CHUNK_BYTES: u64 = 128 << 10;
 const CHUNK_LOCK_COUNT: usize = 64;
 const MAX_CONCURRENT_READ_COUNT: usize = 64;
-/// Of the segments that are being decoded only for a list of their versions.
-const MAX_LISTED_SEGMENT_BYTES: u64 = 64 << 20;
+/// Of the large blocks that are being replayed, or decoded for a list of their versions.
+const MAX_DECODING_BYTES: u64 = 64 << 20;
+const MAX_SMALL_BLOCK_BYTES: u64 = 1 << 20;
 const REPLAYED_SPAN_CACHE_BYTES: u64 = 64 << 20;
 const TIMESTAMP_CACHE_BYTES: u64 = 4 << 20;
 /// The memory of a replayed span, as a multiple of the size of its blocks.
@@ -76,7 +78,7 @@ pub(crate) struct ArchiveReader {
     segment_timestamps: DecodedCache<BlockAddress, Arc<[u64]>>,
     /// Concurrent readers of a chunk share one request.
     chunk_locks: Vec<tokio::sync::Mutex<()>>,
-    listing_permits: tokio::sync::Semaphore,
+    decoding_permits: tokio::sync::Semaphore,
     read_count: AtomicU64,
 }
 
@@ -90,7 +92,7 @@ impl ArchiveReader {
             cache: Mutex::default(),
             replayed_spans: DecodedCache::new(REPLAYED_SPAN_CACHE_BYTES),
             segment_timestamps: DecodedCache::new(TIMESTAMP_CACHE_BYTES),
-            listing_permits: tokio::sync::Semaphore::new(MAX_LISTED_SEGMENT_BYTES as usize),
+            decoding_permits: tokio::sync::Semaphore::new(MAX_DECODING_BYTES as usize),
             read_count: AtomicU64::default(),
         }
     }
@@ -170,6 +172,9 @@ impl ArchiveReader {
         let span = self.load_span(&table.archive, version).await?;
         let (table_id, last_version) = (table.history.get_head().table_id, span.get_last_version());
         let replay_span = async {
+            let addresses = span.segments.iter().map(|it| it.address).chain([span.checkpoint]);
+            let size_bytes: u64 = addresses.map(|address| address.size_bytes).sum();
+            let _permit = self.acquire_decoding_permit(size_bytes).await;
             let (checkpoint, deltas): (Checkpoint, _) = futures::try_join!(
                 self.read_block(span.checkpoint),
                 self.read_deltas(table, &span, span.first_version.get_next()..=last_version)
@@ -179,8 +184,6 @@ impl ArchiveReader {
                 history.apply_delta(delta)?;
                 tokio::task::consume_budget().await;
             }
-            let addresses = span.segments.iter().map(|it| it.address).chain([span.checkpoint]);
-            let size_bytes: u64 = addresses.map(|address| address.size_bytes).sum();
             Ok((Arc::new(history), REPLAYED_SPAN_FACTOR * size_bytes))
         };
         self.replayed_spans
@@ -223,7 +226,7 @@ impl ArchiveReader {
         table: &TableRecord,
         version: Version,
     ) -> Result<Option<Arc<Delta>>> {
-        if let Some(delta) = table.history.get_delta(version) {
+        if let Some(delta) = self.load_history(table, version).await?.get_delta(version) {
             return Ok(Some(delta));
         }
         if let Some(delta) = self.load_archived_deltas(table, version..=version).await?.pop() {
@@ -295,10 +298,17 @@ impl ArchiveReader {
         if let Some(address) = segment.find_info_address() {
             return self.read_block(address).await;
         }
-        let permit_count = segment.address.size_bytes.min(MAX_LISTED_SEGMENT_BYTES) as u32;
-        let _permit = self.listing_permits.acquire_many(permit_count).await;
+        let _permit = self.acquire_decoding_permit(segment.address.size_bytes).await;
         let deltas: Vec<Delta> = self.read_block(segment.address).await?;
         Ok(deltas.iter().map(VersionInfo::from).collect())
+    }
+
+    /// Small blocks need none, so that they do not wait behind another table's bulk load.
+    async fn acquire_decoding_permit(&self, size_bytes: u64) -> Option<SemaphorePermit<'_>> {
+        if size_bytes <= MAX_SMALL_BLOCK_BYTES {
+            return None;
+        }
+        self.decoding_permits.acquire_many(size_bytes.min(MAX_DECODING_BYTES) as u32).await.ok()
     }
 
     /// The oldest version that is the head or was replaced at or after `horizon_ms`.
