@@ -4,10 +4,10 @@ from __future__ import annotations
 
 import asyncio
 import contextvars
+import sys
 import threading
 import weakref
-from collections import OrderedDict
-from collections.abc import Callable, Iterator, Sized
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from typing import TypeAlias
@@ -22,8 +22,6 @@ ArrowRows: TypeAlias = "pa.Table | Callable[[], pa.RecordBatchReader]"
 
 _MAX_INLINE_BYTES = 16 << 20
 """Copying a larger table would stall an event loop for more than a few milliseconds."""
-
-_MAX_STRONG_REFERENCE_COUNT = 256
 
 
 @dataclass
@@ -42,7 +40,7 @@ class _StreamState:
 
 # Both by the `id` of the stream.
 _weak_states: dict[int, _StreamState] = {}
-_strong_states: OrderedDict[int, _StreamState] = OrderedDict()
+_strong_states: dict[int, _StreamState] = {}
 
 
 def _get_stream_state(stream: object) -> _StreamState:
@@ -50,10 +48,16 @@ def _get_stream_state(stream: object) -> _StreamState:
     try:
         reference = weakref.ref(stream, lambda _: states.pop(key, None))
     except TypeError:
-        if key not in _strong_states and len(_strong_states) >= _MAX_STRONG_REFERENCE_COUNT:
-            _strong_states.popitem(last=False)
         return _strong_states.setdefault(key, _StreamState(stream))
     return states.setdefault(key, _StreamState(reference))
+
+
+def _remove_unreferenced_states() -> None:
+    """Frees each stream that allows no weak reference, once only its state refers to it."""
+    for key, state in _strong_states.copy().items():
+        # The count includes the argument.
+        if sys.getrefcount(state.reference) <= 2:
+            _strong_states.pop(key, None)
 
 
 class RowSource:
@@ -75,7 +79,9 @@ class RowSource:
         self._data = data
         self._table_schema = table_schema
         self._transaction_id = transaction_id
-        self._sent_state: _StreamState | None = None
+        self._is_single_use = isinstance(argument, (Iterator, pa.RecordBatchReader))
+        self._rows: _native.EncodedRows | None = None
+        self._is_retry = False
         self._has_started_reading = False
         self._is_closed = False
 
@@ -84,13 +90,21 @@ class RowSource:
 
     def __exit__(self, error_type: object, error: BaseException | None, traceback: object) -> None:
         self._is_closed = True
-        if self._sent_state is None:
+        if isinstance(self._data, pa.Table):
             return
+        _remove_unreferenced_states()
+        state = _get_stream_state(self._argument)
         if error is None:
-            _weak_states.pop(id(self._argument), None)
-            _strong_states.pop(id(self._argument), None)
-        else:
-            self._sent_state.transaction_id = self._transaction_id or find_transaction_id(error)
+            # The failure of a concurrent call stays recorded.
+            if self._is_single_use or self._is_retry or not state.read_lock.locked():
+                _weak_states.pop(id(self._argument), None)
+                _strong_states.pop(id(self._argument), None)
+            return
+        if not self._is_single_use:
+            state.read_lock.acquire(blocking=False)
+        if self._rows is not None:
+            state.rows, state.table_schema = self._rows, self._table_schema
+            state.transaction_id = self._transaction_id or find_transaction_id(error)
 
     def depends_on_schema(self, schema: pa.Schema) -> bool:
         """Whether Python values that were converted with `schema` may differ with another."""
@@ -109,34 +123,29 @@ class RowSource:
             return _native.encode_rows(
                 data.schema, data.to_batches(), self._table_schema, is_stream=False
             )
-        is_single_use = isinstance(self._argument, (Iterator, pa.RecordBatchReader))
-        if isinstance(self._argument, Sized) and not is_single_use:
-            # Reading does not consume a collection.
-            return self._encode_stream(data())
         state = _get_stream_state(self._argument)
+        lock = state.read_lock
         # Any other stream may be a query, whose earlier result is stale for a new write.
         is_repeat = self._transaction_id and self._transaction_id == state.transaction_id
-        if state.read_lock.acquire(blocking=False):
+        is_readable = lock.acquire(blocking=False) if self._is_single_use else not lock.locked()
+        if is_readable:
             try:
-                rows = self._encode_stream(data())
+                self._rows = self._encode_stream(data())
             finally:
-                if is_single_use and not self._has_started_reading:
-                    state.read_lock.release()
-            if isinstance(state.reference, weakref.ref):
-                state.rows, state.table_schema = rows, self._table_schema
+                if self._is_single_use and not self._has_started_reading:
+                    lock.release()
         elif (
-            (is_single_use or is_repeat)
+            (self._is_single_use or is_repeat)
             and state.rows is not None
             and state.table_schema == self._table_schema
         ):
-            rows = state.rows
+            self._rows, self._is_retry = state.rows, True
         else:
             raise InvalidInputError(
                 "an earlier call has consumed rows of this stream, so this call sent nothing; pass "
                 "a new reader, such as pyarrow.RecordBatchReader.from_stream(data) if data restarts"
             )
-        self._sent_state = state
-        return rows
+        return self._rows
 
     async def encode_rows_async(self) -> _native.EncodedRows:
         data = self._data
