@@ -220,6 +220,22 @@ def rename_column(dataset: lance.LanceDataset, name: str, new_name: str) -> None
     dataset.alter_columns({"path": name, "name": new_name})
 
 
+def replace_written_column(dataset: lance.LanceDataset) -> None:
+    dataset.drop_columns(["count"])
+    rename_column(dataset, "original", "count")
+
+
+def write_key_before_rename(dataset: lance.LanceDataset) -> None:
+    dataset.update({"original": "7"}, "id = 0")
+    rename_column(dataset, "twice", "new")
+
+
+def write_other_key_between_changes(dataset: lance.LanceDataset) -> None:
+    rename_column(dataset, "twice", "new")
+    dataset.delete("id = 1")
+    dataset.drop_columns(["original"])
+
+
 @pytest.mark.parametrize(
     "change_table",
     [
@@ -229,8 +245,21 @@ def rename_column(dataset: lance.LanceDataset, name: str, new_name: str) -> None
         lambda dataset: dataset.add_columns(pa.field("new", pa.int64())),
         lambda dataset: dataset.add_columns({"new": "count * 3"}),
         lambda dataset: dataset.checkout_version(1).restore(),
+        replace_written_column,
+        write_key_before_rename,
+        write_other_key_between_changes,
     ],
-    ids=["drop", "drop_file", "rename", "add_null", "backfill", "restore"],
+    ids=[
+        "drop",
+        "drop_file",
+        "rename",
+        "add_null",
+        "backfill",
+        "restore",
+        "replace",
+        "same_key",
+        "other_key",
+    ],
 )
 def test_snapshot_update_conflicts_with_every_schema_change(
     database: pennon.Database,

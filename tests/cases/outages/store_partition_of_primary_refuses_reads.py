@@ -66,7 +66,8 @@ with Cluster(
     for future in futures:
         future.result()
 finish(
-    all(counts.total() - counts["ok"] <= MAX_REFUSAL_COUNT for counts in outcomes.values()),
-    f"the healthy nodes refuse at most {MAX_REFUSAL_COUNT} takes of each table",
+    all(counts.total() - counts["ok"] <= MAX_REFUSAL_COUNT for counts in outcomes.values())
+    and all(counts["ok"] > counts.total() / 2 for counts in outcomes.values()),
+    f"the healthy nodes answer most takes of each table, and refuse at most {MAX_REFUSAL_COUNT}",
     {name: dict(counts) for name, counts in outcomes.items()},
 )
