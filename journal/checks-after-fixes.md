@@ -19,4 +19,4 @@ Three checkers that share no code with the project record requests for 240 s und
 | 0483164 | Five timed programs of the cache's promises, the demo, and the README's example from an installed wheel | Pass |
 
 The set-up of the case `shard_miss_refuses_hits` failed once, when the planner had not given its node one of two shards. It now
-waits for that placement, or starts another cluster, before it measures anything. Its check is unchanged. No other model has reviewed that yet.
+waits for that placement, or starts another cluster, before it measures anything. Its check is unchanged.

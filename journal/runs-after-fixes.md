@@ -55,3 +55,19 @@ In the disturbed run, the generator's own start delay had a p99 of 5.4 ms, again
 
 In the run of `hubline`, 5,066 fetches failed, against a limit of 1,159. The generator's start delay had a p99 of 20.9 ms,
 which makes the run invalid. The host is the likely cause, but the run was not repeated, so **0ab96dd has no valid run of `hubline`**.
+
+## 54ef75d, alternately with 16d2364
+
+| Workload | Build | Result | Fetch p99 | Worst 10 s | Misses, % | Commit p99 | Fetches a CPU-second | Stolen cores |
+|---|---|---|---|---|---|---|---|---|
+| `hubline` | 16d2364 | Pass | 8.57 | 9.2 | 0 | 116 | 17,791 | 0.03 |
+| `hubline` | 54ef75d | Pass | 8.16 | 8.9 | 0 | 115 | 18,568 | 0.01 |
+| `cold-tables` | 54ef75d | Pass | 6.78 | 7.0 | 0.647 | 116 | 8,022 | 0 |
+| `hubline` | 16d2364 | Pass | 8.10 | 8.7 | 0 | 115 | 18,332 | 0.01 |
+| `hubline` | 54ef75d | Pass | 8.45 | 9.1 | 0 | 116 | 16,729 | 0.08 |
+| `disk-tier` | 54ef75d | Pass | 8.64 | 8.6 | 0 | 112 | 4,494 | 0 |
+| `hubline` | 16d2364 | Pass | 7.93 | 9.3 | 0 | 114 | 19,101 | 0.01 |
+| `hubline` | 54ef75d | Pass | 7.97 | 9.2 | 0 | 116 | 19,434 | 0 |
+| `hot-table-writers` | 54ef75d | Pass | 7.90 | 8.6 | 0.007 | 146 | 3,815 | 0 |
+
+The medians of `hubline` are 8.10 ms and 18,332 fetches a CPU-second before, and 8.16 ms and 18,568 after, so no cost shows.

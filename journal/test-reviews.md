@@ -94,3 +94,9 @@ match. 5ee49d2 restored the limit of 819 but left the test, which would have pas
 | a267e48: the case `failed_warming_counts_as_warm` | a model | As strict. It still fails on the previous release, which read 31 MB of 31 MB |
 | a720c6b: the simulation's cleanup checker | a model | Stricter. Any clock jump had exempted retention and leases. Now only a quorum of fast clocks exempts retention, and only two wrong clocks exempt leases |
 | 5daebf8: the removed case `direct_restore_is_not_reported_as_fork` | a model | Justified. It no longer reached the restore, and `direct_restore_of_registered_version_is_discarded` does |
+| 9a52cde: `test_partly_read_arrow_stream_is_written_whole_or_refused` | a model | As strict on lost rows. The refusal of a stream that restarts is deliberate |
+| 9a52cde: `test_asyncio_reads_a_reader_on_one_other_thread` | a model | Weaker: a reader from `sqlite3` now fails. That is a known issue with a strict expected failure, and the price of removing a deadlock |
+| 591c5fb: the case `shard_miss_refuses_hits` | a model | As strict. Only the set-up is repeated |
+| cd9fcd0: `test_snapshot_update_conflicts_with_every_schema_change` | a model | It had lost three variants, which are restored |
+| a4807a9: the case `store_partition_of_primary_refuses_reads` | a model | Weaker: it passed with no answer at all. It requires a majority of answers again |
+| The replacement of the case `unknown_entry_version_aborts_voter` | a model | As strict |

@@ -4,7 +4,7 @@ table is deregistered, and is registered in a cluster with the right time, here 
 is dropped, and no retention was ever set. Cleanup deletes the data files that it was registered
 with, and the Lance table can no longer be read.
 
-Promise: C7, "Until then a drop deletes what Pennon added and leaves the table as it was
+Promise: "Until then a drop deletes what Pennon added and leaves the table as it was
 registered".
 
 Cause: `Retention::is_later_upload` (pennon-catalog/src/state/table.rs) takes a `pennon-*.lance`

@@ -2,7 +2,7 @@
 scan of the table then fails, as does each fetch that includes the new row. pylance's own commit
 refuses the same transaction, on a plain table and through the gateway.
 
-Promises: W4 (an omitted column of a new row is refused if it is not nullable), L1, R3.
+Promise: an omitted column of a new row is refused if it is not nullable.
 Trigger: a worker writes fragments, another client adds a computed column, which is non-nullable
 because it derives from the key, and the coordinator then commits with the latest version as
 `read_version`. With --control the added column is nullable.

@@ -2,7 +2,7 @@
 set a retention keep the earlier cluster's default, so their replaced versions expire early, and
 cleanup deletes their files. They get the new default only at the next change of the leader.
 
-Promise: C1, and docs/configuration.md: `default_retention_s` is "how long a replaced version stays
+Promise of docs/configuration.md: `default_retention_s` is "how long a replaced version stays
 readable, unless its table sets a retention. Raising it extends the other tables".
 
 Cause: a leader logs `SetDefaultRetention` once, at its start (pennon-catalog/src/sequencer.rs),

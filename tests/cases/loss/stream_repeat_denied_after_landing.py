@@ -1,5 +1,5 @@
 """An append of a restartable Arrow stream gets `OutcomeUnknown`, and lands. The repeat that the
-message asks for gets `InvalidInput`, which means that the write never lands (W11, W12).
+message asks for gets `InvalidInput`, which means that the write never lands.
 
 Trigger: the stream has no length and allows no weak reference (`__slots__`). In the control it allows
 one.

@@ -2,7 +2,7 @@
 dropped, and the catalog is restored into a cluster with the right time. Another table of that name
 is created and dropped. `pennon undrop` then brings back the earlier table, not the last one.
 
-Promise: C4, "undrop restores the table last dropped [...] under a name, also after a restore", and
+Promise: "undrop restores the table last dropped [...] under a name, also after a restore", and
 docs/catalog.md, catalog time never goes back.
 
 Cause: `DroppedTable::get_drop_order` (pennon-catalog/src/state/removal.rs) compares `dropped_at_ms`

@@ -1,6 +1,6 @@
 # expected-failure: strict
 """A Lance client stores one dictionary that decodes to 400 MiB. A cold take of one row decodes all of
-it on a node of 256 MiB (M1). With --control the dictionary has 400 KiB.
+it on a node of 256 MiB. With --control the dictionary has 400 KiB.
 """
 
 from support.dictionaries import check_cold_take

@@ -1,6 +1,6 @@
 """One of three cache nodes gets no replies from the store. The healthy nodes ask it to load the
 extents of its tables, and wait until its requests to the store time out, so each cold take lasts
-10 s or more. They must read the store themselves (A4). In the control the store answers every node.
+10 s or more. They must read the store themselves. In the control the store answers every node.
 """
 
 import os

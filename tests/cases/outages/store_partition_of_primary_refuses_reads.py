@@ -1,7 +1,7 @@
 """One of three cache nodes gets no replies from the store, while cold rows are being fetched. Its
 loads queue, so it refuses misses with `Overloaded`. `forward_fetch` takes that for
 the answer, and the two healthy nodes refuse the cold rows of its tables too, for as long as the
-fault lasts. They must load the rows themselves (A8: any node answers any request). In the
+fault lasts. They must load the rows themselves (any node answers any request). In the
 control the store answers every node.
 """
 

@@ -1,7 +1,7 @@
 # expected-failure: race
 """Three nodes of 300 MiB, whose disks are too small for their shards, get more misses than they can
 load. Most of the excess is refused at once, but some fetches are admitted and then exceed their timeout
-of 1 s (M7). Rarely, a node also exceeds `memory_bytes` for a moment (M1). With --control the disks
+of 1 s. Rarely, a node also exceeds `memory_bytes` for a moment (M1). With --control the disks
 hold the data, and the rate is a tenth.
 """
 
