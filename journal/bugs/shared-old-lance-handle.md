@@ -20,6 +20,10 @@ on the latest version. That is right whichever thread listed. If the barrier can
 Refreshed credentials name a new handle. A refresh and another thread's listing, both between an edit's listing and its
 manifest, would still hide the gap. That was not reproduced: credentials last an hour.
 
+**Open:** A model testing the fix found that the barrier also fails appends of other handles, which landed before. The case
+`barrier_fails_unrelated_append` is an expected failure. The fix stays, since lost edits are worse. Untried: a barrier whose
+transaction names only the fragments of the edit.
+
 **Tests:** The case `shared_old_lance_handle_reverts_edit`.
 
 **Cost:** On a table with an expired version, an edit of Lance 14 or older after `versions()` adds an empty version and

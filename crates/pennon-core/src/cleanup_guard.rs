@@ -6,6 +6,8 @@
 //!
 //! The backup of a tag file that a deregistration deletes is named after the guard, and is deleted with it.
 
+use xxhash_rust::xxh3::xxh3_128;
+
 use crate::TableId;
 
 const PATH_PREFIX: &str = "_refs/branches/pennon-guard-";
@@ -23,8 +25,9 @@ pub fn format_guard_key(location: &str, table_id: TableId) -> String {
     format!("{}{table_id}{PATH_SUFFIX}", format_guard_prefix(location))
 }
 
+/// It holds a hash of `tag`, because MinIO limits a path segment to 255 bytes.
 pub fn format_tag_backup_key(location: &str, table_id: TableId, tag: &str) -> String {
-    format!("{}{table_id}.{tag}.tag", format_guard_prefix(location))
+    format!("{}{table_id}.{:032x}.tag", format_guard_prefix(location), xxh3_128(tag.as_bytes()))
 }
 
 /// The table that wrote `key`, if that is a guard or a tag backup of `location`.

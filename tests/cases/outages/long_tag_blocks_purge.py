@@ -1,0 +1,29 @@
+"""A table is registered with a tag of 240 bytes, and dropped. The store refuses a path segment over
+255 bytes, as MinIO does, so the purge cannot look for the tag's backup, and the directory stays
+fenced. With --control the tag has 200 bytes.
+"""
+
+import lance
+import pyarrow as pa
+from support.deployment import poll_until
+from support.harness import IS_CONTROL, finish
+from support.registered_tags import URI, refuse_requests, start_proxied_cluster
+
+
+def has_long_segment(handler):
+    return any(len(segment) > 255 for segment in handler.path.partition("?")[0].split("/"))
+
+
+with start_proxied_cluster() as (cluster, proxy):
+    refuse_requests(proxy, has_long_segment)
+    options = cluster.get_storage_options()
+    tags = lance.write_dataset(pa.table({"id": [0]}), URI, storage_options=options).tags
+    tags.create("x" * (200 if IS_CONTROL else 240), 1)
+    cluster.post("table/t/register", {"location": URI}).raise_for_status()
+    cluster.post("table/t/drop").raise_for_status()
+    is_purged = poll_until(lambda: lance.dataset(URI, storage_options=options).version == 1, 35)
+    finish(
+        bool(is_purged),
+        "the fence is removed",
+        is_purged or cluster.read_log(cluster.voters[0])[-500:],
+    )

@@ -1,0 +1,67 @@
+"""A registered table with tags, on a cluster whose nodes reach the store through a proxy."""
+
+import contextlib
+import threading
+
+import lance
+import pyarrow as pa
+from support.deployment import Deployment, create_s3_client
+from support.store_proxies import HandlerProxy, ProxyHandler
+
+URI = "s3://pennon/old/t"
+SETTINGS = {
+    "default_retention_s": 3,
+    "transaction_lifetime_s": 2,
+    "archive_interval_ms": 200,
+    "cleanup_interval_ms": 200,
+    "ownership_lease_ms": 3000,
+}
+
+
+@contextlib.contextmanager
+def start_proxied_cluster():
+    cluster = Deployment(1, 1, SETTINGS, {"export_interval_s": 1}, latency_ms=(0, 0))
+    proxy = HandlerProxy(("127.0.0.1", 0), ProxyHandler)
+    proxy.store_address = cluster.store["endpoint"].removeprefix("http://")
+    threading.Thread(target=proxy.serve_forever, daemon=True).start()
+    for node in cluster.caches + cluster.voters:
+        node.config["store"] = cluster.store | {"endpoint": f"http://127.0.0.1:{proxy.server_port}"}
+    with cluster:
+        yield cluster, proxy
+
+
+def refuse_requests(proxy, is_refused):
+    def intercept_request(handler):
+        if result := is_refused(handler):
+            handler.send_s3_error(403, "AccessDenied")
+        return result
+
+    proxy.intercept_request = intercept_request
+
+
+def count_objects(cluster, prefix):
+    return create_s3_client(cluster.store).list_objects_v2(
+        Bucket="pennon", Prefix=f"old/t/{prefix}"
+    )["KeyCount"]
+
+
+def fail_deregistration(cluster, proxy):
+    """Deletes, moves and creates a tag, and fails a deregistration once it has written them."""
+    options = cluster.get_storage_options()
+    tags = lance.write_dataset(pa.table({"id": [0]}), URI, storage_options=options).tags
+    tags.create("deleted", 1)
+    tags.create("moved", 1)
+    cluster.post("table/t/register", {"location": URI}).raise_for_status()
+    version = cluster.connect().open_table("t").append([{"id": 1}]).version
+    cluster.post("table/t/tags/delete", {"tag": "deleted"}).raise_for_status()
+    cluster.post("table/t/tags/update", {"tag": "moved", "version": version}).raise_for_status()
+    cluster.post("table/t/tags/create", {"tag": "new", "version": version}).raise_for_status()
+    refuse_requests(
+        proxy,
+        lambda handler: (
+            handler.command == "GET" and not count_objects(cluster, "_refs/tags/deleted")
+        ),
+    )
+    assert cluster.post("table/t/deregister").status_code == 500
+    refuse_requests(proxy, lambda handler: False)
+    return tags
