@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
-use pennon_core::cleanup_guard::parse_guard_key;
+use pennon_core::cleanup_guard::{format_guard_key, parse_guard_key};
 use pennon_core::layout::get_object_key;
 use pennon_core::{TableId, TableName, TableState, Version};
 
@@ -241,7 +241,12 @@ impl Model {
         };
         let is_needed_guard = |key: &String| {
             let mut tables = self.tables.iter().filter(|table| table.is_kept(get_elapsed_ms()));
-            tables.any(|table| parse_guard_key(&table.location, key).is_some())
+            // A restored table keeps the guard of its earlier id.
+            tables.any(|table| {
+                parse_guard_key(&table.location, key).is_some_and(|id| {
+                    id <= table.id && *key == format_guard_key(&table.location, id)
+                })
+            })
         };
         let leaked_keys: Vec<_> = stored_keys
             .iter()
