@@ -35,7 +35,8 @@ const MAX_QUEUED_HASH_COUNT: usize = 4096;
 const IDLE_CAPACITY: usize = 16;
 
 /// With 32 bits, a write of 1,000 keys would collide with most bulk writes, and wait for them.
-type KeyHash = [u16; 3];
+/// Each further byte lowers the number of keys that fit a node's memory.
+type KeyHash = [u8; 5];
 
 /// The sorted, distinct hashes of a write's keys or row ids. A collision only delays a write.
 #[derive(Clone, Serialize, Deserialize)]
@@ -46,7 +47,7 @@ impl KeyHashes {
         let row_hashes = row_ids.iter().map(|row_id| xxh3_64(&row_id.0.to_le_bytes()));
         let hashes = keys.iter().map(xxh3_64).chain(row_hashes);
         let mut hashes: Vec<KeyHash> =
-            hashes.map(|hash| [0, 16, 32].map(|shift| (hash >> shift) as u16)).collect();
+            hashes.map(|hash| [0, 8, 16, 24, 32].map(|shift| (hash >> shift) as u8)).collect();
         hashes.sort_unstable();
         hashes.dedup();
         Self(hashes)

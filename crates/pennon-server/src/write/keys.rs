@@ -5,7 +5,7 @@ use pennon_core::{KeyList, Result, ensure, error, format_key, limits::MAX_COMMIT
 use xxhash_rust::xxh3::xxh3_64;
 
 /// What a commit holds for each key beside copies of its bytes: lengths, and a hash for the lock.
-const COMMIT_BYTES_PER_KEY: usize = 14;
+const COMMIT_BYTES_PER_KEY: usize = 13;
 /// The id and the address of a row that the commit replaces or deletes.
 const COMMIT_BYTES_PER_REMOVED_ROW: usize = 24;
 /// A commit holds the keys in the write, in the intent and in the encoded request.
