@@ -11,9 +11,6 @@ from support.harness import FAST_STORE, IS_CONTROL, Cluster, attempt, finish
 
 text = (Path(os.environ.get("PENNON_SOURCE", ".")) / "docs" / "clients.md").read_text()
 code = re.search(r"```python\n(.*?)```", text, re.DOTALL)[1]
-code = code.replace(
-    "table.append(data)", "table.append(new_data)"
-)  # The keys of `data` are live by then.
 if IS_CONTROL:
     code = code.replace('"IVF_PQ")', '"IVF_PQ", num_partitions=2, num_sub_vectors=2)')
 vectors = np.random.default_rng(0).random((601, 16)).tolist()
@@ -27,7 +24,7 @@ with Cluster(*FAST_STORE) as cluster:
         "url": cluster.url,
         "key": cluster.key,
         "data": rows[:600],
-        "new_data": rows[600:],
+        "new_rows": rows[600:],
         "q": vectors[0],
     }
     error, _ = attempt(lambda: exec(code, names))
