@@ -1,7 +1,7 @@
 # The workloads after the fixes since 16d2364
 
 Every run of a release build, on idle 32-core AMD EPYC virtual machines. Each section had its own machine. Latencies are
-in ms. No run had a violation, and only the last of `hubline` had failed fetches.
+in ms. No run had a violation, and only two of `hubline` had failed fetches.
 
 ## What the first fixes cost
 
@@ -71,3 +71,19 @@ which makes the run invalid. The host is the likely cause, but the run was not r
 | `hot-table-writers` | 54ef75d | Pass | 7.90 | 8.6 | 0.007 | 146 | 3,815 | 0 |
 
 The medians of `hubline` are 8.10 ms and 18,332 fetches a CPU-second before, and 8.16 ms and 18,568 after, so no cost shows.
+
+## b8fb774
+
+| Workload | Result | Fetch p99 | Worst 10 s | Misses, % | Commit p99 | Fetches a CPU-second | Stolen cores |
+|---|---|---|---|---|---|---|---|
+| `hot-table-writers` | Pass | 8.45 | 8.5 | 0 | 145 | 3,009 | 0.01 |
+| `hubline` | **Fail**, with 118,625 failed fetches | Infinite | Infinite | 0 | 3,637 | 13,679 | 4.66 |
+| `bulk-edits` | Pass | 8.06 | 8.9 | 0.001 | 196 | 1,924 | 0.07 |
+| `hot-table-writers` | **Fail** | 12.61 | 24.5 | 0 | 163 | 2,922 | 0.16 |
+| `small-commits` | Pass | 7.62 | | 0 | 109 | 10,056 | 0.10 |
+| `hot-table-writers` | **Disturbed** | 166.91 | 344.1 | 1.494 | 338 | 2,650 | 1.05 |
+| `cold-tables` | **Disturbed** | 52.48 | 74.2 | 0.695 | 171 | 5,560 | 1.58 |
+| `leader-pause` | **Disturbed** | 30.72 | 48.6 | 0 | 186 | 5,601 | 3.50 |
+
+No other commit ran on this host, so a regression since 54ef75d is not ruled out. Both bad runs of `hot-table-writers`
+missed the limit in their last 20 s, as 16d2364 did, and one of them had little stolen time.
