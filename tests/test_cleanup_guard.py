@@ -1,6 +1,9 @@
 """The branch file that stops the cleanup of old Lance releases, from its PUT to its deletion."""
 
 import json
+import os
+import signal
+import time
 
 import pytest
 from bucket import find_plain_table
@@ -87,14 +90,47 @@ def test_dropped_table_without_a_guard_gets_one(tmp_path):
         wait_until(lambda: list_guards(plain_table) == [key], "cleanup writes the guard")
 
 
+def test_late_backup_of_a_tag_stops_neither_lance_nor_a_registration(tmp_path):
+    with start_proxied_cluster(tmp_path) as (cluster, proxy):
+        table, plain_table = register_tagged_table(cluster)
+        table.post("tags/delete", {"tag": "golden"})
+        proxy.is_delayed = lambda method, target: method == "PUT" and b".tag" in target
+        with pytest.raises(ApiError, match="Internal"):
+            table.post("deregister")
+        table.post("deregister")
+        assert proxy.send_delayed()[0] == 200
+        check_table_is_plain(plain_table, {})
+        table.post("register", {"location": plain_table.uri})
+        table.post("deregister")
+        assert not list_guards(plain_table)
+
+
+def test_late_placeholder_of_a_deregistered_table_is_deleted(tmp_path):
+    settings = [*CLEANUP_SETTINGS, "--catalog-set=transaction_lifetime_s=15"]
+    with start_proxied_cluster(tmp_path, *settings) as (cluster, proxy):
+        proxy.is_delayed = lambda method, target: method == "PUT" and b".manifest" in target
+        table = RemoteTable(cluster.api, "t")
+        table.post("declare")
+        plain_table = find_plain_table(cluster, table)
+        table.post("deregister")
+        time.sleep(1)  # Cleanup looks for the placeholder.
+        assert proxy.send_delayed()[0] == 200
+        wait_until(lambda: not plain_table.list_objects("_versions/"), "cleanup deletes it")
+
+
 def test_direct_commit_to_an_unfenced_declared_table_is_reported_as_a_fork(tmp_path):
     with start_cluster(tmp_path, "--cache-nodes=1", *EXPORT_OFTEN) as cluster:
         table = RemoteTable(cluster.api, "t")
         table.post("declare")
         plain_table = find_plain_table(cluster, table)
         [fence_key] = plain_table.list_objects("_versions/")
-        cluster.connect_store().delete_object(Bucket="pennon", Key=fence_key)
-        plain_table.write(make_rows([1]), "create")
+        [node] = cluster.get_nodes("cache")
+        os.kill(node["pid"], signal.SIGSTOP)  # It would put the fence again.
+        try:
+            cluster.connect_store().delete_object(Bucket="pennon", Key=fence_key)
+            plain_table.write(make_rows([1]), "create")
+        finally:
+            os.kill(node["pid"], signal.SIGCONT)
         wait_until(lambda: cluster.sum_metric("pennon_forked_tables") == 1, "the fork is reported")
 
 

@@ -10,9 +10,11 @@
 it never gives an empty answer for a version with rows. The export replaces it like any stale manifest, so a late PUT changes
 nothing. The deregistration of a table without a version deletes it.
 
-**Open:** A model testing the fix found that a table which 16d2364 declared gets no placeholder: only `declare` puts it. There was no time to
-let the exporter do that. The case `declared_before_upgrade_has_no_fence` is an expected failure.
+A model testing the fix found that a table which 16d2364 declared got no placeholder. Each export of a table without a version now
+puts a missing one. That PUT can follow a deregistration, so its sender deletes it again if the table has gone, and the catalog looks
+once more before it forgets the table.
 
-**Tests:** `test_declared_table_is_fenced_until_it_is_deregistered`. The test of the fork's report now deletes the placeholder first.
+**Tests:** `test_declared_table_is_fenced_until_it_is_deregistered`. `declared_before_upgrade_has_no_fence`.
+`test_late_placeholder_of_a_deregistered_table_is_deleted`. The test of the fork's report pauses the node, and deletes the placeholder first.
 
-**Cost:** One PUT for `declare`. The first commit takes about six more store requests to replace the placeholder.
+**Cost:** One PUT and one catalog query for `declare`. The first commit takes about six more store requests to replace the placeholder.

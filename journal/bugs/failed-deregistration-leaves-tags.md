@@ -9,7 +9,7 @@ registered after the loss of its cluster, because a tag file named a deleted man
 for Pennon's own by its modification time.
 
 **Fix:** The catalog records the tags of a registration, and the purge moves them back and keeps them. It does not know
-them for a table that was restored from the archive or loaded from an earlier release's snapshot. A registration
+them for a table that was loaded from an earlier release's archive or snapshot. A registration
 [leaves out](cleaned-table-cannot-be-registered.md) a tag whose version is gone.
 
 That fix missed a tag whose file the deregistration had deleted, as a model testing it found.
@@ -23,9 +23,16 @@ That fix missed a tag whose file the deregistration had deleted, as a model test
 A model testing that found three more faults. The copy's key held the tag's name, which made it too long for MinIO, and now holds
 a hash (`long_tag_blocks_purge`).
 
-**Open:** The archive lacks `registered_tags` and `bucket_tags`, and a copy's key holds the old table id, so a restore undoes both fixes.
-There was no time to add them. `restore_loses_registered_tags` and `restore_reports_own_tag_as_fork` are expected failures.
+The other two came from [a restore](restore-loses-tag-files.md). Following up a lead on late requests found two more:
+
+| Case | Cause | Fix |
+|---|---|---|
+| `late_purge_restores_deleted_tag` | The purge created the file with a PUT, which could arrive again after Lance had deleted the tag | A multipart upload, as in a deregistration |
+| `recreated_tag_loses_metadata` | A second deregistration wrote the deleted file again without its times and metadata | The first copy is never replaced, and the purge adds its missing fields |
+
+A late PUT of a copy loses nothing: Lance ignores the file, and the next table of the directory has a higher id
+(`test_late_backup_of_a_tag_stops_neither_lance_nor_a_registration`).
 
 **Tests:** The cases `failed_deregistration_leaves_tags` and `failed_deregistration_deletes_registered_tag`.
 
-**Cost:** One more field in a table's record, three requests for each deleted tag, and two GETs for each registered tag in a purge.
+**Cost:** One more field in a table's record, three requests for each deleted tag, and a listing and up to three GETs for each registered tag in a purge.

@@ -143,6 +143,11 @@ fn build_trailer(state: &CatalogState, update: ArchiveUpdate) -> Trailer {
         max_transaction_ms: state.get_max_transaction_ms(),
         deregistered_tables: state.list_deregistered_tables(),
         former_heads: state.find_unarchived_former_heads(update.has_directory),
+        tag_files: state
+            .iter_archived_tables()
+            .filter(|_| has_metadata)
+            .filter_map(|(table_id, table)| Some((table_id, table.find_tag_files()?)))
+            .collect(),
         update,
         tables: Vec::new(),
     }

@@ -166,7 +166,10 @@ impl RestorePlan {
                 Ok(TableImport { dropped_table: dropped_table.cloned(), ..import })
             });
         }
-        let imports = run_concurrently(imports).await?;
+        let mut imports = run_concurrently(imports).await?;
+        for import in &mut imports {
+            import.tag_files = catalog.tag_files.get(&import.info.id).cloned().unwrap_or_default();
+        }
         Ok(Self { object_id, catalog, imports })
     }
 

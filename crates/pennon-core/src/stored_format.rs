@@ -18,6 +18,7 @@ pub enum FormatVersion {
     V2 = 2,
     V3 = 3,
     V4 = 4,
+    V5 = 5,
 }
 
 thread_local! {
@@ -35,11 +36,11 @@ impl Drop for VersionGuard {
 }
 
 impl FormatVersion {
-    pub const CURRENT: Self = Self::V4;
+    pub const CURRENT: Self = Self::V5;
 
     /// `subject` names the versioned value in the error.
     pub fn parse_version(subject: &str, number: u8) -> Result<Self> {
-        [Self::V1, Self::V2, Self::V3, Self::V4]
+        [Self::V1, Self::V2, Self::V3, Self::V4, Self::V5]
             .into_iter()
             .find(|version| *version as u8 == number)
             .ok_or_else(|| {
@@ -86,6 +87,13 @@ pub fn added_in_version_4<'de, D: Deserializer<'de>, T: Deserialize<'de> + Defau
     deserializer: D,
 ) -> Result<T, D::Error> {
     deserialize_added_field(FormatVersion::V4, deserializer)
+}
+
+/// Deserializes a field that versions 1 to 4 lack. In their values it has its default.
+pub fn added_in_version_5<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
+    deserializer: D,
+) -> Result<T, D::Error> {
+    deserialize_added_field(FormatVersion::V5, deserializer)
 }
 
 fn deserialize_added_field<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(

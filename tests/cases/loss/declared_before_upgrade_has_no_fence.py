@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A table that 16d2364 declared gets no placeholder after the upgrade, so a commit straight in its
 directory forks it. The case empties the directory while the cache node is stopped, as 16d2364 left it.
 The control keeps the placeholder.

@@ -1,13 +1,11 @@
-# expected-failure: strict
 """A deregistration writes its tags and fails, the catalog is restored, and the table is dropped.
 The purge must leave it as registered, but deletes the moved tag and the backup of the deleted one:
 a restore loses `registered_tags` and `bucket_tags`, and the backup key holds the old table id.
 With --control there is no restore.
 """
 
-from support.deployment import poll_until
 from support.harness import IS_CONTROL, finish
-from support.registered_tags import count_objects, fail_deregistration, start_proxied_cluster
+from support.registered_tags import fail_deregistration, purge_table, start_proxied_cluster
 
 with start_proxied_cluster() as (cluster, proxy):
     tags = fail_deregistration(cluster, proxy)
@@ -15,8 +13,6 @@ with start_proxied_cluster() as (cluster, proxy):
         cluster.require_command("archive")
         cluster.recreate_cluster()
         cluster.require_command("restore")
-    cluster.post("table/t/drop").raise_for_status()
-    assert poll_until(lambda: not count_objects(cluster, "_refs/branches/"), 45), "no purge"
-    actual = {name: tag["version"] for name, tag in tags.list().items()}
+    actual = purge_table(cluster, tags)
     expected = {"deleted": 1, "moved": 1}
     finish(actual == expected, expected, actual)

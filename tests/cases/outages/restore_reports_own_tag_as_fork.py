@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A deregistration writes its tags and fails, the catalog is restored, and a tag is
 deleted through Pennon. The restore lost `bucket_tags`, so that tag file counts as a fork: export,
 cleanup and deregistration stop. With --control there is no restore.

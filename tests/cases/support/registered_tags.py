@@ -5,7 +5,7 @@ import threading
 
 import lance
 import pyarrow as pa
-from support.deployment import Deployment, create_s3_client
+from support.deployment import Deployment, create_s3_client, poll_until
 from support.store_proxies import HandlerProxy, ProxyHandler
 
 URI = "s3://pennon/old/t"
@@ -45,7 +45,7 @@ def count_objects(cluster, prefix):
     )["KeyCount"]
 
 
-def fail_deregistration(cluster, proxy):
+def fail_deregistration(cluster, proxy, prepare=lambda: None):
     """Deletes, moves and creates a tag, and fails a deregistration once it has written them."""
     options = cluster.get_storage_options()
     tags = lance.write_dataset(pa.table({"id": [0]}), URI, storage_options=options).tags
@@ -56,6 +56,7 @@ def fail_deregistration(cluster, proxy):
     cluster.post("table/t/tags/delete", {"tag": "deleted"}).raise_for_status()
     cluster.post("table/t/tags/update", {"tag": "moved", "version": version}).raise_for_status()
     cluster.post("table/t/tags/create", {"tag": "new", "version": version}).raise_for_status()
+    prepare()
     refuse_requests(
         proxy,
         lambda handler: (
@@ -65,3 +66,10 @@ def fail_deregistration(cluster, proxy):
     assert cluster.post("table/t/deregister").status_code == 500
     refuse_requests(proxy, lambda handler: False)
     return tags
+
+
+def purge_table(cluster, tags):
+    """Drops the table, and returns the version of each tag that the purge leaves."""
+    cluster.post("table/t/drop").raise_for_status()
+    assert poll_until(lambda: not count_objects(cluster, "_refs/branches/"), 45), "no purge"
+    return {name: tag["version"] for name, tag in tags.list().items()}

@@ -10,7 +10,8 @@ use super::{
     ARCHIVE_PREFIX, Trailer, decode_block, format::FOOTER_BYTES, format_object_key, parse_object_id,
 };
 use crate::state::{
-    DeregisteredTable, DroppedTable, FormerHeads, Retention, TableArchive, compute_table_id_range,
+    DeregisteredTable, DroppedTable, FormerHeads, Retention, TableArchive, TagFiles,
+    compute_table_id_range,
 };
 
 #[derive(Default)]
@@ -18,6 +19,7 @@ pub(crate) struct ArchivedCatalog {
     pub metadata: ClusterMetadata,
     pub metadata_version: u64,
     pub retentions: OrdMap<TableId, Retention>,
+    pub tag_files: OrdMap<TableId, TagFiles>,
     pub tables: OrdMap<TableId, TableArchive>,
     pub dropped_tables: Vec<DroppedTable>,
     pub deregistered_tables: Vec<DeregisteredTable>,
@@ -75,6 +77,7 @@ pub(crate) async fn load_catalog(store: &Store, object_id: u64) -> Result<Archiv
         if let Some((metadata, retentions)) = trailer.metadata {
             (catalog.metadata, catalog.retentions) = (metadata, retentions);
             catalog.dropped_tables = trailer.dropped_tables;
+            catalog.tag_files = trailer.tag_files;
         }
         catalog.owned_since_ms = match trailer.owned_since_ms {
             0 => trailer.update.get_max_creation_time_ms(),

@@ -12,7 +12,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::state::{
     ArchiveUpdate, DeregisteredTable, DroppedTable, FormerHeads, Retention, TableArchive,
-    TableUpdate,
+    TableUpdate, TagFiles,
 };
 
 pub(crate) const ARCHIVE_PREFIX: &str = "_pennon/archive/";
@@ -45,6 +45,9 @@ pub(crate) struct Trailer {
     /// Present with a directory, and when it has changed.
     #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_4")]
     pub former_heads: Option<FormerHeads>,
+    /// Valid with `metadata`.
+    #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_5")]
+    pub tag_files: OrdMap<TableId, TagFiles>,
 }
 
 pub(crate) fn format_object_key(object_id: u64) -> String {

@@ -5,13 +5,23 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use pennon_core::{
     Result, Version,
-    cleanup_guard::{TAG_MARK_FIELD, format_tag_backup_key},
+    cleanup_guard::{TAG_MARK_FIELD, format_guard_prefix, format_tag_backup_key, parse_guard_key},
 };
 use pennon_store::Priority;
 use serde_json::{Map, Value};
 
 use super::{Cleaner, fences::list_manifests};
 use crate::{leader_handle::run_all, ownership::claim_bucket, state::RemovedTable};
+
+type Fields = Map<String, Value>;
+
+fn parse_fields(file: Bytes) -> Option<Fields> {
+    serde_json::from_slice(&file).ok()
+}
+
+fn encode_fields(fields: Fields) -> Bytes {
+    Value::Object(fields).to_string().into()
+}
 
 impl Cleaner<'_> {
     /// Undoes a failed deregistration's changes of the registered tags, and cancels its requests
@@ -33,28 +43,52 @@ impl Cleaner<'_> {
             return Ok(BTreeSet::new());
         }
         let manifests = &list_manifests(store, location, priority).await?;
+        // Each restore gives the table a new id. A lower id than its first is that of an earlier table.
+        let guard_objects = store.list(&format_guard_prefix(location), priority).await?;
+        let backup_ids = guard_objects.iter().filter_map(|it| parse_guard_key(location, &it.key));
+        let backup_ids = &BTreeSet::from_iter(
+            backup_ids.filter(|id| (table.get_first_table_id()..=table_id).contains(id)),
+        );
         let format_key = |name: &String| format!("{prefix}{name}.json");
         let mut updates = Vec::new();
         for (name, &version) in &table.registered_tags {
+            let Some((_, manifest)) = manifests.iter().find(|(it, _)| *it == Some(version)) else {
+                continue;
+            };
             updates.push(async move {
-                let backup_key = format_tag_backup_key(location, table_id, name);
-                let backup = store.get_if_present(&backup_key, priority).await?;
-                let restore_file = |file: Option<Bytes>| {
-                    let (_, manifest) = manifests.iter().find(|(it, _)| *it == Some(version))?;
-                    let mut fields: Map<String, Value> =
-                        serde_json::from_slice(file.as_ref().or(backup.as_ref())?).ok()?;
+                let mut backup = None;
+                for &id in backup_ids {
+                    if backup.is_none() {
+                        let key = format_tag_backup_key(location, id, name);
+                        backup = store.get_if_present(&key, priority).await?;
+                    }
+                }
+                let restore_fields = |mut fields: Fields| {
                     let stored_version = Version(fields.get("version")?.as_u64()?);
-                    let is_moved = stored_version != version
-                        && table.bucket_tags.contains(&(name.clone(), stored_version));
-                    if is_moved {
+                    if stored_version != version
+                        && table.bucket_tags.contains(&(name.clone(), stored_version))
+                    {
                         fields.insert("version".into(), version.0.into());
                         fields.insert("manifestSize".into(), manifest.size_bytes.into());
                     }
-                    let is_marked = fields.remove(TAG_MARK_FIELD).is_some();
-                    (is_moved || is_marked || file.is_none())
-                        .then(|| Value::Object(fields).to_string().into())
+                    fields.remove(TAG_MARK_FIELD);
+                    Some(fields)
                 };
-                store.update_object(&format_key(name), priority, restore_file).await
+                let (key, backup_fields) = (format_key(name), backup.and_then(parse_fields));
+                // A late PUT could create a tag that Lance has deleted since.
+                if let Some(fields) = backup_fields.clone().and_then(restore_fields)
+                    && store.get_if_present(&key, priority).await?.is_none()
+                {
+                    return store.create_object_once(&key, encode_fields(fields), priority).await;
+                }
+                let restore_file = |file: Option<Bytes>| {
+                    let stored_fields = parse_fields(file?)?;
+                    // A deregistration that created the file again wrote only the required fields.
+                    let mut fields = backup_fields.clone().unwrap_or_default();
+                    fields.extend(stored_fields.clone());
+                    restore_fields(fields).filter(|it| *it != stored_fields).map(encode_fields)
+                };
+                store.update_object(&key, priority, restore_file).await
             });
         }
         run_all(updates).await?;

@@ -54,9 +54,9 @@ impl Cleaner<'_> {
                 return Ok(());
             }
         } else {
+            // The PUT of a guard or a placeholder may have arrived since the table was unfenced.
+            self.unfenced_table_ids.lock().remove(&table_id);
             self.unfence_table(table_id, removed).await?;
-            // The PUT of one may have arrived since the table was unfenced.
-            self.delete_cleanup_guards(table_id, &removed.location).await?;
         }
         self.leader.sequencer.submit_record(Record::ForgetRemovedTable(table_id)).await.map(drop)
     }

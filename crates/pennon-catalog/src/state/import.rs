@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     CatalogState, DeregisteredTable, DroppedTable, FormerHeads, Pin, RemovedTable, Retention,
-    TableArchive, TableRecord,
+    TableArchive, TableRecord, TagFiles,
 };
 use crate::ownership::needs_ownership_lease;
 
@@ -23,12 +23,14 @@ pub(crate) struct TableImport {
     pub pins: Vec<Pin>,
     #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_2")]
     pub dropped_table: Option<DroppedTable>,
+    #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_5")]
+    pub tag_files: TagFiles,
 }
 
 impl TableImport {
     /// A table with no version.
     pub fn new_empty(info: &TableInfo, retention: Retention) -> Self {
-        let (archive, pins, dropped_table) = Default::default();
+        let (archive, pins, dropped_table, tag_files) = Default::default();
         Self {
             info: info.clone(),
             head: TableState::new_uncommitted(info.id),
@@ -36,6 +38,7 @@ impl TableImport {
             archive,
             pins,
             dropped_table,
+            tag_files,
         }
     }
 }
@@ -169,6 +172,7 @@ impl CatalogState {
         let head = TableState { table_id: id, ..import.head };
         let mut table = TableRecord::new(head, import.retention, self.floors.clock_ms);
         table.archive = import.archive;
+        table.import_tag_files(import.tag_files);
         table.pins = import.pins.into_iter().map(|pin| (pin.info.version, pin)).collect();
         self.archive.needs_directory = true;
         if !self.is_replaying_version_1() && self.is_replaying_version_3() {

@@ -37,6 +37,10 @@ impl CatalogState {
             self.reset_retention_origins();
             self.migrate_from_version_3();
         }
+        if previous_version < FormatVersion::V5 && !self.is_replaying_version_4() {
+            // The next archive object then holds the tag files.
+            self.archive.needs_directory = true;
+        }
     }
 
     fn migrate_from_version_3(&mut self) {
@@ -59,6 +63,11 @@ impl CatalogState {
     /// Whether the records being applied were logged in format version 1, 2 or 3.
     pub fn is_replaying_version_3(&self) -> bool {
         self.log_format_version < FormatVersion::V4
+    }
+
+    /// Whether the records being applied were logged in a format version up to 4.
+    pub fn is_replaying_version_4(&self) -> bool {
+        self.log_format_version < FormatVersion::V5
     }
 }
 

@@ -28,6 +28,7 @@ mod removal;
 mod staging;
 mod stored_object;
 mod table;
+mod tag_files;
 mod version_1_cleanup;
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
@@ -61,6 +62,7 @@ pub(crate) use self::{
     removal::{DeregisteredTable, DroppedTable, RemovedTable},
     stored_object::{StoredObject, has_unknown_deletion_file, iter_objects, list_objects},
     table::{MAX_LARGE_DELTA_BYTES, Pin, Retention, TableRecord},
+    tag_files::TagFiles,
 };
 
 /// Leaves room for a million table ids for each second between the creation of two clusters.

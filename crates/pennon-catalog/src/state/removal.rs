@@ -149,7 +149,12 @@ impl CatalogState {
         if let Some(lease_id) = table.find_deregistration_lease() {
             table.leases.remove(&lease_id);
         }
-        self.update_table_info(table_id, |info| info.is_compaction_paused = true);
+        let info = self.get_table_info(table_id)?;
+        // The archive must learn of `bucket_tags`, also if compaction is already paused.
+        if !info.is_compaction_paused || !self.is_replaying_version_4() {
+            let info = TableInfo { is_compaction_paused: true, ..TableInfo::clone(info) };
+            self.change_metadata(MetadataChange::Table(table_id, Some(info.into())));
+        }
         Ok(())
     }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use imbl::{OrdMap, OrdSet};
 use pennon_core::{
-    Delta, FileLocation, FragmentId, LeaseId, Operation, Result, TableHistory, TableInfo,
+    Delta, FileLocation, FragmentId, LeaseId, Operation, Result, TableHistory, TableId, TableInfo,
     TableState, Version,
     stored_format::{added_in_version_2, added_in_version_3},
 };
@@ -199,7 +199,7 @@ pub(crate) struct TableRecord {
     /// have changed.
     #[serde(deserialize_with = "added_in_version_3")]
     pub bucket_tags: OrdSet<(String, Version)>,
-    /// Whether `bucket_tags` includes the tags of the registration. A restore loses them.
+    /// Whether `bucket_tags` includes the tags of the registration. An archive of format version 4 lacks them.
     #[serde(deserialize_with = "added_in_version_3")]
     pub has_registered_bucket_tags: bool,
     /// The sorted objects that are protected for each version and not yet part of `export`.
@@ -210,9 +210,12 @@ pub(crate) struct TableRecord {
     /// The pin of the newest truncated delta, so that a lease on an idle table needs no archive.
     #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_4")]
     truncated_pin: Option<Pin>,
-    /// The tags that the table was registered with. A restore loses them.
+    /// The tags that the table was registered with.
     #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_4")]
     pub registered_tags: OrdMap<String, Version>,
+    /// Set by a restore. The key of a tag's backup holds this id or a later one.
+    #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_5")]
+    pub(super) first_table_id: Option<TableId>,
 }
 
 impl TableRecord {
@@ -235,6 +238,7 @@ impl TableRecord {
             protected_objects: OrdMap::new(),
             late_requests: LateRequests::None,
             truncated_pin: None,
+            first_table_id: None,
         }
     }
 

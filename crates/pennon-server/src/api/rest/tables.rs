@@ -49,7 +49,7 @@ pub(super) async fn declare_table(
         None => call.execute_command(command).await,
     };
     let info = result?.into_table()?;
-    export::fence_declared_table(&call.services.registrar.exporter, &info).await;
+    export::fence_declared_table(call.services.registrar.exporter.clone(), info.clone()).await;
     Ok(build_table_reply(
         &info,
         DeclareTableResponse {

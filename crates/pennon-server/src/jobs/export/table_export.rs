@@ -87,20 +87,32 @@ pub(super) async fn export_archived_version(
     result
 }
 
-/// Occupies the key of version 1 until [`fence_new_table`] replaces it. A late PUT finds that export.
-pub async fn fence_declared_table(exporter: &Exporter, info: &TableInfo) {
-    let Exporter { store, runtime, interval, .. } = exporter;
-    let directory = Directory::new_empty(store, &runtime.memory, &info.location, Priority::Demand);
-    let put_placeholder = move || {
-        let (store, key) = (directory.store.clone(), directory.format_manifest_key(Version::FIRST));
-        async move {
-            match store.put_if_absent(&key, generate_placeholder_fence()?, Priority::Demand).await {
-                Err(error) if error.kind == ErrorKind::AlreadyExists => Ok(()),
-                result => result,
-            }
-        }
+pub async fn fence_declared_table(exporter: Arc<Exporter>, info: Arc<TableInfo>) {
+    let (table_id, interval) = (info.id, exporter.interval);
+    let put = move || {
+        let (exporter, info) = (exporter.clone(), info.clone());
+        async move { put_placeholder(&exporter, &info, Priority::Demand).await }
     };
-    write_fence(info.id, *interval, put_placeholder).await
+    write_fence(table_id, interval, put).await
+}
+
+/// Occupies the key of version 1 until [`fence_new_table`] replaces it. A late PUT finds that export.
+async fn put_placeholder(exporter: &Exporter, info: &TableInfo, priority: Priority) -> Result<()> {
+    let Exporter { store, runtime, cluster, .. } = exporter;
+    let directory = Directory::new_empty(store, &runtime.memory, &info.location, priority);
+    let (key, placeholder) =
+        (directory.format_manifest_key(Version::FIRST), generate_placeholder_fence()?);
+    match store.put_if_absent(&key, placeholder.clone(), priority).await {
+        Err(error) if error.kind == ErrorKind::AlreadyExists => return Ok(()),
+        result => result?,
+    }
+    match cluster.catalog.get_table_status(info.id).await {
+        // A deregistration may have looked for the placeholder before this PUT.
+        Err(error) if error.kind == ErrorKind::TableNotFound => {
+            store.delete_if_matching(&key, priority, |file| *file == placeholder).await
+        }
+        result => result.map(drop),
+    }
 }
 
 /// Exports version 1 of a new table at once, as its fence.
@@ -233,7 +245,13 @@ impl<'a> TableExport<'a> {
     /// For a table of an earlier release.
     async fn fence_directory(&mut self, exported_version: Version) -> Result<()> {
         let directory = &mut self.writer.directory;
-        let Some(newest_version) = directory.get_newest_version() else { return Ok(()) };
+        let Some(newest_version) = directory.get_newest_version() else {
+            if self.status.version < Version::FIRST && !self.info.name.is_staged() {
+                directory.request_count += 1;
+                put_placeholder(self.exporter, &self.info, directory.priority).await?;
+            }
+            return Ok(());
+        };
         if exported_version != self.status.version || newest_version < exported_version {
             return Ok(());
         }

@@ -50,7 +50,7 @@ impl Directory {
         self.store.replace(&key, encode_fields(fields), self.priority).await
     }
 
-    /// Keeps a backup of each file. If the deregistration fails, a drop must leave the table as it was registered.
+    /// Keeps the first backup of each file. If the deregistration fails, a drop must leave the table as it was registered.
     pub(super) async fn delete_tags(
         &self,
         table_id: TableId,
@@ -64,7 +64,7 @@ impl Directory {
                 continue;
             };
             let backup_key = format_tag_backup_key(&self.location, table_id, &name);
-            self.store.replace(&backup_key, file, self.priority).await?;
+            self.store.create_missing_object(&backup_key, file, self.priority).await?;
             let mark = self.mark_tag(&key).await?;
             let is_marked = |file: &Bytes| parse_fields(file).get(TAG_MARK_FIELD) == Some(&mark);
             self.store.delete_if_matching(&key, self.priority, is_marked).await?;

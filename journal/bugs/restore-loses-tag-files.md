@@ -1,0 +1,32 @@
+# A restore lost the record of a table's tag files
+
+**Found by:** a model testing the fix of [a failed deregistration's tags](failed-deregistration-leaves-tags.md).
+
+**Symptom:** After a failed deregistration and a restore, a purge left the directory without registered tags, and the
+deletion of a tag caused a false fork.
+
+**Cause:** The archive lacked `registered_tags` and `bucket_tags`, and the key of a tag's backup holds the old table id.
+
+**Fix:** Catalog format 5 archives both, with the table's first id, and the purge looks for backups from that id on. A freeze always
+advances the metadata version: beside a compaction lease it did not, so the archive would have missed it. An archive of
+format 4 or earlier still lacks the record.
+
+The rest of the catalog's state was checked by reading:
+
+| State | After a restore |
+|---|---|
+| Namespaces, keys, table infos, retentions, archived versions, dropped and deregistered tables, former heads | Kept |
+| Late requests of a failed deregistration | Were lost, and are now kept. They delay an attempt after a change of tags |
+| Pins, sizes | Rebuilt from the tags and the head |
+| Outcomes and renewals | Their ids are below the new transaction floor |
+| The conflict window, the last backfill, deleted file names | They concern requests and caches of the old table id |
+| Former names | Every name counts as reused |
+| Garbage lists, deletion marks, the lag of shared objects | Cleanup waits until the imported versions have expired, and finds the files as orphans |
+| The export and protected objects | Cleanup [keeps the newest manifest's files](restore-unprotects-export.md), and manifests of retained versions |
+| Leases | They end, as documented |
+| Cache nodes, placements | The nodes register again |
+| Staged tables, and dropped ones without a version | No client saw their rows. Their files stay in the bucket |
+
+**Tests:** `restore_loses_registered_tags`, `second_restore_loses_registered_tags` and `restore_reports_own_tag_as_fork`.
+
+**Cost:** A new format version. An archive object that holds metadata also lists those tags.
