@@ -6,8 +6,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Change, DataFile, DeletedRow, Fragment, FragmentId, KeyList, RowIdSequence, TableDefinition,
-    TableId, TransactionId, Version,
+    Change, DataFile, DeletedRow, Fragment, FragmentId, KeyList, RowId, RowIdSequence,
+    TableDefinition, TableId, TransactionId, Version,
 };
 
 /// A data file that becomes one fragment.
@@ -32,6 +32,10 @@ pub struct WriteIntent {
     /// Sorted by that index.
     pub replaced_rows: Vec<(u32, DeletedRow)>,
     pub deleted_rows: Vec<DeletedRow>,
+    /// The row ids that a delete names and that were not live. They count as written.
+    pub absent_row_ids: Vec<RowId>,
+    /// The table's `next_row_id` at `resolved_version`, if there are `absent_row_ids`.
+    pub resolved_next_row_id: u64,
     /// As [`Change::written_keys`].
     pub written_keys: KeyList,
     /// For a write that may omit columns, the catalog time at which it started. It conflicts with

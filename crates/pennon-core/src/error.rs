@@ -108,6 +108,20 @@ impl Error {
     pub fn from_conflict(conflict: Conflict, message: impl Into<String>) -> Self {
         Self { conflict: Some(Box::new(conflict)), ..Self::new(ErrorKind::Conflict, message) }
     }
+
+    /// The conflict of a delete by row id with the commit that inserted the row.
+    pub fn from_inserted_row(
+        winning_version: Version,
+        row_id: RowId,
+        base_version: Version,
+    ) -> Self {
+        Self::from_conflict(
+            Conflict { winning_version, key: None, row_id: Some(row_id) },
+            format!(
+                "version {winning_version} inserted row {row_id} after base version {base_version}"
+            ),
+        )
+    }
 }
 
 /// Builds an [`Error`]: `error!(TableNotFound, "table {name} does not exist")`.

@@ -129,6 +129,7 @@ fn resolve_write(history: &TableHistory, write: &WriteIntent) -> Result<(Operati
     rows.extend(&write.deleted_rows);
     let base_version = write.base_version.min(write.resolved_version);
     history.check_conflicts(base_version, &write.written_keys, &write.list_row_ids())?;
+    check_absent_rows(history, write)?;
     if !write.fragments.is_empty() && write.schema_hash != head.definition.schema_hash {
         let message = format!("the schema changed after base version {base_version}");
         return Err(build_conflict(head.version, message));
@@ -145,6 +146,28 @@ fn resolve_write(history: &TableHistory, write: &WriteIntent) -> Result<(Operati
     change.deleted_rows = rows;
     change.transaction_properties = write.transaction_properties.clone();
     Ok((operation, change))
+}
+
+/// Fails if a commit after `resolved_version` inserted one of `absent_row_ids`. An insertion does not
+/// list its row ids, so [`TableHistory::check_conflicts`] does not find it.
+fn check_absent_rows(history: &TableHistory, write: &WriteIntent) -> Result<()> {
+    let head = history.get_head();
+    let is_inserted = |row_id: &RowId| match head.definition.has_stable_row_ids {
+        true => (write.resolved_next_row_id..head.next_row_id).contains(&row_id.0),
+        false => {
+            let row = DeletedRow { row_id: *row_id, address: RowAddress::from(*row_id) };
+            head.fragments.get(&row.address.fragment_id).is_some_and(|it| row.is_live_in(it))
+        }
+    };
+    let Some(row_id) = write.absent_row_ids.iter().copied().find(is_inserted) else {
+        return Ok(());
+    };
+    let has_row = |state: &FragmentState| state.fragment.row_ids.find_offset(row_id).is_some();
+    let winning_version = history
+        .iter_deltas_after(write.resolved_version)
+        .find(|delta| delta.change.added_fragments.iter().any(has_row))
+        .map_or(head.version, |delta| delta.version);
+    Err(Error::from_inserted_row(winning_version, row_id, write.base_version))
 }
 
 /// Moves addresses of `resolved_version` to where compactions and renumberings have since put the
@@ -204,10 +227,10 @@ fn move_rows<'a>(
 }
 
 impl WriteIntent {
-    /// The row ids that the write replaces or deletes.
+    /// The row ids that the write replaces, deletes or expects to be absent.
     pub fn list_row_ids(&self) -> Vec<RowId> {
         let rows = self.replaced_rows.iter().map(|(_, row)| row).chain(&self.deleted_rows);
-        rows.map(|row| row.row_id).collect()
+        rows.map(|row| row.row_id).chain(self.absent_row_ids.iter().copied()).collect()
     }
 
     /// Makes `version` the oldest one that the write depends on. No commit up to it may conflict with

@@ -257,6 +257,48 @@ proptest! {
 }
 
 #[test]
+fn delete_of_an_absent_row_id_conflicts_with_the_commit_that_makes_it_live() {
+    for has_stable_row_ids in [true, false] {
+        let mut harness = Harness::new();
+        let mut definition = (*harness.history.get_head().definition).clone();
+        definition.has_stable_row_ids = has_stable_row_ids;
+        let rewrite_table = |harness: &mut Harness| {
+            let head = harness.history.get_head();
+            let change = Change {
+                definition: Some(Arc::new(definition.clone())),
+                next_fragment_id: head.next_fragment_id,
+                next_row_id: head.next_row_id,
+                ..Change::default()
+            };
+            let (parent_version, transaction) = (head.version, Bytes::new());
+            let intent = Intent::Lance { parent_version, change, transaction, is_row_level: false };
+            harness.commit(intent, &[]).unwrap().version
+        };
+        rewrite_table(&mut harness);
+        let base = harness.get_state(0);
+        let delete_row = |harness: &mut Harness, row_id| {
+            let write = WriteIntent {
+                base_version: base.version,
+                resolved_version: base.version,
+                absent_row_ids: vec![row_id],
+                resolved_next_row_id: base.next_row_id,
+                ..WriteIntent::default()
+            };
+            let result = harness.commit(Intent::Write(write), &[]);
+            result.err().map(|error| error.conflict.unwrap().winning_version)
+        };
+        let append = harness.write(&[1], false, 0).unwrap();
+        harness.write(&[2], false, 0).unwrap();
+        let (inserted_id, unused_id) = (append.row_ids.iter().next().unwrap(), RowId(99));
+
+        assert_eq!(delete_row(&mut harness, inserted_id), Some(append.version));
+        assert_eq!(delete_row(&mut harness, unused_id), None);
+        let rewrite_version = rewrite_table(&mut harness);
+        assert_eq!(delete_row(&mut harness, unused_id), Some(rewrite_version));
+    }
+}
+
+#[test]
 fn indexes_that_a_renumbering_of_format_version_2_kept_are_dropped_once() {
     let mut harness = Harness::new();
     harness.exhaust_fragment_ids();

@@ -88,6 +88,8 @@ impl ModelTable {
                 .collect(),
             deleted_rows: deleted_keys.iter().filter_map(resolve_key).collect(),
             written_keys: encode_keys(keys.iter().chain(listed_keys).copied()),
+            absent_row_ids: Vec::new(),
+            resolved_next_row_id: 0,
             omits_columns_since_ms: None,
             transaction_properties: Default::default(),
         }));
@@ -126,6 +128,8 @@ impl ModelTable {
             replaced_rows: vec![(0, DeletedRow { row_id, address })],
             deleted_rows: Vec::new(),
             written_keys: encode_keys([key]),
+            absent_row_ids: Vec::new(),
+            resolved_next_row_id: 0,
             omits_columns_since_ms: None,
             transaction_properties: Default::default(),
         }));

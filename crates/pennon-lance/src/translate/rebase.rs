@@ -125,7 +125,7 @@ pub async fn translate_row_transaction(
         deleted_rows: deleted_rows.iter().filter(is_unreplaced).copied().collect(),
         written_keys,
         transaction_properties: transaction.properties.clone(),
-        omits_columns_since_ms: None,
+        ..WriteIntent::default()
     };
     deleted_rows.sort_unstable_by_key(|row| row.row_id);
     let released_rows = ReleasedRows::Listed(deleted_rows);

@@ -355,8 +355,13 @@ impl<'a> Write<'a> {
                     "the table's primary key changed during the write"
                 ));
             }
+            if let RowSelector::RowIds(row_ids) = &lookup {
+                let absent_rows = row_ids.iter().zip(&live_rows).filter(|(_, row)| row.is_none());
+                write.absent_row_ids.extend(absent_rows.map(|(row_id, _)| *row_id));
+            }
             let removed_row_count = write.replaced_rows.len()
                 + write.deleted_rows.len()
+                + write.absent_row_ids.len()
                 + live_rows.iter().flatten().count();
             memory.require_commit(key_size.estimate_commit_bytes(removed_row_count))?;
             let indexes = (lookup_index * lookup_row_count) as u32..;
@@ -384,7 +389,9 @@ impl<'a> Write<'a> {
                 _ => write.deleted_rows.extend(live_rows.map(|(_, row)| row)),
             }
         }
-        if let (RowSelector::RowIds(_), Some(column)) = (rows, &schemas.definition.primary_key) {
+        if let (RowSelector::RowIds(row_ids), Some(column)) =
+            (rows, &schemas.definition.primary_key)
+        {
             // The leader rejects the write if one of the rows has been deleted since its lookup.
             let rows = &write.deleted_rows;
             let is_bulk = rows.len() >= MIN_BULK_ROW_COUNT;
@@ -395,15 +402,15 @@ impl<'a> Write<'a> {
             let mut reads = stream::iter(reads).buffered(KEY_READ_CONCURRENCY).boxed();
             while let Some(keys) = reads.try_next().await? {
                 key_size.add(KeyListSize::measure(&keys))?;
-                memory.require_commit(key_size.estimate_commit_bytes(rows.len()))?;
+                memory.require_commit(key_size.estimate_commit_bytes(row_ids.len()))?;
                 write.written_keys.append_keys(&keys);
             }
         }
         match rows {
             RowSelector::Keys(keys) => write.written_keys = keys.clone(),
-            // The intent omits rows that were deleted after the base version.
-            RowSelector::RowIds(row_ids) if write.deleted_rows.len() < row_ids.len() => {
-                self.check_conflicts(&KeyList::default(), row_ids).await?
+            RowSelector::RowIds(_) if !write.absent_row_ids.is_empty() => {
+                write.resolved_next_row_id =
+                    self.get_read_state(write.resolved_version)?.next_row_id;
             }
             RowSelector::RowIds(_) => {}
         }

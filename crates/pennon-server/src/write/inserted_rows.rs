@@ -3,9 +3,7 @@
 //! The catalog finds it through the row's primary key, so a table without one needs this check. A
 //! row's origin never changes, so no later commit can invalidate the result.
 
-use pennon_core::{
-    Conflict, DeletedRow, Error, ErrorKind, Result, RowId, TableState, Version, error,
-};
+use pennon_core::{DeletedRow, Error, ErrorKind, Result, RowId, TableState, Version, error};
 
 use super::commit::Write;
 
@@ -15,22 +13,24 @@ impl Write<'_> {
         let Some(base_version) = self.options.base_version.filter(|base| *base < version) else {
             return Ok(());
         };
-        let state = self.table.get_history().get_state(version).ok_or_else(|| {
-            error!(Unavailable, "version {version} expired while the write read it")
-        })?;
+        let state = self.get_read_state(version)?;
         let insertion = match state.definition.has_stable_row_ids {
             true => find_newest_row(&state, rows),
             false => self.search_newest_fragment(base_version, version, rows).await?,
         };
         match insertion.filter(|(version, _)| *version > base_version) {
             None => Ok(()),
-            Some((winning_version, row_id)) => Err(Error::from_conflict(
-                Conflict { winning_version, key: None, row_id: Some(row_id) },
-                format!(
-                    "version {winning_version} inserted row {row_id} after base version {base_version}"
-                ),
-            )),
+            Some((winning_version, row_id)) => {
+                Err(Error::from_inserted_row(winning_version, row_id, base_version))
+            }
         }
+    }
+
+    /// The state in which the write looked up rows.
+    pub fn get_read_state(&self, version: Version) -> Result<TableState> {
+        let state = self.table.get_history().get_state(version);
+        state
+            .ok_or_else(|| error!(Unavailable, "version {version} expired while the write read it"))
     }
 
     /// Without stable row ids a row is as old as its fragment, and fragment ids grow.
