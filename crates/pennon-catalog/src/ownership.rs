@@ -6,14 +6,15 @@
 
 use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
-use pennon_core::{ErrorKind, Result, ensure, error};
+use bytes::Bytes;
+use pennon_core::{ErrorKind, Result, ensure, error, stored_format::FormatVersion};
 use pennon_proto::catalog::Command;
 use pennon_store::{OWNER_KEY, Priority};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
 use crate::{
-    archive::{decode_block, encode_block, format_object_key},
+    archive::{decode_block, encode_versioned_block, format_object_key},
     config::DEFAULT_OWNERSHIP_LEASE_MS,
     context::Context,
     leader_handle::LeaderHandle,
@@ -30,6 +31,11 @@ struct Marker {
 }
 
 impl Marker {
+    /// In the first format version, so that a running cluster of any release sees its replacement.
+    fn encode(self) -> Bytes {
+        encode_versioned_block(FormatVersion::V1, &self)
+    }
+
     fn decode(bytes: &[u8]) -> Result<Self> {
         // The first release stored only the id.
         let convert_id = |cluster_id| Self {
@@ -109,7 +115,7 @@ pub(crate) async fn claim_bucket(leader: &LeaderHandle) -> Result<()> {
             "{} does not hold this cluster's tables",
             context.store.describe_bucket()
         );
-        let marker = encode_block(&prepare_marker(leader, 0).await?);
+        let marker = prepare_marker(leader, 0).await?.encode();
         match context.store.put_if_absent(OWNER_KEY, marker, Priority::Demand).await {
             Err(error) if error.kind != ErrorKind::AlreadyExists => return Err(error),
             _ => ownership = read_ownership(context).await?,
@@ -152,7 +158,7 @@ pub(crate) async fn take_over_bucket(leader: &LeaderHandle) -> Result<()> {
             let previous_lease_ms =
                 previous.map_or(context.config.ownership_lease_ms, Marker::get_longest_lease_ms);
             let marker = prepare_marker(leader, previous_lease_ms).await?;
-            context.store.put(OWNER_KEY, encode_block(&marker), Priority::Demand).await?;
+            context.store.put(OWNER_KEY, marker.encode(), Priority::Demand).await?;
             marker
         }
     };
@@ -178,7 +184,7 @@ mod tests {
 
     #[test]
     fn marker_of_the_first_release_has_the_default_lease() {
-        let marker = Marker::decode(&encode_block(&u64::MAX)).unwrap();
+        let marker = Marker::decode(&encode_versioned_block(FormatVersion::V1, &u64::MAX)).unwrap();
         assert_eq!((marker.cluster_id, marker.lease_ms), (u64::MAX, DEFAULT_OWNERSHIP_LEASE_MS));
     }
 }

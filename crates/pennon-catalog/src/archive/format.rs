@@ -18,7 +18,6 @@ use crate::state::{
 pub(crate) const ARCHIVE_PREFIX: &str = "_pennon/archive/";
 pub(crate) const FOOTER_BYTES: u64 = 8;
 const MAGIC: [u8; 4] = *b"PNAR";
-const FORMAT_VERSION: u8 = FormatVersion::CURRENT as u8;
 const HEADER_BYTES: usize = 13;
 
 /// What a restore needs from an object.
@@ -59,7 +58,12 @@ pub(crate) fn parse_object_id(key: &str) -> Option<u64> {
 }
 
 pub(crate) fn encode_block(value: &impl Serialize) -> Bytes {
-    let header = [&MAGIC[..], &[FORMAT_VERSION], &[0; 8]].concat();
+    encode_versioned_block(FormatVersion::CURRENT, value)
+}
+
+/// The encoding of `value` must not have changed since `version`.
+pub(crate) fn encode_versioned_block(version: FormatVersion, value: &impl Serialize) -> Bytes {
+    let header = [&MAGIC[..], &[version as u8], &[0; 8]].concat();
     let mut block = postcard::to_extend(value, header).expect("an archive block is serializable");
     let checksum = xxh3_64(&block[HEADER_BYTES..]);
     block[HEADER_BYTES - 8..HEADER_BYTES].copy_from_slice(&checksum.to_le_bytes());
@@ -98,6 +102,8 @@ mod tests {
 
     use super::*;
     use crate::{archive::Checkpoint, state::GarbageEntry};
+
+    const FORMAT_VERSION: u8 = FormatVersion::CURRENT as u8;
 
     fn build_block() -> Vec<u8> {
         encode_block(&Checkpoint { state: TableState::new_uncommitted(TableId(7)), delta: None })

@@ -52,6 +52,21 @@ async fn interrupted_restore_refuses_changes_until_it_is_repeated() {
 }
 
 #[tokio::test]
+async fn restore_writes_an_owner_marker_that_every_release_reads() {
+    let earlier = Cluster::start(1).await;
+    Writer::connect(&earlier).await.create_table("t", None).await;
+    let (cluster, writer) = replace_cluster(earlier, 0).await;
+
+    assert_table_is_restored(&writer).await;
+
+    let marker = cluster.store.get(OWNER_KEY, Priority::Demand).await.unwrap();
+    assert_eq!(marker[..5], *b"PNAR\x01");
+    let (_, remaining_bytes) =
+        postcard::take_from_bytes::<[u64; 3]>(&marker[BLOCK_HEADER_BYTES..]).unwrap();
+    assert!(remaining_bytes.is_empty());
+}
+
+#[tokio::test]
 async fn restore_of_format_version_3_that_a_new_table_has_blocked_finishes_after_a_drop() {
     let earlier = Cluster::start(1).await;
     Writer::connect(&earlier).await.create_table("t", None).await;
