@@ -132,6 +132,7 @@ pub async fn set_draining(target: &Target, node_id: NodeId, is_draining: bool) -
         return Ok(());
     }
     let (deadline, mut last_count) = (tokio::time::Instant::now() + DRAIN_TIMEOUT, None);
+    let (options, mut is_blocked) = (target.build_options()?, false);
     while tokio::time::Instant::now() < deadline {
         let is_on_node = |table: &&TableSummary| {
             table.placement.shards.iter().flatten().any(|&id| id == node_id)
@@ -142,6 +143,17 @@ pub async fn set_draining(target: &Target, node_id: NodeId, is_draining: bool) -
         }
         if table_count == 0 {
             return Ok(());
+        }
+        if let Ok(status) = fetch_cluster_status(&target.url, &options).await {
+            let was_blocked = is_blocked;
+            is_blocked = (status.cache_nodes.iter())
+                .all(|node| node.id == node_id || node.is_draining || !node.is_reachable);
+            if is_blocked && !was_blocked {
+                eprintln!(
+                    "No other cache node is reachable and not draining, so the tables cannot move. \
+                     Start one, or run `pennon drain {node_id} --undo`."
+                );
+            }
         }
         tokio::time::sleep(DRAIN_POLL_INTERVAL).await;
     }
