@@ -12,7 +12,7 @@ Three checkers that share no code with the project record requests for 240 s und
 | | History | 311 to 313 | No violation in 71,417 writes and 126,517 reads |
 | 938673f | Promises | 321 to 323 | No violation in 100,986 writes and 301,310 reads |
 | | Edits | 321 to 323 | No violation in 77,865 writes and 130,987 reads |
-| | History | 321 to 323 | No violation in 84,820 writes and 149,813 reads. One restart of all nodes took 66 s, untraced |
+| | History | 321 to 323 | No violation in 84,820 writes and 149,813 reads. One restart of all nodes took 66 s, [probably for its readiness](bugs/new-tables-delay-readiness.md) |
 
 | Commit | Other checks | Result |
 |---|---|---|

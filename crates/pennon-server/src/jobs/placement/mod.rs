@@ -123,6 +123,8 @@ struct PlacementFollower {
     followed_epoch: Option<u64>,
     /// The tables that were placed on this node when it started.
     initial_table_ids: BTreeSet<TableId>,
+    /// The tables that were placed on any node then.
+    awaited_table_ids: BTreeSet<TableId>,
     /// When the node was last seen to be not yet warm.
     pending_at: Instant,
 }
@@ -136,6 +138,7 @@ pub async fn run(placer: Arc<Placer>) {
 async fn run_follower(placer: Arc<Placer>, warming_permits: Arc<WarmingPermits>) {
     let mut metadata = placer.cluster.catalog.watch_metadata();
     let initial_tables = list_placed_tables(&metadata.borrow(), placer.cluster.info.id);
+    let awaited_table_ids = metadata.borrow().placements.keys().copied().collect();
     let mut follower = PlacementFollower {
         placer,
         placed_tables: BTreeMap::new(),
@@ -149,6 +152,7 @@ async fn run_follower(placer: Arc<Placer>, warming_permits: Arc<WarmingPermits>)
         has_unreported_shards: false,
         followed_epoch: None,
         initial_table_ids: initial_tables.into_keys().collect(),
+        awaited_table_ids,
         pending_at: Instant::now(),
     };
     let mut report_timer = interval(REPORT_INTERVAL);
@@ -277,14 +281,16 @@ impl PlacementFollower {
     }
 
     /// Sets [`Placer::is_warm`] once the node serves the tables that it started with, and those that
-    /// it has been given to warm since.
+    /// it has been given to warm since. Newer tables do not count, as they may be created without end.
     fn check_warmth(&mut self, metadata: &ClusterMetadata) {
         if *self.placer.is_warm.borrow() {
             return;
         }
         let node_id = self.placer.cluster.info.id;
+        let get_awaited_placement =
+            |table_id: &TableId| metadata.placements.get(self.awaited_table_ids.get(table_id)?);
         let is_pending = |(table_id, table): (&TableId, &PlacedTable)| {
-            let is_warming = metadata.placements.get(table_id).is_some_and(|placement| {
+            let is_warming = get_awaited_placement(table_id).is_some_and(|placement| {
                 placement.warming_nodes.iter().any(|entry| entry.1 == node_id)
             });
             let is_cold =
@@ -295,7 +301,8 @@ impl PlacementFollower {
             self.pending_at = Instant::now();
             return;
         }
-        let mut shards = metadata.placements.values().flat_map(|placement| &placement.shards);
+        let placements = self.awaited_table_ids.iter().filter_map(get_awaited_placement);
+        let mut shards = placements.flat_map(|placement| &placement.shards);
         let may_get_copy = shards.any(|replicas| matches!(replicas[..], [id] if id != node_id));
         if !may_get_copy || self.pending_at.elapsed() >= ASSIGNMENT_DELAY {
             self.placer.is_warm.send_replace(true);
