@@ -11,4 +11,4 @@ transfers the leadership, as it does when no cache node reaches it. Half of that
 
 **Tests:** The case `leader_without_store_keeps_role`.
 
-**Cost:** One more request type between voters. By reading, if the only voters that reach the store reach no cache node, the role moves back and forth.
+**Cost:** One more request type between voters. It caused [a further bug](leadership-alternates.md).

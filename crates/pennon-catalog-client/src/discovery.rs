@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use pennon_core::{Result, error};
 use pennon_proto::catalog::{ClusterIdentity, LeaderReply, method};
@@ -68,6 +68,16 @@ impl Discovery {
 
     pub fn list_channels(&self) -> Vec<Channel> {
         self.channels.lock().values().cloned().collect()
+    }
+
+    /// Lets the voters at `addresses` count a contact, which makes them eligible to succeed a leader
+    /// that cannot reach the store.
+    pub async fn contact_voters(&self, addresses: &[String]) {
+        let contact_voter = async |channel: Channel| -> Result<LeaderReply> {
+            channel.call_message(method::FIND_LEADER, &(), PROBE_TIMEOUT).await
+        };
+        let channels: Vec<_> = addresses.iter().map(|address| self.get_channel(address)).collect();
+        join_all(channels.into_iter().map(contact_voter)).await;
     }
 
     /// The first node that says it leads in `min_term` or later. Each node is probed

@@ -38,6 +38,8 @@ const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(150);
 /// While a heartbeat is this late, the client looks for a newer leader but keeps the session.
 const SUSPICION_DELAY: Duration = Duration::from_millis(300);
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(5);
+/// Several contacts fit the time for which a leader compares the voters before it hands over.
+const VOTER_CONTACT_INTERVAL: Duration = Duration::from_millis(1500);
 const OPEN_TIMEOUT: Duration = Duration::from_secs(2);
 /// The pause after a failed attempt.
 pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(20);
@@ -61,6 +63,8 @@ pub(crate) struct Session {
     pub closed: CancellationToken,
     /// When the leader last answered a heartbeat.
     answered_at: Mutex<Instant>,
+    /// From the last heartbeat reply.
+    member_addresses: Mutex<Vec<String>>,
 }
 
 impl Session {
@@ -271,6 +275,7 @@ impl SessionManager {
             change_replies,
             closed,
             answered_at: Mutex::new(Instant::now()),
+            member_addresses: Mutex::default(),
         });
         self.replica.attach_session(&session);
         // Without the renewal, barriers would pass while the installed tables get no deltas.
@@ -288,6 +293,16 @@ impl SessionManager {
             result = self.send_heartbeats(&session, term) => result,
             result = self.follow_feed(&session) => result,
             result = confirm_changes => result,
+            never = self.contact_followers(&session) => match never {},
+        }
+    }
+
+    async fn contact_followers(&self, session: &Session) -> Infallible {
+        loop {
+            sleep(VOTER_CONTACT_INTERVAL).await;
+            let mut addresses = session.member_addresses.lock().clone();
+            addresses.retain(|address| *address != session.leader_address);
+            self.discovery.contact_voters(&addresses).await;
         }
     }
 
@@ -318,6 +333,7 @@ impl SessionManager {
             self.catalog_time.record_reply(sent_at, timestamp_ms);
             *self.transaction_lifetime_s.lock() = Some(transaction_lifetime_s);
             self.discovery.add_addresses(&member_addresses);
+            *session.member_addresses.lock() = member_addresses;
             sleep(HEARTBEAT_INTERVAL).await;
         }
     }

@@ -1,7 +1,8 @@
 //! A leader that is cut off from the cache nodes or from the store passes its role to a voter that is not.
 //!
-//! Cache nodes ask the other voters for the leader only while their heartbeats go unanswered, so a
-//! cluster whose cache nodes are all down keeps its leader.
+//! Cache nodes contact every voter, often while their heartbeats go unanswered and rarely otherwise. A
+//! cluster whose cache nodes are all down keeps its leader. If no voter reaches both, one that the cache
+//! nodes reach leads, because it can commit under the ownership lease of another.
 
 use std::{
     collections::BTreeMap,
@@ -65,10 +66,17 @@ async fn watch_link(context: &Context, link: Link<'_>) {
             MAX_SILENT_INTERVAL_COUNT => read_contact_counts(context, link.method).await,
             _ => BTreeMap::new(),
         };
-        let has_risen = |id: &NodeId| previous_counts.get(id).is_some_and(|it| *it < counts[id]);
-        let node_ids: Vec<_> = counts.keys().copied().filter(has_risen).collect();
-        if !node_ids.is_empty() {
+        let mut node_ids = list_risen_counts(&previous_counts, &counts);
+        if !node_ids.is_empty() && !link.recovery_timeout.is_zero() {
+            // A successor that no cache node reaches would pass the role back.
+            let own_contact_count = context.contact_count.load(Relaxed);
+            let first_counts = read_contact_counts(context, method::GET_CONTACT_COUNT).await;
             sleep(link.recovery_timeout).await;
+            let last_counts = read_contact_counts(context, method::GET_CONTACT_COUNT).await;
+            if context.contact_count.load(Relaxed) != own_contact_count {
+                let contacted_ids = list_risen_counts(&first_counts, &last_counts);
+                node_ids.retain(|node_id| contacted_ids.contains(node_id));
+            }
         }
         let current_count = link.counter.load(Relaxed);
         if std::mem::replace(&mut own_count, current_count) != current_count {
@@ -84,6 +92,14 @@ async fn watch_link(context: &Context, link: Link<'_>) {
         }
         previous_counts = counts;
     }
+}
+
+fn list_risen_counts(
+    previous_counts: &BTreeMap<NodeId, u64>,
+    counts: &BTreeMap<NodeId, u64>,
+) -> Vec<NodeId> {
+    let has_risen = |id: &NodeId| previous_counts.get(id).is_some_and(|it| *it < counts[id]);
+    counts.keys().copied().filter(has_risen).collect()
 }
 
 async fn read_contact_counts(context: &Context, method: u8) -> BTreeMap<NodeId, u64> {
