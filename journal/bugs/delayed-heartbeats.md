@@ -18,3 +18,7 @@ Tagged states are encoded as differences, in the log and in snapshots.
 
 **Cost.** A second connection between voters, and a new encoding in format 4. Other commits still wait behind a large entry.
 Splitting it was not built: a commit to the same table between the parts would void them.
+
+**Open.** `bulk_commit_delays_other_table` still fails. In one run at a load average of 80, the longest append to the other table took 3.5 s.
+The leader's log syncs took 1.8 s and its Raft threads 2.3 CPU-seconds, against 0.13 for applying and 0.11 for the sequencer. So the wait is
+for the entry's bytes, and only parts that other entries can pass would end it. Those need a new record, and staged parts in snapshots.

@@ -1,4 +1,4 @@
-# A failover took 3.7 s on a busy machine (open for syncs over 100 ms)
+# A failover took 3.7 s on a busy machine (open for syncs over about 130 ms)
 
 **Found by:** models testing the system on shared machines.
 
@@ -14,10 +14,18 @@ election timeout and about eight syncs in sequence: two of votes, two that marke
 
 The runs that first showed it recorded no sync latency, so that they had this cause is an inference.
 
-**Fix:** A vote that is already durable is marked as committed with the next write of the log.
+**Fix:** A vote that is already durable is marked as committed with the next write of the log. A new leader also accepts
+proposals once openraft's own first entry is applied, and writes no second one. Before and after that, side by side at a load average of 65 to 80:
 
-**Open:** A vote, the leader's first entry and the commit each need a sync, so slow disks always exceed a fixed bound. A shorter election
-timeout was not tried: it would depose leaders on the same busy machines.
+| Added sync latency | Before, s | After, s |
+|---|---|---|
+| 100 ms | 1.84, 1.87, 1.95 | 1.66, 1.73, 1.74 |
+| 150 ms | 2.05, 2.06, 2.08 | 1.96, 2.00, 2.10 |
+| 300 ms | 2.96, 2.99, 3.10 | 2.71, 2.72, 2.78 |
+
+**Open:** A vote, the leader's first entry and the commit each need a sync, so slow disks always exceed a fixed bound: at 300 ms, those
+three and the shortest election timeout add up to 2.05 s. A shorter election timeout was not tried: it would depose leaders on the same
+busy machines. Nor was a campaign on a closed connection, which would not cover a pause or a partition.
 
 **Tests:** `only_the_commit_of_a_durable_vote_waits_for_no_sync`, and the case `failover_waits_for_slow_disks`, an expected failure.
 

@@ -19,7 +19,7 @@ use pennon_core::{Error, NodeId, Result, error};
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::node::NodeState;
-use crate::types::{Command, Output, Raft, Reply, Types, Vote};
+use crate::types::{Command, LogId, Output, Raft, Reply, Types, Vote};
 use crate::{Leadership, Term};
 
 const MAX_BATCH_ENTRIES: usize = 4096;
@@ -113,14 +113,20 @@ pub async fn publish_leader(node: &NodeState, raft: &Raft) {
 
 /// Runs one period after another while this node leads. Returns when openraft stops.
 pub async fn run_periods(node: &NodeState, raft: &Raft) {
-    let mut metrics = raft.server_metrics();
+    let (mut metrics, mut previous_vote) = (raft.server_metrics(), None);
     while metrics.wait_until(|metrics| is_leading(metrics.state, metrics.vote)).await.is_ok() {
         let vote = metrics.borrow_and_update().vote;
         let (queue, mut proposals) = mpsc::unbounded_channel();
+        let is_new_vote = previous_vote.replace(vote) != Some(vote);
+        let period = async {
+            if let Some(term) = apply_first_entry(raft, vote, is_new_vote).await {
+                run_period(node, raft, Period { term, vote, queue }, &mut proposals).await;
+            }
+        };
         tokio::select! {
             biased;
             _ = metrics.wait_until(|it| it.vote != vote || !is_leading(it.state, it.vote)) => {}
-            () = run_period(node, raft, vote, queue, &mut proposals) => {}
+            () = period => {}
         }
         node.proposer.end_period();
         metrics::gauge!("pennon_raft_is_leader").set(0);
@@ -135,19 +141,27 @@ fn is_leading(state: ServerState, vote: Vote) -> bool {
     state == ServerState::Leader && vote.committed
 }
 
+/// Returns once an entry of `vote` is applied that follows every earlier proposal. openraft writes one
+/// for a new vote, and a second would cost the failover another sync.
+async fn apply_first_entry(raft: &Raft, vote: Vote, is_new_vote: bool) -> Option<Term> {
+    let log_id = if is_new_vote {
+        let mut metrics = raft.metrics();
+        let is_applied = |log_id: LogId| log_id.leader_id >= vote.leader_id;
+        metrics.wait_until(|it| it.last_applied.is_some_and(is_applied)).await.ok()?.last_applied?
+    } else {
+        raft.write_blank().await.ok()?.log_id
+    };
+    (log_id.leader_id == vote.leader_id).then_some(Term(log_id.index))
+}
+
 async fn run_period(
     node: &NodeState,
     raft: &Raft,
-    vote: Vote,
-    queue: mpsc::UnboundedSender<QueuedProposal>,
+    period: Period,
     proposals: &mut mpsc::UnboundedReceiver<QueuedProposal>,
 ) {
-    let first_entry = raft.write_blank().await.ok();
-    let Some(first_entry) = first_entry.filter(|it| it.log_id.leader_id == vote.leader_id) else {
-        return;
-    };
-    let term = Term(first_entry.log_id.index);
-    *node.proposer.period.lock() = Some(Period { term, vote, queue });
+    let (term, vote) = (period.term, period.vote);
+    *node.proposer.period.lock() = Some(period);
     node.proposer.leadership.send_modify(|leadership| leadership.ready_term = Some(term));
     metrics::gauge!("pennon_raft_is_leader").set(1);
     tracing::info!(%vote, index = term.0, "accepting proposals");
