@@ -346,6 +346,7 @@ def test_any_slice_of_lists_of_runs_keeps_its_values(database, unique_name):
         "nested": pa.ListArray.from_arrays([0, 1, 1, 2, 3, 5], lists),
         "struct": pa.StructArray.from_arrays([lists, runs[:5]], ["list", "run"]),
         "dictionary": pa.DictionaryArray.from_arrays([0] * 5, lists[2:3]),
+        "runs": pa.RunEndEncodedArray.from_arrays([2, 3, 5, 6, 7], lists)[1:6],
     }
     rows = pa.table(columns)
     table = database.create_table(unique_name, rows.schema)
@@ -376,3 +377,17 @@ def test_whitespace_counts_toward_the_size_of_a_json_key(database, unique_name):
             call(argument)
     table.append([{"id": key[:-1]}])
     assert table.get([key[:-1]])["id"].to_pylist() == ["[1]"]
+
+
+def test_stream_of_structs_is_stored_exactly_or_refused(database, unique_name):
+    rows = [{"id": 1, "value": 1}, {"id": 2, "value": 2}]
+    table = database.create_table(unique_name, SCHEMA)
+    arrow_type = pd.ArrowDtype(pa.struct(SCHEMA))
+    for build_stream in [
+        pd.Series,
+        lambda values: pd.Series(values, dtype=arrow_type),
+        lambda values: pa.chunked_array([values]),
+    ]:
+        assert table.take(table.append(build_stream(rows)).row_ids).to_pylist() == rows
+        with pytest.raises(pennon.InvalidInputError):
+            table.append(build_stream([*rows, None]))

@@ -40,6 +40,8 @@ def convert_rows(data: Rows, schema: pa.Schema | None, keeps_omitted: bool = Fal
         return _convert_pandas_frame(data, schema, keeps_omitted)
     if kind == "polars.DataFrame":
         return _convert_polars_frame(data)
+    if _is_python_series(data):
+        data = _list_values(data, "data")
     if hasattr(data, "__arrow_c_stream__"):
         return lambda: _open_stream(data)
     if not isinstance(data, Sequence) or not all(isinstance(row, Mapping) for row in data):
@@ -63,7 +65,13 @@ def convert_initial_rows(data: Rows | pa.Schema, schema: pa.Schema | None) -> Ro
 def has_python_values(data: object) -> bool:
     """Whether the conversion of `data` depends on a schema, and can be repeated."""
     is_list = isinstance(data, Sequence) and not hasattr(data, "__arrow_c_stream__")
-    return is_list or classify_value(data) == "pandas.DataFrame"
+    return is_list or _is_python_series(data) or classify_value(data) == "pandas.DataFrame"
+
+
+def _is_python_series(data: Any) -> bool:
+    """The Arrow stream of such a pandas series has inferred types, and a null for an omitted key."""
+    is_series = classify_value(data) == "list" and hasattr(data, "iloc")
+    return is_series and not hasattr(data.dtype, "pyarrow_dtype")
 
 
 def collect_iterator(values: Any) -> Any:

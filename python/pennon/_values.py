@@ -8,6 +8,7 @@ from __future__ import annotations
 
 import datetime
 import itertools
+import operator
 import re
 import struct
 from collections.abc import Callable, Iterator, Mapping
@@ -169,6 +170,8 @@ def _build_scalars(values: list[Any], kind: str, types: set[type]) -> pa.Array:
             return data_type.wrap_array(_build_scalars(items, kind, types))
         if data_type.num_fields == 0:
             return pa.array(values, data_type)
+        if pa.types.is_struct(data_type):
+            return _build_struct_scalars(values, data_type)
         # `pa.array` takes no scalars that contain a run-end encoding or an extension type.
         return pa.concat_arrays(
             [pa.nulls(1, data_type) if value is None else pa.repeat(value, 1) for value in values]
@@ -189,6 +192,19 @@ def _build_scalars(values: list[Any], kind: str, types: set[type]) -> pa.Array:
     if kind in ("datetime", "time", "timedelta"):
         return _build_times(values, present_values, kind)
     raise ValueError(f"a value of type {kind} has no Arrow type")
+
+
+def _build_struct_scalars(values: list[Any], data_type: pa.StructType) -> pa.Array:
+    """pyarrow 15 cannot repeat a struct scalar that has a field of an extension type."""
+    rows = [value if value is not None and value.is_valid else None for value in values]
+    if all(row is None for row in rows):
+        return pa.nulls(len(rows), data_type)
+    children = [
+        _build_scalars(_map_values(operator.itemgetter(index), rows), "Scalar", set())
+        for index in range(data_type.num_fields)
+    ]
+    mask = pa.array([row is None for row in rows], pa.bool_())
+    return pa.StructArray.from_arrays(children, fields=list(data_type), mask=mask)
 
 
 def _to_float(value: Any) -> float:

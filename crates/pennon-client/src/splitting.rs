@@ -116,7 +116,12 @@ fn compact_run_data(mut data: ArrayData) -> Result<ArrayData, ArrowError> {
     if data.is_empty() {
         return Ok(ArrayData::new_empty(data.data_type()));
     }
-    if matches!(data.data_type(), DataType::List(_) | DataType::LargeList(_) | DataType::Map(..)) {
+    let is_sliced_by_writer = match data.data_type() {
+        DataType::List(_) | DataType::LargeList(_) | DataType::Map(..) => true,
+        DataType::RunEndEncoded(_, values) => has_runs(values.data_type()),
+        _ => false,
+    };
+    if is_sliced_by_writer {
         let mut copy = MutableArrayData::new(vec![&data], false, data.len());
         copy.try_extend(0, 0, data.len())?;
         data = copy.freeze();
