@@ -10,7 +10,8 @@ pylance 15 inserts into and drops table `b` of namespace `a` when it is given th
 
 It joins an id with `$` and does not check the parts. A mock server recorded the same request line, headers
 and body for `["a$b"]` and `["a", "b"]`: `POST /v1/table/a%24b/drop?delimiter=%24`. The same holds for `insert`.
-No server can tell them apart. Lance's development branch refuses such a part in the client.
+Lance's source at v15.0.0 agrees: `drop` has an empty body, that of `insert` holds only rows, and every
+header is computed from the joined id or the caller's context. No server can tell them apart. Lance's development branch refuses such a part in the client.
 
 ## Options
 

@@ -7,8 +7,9 @@
 **Cause:** Lance steps back until it gets `DatasetNotFound`, and its handler for managed versions reports a
 missing version as `NotFound`.
 
-**Fix:** None. By Lance's source, every true answer of the server gives `NotFound`. The other error would need
-`version/describe` to confirm a version that does not exist. That was not built.
+**Fix:** None. In Lance 15, `DatasetNotFound` arises only once a manifest's location is resolved, so
+`version/describe` or a HEAD would have to confirm a version that does not exist. A user's own
+`describe_table_version` sends the same request, and would get that wrong answer.
 
 **Tests:** The case `get_transactions_fails_on_short_history`, an expected failure.
 

@@ -26,6 +26,9 @@ for it. **Open, with no fix possible:** a thread-bound reader fails with its own
 (`thread_bound_reader_fails_under_asyncio`). A reader does not expose its source, and code that blocks on the loop's thread
 stalls the loop. An immediate error with a one-line remedy, `reader.read_all()`, is the lesser harm.
 
+Reading only the first batch on the loop stalls it as well, and deadlocks a reader that waits for it. A second attempt on
+the loop's thread would take a failed generator for an empty one, and would skip the item on which a `map` failed.
+
 ## Tests
 
 Those cases, `test_retry_never_takes_the_next_page_of_a_stream` and `test_asyncio_reader_may_wait_for_the_default_executor`.
