@@ -94,5 +94,5 @@ new contents under a deleted name such as `part-0.lance`, and nodes kept the old
 | Keep every mark | Not built. The catalog would grow with each commit of a Lance client |
 | Keep a hash of each deleted name that is not in Lance's random form | Chosen. At most 65,536 for each table, and then new names need a UUID |
 
-A client that copies one of Lance's random names for other contents is not detected after the mark expires.
+A client that copies one of Lance's random names for other contents is covered by [name epochs](bugs/reused-lance-file-name.md).
 Names that were deleted under format 2, or before a restore from the archive, are not recorded.

@@ -11,7 +11,10 @@ Found by a model reading [the first fix](pinned-take-reads-next-table.md).
 **Cost.** Up to about 4 MB in a trailer, when a name has changed or with a directory. After the upgrade, pinned reads of
 a name that was reused twice, or whose earlier table is purged, always need `table_id`.
 
-**Still open** (`rename_before_format_3_is_forgotten`). Formats 1 and 2 kept no trace of a rename or a purge, and an
-archive of format 3 has none of a vacant name or of a reuse before an earlier restore. Such a state looks like one in
-which the name was never used, so no check can tell them apart. Refusing every name was tried in the first fix, and broke all
-pinned reads in `tests/test_releases.py`.
+**Formats 1 and 2** kept no trace of a rename or a purge (`rename_before_format_3_is_forgotten`). Refusing every name broke
+all pinned reads in `tests/test_releases.py`. So the upgrade, and a restore from those formats, records which table has which
+name, and a pinned read of any other pair needs `table_id`, as every write with a base version there already did.
+
+**Still open** (`restore_of_format_3_forgets_rename`). An archive of format 3 has no trace of a vacant name, a catalog that
+16d2364 upgraded has none of format 2, and no state shows a reuse that was complete under format 2. Each looks like a state in
+which the name was never used. A refusal there would hit every pinned read that the docs of 16d2364 allow.

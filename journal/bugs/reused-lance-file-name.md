@@ -1,18 +1,27 @@
 # A reused Lance file name was served from old pages
 
 **Found.** A model testing the system found it. A job committed other rows under a name that Lance had
-generated and cleanup had deleted 20 minutes earlier. Scans returned the old rows.
+generated and cleanup had deleted 20 minutes earlier. Scans and takes returned the old rows.
 
-**Cause.** Caches identify a client's file by its name, and the catalog remembered no deleted name of
-Lance's form.
+**Cause.** Caches identified a client's file by its name, and the catalog cannot remember every deleted name.
 
-**Fix.** Each table remembers the last 16,384 to 32,768 of them, and refuses a commit that reuses one.
-An older name is still undetected if its pages have stayed cached. Two complete fixes were designed and
-not built. An ETag in every key needs a HEAD for each file every few minutes, which also fails cached
-scans in a store outage. A tombstone in the store costs two requests and one permanent object for each
-file of every Lance client.
+**Fix.** Each table remembers two generations of 16,384 such names, and refuses a commit that reuses one.
+Each new generation starts a name epoch. A commit adds the epoch to the id of a new file, which is in the
+keys of its rows, keys and metadata. The gateway knows only a name, so it uses the current epoch. A name is
+refused in the epoch of its deletion and the next, so two committed files of one name never share an epoch.
+Names with a UUID beyond the limit of 65,536 chosen ones, which were not recorded at all, are treated alike.
 
-**Tests.** `recent_names_in_the_form_of_lance_are_refused_and_limit_no_new_name` in `pennon-catalog`.
-The case `reused_generated_name_reads_old_file` is an expected failure.
+| Option | Why not |
+|---|---|
+| An ETag in every key | It needs a HEAD for each file every few minutes, which fails cached scans in a store outage |
+| A tombstone in the store | Two requests and one permanent object for each file of every Lance client |
+| The current epoch in the keys of rows too | Fetches would miss at each new epoch |
 
-**Cost.** Up to 32,768 hashes for each table in the catalog's state, a field of format 4.
+**Limit.** A node takes the epoch from its feed. Old pages need a node that has missed two epochs in a row, the
+first of them after the deletion, and that serves or commits the new file. That was not reproduced.
+
+**Tests.** The case `reused_generated_name_reads_old_file`, and `forgotten_name_is_cached_under_another_epoch`.
+
+**Cost.** Up to 32,768 hashes for each table. Catalog format 5 and node protocol 7. After every 16,384 deletions of
+clients' files, the gateway's pages of that table's client-written data and deletion files are cold. Pennon's own files
+stay cached, and so do indexes until the table has 65,536 chosen names. All byte pages are cold once after the upgrade.

@@ -30,8 +30,8 @@ pub struct DataFile {
 }
 
 impl DataFile {
-    /// Distinguishes the files of a table in caches. The id of an external file is a hash of its
-    /// path that a client could make collide, so the path is included.
+    /// Distinguishes the files of a table in caches. The id of an external file holds its name
+    /// epoch and a hash of its path that a client could make collide, so the path is included.
     pub fn get_identity(&self) -> (FileId, Option<&str>) {
         match &self.location {
             FileLocation::External { path } => (self.id, Some(path)),

@@ -44,6 +44,16 @@ pub fn get_object_key(table_location: &str, file: &DataFile) -> (String, u64) {
     }
 }
 
+fn compute_external_file_id(path: &str, name_epoch: u64) -> FileId {
+    FileId(Uuid::from_u128(xxh3_128(path.as_bytes()).wrapping_add(name_epoch.into())))
+}
+
+/// The number of the [`crate::NameEpoch`] in which an external `file` was committed, and otherwise 0.
+pub fn get_file_name_epoch(file: &DataFile) -> u64 {
+    let FileLocation::External { path } = &file.location else { return 0 };
+    file.id.0.as_u128().wrapping_sub(compute_external_file_id(path, 0).0.as_u128()) as u64
+}
+
 /// Converts the data files of one table to and from their names in manifests.
 ///
 /// The name of a file in a shared object holds its range, so the gateway needs no lookup. The
@@ -51,12 +61,22 @@ pub fn get_object_key(table_location: &str, file: &DataFile) -> (String, u64) {
 #[derive(Clone)]
 pub struct FileNamer {
     mac_key: [u8; 32],
+    name_epoch: u64,
 }
 
 impl FileNamer {
     pub fn new(cluster_secret: &str, table_id: TableId) -> Self {
         let key_material = [&table_id.0.to_le_bytes(), cluster_secret.as_bytes()].concat();
-        Self { mac_key: blake3::derive_key("pennon shared file name 1", &key_material) }
+        Self {
+            mac_key: blake3::derive_key("pennon shared file name 1", &key_material),
+            name_epoch: 0,
+        }
+    }
+
+    /// Sets the number of the [`crate::NameEpoch`] that the ids of parsed external files include.
+    #[must_use]
+    pub fn with_name_epoch(self, name_epoch: u64) -> Self {
+        Self { name_epoch, ..self }
     }
 
     pub fn format_file_name(&self, file: &DataFile) -> String {
@@ -82,7 +102,7 @@ impl FileNamer {
                 .parse_generated_name(name)
                 .ok_or_else(|| error!(NotFound, "{name:?} is not a data file of this table"));
         }
-        Self::parse_external_name(name)
+        self.parse_external_name(name)
     }
 
     /// As [`Self::parse_file_name`], but another table's name for a shared file is external too. A copy
@@ -91,16 +111,16 @@ impl FileNamer {
         &self,
         name: &str,
     ) -> Result<(FileId, FileLocation, Option<u64>)> {
-        self.parse_generated_name(name).map_or_else(|| Self::parse_external_name(name), Ok)
+        self.parse_generated_name(name).map_or_else(|| self.parse_external_name(name), Ok)
     }
 
-    fn parse_external_name(name: &str) -> Result<(FileId, FileLocation, Option<u64>)> {
+    fn parse_external_name(&self, name: &str) -> Result<(FileId, FileLocation, Option<u64>)> {
         ensure!(
             name.split('/').all(|component| !matches!(component, "" | "." | "..")),
             InvalidInput,
             "the data file path {name:?} is not a relative path inside the table"
         );
-        let id = FileId(Uuid::from_u128(xxh3_128(name.as_bytes())));
+        let id = compute_external_file_id(name, self.name_epoch);
         Ok((id, FileLocation::External { path: name.to_owned() }, None))
     }
 

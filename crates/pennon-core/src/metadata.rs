@@ -5,7 +5,7 @@ use std::{fmt, sync::Arc};
 use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 
-use crate::{NodeId, RowId, TableId, Version};
+use crate::{NodeId, RowId, TableId, Version, layout::FILE_NAME_PREFIX};
 
 /// The components of a namespace's name. The root namespace has none.
 pub type NamespacePath = Vec<String>;
@@ -154,6 +154,15 @@ pub struct ApiKeyInfo {
     pub grant: Grant,
 }
 
+/// Advances whenever a table forgets names of deleted files, which a client may then commit with
+/// other contents. Caches identify a client's file by its name and an epoch.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NameEpoch {
+    pub number: u64,
+    /// False while the table has forgotten no name of an index.
+    pub applies_to_indexes: bool,
+}
+
 /// A clone takes constant time.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterMetadata {
@@ -175,9 +184,23 @@ pub struct ClusterMetadata {
     /// For each table, the highest version that another table is known to have had under its name.
     #[serde(deserialize_with = "crate::stored_format::added_in_version_4")]
     pub former_head_versions: OrdMap<TableId, Version>,
+    /// Of the tables whose epoch has advanced.
+    #[serde(deserialize_with = "crate::stored_format::added_in_version_5")]
+    pub name_epochs: OrdMap<TableId, NameEpoch>,
 }
 
 impl ClusterMetadata {
+    /// The number of the [`NameEpoch`] under which the object `key` of a table is cached now.
+    pub fn get_object_name_epoch(&self, table_id: TableId, key: &str) -> u64 {
+        let Some(epoch) = self.name_epochs.get(&table_id) else { return 0 };
+        let path = self.tables.get(&table_id).and_then(|info| key.strip_prefix(&info.location));
+        match path.and_then(|path| path.strip_prefix('/')?.split_once('/')) {
+            Some(("data", name)) if name.starts_with(FILE_NAME_PREFIX) => 0,
+            Some(("_indices", _)) if !epoch.applies_to_indexes => 0,
+            _ => epoch.number,
+        }
+    }
+
     /// Fails if a key that was authorized at the start of its write no longer is.
     pub fn check_write_permission(
         &self,

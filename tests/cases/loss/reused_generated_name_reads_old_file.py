@@ -1,7 +1,7 @@
-# expected-failure: strict
 """Cleanup deletes a cached file with a name that Lance generated. 25 minutes later, by the voters'
 clocks, it deletes 33,000 orphans with such names. A client then commits other rows under the first
-name, and a scan returns the old rows. With --control there are no orphans, and the commit is refused.
+name, and a scan and a take return the old rows. With --control there are no orphans, and the commit
+is refused.
 """
 
 import secrets
@@ -39,7 +39,10 @@ ARGUMENTS = [*(f"--catalog-set={it}" for it in SETTINGS), "--cache-set=export_in
 
 
 def read_ids():
-    return open_dataset(cluster).to_table()["id"].to_pylist()
+    """The ids of a scan, and those of a native take."""
+    rows = open_dataset(cluster).to_table(with_row_id=True)
+    fetched_rows = cluster.connect().open_table("t").snapshot().take(rows["_rowid"])
+    return [rows["id"].to_pylist(), fetched_rows["id"].to_pylist()]
 
 
 def has_time_advanced():
@@ -68,7 +71,7 @@ with (
     bucket, table_options = Bucket(cluster), build_table_options(cluster)
     [fragment] = lance.write_dataset(pa.table({"id": [1]}), **table_options).get_fragments()
     prefix = f"{get_location(cluster)}/data/"
-    assert read_ids() == [1]
+    assert read_ids() == [[1], [1]]
     lance.write_dataset(pa.table({"id": [0]}), mode="overwrite", **table_options)
     wait_for_deletions()
 
@@ -94,4 +97,4 @@ with (
 
     expected_ids = [0, 2] if wait_until(commit_reused_name, 30) else [0]
     ids = read_ids()
-finish(ids == expected_ids, expected_ids, ids)
+finish(ids == [expected_ids] * 2, [expected_ids] * 2, ids)

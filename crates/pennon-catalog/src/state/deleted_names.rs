@@ -1,16 +1,22 @@
-//! The names of clients' files that cleanup has deleted. No commit to the table may reuse one.
+//! The names of clients' files that cleanup has deleted. No commit may reuse a recorded one.
 //!
-//! Every cache identifies a client's file by its table and its name, and no deletion invalidates
-//! them. The gateway overwrites no object, so only cleanup can make a name available again.
+//! Every cache identifies a client's file by its table, its name and a [`NameEpoch`], and no deletion
+//! invalidates them. The gateway overwrites no object, so only cleanup can make a name available
+//! again. A name stays recorded in the epoch of its deletion and the next, so the file of a later
+//! commit shares no cache key with the deleted one.
 
-use std::{cell::LazyCell, collections::BTreeSet};
+use std::{cell::LazyCell, collections::BTreeSet, sync::Arc};
 
 use imbl::OrdSet;
-use pennon_core::{Change, Result, TableState, ensure, stored_format::added_in_version_4};
+use pennon_core::{
+    Change, NameEpoch, Result, TableId, TableState, ensure,
+    stored_format::{FormatVersion, added_in_version_4, added_in_version_5},
+};
+use pennon_proto::catalog::MetadataChange;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{StoredObject, list_objects, stored_object::iter_added_objects};
+use super::{CatalogState, StoredObject, list_objects, stored_object::iter_added_objects};
 
 /// For each table. From this count on, a new name must contain a UUID.
 const MAX_NAME_COUNT: usize = 65_536;
@@ -22,27 +28,39 @@ const RANDOM_NAME_COUNT: usize = 16_384;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct DeletedNames {
     chosen_names: OrdSet<u64>,
-    /// The current and the previous generation.
+    /// The current and the previous generation. They also take chosen names with a UUID that do not fit.
     #[serde(deserialize_with = "added_in_version_4")]
     random_names: [OrdSet<u64>; 2],
+    #[serde(deserialize_with = "added_in_version_5")]
+    epoch: Option<NameEpoch>,
 }
 
 impl DeletedNames {
-    pub(super) fn record_deletion(&mut self, object: &StoredObject) {
-        if let Some((path, true)) = classify_path(object).filter(|_| !self.is_full()) {
-            self.chosen_names.insert(xxh3_64(path.as_bytes()));
+    /// `version` is the format of the log entry. An earlier format recorded fewer names, and its log
+    /// may hold a commit that reuses one of the others.
+    pub(super) fn record_deletion(&mut self, object: &StoredObject, version: FormatVersion) {
+        let Some((path, is_chosen)) = classify_path(object) else { return };
+        let hash = xxh3_64(path.as_bytes());
+        if is_chosen && !self.is_full() {
+            if version >= FormatVersion::V3 {
+                self.chosen_names.insert(hash);
+            }
+        } else if !is_chosen && version >= FormatVersion::V4
+            || version >= FormatVersion::V5 && contains_uuid(path)
+        {
+            if self.random_names[0].len() == RANDOM_NAME_COUNT {
+                self.random_names[1] = std::mem::take(&mut self.random_names[0]);
+                if version >= FormatVersion::V5 {
+                    self.advance_epoch();
+                }
+            }
+            self.random_names[0].insert(hash);
         }
     }
 
-    /// A client can also copy a name that Lance generated.
-    pub(super) fn record_random_name(&mut self, object: &StoredObject) {
-        if let Some((path, false)) = classify_path(object) {
-            let [current_names, previous_names] = &mut self.random_names;
-            if current_names.len() == RANDOM_NAME_COUNT {
-                *previous_names = std::mem::take(current_names);
-            }
-            current_names.insert(xxh3_64(path.as_bytes()));
-        }
+    fn advance_epoch(&mut self) {
+        let number = self.epoch.map_or(0, |epoch| epoch.number) + 1;
+        self.epoch = Some(NameEpoch { number, applies_to_indexes: self.is_full() });
     }
 
     pub(super) fn check_added_names(&self, head: &TableState, change: &Change) -> Result<()> {
@@ -73,6 +91,32 @@ impl DeletedNames {
 
     fn is_full(&self) -> bool {
         self.chosen_names.len() >= MAX_NAME_COUNT
+    }
+}
+
+impl CatalogState {
+    /// Copies the epoch of a table to the metadata, or removes it there if the table is not live.
+    pub(super) fn publish_name_epoch(&mut self, table_id: TableId) {
+        let epoch = self.tables.get(&table_id).and_then(|table| table.garbage.deleted_names.epoch);
+        if epoch.as_ref() != self.metadata.name_epochs.get(&table_id) {
+            self.change_metadata(MetadataChange::NameEpoch(table_id, epoch));
+        }
+    }
+
+    /// Format version 4 forgot names without an epoch.
+    pub(super) fn migrate_name_epochs(&mut self) {
+        let removed_ids = self.removed_tables.keys();
+        for table_id in self.tables.keys().chain(removed_ids).copied().collect::<Vec<_>>() {
+            let table = match self.tables.get_mut(&table_id) {
+                Some(table) => table,
+                None => &mut self.removed_tables[&table_id].table,
+            };
+            let names = &table.garbage.deleted_names;
+            if names.is_full() || !names.random_names[1].is_empty() {
+                Arc::make_mut(table).garbage.deleted_names.advance_epoch();
+                self.publish_name_epoch(table_id);
+            }
+        }
     }
 }
 
@@ -119,7 +163,7 @@ mod tests {
             ("_versions/7.manifest", 0),
         ] {
             let mut names = DeletedNames::default();
-            names.record_deletion(&StoredObject::from_relative_key(path));
+            names.record_deletion(&StoredObject::from_relative_key(path), FormatVersion::CURRENT);
             assert_eq!(names.chosen_names.len(), expected_count, "{path}");
         }
     }

@@ -2,9 +2,10 @@
 //!
 //! A read that gives a name and such a version may mean an earlier table. Unlike a write, it is
 //! refused only for a reuse that is on record, so a restore or an upgrade breaks no other read.
+//! Formats 1 and 2 have no record, so after them each name that a table takes counts as reused.
 
-use imbl::OrdMap;
-use pennon_core::{TableId, TableName, TableState, Version};
+use imbl::{OrdMap, OrdSet};
+use pennon_core::{TableId, TableInfo, TableName, TableState, Version};
 use pennon_proto::catalog::Registration;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -32,9 +33,17 @@ pub(crate) struct FormerHeads {
     heads: OrdMap<u64, FormerHead>,
     /// The highest version of the evicted names. Any name without an entry may be one of them.
     evicted_version: Option<Version>,
+    /// If the history starts in format 1 or 2: the name hash and the id of each table at its end.
+    #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_5")]
+    initial_names: Option<OrdSet<(u64, TableId)>>,
 }
 
 impl FormerHeads {
+    /// From now on, a name has no bound unless its table is one of `tables` and had it already.
+    pub fn mark_incomplete<'a>(&mut self, tables: impl Iterator<Item = &'a TableInfo>) {
+        self.initial_names = Some(tables.map(|info| (hash_name(&info.name), info.id)).collect());
+    }
+
     pub(super) fn record_head(&mut self, name_hash: u64, location: &str, head: &TableState) {
         let commit_hash = hash_commit(location, head.timestamp_ms);
         self.insert_head(name_hash, head.table_id, head.version, Some(commit_hash));
@@ -66,7 +75,7 @@ impl FormerHeads {
         version: Version,
         commit_hash: Option<u64>,
     ) {
-        let other_version = self.find_head(name_hash, table_id);
+        let other_version = self.find_recorded_head(name_hash, table_id);
         if self.heads.len() >= MAX_NAME_COUNT && !self.heads.contains_key(&name_hash) {
             // The neighbor of a hash is an arbitrary name, and the same on every voter.
             let neighbor =
@@ -85,6 +94,10 @@ impl FormerHeads {
             if let Some(&table_id) = new_ids.get(&head.table_id) {
                 self.heads.insert(name_hash, FormerHead { table_id, ..head });
             }
+        }
+        if let Some(names) = &mut self.initial_names {
+            let replace_id = |(hash, id): &(u64, TableId)| Some((*hash, *new_ids.get(id)?));
+            *names = names.iter().filter_map(replace_id).collect();
         }
     }
 
@@ -110,6 +123,13 @@ impl FormerHeads {
 
     /// A bound on the versions that tables other than `table_id` had under the name.
     pub(super) fn find_head(&self, name_hash: u64, table_id: TableId) -> Option<Version> {
+        match &self.initial_names {
+            Some(names) if !names.contains(&(name_hash, table_id)) => Some(UNKNOWN_VERSION),
+            _ => self.find_recorded_head(name_hash, table_id),
+        }
+    }
+
+    fn find_recorded_head(&self, name_hash: u64, table_id: TableId) -> Option<Version> {
         let Some(head) = self.heads.get(&name_hash) else { return self.evicted_version };
         head.other_version.max((head.table_id != table_id).then_some(head.version))
     }

@@ -66,19 +66,14 @@ impl CatalogState {
     /// The objects of one table are consecutive. A shared object has no table.
     pub(super) fn confirm_deletions(&mut self, objects: &[(Option<TableId>, StoredObject)]) {
         let clock_ms = self.floors.clock_ms;
-        // A log of an earlier format may hold a commit that reuses a name.
-        let records_names = self.log_format_version >= FormatVersion::V3;
-        let records_random_names = self.log_format_version >= FormatVersion::V4;
+        let version = self.log_format_version;
         for group in objects.chunk_by(|left, right| left.0 == right.0) {
             let marks = match group[0].0 {
                 None => &mut self.shared_object_marks,
                 Some(table_id) => match self.get_table_mut(table_id) {
                     Ok(table) => {
-                        for (_, object) in group.iter().filter(|_| records_names) {
-                            table.garbage.deleted_names.record_deletion(object);
-                            if records_random_names {
-                                table.garbage.deleted_names.record_random_name(object);
-                            }
+                        for (_, object) in group {
+                            table.garbage.deleted_names.record_deletion(object, version);
                         }
                         &mut table.garbage.marks
                     }
@@ -89,6 +84,9 @@ impl CatalogState {
                 group.iter().map(|(_, object)| object.clone()).collect::<Arc<_>>(),
                 clock_ms,
             );
+            if let Some(table_id) = group[0].0 {
+                self.publish_name_epoch(table_id);
+            }
         }
     }
 
@@ -279,7 +277,7 @@ mod tests {
         let build_object = |name| StoredObject::from_relative_key(&format!("data/{name}"));
         let objects: Vec<_> =
             names.iter().map(|name| (Some(table_id), build_object(name))).collect();
-        state.start_entry(FormatVersion::V4);
+        state.start_entry(FormatVersion::CURRENT);
         state.confirm_deletions(&objects);
         for _ in 0..8 {
             set_clock(state, state.floors.clock_ms + DAY_MS);
@@ -310,6 +308,31 @@ mod tests {
             assert!(error.message.contains("cannot reuse a file name"), "{error}");
         }
         commit_name(&mut state, table_id, &names[70_000]).unwrap();
+    }
+
+    #[test]
+    fn forgotten_name_is_cached_under_another_epoch() {
+        let (mut state, table_id) = create_state();
+        let get_epochs = |state: &CatalogState| {
+            let location = &state.metadata.tables[&table_id].location;
+            ["data/a.lance", "_deletions/0-1-2.bin", "_indices/a/b", "data/pennon-a.lance"].map(
+                |path| {
+                    state.metadata.get_object_name_epoch(table_id, &format!("{location}/{path}"))
+                },
+            )
+        };
+        let names: Vec<_> = (0..32_769).map(|index| format!("{index:050x}.lance")).collect();
+        delete_data_files(&mut state, table_id, &names[..16_384]);
+        assert_eq!(get_epochs(&state), [0; 4]);
+        delete_data_files(&mut state, table_id, &names[16_384..]);
+        commit_name(&mut state, table_id, &names[0]).unwrap();
+        assert_eq!(get_epochs(&state), [2, 2, 0, 0]);
+
+        // The chosen names beyond their limit, which include those of indexes, are forgotten too.
+        let names: Vec<_> = (0..82_000).map(|index| format!("{index:032x}.lance")).collect();
+        delete_data_files(&mut state, table_id, &names);
+        assert!(commit_name(&mut state, table_id, &names[81_999]).is_err());
+        assert_eq!(get_epochs(&state), [3, 3, 3, 0]);
     }
 
     #[test]

@@ -40,6 +40,10 @@ impl CatalogState {
         if previous_version < FormatVersion::V5 && !self.is_replaying_version_4() {
             // The next archive object then holds the tag files.
             self.archive.needs_directory = true;
+            self.migrate_name_epochs();
+            if previous_version < FormatVersion::V3 && self.has_claimed_bucket() {
+                self.distrust_unrecorded_heads();
+            }
         }
     }
 

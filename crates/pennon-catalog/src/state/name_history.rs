@@ -161,6 +161,15 @@ impl CatalogState {
         }
     }
 
+    /// As [`Self::distrust_unrecorded_names`], for the pinned reads of the names that are taken later.
+    pub(super) fn distrust_unrecorded_heads(&mut self) {
+        let mut former_heads = self.name_history.former_heads.clone();
+        let dropped_infos = self.iter_dropped_tables().map(|(dropped, _)| &dropped.info);
+        former_heads
+            .mark_incomplete(self.metadata.tables.values().chain(dropped_infos).map(AsRef::as_ref));
+        self.import_former_heads(former_heads);
+    }
+
     fn update_all_name_reuse(&mut self) {
         for (name, table_id) in &self.metadata.table_ids.clone() {
             self.update_name_reuse(*table_id, Some(name));
@@ -264,6 +273,25 @@ mod tests {
 
         let expected = [None, Some(7), Some(u64::MAX), Some(u64::MAX)];
         assert_eq!(infos.map(|info| get_former_head(&state, &info)), expected);
+    }
+
+    #[test]
+    fn name_that_is_taken_after_format_version_2_has_no_bound() {
+        for (version, bound) in [(FormatVersion::V2, Some(u64::MAX)), (FormatVersion::V3, None)] {
+            let mut state = CatalogState::default();
+            state.start_entry(version);
+            state.next_table_id = state.get_first_table_id();
+            let [kept, renamed] = ["kept", "renamed"].map(|it| create_table(&mut state, it));
+
+            state.start_entry(FormatVersion::V5);
+            let new = create_table(&mut state, "new");
+            for (info, name) in [(&renamed, "other"), (&kept, "temporary"), (&kept, "kept")] {
+                state.update_table_info(info.id, |info| info.name = parse_name(name));
+            }
+
+            let bounds = [kept, renamed, new].map(|info| get_former_head(&state, &info));
+            assert_eq!(bounds, [None, bound, bound]);
+        }
     }
 
     #[test]

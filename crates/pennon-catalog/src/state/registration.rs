@@ -171,6 +171,7 @@ impl CatalogState {
     pub(super) fn activate_table(&mut self, info: Arc<TableInfo>, table: Arc<TableRecord>) {
         let id = info.id;
         self.tables.insert(id, table);
+        self.publish_name_epoch(id);
         self.change_metadata(MetadataChange::Table(id, Some(info)));
         let placement =
             Arc::new(build_initial_placement(id, &self.metadata, self.is_replaying_version_3()));

@@ -211,6 +211,7 @@ impl CatalogState {
         }
         self.change_metadata(MetadataChange::Table(table_id, None));
         self.change_metadata(MetadataChange::Placement(table_id, None));
+        self.publish_name_epoch(table_id);
         self.events.push(FeedEvent::DropTable(table_id));
         Ok(())
     }

@@ -179,14 +179,10 @@ pub(super) fn check_row_ids(
 pub(super) fn check_distinct_files<'a>(
     fragments: impl Iterator<Item = &'a FragmentState>,
 ) -> Result<()> {
-    let mut file_ids = HashSet::new();
+    let mut paths = HashSet::new();
     for file in fragments.flat_map(|state| &state.fragment.files) {
         if let FileLocation::External { path } = &file.location {
-            ensure!(
-                file_ids.insert(file.id),
-                InvalidInput,
-                "data file {path:?} is in the table twice"
-            );
+            ensure!(paths.insert(path), InvalidInput, "data file {path:?} is in the table twice");
         }
     }
     Ok(())

@@ -216,8 +216,11 @@ impl<'a> FragmentTranslator<'a> {
         let (id, location, _) = namer.parse_stored_file_name(path)?;
         let metadata = pb::DataFile { path: String::new(), file_size_bytes: 0, ..message.clone() };
         let lance_metadata = metadata.encode_to_vec().into();
-        if let Some(file) =
-            base_files.iter().find(|file| file.id == id && file.location == location)
+        // The id of an external file depends on the name epoch of its commit.
+        let is_external = matches!(location, FileLocation::External { .. });
+        if let Some(file) = base_files
+            .iter()
+            .find(|file| file.location == location && (is_external || file.id == id))
         {
             // The metadata of `file` may have more than Lance's fields.
             let is_unchanged = decode_file_message(&file.lance_metadata)? == metadata;
@@ -232,7 +235,7 @@ impl<'a> FragmentTranslator<'a> {
         }
         // Cleanup may already have released such a file.
         ensure!(
-            matches!(location, FileLocation::External { .. }) || self.trust == Trust::Registered,
+            is_external || self.trust == Trust::Registered,
             InvalidInput,
             "data file {path:?} belongs to another fragment or version"
         );

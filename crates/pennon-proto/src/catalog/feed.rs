@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use imbl::OrdMap;
 use pennon_core::{
-    ApiKeyHash, ApiKeyInfo, CacheNodeInfo, ClusterMetadata, Delta, NamespacePath, NodeId,
-    TableHistory, TableId, TableInfo, TablePlacement, Version,
+    ApiKeyHash, ApiKeyInfo, CacheNodeInfo, ClusterMetadata, Delta, NameEpoch, NamespacePath,
+    NodeId, TableHistory, TableId, TableInfo, TablePlacement, Version,
 };
 use serde::{Deserialize, Serialize};
 
@@ -75,6 +75,7 @@ pub enum MetadataChange {
     ApiKey(ApiKeyHash, Option<ApiKeyInfo>),
     NameReuse { table_id: TableId, is_reused: bool },
     FormerHead(TableId, Option<Version>),
+    NameEpoch(TableId, Option<NameEpoch>),
 }
 
 impl MetadataChange {
@@ -105,6 +106,9 @@ impl MetadataChange {
             }
             Self::FormerHead(table_id, version) => {
                 set_entry(&mut metadata.former_head_versions, table_id, version)
+            }
+            Self::NameEpoch(table_id, epoch) => {
+                set_entry(&mut metadata.name_epochs, table_id, epoch)
             }
             Self::ApiKey(hash, info) => set_entry(&mut metadata.api_keys, hash, info),
             Self::NameReuse { table_id, is_reused: true } => {

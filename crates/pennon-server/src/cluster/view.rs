@@ -110,7 +110,8 @@ impl ClusterView {
     }
 
     pub fn create_file_namer(&self, table_id: TableId) -> FileNamer {
-        FileNamer::new(&self.secret, table_id)
+        let epoch = self.catalog.read_metadata(|it| it.name_epochs.get(&table_id).copied());
+        FileNamer::new(&self.secret, table_id).with_name_epoch(epoch.unwrap_or_default().number)
     }
 }
 

@@ -16,7 +16,6 @@ use pennon_store::Priority;
 use super::LanceCommitter;
 use crate::{
     lance_files::{ObjectPath, get_deletion_file},
-    pages::StoredFile,
     runtime::{GrowingReservation, MemoryClass},
     tables::Table,
 };
@@ -110,7 +109,7 @@ impl TableSource for CommitSource {
         }
         let size_bytes = self.get_object_size(path).await?;
         self.reserve_memory(2 * size_bytes).await?;
-        let file = StoredFile::for_object(self.info.id, &key, size_bytes);
+        let file = self.committer.pages.resolve_object(self.info.id, &key, size_bytes);
         self.committer.pages.read_stored_file(&file, 0..size_bytes, Priority::Demand).await
     }
 

@@ -3,6 +3,7 @@
 //! Each extent has one owner among the cache nodes, chosen by rendezvous hashing, and only the
 //! owner reads it from the store. An object is immutable only while its table is in the catalog: a
 //! deregistered directory can be rebuilt under the same names. So every key includes the table id.
+//! A client can also reuse the name of a deleted file, so it includes a [`pennon_core::NameEpoch`].
 
 use std::{ops::Range, sync::Arc};
 
@@ -10,7 +11,8 @@ use bytes::{Buf, Bytes};
 use futures::{StreamExt, TryStreamExt, stream};
 use pennon_cache::{Admission, Extent, ExtentKey};
 use pennon_core::{
-    DataFile, Error, ErrorKind, NodeId, Result, TableId, TableInfo, ensure, layout::get_object_key,
+    DataFile, Error, ErrorKind, FileLocation, NodeId, Result, TableId, TableInfo, ensure,
+    layout::{get_file_name_epoch, get_object_key},
 };
 use pennon_index::compute_extent_key;
 use pennon_store::Priority;
@@ -37,16 +39,19 @@ pub struct StoredFile {
     pub key: String,
     pub offset: u64,
     pub size_bytes: u64,
+    name_epoch: u64,
 }
 
 impl StoredFile {
-    pub fn for_object(table_id: TableId, key: &str, size_bytes: u64) -> Self {
-        Self { table_id, key: key.to_owned(), offset: 0, size_bytes }
-    }
-
     pub fn for_data_file(table: &TableInfo, file: &DataFile) -> Self {
         let (key, offset) = get_object_key(&table.location, file);
-        Self { table_id: table.id, key, offset, size_bytes: file.size_bytes }
+        Self {
+            table_id: table.id,
+            key,
+            offset,
+            size_bytes: file.size_bytes,
+            name_epoch: get_file_name_epoch(file),
+        }
     }
 
     /// The key of an extent of `kind` that holds exactly `range` of the file.
@@ -96,10 +101,6 @@ fn redact_store_error(cause: Error) -> Error {
     Error { message, ..cause }
 }
 
-fn get_object_size_key(table_id: TableId, key: &str) -> ExtentKey {
-    compute_extent_key(&("object size", table_id, key))
-}
-
 fn encode_object_size(size_bytes: u64) -> Extent {
     Extent::from_records(&[size_bytes.to_le_bytes()])
 }
@@ -113,13 +114,38 @@ struct LoadByteExtentRequest {
 }
 
 impl PageStore {
+    fn get_name_epoch(&self, table_id: TableId, key: &str) -> u64 {
+        self.cluster.catalog.read_metadata(|metadata| metadata.get_object_name_epoch(table_id, key))
+    }
+
+    /// The object that has the name `key` now.
+    pub fn resolve_object(&self, table_id: TableId, key: &str, size_bytes: u64) -> StoredFile {
+        let name_epoch = self.get_name_epoch(table_id, key);
+        StoredFile { table_id, key: key.to_owned(), offset: 0, size_bytes, name_epoch }
+    }
+
+    /// `file` as the gateway reads it, which knows only its name.
+    pub fn resolve_gateway_file(&self, table: &TableInfo, file: &DataFile) -> StoredFile {
+        let stored_file = StoredFile::for_data_file(table, file);
+        match file.location {
+            FileLocation::External { .. } => {
+                self.resolve_object(table.id, &stored_file.key, file.size_bytes)
+            }
+            _ => stored_file,
+        }
+    }
+
+    fn get_object_size_key(&self, table_id: TableId, key: &str) -> ExtentKey {
+        compute_extent_key(&("object size", table_id, key, self.get_name_epoch(table_id, key)))
+    }
+
     /// The size of an immutable object. Concurrent calls share one request to the store.
     pub async fn get_object_size(self: &Arc<Self>, table_id: TableId, key: &str) -> Result<u64> {
         let read_size = || {
             let (pages, key) = (self.clone(), key.to_owned());
             async move { pages.read_object_size(&key).await.map(encode_object_size) }
         };
-        let size_key = get_object_size_key(table_id, key);
+        let size_key = self.get_object_size_key(table_id, key);
         let extent = self.cache.get_or_load_recent(size_key, Admission::Normal, read_size).await?;
         Ok(extent.get_data().as_ref().get_u64_le())
     }
@@ -131,7 +157,7 @@ impl PageStore {
 
     /// Saves [`Self::get_object_size`] its request.
     pub fn record_object_size(&self, table_id: TableId, key: &str, size_bytes: u64) {
-        let size_key = get_object_size_key(table_id, key);
+        let size_key = self.get_object_size_key(table_id, key);
         if !self.cache.contains(size_key) {
             self.cache.insert(size_key, encode_object_size(size_bytes), Admission::Normal);
         }

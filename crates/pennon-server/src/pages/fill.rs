@@ -130,8 +130,7 @@ impl PageStore {
     /// Caches an object that the store has confirmed. It is best effort.
     pub async fn fill_object(&self, table_id: TableId, key: &str, data: Bytes) {
         self.record_object_size(table_id, key, data.len() as u64);
-        self.fill_stored_file(&StoredFile::for_object(table_id, key, data.len() as u64), data)
-            .await;
+        self.fill_stored_file(&self.resolve_object(table_id, key, data.len() as u64), data).await;
     }
 
     /// Caches the contents of a file on the owners of its extents. It is best effort.

@@ -5,9 +5,7 @@ use pennon_cache::{Admission, Extent, ExtentKey, Lookup};
 use pennon_core::{ErrorKind, Result};
 use pennon_store::Priority;
 
-use super::{
-    BYTE_EXTENT_BYTES, LoadOptions, LoadUnit, RowBuffer, StoredFile, row_extent::RowExtent,
-};
+use super::{BYTE_EXTENT_BYTES, LoadOptions, LoadUnit, RowBuffer, row_extent::RowExtent};
 use crate::{runtime::MemoryClass, test_node::*};
 
 async fn check_offsets(node: &TestNode, texts: &[String], offsets: Range<u32>) -> Result<()> {
@@ -133,7 +131,7 @@ async fn file_range_spans_extents_and_a_missing_file_names_no_key() {
     let node = TestNode::start(&generate_texts(1, 1)).await;
     let data: Vec<u8> = rand::random_iter().take(5 * BYTE_EXTENT_BYTES as usize / 2).collect();
     node.store.put("secret/file", data.clone().into(), Priority::Demand).await.unwrap();
-    let file = StoredFile::for_object(TABLE_ID, "secret/file", data.len() as u64);
+    let file = node.pages.resolve_object(TABLE_ID, "secret/file", data.len() as u64);
     for range in [BYTE_EXTENT_BYTES - 3..2 * BYTE_EXTENT_BYTES + 5, 7..20_000, 9..9] {
         let actual = node.pages.read_stored_file(&file, range.clone(), Priority::Demand).await;
         assert!(actual.unwrap() == data[range.start as usize..range.end as usize]);

@@ -330,7 +330,7 @@ impl Call {
         ensure!(
             catalog.read_metadata(|it| it.former_head_versions.get(&info.id) < Some(&version)),
             InvalidInput,
-            "an earlier table named {} also had version {version}, so a read of it needs {TABLE_ID}: the {TABLE_ID_HEADER} header of the reply that gave the version",
+            "an earlier table named {} may also have had version {version}, so a read of it needs {TABLE_ID}: the {TABLE_ID_HEADER} header of the reply that gave the version",
             info.name
         );
         Ok(())

@@ -34,7 +34,7 @@ impl Object {
         let from_bytes = |bytes: Bytes| (bytes.len() as u64, Contents::Generated(bytes));
         let open_stored = || async {
             let size_bytes = services.pages.get_object_size(info.id, key).await?;
-            let file = StoredFile::for_object(info.id, key, size_bytes);
+            let file = services.pages.resolve_object(info.id, key, size_bytes);
             Result::Ok((size_bytes, Contents::Stored(file)))
         };
         let mut tagged_version = None;

@@ -110,7 +110,7 @@ async fn warm_metadata(prefetcher: &Arc<Prefetcher>, table: &Table) {
     for data_file in
         state.fragments.values().flat_map(|fragment_state| &fragment_state.fragment.files)
     {
-        let file = StoredFile::for_data_file(&info, data_file);
+        let file = prefetcher.pages.resolve_gateway_file(&info, data_file);
         let footer_index = file.size_bytes.saturating_sub(1) / crate::pages::BYTE_EXTENT_BYTES;
         extents.push((file, footer_index));
     }

@@ -322,7 +322,7 @@ impl Planner {
     fn add_data_range(&self, file: &DataFile, range: Range<u64>) {
         let location = &self.info.location;
         let path = format!("{location}/data/{}", self.namer.format_file_name(file));
-        let stored_file = StoredFile::for_data_file(&self.info, file);
+        let stored_file = self.prefetcher.pages.resolve_gateway_file(&self.info, file);
         if stored_file.key == path {
             self.prefetcher.pages.record_object_size(self.info.id, &path, file.size_bytes);
         }
@@ -351,17 +351,19 @@ pub async fn list_index_files(
     let recorded_files = pennon_lance::list_index_files(index)?.into_iter();
     let mut files: Vec<_> = recorded_files
         .map(|(path, size_bytes)| {
-            StoredFile::for_object(table.id, &format!("{}/{path}", table.location), size_bytes)
+            prefetcher.pages.resolve_object(
+                table.id,
+                &format!("{}/{path}", table.location),
+                size_bytes,
+            )
         })
         .collect();
     if files.is_empty() {
         let prefix = format!("{}/_indices/{}/", table.location, index.uuid);
         let objects = prefetcher.store.list(&prefix, Priority::Prefetch).await?;
-        files.extend(
-            objects
-                .iter()
-                .map(|object| StoredFile::for_object(table.id, &object.key, object.size_bytes)),
-        );
+        files.extend(objects.iter().map(|object| {
+            prefetcher.pages.resolve_object(table.id, &object.key, object.size_bytes)
+        }));
     }
     files
         .iter()

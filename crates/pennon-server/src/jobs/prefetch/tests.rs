@@ -3,7 +3,7 @@ use pennon_proto::service::{PrefetchPlan, PrefetchReport, PrefetchRequest};
 use pennon_store::Priority;
 
 use super::Prefetcher;
-use crate::{pages::StoredFile, test_node::*};
+use crate::test_node::*;
 
 async fn run_plan(node: &TestNode, plan: PrefetchPlan) -> Result<PrefetchReport> {
     let TestNode { cluster, runtime, store, pages, tables, fetcher, .. } = node;
@@ -28,7 +28,7 @@ async fn plan_of_one_column_caches_its_ranges_and_not_the_file() {
     assert!(report.is_complete && report.cached_bytes == report.total_bytes);
     assert!((1..size_bytes / 10).contains(&report.total_bytes), "{report:?}");
     let (file, read_count) = (
-        StoredFile::for_object(TABLE_ID, &report.files[0].path, size_bytes),
+        node.pages.resolve_object(TABLE_ID, &report.files[0].path, size_bytes),
         node.count_store_reads(),
     );
     for &(start, end) in &report.files[0].ranges {

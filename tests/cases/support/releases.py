@@ -1,0 +1,14 @@
+"""Starts a cluster on the stored data of a release."""
+
+import sys
+from pathlib import Path
+
+ERASE_CATALOG = """rm -r "$4"/catalog-[0-9] &&
+sed -i -E 's/("is_created": *)true/\\1false/' "$4/cluster.json" &&"""
+
+
+def build_unpack_prefix(release, has_catalog=True):
+    """The `prefix` of a `Cluster`. The fourth word of its command is the data directory."""
+    unpack = f'mkdir "$4" && {sys.executable} -m tarfile -e "$0" "$4" &&'
+    script = f'{unpack} {"" if has_catalog else ERASE_CATALOG} exec "$@"'
+    return ["sh", "-c", script, Path(__file__).parents[2] / f"releases/{release}.tar.xz"]
