@@ -69,7 +69,7 @@ def has_python_values(data: object) -> bool:
 
 
 def _is_python_series(data: Any) -> bool:
-    """The Arrow stream of such a pandas series has inferred types, and a null for an omitted key."""
+    """The Arrow stream of such a series has inferred types, and a null for an omitted key."""
     is_series = classify_value(data) == "list" and hasattr(data, "iloc")
     return is_series and not hasattr(data.dtype, "pyarrow_dtype")
 
