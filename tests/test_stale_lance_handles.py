@@ -1,14 +1,18 @@
 """Commits and listings of Lance handles that have not seen the table's latest versions."""
 
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext
+from dataclasses import replace
 from typing import Any
 
 import lance
 import pyarrow as pa
 import pytest
-from cluster import ApiError, RemoteTable
+from cluster import ApiError, Cluster, RemoteTable
 from lance.namespace import RestNamespace
 from rows import make_rows, scan_keys
+
+import pennon
 
 LANCE_ERRORS = (OSError, ValueError, RuntimeError)
 
@@ -100,3 +104,37 @@ def test_fragment_from_before_an_unseen_schema_change_is_refused(
     dataset, operation = table.open_lance(), lance.LanceOperation.Append(fragments)
     with pytest.raises(LANCE_ERRORS, match="conflicts with a schema change"):
         lance.LanceDataset.commit(dataset, operation, read_version=dataset.version)
+
+
+@pytest.mark.parametrize("is_rebased", [False, True])
+@pytest.mark.parametrize("has_null", [False, True])
+@pytest.mark.parametrize("path", ["text", "point.x"])
+def test_file_from_before_a_column_became_required_lands_only_without_nulls(
+    cluster: Cluster, table: RemoteTable, path: str, has_null: bool, is_rebased: bool
+) -> None:
+    row = {"text": "a", "point": {"x": 1}}
+    last_row = {**row, **({"text": None} if path == "text" else {"point": {"x": None}})}
+    dataset = table.create(pa.Table.from_pylist([row])).open_lance()
+    rows = pa.Table.from_pylist([row] * 3000 + [last_row if has_null else row])
+    operation = lance.LanceOperation.Append(lance.fragment.write_fragments(rows, dataset))
+    dataset.alter_columns({"path": path, "nullable": False})
+    transaction = lance.Transaction(dataset.version, operation)
+    native_table = pennon.connect(cluster.url, cluster.api_key).open_table(table.name)
+    errors = (*LANCE_ERRORS, pennon.InvalidInputError)
+    with pytest.raises(errors, match="has a null") if has_null else nullcontext():
+        if is_rebased:
+            native_table.commit(transaction)
+        else:
+            lance.LanceDataset.commit(dataset, transaction)
+    assert table.open_lance().to_table().num_rows == (1 if has_null else 3002)
+
+
+def test_delete_that_was_prepared_on_other_files_is_refused(table: RemoteTable) -> None:
+    """As after a restore of the catalog, which reuses version numbers and fragment ids."""
+    dataset = table.create(make_rows(range(3))).open_lance()
+    fragment = dataset.get_fragment(0).delete("id = 1")
+    assert fragment is not None
+    files = [lance.fragment.DataFile("lost.lance", file.fields) for file in fragment.files]
+    operation = lance.LanceOperation.Delete([replace(fragment, files=files)], [], "id = 1")
+    with pytest.raises(LANCE_ERRORS, match="conflicts with a later write to fragment 0"):
+        lance.LanceDataset.commit(dataset, operation, dataset.version)

@@ -1,4 +1,4 @@
-# A null column cannot be added beside writers (open)
+# A null column cannot be added beside writers (open for unmodified pylance)
 
 **Found by:** a model testing the clients.
 
@@ -8,6 +8,12 @@ call on the latest version.
 
 **Cause:** Lance commits it as a Merge, which lists every fragment. Its `check_merge_txn` refuses a Merge after
 any append, update, delete or compaction, in the client and before it sends a manifest.
+
+**Fix:** After that conflict, the dataset of `to_lance()` opens the latest version under the commit lock, for which
+`describe` takes a header, and adds the columns there unless the schema has changed. The commit stays a Merge, so no conflict
+rule changes. A dataset that pylance opened by itself sends nothing that tells this call from `versions()`.
+
+**Cost:** Writers wait while the table is opened and the Merge is committed, or for 250 ms if the schema has changed.
 
 **Failed attempt:** In a6423fd the dataset of `to_lance()` committed such columns as a Project, which Lance
 rebases over row writes. All 20 calls of the case landed. But a model testing that change showed that it lost
@@ -24,5 +30,5 @@ Considered and not built:
 - Giving the commit lock to whoever opens a table or pauses compaction. Readers with a write key would stop
   the writers, and the commit would still fail once the lock's 250 ms had passed.
 
-**Tests:** The case `add_null_column_beside_writers` is an expected failure. The case
+**Tests:** The case `add_null_column_beside_writers` and `tests/test_null_columns.py`, whose test of unmodified pylance is an expected failure. The case
 `replaced_null_column_loses_lance_writes` fails with the reverted change.

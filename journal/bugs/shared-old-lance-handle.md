@@ -17,14 +17,10 @@ on the latest version. That is right whichever thread listed. If the barrier can
 | Report a lost race without committing a version | Lance 14 reads that version back, and calls the outcome unknown |
 | Detect a stale client by its HEAD of the parent before the next attempt | An edit of whole fragments still landed |
 
-Refreshed credentials name a new handle. A refresh and another thread's listing, both between an edit's listing and its
-manifest, would still hide the gap. That was not reproduced: credentials last an hour.
-
-**Open:** A model testing the fix found that the barrier also fails appends of other handles, which landed before. The case
-`barrier_fails_unrelated_append` is an expected failure. The fix stays, since lost edits are worse. Untried: a barrier whose
-transaction names only the fragments of the edit.
+A refresh of the credentials or a restart still [hid the gap](refreshed-old-lance-handle.md), and the Merge
+[failed other commits](barrier-fails-appends.md). Both are fixed.
 
 **Tests:** The case `shared_old_lance_handle_reverts_edit`.
 
 **Cost:** On a table with an expired version, an edit of Lance 14 or older after `versions()` adds an empty version and
-runs twice, and a prepared one gets a retryable conflict. Other Lance edits and compactions in flight conflict with the barrier too.
+runs twice, and a prepared one gets a retryable conflict.

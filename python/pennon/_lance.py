@@ -42,6 +42,8 @@ def open_dataset(
     import lance
     import lance_namespace
 
+    from ._lance_dataset import extend_dataset
+
     table.register_external_client()
     _exclude_from_proxy(description.url)
     properties = {
@@ -52,11 +54,18 @@ def open_dataset(
     }
     if credentials.ca_file is not None:
         properties["tls.ssl_ca_cert"] = credentials.ca_file
-    try:
+
+    def open_version(version: int | None, headers: dict[str, str]) -> lance.LanceDataset:
         return lance.dataset(
-            namespace_client=lance_namespace.connect("rest", properties),
+            namespace_client=lance_namespace.connect("rest", {**properties, **headers}),
             table_id=description.name.split(DELIMITER),
-            version=description.version,
+            version=version,
+        )
+
+    try:
+        return extend_dataset(
+            open_version(description.version, {}),
+            lambda: open_version(None, {"header.x-pennon-commit-lock": "true"}),
         )
     except lance_namespace.TableNotFoundError as error:
         message = f"table {description.name} was dropped or renamed"

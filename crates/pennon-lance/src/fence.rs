@@ -95,20 +95,7 @@ pub fn build_empty_commit(parent: &TableState, transaction_id: TransactionId) ->
     build_unchanged_version(parent, transaction_id, build_empty_operation())
 }
 
-/// As [`build_empty_commit`], but Lance redoes each update or delete that has read an older version.
-/// Its transaction is a Merge to the fragments and the schema of `parent_file`.
-pub fn build_barrier_commit(
-    parent: &TableState,
-    parent_file: &Bytes,
-    transaction_id: TransactionId,
-) -> Result<Intent> {
-    let pb::Manifest { fragments, fields: schema, schema_metadata, .. } =
-        ParsedManifest::parse(parent_file)?.message;
-    let merge = pb::transaction::Merge { fragments, schema, schema_metadata, ..Default::default() };
-    Ok(build_unchanged_version(parent, transaction_id, Operation::Merge(merge)))
-}
-
-fn build_unchanged_version(
+pub(crate) fn build_unchanged_version(
     parent: &TableState,
     transaction_id: TransactionId,
     operation: Operation,

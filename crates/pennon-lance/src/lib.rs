@@ -1,6 +1,7 @@
 //! Lance manifests to and from deltas, and Lance file I/O. This is the only crate that imports
 //! Lance, and its API has no Lance type except the Namespace REST models.
 
+mod barrier;
 mod column_groups;
 mod definition;
 mod dictionaries;
@@ -32,14 +33,15 @@ mod transaction;
 mod translate;
 mod value_limit;
 
+pub use barrier::{BarrierScope, UncheckedEdit, build_barrier_commit};
 pub use column_groups::{ColumnGroups, group_columns};
 pub use definition::{TableSchema, build_definition};
 pub use dictionaries::DictionaryBudget;
 pub use encode::{FileEncoder, encode_file};
 pub use export::{list_manifest_files, rename_deletion_file};
 pub use fence::{
-    build_barrier_commit, build_empty_commit, find_outdated_metadata, generate_next_fence,
-    generate_placeholder_fence, upgrade_export,
+    build_empty_commit, find_outdated_metadata, generate_next_fence, generate_placeholder_fence,
+    upgrade_export,
 };
 pub use file_schema::read_file_definition;
 pub use fragment::generate_deletion_file;
@@ -61,7 +63,7 @@ pub use read::{
 pub use source::{FileSource, WHOLE_FILE_BYTES, disable_read_splitting};
 pub use translate::{
     HistoryTranslator, RowTransaction, TableSource, TranslatedCommit,
-    build_registered_transaction_id, check_data_replacement, check_unique_keys,
-    has_unknown_read_version, translate_manifest, translate_row_transaction,
+    build_registered_transaction_id, check_data_replacement, check_unique_keys, translate_manifest,
+    translate_row_transaction,
 };
 pub use value_limit::{LimitedSource, ValueLimit};

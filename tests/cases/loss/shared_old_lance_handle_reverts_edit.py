@@ -41,6 +41,15 @@ OPERATIONS = {
 }
 
 
+# Lance redoes each edit but the prepared one, which conflicts.
+EXPECTED_ROWS = {
+    "merge_insert": [(1, 10, "a"), (2, 20, "b")],
+    "update": [(1, 10, "new"), (2, 0, "new")],
+    "delete": [(1, 10, "a")],
+    "prepared": [(1, 10, "a"), (2, 0, "b")],
+}
+
+
 def append_around_listing(dataset):
     """Returns the parts of the request paths that still have to trigger an append."""
     triggers, lock = ["list-type=2", "/_transactions/"], threading.Lock()
@@ -60,7 +69,7 @@ def has_expired(name):
 
 
 with Cluster(*SMALL_CLUSTER, "--catalog-set", f"default_retention_s={RETENTION_S}") as cluster:
-    proxy, stale_datasets, counts = StoreProxy(cluster), {}, {}
+    proxy, stale_datasets, actual_rows = StoreProxy(cluster), {}, {}
     proxy.store_address = cluster.url.removeprefix("http://")
     proxy_options = {"proxy_url": f"http://127.0.0.1:{proxy.server_port}"}
     for name in OPERATIONS:
@@ -76,5 +85,6 @@ with Cluster(*SMALL_CLUSTER, "--catalog-set", f"default_retention_s={RETENTION_S
         pending_triggers = append_around_listing(dataset.checkout_version(3))
         attempt(lambda: run_operation(dataset, dataset.checkout_version(3)))
         assert not pending_triggers, f"{name} sent no request with {pending_triggers}"
-        counts[name] = open_dataset(cluster, name).to_table(filter="id = 1")["count"].to_pylist()
-finish(all(count == [10] for count in counts.values()), "row 1 keeps the count 10", counts)
+        rows = open_dataset(cluster, name).to_table(filter="id < 3").to_pylist()
+        actual_rows[name] = sorted(tuple(row.values()) for row in rows)
+finish(actual_rows == EXPECTED_ROWS, EXPECTED_ROWS, actual_rows)

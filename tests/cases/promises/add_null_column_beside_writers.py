@@ -1,4 +1,3 @@
-# expected-failure: strict
 # needs: cluster
 """A nullable column without values is added, under pause_compaction, while 4 threads update rows.
 It writes no data file, but conflicts with those updates.

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A pylance 14 handle at the latest version prepares a `merge_insert`, calls `versions()` and commits.
 The commit fails on any table that has an expired version. With --control no version expires.
 """

@@ -62,7 +62,7 @@ pub(super) struct FragmentTranslator<'a> {
 /// A fragment of the version that a manifest was built on, and its message.
 type BaseFragment<'a> = Option<(&'a FragmentState, &'a pb::DataFragment)>;
 
-pub(super) fn find_message(messages: &[pb::DataFragment], id: u64) -> Option<&pb::DataFragment> {
+pub(crate) fn find_message(messages: &[pb::DataFragment], id: u64) -> Option<&pb::DataFragment> {
     messages.binary_search_by_key(&id, |message| message.id).ok().map(|index| &messages[index])
 }
 

@@ -11,6 +11,7 @@ mod files;
 mod fragments;
 mod history;
 mod keys;
+mod null_values;
 mod parse;
 mod permissions;
 mod rebase;
@@ -19,14 +20,15 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+pub(crate) use fragments::find_message;
 pub use history::{HistoryTranslator, build_registered_transaction_id};
 pub use keys::check_unique_keys;
 pub(crate) use parse::ParsedManifest;
 use pennon_core::{
-    DeletedRow, FragmentId, Intent, KeyList, Result, TableState, Version, ensure, error,
+    DataFile, DeletedRow, FragmentId, Intent, KeyList, Result, TableState, Version, ensure, error,
     format_key, layout::FileNamer,
 };
-pub use permissions::{check_data_replacement, has_unknown_read_version};
+pub use permissions::check_data_replacement;
 pub use rebase::{RowTransaction, translate_row_transaction};
 
 use self::{
@@ -34,6 +36,7 @@ use self::{
     file_fields::{check_file_fields, list_former_field_names},
     files::{check_index_files, check_registered_files},
     fragments::{FragmentTranslator, Trust},
+    null_values::check_null_values,
     permissions::{Base, Permissions},
 };
 use crate::{
@@ -152,6 +155,15 @@ pub async fn translate_manifest(
             fragments.filter(|it| !base.fragments.contains_key(&it.fragment.id)).collect();
         check_file_fields(&state.definition, new_fragments, source.as_ref()).await?;
     }
+    let mut new_files = Vec::new();
+    for (id, new) in &state.fragments {
+        let old_files = base.fragments.get(id).map_or(&[][..], |old| &old.fragment.files);
+        let is_new = |file: &&DataFile| {
+            old_files.iter().all(|old| old.get_identity() != file.get_identity())
+        };
+        new_files.extend(new.fragment.files.iter().filter(is_new).map(|file| (new, file)));
+    }
+    check_null_values(&state, &schema, new_files, &source).await?;
 
     let mut change = compute_change(parent, &state);
     change.is_backfill = is_backfill(parent, &state)?;

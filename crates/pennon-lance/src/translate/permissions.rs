@@ -2,7 +2,6 @@
 
 use std::collections::HashSet;
 
-use bytes::Bytes;
 use lance_table::{
     format::{
         pb::{self, transaction::Operation},
@@ -15,7 +14,7 @@ use pennon_core::{
 };
 use prost::Message;
 
-use super::{file_fields::collect_field_ids, fragments::find_message, parse::ParsedManifest};
+use super::{file_fields::collect_field_ids, fragments::find_message};
 use crate::{
     definition::decode_definition, error::Context, fragment::build_deletion_message,
     index::decode_index_message,
@@ -40,6 +39,8 @@ pub(super) struct Permissions {
     removed_fragment_ids: HashSet<u64>,
     /// The fragments whose rows a Delete or an Update has read, and deletes or changes.
     edited_fragment_ids: Vec<u64>,
+    /// The fragments that a Rewrite replaces, or that lose rows, as the writer read them.
+    read_fragments: Vec<pb::DataFragment>,
     index_uuids: HashSet<Vec<u8>>,
     can_add_fragments: bool,
     /// Compaction reserves the ids of its fragments in an earlier version.
@@ -79,11 +80,18 @@ impl Permissions {
             Operation::Delete(delete) => {
                 delete.updated_fragments.iter().for_each(|fragment| self.allow_deletions(fragment));
                 self.allow_edits(&delete.updated_fragments, &delete.deleted_fragment_ids);
+                self.read_fragments = delete.updated_fragments;
                 "Delete"
             }
             Operation::Update(update) => {
                 self.allow_new_fragments(update.new_fragments);
                 self.allow_edits(&update.updated_fragments, &update.removed_fragment_ids);
+                // An update of columns may replace every file of a fragment.
+                if update.fields_modified.is_empty() {
+                    let fragments = update.updated_fragments.iter();
+                    self.read_fragments
+                        .extend(fragments.filter(|it| it.deletion_file.is_some()).cloned());
+                }
                 self.allow_new_fragments(update.updated_fragments);
                 self.can_replace_columns = true;
                 "Update"
@@ -106,6 +114,7 @@ impl Permissions {
                 {
                     self.removed_fragment_ids
                         .extend(old_fragments.iter().map(|fragment| fragment.id));
+                    self.read_fragments.extend(old_fragments);
                     self.allow_new_fragments(new_fragments);
                 }
                 self.allow_indices(rewrite.rewritten_indices.into_iter().map(|index| index.new_id));
@@ -247,7 +256,7 @@ impl Permissions {
         match self.operation_name {
             "Append" | "Overwrite" | "Restore" | "ReserveFragments" | "UpdateConfig" => Ok(None),
             "CreateIndex" if is_writer_gap_aware => Ok(None),
-            // See `has_unknown_read_version`. `check_state` checks the deletion files of a Delete.
+            // See `UncheckedEdit`. `check_state` checks the deletion files of a Delete.
             "Delete" => Ok(None),
             "Update" => self.find_update_read_version(base, state),
             _ => Ok(Some(self.read_version)),
@@ -334,6 +343,17 @@ impl Permissions {
         if let Some(id) = self.edited_fragment_ids.iter().find(is_removed) {
             return Err(self.build_conflict_error(*id));
         }
+        // The writer has read a version that a restore of the catalog lost, or another table.
+        let has_other_files = |read: &&pb::DataFragment| {
+            find_message(base_messages, read.id).is_some_and(|base| {
+                let is_read =
+                    |file: &pb::DataFile| read.files.iter().any(|it| it.path == file.path);
+                !(base.files.is_empty() || read.files.is_empty() || base.files.iter().any(is_read))
+            })
+        };
+        if let Some(fragment) = self.read_fragments.iter().find(has_other_files) {
+            return Err(self.build_conflict_error(fragment.id));
+        }
         for message in messages {
             let base_message = find_message(base_messages, message.id);
             // Nothing would confirm its row count.
@@ -404,25 +424,31 @@ impl Permissions {
     }
 }
 
-/// Whether the manifest is of an edit that depends on every version after the one that it read, and
-/// that neither names that version nor was checked by its writer. Lance overwrites the `read_version`
-/// of an Update and of a Delete.
-pub fn has_unknown_read_version(manifest_file: &Bytes) -> Result<bool> {
-    let manifest = ParsedManifest::parse(manifest_file)?;
-    let operation_name = Permissions::from_transaction(&manifest.transaction)?.operation_name;
-    Ok(!manifest.is_writer_gap_aware() && matches!(operation_name, "Update" | "Delete"))
-}
-
 /// Refuses a DataReplacement whose client may not have seen a version below `end_version`. It conflicts
 /// with every upsert of its fragments, of which an abridged listing shows at most the newest.
-pub fn check_data_replacement(intent: &Intent, end_version: Version) -> Result<()> {
+pub async fn check_data_replacement(
+    intent: &Intent,
+    end_version: Version,
+    parent: impl Future<Output = Result<TableState>>,
+) -> Result<()> {
     let (Intent::Lance { transaction, .. }, Version(1..)) = (intent, end_version) else {
         return Ok(());
     };
     let pb::Transaction { read_version, operation, .. } =
         pb::Transaction::decode(transaction.clone()).or_invalid("cannot decode the transaction")?;
+    let Some(Operation::DataReplacement(operation)) =
+        operation.filter(|_| read_version < end_version.0)
+    else {
+        return Ok(());
+    };
+    let parent = parent.await?;
+    let has_kept_rows = |id: u64| {
+        let fragment = parent.fragments.get(&FragmentId(id as u32));
+        fragment
+            .is_some_and(|it| it.deletions.as_ref().is_none_or(|it| it.version.0 <= read_version))
+    };
     ensure!(
-        read_version >= end_version.0 || !matches!(operation, Some(Operation::DataReplacement(_))),
+        operation.replacements.iter().all(|group| has_kept_rows(group.fragment_id)),
         InvalidInput,
         "the DataReplacement may conflict with a write after version {read_version}, and has not landed; repeat it on the latest version"
     );

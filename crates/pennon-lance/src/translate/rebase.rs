@@ -21,6 +21,7 @@ use super::{
     file_fields::check_file_fields,
     fragments::{FRAGMENT_CONCURRENCY, FragmentTranslator, Trust, name_fragment},
     keys::{LISTED_ROW_BYTES, list_changed_keys, read_unique_keys},
+    null_values::check_null_values,
 };
 use crate::TableSchema;
 
@@ -79,6 +80,9 @@ pub async fn translate_row_transaction(
         futures::try_join!(new_fragments, list_deleted_rows(base, transaction, source.as_ref()))?;
     check_distinct_files(base.fragments.values().chain(&new_fragments))?;
     check_file_fields(&base.definition, new_fragments.iter().collect(), source.as_ref()).await?;
+    let new_files =
+        new_fragments.iter().flat_map(|new| std::iter::repeat(new).zip(&new.fragment.files));
+    check_null_values(base, &schema, new_files.collect(), &source).await?;
     let row_count: usize =
         new_fragments.iter().map(|new| new.fragment.physical_row_count as usize).sum();
     ensure!(

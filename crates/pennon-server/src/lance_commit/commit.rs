@@ -11,22 +11,20 @@ use futures::future::join_all;
 use pennon_core::{
     CommitRequest, Error, ErrorKind, Intent, NodeId, Result, TableId, Version, ensure, error,
 };
-use pennon_lance::{
-    DECODED_MANIFEST_FACTOR, build_barrier_commit, check_data_replacement, has_unknown_read_version,
-};
+use pennon_lance::check_data_replacement;
 use pennon_transport::run_detached;
 use tokio::time::{Instant, sleep};
 
 use super::{
     Handle, LanceCommitter,
+    barrier::check_passed_gaps,
     handle::CommitOutcome,
     peer::{PeerRequest, send_request},
     repeats::{check_repeat, derive_transaction_id},
     staged_commits::{PreparedCommit, STAGED_COMMIT_LIFETIME},
     table_source::release_lease,
-    translate::check_retained_versions,
 };
-use crate::{lance_files::get_manifest, runtime::MemoryClass, write::Caller};
+use crate::write::Caller;
 
 /// A Lance client does not repeat `version/create`, so the node waits this long for a leader.
 const CATALOG_TIMEOUT: Duration = Duration::from_secs(25);
@@ -61,8 +59,11 @@ pub async fn stage_manifest(
     manifest: Bytes,
 ) -> Result<()> {
     let (table_id, checked_at) = (staged.table_id, Instant::now());
+    let parent_version = Version(staged.version.0.saturating_sub(1));
     // After a lost race the client lists only newer versions, so this must not wait for its retry.
-    if let Err(error) = check_passed_gaps(committer, handle, staged, &manifest).await {
+    if let Err(error) =
+        check_passed_gaps(committer, handle, table_id, parent_version, &manifest).await
+    {
         handle.finish_commit(CommitOutcome::Refused);
         return Err(error);
     }
@@ -77,12 +78,19 @@ pub async fn stage_manifest(
             reply => reply,
         }
     });
-    let commit = commit.await.and_then(|commit| {
+    let commit = async {
         let commit = commit
+            .await?
             .ok_or_else(|| error!(Internal, "the primary answered a manifest with no intent"))?;
-        check_data_replacement(&commit.intent, handle.get_abridgement_end_version())?;
-        Ok(commit)
-    });
+        let parent = async {
+            let table = committer.tables.open_table(table_id).await?;
+            committer.tables.get_table_state(&table, parent_version).await
+        };
+        let end_version = handle.get_abridgement_end_version(parent_version);
+        check_data_replacement(&commit.intent, end_version, parent).await?;
+        Ok::<_, Error>(commit)
+    };
+    let commit = commit.await;
     if let Err(error) = &commit
         && error.kind != ErrorKind::Conflict
     {
@@ -91,49 +99,6 @@ pub async fn stage_manifest(
     }
     let (memory, key) = (&committer.runtime.memory, staged.key.clone());
     committer.staged_commits.insert(memory, key, commit, handle.clone(), checked_at).await
-}
-
-/// Stops an edit that may have read a version before an expired one, and does not say which. A barrier
-/// takes its version, so that Lance redoes it on the latest one. If that fails, the edit is refused.
-async fn check_passed_gaps(
-    committer: &LanceCommitter,
-    handle: &Handle,
-    &StagedManifest { table_id, version, .. }: &StagedManifest,
-    manifest: &Bytes,
-) -> Result<()> {
-    if version <= Version::FIRST || !handle.gaps.lock().may_precede(version) {
-        return Ok(());
-    }
-    let memory_bytes = manifest.len() * DECODED_MANIFEST_FACTOR;
-    let reservation = committer.runtime.memory.reserve(MemoryClass::Request, memory_bytes).await?;
-    if !has_unknown_read_version(manifest)? {
-        return Ok(());
-    }
-    drop(reservation);
-    let parent_version = Version(version.0 - 1);
-    let check = || check_retained_versions(committer, table_id, Version(0), parent_version);
-    match retry_transient_errors(check).await {
-        Err(refusal) if refusal.kind == ErrorKind::InvalidInput => {
-            commit_barrier(committer, table_id, parent_version).await.map_err(|_| refusal)
-        }
-        result => result,
-    }
-}
-
-async fn commit_barrier(
-    committer: &LanceCommitter,
-    table_id: TableId,
-    parent_version: Version,
-) -> Result<()> {
-    let LanceCommitter { cluster, runtime, tables, files, .. } = committer;
-    let parent =
-        tables.get_table_state(&*tables.open_table(table_id).await?, parent_version).await?;
-    let parent_file = get_manifest(files, table_id, parent_version).await?;
-    let memory_bytes = parent_file.len() * DECODED_MANIFEST_FACTOR;
-    let _reservation = runtime.memory.reserve(MemoryClass::Request, memory_bytes).await?;
-    let transaction_id = cluster.catalog.new_transaction_id();
-    let intent = build_barrier_commit(&parent, &parent_file, transaction_id)?;
-    cluster.catalog.commit(CommitRequest { transaction_id, table_id, intent }).await.map(drop)
 }
 
 /// Commits all of `manifests`, each as exactly the version that it names, or none of them.
@@ -251,7 +216,7 @@ async fn get_prepared_commit(
     ))
 }
 
-async fn retry_transient_errors<T, F: Future<Output = Result<T>>>(
+pub(super) async fn retry_transient_errors<T, F: Future<Output = Result<T>>>(
     send: impl Fn() -> F,
 ) -> Result<T> {
     let deadline = Instant::now() + CATALOG_TIMEOUT;

@@ -6,13 +6,15 @@
 //!
 //! `versions()` passes the gap too, but threads share a handle, so a later listing cannot clear it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 
 use pennon_core::Version;
+use pennon_lance::BarrierScope;
 use pennon_proto::catalog::VersionInfo;
 use serde::{Deserialize, Serialize};
 
 const MAX_LISTING_COUNT: usize = 256;
+const MAX_BARRIER_COUNT: usize = 16;
 
 /// A listing that has had no gap so far. It travels in the continuation token.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -37,18 +39,35 @@ impl GaplessListing {
     }
 }
 
-/// The listings of one handle that have passed a gap.
+/// The listings of one handle that have passed a gap, and the barriers that stopped its edits.
 #[derive(Default)]
 pub(super) struct PassedGaps {
-    /// Refreshed credentials name a new handle, which lacks the listings of the old one.
-    has_listed: bool,
+    /// Whether the record began before the handle's first request. Otherwise it may follow a restart,
+    /// an eviction or a refresh of credentials, and lack listings up to `first_head_version`.
+    is_complete: bool,
+    first_head_version: Option<Version>,
     /// The newest version of each.
     head_versions: BTreeSet<Version>,
+    /// Newest first.
+    barriers: VecDeque<(BarrierScope, Version)>,
 }
 
 impl PassedGaps {
-    pub fn start_listing(&mut self) {
-        self.has_listed = true;
+    pub fn mark_complete(&mut self) {
+        self.is_complete = true;
+    }
+
+    /// Call this for the first page of every listing.
+    pub fn start_listing(&mut self, listing: GaplessListing) {
+        self.first_head_version.get_or_insert(listing.head_version);
+    }
+
+    /// The newest version that an unrecorded listing before a commit on `parent_version` can have had.
+    pub fn get_unrecorded_head_version(&self, parent_version: Version) -> Version {
+        match self.first_head_version {
+            Some(_) if self.is_complete => Version(0),
+            version => version.unwrap_or(parent_version),
+        }
     }
 
     pub fn insert(&mut self, listing: GaplessListing) {
@@ -58,10 +77,23 @@ impl PassedGaps {
         }
     }
 
-    pub fn may_precede(&self, version: Version) -> bool {
-        let parent_version = Version(version.0 - 1);
+    /// Whether the listing of a commit on `parent_version` may have passed a gap.
+    pub fn may_precede(&self, parent_version: Version) -> bool {
         let may_be_evicted = self.head_versions.len() == MAX_LISTING_COUNT
             && self.head_versions.first() > Some(&parent_version);
-        !self.has_listed || may_be_evicted || self.head_versions.contains(&parent_version)
+        parent_version <= self.get_unrecorded_head_version(parent_version)
+            || may_be_evicted
+            || self.head_versions.contains(&parent_version)
+    }
+
+    pub fn record_barrier(&mut self, scope: BarrierScope, version: Version) {
+        self.barriers.truncate(MAX_BARRIER_COUNT - 1);
+        self.barriers.push_front((scope, version));
+    }
+
+    /// The version of the latest barrier of `scope` that is not after `parent_version`.
+    pub fn find_barrier(&self, scope: BarrierScope, parent_version: Version) -> Option<Version> {
+        let mut barriers = self.barriers.iter().copied();
+        barriers.find(|it| it.0 == scope && it.1 <= parent_version).map(|(_, version)| version)
     }
 }

@@ -57,8 +57,8 @@ pub(super) enum CommitOutcome {
 }
 
 pub struct HandleRegistry {
-    /// Eviction only costs a writer one lost race.
-    handles: quick_cache::sync::Cache<u64, Arc<Handle>>,
+    /// Eviction only costs a writer one lost race or one barrier.
+    handles: quick_cache::sync::Cache<(TableId, u64), Arc<Handle>>,
     retries: Mutex<HashMap<TableId, TableRetries>>,
 }
 
@@ -83,8 +83,15 @@ impl HandleRegistry {
                 Handle { id: handle_id, table_id, activity, state, gaps, lock_request_lock };
             Ok::<_, std::convert::Infallible>(Arc::new(handle))
         };
-        let Ok(handle) = self.handles.get_or_insert_with(&handle_id, create_handle);
+        let Ok(handle) = self.handles.get_or_insert_with(&(table_id, handle_id), create_handle);
         handle
+    }
+
+    /// Returns the id of a handle that has sent no request yet.
+    pub fn create_handle(&self, table_id: TableId) -> u64 {
+        let handle_id = rand::random();
+        self.get_handle(handle_id, table_id).gaps.lock().mark_complete();
+        handle_id
     }
 
     fn is_retrying(&self, handle: &Handle) -> bool {
@@ -189,8 +196,11 @@ impl Handle {
         self.state.lock().known_version = Some(version);
     }
 
-    pub(super) fn get_abridgement_end_version(&self) -> Version {
-        self.state.lock().abridgement_end_version
+    /// No listing before a commit on `parent_version` has omitted this version or a later one.
+    pub(super) fn get_abridgement_end_version(&self, parent_version: Version) -> Version {
+        let head_version = self.gaps.lock().get_unrecorded_head_version(parent_version);
+        let end_version = Version(head_version.0.saturating_sub(MIN_CATCH_UP_VERSION_COUNT));
+        self.state.lock().abridgement_end_version.max(end_version)
     }
 
     pub fn record_manifest_read(&self) {
@@ -250,16 +260,15 @@ impl Handle {
         let version_count = match (lag, state.compute_catch_up_version_count()) {
             (Some(lag), version_count) if lag <= version_count => return None,
             (Some(_), _) => MIN_CATCH_UP_VERSION_COUNT,
-            // Refreshed credentials name a new handle.
+            // The handle was evicted, or the node has restarted.
             (None, version_count) => version_count,
         };
         let known_version = state.known_version.unwrap_or_default();
         is_commit.then(|| Abridgement::new(known_version, version_count, state.manifest_read_count))
     }
 
-    pub fn start_gapless_listing(&self) -> GaplessListing {
-        self.gaps.lock().start_listing();
-        GaplessListing::default()
+    pub fn record_first_page(&self, listing: GaplessListing) {
+        self.gaps.lock().start_listing(listing);
     }
 
     pub fn record_passed_gap(&self, listing: GaplessListing) {
@@ -279,7 +288,7 @@ impl Handle {
             state.abridgement_end_version.max(abridgement.end_version.unwrap_or_default());
     }
 
-    async fn wait_for_commit_lock(self: &Arc<Self>, committer: &Arc<LanceCommitter>) {
+    pub async fn wait_for_commit_lock(self: &Arc<Self>, committer: &Arc<LanceCommitter>) {
         let (handle, committer) = (self.clone(), committer.clone());
         let acquire_lock = async move {
             let _lock = handle.lock_request_lock.lock().await;

@@ -6,6 +6,7 @@
 //! paused every other writer, so that the compare-and-swap succeeds.
 
 mod abridgement;
+mod barrier;
 mod commit;
 mod commit_lock;
 mod gaps;

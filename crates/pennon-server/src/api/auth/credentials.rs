@@ -21,7 +21,7 @@ pub struct GatewayCredentials {
     pub permission: Permission,
     /// Unix time.
     pub expires_at_ms: u64,
-    /// Random, so that the gateway can tell the dataset handles of one API key apart.
+    /// Random. It identifies the dataset handle of a request that lacks the issued `user_agent`.
     pub handle_id: u64,
     /// The start of the API key's hash. `None` for the root key, whose hash could be guessed.
     key_hash_prefix: Option<ApiKeyHashPrefix>,

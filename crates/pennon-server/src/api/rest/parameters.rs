@@ -12,6 +12,8 @@ const MERGE_COLUMN: &str = "on";
 pub(super) const TABLE_ID: &str = "table_id";
 /// In a request, it is for Lance clients, which can add headers but no query parameters.
 pub(super) const TABLE_ID_HEADER: &str = "x-pennon-table-id";
+/// With it, `describe` gives the table's commit lock to the storage options that it issues.
+pub(super) const COMMIT_LOCK_HEADER: &str = "x-pennon-commit-lock";
 
 /// An extension of the requests to the routes under `/v1/table/{id}`.
 #[derive(Clone)]
@@ -45,7 +47,7 @@ pub(super) fn parse_parameters(parts: &Parts) -> Result<Vec<(String, String)>> {
 /// Proxies add headers of their own, so only those that look like a parameter are refused.
 fn check_headers(headers: &HeaderMap) -> Result<()> {
     let is_parameter = |name: &&str| {
-        (name.starts_with("x-pennon") && *name != TABLE_ID_HEADER)
+        (name.starts_with("x-pennon") && ![TABLE_ID_HEADER, COMMIT_LOCK_HEADER].contains(name))
             || name.replace('_', "-").ends_with("base-version")
             || ["if-match", "if-unmodified-since"].contains(name)
     };

@@ -2,7 +2,7 @@
 
 use std::{collections::HashMap, sync::Arc};
 
-use axum::Json;
+use axum::{Json, http::HeaderMap};
 use pennon_core::{Permission, Result, TableInfo, TableName, TableState, error};
 use pennon_lance::{arrow_schema_to_json, namespace_models::*};
 use pennon_proto::{
@@ -15,11 +15,12 @@ use super::{
     call::{Call, TableReply, build_table_reply, parse_mode, parse_version, refuse_branch},
     error::{ApiError, ApiResult},
     json::{EmptyRequest, JsonCall},
+    parameters::COMMIT_LOCK_HEADER,
     tags::find_tag,
     versions::{get_table_state, read_table_state},
 };
 use crate::{
-    api::s3::{BUCKET, format_table_uri, issue_storage_options},
+    api::s3::{BUCKET, acquire_commit_lock, format_table_uri, issue_storage_options},
     jobs::{export, register},
 };
 
@@ -84,10 +85,12 @@ fn vend_credentials(
 }
 
 pub(super) async fn describe_table(
+    headers: HeaderMap,
     JsonCall(call, request): JsonCall<DescribeTableRequest>,
 ) -> ApiResult<TableReply<DescribeTableResponse>> {
     refuse_branch(request.branch.as_deref())?;
-    let reply = call.read_table(|info| build_description(&call, &request, info)).await;
+    let needs_lock = headers.contains_key(COMMIT_LOCK_HEADER);
+    let reply = call.read_table(|info| build_description(&call, &request, info, needs_lock)).await;
     reply.map_err(ApiError::from_tag_error)
 }
 
@@ -95,6 +98,7 @@ async fn build_description(
     call: &Call,
     request: &DescribeTableRequest,
     info: Arc<TableInfo>,
+    needs_lock: bool,
 ) -> Result<TableReply<DescribeTableResponse>> {
     let location = Some(format_table_uri(&info.location));
     let mut response = DescribeTableResponse {
@@ -108,6 +112,10 @@ async fn build_description(
         is_only_declared: Some(!info.is_created),
         ..Default::default()
     };
+    if let Some(options) = response.storage_options.as_ref().filter(|_| needs_lock) {
+        call.check_permission(&info.name.namespace, Permission::Write)?;
+        acquire_commit_lock(&call.services, info.id, options).await;
+    }
     let version = match (request.version, &request.tag) {
         (Some(_), Some(_)) => {
             return Err(error!(InvalidInput, "give either version or tag, not both"));

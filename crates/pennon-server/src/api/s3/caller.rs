@@ -2,11 +2,11 @@
 
 use std::{collections::HashMap, sync::Arc};
 
-use pennon_core::{ErrorKind, Permission, Result, TableInfo, ensure, error};
+use pennon_core::{ErrorKind, Permission, Result, TableId, TableInfo, ensure, error};
 
 use pennon_transport::read_unix_time_ms;
 
-use super::BUCKET;
+use super::{BUCKET, handle_origin::HandleOrigin};
 use crate::{
     api::{
         Services,
@@ -15,6 +15,8 @@ use crate::{
     lance_commit::{Handle, RequestGuard},
     lance_files::ObjectPath,
 };
+
+const USER_AGENT_OPTION: &str = "user_agent";
 
 /// The `storage_options` with which a Lance client reaches one table through this node.
 pub fn issue_storage_options(
@@ -52,7 +54,29 @@ pub fn issue_storage_options(
         ("lance_aimd_max_retries", "0".into()),
         ("client_max_retries", "10".into()),
     ];
-    Ok(options.into_iter().map(|(name, value)| (name.to_owned(), value)).collect())
+    let handle_id = match granted >= Permission::Write {
+        true => services.committer.handles.create_handle(info.id),
+        false => credentials.handle_id,
+    };
+    let user_agent = HandleOrigin::new(services, info, handle_id).format_user_agent();
+    Ok(options
+        .into_iter()
+        .chain([(USER_AGENT_OPTION, user_agent)])
+        .map(|(name, value)| (name.to_owned(), value))
+        .collect())
+}
+
+/// Waits until the handle of `options`, a result of [`issue_storage_options`], has the commit lock.
+pub async fn acquire_commit_lock(
+    services: &Services,
+    table_id: TableId,
+    options: &HashMap<String, String>,
+) {
+    if let Some(origin) = HandleOrigin::parse_user_agent(&options[USER_AGENT_OPTION]) {
+        let handle = services.committer.handles.get_handle(origin.handle_id, table_id);
+        let _guard = handle.start_request(&services.committer);
+        handle.wait_for_commit_lock(&services.committer).await;
+    }
 }
 
 /// The claims of `access_key_id`, and the API key behind them.
@@ -87,7 +111,12 @@ pub(super) struct Caller {
 }
 
 impl Caller {
-    pub async fn open(services: &Arc<Services>, access_key_id: &str, bucket: &str) -> Result<Self> {
+    pub async fn open(
+        services: &Arc<Services>,
+        access_key_id: &str,
+        bucket: &str,
+        user_agent: Option<&str>,
+    ) -> Result<Self> {
         ensure!(
             bucket == BUCKET,
             PermissionDenied,
@@ -103,6 +132,10 @@ impl Caller {
             }
             _ => cause,
         })?;
+        let origin = user_agent.and_then(HandleOrigin::parse_user_agent);
+        let current_origin = HandleOrigin::new(services, &info, handle_id);
+        origin.as_ref().map_or(Ok(()), |origin| origin.check_history(&current_origin))?;
+        let handle_id = origin.unwrap_or(current_origin).handle_id;
         let handle = (permission >= Permission::Write)
             .then(|| services.committer.handles.get_handle(handle_id, table_id));
         let _request_guard =

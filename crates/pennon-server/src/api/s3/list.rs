@@ -105,7 +105,7 @@ pub(super) async fn list_objects(
     if let (Some(handle), VERSIONS_DIRECTORY, None) = (&caller.handle, relative_prefix, start_after)
     {
         abridgement = handle.start_listing(&caller.services.committer).await;
-        gapless_listing = Some(handle.start_gapless_listing());
+        gapless_listing = Some(GaplessListing::default());
     }
     let mut pages = Vec::new();
     let is_grouped = delimiter == Some("/") && !relative_prefix.contains('/');
@@ -311,9 +311,13 @@ async fn list_manifests(
     let mut versions = services.cluster.catalog.list_versions(info.id, range).await?;
     let mut last_version = versions.get(limit - 1).map(|last| last.version);
     if let (Some(handle), Some(listing)) = (handle, gapless_listing.as_mut()) {
-        match listing.count_consecutive_versions(after, &versions) {
+        let version_count = listing.count_consecutive_versions(after, &versions);
+        if after.is_none() {
+            handle.record_first_page(*listing);
+        }
+        match version_count {
             0 => gapless_listing.take().into_iter().for_each(|it| handle.record_passed_gap(it)),
-            version_count => {
+            _ => {
                 versions.truncate(version_count);
                 last_version = versions.last().map(|last| last.version);
                 last_version.take_if(|last| *last == Version::FIRST);

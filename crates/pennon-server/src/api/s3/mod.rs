@@ -5,6 +5,7 @@
 //! written once and never deleted here, so a cached page is never stale and a client cannot harm
 //! a file that a version needs.
 
+mod handle_origin;
 mod list;
 
 mod caller;
@@ -17,7 +18,7 @@ mod service;
 mod upload;
 mod write;
 
-pub use caller::issue_storage_options;
+pub use caller::{acquire_commit_lock, issue_storage_options};
 pub use service::GatewayService;
 
 pub const BUCKET: &str = "pennon";

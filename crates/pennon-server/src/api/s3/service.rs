@@ -108,7 +108,8 @@ impl S3Access for Gateway {
             .credentials()
             .ok_or_else(|| convert_error(error!(PermissionDenied, "the request is not signed")))?;
         let bucket = context.s3_path().get_bucket_name().unwrap_or_default();
-        let caller = Caller::open(&self.services, &credentials.access_key, bucket)
+        let user_agent = context.headers().get("user-agent").and_then(|it| it.to_str().ok());
+        let caller = Caller::open(&self.services, &credentials.access_key, bucket, user_agent)
             .await
             .map_err(convert_error)?;
         refuse_unsupported_parameters(context.s3_op().name(), context.headers(), context.uri())?;

@@ -1,0 +1,109 @@
+//! The edits of Lance 14 and older, which ignore an expired version after the one that they read,
+//! and the barrier: an empty commit that makes Lance redo such an edit.
+
+use bytes::Bytes;
+use lance_table::format::pb::{
+    self,
+    transaction::{self, Operation},
+};
+use pennon_core::{Intent, Result, TableState, TransactionId, Version};
+use prost::Message;
+
+use crate::{
+    error::Context,
+    fence::build_unchanged_version,
+    translate::{ParsedManifest, find_message},
+};
+
+/// What a barrier conflicts with. The edit that it stops conflicts with the same transactions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BarrierScope {
+    /// Every update or delete of the fragment with this id.
+    Fragment(u64),
+    /// Every `merge_insert` on a primary key.
+    InsertedKeys,
+}
+
+/// An Update or a Delete whose writer has not checked that it saw every version after the one that
+/// it read. Lance overwrites the `read_version` of both.
+pub struct UncheckedEdit {
+    updated_fragments: Vec<pb::DataFragment>,
+    removed_fragment_ids: Vec<u64>,
+    pub barrier_scope: BarrierScope,
+}
+
+impl UncheckedEdit {
+    /// Returns `None` for any other commit, and for an edit that depends on no fragment and no key.
+    pub fn parse(manifest_file: &Bytes) -> Result<Option<Self>> {
+        let manifest = ParsedManifest::parse(manifest_file)?;
+        if manifest.is_writer_gap_aware() {
+            return Ok(None);
+        }
+        let transaction = pb::Transaction::decode(manifest.transaction)
+            .or_invalid("cannot decode the transaction")?;
+        let (updated_fragments, removed_fragment_ids, has_keys) = match transaction.operation {
+            Some(Operation::Delete(it)) => (it.updated_fragments, it.deleted_fragment_ids, false),
+            Some(Operation::Update(it)) => {
+                (it.updated_fragments, it.removed_fragment_ids, it.inserted_rows.is_some())
+            }
+            _ => return Ok(None),
+        };
+        let updated_ids = updated_fragments.iter().map(|fragment| fragment.id);
+        let fragment_id = updated_ids.chain(removed_fragment_ids.iter().copied()).min();
+        let scope = fragment_id
+            .map(BarrierScope::Fragment)
+            .or(has_keys.then_some(BarrierScope::InsertedKeys));
+        Ok(scope.map(|barrier_scope| Self {
+            updated_fragments,
+            removed_fragment_ids,
+            barrier_scope,
+        }))
+    }
+
+    /// A version with which the edit is consistent, if its new deletion files show one.
+    ///
+    /// Such a file names the version that was read, unless Lance has merged it with a later one of its
+    /// fragment. It then names the version of that merge, which compared the rows but not the columns.
+    pub fn find_read_version(&self, parent_file: &Bytes) -> Result<Option<Version>> {
+        let parent = ParsedManifest::parse(parent_file)?.message;
+        let mut read_version = parent.version;
+        let mut has_unmerged_file = false;
+        let mut only_deletes_rows = self.removed_fragment_ids.is_empty();
+        for new in &self.updated_fragments {
+            let Some(old) = find_message(&parent.fragments, new.id) else { return Ok(None) };
+            let new_file = new.deletion_file.as_ref();
+            let Some(file) = new_file.filter(|_| new.deletion_file != old.deletion_file) else {
+                only_deletes_rows = false;
+                continue;
+            };
+            read_version = read_version.min(file.read_version);
+            has_unmerged_file |= old.deletion_file.is_none();
+            only_deletes_rows &= iter_columns(old).eq(iter_columns(new));
+        }
+        let is_known =
+            has_unmerged_file || (only_deletes_rows && !self.updated_fragments.is_empty());
+        Ok(is_known.then_some(Version(read_version)))
+    }
+}
+
+fn iter_columns(fragment: &pb::DataFragment) -> impl Iterator<Item = (&String, &Vec<i32>)> {
+    fragment.files.iter().map(|file| (&file.path, &file.fields))
+}
+
+/// A commit on `parent` that changes nothing, and that Lance finds in conflict with `scope`.
+pub fn build_barrier_commit(
+    parent: &TableState,
+    scope: BarrierScope,
+    transaction_id: TransactionId,
+) -> Intent {
+    let operation = match scope {
+        BarrierScope::Fragment(id) => {
+            // Lance rebases an edit over a Delete that leaves the files of the fragment as they were.
+            let files = vec![pb::DataFile { path: "barrier".into(), ..Default::default() }];
+            let updated_fragments = vec![pb::DataFragment { id, files, ..Default::default() }];
+            Operation::Delete(transaction::Delete { updated_fragments, ..Default::default() })
+        }
+        BarrierScope::InsertedKeys => Operation::Append(Default::default()),
+    };
+    build_unchanged_version(parent, transaction_id, operation)
+}

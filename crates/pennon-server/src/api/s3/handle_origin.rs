@@ -1,0 +1,53 @@
+//! What a dataset handle was opened on. A client refreshes its credentials by the table's name, but
+//! keeps the `user_agent` that was issued first, so that option carries it.
+
+use pennon_core::{Result, TableId, TableInfo, ensure};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::api::Services;
+
+/// The magic and the format version.
+const USER_AGENT_PREFIX: &str = "pennon-handle-1/";
+
+/// It is not signed, and grants nothing.
+#[derive(Serialize, Deserialize)]
+pub(super) struct HandleOrigin {
+    pub handle_id: u64,
+    table_id: TableId,
+    location_hash: u64,
+    recovery_epoch: u64,
+}
+
+impl HandleOrigin {
+    pub fn new(services: &Services, info: &TableInfo, handle_id: u64) -> Self {
+        Self {
+            handle_id,
+            table_id: info.id,
+            location_hash: xxh3_64(info.location.as_bytes()),
+            recovery_epoch: services.cluster.catalog.get_recovery_epoch(),
+        }
+    }
+
+    pub fn format_user_agent(&self) -> String {
+        let bytes = postcard::to_stdvec(self).expect("fixed-size fields must encode");
+        format!("{USER_AGENT_PREFIX}{}", hex::encode(bytes))
+    }
+
+    pub fn parse_user_agent(user_agent: &str) -> Option<Self> {
+        postcard::from_bytes(&hex::decode(user_agent.strip_prefix(USER_AGENT_PREFIX)?).ok()?).ok()
+    }
+
+    /// Fails if a version number at the handle's location may now mean other rows than it has read.
+    /// A Lance session reuses its S3 client for the next table of a name, which has another location.
+    pub fn check_history(&self, current: &Self) -> Result<()> {
+        ensure!(
+            self.location_hash != current.location_hash
+                || (self.table_id == current.table_id
+                    && self.recovery_epoch >= current.recovery_epoch),
+            PermissionDenied,
+            "the table was registered again, or its catalog was recovered, after this dataset was opened; open it again, in a new Lance session"
+        );
+        Ok(())
+    }
+}

@@ -1,0 +1,101 @@
+//! Stops an edit that may have read a version before an expired one. A barrier takes its version, so
+//! that Lance redoes it on the latest one. If that fails, the edit is refused.
+
+use bytes::Bytes;
+use pennon_core::{CommitRequest, ErrorKind, Result, TableId, Version, ensure};
+use pennon_lance::{BarrierScope, DECODED_MANIFEST_FACTOR, UncheckedEdit, build_barrier_commit};
+
+use super::{
+    Handle, LanceCommitter, commit::retry_transient_errors, translate::check_retained_versions,
+};
+use crate::{lance_files::get_manifest, runtime::MemoryClass};
+
+/// Without the commit lock, a barrier can lose its race.
+const MAX_ATTEMPT_COUNT: usize = 8;
+
+/// Call this before `manifest`, which follows `parent_version`, is translated.
+pub(super) async fn check_passed_gaps(
+    committer: &LanceCommitter,
+    handle: &Handle,
+    table_id: TableId,
+    parent_version: Version,
+    manifest: &Bytes,
+) -> Result<()> {
+    if parent_version < Version::FIRST || !handle.gaps.lock().may_precede(parent_version) {
+        return Ok(());
+    }
+    let Some((scope, read_version)) =
+        inspect_edit(committer, table_id, parent_version, manifest).await?
+    else {
+        return Ok(());
+    };
+    // An edit that had read a version before a retained barrier would have conflicted with it.
+    let barrier_version = handle.gaps.lock().find_barrier(scope, parent_version);
+    let read_version = read_version.max(barrier_version.map(|version| Version(version.0 - 1)));
+    if read_version == Some(parent_version) {
+        return Ok(());
+    }
+    let read_version = read_version.unwrap_or_default();
+    let check = || check_retained_versions(committer, table_id, read_version, parent_version);
+    let refusal = match retry_transient_errors(check).await {
+        Err(refusal) if refusal.kind == ErrorKind::InvalidInput => refusal,
+        result => return result,
+    };
+    for _ in 0..MAX_ATTEMPT_COUNT {
+        match commit_barrier(committer, table_id, parent_version, scope).await {
+            Ok(version) => {
+                handle.gaps.lock().record_barrier(scope, version);
+                return Ok(());
+            }
+            Err(error) if error.kind == ErrorKind::Conflict => {}
+            Err(_) => break,
+        }
+    }
+    Err(refusal)
+}
+
+/// The scope and the read version of the [`UncheckedEdit`] in `manifest`, if it holds one.
+async fn inspect_edit(
+    committer: &LanceCommitter,
+    table_id: TableId,
+    parent_version: Version,
+    manifest: &Bytes,
+) -> Result<Option<(BarrierScope, Option<Version>)>> {
+    let reserve_memory = |size_bytes| {
+        committer.runtime.memory.reserve(MemoryClass::Request, size_bytes * DECODED_MANIFEST_FACTOR)
+    };
+    let reservation = reserve_memory(manifest.len()).await?;
+    let Some(scope) = UncheckedEdit::parse(manifest)?.map(|edit| edit.barrier_scope) else {
+        return Ok(None);
+    };
+    // The generation of a manifest waits for the same pool.
+    drop(reservation);
+    let Ok(parent_file) = get_manifest(&committer.files, table_id, parent_version).await else {
+        return Ok(Some((scope, None)));
+    };
+    let _reservation = reserve_memory(manifest.len() + parent_file.len()).await?;
+    let read_version = UncheckedEdit::parse(manifest)?.map(|it| it.find_read_version(&parent_file));
+    Ok(Some((scope, read_version.transpose()?.flatten())))
+}
+
+/// Returns the barrier's version. The client lists it also if the edit has lost its race to another.
+async fn commit_barrier(
+    committer: &LanceCommitter,
+    table_id: TableId,
+    parent_version: Version,
+    scope: BarrierScope,
+) -> Result<Version> {
+    let catalog = &committer.cluster.catalog;
+    let table = committer.tables.open_table(table_id).await?;
+    catalog.pass_read_barrier().await?;
+    let head = table.get_head();
+    ensure!(
+        head.version >= parent_version,
+        InvalidInput,
+        "version {parent_version} does not exist"
+    );
+    let transaction_id = catalog.new_transaction_id();
+    let intent = build_barrier_commit(&head, scope, transaction_id);
+    catalog.commit(CommitRequest { transaction_id, table_id, intent }).await?;
+    Ok(head.version.get_next())
+}

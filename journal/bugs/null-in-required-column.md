@@ -1,0 +1,16 @@
+# A Lance commit put a null in a non-nullable column
+
+**Found by:** a model testing the clients.
+
+**Symptom:** A fragment was written while a column was nullable, and committed after it had become non-nullable. Scans and
+fetches of the row then failed.
+
+**Cause:** Lance finds that conflict only in the transactions after the `read_version`, and the server compared no values.
+
+**Fix:** If a new data file does not itself declare a required field non-nullable, the server reads that column and refuses a
+null in a live row. Comparing only the schemas would refuse a valid compaction or backfill. Legacy files are not checked.
+
+**Tests:** The case `rebased_append_has_null_in_required_column`, and
+`test_file_from_before_a_column_became_required_lands_only_without_nulls`.
+
+**Cost:** Such a commit reads those columns of its new files. Not measured.

@@ -1,0 +1,63 @@
+"""The pylance dataset that `to_lance` returns. Importing this module imports pylance."""
+
+from __future__ import annotations
+
+import copy
+from collections.abc import Callable
+from typing import Any
+
+import lance
+import pyarrow as pa
+from lance.commit import CommitConflictError
+
+# The commit lock ends after 250 ms without a request, so a slow process can lose it.
+_MAX_LOCKED_ATTEMPT_COUNT = 5
+
+
+class LanceDataset(lance.LanceDataset):
+    _open_with_commit_lock: Callable[[], lance.LanceDataset]
+
+    def add_columns(self, transforms: Any, *args: Any, **kwargs: Any) -> None:
+        """As in pylance, which refuses the commit after any write to a row.
+
+        Columns without values depend on no row, so they are then added to the latest version under
+        the commit lock, unless the schema has changed.
+        """
+        try:
+            super().add_columns(transforms, *args, **kwargs)
+        except CommitConflictError as error:
+            if not (error.retryable and _is_schema(transforms) and self._add_to_latest(transforms)):
+                raise
+
+    def _add_to_latest(self, fields: Any) -> bool:
+        """Returns whether the columns were added."""
+        for _ in range(_MAX_LOCKED_ATTEMPT_COUNT):
+            dataset = self._open_with_commit_lock()
+            if dataset.lance_schema != self.lance_schema:
+                return False
+            try:
+                dataset.add_columns(fields)
+            except CommitConflictError:
+                continue
+            self._ds = self.checkout_version(dataset.version)._ds
+            return True
+        return False
+
+    def __reduce__(self) -> Any:
+        # A copy has pylance's class, so a process without this package can unpickle it.
+        return copy.copy(self).__reduce__()
+
+
+def extend_dataset(
+    dataset: lance.LanceDataset, open_with_commit_lock: Callable[[], lance.LanceDataset]
+) -> LanceDataset:
+    extended_dataset = LanceDataset.__new__(LanceDataset)
+    extended_dataset.__dict__.update(dataset.__dict__)
+    extended_dataset._open_with_commit_lock = open_with_commit_lock
+    return extended_dataset
+
+
+def _is_schema(transforms: object) -> bool:
+    if isinstance(transforms, list) and transforms:
+        return isinstance(transforms[0], pa.Field)
+    return isinstance(transforms, (pa.Field, pa.Schema))
