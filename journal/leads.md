@@ -1,6 +1,8 @@
-# Leads of 16d2364
+# Leads
 
 A model checked each suspicion against the journal, the code or real processes.
+
+## Leads of 16d2364
 
 | Lead | Result |
 |---|---|
@@ -17,3 +19,12 @@ A model checked each suspicion against the journal, the code or real processes.
 | Slow failovers | [Traced to syncs](bugs/slow-failover.md) |
 | A node that left no log, a hung pylance commit, two collapses of the catalog benchmark | Not tried again |
 | The systemd unit | `systemd-analyze verify` (252) accepts both instances. Its command ran three voters and a cache node with the files of `deploy/` and the documented certificates, changed in addresses, paths, bucket and budgets. It was not run under systemd, so its sandbox is untested |
+
+## Leads of e69c5f1
+
+| Lead | Result |
+|---|---|
+| A power loss drops the unsynced commit of a vote | Refuted. The vote itself is synced before it is granted. Leader ids are ordered by term and node, so it refuses the same leaders with or without that mark, and a restarted node campaigns in a new term. The mark is written before the leader's first entry, and until then is only in memory, so `kill -9` loses it as a power loss would. 120 kills of all voters, 1.2 to 2.2 s after that of the leader and with 150 ms syncs, lost none of 12,285 acknowledged appends and repeated no version. The simulation's `power-loss` and `random` also tear unsynced writes, and pass |
+| The leadership alternates, a restart took 66 s, the last node's drain | Fixed: [leadership](bugs/leadership-alternates.md), [readiness](bugs/new-tables-delay-readiness.md), [drain](bugs/drain-of-last-node.md) |
+| With a disk tier, the loss of a node makes the others refuse fetches | Not reproduced while both copies are warm: six kills in `node-replacement.toml`, with 600,000 rows and 4,000 fetches/s, failed no fetch. Of four later kills in the same two runs, three came before the previous node had refilled, and failed 134, 3,436 and 3,935 fetches as the store was read. Other work kept all 32 cores busy, so [warming paused](misses-and-warming.md#warming-order-and-pace) and took 50 s or more. Each run also had one burst, of 762 and of 42 fetches, that was refused for a slow disk while a node refilled. Other work shared that disk |
+| A documented change of membership fails | Not reproduced. Under one writer, five voters were added and five removed, leaders included, a disk was replaced, an address changed, all nodes restarted and a cache node removed. None of 633 appends failed or was lost |
