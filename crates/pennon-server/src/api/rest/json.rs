@@ -16,8 +16,16 @@ const MAX_JSON_BYTES: usize = 8 << 20;
 /// Bounds on the memory of a parsed value in a list that has doubled, and of an object's first node.
 const VALUE_BYTES: usize = 72;
 const OBJECT_BYTES: usize = 704;
-/// These hold 64-bit integers, which JavaScript can send only as strings.
-const INTEGER_FIELDS: [&str; 3] = ["row_ids", "fragment_ids", "version"];
+/// These hold 64-bit integers, which JavaScript can send only as strings. A path passes through lists.
+const INTEGER_PATHS: [&[&str]; 7] = [
+    &["row_ids"],
+    &["fragment_ids"],
+    &["version"],
+    &["entries", "version"],
+    &["operations", "create_table_version", "version"],
+    &["transaction", "read_version"],
+    &["transaction", "removed_fragment_ids"],
+];
 /// Every request of the specification has these fields, and they do not change its result.
 const IGNORED_FIELDS: [&str; 2] = ["context", "identity"];
 
@@ -135,20 +143,28 @@ fn check_repeated_parameters(call: &Call, fields: &Map<String, Value>) -> Result
     Ok(())
 }
 
-fn convert_fields<T: DeserializeOwned>(mut fields: Map<String, Value>) -> Result<T> {
-    for name in INTEGER_FIELDS {
-        let values = match fields.get_mut(name) {
-            Some(Value::Array(values)) => values.as_mut_slice(),
-            value => value.map_or(&mut [][..], std::slice::from_mut),
-        };
-        for value in values {
-            if let Some(integer) = value.as_str().and_then(|text| text.parse::<u64>().ok()) {
+fn convert_decimal_strings(value: &mut Value, path: &[&str]) {
+    match (&mut *value, path) {
+        (Value::Array(values), _) => {
+            values.iter_mut().for_each(|it| convert_decimal_strings(it, path))
+        }
+        (Value::Object(fields), [name, rest @ ..]) => {
+            fields.get_mut(*name).into_iter().for_each(|it| convert_decimal_strings(it, rest))
+        }
+        (Value::String(text), []) => {
+            if let Ok(integer) = text.parse::<u64>() {
                 *value = integer.into();
             }
         }
+        _ => {}
     }
+}
+
+fn convert_fields<T: DeserializeOwned>(fields: Map<String, Value>) -> Result<T> {
+    let mut body = Value::Object(fields);
+    INTEGER_PATHS.iter().for_each(|path| convert_decimal_strings(&mut body, path));
     let mut unknown_field = None;
-    let request = serde_ignored::deserialize(Value::Object(fields), |path| {
+    let request = serde_ignored::deserialize(body, |path| {
         unknown_field.get_or_insert_with(|| path.to_string());
     });
     ensure!(
