@@ -17,6 +17,7 @@ if TYPE_CHECKING:
     import lance
 
 _PROXY_VARIABLES = ("HTTP_PROXY", "HTTPS_PROXY", "ALL_PROXY")
+_LINEAGE_FIELDS = {"created_at_version_meta", "last_updated_at_version_meta"}
 _environment_lock = threading.Lock()
 
 
@@ -123,10 +124,23 @@ def prepare_rebased_commit(
         return None
     row_transaction = {
         "read_version": transaction.read_version,
-        "new_fragments": [fragment.to_json() for fragment in new_fragments],
-        "updated_fragments": [fragment.to_json() for fragment in updated_fragments],
+        "new_fragments": _encode_fragments(new_fragments, _LINEAGE_FIELDS),
+        "updated_fragments": _encode_fragments(
+            updated_fragments, {"row_id_meta", *_LINEAGE_FIELDS}
+        ),
         "removed_fragment_ids": removed_ids,
         "properties": transaction.transaction_properties or {},
         "is_update": isinstance(operation, lance.LanceOperation.Update),
     }
-    return table.commit_transaction(json.dumps(row_transaction), transaction_id)
+    text = json.dumps(row_transaction, separators=(",", ":"))
+    return table.commit_transaction(text, transaction_id)
+
+
+def _encode_fragments(
+    fragments: list[lance.FragmentMetadata], unused_fields: set[str]
+) -> list[dict[str, object]]:
+    """The server reads none of `unused_fields`, which can take many bytes for each row."""
+    return [
+        {name: value for name, value in fragment.to_json().items() if name not in unused_fields}
+        for fragment in fragments
+    ]
