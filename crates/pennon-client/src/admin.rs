@@ -30,10 +30,9 @@ impl Client {
             }
             _ => None,
         };
-        let request =
-            AdminRequest::Execute { transaction_id: self.start_transaction().await, command };
-        let request = Request::new_write(&self.router, method::ADMINISTER, &request)?;
-        let result = request.send_and_decode().await?;
+        let transaction_id = self.start_transaction().await;
+        let build_request = |command| AdminRequest::Execute { transaction_id, command };
+        let result = self.send_command(command, build_request).await?;
         if let Some((table_id, version)) = named_version {
             self.record_table_version(table_id, version);
         }
@@ -41,6 +40,28 @@ impl Client {
             self.record_tags(info);
         }
         Ok(result)
+    }
+
+    async fn send_command(
+        &self,
+        command: Command,
+        build_request: impl FnOnce(Command) -> AdminRequest,
+    ) -> Result<CommandResult> {
+        let removes_tables = matches!(
+            command,
+            Command::DropTable { .. }
+                | Command::DeregisterTable { .. }
+                | Command::PublishTable { .. }
+                | Command::DropNamespace { .. }
+                | Command::ReplaceNamespace { .. }
+        );
+        let request =
+            Request::new_write(&self.router, method::ADMINISTER, &build_request(command))?;
+        let result = request.send_and_decode().await;
+        if removes_tables {
+            self.router.record_table_removal();
+        }
+        result
     }
 
     /// A tag shows its version to the client, so no later session read may be older.
@@ -67,10 +88,9 @@ impl Client {
             let (command, table) = (build_command(info.id), (info.name, info.id));
             async move {
                 let transaction_id = self.start_transaction().await;
-                let request = AdminRequest::ExecuteOnNamedTable { transaction_id, command, table };
-                Request::new_write(&self.router, method::ADMINISTER, &request)?
-                    .send_and_decode()
-                    .await
+                let build_request =
+                    |command| AdminRequest::ExecuteOnNamedTable { transaction_id, command, table };
+                self.send_command(command, build_request).await
             }
         };
         self.run_on_named_table(identifier, execute).await
@@ -130,6 +150,7 @@ impl Client {
     pub async fn list_tables(&self, namespace: NamespacePath) -> Result<Vec<TableSummary>> {
         let tables: Vec<TableSummary> = self.query(AdminRequest::ListTables(namespace)).await?;
         tables.iter().for_each(|table| self.record_tags(&table.info));
+        self.router.record_table_removal();
         Ok(tables)
     }
 

@@ -197,10 +197,16 @@ impl<'a> Request<'a> {
                     continue;
                 }
                 Err(error) if error.kind.is_transient() => error,
-                Err(error) if self.may_have_landed(&attempts) => {
-                    return Err(qualify_retry_error(error));
+                Err(error) => {
+                    if matches!(error.kind, ErrorKind::TableNotFound | ErrorKind::NamespaceNotFound)
+                    {
+                        self.router.record_table_removal();
+                    }
+                    return Err(match self.may_have_landed(&attempts) {
+                        true => qualify_retry_error(error),
+                        false => error,
+                    });
                 }
-                Err(error) => return Err(error),
             };
             if !self.handle_transient_error(&mut attempts, error)? {
                 let delay = retry_delay.mul_f64(rand::random_range(0.5..1.5));

@@ -49,10 +49,8 @@ impl Table {
     /// Selects the latest version under the client's [`Consistency`].
     pub fn select_latest_version(&self) -> VersionSelector {
         let is_session = self.client.router.options.consistency == Consistency::Session;
-        let knows_seen_version = || {
-            self.entry.linearized_count.load(Acquire)
-                > self.entry.unknown_version_count.load(Relaxed)
-        };
+        let knows_seen_version =
+            || self.entry.linearized_count.load(Acquire) > self.count_unknown_versions();
         if !(is_session && knows_seen_version()) || self.entry.has_external_client.load(Relaxed) {
             return VersionSelector::Latest;
         }
@@ -130,6 +128,11 @@ impl Table {
         self.entry.unknown_version_count.fetch_add(1, Relaxed);
     }
 
+    fn count_unknown_versions(&self) -> u64 {
+        self.entry.unknown_version_count.load(Relaxed)
+            + self.client.router.table_removal_count.load(Relaxed)
+    }
+
     pub(crate) async fn fetch_with_schema(
         &self,
         version: VersionSelector,
@@ -137,7 +140,7 @@ impl Table {
         columns: Option<Vec<String>>,
         known_schema: Option<Arc<TableSchema>>,
     ) -> Result<FetchedRows> {
-        let unknown_version_count = self.entry.unknown_version_count.load(Relaxed);
+        let unknown_version_count = self.count_unknown_versions();
         let known_schema_hash = known_schema.as_ref().map(|schema| schema.hash);
         let request =
             FetchRequest { table_id: self.get_id(), version, rows, columns, known_schema_hash };

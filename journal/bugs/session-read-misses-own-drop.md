@@ -1,0 +1,26 @@
+# A session read returned rows of a table that the client had dropped
+
+Found by a model checking a record of requests.
+
+## Symptom
+
+With one replica 15 ms behind, `get` returned a row after the client's own `drop_table` in 15 of 60 rounds, also after
+another `get` had answered `TableNotFound`.
+
+## Cause
+
+A drop has no version, so the client recorded nothing, and a lagging replica answered its next session read.
+
+## Fix
+
+The client counts the replies that may show a table to be gone: a drop or replacement of a table or namespace, a "not found", and
+a list of tables. After one, the next latest read of every table is linearizable. A count for each table would miss
+the replies that do not name an id.
+
+## Test
+
+The case `session_read_misses_own_drop`.
+
+## Cost
+
+One read barrier for each table that is read after such a reply.
