@@ -18,9 +18,12 @@ The intent lists the absent row ids, as it lists absent keys, and the node's own
 the delete if one of them has since been assigned or, without stable row ids, is a live address. A delete without a base
 version is then resolved again.
 
+The first fix read the next row id from the state of the first lookup, after the last one. With a short history that state had
+expired, and a delete of a million rows never landed, as a model testing the fix found. The node now reads it before the lookups.
+
 ## Tests
 
-The case `row_id_delete_misses_restore`, and `delete_of_an_absent_row_id_conflicts_with_the_commit_that_makes_it_live`.
+The cases `row_id_delete_misses_restore` and `absent_row_id_starves_delete`, and `delete_of_an_absent_row_id_conflicts_with_the_commit_that_makes_it_live`.
 
 ## Cost
 

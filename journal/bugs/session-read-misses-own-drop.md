@@ -5,21 +5,21 @@ Found by a model checking a record of requests.
 ## Symptom
 
 With one replica 15 ms behind, `get` returned a row after the client's own `drop_table` in 15 of 60 rounds, also after
-another `get` had answered `TableNotFound`.
+another `get` had answered `TableNotFound`. In 36 of 200 rounds, a snapshot was older than the latest version that an error had named.
 
 ## Cause
 
-A drop has no version, so the client recorded nothing, and a lagging replica answered its next session read.
+A drop or an error has no version field, so the client recorded nothing, and a lagging replica answered its next session read.
 
 ## Fix
 
-The client counts the replies that may show a table to be gone: a drop or replacement of a table or namespace, a "not found", and
+The client counts the replies that may show such a state: a drop or replacement of a table or namespace, a definite error, and
 a list of tables. After one, the next latest read of every table is linearizable. A count for each table would miss
 the replies that do not name an id.
 
 ## Test
 
-The case `session_read_misses_own_drop`.
+The cases `session_read_misses_own_drop` and `session_read_older_than_error`.
 
 ## Cost
 

@@ -59,7 +59,7 @@ impl Client {
             Request::new_write(&self.router, method::ADMINISTER, &build_request(command))?;
         let result = request.send_and_decode().await;
         if removes_tables {
-            self.router.record_table_removal();
+            self.router.require_linearizable_reads();
         }
         result
     }
@@ -150,7 +150,7 @@ impl Client {
     pub async fn list_tables(&self, namespace: NamespacePath) -> Result<Vec<TableSummary>> {
         let tables: Vec<TableSummary> = self.query(AdminRequest::ListTables(namespace)).await?;
         tables.iter().for_each(|table| self.record_tags(&table.info));
-        self.router.record_table_removal();
+        self.router.require_linearizable_reads();
         Ok(tables)
     }
 

@@ -198,9 +198,9 @@ impl<'a> Request<'a> {
                 }
                 Err(error) if error.kind.is_transient() => error,
                 Err(error) => {
-                    if matches!(error.kind, ErrorKind::TableNotFound | ErrorKind::NamespaceNotFound)
-                    {
-                        self.router.record_table_removal();
+                    // A rejected write concerns only its table, which records it.
+                    if !self.has_method(method::WRITE) {
+                        self.router.require_linearizable_reads();
                     }
                     return Err(match self.may_have_landed(&attempts) {
                         true => qualify_retry_error(error),

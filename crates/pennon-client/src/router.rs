@@ -98,9 +98,9 @@ pub(crate) struct Router {
     pub sent_writes: Mutex<SentWrites>,
     /// See [`crate::Table::register_external_client`]. Such a client can outlive every handle.
     pub external_table_ids: Mutex<HashSet<TableId>>,
-    /// Counts the replies that may have shown that a table is gone. Each counts toward the
+    /// Counts the replies that may have shown a drop or an unknown version. Each counts toward the
     /// `unknown_version_count` of every table, because a reply need not name the table.
-    pub table_removal_count: AtomicU64,
+    pub unknown_state_count: AtomicU64,
     /// Whether the cluster keeps second copies on disk, so that they should not be read.
     pub has_disk_tier: AtomicBool,
     seed_urls: SeedUrls,
@@ -136,7 +136,7 @@ impl Router {
             retry_state: RetryState::default(),
             sent_writes: Mutex::default(),
             external_table_ids: Mutex::default(),
-            table_removal_count: 0.into(),
+            unknown_state_count: 0.into(),
             tables: Mutex::default(),
             placements: Mutex::default(),
             schemas: Mutex::default(),
@@ -213,8 +213,8 @@ impl Router {
     }
 
     /// The next latest read of each table is linearizable.
-    pub fn record_table_removal(&self) {
-        self.table_removal_count.fetch_add(1, Relaxed);
+    pub fn require_linearizable_reads(&self) {
+        self.unknown_state_count.fetch_add(1, Relaxed);
     }
 
     pub fn observe_epoch(self: &Arc<Self>, placement_epoch: u64) {

@@ -130,7 +130,7 @@ impl Table {
 
     fn count_unknown_versions(&self) -> u64 {
         self.entry.unknown_version_count.load(Relaxed)
-            + self.client.router.table_removal_count.load(Relaxed)
+            + self.client.router.unknown_state_count.load(Relaxed)
     }
 
     pub(crate) async fn fetch_with_schema(

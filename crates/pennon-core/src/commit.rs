@@ -34,7 +34,7 @@ pub struct WriteIntent {
     pub deleted_rows: Vec<DeletedRow>,
     /// The row ids that a delete names and that were not live. They count as written.
     pub absent_row_ids: Vec<RowId>,
-    /// The table's `next_row_id` at `resolved_version`, if there are `absent_row_ids`.
+    /// The table's `next_row_id` before the lookup of `absent_row_ids`.
     pub resolved_next_row_id: u64,
     /// As [`Change::written_keys`].
     pub written_keys: KeyList,

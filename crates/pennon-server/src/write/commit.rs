@@ -339,7 +339,10 @@ impl<'a> Write<'a> {
             WriteIntent { resolved_version: self.table.get_version(), ..Default::default() };
         let mut key_size = match rows {
             RowSelector::Keys(keys) => KeyListSize::measure(keys),
-            RowSelector::RowIds(_) => KeyListSize::default(),
+            RowSelector::RowIds(_) => {
+                write.resolved_next_row_id = self.table.get_head().next_row_id;
+                KeyListSize::default()
+            }
         };
         let lookup_row_count = self.writer.tables.get_lookup_row_count(&self.table);
         for (lookup_index, lookup) in split_rows(rows, lookup_row_count).enumerate() {
@@ -406,13 +409,8 @@ impl<'a> Write<'a> {
                 write.written_keys.append_keys(&keys);
             }
         }
-        match rows {
-            RowSelector::Keys(keys) => write.written_keys = keys.clone(),
-            RowSelector::RowIds(_) if !write.absent_row_ids.is_empty() => {
-                write.resolved_next_row_id =
-                    self.get_read_state(write.resolved_version)?.next_row_id;
-            }
-            RowSelector::RowIds(_) => {}
+        if let RowSelector::Keys(keys) = rows {
+            write.written_keys = keys.clone();
         }
         Ok(write)
     }

@@ -13,7 +13,9 @@ impl Write<'_> {
         let Some(base_version) = self.options.base_version.filter(|base| *base < version) else {
             return Ok(());
         };
-        let state = self.get_read_state(version)?;
+        let state = self.table.get_history().get_state(version).ok_or_else(|| {
+            error!(Unavailable, "version {version} expired while the write read it")
+        })?;
         let insertion = match state.definition.has_stable_row_ids {
             true => find_newest_row(&state, rows),
             false => self.search_newest_fragment(base_version, version, rows).await?,
@@ -24,13 +26,6 @@ impl Write<'_> {
                 Err(Error::from_inserted_row(winning_version, row_id, base_version))
             }
         }
-    }
-
-    /// The state in which the write looked up rows.
-    pub fn get_read_state(&self, version: Version) -> Result<TableState> {
-        let state = self.table.get_history().get_state(version);
-        state
-            .ok_or_else(|| error!(Unavailable, "version {version} expired while the write read it"))
     }
 
     /// Without stable row ids a row is as old as its fragment, and fragment ids grow.
