@@ -32,7 +32,7 @@ pub struct WriteIntent {
     /// Sorted by that index.
     pub replaced_rows: Vec<(u32, DeletedRow)>,
     pub deleted_rows: Vec<DeletedRow>,
-    /// The row ids that a delete names and that were not live. They count as written.
+    /// The row ids that a delete names and that were not live. They must still be absent.
     pub absent_row_ids: Vec<RowId>,
     /// The table's `next_row_id` before the lookup of `absent_row_ids`.
     pub resolved_next_row_id: u64,
