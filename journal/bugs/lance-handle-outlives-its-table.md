@@ -18,4 +18,5 @@ It could be refused only if recovery skipped the version numbers or the fragment
 **Tests:** The cases `lance_handle_edits_lost_version` and `lance_handle_edits_rebuilt_table`, and
 `test_delete_that_was_prepared_on_other_files_is_refused`. `prepared_delete_removes_later_fragment` is an expected failure.
 
-**Cost:** After a recovery, handles that lost nothing must be opened again too.
+**Cost:** After a recovery, handles that lost nothing must be opened again too. A Lance session reuses their S3 client
+while one of them exists, so it is refused as well.

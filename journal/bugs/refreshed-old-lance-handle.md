@@ -17,4 +17,4 @@ Not built: one record for each table, with which any handle's `versions()` would
 **Tests:** The case `refreshed_old_lance_handle_reverts_edit`.
 
 **Cost:** The issued `user_agent` replaces the client's own. The first Lance 14 edit of columns or whole fragments by a
-handle that outlived a restart may run twice.
+handle that outlived a restart may run twice. Without that header, so may the first after each refresh.

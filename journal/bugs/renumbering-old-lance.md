@@ -17,6 +17,10 @@ a `user_agent` in the issued options is sent without the release. It was removed
 A field that only Lance 10 fails to decode, as in `old-lance-ignores-fence.md`, does not exist: the `table.proto` of Lance 11 removes
 none. Lance 10 looks up inline and external row ids by the fragment id alone, so no manifest can bypass its cache.
 
+The issued `user_agent` could now show that a handle is older than a renumbering, but not its release, so a refusal would also
+stop the long-lived handles of Lance 11 and later. The one S3 storage option that Lance 11 adds, `aws_provider_scheme`, is ignored
+beside issued credentials, and its REST client is that of Lance 10. So no request tells the two apart.
+
 **Tests:** The case `renumbering_confuses_old_lance_session`, an expected failure.
 
 **Cost:** None.

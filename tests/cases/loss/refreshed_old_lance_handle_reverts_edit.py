@@ -1,12 +1,11 @@
 """A pylance 14 handle edits from a version before an expired edit. Between its listing and its manifest,
 its credentials are refreshed or its node restarts, and another thread appends with the same handle. The
 gateway has no record that the first listing passed a gap, and the stale edit reverts the expired one.
-With --control no version expires.
+With --control the handle is at the latest version, and no version expires.
 """
 
 import threading
 import time
-from datetime import timedelta
 
 import lance
 import pyarrow as pa
@@ -24,7 +23,7 @@ from support.store_proxies import StoreProxy
 
 rerun_with_pylance("14.0.3")
 RETENTION_S = 3600 if IS_CONTROL else 2
-CREDENTIAL_LIFETIME_S = 4
+CREDENTIAL_LIFETIME_S = 6
 INTERRUPTIONS = {
     "refresh": lambda: time.sleep(CREDENTIAL_LIFETIME_S * 0.8),
     "refresh_without_user_agent": lambda: time.sleep(CREDENTIAL_LIFETIME_S * 0.8),
@@ -34,7 +33,8 @@ INTERRUPTIONS = {
 
 def set_count(dataset, key, count):
     update = dataset.merge_insert("id").when_matched_update_all().write_mode("rewrite_columns")
-    update.retry_timeout(timedelta(seconds=120)).execute(pa.table({"id": [key], "count": [count]}))
+    # Before a redo, Lance would sleep for a multiple of the interrupted attempt.
+    update.conflict_retries(0).execute(pa.table({"id": [key], "count": [count]}))
 
 
 def append_row(dataset):
@@ -78,10 +78,15 @@ with Cluster(*SMALL_CLUSTER, *settings) as cluster:
     for name in INTERRUPTIONS:
         options = {"proxy_url": proxy.endpoint}
         table_options = build_table_options(cluster, name)
-        dataset = lance.dataset(version=1, storage_options=options, **table_options)
+        dataset = lance.dataset(
+            version=3 if IS_CONTROL else 1, storage_options=options, **table_options
+        )
         is_finished = interrupt_commit(dataset.checkout_version(3), name)
         result = attempt(lambda: set_count(dataset, 2, 20))[0]
         assert is_finished.is_set(), f"{name} was not interrupted: {result}"
+        if isinstance(result, Exception):
+            assert not IS_CONTROL, result
+            set_count(open_dataset(cluster, name), 2, 20)
         counts[name] = (
             open_dataset(cluster, name).to_table(filter="id < 3").sort_by("id")["count"].to_pylist()
         )
