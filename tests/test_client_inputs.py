@@ -338,6 +338,25 @@ def test_asyncio_write_with_an_id_uses_the_schema_of_its_commit(cluster, databas
     asyncio.run(write_and_repeat())
 
 
+def test_write_with_an_id_names_the_column_that_was_renamed_during_it(
+    database, unique_name, monkeypatch
+):
+    schema = pa.schema({"id": pa.int64(), "labels": pa.map_(pa.string(), pa.string())})
+    table = database.create_table(unique_name, schema, primary_key="id")
+    dataset, prepare_write = table.snapshot().to_lance(), table._prepare_write
+
+    def rename_column_first(*arguments):
+        if "labels" in dataset.schema.names:
+            dataset.alter_columns({"path": "labels", "name": "tags"})
+        return prepare_write(*arguments)
+
+    monkeypatch.setattr(table, "_prepare_write", rename_column_first)
+    with pytest.raises(pennon.InvalidInputError, match="labels"):
+        table.append(
+            [{"id": 1, "labels": {"a": "b"}}], transaction_id=database.create_transaction_id()
+        )
+
+
 def test_any_slice_of_lists_of_runs_keeps_its_values(database, unique_name):
     runs = pa.RunEndEncodedArray.from_arrays([2, 4, 5, 7], ["a", "b", None, "c"])[1:]
     lists = pa.ListArray.from_arrays([0, 0, 3, 3, None, 6], runs)

@@ -20,10 +20,14 @@ now reads the schema first if it has dicts or unknown columns. The repeat of a l
 schema and denied, so the schema is now that of the version which the id has made. And a
 snapshot's delete used the handle's cached schema, which an older snapshot had replaced, and now uses its own.
 
+If a map column was renamed during a write with a caller's id, the refusal used up the id, and the second attempt
+reported only that. The client now raises the first refusal, which names the column.
+
 ## Tests
 
 The cases `stale_handle_refuses_keys`, `stale_schema_uses_up_transaction_id`, `repeat_denied_after_schema_change` and
-`old_snapshot_blocks_snapshot_delete`, `test_asyncio_write_with_an_id_uses_the_schema_of_its_commit`, and
+`old_snapshot_blocks_snapshot_delete`, `test_asyncio_write_with_an_id_uses_the_schema_of_its_commit`,
+`test_write_with_an_id_names_the_column_that_was_renamed_during_it`, and
 `test_iterator_of_keys_outlasts_a_change_of_the_key_type`.
 
 ## Cost

@@ -16,7 +16,13 @@ import pyarrow as pa
 
 from . import _lance, _native
 from ._dispatcher import run_call
-from ._errors import InvalidInputError, PennonError, convert_input_errors, convert_method_errors
+from ._errors import (
+    InvalidInputError,
+    PennonError,
+    convert_input_errors,
+    convert_method_errors,
+    keep_first_refusal,
+)
 from ._inputs import (
     Rows,
     Values,
@@ -139,7 +145,8 @@ class AsyncTable(TableBase):
             new_schema = await self._find_schema(transaction_id, schema)
             if new_schema.equals(schema, check_metadata=True):
                 raise
-        return await operation(new_schema)
+            with keep_first_refusal(error):
+                return await operation(new_schema)
 
     async def _find_schema(self, transaction_id: str | None, default: pa.Schema) -> pa.Schema:
         return pa.schema(await run_call(self._table.find_write_schema(transaction_id)) or default)

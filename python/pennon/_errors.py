@@ -3,7 +3,8 @@
 import functools
 import inspect
 import re
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from typing import Any, TypeVar
 
 import pyarrow as pa
@@ -115,6 +116,17 @@ def find_transaction_id(error: BaseException) -> str | None:
     """The id with which the message of an `OutcomeUnknownError` says to repeat the call."""
     match = re.search(r'transaction_id="([^"]+)"', str(error))
     return match[1] if match else None
+
+
+@contextmanager
+def keep_first_refusal(refusal: InvalidInputError) -> Iterator[None]:
+    """Raises `refusal` if the block fails only because the refused attempt has used its id."""
+    try:
+        yield
+    except InvalidInputError as error:
+        if re.search(r"transaction id \S+ was already used", str(error)):
+            raise refusal from error
+        raise
 
 
 def _raise_if_input_error(function: Callable[..., Any], error: Exception) -> None:

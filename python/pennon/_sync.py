@@ -11,7 +11,13 @@ from typing import TYPE_CHECKING, TypeVar
 import pyarrow as pa
 
 from . import _lance, _native
-from ._errors import InvalidInputError, PennonError, convert_input_errors, convert_method_errors
+from ._errors import (
+    InvalidInputError,
+    PennonError,
+    convert_input_errors,
+    convert_method_errors,
+    keep_first_refusal,
+)
 from ._inputs import (
     Rows,
     Values,
@@ -159,7 +165,8 @@ class Table(TableBase):
             new_schema = self._find_schema(transaction_id, schema)
             if new_schema.equals(schema, check_metadata=True):
                 raise
-        return operation(new_schema)
+            with keep_first_refusal(error):
+                return operation(new_schema)
 
     def _find_schema(self, transaction_id: str | None, default: pa.Schema) -> pa.Schema:
         """The schema with which `transaction_id` has landed, or else the latest."""
