@@ -15,7 +15,8 @@ reaches a new handle, a fragment that it rewrites or deletes rows of must share 
 **Still open:** A prepared transaction that only removes whole fragments holds nothing but their ids and a version number.
 It could be refused only if recovery skipped the version numbers or the fragment ids that may have been lost.
 
-**Tests:** The cases `lance_handle_edits_lost_version` and `lance_handle_edits_rebuilt_table`, and
+**Tests:** The cases `lance_handle_edits_lost_version`, `lance_handle_edits_rebuilt_table` and
+`lance_handle_outlives_forced_admission`, and
 `test_delete_that_was_prepared_on_other_files_is_refused`. `prepared_delete_removes_later_fragment` is an expected failure.
 
 **Cost:** After a recovery, handles that lost nothing must be opened again too. A Lance session reuses their S3 client
