@@ -23,8 +23,8 @@ use crate::{
 const MAX_CONCURRENT_SEGMENT_COUNT: usize = 2;
 /// A comparison sorts the hashes of its write.
 const MAX_CONCURRENT_COMPARISON_COUNT: usize = 2;
-/// About 32 million keys and rows.
-const SUMMARY_CACHE_BYTES: u64 = 256 << 20;
+/// It holds the whole conflict window of a table, whose keys take about as much as their hashes.
+const SUMMARY_CACHE_BYTES: u64 = MAX_LARGE_DELTA_BYTES as u64;
 const MAX_CACHED_CHECK_COUNT: usize = 256;
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(2);
 /// After a failed read, the checks that waited for it repeat it one at a time.

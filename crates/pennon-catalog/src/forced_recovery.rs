@@ -1,18 +1,20 @@
 //! What a leader does before it serves, if a forced admission may have lost committed entries.
 //!
 //! Cleanup and exports act on what the archive holds, so a state that is behind the archive may name
-//! deleted files and would reuse exported versions. It is replaced as in a restore.
+//! deleted files and would reuse exported versions. It is replaced as in a restore. So is a state that
+//! may lack commits which were never archived.
 
 use std::time::Duration;
 
 use pennon_core::{
-    Result,
+    Result, error,
     layout::{TABLE_PREFIX, get_default_table_location},
 };
 use pennon_store::Priority;
 
 use crate::{
     archive::{find_newest_object_id, load_catalog},
+    archiver::archive_state,
     context::Context,
     leader_handle::LeaderHandle,
     ownership::read_ownership,
@@ -39,26 +41,50 @@ async fn recover_state(leader: &LeaderHandle) -> Result<()> {
     let (epoch, state) = (context.raft.get_recovery_epoch(), context.replica.clone_state());
     context.bucket.wait_until_shared().await?;
     let is_owner = read_ownership(context).await?.unwrap_or(state.has_claimed_bucket());
+    // Raft skips an epoch unless a majority of the logs is intact. Those may still be rolled back.
+    let may_lack_entries =
+        epoch > state.recovery.epoch + 1 || has_lost_table(context, &state).await?;
     if is_owner && let Some(object_id) = find_newer_object_id(context, &state).await? {
         tracing::warn!(
             object_id,
             "the archive is ahead of the log, so the catalog is restored from it"
         );
-        let plan =
-            RestorePlan::load_for_state(context, object_id, &CatalogState::default()).await?;
-        let clock_ms = plan.catalog.clock_ms;
-        leader.submit_recovery_step(RecoveryStep::DiscardState { object_id, clock_ms }).await?;
-        plan.import_catalog(leader).await?;
-    } else if let Some(object_id) = state.get_restored_object_id() {
-        RestorePlan::load(context, object_id).await?.import_catalog(leader).await?;
+        replace_state(leader, object_id).await?;
+    } else {
+        if let Some(object_id) = state.get_restored_object_id() {
+            RestorePlan::load(context, object_id).await?.import_catalog(leader).await?;
+        }
+        if is_owner && may_lack_entries {
+            replace_table_ids(leader).await?;
+        }
     }
-    let owner_time_ms = is_owner.then(|| context.get_unix_time_ms());
-    // Raft skips an epoch unless a majority of the logs is intact. Those may still be rolled back.
-    let may_lack_names =
-        epoch > state.recovery.epoch + 1 || has_lost_table(context, &state).await?;
+    let (owner_time_ms, may_lack_names) =
+        (is_owner.then(|| context.get_unix_time_ms()), may_lack_entries);
     leader
         .submit_recovery_step(RecoveryStep::FinishEpoch { epoch, owner_time_ms, may_lack_names })
         .await
+}
+
+async fn replace_state(leader: &LeaderHandle, object_id: u64) -> Result<()> {
+    let plan =
+        RestorePlan::load_for_state(&leader.context, object_id, &CatalogState::default()).await?;
+    let clock_ms = plan.catalog.clock_ms;
+    leader.submit_recovery_step(RecoveryStep::DiscardState { object_id, clock_ms }).await?;
+    plan.import_catalog(leader).await
+}
+
+/// Archives the state and restores it. New commits reuse the version numbers, row ids and fragment
+/// ids of lost ones, which a client may hold together with a table id.
+async fn replace_table_ids(leader: &LeaderHandle) -> Result<()> {
+    let replica = &leader.context.replica;
+    if replica.clone_state().iter_archived_tables().next().is_none() {
+        return Ok(());
+    }
+    tracing::warn!("the log may lack commits, so every table gets a new id");
+    archive_state(leader).await?;
+    let object_id = replica.clone_state().archive.last_object_id;
+    let object_id = object_id.ok_or_else(|| error!(Internal, "the archive has no object"))?;
+    replace_state(leader, object_id).await
 }
 
 /// Whether the bucket has the directory of a table id that `state` has not assigned.
