@@ -17,7 +17,8 @@ replayed every tag request of a deregistration against MinIO 23 s later. Before,
 came back. Now the DELETE gets 403 and the completion 404.
 
 No client can cancel a DELETE that a store has authenticated, and then applies over 10 s later without its
-condition. A node whose clock is over 30 s ahead of the store's also cannot sign so short an expiry.
+condition (`authenticated_delete_removes_tag`, an expected failure): the tag must be absent, only a DELETE does that, and
+Lance may create the key at any later time. A node whose clock is over 30 s ahead of the store's also cannot sign so short an expiry.
 
 **Tests.** `late_delete_removes_tag.py` and `failed_deregistration_removes_tag_late.py` in `tests/cases/loss`.
 `test_late_delete_of_a_failed_deregistration_removes_no_tag` sent its DELETE after at most 25 s, and now sends

@@ -37,6 +37,9 @@ now holds it as a string, which costs three bytes. Lance 2 deletes only files th
 still include those of a registered history. A malformed `_versions/pennon-guard-1.manifest` was tried on eight releases from 0.20 to 2.0.1,
 and stopped only 0.20: the others skip a name without a version, as current Lance does.
 
+Of 192 fields appended to the newest manifest, pylance 15 read 117, and none of those made the cleanup of 2.0.1 fail. An earlier timestamp
+made it keep the data files. That was not built: direct readers would see the false time, and `asof` selects versions by it.
+
 **Tests.** The `old_lance_*.py` in `tests/cases/loss`, `tests/test_cleanup_guard.py` and `tests/test_releases.py`.
 `old_lance_cleanup_deletes_registered_history.py` is an expected failure.
 

@@ -20,7 +20,7 @@ use pennon_proto::catalog::{
     BUCKET_TOKEN_TIMEOUT, BucketTokenReply, CatalogStatus, Clock, Command, CommandOptions,
     CommandResult, CommitOperation, LandedCommit, LoadReport, MAX_ARCHIVE_WAIT,
     MIN_THROTTLED_COMMIT_BYTES, Query, QueryResult, RoundLane, SharedRounds, TableStatus,
-    VersionInfo, VersionRange, build_system_clock, method,
+    VersionInfo, VersionRange, build_system_clock, method, needs_admission,
 };
 use pennon_transport::{
     Body, Channel, Connector, Credential, TcpConnector, decode_message, encode_message,
@@ -338,6 +338,17 @@ impl CatalogClient {
         self.shared.decide_operation(CommitOperation::Renew(transaction_id)).await.map(drop)
     }
 
+    /// Precedes a request with an id of the client's own. It costs a commit only while catalog time
+    /// is ahead of the wall clock.
+    pub async fn admit_transaction(&self, transaction_id: TransactionId) -> Result<()> {
+        let (wall_time_ms, lifetime) =
+            ((self.shared.sessions.clock)(), self.get_transaction_lifetime());
+        if !needs_admission(transaction_id, self.get_time_ms(), wall_time_ms, lifetime) {
+            return Ok(());
+        }
+        self.shared.decide_operation(CommitOperation::Admit(transaction_id)).await.map(drop)
+    }
+
     /// Linearizable. `None` if the transaction has not landed, or its outcome is forgotten.
     pub async fn find_commit(&self, transaction_id: TransactionId) -> Result<Option<LandedCommit>> {
         Ok(self
@@ -457,7 +468,7 @@ impl CatalogClient {
     }
 
     pub fn new_transaction_id(&self) -> TransactionId {
-        TransactionId::new(self.get_time_ms(), rand::random())
+        TransactionId::new(self.get_time_ms(), rand::random()).mark_as_issued()
     }
 
     /// Afterwards the metadata holds the command's effect.

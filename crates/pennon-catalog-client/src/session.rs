@@ -111,7 +111,7 @@ enum SessionState {
 pub(crate) struct SessionManager {
     pub discovery: Discovery,
     pub replica: Replica,
-    clock: Clock,
+    pub clock: Clock,
     pub catalog_time: Arc<TimeEstimate>,
     pub load_report: Mutex<Option<Arc<LoadReport>>>,
     /// `None` until the first heartbeat.

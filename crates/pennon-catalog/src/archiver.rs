@@ -18,7 +18,7 @@ use crate::{
     restore::record_earlier_archive,
     state::{
         ArchiveUpdate, BlockAddress, CatalogState, ClosedSpan, GarbageBatch, Output, Record,
-        Segment, Span, TableRecord, TableUpdate,
+        RestoreStatus, Segment, Span, TableRecord, TableUpdate,
     },
 };
 
@@ -55,6 +55,7 @@ pub(crate) async fn archive_state(leader: &LeaderHandle) -> Result<()> {
         state.metadata_version != state.archive.metadata_version || state.archive.needs_directory;
     if has_claimed_bucket
         && (is_changed
+            || is_cleanup_due_after_last_object(&state)
             || state
                 .iter_archived_tables()
                 .any(|(_, table)| TablePlan::new(&state, table, max_span_age_ms).has_work()))
@@ -116,6 +117,29 @@ pub(crate) async fn archive_state(leader: &LeaderHandle) -> Result<()> {
         }
     }
     leader.sequencer.submit_record(Record::Archive(update)).await.map(drop)
+}
+
+/// Whether this archive lets cleanup delete a version that was retained at the time of the last
+/// object. A restore under clocks that are behind continues from that time.
+fn is_cleanup_due_after_last_object(state: &CatalogState) -> bool {
+    let cleanup_time_ms = state.floors.clock_ms.saturating_sub(state.floors.cleanup_delay_ms);
+    // An object id is the time of its reservation.
+    let Some(object_time_ms) = state.archive.last_object_id.filter(|id| *id < cleanup_time_ms)
+    else {
+        return false;
+    };
+    let is_restored = matches!(state.restore_status, RestoreStatus::Finished { .. });
+    let has_due_files = |table: &Arc<TableRecord>| {
+        let horizon_ms = table.retention.get_horizon_ms(cleanup_time_ms);
+        let new_horizons_ms = table.retention.get_horizon_ms(object_time_ms)..horizon_ms;
+        table.garbage.has_due_entries(horizon_ms)
+            || table.iter_due_deferred_objects(horizon_ms).next().is_some()
+            // The files that were replaced before a restore become orphans.
+            || is_restored && new_horizons_ms.contains(&table.added_at_ms)
+    };
+    let expiry_times_ms = object_time_ms..cleanup_time_ms;
+    state.tables.values().any(has_due_files)
+        || state.iter_dropped_tables().any(|(it, _)| expiry_times_ms.contains(&it.expires_at_ms))
 }
 
 fn build_trailer(state: &CatalogState, update: ArchiveUpdate) -> Trailer {

@@ -104,7 +104,7 @@ impl Context {
     }
 
     pub fn new_transaction_id(&self) -> TransactionId {
-        TransactionId::new(self.get_unix_time_ms(), rand::random())
+        TransactionId::new(self.get_unix_time_ms(), rand::random()).mark_as_issued()
     }
 
     /// Runs work that is proportional to the number of tables where it delays no request.

@@ -14,6 +14,7 @@ use pennon_core::{
 use pennon_proto::catalog::{
     BarrierReply, BarrierRequest, Command, CommandOptions, CommandResult, CommitOperation,
     FeedEvent, Heartbeat, HeartbeatReply, LeaseKind, MIN_THROTTLED_COMMIT_BYTES, method,
+    needs_admission,
 };
 use pennon_raft::Term;
 use pennon_transport::{Body, decode_message, encode_message, run_detached};
@@ -433,6 +434,14 @@ impl Leader {
                 );
                 let record = Record::Reject { transaction_id, table_id, digest, error };
                 self.handle.sequencer.submit_record(record).await?
+            }
+            CommitOperation::Admit(id) => {
+                let Context { config, clock, .. } = &*self.context;
+                let lifetime = Duration::from_secs(config.transaction_lifetime_s);
+                if !needs_admission(id, self.context.get_unix_time_ms(), clock(), lifetime) {
+                    return Ok(Vec::new());
+                }
+                self.handle.sequencer.submit_record(Record::AdmitTransaction(id)).await?
             }
             CommitOperation::Renew(transaction_id) => {
                 self.check_transaction_time(transaction_id)?;

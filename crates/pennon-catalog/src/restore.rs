@@ -4,8 +4,9 @@
 //! are used again. Each table therefore gets a new id. The files of the lost versions stay in the
 //! store for the table's retention.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
+use futures::{StreamExt, TryStreamExt, stream};
 use pennon_core::{
     ClusterMetadata, Result, TableInfo, TableName, TableState, Version, ensure, error,
 };
@@ -27,6 +28,8 @@ use crate::{
 
 /// The transaction floor stays this far behind the clock, because a client's estimate of it lags.
 const CLIENT_CLOCK_MARGIN_MS: u64 = 1000;
+/// For each table. A pin takes a read of the archive, and a table has up to 1,000 tags.
+const MAX_CONCURRENT_PIN_COUNT: usize = 8;
 
 /// An archived catalog, with the tables that the state lacks.
 pub(crate) struct RestorePlan {
@@ -226,10 +229,9 @@ async fn build_import(
     let mut table = TableRecord::new(TableState::new_uncommitted(info.id), retention, 0);
     table.archive = archive.clone();
     let head = reader.load_checkpoint(&table, archive.get_last_version()).await?.state;
-    let mut pins = Vec::new();
-    for version in info.tags.values() {
-        pins.push(reader.load_pin(&table, *version).await?);
-    }
+    let versions = BTreeSet::from_iter(info.tags.values().copied());
+    let loads = Vec::from_iter(versions.into_iter().map(|it| reader.load_pin(&table, it)));
+    let pins = stream::iter(loads).buffered(MAX_CONCURRENT_PIN_COUNT).try_collect().await?;
     Ok(TableImport {
         head,
         archive: table.archive,

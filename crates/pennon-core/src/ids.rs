@@ -63,8 +63,8 @@ define_id!(
 define_id!(LeaseId(u64));
 define_timestamped_id!(
     /// The idempotency key of a commit. The catalog forgets an id only after it has committed a
-    /// floor above the id's timestamp, and refuses ids below the floor. A wrong clock therefore
-    /// causes a refusal, never a second application.
+    /// floor above the id's timestamp, and accepts no id that it may have forgotten. A wrong clock
+    /// therefore causes a refusal, never a second application.
     TransactionId
 );
 define_timestamped_id!(
@@ -78,7 +78,21 @@ define_timestamped_id!(
     SharedObjectId
 );
 
+/// The bits of a transaction id that hold [`ISSUE_MARK`], or its complement in a derived id.
+const ISSUE_MASK: u128 = 0xffff << 32;
+const ISSUE_MARK: u128 = 0x9e37 << 32;
+
 impl TransactionId {
+    /// Marks an id whose timestamp is catalog time. A client's own id has the time of its wall clock.
+    #[must_use]
+    pub fn mark_as_issued(self) -> Self {
+        Self(Uuid::from_u128(self.0.as_u128() & !ISSUE_MASK | ISSUE_MARK))
+    }
+
+    pub fn is_issued(self) -> bool {
+        [ISSUE_MARK, ISSUE_MARK ^ ISSUE_MASK].contains(&(self.0.as_u128() & ISSUE_MASK))
+    }
+
     /// The id of the command that stages the table which this transaction creates.
     #[must_use]
     pub fn get_staging_id(self) -> Self {

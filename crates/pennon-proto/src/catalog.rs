@@ -101,6 +101,22 @@ pub enum CommitOperation {
     /// Keeps an id and its outcome for `transaction_lifetime_s` from now. Fails with `Expired` if
     /// the id is already too old.
     Renew(TransactionId),
+    /// As `Renew`, but once only, for an id that [`needs_admission`] and cannot have been forgotten.
+    /// It does nothing for another id.
+    Admit(TransactionId),
+}
+
+/// Whether a client's own id is current by the wall clock, and old by a catalog time that is ahead.
+pub fn needs_admission(
+    id: TransactionId,
+    catalog_time_ms: u64,
+    wall_time_ms: u64,
+    lifetime: std::time::Duration,
+) -> bool {
+    let lifetime_ms = lifetime.as_millis() as u64;
+    !id.is_issued()
+        && catalog_time_ms > wall_time_ms + lifetime_ms / 2
+        && id.get_timestamp_ms().abs_diff(wall_time_ms) <= lifetime_ms
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

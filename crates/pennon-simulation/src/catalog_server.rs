@@ -209,7 +209,7 @@ fn disguise_repeat(operation: &mut CommitOperation) {
         CommitOperation::Reject { transaction_id, table_id, .. } => {
             vec![(transaction_id, *table_id)]
         }
-        CommitOperation::Renew(_) => return,
+        CommitOperation::Renew(_) | CommitOperation::Admit(_) => return,
     };
     let original_id = *parts[0].0;
     if !SEEN_IDS.lock().insert(original_id) {

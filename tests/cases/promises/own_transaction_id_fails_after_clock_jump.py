@@ -1,4 +1,3 @@
-# expected-failure: strict
 """The clocks of a cluster were once 10 minutes ahead, so its catalog time stays ahead. With every
 clock correct again, a REST write whose `transaction_id` is a version 7 UUID of the current time
 never lands. It gets 504 `OutcomeUnknown`, with the advice to repeat it with that id, for the rest

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     CatalogState, DeregisteredTable, DroppedTable, FormerHeads, Pin, RemovedTable, Retention,
-    TableArchive, TableRecord, TagFiles,
+    TableArchive, TableRecord, TagFiles, forgotten_ids::ForgottenIds,
 };
 use crate::ownership::needs_ownership_lease;
 
@@ -136,6 +136,7 @@ impl CatalogState {
             return;
         }
         self.floors.transaction_ms = self.floors.transaction_ms.max(import.transaction_floor_ms);
+        self.forgotten_ids = ForgottenIds::from_floor(self.floors.transaction_ms);
         self.import_former_heads(import.former_heads.clone());
         for table in &import.deregistered_tables {
             self.import_deregistered_table(table.clone());

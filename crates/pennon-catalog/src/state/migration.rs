@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use pennon_core::stored_format::FormatVersion;
 
-use super::CatalogState;
+use super::{CatalogState, forgotten_ids::ForgottenIds};
 
 impl CatalogState {
     /// Precedes the records of each log entry.
@@ -38,6 +38,7 @@ impl CatalogState {
             self.migrate_from_version_3();
         }
         if previous_version < FormatVersion::V5 && !self.is_replaying_version_4() {
+            self.forgotten_ids = ForgottenIds::from_floor(self.floors.transaction_ms);
             // The next archive object then holds the tag files.
             self.archive.needs_directory = true;
             self.migrate_name_epochs();

@@ -12,6 +12,7 @@ mod default_retention;
 mod deleted_names;
 mod deletion_marks;
 mod exports;
+mod forgotten_ids;
 mod former_heads;
 mod garbage;
 mod import;
@@ -130,6 +131,7 @@ pub(crate) enum Record {
     SetDefaultRetention(u64),
     /// Makes an archived version the oldest that each of these tables holds in memory.
     TruncateHistories(BTreeMap<TableId, pennon_core::Version>),
+    AdmitTransaction(TransactionId),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -198,6 +200,8 @@ pub(crate) struct CatalogState {
     removed_tick_cursor: TableId,
     #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_4")]
     default_retention_s: Option<u64>,
+    #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_5")]
+    forgotten_ids: forgotten_ids::ForgottenIds,
     #[serde(skip)]
     events: Vec<FeedEvent>,
     #[serde(skip)]
@@ -231,6 +235,9 @@ impl CatalogState {
                 return self
                     .renew_transaction(*transaction_id)
                     .map(|()| Output::Commits(Vec::new()));
+            }
+            Record::AdmitTransaction(id) => {
+                return self.admit_transaction(*id).map(|()| Output::Commits(Vec::new()));
             }
             Record::Command { transaction_id, digest, command, context } => {
                 self.check_allowed_during_restore(command)?;

@@ -13,6 +13,8 @@ use super::{CatalogState, Output};
 
 /// The table id under which the outcomes of commands are kept.
 pub(crate) const COMMAND_SCOPE: TableId = TableId(0);
+/// Each tick visits them. An admission adds four.
+const MAX_RENEWED_ID_COUNT: usize = 32_768;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 enum Outcome {
@@ -73,6 +75,26 @@ impl CatalogState {
         Ok(())
     }
 
+    /// Makes an id that may be below the floor current for one lifetime, unless it may have been
+    /// forgotten. Its expiry counts as that, so no id is admitted twice.
+    pub(super) fn admit_transaction(&mut self, id: TransactionId) -> Result<()> {
+        if self.forgotten_ids.may_contain(id)
+            || self.renewal_times_ms.contains_key(&id)
+            || self.has_outcome(id)
+        {
+            return Ok(());
+        }
+        ensure!(
+            self.renewal_times_ms.len() < MAX_RENEWED_ID_COUNT,
+            Overloaded,
+            "catalog time is ahead of the clocks, which limits the rate of clients' own transaction ids; POST /v1/transaction-id returns one without that limit"
+        );
+        for id in [id, id.get_staging_id(), id.get_publishing_id(), id.get_reporting_id()] {
+            self.renewal_times_ms.insert(id, self.floors.clock_ms);
+        }
+        Ok(())
+    }
+
     pub fn has_outcome(&self, transaction_id: TransactionId) -> bool {
         let first_entry = self.outcomes.0.get_next(&(transaction_id, TableId(0)));
         first_entry.is_some_and(|(key, _)| key.0 == transaction_id)
@@ -89,6 +111,7 @@ impl CatalogState {
         for (transaction_id, renewed_at_ms) in &self.renewal_times_ms.clone() {
             if *renewed_at_ms < floor_ms {
                 self.renewal_times_ms.remove(transaction_id);
+                self.forgotten_ids.record_id(*transaction_id);
             }
         }
         let old_keys = self.outcomes.0.keys().take_while(|key| key.0.get_timestamp_ms() < floor_ms);
@@ -96,6 +119,7 @@ impl CatalogState {
             old_keys.filter(|key| !self.is_transaction_current(key.0)).copied().collect();
         for key in expired_keys {
             self.outcomes.0.remove(&key);
+            self.forgotten_ids.record_id(key.0);
         }
     }
 
@@ -194,6 +218,45 @@ mod tests {
     use pennon_proto::catalog::CommandResult;
 
     use super::*;
+    use crate::state::{Record, Tick};
+
+    fn advance_clock(state: &mut CatalogState, now_ms: u64) {
+        let tick =
+            Tick { now_ms, transaction_lifetime_ms: 1000, orphan_age_ms: 1000, table_count: 1 };
+        state.apply_record(&Record::Tick(tick)).unwrap();
+    }
+
+    /// Whether the catalog decides a request with `id` now, after an attempt to admit it.
+    fn is_decided(state: &mut CatalogState, id: TransactionId) -> bool {
+        state.admit_transaction(id).unwrap();
+        let mut is_decided = false;
+        let _ = state.apply_once(id, COMMAND_SCOPE, RequestDigest::default(), |_| {
+            is_decided = true;
+            Ok(Output::Done)
+        });
+        is_decided
+    }
+
+    #[test]
+    fn id_below_the_floor_is_admitted_unless_it_may_have_been_forgotten() {
+        let build_id = |timestamp_ms| TransactionId::new(timestamp_ms, 1);
+        let mut state = CatalogState::default();
+        state.start_entry(FormatVersion::V4);
+        advance_clock(&mut state, 5000);
+        state.start_entry(FormatVersion::V5);
+        advance_clock(&mut state, 60_000);
+        let issued_id = build_id(59_500).mark_as_issued();
+        let ids = [build_id(6000), build_id(60_000), issued_id, issued_id.get_staging_id()];
+        assert!(ids.iter().all(|id| is_decided(&mut state, *id)));
+        assert!(!is_decided(&mut state, build_id(3999)), "format version 4 may have forgotten it");
+
+        for now_ms in [60_500, 70_000] {
+            advance_clock(&mut state, now_ms);
+            assert!(!ids.iter().any(|id| is_decided(&mut state, *id)));
+        }
+        assert_eq!(state.outcomes.len(), 0);
+        assert!(is_decided(&mut state, build_id(59_500)), "only issued ids had this timestamp");
+    }
 
     #[test]
     fn command_of_format_version_2_is_never_denied_to_its_repeat() {

@@ -12,7 +12,12 @@ pub(super) fn derive_transaction_id(staged: &StagedManifest, timestamp_ms: u64) 
 }
 
 fn derive_id_from_key(key: &str, timestamp_ms: u64) -> TransactionId {
-    TransactionId::new(timestamp_ms, xxh3_128(key.as_bytes()))
+    TransactionId::new(timestamp_ms, xxh3_128(key.as_bytes())).mark_as_issued()
+}
+
+/// The id of a commit of an earlier release lacks the mark.
+fn is_derived_from_key(id: TransactionId, key: &str) -> bool {
+    id.mark_as_issued() == derive_id_from_key(key, id.get_timestamp_ms())
 }
 
 /// The error for a request whose manifest `key` matches no table of its name, which is `refusal`
@@ -38,7 +43,7 @@ pub async fn select_unmatched_error(
 /// Also for a table that has been dropped or deregistered.
 async fn has_key_landed(committer: &LanceCommitter, key: &str, version: Version) -> Result<bool> {
     let ids = committer.cluster.catalog.list_transactions_at_key(key.to_owned(), version).await?;
-    Ok(ids.into_iter().any(|id| id == derive_id_from_key(key, id.get_timestamp_ms())))
+    Ok(ids.into_iter().any(|id| is_derived_from_key(id, key)))
 }
 
 /// Call it when the commit of `manifests` has failed with `error`. It succeeds if all have landed.
@@ -65,5 +70,5 @@ async fn has_landed(committer: &LanceCommitter, staged: &StagedManifest) -> Resu
         delta => delta?,
     };
     let id = delta.map(|delta| delta.transaction_id);
-    Ok(id.is_some_and(|id| id == derive_transaction_id(staged, id.get_timestamp_ms())))
+    Ok(id.is_some_and(|id| is_derived_from_key(id, &staged.key)))
 }

@@ -108,6 +108,9 @@ impl Call {
             call.expect_table_id(&String::from_utf8_lossy(value.as_bytes()))?;
         }
         refuse_branch(call.iter_parameter_values("branch").next())?;
+        if let Ok(Some(id)) = call.parse_transaction_id() {
+            Box::pin(call.services.cluster.catalog.admit_transaction(id)).await?;
+        }
         Ok(call)
     }
 

@@ -329,6 +329,7 @@ pub(super) async fn commit_transaction(
 ) -> ApiResult<Json<Value>> {
     call.body_reservation = None;
     let transaction_id = request.transaction_id.map_or_else(|| call.get_transaction_id(), Ok)?;
+    Box::pin(call.services.cluster.catalog.admit_transaction(transaction_id)).await?;
     // The transaction has a read version, and the fragment ids of that version.
     let table_id = resolve_write_target(&call, Some(transaction_id), true).await?;
     let result = lance_commit::commit_transaction(
