@@ -8,8 +8,7 @@ registered after the loss of its cluster, because a tag file named a deleted man
 **Cause:** A deregistration writes the tag files before the table leaves the catalog. The purge took a replaced file
 for Pennon's own by its modification time.
 
-**Fix:** The catalog records the tags of a registration, and the purge moves them back and keeps them. It does not know
-them for a table that was loaded from an earlier release's archive or snapshot. A registration
+**Fix:** The catalog records the tags of a registration, and the purge moves them back and keeps them. A registration
 [leaves out](cleaned-table-cannot-be-registered.md) a tag whose version is gone.
 
 That fix missed a tag whose file the deregistration had deleted, as a model testing it found.

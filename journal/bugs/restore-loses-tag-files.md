@@ -8,8 +8,11 @@ deletion of a tag caused a false fork.
 **Cause:** The archive lacked `registered_tags` and `bucket_tags`, and the key of a tag's backup holds the old table id.
 
 **Fix:** Catalog format 5 archives both, with the table's first id, and the purge looks for backups from that id on. A freeze always
-advances the metadata version: beside a compaction lease it did not, so the archive would have missed it. An archive of
-format 4 or earlier still lacks the record.
+advances the metadata version: beside a compaction lease it did not, so the archive would have missed it.
+
+A model testing upgrades found that a snapshot of format 3 lacks `registered_tags` too, as does an older archive. The migration takes
+them from `bucket_tags`, unless the earlier release has attempted a deregistration. For a table without either, the leader records the
+tag files that are older than the registration before it freezes the table.
 
 The rest of the catalog's state was checked by reading:
 
@@ -27,6 +30,7 @@ The rest of the catalog's state was checked by reading:
 | Cache nodes, placements | The nodes register again |
 | Staged tables, and dropped ones without a version | No client saw their rows. Their files stay in the bucket |
 
-**Tests:** `restore_loses_registered_tags`, `second_restore_loses_registered_tags` and `restore_reports_own_tag_as_fork`.
+**Tests:** `restore_loses_registered_tags`, `second_restore_loses_registered_tags`, `restore_reports_own_tag_as_fork`,
+`upgrade_finds_the_registered_tags_of_a_table_that_was_never_frozen` and `test_purge_keeps_a_registered_tag_that_a_release_did_not_record`.
 
 **Cost:** A new format version. An archive object that holds metadata also lists those tags.

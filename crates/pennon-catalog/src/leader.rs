@@ -25,7 +25,7 @@ use tokio::{
 
 use crate::{
     archiver::archive_state,
-    cleanup::{check_registration, run_cleanup},
+    cleanup::{check_registration, record_registered_tags, run_cleanup},
     clock::sample_voter_clocks,
     command_order::CommandOrder,
     context::Context,
@@ -349,6 +349,11 @@ impl Leader {
                 ) && !self.context.has_claimed_bucket()
                 {
                     self.first_claim.get_or_try_init(|| claim_bucket(&self.handle)).await?;
+                }
+                if let Command::AcquireLease { table_id, kind: LeaseKind::Deregistration, .. } =
+                    command
+                {
+                    Box::pin(record_registered_tags(&self.handle, table_id)).await?;
                 }
                 let is_deregistration = matches!(command, Command::DeregisterTable { .. });
                 let result = self.log_command(transaction_id, command, options).await?;

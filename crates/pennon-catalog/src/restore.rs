@@ -214,6 +214,8 @@ async fn choose_transaction_floor(leader: &LeaderHandle, catalog: &ArchivedCatal
         tracing::warn!(clock_ms, "catalog time steps forward to that of the archive");
         leader.submit_recovery_step(RecoveryStep::AdvanceClock { clock_ms }).await?;
         context.catalog_clock.observe_committed_time(clock_ms);
+        // The cache nodes learn the time from their next heartbeats.
+        tokio::time::sleep(Duration::from_millis(CLIENT_CLOCK_MARGIN_MS)).await;
     }
     let floor_ms = context.get_unix_time_ms().saturating_sub(CLIENT_CLOCK_MARGIN_MS);
     tokio::time::sleep(Duration::from_millis(min_floor_ms.saturating_sub(floor_ms))).await;

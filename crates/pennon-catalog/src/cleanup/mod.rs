@@ -32,7 +32,10 @@ use pennon_store::Priority;
 use tokio::time::Instant;
 
 use self::deletion::{delete_marked_objects, has_room_for_marks};
-pub(crate) use self::{fences::check_registration, foreign_refs::find_foreign_ref_of_table};
+pub(crate) use self::{
+    fences::check_registration, foreign_refs::find_foreign_ref_of_table,
+    registered_tags::record_registered_tags,
+};
 use crate::{archive::ArchiveReader, leader_handle::LeaderHandle};
 
 /// A check reads the archive, so checks are spaced by this share of the retention.

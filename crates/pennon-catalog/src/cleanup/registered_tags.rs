@@ -1,17 +1,21 @@
 //! The tags of a dropped table that is left as it was registered.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use pennon_core::{
-    Result, Version,
+    Result, TableId, Version,
     cleanup_guard::{TAG_MARK_FIELD, format_guard_prefix, format_tag_backup_key, parse_guard_key},
 };
-use pennon_store::Priority;
+use pennon_store::{ObjectInfo, Priority};
 use serde_json::{Map, Value};
 
 use super::{Cleaner, fences::list_manifests};
-use crate::{leader_handle::run_all, ownership::claim_bucket, state::RemovedTable};
+use crate::{
+    leader_handle::{LeaderHandle, run_all, run_concurrently},
+    ownership::claim_bucket,
+    state::{Record, RemovedTable},
+};
 
 type Fields = Map<String, Value>;
 
@@ -19,8 +23,37 @@ fn parse_fields(file: Bytes) -> Option<Fields> {
     serde_json::from_slice(&file).ok()
 }
 
+fn find_version(fields: &Fields) -> Option<Version> {
+    fields.get("version")?.as_u64().map(Version)
+}
+
 fn encode_fields(fields: Fields) -> Bytes {
     Value::Object(fields).to_string().into()
+}
+
+/// Precedes a deregistration, which changes the tag files. Those that are older than the
+/// registration are the registered ones.
+pub(crate) async fn record_registered_tags(leader: &LeaderHandle, table_id: TableId) -> Result<()> {
+    let (store, state) = (&leader.context.store, leader.context.replica.clone_state());
+    let Some(table) = state.tables.get(&table_id).filter(|it| it.lacks_registered_tags()) else {
+        return Ok(());
+    };
+    let prefix = format!("{}/_refs/tags/", state.get_table_info(table_id)?.location);
+    let objects = store.list(&prefix, Priority::Demand).await?;
+    let mut reads = Vec::new();
+    for ObjectInfo { key, modified_at_ms, .. } in &objects {
+        if let Some(name) = key[prefix.len()..].strip_suffix(".json")
+            && table.retention.precedes_registration(*modified_at_ms)
+        {
+            reads.push(async move {
+                let file = store.get_if_present(key, Priority::Demand).await?;
+                let version = file.and_then(parse_fields).and_then(|it| find_version(&it));
+                Ok(version.map(|version| (name.to_owned(), version)))
+            });
+        }
+    }
+    let tags = BTreeMap::from_iter(run_concurrently(reads).await?.into_iter().flatten());
+    leader.sequencer.submit_record(Record::RecordRegisteredTags(table_id, tags)).await.map(drop)
 }
 
 impl Cleaner<'_> {
@@ -64,7 +97,7 @@ impl Cleaner<'_> {
                     }
                 }
                 let restore_fields = |mut fields: Fields| {
-                    let stored_version = Version(fields.get("version")?.as_u64()?);
+                    let stored_version = find_version(&fields)?;
                     if stored_version != version
                         && table.bucket_tags.contains(&(name.clone(), stored_version))
                     {
