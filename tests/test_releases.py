@@ -14,6 +14,7 @@ from bucket import find_plain_table
 from cluster import Api, ApiError, Cluster, RemoteTable, erase_catalog, start_cluster, wait_until
 from release_fixture import FAST_STORE, describe_version, list_tags, list_versions, run_command
 from rows import make_rows, make_vector
+from store_proxy import start_proxied_cluster
 
 FIXTURE_PATHS = sorted((Path(__file__).parent / "releases").glob("*.tar.xz"))
 NAMESPACES = ["in_log", "in_snapshot"]
@@ -134,3 +135,24 @@ def test_stored_bucket_restores_whole_and_takes_writes(
         check_cluster(cluster, expected["api_keys"], expected["archived_tables"])
     with start_cluster(tmp_path, *SETTINGS) as cluster:
         check_tables(cluster, expected["archived_tables"])
+
+
+@pytest.mark.parametrize("expected", FIXTURE_PATHS[:1], indirect=True)
+def test_deregistration_records_the_registered_tags_that_an_archive_lacks(
+    expected: dict[str, Any], tmp_path: Path
+) -> None:
+    """A purge needs the record. Without it, a tag file with a later time also counts as a fork."""
+    erase_catalog(tmp_path)
+    with start_proxied_cluster(tmp_path, *SETTINGS) as (cluster, proxy):
+        run_command(cluster, "restore")
+        table = RemoteTable(cluster.api, "in_log$registered")
+        key = f"{find_plain_table(cluster, table).location}/_refs/tags/original.json"
+        table.post("tags/delete", {"tag": "original"})
+        proxy.is_refused = lambda method, target: method == "PUT" and b".tag" in target
+        with pytest.raises(ApiError, match="Internal"):
+            table.post("deregister")
+        proxy.is_refused = lambda method, target: False
+        store = cluster.connect_store()
+        file = store.get_object(Bucket="pennon", Key=key)["Body"].read()
+        store.put_object(Bucket="pennon", Key=key, Body=file)
+        table.post("deregister")

@@ -31,6 +31,6 @@ The rest of the catalog's state was checked by reading:
 | Staged tables, and dropped ones without a version | No client saw their rows. Their files stay in the bucket |
 
 **Tests:** `restore_loses_registered_tags`, `second_restore_loses_registered_tags`, `restore_reports_own_tag_as_fork`,
-`upgrade_finds_the_registered_tags_of_a_table_that_was_never_frozen` and `test_purge_keeps_a_registered_tag_that_a_release_did_not_record`.
+`upgrade_finds_the_registered_tags_of_a_table_that_was_never_frozen` and `test_deregistration_records_the_registered_tags_that_an_archive_lacks`.
 
 **Cost:** A new format version. An archive object that holds metadata also lists those tags.
