@@ -30,7 +30,8 @@ with Deployment(1, 1, SETTINGS, {"export_interval_s": 1}, latency_ms=(0, 0)) as 
     table = cluster.connect().create_table("t", rows, primary_key="id", retention_s=RETENTION_S)
     keys = list_file_keys()
     table.upsert(rows)
-    assert keys and poll_until(lambda: not keys & list_file_keys(), 90), "no cleanup"
+    assert keys
+    assert poll_until(lambda: not keys & list_file_keys(), 90), "no cleanup"
     cluster.recreate_cluster()
     cluster.require_command("restore")
     response = cluster.post("table/t/tags/create", {"tag": "first", "version": 1})
