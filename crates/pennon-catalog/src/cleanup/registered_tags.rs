@@ -53,7 +53,7 @@ pub(crate) async fn record_registered_tags(leader: &LeaderHandle, table_id: Tabl
         }
     }
     let tags = BTreeMap::from_iter(run_concurrently(reads).await?.into_iter().flatten());
-    leader.sequencer.submit_record(Record::RecordRegisteredTags(table_id, tags)).await.map(drop)
+    leader.sequencer.submit_record(Record::SetRegisteredTags(table_id, tags)).await.map(drop)
 }
 
 impl Cleaner<'_> {

@@ -133,7 +133,7 @@ pub(crate) enum Record {
     TruncateHistories(BTreeMap<TableId, pennon_core::Version>),
     AdmitTransaction(TransactionId),
     /// The tag files that precede the registration of a table that has no record of them.
-    RecordRegisteredTags(TableId, BTreeMap<String, pennon_core::Version>),
+    SetRegisteredTags(TableId, BTreeMap<String, pennon_core::Version>),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -251,7 +251,7 @@ impl CatalogState {
             Record::DateBackfills { backfills, visible_at_ms } => {
                 self.date_backfills(backfills, *visible_at_ms)
             }
-            Record::RecordRegisteredTags(id, tags) => self.record_registered_tags(*id, tags),
+            Record::SetRegisteredTags(id, tags) => self.record_registered_tags(*id, tags),
             Record::Recovery(step) => self.apply_recovery_step(step),
             Record::SetDefaultRetention(retention_s) => self.set_default_retention(*retention_s),
             Record::TruncateHistories(versions) => {
