@@ -17,5 +17,4 @@ uses zstd for them in its default format. Two values of 15 MiB, repeated 64 time
 **Cost.** A file of 16 KiB to 4 MiB that needs Lance's reader has its footer parsed twice, and loads with dictionaries of over 4 MiB
 run with little concurrency. Neither is measured.
 
-**Open.** One dictionary that is larger than the node is still decoded, since a refusal would make its rows unreadable:
-`cases/outages/dictionary_larger_than_node.py`.
+One dictionary that was larger than the node had [a later fix](dictionary-larger-than-node.md).

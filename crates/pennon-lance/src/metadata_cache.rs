@@ -57,8 +57,10 @@ struct FragmentEntries {
 }
 
 /// The cache that Lance sees during one read of one fragment.
+#[derive(Default)]
 pub(crate) struct FragmentMetadata {
-    key: FragmentKey,
+    /// `None` if no other read shares the entries.
+    key: Option<FragmentKey>,
     fragment: Arc<Mutex<FragmentEntries>>,
     /// The buffers that this read has received since it last made an entry.
     recent_buffers: Mutex<Vec<Weak<Vec<u8>>>>,
@@ -76,7 +78,14 @@ impl FragmentMetadata {
     pub fn open(table_id: TableId, files: &[DataFile]) -> Self {
         let key = (table_id, files.iter().map(|file| (file.id, file.location.clone())).collect());
         let fragment = CACHE.get(&key).map(|(fragment, _)| fragment).unwrap_or_default();
-        Self { key, fragment, recent_buffers: Mutex::default() }
+        Self { key: Some(key), fragment, recent_buffers: Mutex::default() }
+    }
+
+    /// Returns whether `old` was an entry of this read alone.
+    pub fn replace_entry(&self, old: CacheEntry, new: CacheEntry) -> bool {
+        let mut fragment = self.fragment.lock();
+        let mut entries = fragment.entries.values_mut().filter(|_| self.key.is_none());
+        entries.find(|entry| Arc::ptr_eq(&entry.0, &old)).map(|entry| entry.0 = new).is_some()
     }
 
     /// Copies `bytes`, which may be a slice of a much larger allocation.
@@ -96,8 +105,8 @@ impl Drop for FragmentMetadata {
         let buffers = fragment.buffers.iter().filter_map(Weak::upgrade);
         let entry_sizes = fragment.entries.values().map(|entry| entry.1 + ENTRY_OVERHEAD_BYTES);
         let size_bytes: usize = buffers.map(|buffer| buffer.len()).chain(entry_sizes).sum();
-        if size_bytes > 0 {
-            CACHE.insert(self.key.clone(), (self.fragment.clone(), size_bytes as u64));
+        if let Some(key) = self.key.take().filter(|_| size_bytes > 0) {
+            CACHE.insert(key, (self.fragment.clone(), size_bytes as u64));
         }
     }
 }

@@ -18,12 +18,14 @@ use pennon_core::{Fragment, Result, ensure, error};
 use pennon_rows::{count_rows_within, measure_rows};
 
 use crate::{
-    FileSource, TableSchema,
+    FileSource, TableSchema, ValueLimit,
     error::Context,
+    partial_dictionaries::PartialDictionaries,
     source::{FragmentStore, MIN_BLOCK_BYTES},
     split_lists::{merge_file_batches, split_projection},
+    stored_dictionary::StoredDictionary,
     stored_types::{convert_from_stored_types, restore_nullability},
-    value_limit::{MIN_CHECKED_FILE_BYTES, find_lz4_dictionary},
+    value_limit::MIN_CHECKED_FILE_BYTES,
 };
 
 /// A bounded read decodes this many rows at a time, or more if that makes too many batches.
@@ -67,15 +69,22 @@ pub async fn read_fragment_prefix(
         _ => row_count.div_ceil(MAX_BATCH_COUNT).max(MIN_BATCH_ROW_COUNT).min(row_count),
     };
     let max_row_count = limit_batch_row_count(schema, max_row_count);
-    let get_batch_row_count =
-        || source.get_value_limit().map_or(max_row_count, |it| it.limit_row_count(max_row_count));
+    // The rows of one batch, and of the read. The entries of partial dictionaries are all held at once.
+    let get_row_counts = || match source.get_value_limit() {
+        Some(limit) if limit.has_oversized_dictionaries() => {
+            (limit.limit_row_count(max_row_count), limit.limit_row_count(row_count).min(row_count))
+        }
+        Some(limit) => (limit.limit_row_count(max_row_count), row_count),
+        None => (max_row_count, row_count),
+    };
     loop {
-        let (batch_row_count, offsets, source) =
-            (get_batch_row_count(), offsets.clone(), source.clone());
+        let (row_counts @ (batch_row_count, row_count), source) =
+            (get_row_counts(), source.clone());
+        let offsets = offsets.start..offsets.start + row_count;
         let read =
             read_batches(schema, fragment, offsets, columns, max_bytes, batch_row_count, source);
         match read.await {
-            Err(_) if get_batch_row_count() < batch_row_count => {}
+            Err(_) if get_row_counts() != row_counts => {}
             result => return result,
         }
     }
@@ -218,8 +227,7 @@ async fn read_with<F: Future<Output = lance_core::Result<Vec<RecordBatch>>>>(
     let (arrays, row_count) = if row_count == 0 || column_indices.is_empty() {
         (RecordBatch::new_empty(output_schema.clone()).columns().to_vec(), row_count)
     } else {
-        let has_limit = source.get_value_limit().is_some();
-        let mut store = FragmentStore::new(&fragment.files, source);
+        let mut store = FragmentStore::new(&fragment.files, source.clone());
         store.batch_row_count = batch_row_count;
         if is_sparse {
             store.max_block_bytes = MIN_BLOCK_BYTES;
@@ -232,35 +240,17 @@ async fn read_with<F: Future<Output = lance_core::Result<Vec<RecordBatch>>>>(
                 return Ok(batch);
             }
         }
-        let projection = project_schema(schema, &column_indices);
-        let shared_buffers = store.shared_buffers.clone();
-        let dictionary_offsets = store.dictionary_offsets.clone();
-        let batches = store.run_operation(schema, physical_row_count, |fragment| async move {
-            let scheduler = build_scheduler(&fragment).await?;
-            if has_limit {
-                let (files, field_ids) = (fragment.metadata().files.iter(), projection.field_ids());
-                let offsets =
-                    files.map(|file| list_dictionaries(&fragment, &scheduler, file, &field_ids));
-                dictionary_offsets.set(try_join_all(offsets).await?).ok();
+        let (projection, dictionaries) =
+            (project_schema(schema, &column_indices), store.dictionaries.clone());
+        let read = LanceRead { schema, fragment, source, projection, batch_row_count, is_sparse };
+        let result = read.read_stored_batches(store, None, &read_rows).await;
+        let batches = match (result, read.source.get_value_limit(), dictionaries.get()) {
+            (Err(_), Some(limit), Some(dictionaries)) if limit.has_oversized_dictionaries() => {
+                Box::pin(read.read_with_partial_dictionaries(dictionaries, limit, &read_rows)).await
             }
-            if is_sparse {
-                let files = fragment.metadata().files.iter();
-                let buffers = files.map(|file| list_narrow_buffers(&fragment, &scheduler, file));
-                shared_buffers.set(try_join_all(buffers).await?).ok();
-            }
-            let config = FragReadConfig::default()
-                .with_ignore_deletions(true)
-                .with_scan_scheduler(scheduler);
-            match split_projection(&fragment, &projection) {
-                None => read_rows(fragment.open(&projection, config).await?).await,
-                Some(parts) => {
-                    let readers = parts.iter().map(|(file, part)| file.open(part, config.clone()));
-                    let reads = try_join_all(readers).await?.into_iter().map(read_rows);
-                    Ok(vec![merge_file_batches(&projection, &try_join_all(reads).await?)?])
-                }
-            }
-        });
-        let batches = batches.await?.into_iter().map(convert_from_stored_types);
+            (result, ..) => result,
+        };
+        let batches = batches?.into_iter().map(convert_from_stored_types);
         let batches = batches.collect::<Result<Vec<_>>>()?;
         let first_batch = batches.first().ok_or_else(|| error!(Internal, "Lance read no rows"))?;
         let batch = concat_batches(first_batch.schema_ref(), &batches);
@@ -279,6 +269,101 @@ async fn read_with<F: Future<Output = lance_core::Result<Vec<RecordBatch>>>>(
     let options = RecordBatchOptions::new().with_row_count(Some(row_count));
     RecordBatch::try_new_with_options(output_schema.into(), arrays, &options)
         .or_internal("a data file does not match the table's schema")
+}
+
+/// One read of `projection` with Lance's reader.
+struct LanceRead<'a> {
+    schema: &'a TableSchema,
+    fragment: &'a Fragment,
+    source: Arc<dyn FileSource>,
+    projection: Schema,
+    batch_row_count: usize,
+    is_sparse: bool,
+}
+
+impl LanceRead<'_> {
+    /// The batches have Lance's types.
+    async fn read_stored_batches<F: Future<Output = lance_core::Result<Vec<RecordBatch>>>>(
+        &self,
+        mut store: FragmentStore,
+        partial_dictionaries: Option<Arc<PartialDictionaries>>,
+        read_rows: &impl Fn(FragmentReader) -> F,
+    ) -> Result<Vec<RecordBatch>> {
+        let (projection, has_limit) = (&self.projection, self.source.get_value_limit().is_some());
+        let (shared_buffers, dictionaries) =
+            (store.shared_buffers.clone(), store.dictionaries.clone());
+        let relocation =
+            partial_dictionaries.map(|it| (store.relocate_dictionaries(it.clone()), it));
+        let operation = |fragment: FileFragment| async move {
+            let (scheduler, files) =
+                (build_scheduler(&fragment).await?, &fragment.metadata().files);
+            if has_limit {
+                let field_ids = projection.field_ids();
+                let lists = files
+                    .iter()
+                    .map(|file| list_dictionaries(&fragment, &scheduler, file, &field_ids));
+                dictionaries.set(try_join_all(lists).await?).ok();
+            }
+            if let Some((cache, partial_dictionaries)) = &relocation {
+                let lists = dictionaries.get().map_or(&[][..], Vec::as_slice);
+                for (index, file) in files.iter().enumerate() {
+                    if lists.get(index).is_some_and(|list| !list.is_empty()) {
+                        let stored = read_file_metadata(&fragment, &scheduler, file).await?;
+                        let relocated = partial_dictionaries.relocate_metadata(index, &stored);
+                        if !cache.replace_entry(stored, Arc::new(relocated)) {
+                            return Err(lance_core::Error::internal("the metadata is not cached"));
+                        }
+                    }
+                }
+            } else if self.is_sparse {
+                let buffers =
+                    files.iter().map(|file| list_narrow_buffers(&fragment, &scheduler, file));
+                shared_buffers.set(try_join_all(buffers).await?).ok();
+            }
+            let config = FragReadConfig::default()
+                .with_ignore_deletions(true)
+                .with_scan_scheduler(scheduler);
+            match split_projection(&fragment, projection) {
+                None => read_rows(fragment.open(projection, config).await?).await,
+                Some(parts) => {
+                    let readers = parts.iter().map(|(file, part)| file.open(part, config.clone()));
+                    let reads = try_join_all(readers).await?.into_iter().map(read_rows);
+                    Ok(vec![merge_file_batches(projection, &try_join_all(reads).await?)?])
+                }
+            }
+        };
+        store.run_operation(self.schema, self.fragment.physical_row_count, operation).await
+    }
+
+    /// As [`Self::read_stored_batches`], with only the entries of `dictionaries` that the rows use.
+    async fn read_with_partial_dictionaries<
+        F: Future<Output = lance_core::Result<Vec<RecordBatch>>>,
+    >(
+        &self,
+        dictionaries: &[Vec<StoredDictionary>],
+        limit: &ValueLimit,
+        read_rows: &impl Fn(FragmentReader) -> F,
+    ) -> Result<Vec<RecordBatch>> {
+        let read_batches = |dictionaries| {
+            let mut store = FragmentStore::new(&self.fragment.files, self.source.clone());
+            store.batch_row_count = self.batch_row_count;
+            self.read_stored_batches(store, Some(Arc::new(dictionaries)), read_rows)
+        };
+        let dictionaries = PartialDictionaries::new(dictionaries);
+        limit.check_dictionary(dictionaries.estimate_overhead_bytes(), &0.into(), false)?;
+        let markers = read_batches(dictionaries.clone()).await?;
+        let files = (&*self.source, &self.fragment.files[..]);
+        let mut batches =
+            read_batches(dictionaries.load_entries(&markers, files, limit).await?).await?;
+        // A read that is bounded in bytes may go beyond the rows whose entries were loaded.
+        let mut remaining_row_count: usize = markers.iter().map(RecordBatch::num_rows).sum();
+        for batch in &mut batches {
+            *batch = batch.slice(0, batch.num_rows().min(remaining_row_count));
+            remaining_row_count -= batch.num_rows();
+        }
+        batches.retain(|batch| batch.num_rows() > 0);
+        Ok(batches)
+    }
 }
 
 /// Not Lance's lite scheduler, which sends the reads of the columns one after another.
@@ -363,13 +448,13 @@ async fn list_file_ranges(
     Ok(ranges.chain(std::iter::once(metadata.num_data_bytes..size)).collect())
 }
 
-/// The offsets of the dictionaries of `file` that a read of `field_ids` must check.
+/// The dictionaries of `file` that a read of `field_ids` must check.
 async fn list_dictionaries(
     fragment: &FileFragment,
     scheduler: &Arc<ScanScheduler>,
     file: &LanceDataFile,
     field_ids: &[i32],
-) -> lance_core::Result<Vec<u64>> {
+) -> lance_core::Result<Vec<StoredDictionary>> {
     if file.file_size_bytes.get().map_or(0, u64::from) < MIN_CHECKED_FILE_BYTES
         || !file.fields.iter().any(|id| field_ids.contains(id))
         || file.file_version()? == ConcreteFileVersion::V1
@@ -378,7 +463,7 @@ async fn list_dictionaries(
     }
     let metadata = read_file_metadata(fragment, scheduler, file).await?;
     let pages = metadata.column_infos.iter().flat_map(|column| column.page_infos.iter());
-    Ok(pages.filter_map(find_lz4_dictionary).collect())
+    Ok(pages.filter_map(StoredDictionary::from_page).collect())
 }
 
 /// The buffers of the smallest columns of `file`.

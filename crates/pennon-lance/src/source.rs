@@ -34,6 +34,8 @@ use crate::{
     error::Context,
     fragment::{REPLACED_FIELD_ID, build_file_message},
     metadata_cache::FragmentMetadata,
+    partial_dictionaries::PartialDictionaries,
+    stored_dictionary::StoredDictionary,
 };
 
 /// A block is the first read of a file's tail, and the largest gap that a merged read spans.
@@ -76,6 +78,11 @@ pub trait FileSource: Send + Sync + 'static {
     async fn read_shared_range(&self, file: &DataFile, range: Range<u64>) -> Result<Bytes> {
         self.read_range(file, range).await
     }
+
+    /// As [`Self::read_range`], for one of many ranges that the source must not keep together.
+    async fn read_streamed_range(&self, file: &DataFile, range: Range<u64>) -> Result<Bytes> {
+        self.read_range(file, range).await
+    }
 }
 
 /// The files of one fragment, for the duration of one read.
@@ -93,8 +100,9 @@ pub(crate) struct FragmentStore {
     pub batch_row_count: usize,
     decompressed_bytes: AtomicUsize,
     dictionary_bytes: AtomicUsize,
-    /// For each file, where its dictionaries that are compressed with LZ4 start.
-    pub dictionary_offsets: Arc<OnceLock<Vec<Vec<u64>>>>,
+    /// For each file, the dictionaries that count against the limit of `source`.
+    pub dictionaries: Arc<OnceLock<Vec<Vec<StoredDictionary>>>>,
+    partial_dictionaries: Option<Arc<PartialDictionaries>>,
     /// For each file, the buffers that are read in shared ranges.
     pub shared_buffers: Arc<OnceLock<Vec<Vec<Range<u64>>>>>,
 }
@@ -114,7 +122,8 @@ impl FragmentStore {
             batch_row_count: 1,
             decompressed_bytes: 0.into(),
             dictionary_bytes: 0.into(),
-            dictionary_offsets: Arc::default(),
+            dictionaries: Arc::default(),
+            partial_dictionaries: None,
             shared_buffers,
         }
     }
@@ -134,6 +143,17 @@ impl FragmentStore {
             self.metadata = None;
         }
         Ok(self)
+    }
+
+    /// Serves the ranges of `dictionaries`. Returns the cache of this read alone, in which the caller
+    /// must replace the metadata of the files.
+    pub fn relocate_dictionaries(
+        &mut self,
+        dictionaries: Arc<PartialDictionaries>,
+    ) -> Arc<FragmentMetadata> {
+        // Lance reads a file of up to one block whole, and would serve all ranges from that.
+        (self.partial_dictionaries, self.max_block_bytes) = (Some(dictionaries), MIN_BLOCK_BYTES);
+        self.metadata.insert(Arc::default()).clone()
     }
 
     /// The first file, if it has been read whole.
@@ -189,7 +209,20 @@ impl FragmentStore {
     }
 
     async fn read_range(&self, file_index: usize, range: Range<u64>) -> Result<Bytes> {
-        let file = &self.files[file_index];
+        let (file, limit) = (&self.files[file_index], self.source.get_value_limit());
+        let dictionaries = self.dictionaries.get().into_iter().flat_map(|it| &it[file_index]);
+        let dictionaries: Vec<_> =
+            dictionaries.filter(|it| range.contains(&it.range.start)).collect();
+        let check_dictionary = |size_bytes: usize| {
+            let (total_bytes, is_whole) =
+                (&self.dictionary_bytes, self.partial_dictionaries.is_none());
+            limit.map_or(Ok(()), |limit| limit.check_dictionary(size_bytes, total_bytes, is_whole))
+        };
+        for dictionary in &dictionaries {
+            check_dictionary(
+                (dictionary.range.end.min(range.end) - dictionary.range.start) as usize,
+            )?;
+        }
         let bytes = match &self.contents[file_index] {
             Some(contents) if contents.len() as u64 >= range.end => {
                 contents.slice(range.start as usize..range.end as usize)
@@ -203,13 +236,12 @@ impl FragmentStore {
             file.id,
             file.size_bytes
         );
-        if let Some(limit) = self.source.get_value_limit() {
+        for dictionary in dictionaries {
+            let data = &bytes[(dictionary.range.start - range.start) as usize..];
+            check_dictionary(dictionary.parse_decompressed_bytes(data))?;
+        }
+        if let Some(limit) = limit {
             limit.check_values(&bytes, self.batch_row_count, &self.decompressed_bytes)?;
-            let offsets = self.dictionary_offsets.get().into_iter().flat_map(|it| &it[file_index]);
-            for offset in offsets.filter(|offset| range.contains(offset)) {
-                let dictionary = &bytes[(offset - range.start) as usize..];
-                limit.check_dictionary(dictionary, &self.dictionary_bytes)?;
-            }
         }
         Ok(self
             .metadata
@@ -320,7 +352,12 @@ impl ObjectStore for FragmentStore {
             self.files.iter().position(|file| path.filename() == Some(&format_path(file)));
         let file_index = file_index.ok_or_else(|| build_store_error(format!("no file {path}")))?;
         let size = self.files[file_index].size_bytes;
+        let block = match (&self.partial_dictionaries, &options.range) {
+            (Some(dictionaries), Some(GetRange::Bounded(range))) => dictionaries.get_block(range),
+            _ => None,
+        };
         let range = match options.range {
+            Some(GetRange::Bounded(range)) if block.is_some() => range,
             _ if options.head => 0..0,
             // A store would shorten it, and Lance then allocates the size that it asked for.
             Some(GetRange::Bounded(range)) if range.end > size => {
@@ -331,9 +368,10 @@ impl ObjectStore for FragmentStore {
             Some(range) => range.as_range(size).map_err(build_store_error)?,
             None => 0..size,
         };
-        let bytes = match range.is_empty() {
-            true => Bytes::new(),
-            false => self
+        let bytes = match block {
+            Some(block) => block,
+            None if range.is_empty() => Bytes::new(),
+            None => self
                 .read_range(file_index, range.clone())
                 .await
                 .map_err(|error| build_store_error(self.source_error.get_or_init(|| error)))?,

@@ -2,25 +2,19 @@
 //!
 //! Lance reports no decoded size in advance. But it stores each value or block that it compresses
 //! with zstd as the decoded length, in 8 bytes, and a frame. So the bytes that it reads give the sizes.
-//! Other data with that pattern only raises the estimate. A dictionary, which Lance decodes whole, is
-//! compressed with LZ4. That has no magic number, so the file's metadata locates its length.
+//! Other data with that pattern only raises the estimate. Lance decodes a dictionary whole, and by
+//! default compresses it with LZ4. That has no magic number, so the file's metadata locates its length.
 
 use std::{
     ops::Range,
     sync::{
         Arc, LazyLock,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
 };
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use lance_encoding::{
-    decoder::{PageEncoding, PageInfo},
-    format::metadata::{
-        CompressionScheme, PageLayout, compressive_encoding::Compression, page_layout::Layout,
-    },
-};
 use memchr::memmem::Finder;
 use pennon_core::{DataFile, Result, TableId, error};
 
@@ -30,7 +24,6 @@ const ZSTD_MAGIC_NUMBER: [u8; 4] = [0x28, 0xB5, 0x2F, 0xFD];
 const INITIAL_MAX_BYTES: usize = 4 << 20;
 /// LZ4 expands at most 255 times, so the dictionaries of a smaller file are within any limit.
 pub(crate) const MIN_CHECKED_FILE_BYTES: u64 = INITIAL_MAX_BYTES as u64 / 255;
-const DICTIONARY_BUFFER_INDEX: usize = 2;
 
 /// The decompressed bytes of one batch. All sizes are powers of two.
 pub struct ValueLimit {
@@ -39,6 +32,8 @@ pub struct ValueLimit {
     value_bytes: AtomicUsize,
     /// Covers the dictionaries for which a read was stopped.
     dictionary_bytes: AtomicUsize,
+    max_whole_dictionary_bytes: usize,
+    has_oversized_dictionaries: AtomicBool,
 }
 
 impl ValueLimit {
@@ -70,15 +65,43 @@ impl ValueLimit {
         ))
     }
 
-    /// Checks the dictionary at the start of `data`. `total_bytes` sums the dictionaries of one read.
-    pub(crate) fn check_dictionary(&self, data: &[u8], total_bytes: &AtomicUsize) -> Result<()> {
-        let size_bytes = data.first_chunk().map_or(0, |size| u32::from_le_bytes(*size) as usize);
+    /// Checks that `row_count` rows may take `size_bytes`.
+    pub(crate) fn check_rows(&self, size_bytes: usize, row_count: usize) -> Result<()> {
+        let max_bytes = self.max_bytes.load(Relaxed);
+        if size_bytes <= max_bytes {
+            return Ok(());
+        }
+        let row_bytes = size_bytes.div_ceil(row_count.max(1)).min(u32::MAX as usize);
+        self.value_bytes.fetch_max(row_bytes.next_power_of_two(), Relaxed);
+        Err(error!(
+            LimitExceeded,
+            "{row_count} rows of {size_bytes} bytes exceed the limit of {max_bytes}"
+        ))
+    }
+
+    /// Whether a read has met dictionaries that it must not decode whole.
+    pub(crate) fn has_oversized_dictionaries(&self) -> bool {
+        self.has_oversized_dictionaries.load(Relaxed)
+    }
+
+    /// Checks `size_bytes` more for dictionaries. `total_bytes` sums those of one read. With
+    /// `may_read_partially`, the read can be repeated with only the entries that it uses.
+    pub(crate) fn check_dictionary(
+        &self,
+        size_bytes: usize,
+        total_bytes: &AtomicUsize,
+        may_read_partially: bool,
+    ) -> Result<()> {
         let sum_bytes = total_bytes.fetch_add(size_bytes, Relaxed) + size_bytes;
         let max_bytes = self.max_bytes.load(Relaxed);
         if sum_bytes <= max_bytes {
             return Ok(());
         }
-        self.dictionary_bytes.fetch_max(sum_bytes.next_power_of_two(), Relaxed);
+        if may_read_partially && sum_bytes > self.max_whole_dictionary_bytes {
+            self.has_oversized_dictionaries.store(true, Relaxed);
+        } else {
+            self.dictionary_bytes.fetch_max(sum_bytes.next_power_of_two(), Relaxed);
+        }
         Err(error!(
             LimitExceeded,
             "dictionaries of {sum_bytes} bytes exceed the limit of {max_bytes}"
@@ -101,21 +124,6 @@ impl ValueLimit {
     }
 }
 
-/// The file offset of the dictionary of `page`, if it has one that is compressed with LZ4.
-pub(crate) fn find_lz4_dictionary(page: &PageInfo) -> Option<u64> {
-    let PageEncoding::Structural(PageLayout { layout: Some(Layout::MiniBlockLayout(layout)) }) =
-        &page.encoding
-    else {
-        return None;
-    };
-    let Compression::General(encoding) = layout.dictionary.as_ref()?.compression.as_ref()? else {
-        return None;
-    };
-    let (offset, _) = page.buffer_offsets_and_sizes.get(DICTIONARY_BUFFER_INDEX)?;
-    (encoding.compression.as_ref()?.scheme() == CompressionScheme::CompressionAlgorithmLz4)
-        .then_some(*offset)
-}
-
 fn iter_value_sizes(data: &[u8]) -> impl Iterator<Item = usize> {
     static FINDER: LazyLock<Finder> = LazyLock::new(|| Finder::new(&ZSTD_MAGIC_NUMBER));
     let lengths = FINDER.find_iter(data).filter_map(|offset| data[..offset].last_chunk());
@@ -131,10 +139,20 @@ pub struct LimitedSource {
 
 impl LimitedSource {
     pub fn new(source: Arc<dyn FileSource>) -> Arc<Self> {
+        Self::with_dictionary_limit(source, usize::MAX)
+    }
+
+    /// A read whose dictionaries exceed `max_whole_dictionary_bytes` decodes only the entries that it uses.
+    pub fn with_dictionary_limit(
+        source: Arc<dyn FileSource>,
+        max_whole_dictionary_bytes: usize,
+    ) -> Arc<Self> {
         let limit = ValueLimit {
             max_bytes: INITIAL_MAX_BYTES.into(),
             value_bytes: 1.into(),
             dictionary_bytes: 1.into(),
+            max_whole_dictionary_bytes,
+            has_oversized_dictionaries: false.into(),
         };
         Arc::new(Self { source, limit })
     }
@@ -156,5 +174,9 @@ impl FileSource for LimitedSource {
 
     async fn read_shared_range(&self, file: &DataFile, range: Range<u64>) -> Result<Bytes> {
         self.source.read_shared_range(file, range).await
+    }
+
+    async fn read_streamed_range(&self, file: &DataFile, range: Range<u64>) -> Result<Bytes> {
+        self.source.read_streamed_range(file, range).await
     }
 }

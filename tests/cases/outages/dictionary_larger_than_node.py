@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A Lance client stores one dictionary that decodes to 400 MiB. A cold take of one row decodes all of
 it on a node of 256 MiB. With --control the dictionary has 400 KiB.
 """

@@ -12,6 +12,8 @@ use crate::runtime::{MemoryClass, Reservation};
 
 /// A value is held decoded and as a row.
 const VALUE_COPY_COUNT: usize = 2;
+/// The dictionaries that one read decodes whole take at most this share of the budget, as a divisor.
+const WHOLE_DICTIONARY_DIVISOR: u64 = 16;
 
 impl PageStore {
     /// Calls `read` with `files`. If it meets a value that `memory` was not estimated for, `memory`
@@ -23,7 +25,9 @@ impl PageStore {
         (class, priority): (MemoryClass, Priority),
         read: impl Fn(Arc<dyn FileSource>) -> F,
     ) -> Result<RecordBatch> {
-        let (files, initial_bytes) = (LimitedSource::new(files), memory.get_size_bytes());
+        let max_dictionary_bytes = self.runtime.memory.get_total_bytes() / WHOLE_DICTIONARY_DIVISOR;
+        let files = LimitedSource::with_dictionary_limit(files, max_dictionary_bytes as usize);
+        let initial_bytes = memory.get_size_bytes();
         // What exceeds the whole pool is still taken from the cache.
         let mut _excess_memory = None;
         loop {

@@ -35,4 +35,8 @@ impl FileSource for RecordedReads {
         self.reads.lock().insert(key, data.clone());
         Ok(data)
     }
+
+    async fn read_streamed_range(&self, file: &DataFile, range: Range<u64>) -> Result<Bytes> {
+        self.source.read_streamed_range(file, range).await
+    }
 }
