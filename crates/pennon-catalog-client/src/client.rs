@@ -3,6 +3,7 @@
 use std::{
     collections::BTreeMap,
     convert::Infallible,
+    hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
     sync::{
         Arc,
         atomic::{AtomicU64, AtomicUsize, Ordering},
@@ -39,14 +40,13 @@ use crate::{
     replica::Replica,
     session::{RETRY_DELAY, Session, SessionManager},
     timer::Timer,
+    version_read_limit::VersionReadLimit,
 };
 
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Further requests wait here, where they cost a slow leader nothing and cannot take the
 /// connection's capacity from heartbeats and polls of the feed.
 const MAX_CONCURRENT_REQUEST_COUNT: usize = 1024;
-/// The share of those requests that reads of old versions may take from commits.
-const MAX_CONCURRENT_VERSION_READ_COUNT: usize = 32;
 /// An idle node passes this many read barriers in `max_metadata_age`.
 const REFRESHES_PER_METADATA_AGE: u32 = 100;
 const SUBSCRIPTION_LOCK_COUNT: usize = 1024;
@@ -82,7 +82,7 @@ struct Shared {
     /// Includes the default lane, which has index 0.
     lane_count: AtomicUsize,
     request_permits: Semaphore,
-    version_read_permits: Semaphore,
+    version_read_limit: VersionReadLimit,
     /// By table id. One call at a time asks for a table's history.
     subscription_locks: Box<[tokio::sync::Mutex<()>]>,
     barrier_timeout: Duration,
@@ -134,7 +134,7 @@ impl CatalogClient {
             barrier_rounds: Default::default(),
             lane_count: AtomicUsize::new(1),
             request_permits: Semaphore::new(MAX_CONCURRENT_REQUEST_COUNT),
-            version_read_permits: Semaphore::new(MAX_CONCURRENT_VERSION_READ_COUNT),
+            version_read_limit: VersionReadLimit::new(),
             subscription_locks: (0..SUBSCRIPTION_LOCK_COUNT).map(|_| Default::default()).collect(),
             barrier_timeout: config.barrier_timeout,
             request_timeout: config.request_timeout,
@@ -371,13 +371,14 @@ impl CatalogClient {
         key: String,
         version: Version,
     ) -> Result<Vec<TransactionId>> {
-        let _permit = self.shared.acquire_version_read_permit().await?;
+        let key_hash = BuildHasherDefault::<DefaultHasher>::new().hash_one(&key);
+        let _permit = self.shared.acquire_version_read_permit(key_hash).await?;
         send_query!(self, TransactionsAtKey { key, version })
     }
 
     /// Any retained version, from the archive if necessary.
     pub async fn get_table_state(&self, table_id: TableId, version: Version) -> Result<TableState> {
-        let _permit = self.shared.acquire_version_read_permit().await?;
+        let _permit = self.shared.acquire_version_read_permit(table_id.0).await?;
         send_query!(self, TableState { table_id, version })
     }
 
@@ -389,7 +390,7 @@ impl CatalogClient {
 
     /// The oldest version of a registered table has no delta, which is reported as `NotFound`.
     pub async fn get_delta(&self, table_id: TableId, version: Version) -> Result<Arc<Delta>> {
-        let _permit = self.shared.acquire_version_read_permit().await?;
+        let _permit = self.shared.acquire_version_read_permit(table_id.0).await?;
         send_query!(self, Delta { table_id, version })
     }
 
@@ -605,9 +606,13 @@ impl Shared {
         }))
     }
 
-    async fn acquire_version_read_permit(&self) -> Result<SemaphorePermit<'_>> {
-        let permit = timeout(QUERY_TIMEOUT, self.version_read_permits.acquire()).await;
-        permit.ok().and_then(Result::ok).ok_or_else(|| {
+    async fn acquire_version_read_permit(
+        &self,
+        table_hash: u64,
+    ) -> Result<[SemaphorePermit<'_>; 2]> {
+        let permit =
+            timeout(QUERY_TIMEOUT, self.version_read_limit.acquire_permits(table_hash)).await;
+        permit.ok().flatten().ok_or_else(|| {
             error!(
                 Overloaded,
                 "a read of an old version has waited {QUERY_TIMEOUT:?} behind others"

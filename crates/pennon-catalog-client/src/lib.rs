@@ -10,6 +10,7 @@ mod placement_log;
 mod replica;
 mod session;
 mod timer;
+mod version_read_limit;
 
 pub use client::CatalogClient;
 pub use config::{CatalogClientConfig, ClusterVerifier, FeedSink};

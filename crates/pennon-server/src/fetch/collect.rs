@@ -139,9 +139,10 @@ pub async fn collect_reply(
         is_miss = true;
         buffer.change_class(MemoryClass::Miss);
         let options = if is_scan { LoadOptions::SCAN } else { LoadOptions::DEMAND };
-        buffer.may_drop_rows = true;
+        buffer.start_loads();
         Box::pin(pages.load_missing_rows(&source, &references, &mut buffer, options, unit)).await?;
-        if !std::mem::take(&mut buffer.may_drop_rows) {
+        // The disk's buffers and the copies of a chunk.
+        if !Box::pin(buffer.finish_loads(2 * chunk_bytes)).await? {
             Box::pin(pages.copy_cached_rows(&references, &mut buffer, options.admission)).await?;
             Box::pin(pages.load_missing_rows(&source, &references, &mut buffer, options, unit))
                 .await?;

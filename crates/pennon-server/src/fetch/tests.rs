@@ -102,6 +102,34 @@ async fn stalled_misses_are_refused_and_take_nothing_from_a_hit() {
 }
 
 #[tokio::test]
+async fn miss_that_outgrows_its_memory_waits_for_more() {
+    let texts = generate_texts(2000, 4000);
+    let node = TestNode::start(&texts).await;
+    let (memory, class) = (&node.runtime.memory, MemoryClass::Request);
+    // The projection has no estimate of its size.
+    let columns = Some(vec!["id".into(), "text".into()]);
+    let request = FetchRequest { columns, ..build_request(select_row_ids(0..2000)) };
+    let mut fetch = Box::pin(node.fetcher.fetch(&request));
+    let loads = memory.reserve(MemoryClass::Load, memory.get_max_bytes(MemoryClass::Load)).await;
+    let wait_for_waiter = async |class| {
+        while memory.count_waiters(class) == 0 {
+            tokio::time::sleep(std::time::Duration::from_millis(1)).await;
+        }
+    };
+    let block_large_pool = async {
+        wait_for_waiter(MemoryClass::Load).await;
+        let _large_pool = memory.reserve(class, memory.get_max_bytes(class) - (1 << 20)).await;
+        drop(loads);
+        wait_for_waiter(class).await;
+    };
+    tokio::select! {
+        () = block_large_pool => {}
+        result = &mut fetch => panic!("the fetch did not wait: {:?}", result.err()),
+    }
+    check_rows(&fetch.await.unwrap().to_record_batch().unwrap(), &texts, 0..2000);
+}
+
+#[tokio::test]
 async fn overloaded_disk_refuses_the_fetch_of_a_client_but_not_that_of_a_shard() {
     let node = TestNode::start(&generate_texts(10, 10)).await;
     node.tables.get_table(TABLE_ID).unwrap().is_warm.store(true, Ordering::Relaxed);

@@ -37,8 +37,51 @@ impl PageStore {
             };
             memory.shrink_to(0);
             let size_bytes = initial_bytes + VALUE_COPY_COUNT * value_bytes;
-            *memory = self.reserve_load(class, size_bytes, priority).await?;
+            *memory = match self.reserve_load(class, size_bytes, priority).await {
+                // Misses that never pause would otherwise postpone a merge for ever.
+                Err(_) if priority == Priority::Maintenance => {
+                    self.reserve_load(class, size_bytes, Priority::Demand).await?
+                }
+                result => result?,
+            };
             _excess_memory = Some(self.runtime.memory.track(size_bytes - memory.get_size_bytes()));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use pennon_lance::read_fragment_prefix;
+
+    use super::*;
+    use crate::test_node::*;
+
+    #[tokio::test]
+    async fn merge_of_a_large_value_does_not_wait_for_misses_to_end() {
+        let texts = ["x".repeat(5 << 20), "y".repeat(5 << 20)];
+        let node = TestNode::start(&texts).await;
+        let (budget, fragment) = (&node.runtime.memory, &node.fragment_pages.fragment);
+        let pool @ (class, priority) = (MemoryClass::Load, Priority::Maintenance);
+        // Each load starts before the previous one ends, unless it has to queue.
+        let run_misses = async {
+            let mut _load = None;
+            loop {
+                _load = budget.try_reserve(class, 1000).ok();
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+        };
+        let files = node.pages.open_range_reader(&node.source, fragment, &(0..1), priority);
+        let schema = &node.source.schemas.lance;
+        let read = |files| read_fragment_prefix(schema, fragment, 0..1, None, 1 << 20, files);
+        let (files, mut memory) = (files.await.unwrap(), budget.create_empty_reservation(class));
+        tokio::select! {
+            biased;
+            () = run_misses => {}
+            batch = node.pages.read_within_memory(files, &mut memory, pool, read) => {
+                check_rows(&batch.unwrap(), &texts, [0]);
+            }
         }
     }
 }

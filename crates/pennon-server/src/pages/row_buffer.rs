@@ -23,8 +23,16 @@ pub struct RowBuffer {
     /// The most that is reserved for rows that have not been read.
     max_bytes: usize,
     reservation: Reservation,
-    /// Whether [`Self::wait_for_load`] may drop the rows. It does so at most once.
-    pub may_drop_rows: bool,
+    mode: Mode,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Mode {
+    Storing,
+    /// As `Storing`, but a lack of memory starts `Measuring` instead of failing.
+    Loading,
+    /// Rows are counted and stored as empty, and no memory is reserved.
+    Measuring,
 }
 
 impl RowBuffer {
@@ -40,12 +48,54 @@ impl RowBuffer {
         let reservation = memory.create_empty_reservation(MemoryClass::Reply);
         let max_bytes = MAX_FETCH_REPLY_BYTES.min(memory.get_max_bytes(MemoryClass::Reply));
         let rows = vec![None; row_count];
-        Self { rows, projection, size_bytes: 0, max_bytes, reservation, may_drop_rows: false }
+        Self { rows, projection, size_bytes: 0, max_bytes, reservation, mode: Mode::Storing }
     }
 
     /// Waits until `added_bytes` more are reserved than the rows take.
     pub async fn reserve_bytes(&mut self, added_bytes: usize) -> Result<()> {
-        self.reservation.resize(self.get_used_bytes() + added_bytes).await
+        let size_bytes = self.get_used_bytes() + added_bytes;
+        if self.mode == Mode::Measuring || size_bytes <= self.reservation.get_size_bytes() {
+            return Ok(());
+        }
+        let started_at = Instant::now();
+        match self.reservation.resize(size_bytes).await {
+            result if started_at.elapsed() < MAX_REFUSAL_DELAY => self.handle_growth(result),
+            result => result,
+        }
+    }
+
+    /// Call it before the first loads. A holder of their memory must not wait for that of rows, so the
+    /// buffer gives up its rows if it cannot grow, or if a load stalls while others wait.
+    pub fn start_loads(&mut self) {
+        self.mode = Mode::Loading;
+    }
+
+    /// Returns false if the rows were given up. It has then waited for the memory of all of them and of
+    /// `added_bytes`, and the caller must collect them again.
+    pub async fn finish_loads(&mut self, added_bytes: usize) -> Result<bool> {
+        if std::mem::replace(&mut self.mode, Mode::Storing) != Mode::Measuring {
+            return Ok(true);
+        }
+        let required_bytes = self.get_used_bytes();
+        self.drop_rows();
+        let size_bytes = (required_bytes + added_bytes).min(self.max_bytes).max(required_bytes);
+        self.reservation.resize(size_bytes).await.map(|()| false)
+    }
+
+    fn handle_growth(&mut self, result: Result<()>) -> Result<()> {
+        match result {
+            Err(error) if error.kind == ErrorKind::Overloaded && self.mode == Mode::Loading => {
+                self.start_measuring();
+                Ok(())
+            }
+            result => result,
+        }
+    }
+
+    fn start_measuring(&mut self) {
+        self.mode = Mode::Measuring;
+        self.rows.iter_mut().flatten().for_each(|row| *row = Bytes::new());
+        self.reservation.shrink_to(0);
     }
 
     /// As [`Self::reserve_bytes`], after `read_count` positions have been read. If that needs more
@@ -77,13 +127,10 @@ impl RowBuffer {
     /// Awaits `load`. If it stalls while other requests wait for the memory of the rows, drops them.
     pub async fn wait_for_load<T>(&mut self, load: impl Future<Output = T>) -> T {
         let mut load = pin!(load);
-        while self.may_drop_rows && self.reservation.is_large() {
+        while self.mode == Mode::Loading && self.reservation.is_large() {
             match timeout(STALL_TIMEOUT, &mut load).await {
                 Ok(result) => return result,
-                Err(_) if self.reservation.is_contended() => {
-                    self.may_drop_rows = false;
-                    self.drop_rows();
-                }
+                Err(_) if self.reservation.is_contended() => self.start_measuring(),
                 Err(_) => {}
             }
         }
@@ -121,8 +168,14 @@ impl RowBuffer {
             LimitExceeded,
             "the requested rows exceed the limit of {MAX_FETCH_REPLY_BYTES} bytes"
         );
-        if self.get_used_bytes() > self.reservation.get_size_bytes() {
-            self.reservation.try_resize(self.get_used_bytes())?;
+        let used_bytes = self.get_used_bytes();
+        if self.mode != Mode::Measuring && used_bytes > self.reservation.get_size_bytes() {
+            let result = self.reservation.try_resize(used_bytes);
+            self.handle_growth(result)?;
+        }
+        if self.mode == Mode::Measuring {
+            self.rows[position] = Some(Bytes::new());
+            return Ok(());
         }
         let mut copy = Vec::with_capacity(row_bytes);
         ranges.into_iter().for_each(|range| copy.extend_from_slice(&row[range]));
@@ -145,6 +198,7 @@ impl RowBuffer {
 
     /// The rows that were stored, and the reservation to hold while they live.
     pub fn finish(mut self) -> (Vec<Bytes>, Reservation) {
+        assert!(self.mode == Mode::Storing, "finish_loads was not called");
         self.reservation.shrink_to(self.get_used_bytes());
         (self.rows.into_iter().flatten().collect(), self.reservation)
     }
