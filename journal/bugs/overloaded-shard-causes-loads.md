@@ -49,3 +49,14 @@ and the peer loads the rows.
 
 **Cost.** A small fetch that reaches the wrong node now fails with `Overloaded` while all its replicas refuse it. At the start of an
 overload, reads queue for 300 ms longer.
+
+**Later runs**, scaled down, without a warm-up, and at a load average of 80 to 110. No commit failed and the store throttled nothing.
+
+| Workload | Offered fetches a second | Answered | Errors |
+|---|---|---|---|
+| The settings above, with 6 million rows | 2,010 | 1,997 | 271 `Overloaded` and 47 timeouts, nearly all in the first two seconds |
+| `small-commits.toml` with 1,500 tables, a quarter of the rows and `ram_ratio=0.75` | 2,992 | 2,992 | None |
+| The same with `ram_ratio=0.5` | 2,992 | 2,868 | 2,252 `Overloaded` and 842 timeouts |
+
+The bench shows the first message of each kind of error, which was that of a miss. So small nodes still refuse misses far below the store's
+rate limit: see [small-node-under-misses.md](small-node-under-misses.md).

@@ -28,12 +28,24 @@ gives a directory only one hit a second.
 
 - Up to 1% of the fetches time out instead of being refused.
 - In one run, the least loaded node rose to 364 MiB and fell again between two samples, 4 s apart. It was not traced. A guess from
-  reading: a key run, or an extent from a peer, releases its reservation before it waits for the disk's writer.
+  reading: a key run, or an extent from a peer, releases its reservation before it waits for the disk's writer. Both now count as
+  tracked memory until they are dropped. No test shows that this was the cause.
 - The cache's only floor is eight segments. With 130 MB unexplained, it had 17 MB. A higher floor would exceed `memory_bytes`.
 
-**Leads that were read but not reproduced.**
+**A second attempt at the timeouts failed.** A trace on a busy machine showed three causes. Admission sees only how long the first load has queued,
+so it admitted fetches behind 300 to 1,000 loads. A key lookup waits for its run before admission. And the node keeps working for a client that has timed out,
+because a request has no deadline. In some runs the nodes answered under 200 misses in 15 s, at under 900 reads of the store a second. Presumably the pool `loads`,
+of 18 MB, then held only whole extents.
 
-- A fetch can join a replica's prefetch that waits for memory on the primary.
-- A large miss grows its buffer without waiting. After it has dropped its rows, it gets `Overloaded` if the loaded ones
-  outgrow `misses` while `large` still has a waiter.
-- The merge of a cold value that needs over half of `loads` waits until that pool is empty, so misses that never pause postpone it.
+The attempt refused a fetch whose first load had not started after 500 ms, while the node refused new misses. Each pair of runs was simultaneous, at a load average of 70 to 110:
+
+| Offered fetches a second | Timeouts without it | With it |
+|---|---|---|
+| 6,000 | 1,373 | 6,153 |
+| 2,000 | 953 | 1,855 |
+| 4,000, with a store latency of 80 to 130 ms | 1,339 and 4,057 | 2,579 and 2,439 |
+
+No gain showed, so it was removed. A variant that also refused fetches with started loads had 570 timeouts against 4,153, but answered 504 misses against 4,174.
+Not tried: sending the client's timeout with the fetch, and a limit on the share of `loads` that extents take in a full cache.
+
+**Leads.** A fetch can join a replica's prefetch that waits for memory on the primary: read, but not reproduced. Two others are [fixed](waits-for-memory.md).

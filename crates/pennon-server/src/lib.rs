@@ -23,4 +23,4 @@ pub use api::{
 pub use config::CacheConfig;
 pub use node::{run, run_with_store};
 pub use pennon_lance::disable_read_splitting;
-pub use runtime::read_resident_bytes;
+pub use runtime::{count_usable_cores, read_resident_bytes};

@@ -2,6 +2,7 @@
 
 mod block_cache;
 mod large_blocks;
+mod system_heap;
 
 use std::time::Duration;
 
@@ -23,6 +24,9 @@ const PURGE_DELAYS_MS: [(u64, std::ffi::c_long); 2] = [(8 << 30, 2000), (4 << 30
 /// Under a smaller budget, the partly used pages that each thread keeps would displace the whole cache.
 /// See `journal/bugs/small-node-under-misses.md`.
 const MIN_PAGE_RETENTION_BUDGET_BYTES: u64 = 512 << 20;
+/// Under a smaller budget, mimalloc's partly used pages would take more than the cache can give up.
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+const MIN_MIMALLOC_BUDGET_BYTES: u64 = 256 << 20;
 /// The allocations that miss mimalloc's fast path between two collections of a thread's free pages.
 const COLLECTION_INTERVAL: std::ffi::c_long = 200;
 
@@ -30,7 +34,7 @@ const COLLECTION_INTERVAL: std::ffi::c_long = 200;
 /// cache maps its own huge pages either way, and `MIMALLOC_*` variables take precedence.
 ///
 /// Call it before the process starts a thread.
-pub fn apply_memory_budget(budget_bytes: u64) {
+pub fn apply_memory_budget(budget_bytes: u64) -> std::io::Result<()> {
     let delay = PURGE_DELAYS_MS.into_iter().find(|(min_bytes, _)| budget_bytes >= *min_bytes);
     if delay.is_none() {
         LARGE_BLOCKS.set_capacity((budget_bytes / LARGE_BLOCK_DIVISOR) as usize);
@@ -47,6 +51,11 @@ pub fn apply_memory_budget(budget_bytes: u64) {
             sys::mi_option_set_default(sys::mi_option_page_reclaim_on_free, -1);
         }
     }
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    if budget_bytes < MIN_MIMALLOC_BUDGET_BYTES {
+        system_heap::enable_system_heap()?;
+    }
+    Ok(())
 }
 
 /// mimalloc maps its first arena before `main`, and requests huge pages for it. The first write to a

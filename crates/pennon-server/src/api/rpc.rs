@@ -55,7 +55,7 @@ pub async fn serve(
     listener: TcpListener,
     shutdown: CancellationToken,
 ) -> Result<()> {
-    let core_count = || std::thread::available_parallelism().map_or(1, usize::from);
+    let core_count = || crate::count_usable_cores(services.config.memory_bytes);
     let max_thread_count = services.config.rpc_threads.unwrap_or_else(core_count);
     let threads = RpcThreads::start(max_thread_count)?;
     let poll_interval = Duration::from_micros(services.config.rpc_poll_interval_us);

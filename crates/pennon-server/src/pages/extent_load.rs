@@ -197,6 +197,8 @@ impl ExtentLoad {
     async fn run(self, permit: Option<LoadPermit>) -> Result<Extent> {
         let Self { page_store, source, pages, extent, replicas, options } = &self;
         let (peers, key) = (&page_store.cluster.peers, extent.get_key());
+        // The extent outlives the permit.
+        let track_extent = |rows| page_store.runtime.memory.track_extent(rows);
         metrics::counter!("pennon_row_extent_misses_total").increment(1);
         let permit = match permit {
             Some(permit) => permit,
@@ -206,20 +208,20 @@ impl ExtentLoad {
             LoadPermit::Store(permit) => permit,
             LoadPermit::Peer(memory) => {
                 if let Some(rows) = peers.find_extent(replicas, key).await {
-                    return Ok(rows);
+                    return Ok(track_extent(rows));
                 }
                 let request = encode_message(&self.build_request())?;
                 if let Some(result) =
                     peers.delegate_load(replicas[0], method::LOAD_ROW_EXTENT, request).await
                 {
-                    return result;
+                    return result.map(track_extent);
                 }
                 drop(memory);
                 self.acquire_store_permit().await?
             }
         };
         if let Some(rows) = peers.find_extent(replicas, key).await {
-            return Ok(rows);
+            return Ok(track_extent(rows));
         }
         metrics::counter!("pennon_row_extent_store_loads_total").increment(1);
         match permit {

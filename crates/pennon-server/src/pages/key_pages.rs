@@ -93,7 +93,7 @@ impl PageStore {
                 let runtime = pages.runtime.clone();
                 let build =
                     async move { pages.build_key_run(&source, &run, options.priority).await };
-                runtime.background.run(build).await
+                runtime.background.run(build).await.map(|run| runtime.memory.track_extent(run))
             }
         };
         if !self.cache.contains(run.extent_key) {

@@ -26,8 +26,7 @@ pub struct BackgroundRuntime {
 }
 
 impl BackgroundRuntime {
-    pub fn start() -> Result<Self> {
-        let core_count = std::thread::available_parallelism().map_or(2, usize::from);
+    pub fn start(core_count: usize) -> Result<Self> {
         let runtime = Builder::new_multi_thread()
             .worker_threads((core_count / 2).clamp(2, MAX_THREAD_COUNT))
             .thread_name("background")

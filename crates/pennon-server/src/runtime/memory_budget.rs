@@ -19,7 +19,7 @@ use std::{
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use pennon_cache::PageCache;
+use pennon_cache::{Extent, PageCache};
 use pennon_core::{Error, Result, ensure, error};
 use pennon_store::Priority;
 use scopeguard::ScopeGuard;
@@ -32,6 +32,8 @@ use super::wait_queue::WaitQueue;
 
 /// The code, thread stacks, metadata and allocator state of an idle process.
 const BASE_BYTES: u64 = 64 << 20;
+/// The same under bulk writes, with their reservations and what the allocator keeps.
+const BUSY_BASE_BYTES: u64 = 112 << 20;
 /// The parsed footers and page tables of Lance files take at most this share, as a divisor.
 const FILE_METADATA_DIVISOR: u64 = 64;
 /// A reservation is small if it takes at most this share of its class's pool, as a divisor.
@@ -220,6 +222,12 @@ impl MemoryBudget {
         self.total_bytes
     }
 
+    /// The size of which histories and resident keys take their shares, together under half. It is
+    /// the budget, unless the base would leave too little of that.
+    pub fn get_table_budget_bytes(&self) -> usize {
+        self.total_bytes.min(2 * self.total_bytes.saturating_sub(BUSY_BASE_BYTES)) as usize
+    }
+
     /// The size of the largest reservation of `class`, which is also the most that all hold.
     pub fn get_max_bytes(&self, class: MemoryClass) -> usize {
         self.get_pool(self.select_pool(class, usize::MAX)).max_bytes
@@ -319,6 +327,13 @@ impl MemoryBudget {
         let mut memory = TrackedMemory { budget: self.clone(), size_bytes: 0 };
         memory.set_size_bytes(size_bytes);
         memory
+    }
+
+    /// Counts the data of `extent` until its last slice is dropped, as when it waits for the disk.
+    pub fn track_extent(self: &Arc<Self>, extent: Extent) -> Extent {
+        let (data, offsets) = (extent.get_data().clone(), extent.get_offsets());
+        let memory = self.track(data.len() + size_of_val(offsets));
+        Extent::new(Bytes::from_owner(CountedBytes(data, memory)), offsets.to_vec())
     }
 
     /// Returns unused memory to the cache. If `is_only_node_in_process`, it also compares the
@@ -603,13 +618,16 @@ impl Reservation {
 
     /// Holds the reservation until the last slice of the result is dropped.
     pub fn attach(self, data: Bytes) -> Bytes {
-        struct Owner(Bytes, #[expect(dead_code)] Reservation);
-        impl AsRef<[u8]> for Owner {
-            fn as_ref(&self) -> &[u8] {
-                &self.0
-            }
-        }
-        Bytes::from_owner(Owner(data, self))
+        Bytes::from_owner(CountedBytes(data, self))
+    }
+}
+
+/// Data, and what counts it in the budget.
+struct CountedBytes<T>(Bytes, T);
+
+impl<T> AsRef<[u8]> for CountedBytes<T> {
+    fn as_ref(&self) -> &[u8] {
+        &self.0
     }
 }
 
@@ -655,7 +673,7 @@ pub fn read_resident_bytes() -> Option<u64> {
 #[cfg(test)]
 mod tests {
     use futures::poll;
-    use pennon_cache::{Admission, Extent, ExtentKey};
+    use pennon_cache::{Admission, ExtentKey};
     use pennon_core::ErrorKind;
 
     use super::{MemoryClass::*, *};

@@ -27,6 +27,19 @@ pub use self::{
     transport_memory::TransportMemory,
 };
 
+/// The allocator keeps about 0.5 MB for each thread, which a smaller node cannot take from its cache.
+const MIN_MEMORY_BYTES_FOR_ALL_CORES: u64 = 256 << 20;
+const MAX_SMALL_NODE_CORE_COUNT: usize = 4;
+
+/// The cores for which a process with a budget of `memory_bytes` starts threads.
+pub fn count_usable_cores(memory_bytes: u64) -> usize {
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    match memory_bytes {
+        MIN_MEMORY_BYTES_FOR_ALL_CORES.. => core_count,
+        _ => core_count.min(MAX_SMALL_NODE_CORE_COUNT),
+    }
+}
+
 pub struct NodeRuntime {
     /// Run work here if it computes for more than about 100 µs at a time.
     pub background: BackgroundRuntime,
@@ -38,9 +51,10 @@ pub struct NodeRuntime {
 
 impl NodeRuntime {
     pub fn start(memory_bytes: u64, cache: Arc<PageCache>) -> Result<Arc<Self>> {
+        let core_count = count_usable_cores(memory_bytes);
         Ok(Arc::new(Self {
-            background: BackgroundRuntime::start()?,
-            load_threads: PolledThreads::start("load", background::yield_to_fetches)?,
+            background: BackgroundRuntime::start(core_count)?,
+            load_threads: PolledThreads::start("load", core_count, background::yield_to_fetches)?,
             memory: MemoryBudget::new(memory_bytes, cache),
             failures: Arc::default(),
         }))

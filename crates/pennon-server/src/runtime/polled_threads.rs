@@ -59,8 +59,7 @@ pub struct PolledThreads(Vec<(EventLoop, Arc<ThreadLoad>)>);
 
 impl PolledThreads {
     /// `initialize` runs on each thread before any task.
-    pub fn start(name: &str, initialize: fn()) -> Result<Self> {
-        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    pub fn start(name: &str, core_count: usize, initialize: fn()) -> Result<Self> {
         let thread_count = core_count.div_ceil(CORES_PER_THREAD).clamp(2, MAX_THREAD_COUNT);
         let start_thread = |_| {
             let (thread, load) =
@@ -145,7 +144,7 @@ mod tests {
     #[tokio::test]
     async fn second_thread_gets_only_the_tasks_that_exceed_the_target_of_the_first() {
         let (threads, gate) =
-            (PolledThreads::start("test", || {}).unwrap(), Arc::new(Semaphore::new(0)));
+            (PolledThreads::start("test", 32, || {}).unwrap(), Arc::new(Semaphore::new(0)));
         let start_task = |_| {
             let gate = gate.clone();
             threads.run_task(async move {

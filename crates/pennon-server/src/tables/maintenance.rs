@@ -42,7 +42,7 @@ impl TableRegistry {
     /// `retention` is how long a replaced version stays in memory, if there is room.
     pub async fn run_maintenance(self: Arc<Self>, retention: Duration) {
         let mut budget =
-            HistoryBudget::new(self.runtime.memory.get_total_bytes() as usize, retention);
+            HistoryBudget::new(self.runtime.memory.get_table_budget_bytes(), retention);
         let mut schema_budget = SchemaBudget::new(self.runtime.memory.get_total_bytes() as usize);
         for round in 0u64.. {
             let now_ms = self.cluster.catalog.get_time_ms();

@@ -43,7 +43,7 @@ impl TableRegistry {
         commit_listener: CommitListener,
     ) -> Arc<Self> {
         let shards = std::array::from_fn(|_| ArcSwap::default());
-        let key_budget = KeyBudget::new(runtime.memory.get_total_bytes() as usize);
+        let key_budget = KeyBudget::new(runtime.memory.get_table_budget_bytes());
         let (table_memory, schema_cache) = (TableMemory::new(&runtime.memory), Arc::default());
         Arc::new(Self {
             shards,

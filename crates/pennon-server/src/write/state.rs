@@ -29,7 +29,7 @@ use crate::{
     cluster::ClusterView,
     fetch::Fetcher,
     pages::PageStore,
-    runtime::{MemoryClass, NodeRuntime, PolledThreads},
+    runtime::{MemoryClass, NodeRuntime, PolledThreads, count_usable_cores},
     tables::{Table, TableRegistry},
 };
 
@@ -94,7 +94,8 @@ impl Writer {
             true => std::env::temp_dir(),
             false => config.data_dir.clone(),
         };
-        let threads = PolledThreads::start("commit", || {})?;
+        let threads =
+            PolledThreads::start("commit", count_usable_cores(config.memory_bytes), || {})?;
         let shared_uploader = {
             let _context = threads.get_first_handle().enter();
             SharedUploader::with_clock(store.clone(), cluster.catalog.build_clock())

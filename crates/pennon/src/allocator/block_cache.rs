@@ -5,17 +5,18 @@
 //! See `journal/fetch-hit-path.md`.
 //!
 //! Soundness: every small block comes from mimalloc with the full size and alignment of its class,
-//! so it fits any layout of that class, and mimalloc lets any thread free it.
+//! so it fits any layout of that class, and mimalloc lets any thread free it. A block of the
+//! system's heap is never cached.
 
 use std::{
-    alloc::{GlobalAlloc, Layout},
+    alloc::{GlobalAlloc, Layout, System},
     cell::Cell,
     ptr::null_mut,
 };
 
 use mimalloc::MiMalloc;
 
-use super::LARGE_BLOCKS;
+use super::{LARGE_BLOCKS, system_heap};
 
 /// The alignment of every class, and the step between their sizes.
 const CLASS_STEP_BYTES: usize = 16;
@@ -90,6 +91,10 @@ pub struct CachingAllocator;
 unsafe impl GlobalAlloc for CachingAllocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        if system_heap::is_enabled() {
+            // SAFETY: the caller's guarantees are those that it needs.
+            return unsafe { System.alloc(layout) };
+        }
         let class = find_class(layout.size(), layout.align());
         let block = match class {
             Some(class) => FREE_LISTS.try_with(|lists| lists.pop_block(class)).ok().flatten(),
@@ -101,6 +106,10 @@ unsafe impl GlobalAlloc for CachingAllocator {
 
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        if system_heap::is_enabled() {
+            // SAFETY: the caller's guarantees are those that it needs.
+            return unsafe { System.alloc_zeroed(layout) };
+        }
         let class = find_class(layout.size(), layout.align());
         // SAFETY: neither layout is empty.
         unsafe { MiMalloc.alloc_zeroed(class.map_or(layout, get_class_layout)) }
@@ -108,6 +117,10 @@ unsafe impl GlobalAlloc for CachingAllocator {
 
     #[inline]
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        if system_heap::owns_block(block) {
+            // SAFETY: the caller's guarantees are those that it needs.
+            return unsafe { System.dealloc(block, layout) };
+        }
         let class = find_class(layout.size(), layout.align());
         // SAFETY: the caller gives up a block that was allocated with this class or this layout.
         unsafe {
@@ -125,6 +138,10 @@ unsafe impl GlobalAlloc for CachingAllocator {
 
     #[inline]
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
+        if system_heap::owns_block(block) {
+            // SAFETY: the caller's guarantees are those that it needs.
+            return unsafe { System.realloc(block, layout, new_size) };
+        }
         // SAFETY: the caller guarantees that `block` has `layout`, and that the new layout is valid.
         unsafe {
             match [layout.size(), new_size].map(|size_bytes| find_class(size_bytes, layout.align()))

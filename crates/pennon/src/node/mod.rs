@@ -3,7 +3,7 @@
 mod monitoring;
 mod settings;
 
-use std::{io::IsTerminal, net::SocketAddr, num::NonZeroUsize, time::Duration};
+use std::{io::IsTerminal, net::SocketAddr, time::Duration};
 
 use anyhow::{Context, Result};
 use pennon_catalog::CatalogConfig;
@@ -139,12 +139,12 @@ pub fn run_node<R: Role>(arguments: NodeArguments<R>) -> Result<()> {
     if arguments.prints_config {
         return settings::print_config(&process, &config);
     }
-    crate::allocator::apply_memory_budget(config.get_memory_budget_bytes());
+    crate::allocator::apply_memory_budget(config.get_memory_budget_bytes())?;
     if R::PREVENTS_ALLOCATOR_STALLS {
         crate::allocator::prevent_stalls()?;
     }
     initialize_logging(&process, R::ABORTS_ON_PANIC)?;
-    let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
+    let core_count = pennon_server::count_usable_cores(config.get_memory_budget_bytes());
     let worker_count = match process.worker_threads {
         0 => core_count.min(R::MAX_DEFAULT_WORKER_COUNT),
         count => count.into(),
