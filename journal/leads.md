@@ -15,10 +15,10 @@ A model checked each suspicion against the journal, the code or real processes.
 | An unknown index version is misread | Not tried, as it needs a later Lance. Pennon asks Lance's own `index_details_are_row_addrs` |
 | A tag's version, feed batches, a large miss | Fixed: [sessions](bugs/session-misses-shown-version.md), [batches](bugs/voter-memory-without-bound.md), [misses](bugs/large-miss-delays-large-hit.md) |
 | 503, 307, the rate of deletions, the gateway's answers | Fixed: [store](bugs/store-throttle-and-redirect.md), [deletions](bugs/catalog-outage-reports.md), [gateway](bugs/gateway-listings-and-copies.md) |
-| A cancelled read leaves the store marked as unresponsive | True by reading, until the next answer. A peer's read then starts a load that outlives it and clears the mark, so it costs one repeated read |
 | The guard of a dropped table races with an undrop or a deregistration | Refuted. With its PUT held until after an undrop, a deregistration or a second registration, the rows and tags stayed, and cleanup deleted the stray guard |
 | Schema changes inside a gap of a cache node's feed | Refuted. A node was paused during swapped names, a cast, a column that was added again, a reverted change and a restore, until the catalog had truncated them. Its reads of each version then matched Lance's, and a write with an older base version got `Conflict` |
 | A restore with 1,000 tags outlasts the command's timeout | It read their versions one at a time, and now reads eight |
+| A cancelled read leaves the store marked as unresponsive | [Fixed](bugs/idle-store-counts-as-unresponsive.md) |
 | Slow failovers | [Traced to syncs](bugs/slow-failover.md) |
 | A node that left no log, a hung pylance commit, two collapses of the catalog benchmark | Not tried again |
 | The systemd unit | `systemd-analyze verify` (252) accepts both instances. Its command ran three voters and a cache node with the files of `deploy/` and the documented certificates, changed in addresses, paths, bucket and budgets. It was not run under systemd, so its sandbox is untested |

@@ -11,6 +11,9 @@ keys of its rows, keys and metadata. The gateway knows only a name, so it uses t
 refused in the epoch of its deletion and the next, so two committed files of one name never share an epoch.
 Names with a UUID beyond the limit of 65,536 chosen ones, which were not recorded at all, are treated alike.
 
+The first version counted epochs from 0, which a restore repeated while the ids of the files kept theirs
+(`restore_repeats_name_epoch`). The numbers now start at a hash of the table id, which a restore replaces.
+
 | Option | Why not |
 |---|---|
 | An ETag in every key | It needs a HEAD for each file every few minutes, which fails cached scans in a store outage |

@@ -168,14 +168,19 @@ def _build_scalars(values: list[Any], kind: str, types: set[type]) -> pa.Array:
             null = pa.nulls(1, data_type.storage_type)[0]
             items = [null if it is None or not it.is_valid else it.value for it in values]
             return data_type.wrap_array(_build_scalars(items, kind, types))
+        # `pa.array` takes no scalars that contain a run-end encoding or an extension type, and
+        # few dictionaries.
         if data_type.num_fields == 0:
-            return pa.array(values, data_type)
-        if pa.types.is_struct(data_type):
-            return _build_struct_scalars(values, data_type)
-        # `pa.array` takes no scalars that contain a run-end encoding or an extension type.
-        return pa.concat_arrays(
-            [pa.nulls(1, data_type) if value is None else pa.repeat(value, 1) for value in values]
-        )
+            with suppress(pa.ArrowNotImplementedError):
+                return pa.array(values, data_type)
+        try:
+            return pa.concat_arrays(
+                [pa.nulls(1, data_type) if it is None else pa.repeat(it, 1) for it in values]
+            )
+        except pa.ArrowNotImplementedError:
+            if not pa.types.is_struct(data_type):
+                raise
+        return _build_struct_scalars(values, data_type)
     if kind in ("datetime64", "timedelta64"):
         if len({value.dtype for value in present_values}) > 1:
             raise ValueError(f"it mixes {kind} values of different units")

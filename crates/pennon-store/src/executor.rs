@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use pennon_core::{Error, Result, ensure, error};
+use pennon_core::{Error, ErrorKind, Result, ensure, error};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::StoreConfig;
@@ -257,13 +257,21 @@ impl Executor {
                 return Ok(value);
             }
             Ok(Err(cause)) => {
+                let kind = classify_error(&cause);
                 if matches!(find_reply(&cause), Some((429 | 503, _))) {
                     self.throttle_counter.increment(1);
                     permit.report_answer(true);
+                } else if kind == ErrorKind::NotFound {
+                    permit.report_answer(false);
+                } else {
+                    permit.report_failure();
                 }
-                Error::new(classify_error(&cause), describe_error(&cause))
+                Error::new(kind, describe_error(&cause))
             }
-            Err(attempt_timeout) => error!(Unavailable, "no answer within {attempt_timeout:.1?}"),
+            Err(attempt_timeout) => {
+                permit.report_failure();
+                error!(Unavailable, "no answer within {attempt_timeout:.1?}")
+            }
         };
         self.failure_counter.increment(error.kind.is_transient().into());
         Err(error)

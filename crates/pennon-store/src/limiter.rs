@@ -44,6 +44,8 @@ struct State {
     decreased_at: Option<Instant>,
     /// The start of the first request after the store's last answer.
     unanswered_since: Option<Instant>,
+    /// Whether a request has failed since the store's last answer.
+    has_failure: bool,
     in_flight_counts: [usize; 3],
     queues: [VecDeque<oneshot::Sender<Permit>>; 3],
 }
@@ -82,6 +84,7 @@ impl Limiter {
             epoch: 0,
             decreased_at: None,
             unanswered_since: None,
+            has_failure: false,
             in_flight_counts: [0; 3],
             queues: Default::default(),
         };
@@ -126,11 +129,16 @@ impl Limiter {
 }
 
 impl Permit {
+    /// Releases the permit of a request that got no usable answer. A drop alone is a cancellation.
+    pub fn report_failure(self) {
+        self.limiter.iter().for_each(|limiter| limiter.state.lock().has_failure = true);
+    }
+
     /// Adapts the limit to the store's answer, and releases the permit.
     pub fn report_answer(self, is_throttled: bool) {
         let Some(limiter) = &self.limiter else { return };
         let mut state = limiter.state.lock();
-        state.unanswered_since = None;
+        (state.unanswered_since, state.has_failure) = (None, false);
         state.decreased_at.take_if(|time| time.elapsed() >= THROTTLING_TIMEOUT);
         if !is_throttled {
             let increase = if state.decreased_at.is_some() { 1.0 / state.limit } else { 1.0 };
@@ -161,6 +169,10 @@ impl Drop for Permit {
                     state.in_flight_counts[level] -= 1;
                 }
             }
+        }
+        if !state.has_failure && state.in_flight_counts == [0; 3] {
+            // Every request since the last answer was cancelled before it was overdue.
+            state.unanswered_since.take_if(|time| time.elapsed() <= UNRESPONSIVE_TIMEOUT);
         }
     }
 }
@@ -194,6 +206,24 @@ mod tests {
         permits.remove(0);
         let demand_permit = demand.now_or_never();
         assert!(demand_permit.is_some() && prefetch.now_or_never().is_none());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_a_failed_or_overdue_request_makes_the_store_unresponsive() {
+        for (has_failed, duration_s, expected) in
+            [(false, 0, false), (true, 0, true), (false, 2, true)]
+        {
+            let limiter = Limiter::new(4, metrics::Gauge::noop());
+            let permit = limiter.acquire_permit(Priority::Demand).await.unwrap();
+            tokio::time::sleep(Duration::from_secs(duration_s)).await;
+            if has_failed {
+                permit.report_failure()
+            } else {
+                drop(permit)
+            }
+            tokio::time::sleep(2 * UNRESPONSIVE_TIMEOUT).await;
+            assert_eq!(limiter.is_store_unresponsive(), expected);
+        }
     }
 
     #[test]

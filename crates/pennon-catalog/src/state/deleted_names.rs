@@ -38,7 +38,12 @@ pub(crate) struct DeletedNames {
 impl DeletedNames {
     /// `version` is the format of the log entry. An earlier format recorded fewer names, and its log
     /// may hold a commit that reuses one of the others.
-    pub(super) fn record_deletion(&mut self, object: &StoredObject, version: FormatVersion) {
+    pub(super) fn record_deletion(
+        &mut self,
+        table_id: TableId,
+        object: &StoredObject,
+        version: FormatVersion,
+    ) {
         let Some((path, is_chosen)) = classify_path(object) else { return };
         let hash = xxh3_64(path.as_bytes());
         if is_chosen && !self.is_full() {
@@ -51,15 +56,18 @@ impl DeletedNames {
             if self.random_names[0].len() == RANDOM_NAME_COUNT {
                 self.random_names[1] = std::mem::take(&mut self.random_names[0]);
                 if version >= FormatVersion::V5 {
-                    self.advance_epoch();
+                    self.advance_epoch(table_id);
                 }
             }
             self.random_names[0].insert(hash);
         }
     }
 
-    fn advance_epoch(&mut self) {
-        let number = self.epoch.map_or(0, |epoch| epoch.number) + 1;
+    /// The numbers start at a hash of `table_id`. A restore gives the table a new id and epoch 0, and
+    /// must not repeat a number that the ids of its files hold.
+    fn advance_epoch(&mut self, table_id: TableId) {
+        let start = xxh3_64(&table_id.0.to_le_bytes()) / 2;
+        let number = self.epoch.map_or(start, |epoch| epoch.number) + 1;
         self.epoch = Some(NameEpoch { number, applies_to_indexes: self.is_full() });
     }
 
@@ -113,7 +121,7 @@ impl CatalogState {
             };
             let names = &table.garbage.deleted_names;
             if names.is_full() || !names.random_names[1].is_empty() {
-                Arc::make_mut(table).garbage.deleted_names.advance_epoch();
+                Arc::make_mut(table).garbage.deleted_names.advance_epoch(table_id);
                 self.publish_name_epoch(table_id);
             }
         }
@@ -152,6 +160,18 @@ mod tests {
     use super::*;
 
     #[test]
+    fn table_with_a_new_id_repeats_no_epoch() {
+        let mut numbers = BTreeSet::from([0]);
+        for table_id in [1, 2].map(TableId) {
+            let mut names = DeletedNames::default();
+            for _ in 0..3 {
+                names.advance_epoch(table_id);
+                assert!(numbers.insert(names.epoch.unwrap().number));
+            }
+        }
+    }
+
+    #[test]
     fn only_names_that_a_client_can_choose_are_recorded() {
         for (path, expected_count) in [
             ("data/part-0.lance", 1),
@@ -163,7 +183,11 @@ mod tests {
             ("_versions/7.manifest", 0),
         ] {
             let mut names = DeletedNames::default();
-            names.record_deletion(&StoredObject::from_relative_key(path), FormatVersion::CURRENT);
+            names.record_deletion(
+                TableId(1),
+                &StoredObject::from_relative_key(path),
+                FormatVersion::CURRENT,
+            );
             assert_eq!(names.chosen_names.len(), expected_count, "{path}");
         }
     }

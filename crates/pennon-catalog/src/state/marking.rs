@@ -73,7 +73,7 @@ impl CatalogState {
                 Some(table_id) => match self.get_table_mut(table_id) {
                     Ok(table) => {
                         for (_, object) in group {
-                            table.garbage.deleted_names.record_deletion(object, version);
+                            table.garbage.deleted_names.record_deletion(table_id, object, version);
                         }
                         &mut table.garbage.marks
                     }
@@ -326,13 +326,15 @@ mod tests {
         assert_eq!(get_epochs(&state), [0; 4]);
         delete_data_files(&mut state, table_id, &names[16_384..]);
         commit_name(&mut state, table_id, &names[0]).unwrap();
-        assert_eq!(get_epochs(&state), [2, 2, 0, 0]);
+        let number = state.metadata.name_epochs[&table_id].number;
+        assert_ne!(number, 0);
+        assert_eq!(get_epochs(&state), [number, number, 0, 0]);
 
         // The chosen names beyond their limit, which include those of indexes, are forgotten too.
         let names: Vec<_> = (0..82_000).map(|index| format!("{index:032x}.lance")).collect();
         delete_data_files(&mut state, table_id, &names);
         assert!(commit_name(&mut state, table_id, &names[81_999]).is_err());
-        assert_eq!(get_epochs(&state), [3, 3, 3, 0]);
+        assert_eq!(get_epochs(&state), [number + 1, number + 1, number + 1, 0]);
     }
 
     #[test]

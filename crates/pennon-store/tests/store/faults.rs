@@ -131,3 +131,11 @@ async fn ranged_get_follows_a_redirect() {
     let store = connect_to_mock(Some(redirect.leak())).await;
     assert_eq!(store.get_range("key", 0..4, Maintenance).await.unwrap(), "data");
 }
+
+#[tokio::test(start_paused = true)]
+async fn missing_object_is_an_answer() {
+    let config = ThrottleConfig { wait_get_per_call: Duration::from_secs(2), ..Default::default() };
+    let store = Store::from_object_store(Arc::new(ThrottledStore::new(InMemory::new(), config)));
+    assert_eq!(store.get("key", Maintenance).await.unwrap_err().kind, ErrorKind::NotFound);
+    assert!(!store.is_unresponsive());
+}
