@@ -101,5 +101,5 @@ match. 5ee49d2 restored the limit of 819 but left the test, which would have pas
 | a4807a9: the case `store_partition_of_primary_refuses_reads` | a model | Weaker: it passed with no answer at all. It requires a majority of answers again |
 | The replacement of the case `unknown_entry_version_aborts_voter` | a model | As strict |
 | ebfc827: the cases of old Lance releases, and the fork test of a declared table | a model | As strict. Half of `old_lance_edit_refused_without_gap` became an expected failure of its own. The new `shared_old_lance_handle_reverts_edit` would also pass if every edit were refused |
-| 70a092d: the simulation's leak check | a model | Weaker: it accepted every guard and tag backup under a kept table. It now accepts only a guard with that table's id or an earlier one, as after a restore. It does not check that the table needs a guard |
+| 70a092d: the simulation's leak check | a model | Weaker: it accepted every guard and tag backup under a kept table. It now accepts only a guard with that table's id or an earlier one, as after a restore. A second review found that this accepted the guard of an earlier table at the location, which it no longer does. It does not check that the table needs a guard: the simulation's exports have no fence, so any table may |
 | 70a092d: the two cases of failed deregistrations | a model | One is stricter, and one as strict |

@@ -33,6 +33,8 @@ pub struct ModelManifest {
 
 pub struct ModelTable {
     pub id: TableId,
+    /// The id before any restore.
+    first_id: TableId,
     pub name: TableName,
     pub location: String,
     pub retention_ms: u64,
@@ -69,6 +71,7 @@ impl ModelTable {
         let (versions, tags, leases, registered_keys, dropped_at_ms) = Default::default();
         Self {
             id,
+            first_id: id,
             name,
             location,
             retention_ms: retention_s * 1000,
@@ -244,7 +247,8 @@ impl Model {
             // A restored table keeps the guard of its earlier id.
             tables.any(|table| {
                 parse_guard_key(&table.location, key).is_some_and(|id| {
-                    id <= table.id && *key == format_guard_key(&table.location, id)
+                    (table.first_id..=table.id).contains(&id)
+                        && *key == format_guard_key(&table.location, id)
                 })
             })
         };
