@@ -156,3 +156,17 @@ def test_deregistration_records_the_registered_tags_that_an_archive_lacks(
         file = store.get_object(Bucket="pennon", Key=key)["Body"].read()
         store.put_object(Bucket="pennon", Key=key, Body=file)
         table.post("deregister")
+
+
+@pytest.mark.parametrize("expected", FIXTURE_PATHS[:1], indirect=True)
+def test_tag_file_that_a_release_may_have_written_is_no_fork(
+    expected: dict[str, Any], tmp_path: Path
+) -> None:
+    erase_catalog(tmp_path)
+    with start_cluster(tmp_path, *SETTINGS) as cluster:
+        run_command(cluster, "restore")
+        table = RemoteTable(cluster.api, "in_log$edited")
+        key = f"{find_plain_table(cluster, table).location}/_refs/tags/first.json"
+        cluster.connect_store().put_object(Bucket="pennon", Key=key, Body=b'{"version": 1}')
+        table.post("tags/delete", {"tag": "first"})
+        table.post("deregister")

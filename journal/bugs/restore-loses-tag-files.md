@@ -12,7 +12,8 @@ advances the metadata version: beside a compaction lease it did not, so the arch
 
 A model testing upgrades found that a snapshot of format 3 lacks `registered_tags` too, as does an older archive. The migration takes
 them from `bucket_tags`, unless the earlier release has attempted a deregistration. For a table without either, the leader records the
-tag files that are older than the registration before it freezes the table.
+tag files that are older than the registration before it freezes the table. After the restore of such an archive, the file of each
+current tag counts as Pennon's. What a failed deregistration of an earlier release has already moved or deleted is recorded nowhere.
 
 The rest of the catalog's state was checked by reading:
 

@@ -22,7 +22,7 @@ use crate::{
     ownership::{read_ownership, take_over_bucket},
     state::{
         CatalogState, MetadataImport, Record, RecoveryStep, Retention, TableArchive, TableImport,
-        TableRecord,
+        TableRecord, TagFiles,
     },
 };
 
@@ -171,7 +171,8 @@ impl RestorePlan {
         }
         let mut imports = run_concurrently(imports).await?;
         for import in &mut imports {
-            import.tag_files = catalog.tag_files.get(&import.info.id).cloned().unwrap_or_default();
+            let tag_files = catalog.tag_files.get(&import.info.id).cloned();
+            import.tag_files = tag_files.unwrap_or_else(|| TagFiles::from_tags(&import.info.tags));
         }
         Ok(Self { object_id, catalog, imports })
     }

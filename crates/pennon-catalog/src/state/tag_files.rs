@@ -21,6 +21,14 @@ pub(crate) struct TagFiles {
     first_table_id: Option<TableId>,
 }
 
+impl TagFiles {
+    /// For a table without a record. An archive of an earlier format version does not show whether a
+    /// failed deregistration has written the files of `tags`.
+    pub fn from_tags(tags: &OrdMap<String, Version>) -> Self {
+        Self { bucket_tags: tags.clone().into_iter().collect(), ..Self::default() }
+    }
+}
+
 impl TableRecord {
     /// The id that the table had before any restore.
     pub fn get_first_table_id(&self) -> TableId {
