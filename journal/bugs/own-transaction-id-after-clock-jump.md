@@ -1,0 +1,26 @@
+# A client's own transaction id was refused once catalog time was ahead
+
+Found by a model testing the operator's tools.
+
+**How it shows.** After a quorum of clocks was over 120 s ahead, a REST write with a UUID of the true time got
+`OutcomeUnknown` and never landed (`own_transaction_id_fails_after_clock_jump`). A restore keeps the offset.
+Ids from `POST /v1/transaction-id` and from the native clients worked.
+
+**Cause.** The id is below the transaction floor, which follows catalog time.
+
+**Fix.** No floor is lowered. An id that Pennon issues has a 16-bit mark, and the catalog keeps up to 64 ranges that cover the
+timestamps of all other ids that it has forgotten. An unmarked id of the wall time outside those ranges has never had an outcome, so
+a REST node has it admitted for one lifetime. An upgrade or a restore covers everything below its floor, and the ids of
+earlier clients have no mark. Both can only cause a refusal.
+
+**Tests.** That case, `own_transaction_id_lands_twice_after_clock_jump`, and `id_below_the_floor_is_admitted_unless_it_may_have_been_forgotten`.
+
+**Cost.** Issued ids have 58 random bits. While catalog time is ahead, an own id takes one more log entry, at most 8,192 are
+admitted in a lifetime, and such a write that omits columns conflicts with a backfill for the length of the offset.
+
+| Considered, not built | Why not |
+|---|---|
+| A second floor that follows the wall clocks | They reach the times of ids that have landed and been forgotten, which would land twice |
+| Slowing catalog time until the clocks catch up | Clients extrapolate it at full speed, and the check of backfills needs their estimate not to be ahead |
+| Shifting a client's id by the offset | An id from the time of the wrong clocks, repeated one offset later, would land twice |
+| Keeping outcomes until the wall clocks pass them | It takes memory in proportion to the offset, which has no bound, and cleanup relies on the floor following catalog time |
