@@ -1,11 +1,13 @@
 //! A leader that is cut off from the cache nodes or from the store passes its role to a voter that is not.
 //!
 //! Cache nodes contact every voter, often while their heartbeats go unanswered and rarely otherwise. A
-//! cluster whose cache nodes are all down keeps its leader. If no voter reaches both, one that the cache
-//! nodes reach leads, because it can commit under the ownership lease of another.
+//! cluster whose cache nodes are all down keeps its leader.
+//!
+//! The role passes only to a voter of a higher rank, so it cannot return while the links stay as they are.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
+    future::ready,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -31,8 +33,25 @@ struct Link<'a> {
     /// Reads the counter of another voter.
     method: u8,
     check_interval: Duration,
-    /// How much later than the other voters the leader may recover from an outage of them all.
-    recovery_timeout: Duration,
+}
+
+/// The nodes, which may include the leader, that were seen to reach each peer.
+#[derive(Debug, Default)]
+struct Reachability {
+    cache_link_ids: Vec<NodeId>,
+    store_link_ids: Vec<NodeId>,
+}
+
+impl Reachability {
+    /// The cache nodes count first, because a leader can commit under the ownership lease of another.
+    fn get_rank(&self, node_id: NodeId) -> (bool, bool) {
+        (self.cache_link_ids.contains(&node_id), self.store_link_ids.contains(&node_id))
+    }
+
+    fn list_successors(&self, leader_id: NodeId) -> BTreeSet<NodeId> {
+        let node_ids = self.cache_link_ids.iter().chain(&self.store_link_ids).copied();
+        node_ids.filter(|&node_id| self.get_rank(node_id) > self.get_rank(leader_id)).collect()
+    }
 }
 
 pub(crate) async fn watch_for_isolation(context: Arc<Context>) {
@@ -41,7 +60,6 @@ pub(crate) async fn watch_for_isolation(context: Arc<Context>) {
         counter: &context.contact_count,
         method: method::GET_CONTACT_COUNT,
         check_interval: CHECK_INTERVAL,
-        recovery_timeout: Duration::ZERO,
     };
     // Each voter reads the marker about four times in a lease.
     let lease =
@@ -51,12 +69,24 @@ pub(crate) async fn watch_for_isolation(context: Arc<Context>) {
         counter: &context.marker_read_count,
         method: method::GET_MARKER_READ_COUNT,
         check_interval: lease / 8,
-        recovery_timeout: lease * 3 / 4,
     };
-    tokio::join!(watch_link(&context, cache_link), watch_link(&context, store_link));
+    // The cache link alone decides the order of two voters that differ in it.
+    let omit_store_link =
+        |cache_link_ids| ready(Reachability { cache_link_ids, store_link_ids: Vec::new() });
+    // The delay also lets the leader recover from an outage of all voters later than the others.
+    let add_cache_link = |ids| measure_cache_link(&context, ids, lease * 3 / 4);
+    tokio::join!(
+        watch_link(&context, cache_link, omit_store_link),
+        watch_link(&context, store_link, add_cache_link)
+    );
 }
 
-async fn watch_link(context: &Context, link: Link<'_>) {
+/// `measure_reachability` gets the other nodes that have `link` while the leader lacks it.
+async fn watch_link<F: Future<Output = Reachability>>(
+    context: &Context,
+    link: Link<'_>,
+    measure_reachability: impl Fn(Vec<NodeId>) -> F,
+) {
     let (mut silent_interval_count, mut previous_counts) = (0, BTreeMap::new());
     let mut own_count = link.counter.load(Relaxed);
     loop {
@@ -66,18 +96,8 @@ async fn watch_link(context: &Context, link: Link<'_>) {
             MAX_SILENT_INTERVAL_COUNT => read_contact_counts(context, link.method).await,
             _ => BTreeMap::new(),
         };
-        let mut node_ids = list_risen_counts(&previous_counts, &counts);
-        if !node_ids.is_empty() && !link.recovery_timeout.is_zero() {
-            // A successor that no cache node reaches would pass the role back.
-            let own_contact_count = context.contact_count.load(Relaxed);
-            let first_counts = read_contact_counts(context, method::GET_CONTACT_COUNT).await;
-            sleep(link.recovery_timeout).await;
-            let last_counts = read_contact_counts(context, method::GET_CONTACT_COUNT).await;
-            if context.contact_count.load(Relaxed) != own_contact_count {
-                let contacted_ids = list_risen_counts(&first_counts, &last_counts);
-                node_ids.retain(|node_id| contacted_ids.contains(node_id));
-            }
-        }
+        let reachability = measure_reachability(list_risen_counts(&previous_counts, &counts)).await;
+        let node_ids = Vec::from_iter(reachability.list_successors(context.config.node_id));
         let current_count = link.counter.load(Relaxed);
         if std::mem::replace(&mut own_count, current_count) != current_count {
             silent_interval_count = 0;
@@ -92,6 +112,26 @@ async fn watch_link(context: &Context, link: Link<'_>) {
         }
         previous_counts = counts;
     }
+}
+
+/// Returns at once if `store_link_ids` is empty, and otherwise after `duration`.
+async fn measure_cache_link(
+    context: &Context,
+    store_link_ids: Vec<NodeId>,
+    duration: Duration,
+) -> Reachability {
+    if store_link_ids.is_empty() {
+        return Reachability::default();
+    }
+    let read_counts = || async {
+        let mut counts = read_contact_counts(context, method::GET_CONTACT_COUNT).await;
+        counts.insert(context.config.node_id, context.contact_count.load(Relaxed));
+        counts
+    };
+    let first_counts = read_counts().await;
+    sleep(duration).await;
+    let cache_link_ids = list_risen_counts(&first_counts, &read_counts().await);
+    Reachability { cache_link_ids, store_link_ids }
 }
 
 fn list_risen_counts(
@@ -111,4 +151,44 @@ async fn read_contact_counts(context: &Context, method: u8) -> BTreeMap<NodeId, 
         .into_iter()
         .flatten()
         .collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const VOTER_IDS: [NodeId; 3] = [NodeId(0), NodeId(1), NodeId(2)];
+
+    /// Follows every choice of successors, and adds each voter that keeps the role to `final_ids`.
+    fn follow_transfers(links: &Reachability, leader_ids: &[NodeId], final_ids: &mut Vec<NodeId>) {
+        let leader_id = leader_ids[leader_ids.len() - 1];
+        let successor_ids = links.list_successors(leader_id);
+        if successor_ids.is_empty() {
+            final_ids.push(leader_id);
+        }
+        for node_id in successor_ids {
+            assert!(!leader_ids.contains(&node_id), "{leader_ids:?} is a cycle with {links:?}");
+            follow_transfers(links, &[leader_ids, &[node_id]].concat(), final_ids);
+        }
+    }
+
+    #[test]
+    fn transfers_end_at_a_best_connected_voter_for_every_combination_of_links() {
+        let select_ids =
+            |mask: u32| Vec::from_iter(VOTER_IDS.into_iter().filter(|id| mask >> id.0 & 1 == 1));
+        for (cache_mask, store_mask) in (0..64).map(|masks| (masks / 8, masks % 8)) {
+            let links = Reachability {
+                cache_link_ids: select_ids(cache_mask),
+                store_link_ids: select_ids(store_mask),
+            };
+            let masks = [cache_mask & store_mask, cache_mask, store_mask];
+            let best_ids = select_ids(masks.into_iter().find(|mask| *mask != 0).unwrap_or(7));
+            for leader_id in VOTER_IDS {
+                let mut final_ids = Vec::new();
+                follow_transfers(&links, &[leader_id], &mut final_ids);
+                assert!(final_ids.iter().all(|id| best_ids.contains(id)), "{links:?}");
+                assert_eq!(final_ids == [leader_id], best_ids.contains(&leader_id), "{links:?}");
+            }
+        }
+    }
 }
