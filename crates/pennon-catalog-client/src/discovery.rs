@@ -1,7 +1,7 @@
 //! The catalog's addresses, and the search for its leader.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::{Arc, OnceLock},
     time::Duration,
 };
@@ -42,6 +42,8 @@ pub(crate) struct Discovery {
     pub cluster_id: OnceLock<u64>,
     pub channel_factory: ChannelFactory,
     channels: Mutex<BTreeMap<String, Channel>>,
+    /// The addresses whose last probe has had no reply.
+    silent_addresses: Mutex<BTreeSet<String>>,
 }
 
 impl Discovery {
@@ -51,8 +53,8 @@ impl Discovery {
         credential: Credential,
     ) -> Self {
         let channel_factory = ChannelFactory { connector, credential };
-        let discovery =
-            Self { cluster_id: OnceLock::new(), channel_factory, channels: Mutex::default() };
+        let (cluster_id, channels, silent_addresses) = Default::default();
+        let discovery = Self { cluster_id, channel_factory, channels, silent_addresses };
         discovery.add_addresses(addresses);
         discovery
     }
@@ -73,11 +75,18 @@ impl Discovery {
     /// Lets the voters at `addresses` count a contact, which makes them eligible to succeed a leader
     /// that cannot reach the store.
     pub async fn contact_voters(&self, addresses: &[String]) {
-        let contact_voter = async |channel: Channel| -> Result<LeaderReply> {
-            channel.call_message(method::FIND_LEADER, &(), PROBE_TIMEOUT).await
-        };
         let channels: Vec<_> = addresses.iter().map(|address| self.get_channel(address)).collect();
-        join_all(channels.into_iter().map(contact_voter)).await;
+        join_all(channels.iter().map(|channel| self.send_probe(channel))).await;
+    }
+
+    /// Reports a lost reply, so that a voter that can only receive does not count a contact.
+    async fn send_probe(&self, channel: &Channel) -> Result<LeaderReply> {
+        let address = channel.get_address();
+        let has_lost_reply = !self.silent_addresses.lock().insert(address.to_owned());
+        let reply =
+            channel.call_message(method::FIND_LEADER, &has_lost_reply, PROBE_TIMEOUT).await?;
+        self.silent_addresses.lock().remove(address);
+        Ok(reply)
     }
 
     /// The first node that says it leads in `min_term` or later. Each node is probed
@@ -86,8 +95,7 @@ impl Discovery {
         let deadline = Instant::now() + SEARCH_DURATION;
         let probe = |channel: Channel, delay| async move {
             sleep(delay).await;
-            let reply: Result<LeaderReply> =
-                channel.call_message(method::FIND_LEADER, &(), PROBE_TIMEOUT).await;
+            let reply = self.send_probe(&channel).await;
             (channel, reply)
         };
         let mut probes: FuturesUnordered<_> = self

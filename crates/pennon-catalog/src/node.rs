@@ -367,7 +367,12 @@ impl Handler for CatalogNode {
     async fn handle(&self, connection: &ConnectionState, method: u8, body: Bytes) -> Result<Body> {
         connection.request_kinds.record_request(method);
         let context = &self.context;
-        if matches!(method, method::FIND_LEADER | method::HEARTBEAT | method::POLL_FEED) {
+        let is_contact = match method {
+            // The body says whether the previous probe lacks its reply. Earlier releases send none.
+            method::FIND_LEADER => body.is_empty() || !decode_message::<bool>(&body)?,
+            _ => matches!(method, method::HEARTBEAT | method::POLL_FEED),
+        };
+        if is_contact {
             context.contact_count.fetch_add(1, Relaxed);
         }
         match method {

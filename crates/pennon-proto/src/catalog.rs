@@ -24,7 +24,7 @@ pub use time_estimate::TimeEstimate;
 
 /// The transport methods of a catalog node. Only the leader answers those not marked otherwise.
 pub mod method {
-    /// Any node. `()` to `LeaderReply`.
+    /// Any node. A `bool`, true if the previous probe lacks its reply, to `LeaderReply`.
     pub const FIND_LEADER: u8 = 128;
     /// `Vec<CommitOperation>` to a `Result<Vec<CommitResult>>` for each. They are independent.
     pub const COMMIT: u8 = 129;
