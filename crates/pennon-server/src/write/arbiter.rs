@@ -73,7 +73,7 @@ pub struct RejectedRows {
 }
 
 /// The position of a write in arrival order. A retry inherits it.
-type SequenceNumber = u64;
+pub type SequenceNumber = u64;
 
 enum Status {
     Waiting {
@@ -123,11 +123,13 @@ pub struct KeyClaim {
 }
 
 impl KeyArbiter {
+    /// A write that has dropped a claim passes its `previous_number`, and so keeps its age.
     pub fn claim_keys(
         self: &Arc<Self>,
         writer_id: u64,
         base_version: Option<Version>,
         key_hashes: KeyHashes,
+        previous_number: Option<SequenceNumber>,
     ) -> KeyClaim {
         let mut state = self.0.lock();
         let is_own_reservation = |number: &_| {
@@ -139,7 +141,10 @@ impl KeyArbiter {
         let reservation = (state.iter_overlaps(&key_hashes).filter(is_own_reservation))
             .min_by_key(|number| (state.claims[number].key_hashes.0 != key_hashes.0, *number));
         let previous_claim = reservation.map(|number| state.remove_claim(number));
-        let sequence_number = reservation.unwrap_or_else(|| state.create_id());
+        // The number may be from an earlier arbiter of the table.
+        let previous_number = previous_number
+            .filter(|number| *number <= state.last_id && !state.claims.contains_key(number));
+        let sequence_number = reservation.or(previous_number).unwrap_or_else(|| state.create_id());
         let status = Status::Waiting { is_retry: reservation.is_some(), wakeup: None };
         state.insert_claim(sequence_number, Claim { writer_id, key_hashes, status });
         let mut rejected_rows = None;
@@ -252,6 +257,10 @@ impl State {
 }
 
 impl KeyClaim {
+    pub fn get_sequence_number(&self) -> SequenceNumber {
+        self.sequence_number
+    }
+
     pub fn clone_key_hashes(&self) -> KeyHashes {
         self.arbiter.0.lock().claims[&self.sequence_number].key_hashes.clone()
     }
@@ -340,11 +349,29 @@ mod tests {
             writer_id,
             Some(BASE_VERSION),
             KeyHashes::new(&KeyList::default(), &row_ids),
+            None,
         )
     }
 
     fn try_lock(claim: &mut KeyClaim) -> bool {
         claim.try_lock().is_none()
+    }
+
+    #[test]
+    fn restarted_write_precedes_newer_waiters() {
+        let arbiter = Arc::<KeyArbiter>::default();
+        let [first, mut second, mut third] = [1, 2, 3].map(|id| claim_keys(&arbiter, id, &[1]));
+        let (key_hashes, number) = (first.clone_key_hashes(), first.get_sequence_number());
+        drop(first);
+        assert!(try_lock(&mut second));
+        let mut restarted = arbiter.claim_keys(1, None, key_hashes.clone(), Some(number));
+        assert!(!try_lock(&mut restarted));
+        drop(second);
+        assert!(!try_lock(&mut third) && try_lock(&mut restarted));
+        for (previous_number, expected_number) in [(number, 4), (100, 5)] {
+            let claim = arbiter.claim_keys(4, None, key_hashes.clone(), Some(previous_number));
+            assert_eq!(claim.get_sequence_number(), expected_number);
+        }
     }
 
     /// Each of `writer_count` writers makes up to `max_attempt_count` attempts to write one key.

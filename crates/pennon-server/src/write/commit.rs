@@ -1,7 +1,7 @@
 //! One write to an existing table: key resolution, the early conflict check and the commit.
 
 use std::{
-    sync::Arc,
+    sync::{Arc, OnceLock},
     time::{Duration, Instant},
 };
 
@@ -17,7 +17,7 @@ use pennon_rows::{check_keys, convert_typed_keys, encode_keys};
 
 use super::{
     Transaction, WriteOptions, Writer,
-    arbiter::{KeyClaim, KeyHashes, RejectedRows},
+    arbiter::{KeyClaim, KeyHashes, RejectedRows, SequenceNumber},
     keys::{KeyListSize, check_key_count, remove_repeated_keys},
     memory::{WorkingMemory, run_step},
     stored_keys::read_key_column,
@@ -58,6 +58,8 @@ pub struct Write<'a> {
     pub may_omit_columns: bool,
     /// The size of the request's message, if the write keeps it in memory.
     pub message_bytes: usize,
+    /// That of the first claim, which a step that restarts for memory inherits.
+    sequence_number: OnceLock<SequenceNumber>,
 }
 
 impl<'a> Write<'a> {
@@ -70,7 +72,15 @@ impl<'a> Write<'a> {
         let table = writer.tables.open_table(options.table_id).await?;
         let version = options.base_version.unwrap_or(Version::FIRST);
         writer.tables.resolve_version(&table, VersionSelector::Pinned(version)).await?;
-        Ok(Self { writer, table, options, transaction, may_omit_columns: false, message_bytes: 0 })
+        Ok(Self {
+            writer,
+            table,
+            options,
+            transaction,
+            may_omit_columns: false,
+            message_bytes: 0,
+            sequence_number: OnceLock::new(),
+        })
     }
 
     /// Without `key_schema`, keys are in the table's type.
@@ -176,11 +186,14 @@ impl<'a> Write<'a> {
 
     pub fn claim_keys(&self, keys: &KeyList, row_ids: &[RowId]) -> KeyClaim {
         let state = self.writer.get_table_state(self.options.table_id);
-        state.arbiter.claim_keys(
+        let claim = state.arbiter.claim_keys(
             self.options.writer_id,
             self.options.base_version,
             KeyHashes::new(keys, row_ids),
-        )
+            self.sequence_number.get().copied(),
+        );
+        self.sequence_number.get_or_init(|| claim.get_sequence_number());
+        claim
     }
 
     pub async fn lock_keys(&self, keys: &KeyList, row_ids: &[RowId]) -> Result<KeyClaim> {

@@ -2,19 +2,21 @@
 //!
 //! A step waits for memory only at its start, when it holds no memory and no key lock, so writes
 //! cannot deadlock. If it then needs more than is free, it releases everything and starts again
-//! with a larger reservation.
+//! with a larger reservation. Only [`WorkingMemory::try_reacquire`] waits under a key lock, and briefly.
 
 use std::{sync::Arc, time::Duration};
 
 use arrow::{array::RecordBatch, datatypes::Schema};
 use pennon_core::{ErrorKind, Result, error};
 use pennon_rows::measure_json_tree;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use crate::runtime::{MemoryBudget, MemoryClass, Reservation};
 
 /// How long a step that has received a long upload repeats a reservation that times out.
 const UPLOAD_RESERVATION_TIMEOUT: Duration = Duration::from_secs(60);
+/// The writes that wait for a key lock may hold the memory that its holder waits for.
+const LOCKED_RESERVATION_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Evaluates to the result of the future `$step`, which is repeated after each shortage of the
 /// [`WorkingMemory`] `$memory`.
@@ -76,6 +78,19 @@ impl WorkingMemory {
                 reservation => return reservation.map(|it| self.reservations.push(it)),
             }
         }
+    }
+
+    /// Ends a shortage ahead of the pool's queue, for a step that keeps its key lock and `key_bytes`
+    /// and has dropped all else. If it returns false, the step must restart.
+    pub async fn try_reacquire(&mut self, key_bytes: usize) -> bool {
+        self.shrink_to(key_bytes);
+        let Some(reservation) = self.reservations.first_mut() else { return false };
+        let resize = timeout(LOCKED_RESERVATION_TIMEOUT, reservation.resize(self.initial_bytes));
+        self.has_shortage = !matches!(resize.await, Ok(Ok(())));
+        if !self.has_shortage {
+            self.reservations.truncate(1);
+        }
+        !self.has_shortage
     }
 
     /// Whether a requirement has failed that the next [`Self::acquire`] will cover.
@@ -188,6 +203,24 @@ mod tests {
         };
         let (first_count, second_count) = tokio::try_join!(run(), run()).unwrap();
         assert_eq!(first_count.max(second_count), 2);
+    }
+
+    #[tokio::test]
+    async fn holder_of_a_key_lock_precedes_the_queue_and_does_not_wait_for_ever() {
+        let budget = MemoryBudget::open_for_test(128 << 20).await;
+        let max_bytes = budget.get_max_bytes(MemoryClass::Request);
+        let mut memory = WorkingMemory::new(&budget, max_bytes / 4);
+        memory.acquire().await.unwrap();
+        let _key_waiter = budget.reserve(MemoryClass::Request, max_bytes / 4).await.unwrap();
+        let mut memory_waiter = Box::pin(budget.reserve(MemoryClass::Request, max_bytes));
+        assert!(futures::poll!(&mut memory_waiter).is_pending());
+
+        memory.require_rows(max_bytes / 2).unwrap_err();
+        assert!(memory.try_reacquire(1024).await && !memory.has_shortage());
+        memory.require_rows(max_bytes / 2).unwrap();
+
+        memory.require_rows(max_bytes).unwrap_err();
+        assert!(!memory.try_reacquire(1024).await && memory.has_shortage());
     }
 
     #[tokio::test]

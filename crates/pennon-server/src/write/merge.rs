@@ -100,32 +100,44 @@ impl Write<'_> {
         let (mut attempt_count, mut validated_at) = (0, Instant::now());
         loop {
             attempt_count += 1;
-            for (index, segment) in segments.iter().enumerate() {
-                memory.require_commit(key_size.estimate_list_bytes())?;
-                if merged[index].is_none() {
-                    let may_spool = key_size.key_count >= MIN_SPOOLED_RUN_COUNT;
-                    let result = self.merge_segment(mode, stager, segment, may_spool, memory).await;
-                    merged[index] = Some(match result {
-                        // Spooling only saves loads, so its memory must not cause a refusal.
-                        Err(error) if may_spool && error.kind == ErrorKind::LimitExceeded => {
-                            memory.require_commit(key_size.estimate_list_bytes())?;
-                            Box::pin(self.merge_segment(mode, stager, segment, false, memory))
-                                .await?
-                        }
-                        result => result?,
-                    });
-                }
-                if validated_at.elapsed() > VALIDATION_INTERVAL {
-                    for segment in merged.iter_mut().flatten() {
-                        // The commit reports the conflict.
-                        let _ = self.advance_read_version(segment).await;
+            let attempt = async {
+                for (index, segment) in segments.iter().enumerate() {
+                    memory.require_commit(key_size.estimate_list_bytes())?;
+                    if merged[index].is_none() {
+                        let may_spool = key_size.key_count >= MIN_SPOOLED_RUN_COUNT;
+                        let result =
+                            self.merge_segment(mode, stager, segment, may_spool, memory).await;
+                        merged[index] = Some(match result {
+                            // Spooling only saves loads, so its memory must not cause a refusal.
+                            Err(error) if may_spool && error.kind == ErrorKind::LimitExceeded => {
+                                memory.require_commit(key_size.estimate_list_bytes())?;
+                                Box::pin(self.merge_segment(mode, stager, segment, false, memory))
+                                    .await?
+                            }
+                            result => result?,
+                        });
                     }
-                    validated_at = Instant::now();
+                    if validated_at.elapsed() > VALIDATION_INTERVAL {
+                        for segment in merged.iter_mut().flatten() {
+                            // The commit reports the conflict.
+                            let _ = self.advance_read_version(segment).await;
+                        }
+                        validated_at = Instant::now();
+                    }
                 }
+                memory
+                    .require_commit(key_size.estimate_commit_bytes(0) + key_size.encoded_bytes)?;
+                Result::Ok(self.submit_merged_segments(stager, &merged, memory).await)
+            };
+            let result = attempt.await;
+            // After a restart, it would hold a large reservation while it waits for the keys again.
+            if !matches!(result, Ok(Ok(_)))
+                && memory.has_shortage()
+                && Box::pin(memory.try_reacquire(key_size.estimate_list_bytes())).await
+            {
+                continue;
             }
-            memory.require_commit(key_size.estimate_commit_bytes(0) + key_size.encoded_bytes)?;
-            let result = self.submit_merged_segments(stager, &merged, memory).await;
-            match result {
+            match result? {
                 Err(error) if is_lost_race(&error) => {
                     if !self.may_retry(Some(stager.schemas), attempt_count).await? {
                         self.reserve_for_retry(claim, &error, None);

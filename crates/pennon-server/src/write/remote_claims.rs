@@ -53,8 +53,10 @@ impl Writer {
         let claims = &self.remote_claims.0;
         match request {
             ClaimRequest::Lock(table_id, key_hashes) => {
-                let mut claim =
-                    self.get_table_state(table_id).arbiter.claim_keys(claim_id, None, key_hashes);
+                let mut claim = self
+                    .get_table_state(table_id)
+                    .arbiter
+                    .claim_keys(claim_id, None, key_hashes, None);
                 let lock = timeout(KEY_WAIT_TIMEOUT, claim.lock_keys(|| Result::Ok(()))).await;
                 lock.map_err(|_| error!(Overloaded, "the keys were held for {KEY_WAIT_TIMEOUT:?}"))
                     .flatten()?;

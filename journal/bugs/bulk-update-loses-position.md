@@ -1,0 +1,17 @@
+# A bulk update that was short of memory lost its position
+
+**Found by:** a model recording histories under load.
+
+**Symptom:** Twelve clients updated 150,000 of 300,000 keys each, on nodes of 256 MiB. One committed four times while three timed out
+with no commit. The node counted 49 restarts.
+
+**Cause:** A partial update waits for its keys with little memory, and grows once it holds them. If any write waited for memory, it
+restarted behind all the others, and then held twice as much while it waited for the keys. So the next holder restarted too.
+
+**Fix:** The holder keeps its keys and its staged segments, and waits up to 2 s ahead of the memory queue. It cannot wait without limit,
+because the writes behind it may hold that memory. Any write that still restarts keeps its age. The same load then had 8 restarts.
+
+**Tests:** Unit tests in `write/memory.rs` and `write/arbiter.rs`. The load took minutes on a busy machine, and is not a test.
+
+**Cost:** A shortage can hold keys for 2 s longer. Throughput did not improve: side by side, both builds took about 20 s for each update,
+so clients still timed out. A write joins the queues of its keys only once it has memory, and newer writes can pass it until then.
