@@ -9,9 +9,12 @@ with no commit. The node counted 49 restarts.
 restarted behind all the others, and then held twice as much while it waited for the keys. So the next holder restarted too.
 
 **Fix:** The holder keeps its keys and its staged segments, and waits up to 2 s ahead of the memory queue. It cannot wait without limit,
-because the writes behind it may hold that memory. Any write that still restarts keeps its age. The same load then had 8 restarts.
+because the writes behind it may hold that memory. Any write that still restarts keeps its age. The same load then had 8 shortages.
+In a shorter run side by side, the builds had 22 and 0.
 
 **Tests:** Unit tests in `write/memory.rs` and `write/arbiter.rs`. The load took minutes on a busy machine, and is not a test.
 
-**Cost:** A shortage can hold keys for 2 s longer. Throughput did not improve: side by side, both builds took about 20 s for each update,
-so clients still timed out. A write joins the queues of its keys only once it has memory, and newer writes can pass it until then.
+**Cost:** A shortage can hold keys for 2 s longer. Throughput did not improve: both builds took about 18 s for each update on that machine.
+
+**Open:** The order is still not strict. With no restart, one client's second update passed five first ones. The cause was not found; the
+node may have refused those before they joined the queues of their keys.
