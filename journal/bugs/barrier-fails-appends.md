@@ -8,11 +8,12 @@
 
 **Fix:** It is a Delete that names one fragment of the edit with other files, so it conflicts only with commits that also
 touch that fragment. For a `merge_insert` that only inserts keys it is an empty Append. An edit with neither gets none, as
-in Lance 15. A Rewrite would also have failed index builds.
+in Lance 15. A Rewrite would also have failed index builds. It is used only if the head lacks the fragment: a model
+testing this fix found that Lance then ignores the Delete.
 
 The barrier now follows the head, so an edit that has lost its race is redone and not refused. A handle's retained barrier
 shows that its next edit of that fragment read a later version, so a thread that polls `versions()` no longer starves it.
 
-**Tests:** The cases `barrier_fails_unrelated_append` and `shared_old_lance_handle_reverts_edit`.
+**Tests:** The cases `barrier_fails_unrelated_append`, `barrier_misses_edit_of_compacted_fragment` and `shared_old_lance_handle_reverts_edit`.
 
 **Cost:** None. An edit whose attempts each take longer than the retention, beside other writers, still never lands.

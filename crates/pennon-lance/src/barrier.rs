@@ -6,7 +6,7 @@ use lance_table::format::pb::{
     self,
     transaction::{self, Operation},
 };
-use pennon_core::{Intent, Result, TableState, TransactionId, Version};
+use pennon_core::{FragmentId, Intent, Result, TableState, TransactionId, Version};
 use prost::Message;
 
 use crate::{
@@ -97,6 +97,12 @@ pub fn build_barrier_commit(
     transaction_id: TransactionId,
 ) -> Intent {
     let operation = match scope {
+        // Lance finds no conflict with a Delete of a fragment that is gone.
+        BarrierScope::Fragment(id) if !parent.fragments.contains_key(&FragmentId(id as u32)) => {
+            let old_fragments = vec![pb::DataFragment { id, ..Default::default() }];
+            let group = transaction::rewrite::RewriteGroup { old_fragments, ..Default::default() };
+            Operation::Rewrite(transaction::Rewrite { groups: vec![group], ..Default::default() })
+        }
         BarrierScope::Fragment(id) => {
             // Lance rebases an edit over a Delete that leaves the files of the fragment as they were.
             let files = vec![pb::DataFile { path: "barrier".into(), ..Default::default() }];

@@ -2,7 +2,7 @@
 //! that Lance redoes it on the latest one. If that fails, the edit is refused.
 
 use bytes::Bytes;
-use pennon_core::{CommitRequest, ErrorKind, Result, TableId, Version, ensure};
+use pennon_core::{CommitRequest, ErrorKind, Result, TableId, Version, ensure, error};
 use pennon_lance::{BarrierScope, DECODED_MANIFEST_FACTOR, UncheckedEdit, build_barrier_commit};
 
 use super::{
@@ -13,7 +13,8 @@ use crate::{lance_files::get_manifest, runtime::MemoryClass};
 /// Without the commit lock, a barrier can lose its race.
 const MAX_ATTEMPT_COUNT: usize = 8;
 
-/// Call this before `manifest`, which follows `parent_version`, is translated.
+/// Call this before `manifest`, which follows `parent_version`, is translated. Fails with `Conflict`
+/// after it has committed a barrier, which the node that translates may not have received yet.
 pub(super) async fn check_passed_gaps(
     committer: &LanceCommitter,
     handle: &Handle,
@@ -45,7 +46,8 @@ pub(super) async fn check_passed_gaps(
         match commit_barrier(committer, table_id, parent_version, scope).await {
             Ok(version) => {
                 handle.gaps.lock().record_barrier(scope, version);
-                return Ok(());
+                let staged_version = parent_version.get_next();
+                return Err(error!(Conflict, "version {staged_version} already exists"));
             }
             Err(error) if error.kind == ErrorKind::Conflict => {}
             Err(_) => break,

@@ -60,14 +60,11 @@ pub async fn stage_manifest(
 ) -> Result<()> {
     let (table_id, checked_at) = (staged.table_id, Instant::now());
     let parent_version = Version(staged.version.0.saturating_sub(1));
-    // After a lost race the client lists only newer versions, so this must not wait for its retry.
-    if let Err(error) =
-        check_passed_gaps(committer, handle, table_id, parent_version, &manifest).await
-    {
-        handle.finish_commit(CommitOutcome::Refused);
-        return Err(error);
-    }
-    let request = PeerRequest::PrepareCommit { table_id, version: staged.version, manifest };
+    let request = PeerRequest::PrepareCommit {
+        table_id,
+        version: staged.version,
+        manifest: manifest.clone(),
+    };
     let commit = retry_transient_errors(|| async {
         match send_request(committer, committer.cluster.find_primary(table_id), request.clone())
             .await
@@ -79,6 +76,8 @@ pub async fn stage_manifest(
         }
     });
     let commit = async {
+        // After a lost race the client lists only newer versions, so this must not wait for its retry.
+        check_passed_gaps(committer, handle, table_id, parent_version, &manifest).await?;
         let commit = commit
             .await?
             .ok_or_else(|| error!(Internal, "the primary answered a manifest with no intent"))?;
