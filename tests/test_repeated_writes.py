@@ -1,6 +1,9 @@
 """A repeat of a landed write gets its outcome, and any other request with its id is refused."""
 
+import threading
+import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 import pyarrow as pa
@@ -112,6 +115,41 @@ def test_rest_repeat_returns_its_outcome_after_the_name_lost_its_table(
         table.post("insert", build_rows(3, "second", 10), table_id=table_id, **writes[0][2])
     if change == "overwrite":
         assert table.open_lance().to_table().to_pylist() == [{"other": 1}]
+
+
+@pytest.mark.parametrize("change", ["none", "other_rows", "overwrite", "drop", "rename"])
+def test_stalled_attempt_gets_the_outcome_on_the_next_table_only_if_it_matches(
+    cluster: Cluster, table: RemoteTable, change: str
+) -> None:
+    rows, query = build_rows(3), {"transaction_id": create_transaction_id(cluster)}
+    body = encode_ipc(build_rows(3, "second") if change == "other_rows" else rows)
+    may_continue = threading.Event()
+
+    def generate_stalled_body() -> Iterator[bytes]:
+        yield body[:-16]
+        may_continue.wait(50)
+        yield body[-16:]
+
+    table.create(rows)
+    with ThreadPoolExecutor(1) as executor:
+        stalled_attempt = executor.submit(table.post, "insert", generate_stalled_body(), **query)
+        # An attempt that resolves the name only after the overwrite must get the same reply.
+        time.sleep(0.5)
+        table.create(rows, mode="overwrite")
+        version = table.post("insert", rows, **query)["version"]
+        if change == "overwrite":
+            table.create(pa.table({"other": [1]}), mode="overwrite")
+        elif change == "drop":
+            table.post("drop")
+        elif change == "rename":
+            table.post("rename", {"new_table_name": f"{table.name}_new"})
+        may_continue.set()
+
+    if error := {"other_rows": r"400 .*already used", "rename": r"504 .*table_id"}.get(change):
+        with pytest.raises(ApiError, match=error):
+            stalled_attempt.result()
+    else:
+        assert stalled_attempt.result()["version"] == version
 
 
 @pytest.mark.parametrize("row_count", ROW_COUNTS)

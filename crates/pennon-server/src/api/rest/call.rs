@@ -43,7 +43,7 @@ pub(super) struct Call {
     is_table_route: bool,
     /// The table that the name must mean.
     pub expected_table_id: Option<TableId>,
-    resolved_name: ResolvedName,
+    pub resolved_name: ResolvedName,
     /// The memory of a JSON body. A write drops it first, and reserves what it keeps by itself.
     pub body_reservation: Option<Reservation>,
 }

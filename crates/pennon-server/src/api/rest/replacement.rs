@@ -25,6 +25,8 @@ struct NameLookup {
     cluster: Arc<ClusterView>,
     name: TableName,
     table_id: Option<TableId>,
+    /// The table on which an earlier attempt got its outcome. It overrides `table_id`.
+    first_table_id: OnceLock<TableId>,
     /// The client's.
     transaction_id: Option<TransactionId>,
 }
@@ -35,8 +37,15 @@ impl ResolvedName {
             cluster: call.services.cluster.clone(),
             name: name.clone(),
             table_id,
+            first_table_id: OnceLock::new(),
             transaction_id: call.parse_transaction_id().ok().flatten(),
         });
+    }
+
+    pub fn record_first_table(&self, table_id: TableId) {
+        if let Some(lookup) = self.0.get() {
+            lookup.first_table_id.get_or_init(|| table_id);
+        }
     }
 }
 
@@ -45,7 +54,7 @@ impl NameLookup {
     async fn select_error(&self) -> Error {
         let name = &self.name;
         let mut error = error!(TableNotFound, "table {name} does not exist");
-        if let Some(table_id) = self.table_id {
+        if let Some(table_id) = self.first_table_id.get().copied().or(self.table_id) {
             match self.cluster.resolve_table(name).await {
                 // The same id means that the table was dropped and undropped.
                 Ok(info) if info.is_created && info.id != table_id => {

@@ -30,7 +30,7 @@ use super::{
     parameters::TABLE_ID_HEADER,
     tables::{get_properties, vend_new_table_credentials},
     versions::{get_schemas, read_table_state},
-    write_target::{resolve_and_parse_write, resolve_write_target},
+    write_target::{WriteAttempt, resolve_and_parse_write, resolve_write_target},
 };
 use crate::{
     api::s3::format_table_uri,
@@ -246,12 +246,13 @@ async fn write_body(
     };
     let (writer, chunks) = (call.services.writer.clone(), body.into_data_stream());
     let write = async move {
-        match write::write_stream(&writer, &transaction, options, mode, chunks, destination).await {
-            Ok(result) => Ok((transaction.get_id(), result)),
-            Err(error) => Err(add_retry_hint(error, transaction.get_id())),
-        }
+        let result =
+            write::write_stream(&writer, &transaction, options, mode, chunks, destination).await;
+        Result::Ok((result, transaction.get_digest()))
     };
-    call.services.runtime.background.run(write).await
+    let (result, digest) = call.services.runtime.background.run(write).await?;
+    let attempt = WriteAttempt { transaction_id, table_id, digest };
+    Ok((transaction_id, attempt.resolve_outcome(call, result).await?))
 }
 
 /// Keys still need [`convert_keys`].
@@ -313,7 +314,7 @@ pub(super) async fn delete_rows(
     let request = options.build_request(transaction_id, operation);
     let result =
         write::write_rows(&writer, request, Destination::Primary, call.create_write_caller()).await;
-    let result = result.map_err(|error| add_retry_hint(error, transaction_id))?;
+    let result = WriteAttempt::new(transaction_id, table_id).resolve_outcome(&call, result).await?;
     Ok(Json(json!({"version": result.version, "transaction_id": transaction_id})))
 }
 
@@ -339,8 +340,8 @@ pub(super) async fn commit_transaction(
         request.transaction,
         call.create_write_caller(),
     )
-    .await
-    .map_err(|error| add_retry_hint(error, transaction_id))?;
+    .await;
+    let result = WriteAttempt::new(transaction_id, table_id).resolve_outcome(&call, result).await?;
     Ok(Json(json!({"version": result.version, "transaction_id": transaction_id})))
 }
 

@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use pennon_core::{
-    Error, ErrorKind, Result, TableDefinition, TableId, TableInfo, TransactionId, error,
+    CommitResult, Error, ErrorKind, Permission, RequestDigest, Result, TableDefinition, TableId,
+    TableInfo, TransactionId, ensure, error,
 };
 use pennon_proto::catalog::LandedCommit;
 
-use super::{call::Call, versions::get_schemas};
+use super::{call::Call, error::add_retry_hint, versions::get_schemas};
 use crate::{
     api::repeats::{authorize_repeat, build_unmatched_error, record_refusal, restate_rejection},
     pages::Schemas,
@@ -51,6 +52,71 @@ pub(super) async fn resolve_and_parse_write<T>(
     }
 }
 
+/// One attempt of a write, after it has resolved its table.
+pub(super) struct WriteAttempt {
+    pub transaction_id: TransactionId,
+    pub table_id: TableId,
+    /// It has no content unless this node has hashed the whole request.
+    pub digest: RequestDigest,
+}
+
+impl WriteAttempt {
+    pub fn new(transaction_id: TransactionId, table_id: TableId) -> Self {
+        Self { transaction_id, table_id, digest: RequestDigest::default() }
+    }
+
+    /// The outcome to report for `result`. Overlapping attempts of a write by name may resolve
+    /// different tables, so the refusal of one does not show that the write never lands.
+    pub async fn resolve_outcome(
+        &self,
+        call: &Call,
+        result: Result<CommitResult>,
+    ) -> Result<CommitResult> {
+        let outcome = match result {
+            Err(refusal) if !refusal.kind.is_transient() && call.expected_table_id.is_none() => {
+                Box::pin(self.resolve_refusal(call, refusal)).await.map_err(|error| {
+                    match error.kind {
+                        ErrorKind::Unavailable | ErrorKind::Overloaded => error!(
+                            OutcomeUnknown,
+                            "cannot determine whether another attempt has committed: {error}"
+                        ),
+                        _ => error,
+                    }
+                })
+            }
+            result => result,
+        };
+        outcome.map_err(|error| add_retry_hint(error, self.transaction_id))
+    }
+
+    async fn resolve_refusal(&self, call: &Call, refusal: Error) -> Result<CommitResult> {
+        let (catalog, id) = (&call.services.cluster.catalog, self.transaction_id);
+        if catalog.find_transaction(id).await?.is_none_or(|it| it.table_id == self.table_id) {
+            return Err(refusal);
+        }
+        let info = match call.resolve_table(Permission::Write).await {
+            Err(error) if error.kind != ErrorKind::TableNotFound => {
+                return Err(error!(
+                    OutcomeUnknown,
+                    "transaction {id} has an outcome on another table, and {error}"
+                ));
+            }
+            info => info,
+        };
+        let Some((table_id, ..)) = find_landed_table(call, Some(id), info.as_deref()).await? else {
+            return Err(refusal);
+        };
+        ensure!(
+            self.digest.has_content(),
+            OutcomeUnknown,
+            "transaction {id} has an outcome on another table that had the name {}",
+            call.get_table_name()
+        );
+        // This records nothing. It returns the existing outcome if the digest matches.
+        catalog.reject_with_digest(id, table_id, self.digest, refusal).await
+    }
+}
+
 /// The table of an earlier attempt. The flag tells whether that attempt was rejected.
 async fn find_landed_table(
     call: &Call,
@@ -78,7 +144,11 @@ async fn find_landed_table(
             Err(restate_rejection(kind, error!(TableNotFound, "its table has left the name")))
         }
         (Err(_), Some(_), Ok(_)) => Ok(None),
-        (definition, ..) => Ok(Some((table_id, definition?, rejection_kind.is_some()))),
+        (definition, ..) => {
+            let definition = definition?;
+            call.resolved_name.record_first_table(table_id);
+            Ok(Some((table_id, definition, rejection_kind.is_some())))
+        }
     }
 }
 
