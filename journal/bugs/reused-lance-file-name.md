@@ -14,6 +14,9 @@ Names with a UUID beyond the limit of 65,536 chosen ones, which were not recorde
 The first version counted epochs from 0, which a restore repeated while the ids of the files kept theirs
 (`restore_repeats_name_epoch`). The numbers now start at a hash of the table id, which a restore replaces.
 
+A file of equal size also kept its ETag in the gateway, so a client's cache could stay valid. The ETag of a client's
+file now includes the epoch. A client that caches by the path alone cannot be helped.
+
 | Option | Why not |
 |---|---|
 | An ETag in every key | It needs a HEAD for each file every few minutes, which fails cached scans in a store outage |
@@ -28,3 +31,4 @@ first of them after the deletion, and that serves or commits the new file. That 
 **Cost.** Up to 32,768 hashes for each table. Catalog format 5 and node protocol 7. After every 16,384 deletions of
 clients' files, the gateway's pages of that table's client-written data and deletion files are cold. Pennon's own files
 stay cached, and so do indexes until the table has 65,536 chosen names. All byte pages are cold once after the upgrade.
+The ETags of the same files change at each epoch, so a read with `If-Match` that spans the change gets 412.

@@ -1,7 +1,7 @@
 """Cleanup deletes a cached file with a name that Lance generated. 25 minutes later, by the voters'
 clocks, it deletes 33,000 orphans with such names. A client then commits other rows under the first
-name, and a scan and a take return the old rows. With --control there are no orphans, and the commit
-is refused.
+name, and a scan and a take return the old rows. The gateway also gives both files one ETag.
+With --control there are no orphans, and the commit is refused.
 """
 
 import secrets
@@ -19,11 +19,12 @@ from support.harness import (
     IS_CONTROL,
     Cluster,
     attempt,
+    call_route,
     finish,
     get_location,
     wait_until,
 )
-from support.lance_clients import Bucket, build_table_options, open_dataset
+from support.lance_clients import Bucket, build_table_options, connect_gateway, open_dataset
 
 ORPHAN_COUNT = 0 if IS_CONTROL else 33_000
 # The voters' clocks start this far behind the store's, which allows 900 s, and end this far ahead.
@@ -43,6 +44,12 @@ def read_ids():
     rows = open_dataset(cluster).to_table(with_row_id=True)
     fetched_rows = cluster.connect().open_table("t").snapshot().take(rows["_rowid"])
     return [rows["id"].to_pylist(), fetched_rows["id"].to_pylist()]
+
+
+def get_e_tag():
+    bucket_name = call_route(cluster, "describe")["location"].split("/")[2]
+    key = prefix + fragment.data_files()[0].path
+    return connect_gateway(cluster).head_object(Bucket=bucket_name, Key=key)["ETag"]
 
 
 def has_time_advanced():
@@ -72,6 +79,7 @@ with (
     [fragment] = lance.write_dataset(pa.table({"id": [1]}), **table_options).get_fragments()
     prefix = f"{get_location(cluster)}/data/"
     assert read_ids() == [[1], [1]]
+    old_e_tag = get_e_tag()
     lance.write_dataset(pa.table({"id": [0]}), mode="overwrite", **table_options)
     wait_for_deletions()
 
@@ -96,5 +104,6 @@ with (
         return open_dataset(cluster).count_rows() == 2
 
     expected_ids = [0, 2] if wait_until(commit_reused_name, 30) else [0]
-    ids = read_ids()
-finish(ids == [expected_ids] * 2, [expected_ids] * 2, ids)
+    actual = (read_ids(), {"has_stale_e_tag": 2 in expected_ids and get_e_tag() == old_e_tag})
+expected = ([expected_ids] * 2, {"has_stale_e_tag": False})
+finish(actual == expected, expected, actual)

@@ -1,7 +1,7 @@
 //! LIST: the catalog's versions, tags and virtual files, merged with the store's other objects.
 
 use futures::{StreamExt, TryStreamExt, stream};
-use pennon_core::{ErrorKind, Result, TableId, Version, error};
+use pennon_core::{ErrorKind, Result, Version, error};
 use pennon_lance::{estimate_manifest_memory_bytes, format_manifest_name};
 use pennon_proto::catalog::{VersionInfo, VersionRange};
 use pennon_store::Priority;
@@ -38,9 +38,9 @@ impl ListedObject {
         Self { key, size_bytes, modified_at_ms, tagged_version: None }
     }
 
-    pub fn compute_e_tag(&self, table_id: TableId) -> String {
+    pub fn compute_e_tag(&self, caller: &Caller) -> String {
         let revision = self.tagged_version.map_or(self.size_bytes, |version| version.0);
-        compute_e_tag(table_id, &self.key, revision)
+        compute_e_tag(caller, &self.key, revision)
     }
 }
 

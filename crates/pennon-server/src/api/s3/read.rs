@@ -3,7 +3,7 @@
 use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use pennon_core::{DataFile, ErrorKind, Result, TableId, error};
+use pennon_core::{DataFile, ErrorKind, Result, error};
 use pennon_store::Priority;
 
 use super::caller::Caller;
@@ -77,7 +77,7 @@ impl Object {
         };
         caller.confirm_access()?;
         let e_tag =
-            compute_e_tag(info.id, key, tagged_version.map_or(size_bytes, |version| version.0));
+            compute_e_tag(caller, key, tagged_version.map_or(size_bytes, |version| version.0));
         Ok(Self {
             services: services.clone(),
             contents,
@@ -108,8 +108,21 @@ impl Object {
     }
 }
 
-/// `revision` is the version of a tag. Other objects of one table never change, and it is their size.
-pub(super) fn compute_e_tag(table_id: TableId, key: &str, revision: u64) -> String {
-    let hash = blake3::hash(format!("{table_id} {key}").as_bytes());
+/// `revision` is the version of a tag, or the size of any other object. A client may reuse the name
+/// of a deleted file in a later name epoch, so the ETag of its file includes the epoch.
+pub(super) fn compute_e_tag(caller: &Caller, key: &str, revision: u64) -> String {
+    let (catalog, table_id) = (&caller.services.cluster.catalog, caller.info.id);
+    let name_epoch = match caller.parse_path(key) {
+        Ok(ObjectPath::ClientFile) => {
+            catalog.read_metadata(|metadata| metadata.get_object_name_epoch(table_id, key))
+        }
+        _ => 0,
+    };
+    let mut hasher = blake3::Hasher::new();
+    hasher.update(format!("{table_id} {key}").as_bytes());
+    if name_epoch != 0 {
+        hasher.update(format!("\n{name_epoch}").as_bytes());
+    }
+    let hash = hasher.finalize();
     format!("{:.16}-{revision}", hash.to_hex().as_str())
 }

@@ -231,7 +231,7 @@ impl S3 for Gateway {
                 .map_err(convert_error)?;
         let key_count = Some((listing.objects.len() + listing.common_prefixes.len()) as i32);
         let objects = listing.objects.into_iter().map(|object| dto::Object {
-            e_tag: Some(ETag::Strong(object.compute_e_tag(caller.info.id))),
+            e_tag: Some(ETag::Strong(object.compute_e_tag(&caller))),
             key: Some(object.key),
             last_modified: convert_timestamp(object.modified_at_ms),
             size: Some(object.size_bytes as i64),

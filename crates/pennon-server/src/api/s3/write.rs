@@ -25,7 +25,7 @@ pub(super) async fn put_object(
     is_create_only: bool,
 ) -> Result<String> {
     let (services, handle) = (&caller.services, caller.get_writer()?);
-    let e_tag = compute_e_tag(caller.info.id, key, data.len() as u64);
+    let e_tag = compute_e_tag(caller, key, data.len() as u64);
     let describe_manifest = |version: Version, key: String| StagedManifest {
         table_id: caller.info.id,
         version,
@@ -57,7 +57,7 @@ pub(super) async fn put_object(
         }
         ObjectPath::Tag(tag) => {
             let version = put_tag(caller, tag, &data, is_create_only).await?;
-            return Ok(compute_e_tag(caller.info.id, key, version.0));
+            return Ok(compute_e_tag(caller, key, version.0));
         }
         ObjectPath::Transaction => {}
         ObjectPath::ClientFile => {
@@ -174,7 +174,7 @@ async fn create_from_parts(
     if !matches!(caller.parse_path(key)?, ObjectPath::StagedManifest(_)) {
         caller.get_writer()?.record_upload(&services.committer, key, size_bytes);
         fill_rows(caller, key, size_bytes, parts).await;
-        return Ok(compute_e_tag(caller.info.id, key, size_bytes));
+        return Ok(compute_e_tag(caller, key, size_bytes));
     }
     let manifest = async {
         ensure!(
