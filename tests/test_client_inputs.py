@@ -410,3 +410,12 @@ def test_stream_of_structs_is_stored_exactly_or_refused(database, unique_name):
         assert table.take(table.append(build_stream(rows)).row_ids).to_pylist() == rows
         with pytest.raises(pennon.InvalidInputError):
             table.append(build_stream([*rows, None]))
+        result = table.append(build_stream([None, *rows])[1:])
+        assert table.take(result.row_ids).to_pylist() == rows
+
+
+def test_run_end_lists_over_an_empty_string_slice_are_stored(database, unique_name):
+    lists = pa.ListArray.from_arrays([0, 0], pa.array(["abc"]).slice(1))
+    table = database.create_table(unique_name, pa.schema({"value": lists.type}))
+    result = table.append(pa.table({"value": pa.RunEndEncodedArray.from_arrays([2], lists)}))
+    assert table.take(result.row_ids)["value"].to_pylist() == [[], []]

@@ -42,6 +42,10 @@ def convert_rows(data: Rows, schema: pa.Schema | None, keeps_omitted: bool = Fal
         return _convert_polars_frame(data)
     if _is_python_series(data):
         data = _list_values(data, "data")
+    elif kind == "list" and hasattr(data, "iloc"):
+        data = data.array.__arrow_array__()  # type: ignore[union-attr]
+    if isinstance(data, pa.ChunkedArray):
+        return _convert_struct_chunks(data)
     if hasattr(data, "__arrow_c_stream__"):
         return lambda: _open_stream(data)
     if not isinstance(data, Sequence) or not all(isinstance(row, Mapping) for row in data):
@@ -151,6 +155,18 @@ def _convert_dicts(
             arrays.append(pa.array(is_omitted, pa.bool_()))
             fields.append(pa.field(f"{name}.omitted", pa.bool_()))
     return pa.table(arrays, schema=pa.schema(fields))
+
+
+def _convert_struct_chunks(rows: pa.ChunkedArray) -> pa.Table:
+    """pyarrow cannot read a sliced struct array as a stream of record batches."""
+    if not pa.types.is_struct(rows.type) or rows.null_count > 0:
+        raise InvalidInputError(
+            f"an array of rows must have a struct type and no nulls; data has the type {rows.type} "
+            f"and {rows.null_count} nulls"
+        )
+    schema = pa.schema(rows.type)
+    list_names([schema.names], "")
+    return pa.Table.from_batches(map(pa.RecordBatch.from_struct_array, rows.chunks), schema)
 
 
 def _open_stream(data: Any) -> pa.RecordBatchReader:

@@ -143,6 +143,10 @@ fn slice_data(data: &ArrayData, offset: usize, length: usize) -> ArrayData {
         _ => None,
     };
     assert!(offset + length <= data.len(), "a child array is shorter than its parent requires");
+    if length == 0 {
+        // The import drops the bytes of an empty string array, but keeps its first offset.
+        return ArrayData::new_empty(data.data_type());
+    }
     let start = data.offset() + offset;
     let slice_child = |child| match children_per_value {
         Some(count) => slice_data(child, start * count, length * count),
