@@ -1,14 +1,15 @@
 //! Restoring the tables of an earlier cluster from its archive into a new cluster.
 //!
 //! The archive may lack the last versions that the earlier cluster acknowledged, so their numbers
-//! are used again. Each table therefore gets a new id. The files of the lost versions stay in the
-//! store for the table's retention.
+//! are used again. Each table therefore gets a new id, and skips the fragment ids that they may have
+//! used. The files of the lost versions stay in the store for the table's retention.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, ops::Range, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use pennon_core::{
     ClusterMetadata, Result, TableInfo, TableName, TableState, Version, ensure, error,
+    layout::RESTORE_MARKER_KEY,
 };
 use pennon_store::Priority;
 
@@ -30,6 +31,9 @@ use crate::{
 const CLIENT_CLOCK_MARGIN_MS: u64 = 1000;
 /// For each table. A pin takes a read of the archive, and a table has up to 1,000 tags.
 const MAX_CONCURRENT_PIN_COUNT: usize = 8;
+/// A prepared transaction may name a lost fragment by its id alone. The count is random, because a
+/// second restore of the same version must also avoid the ids that followed the first.
+const SKIPPED_FRAGMENT_ID_COUNTS: Range<u32> = 1 << 20..1 << 24;
 
 /// An archived catalog, with the tables that the state lacks.
 pub(crate) struct RestorePlan {
@@ -180,6 +184,8 @@ impl RestorePlan {
     /// Finishes the restore that the state has started.
     pub async fn import_catalog(self, leader: &LeaderHandle) -> Result<()> {
         let Self { object_id, catalog, imports } = self;
+        let marker = object_id.to_string().into();
+        leader.context.store.put(RESTORE_MARKER_KEY, marker, Priority::Demand).await?;
         let transaction_floor_ms = choose_transaction_floor(leader, &catalog).await?;
         let former_heads = catalog.build_former_heads();
         let ArchivedCatalog {
@@ -231,7 +237,8 @@ async fn build_import(
 ) -> Result<TableImport> {
     let mut table = TableRecord::new(TableState::new_uncommitted(info.id), retention, 0);
     table.archive = archive.clone();
-    let head = reader.load_checkpoint(&table, archive.get_last_version()).await?.state;
+    let mut head = reader.load_checkpoint(&table, archive.get_last_version()).await?.state;
+    head.skip_fragment_ids(rand::random_range(SKIPPED_FRAGMENT_ID_COUNTS));
     let versions = BTreeSet::from_iter(info.tags.values().copied());
     let loads = Vec::from_iter(versions.into_iter().map(|it| reader.load_pin(&table, it)));
     let pins = stream::iter(loads).buffered(MAX_CONCURRENT_PIN_COUNT).try_collect().await?;

@@ -3,12 +3,16 @@
 use uuid::Uuid;
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::{DataFile, FileId, FileLocation, Result, SharedObjectId, TableId, ensure, error};
+use crate::{
+    DataFile, FileId, FileLocation, Result, SharedObjectId, TableId, TableInfo, ensure, error,
+};
 
 /// The key prefix of the tables that are created through Pennon.
 pub const TABLE_PREFIX: &str = "tables";
 /// The key prefix of shared objects.
 pub const SHARED_OBJECT_PREFIX: &str = "_pennon/shared";
+/// Every restore of the catalog writes this object, so its modification time is by the store's clock.
+pub const RESTORE_MARKER_KEY: &str = "_pennon/last-restore";
 /// The start of the name of every data file that Pennon writes.
 pub const FILE_NAME_PREFIX: &str = "pennon-";
 const FILE_NAME_SUFFIX: &str = ".lance";
@@ -19,6 +23,11 @@ pub const WRITER_LIBRARY: &str = "pennon";
 
 pub fn get_default_table_location(table_id: TableId) -> String {
     format!("{TABLE_PREFIX}/{table_id}.lance")
+}
+
+/// If so, the table was neither registered nor restored, and no other history has used its location.
+pub fn has_default_location(info: &TableInfo) -> bool {
+    info.location == get_default_table_location(info.id)
 }
 
 /// The keys of shared objects sort by upload epoch.

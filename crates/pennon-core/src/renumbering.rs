@@ -64,6 +64,14 @@ impl TableState {
         self.numbering.first_version.is_some_and(|first_version| version < first_version)
     }
 
+    /// Leaves `count` fragment ids unused, or as many as remain before a renumbering is due.
+    pub fn skip_fragment_ids(&mut self, count: u32) {
+        let id = FragmentId(self.next_fragment_id.0.saturating_add(count));
+        let next_fragment_id = id.min(RENUMBERING_FRAGMENT_ID).max(self.next_fragment_id);
+        self.update_numbering(&Change { next_fragment_id, ..Change::default() });
+        self.next_fragment_id = next_fragment_id;
+    }
+
     /// Call it before `change` is applied.
     pub(crate) fn update_numbering(&mut self, change: &Change) {
         if change.restores_old_numbering {

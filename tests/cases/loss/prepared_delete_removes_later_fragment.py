@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A Delete of a whole fragment is prepared at a version that `pennon restore` loses, and is committed
 through a new handle. It removes the rows that got the same version number and fragment id after the
 restore. With --control the version is archived, so that it is not lost.

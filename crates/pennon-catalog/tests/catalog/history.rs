@@ -138,7 +138,11 @@ async fn restore_recovers_the_archived_versions_under_new_ids_and_keeps_lost_fil
         let restored = writer.client.get_metadata().tables.values().next().unwrap().clone();
         assert!(restored.id != table.id && restored.location == table.location);
         assert_readable(&writer, &restored, &states[1]).await;
-        assert_readable(&writer, &restored, &states[149]).await;
+        let next_fragment_id = writer.get_head(&restored).await.next_fragment_id;
+        let skipped_id_count = next_fragment_id.0 - states[149].next_fragment_id.0;
+        assert!((1 << 20..1 << 24).contains(&skipped_id_count), "{skipped_id_count}");
+        let expected_head = TableState { next_fragment_id, ..states[149].clone() };
+        assert_readable(&writer, &restored, &expected_head).await;
 
         let marker_table = writer.create_table("marker", Some(0)).await;
         let marker_key =

@@ -50,6 +50,24 @@ pub(super) fn collect_field_ids<'a>(
     Ok(field_ids)
 }
 
+/// Whether the ids in a file's own schema are those of `message`. A caller that maps the file's
+/// columns to fields itself may have written it with other ids.
+pub(super) fn has_table_field_ids(message: &pb::DataFile, file_fields: &[Field]) -> bool {
+    let mut file_ids = file_fields.iter().map(|field| field.id);
+    let column_indexes = message.column_indices.iter().filter(|index| **index >= 0);
+    column_indexes.zip(0..).all(|(index, expected)| *index == expected)
+        && message.fields.iter().all(|id| *id < 0 || file_ids.any(|file_id| file_id == *id))
+}
+
+/// The field with `id`, and then its ancestors.
+pub(super) fn iter_ancestors<'a>(
+    fields_by_id: &HashMap<i32, &'a Field>,
+    id: i32,
+) -> impl Iterator<Item = &'a Field> {
+    let get_parent = |field: &&Field| fields_by_id.get(&field.parent_id).copied();
+    std::iter::successors(fields_by_id.get(&id).copied(), get_parent)
+}
+
 /// Runs the checks of Lance's own commit, which an uncommitted transaction and an old client skip:
 /// the files must hold every non-nullable field, and give each leaf a column.
 fn validate_fragments(
@@ -105,11 +123,7 @@ pub(super) async fn check_file_fields(
         }
         let file_fields =
             read_file_descriptor(file, source).await?.0.schema.unwrap_or_default().fields;
-        // A caller that maps a file's columns to fields itself may have written it with other ids.
-        let mut file_ids = file_fields.iter().map(|field| field.id);
-        let column_indexes = message.column_indices.iter().filter(|index| **index >= 0);
-        let has_table_ids = column_indexes.zip(0..).all(|(index, expected)| *index == expected)
-            && message.fields.iter().all(|id| *id < 0 || file_ids.any(|file_id| file_id == *id));
+        let has_table_ids = has_table_field_ids(&message, &file_fields);
         let get_ids = |field: &Field| has_table_ids.then_some((field.id, field.parent_id));
         let stored_fields: HashSet<_> =
             file_fields.iter().map(|it| (get_ids(it), &it.name, &it.logical_type)).collect();
@@ -119,8 +133,7 @@ pub(super) async fn check_file_fields(
             names.any(|name| stored_fields.contains(&(get_ids(field), name, &field.logical_type)))
         };
         // A file lists only its leaves.
-        let iter_ancestors =
-            |id| std::iter::successors(fields_by_id.get(id), |it| fields_by_id.get(&it.parent_id));
+        let listed_fields = message.fields.iter().flat_map(|id| iter_ancestors(&fields_by_id, *id));
         // A cast gives a field another id, which would leave the file's values unread.
         let unread_names: HashSet<_> = (file_fields.iter())
             .filter(|field| has_table_ids && !fields_by_id.contains_key(&field.id))
@@ -129,7 +142,7 @@ pub(super) async fn check_file_fields(
         let cast_fields = manifest.fields.iter().filter(|field| {
             fragment.files.len() == 1 && unread_names.contains(&(field.parent_id, &field.name))
         });
-        for field in message.fields.iter().flat_map(iter_ancestors).copied().chain(cast_fields) {
+        for field in listed_fields.chain(cast_fields) {
             ensure!(
                 is_stored(field),
                 InvalidInput,

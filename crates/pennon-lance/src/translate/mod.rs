@@ -36,7 +36,7 @@ use self::{
     file_fields::{check_file_fields, list_former_field_names},
     files::{check_index_files, check_registered_files},
     fragments::{FragmentTranslator, Trust},
-    null_values::check_null_values,
+    null_values::{check_null_values, check_tightened_columns},
     permissions::{Base, Permissions},
 };
 use crate::{
@@ -66,6 +66,8 @@ pub struct TranslatedCommit {
     pub new_keys: KeyList,
     /// The versions after it must all be retained: Lance 14 finds no conflict with an expired one.
     pub dependency_version: Option<Version>,
+    /// Whether its new files may derive from the rows of the version that it read.
+    pub is_edit: bool,
     /// Whether the client's manifest lacks the primary key of the committed one, which it can load.
     pub needs_reload: bool,
     /// The rows that may have one of `new_keys`.
@@ -164,6 +166,9 @@ pub async fn translate_manifest(
         new_files.extend(new.fragment.files.iter().filter(is_new).map(|file| (new, file)));
     }
     check_null_values(&state, &schema, new_files, &source).await?;
+    if matches!(permissions.base, Base::Parent) {
+        check_tightened_columns(&base, &state, &schema, &source).await?;
+    }
 
     let mut change = compute_change(parent, &state);
     change.is_backfill = is_backfill(parent, &state)?;
@@ -220,6 +225,7 @@ pub async fn translate_manifest(
     Ok(TranslatedCommit {
         intent: Intent::Lance { parent_version, change, transaction, is_row_level },
         dependency_version,
+        is_edit: permissions.is_edit(),
         needs_reload,
         new_keys: if keeps_other_rows { written.keys } else { KeyList::default() },
         released_rows: ReleasedRows::AbsentFrom { state, read_fragment_ids: written.fragment_ids },

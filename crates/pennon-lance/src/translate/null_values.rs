@@ -1,17 +1,20 @@
-//! Checks that new data files hold no null in a non-nullable field. A file may have been written while
-//! the field was nullable, and Lance compares no values when it commits the file.
+//! Checks that data files hold no null in a non-nullable field. A file may have been written while the
+//! field was nullable, and Lance compares no values when it commits the file or the schema.
 
 use std::{
-    collections::{BTreeSet, HashMap},
+    collections::{BTreeSet, HashMap, HashSet},
     sync::Arc,
 };
 
-use arrow::{array::UInt32Array, compute::take};
 use futures::{StreamExt, TryStreamExt, stream};
 use lance_file::{format::pb::Field, version::ConcreteFileVersion};
-use pennon_core::{DataFile, FragmentState, Result, TableState, ensure};
+use pennon_core::{DataFile, Error, ErrorKind, FragmentState, Result, TableState, ensure};
 
-use super::{TableSource, fragments::FRAGMENT_CONCURRENCY};
+use super::{
+    TableSource,
+    file_fields::{has_table_field_ids, iter_ancestors},
+    fragments::FRAGMENT_CONCURRENCY,
+};
 use crate::{
     TableSchema, definition::decode_definition, error::Context, file_schema::read_file_descriptor,
     flags::parse_file_version, fragment::decode_file_message, read_fragment_prefix,
@@ -19,11 +22,14 @@ use crate::{
 };
 
 const READ_BYTES: usize = 4 << 20;
-/// A read is decoded, joined and then copied without its deleted rows.
+/// A read is fetched, decoded and joined.
 const READ_COPY_COUNT: usize = 4;
 const FIRST_READ_ROW_COUNT: u32 = 512;
 /// Each later read asks for this multiple of the rows that the previous one returned.
 const READ_GROWTH_FACTOR: u32 = 4;
+/// The check of a schema change stops after this many fragments, or this size of their files.
+const MAX_CHECKED_FRAGMENT_COUNT: usize = 256;
+const MAX_CHECKED_BYTES: u64 = 1 << 30;
 
 /// Checks the `new_files` of fragments of `state`. It reads only the columns that their own schemas
 /// declare nullable, apart from the primary key, which has its own check.
@@ -52,6 +58,48 @@ pub(super) async fn check_null_values(
     Ok(())
 }
 
+/// Checks the columns with a field that is nullable in `base` and not in `state`. Lance's
+/// `alter_columns` has read all rows, but a prepared transaction misses those that were written since.
+/// So the newest fragments are first.
+pub(super) async fn check_tightened_columns(
+    base: &TableState,
+    state: &TableState,
+    schema: &TableSchema,
+    source: &Arc<dyn TableSource>,
+) -> Result<()> {
+    if base.definition.schema_hash == state.definition.schema_hash {
+        return Ok(());
+    }
+    let base_fields = decode_definition(&base.definition)?.fields;
+    let nullable_ids: HashSet<_> =
+        base_fields.iter().filter(|field| field.nullable).map(|field| field.id).collect();
+    let fields = decode_definition(&state.definition)?.fields;
+    let fields_by_id: HashMap<_, _> = fields.iter().map(|field| (field.id, field)).collect();
+    let names: BTreeSet<_> = (fields.iter())
+        .filter(|field| !field.nullable && nullable_ids.contains(&field.id))
+        .filter_map(|field| Some(&iter_ancestors(&fields_by_id, field.id).last()?.name))
+        .collect();
+    if names.is_empty() {
+        return Ok(());
+    }
+    source.reserve_memory((READ_BYTES * READ_COPY_COUNT) as u64).await?;
+    let mut checked_bytes = 0;
+    for fragment in state.fragments.values().rev().take(MAX_CHECKED_FRAGMENT_COUNT) {
+        let Some(file) = fragment.fragment.files.first() else { continue };
+        if checked_bytes >= MAX_CHECKED_BYTES
+            || parse_file_version(&decode_file_message(&file.lance_metadata)?)
+                == Some(ConcreteFileVersion::V1)
+        {
+            break;
+        }
+        for name in &names {
+            check_column(schema, fragment, name, source).await?;
+        }
+        checked_bytes += fragment.fragment.get_size_bytes();
+    }
+    Ok(())
+}
+
 /// The top-level columns with a non-nullable field that is not declared so in `file`.
 async fn list_unchecked_columns<'a>(
     file: &DataFile,
@@ -62,30 +110,24 @@ async fn list_unchecked_columns<'a>(
     let message = decode_file_message(&file.lance_metadata)?;
     let mut required_fields = Vec::new();
     for id in &message.fields {
-        let get_parent = |field: &&&Field| fields_by_id.get(&field.parent_id);
-        let path: Vec<_> = std::iter::successors(fields_by_id.get(id), get_parent).collect();
+        let path: Vec<_> = iter_ancestors(fields_by_id, *id).collect();
         if let Some(column) = path.last().map(|it| &it.name).filter(|it| Some(*it) != primary_key) {
-            required_fields.extend(path.iter().filter(|it| !it.nullable).map(|it| (**it, column)));
+            required_fields.extend(path.iter().filter(|it| !it.nullable).map(|it| (*it, column)));
         }
     }
     if required_fields.is_empty() || parse_file_version(&message) == Some(ConcreteFileVersion::V1) {
         return Ok(BTreeSet::new());
     }
     let file_fields = read_file_descriptor(file, source).await?.0.schema.unwrap_or_default().fields;
-    let mut fields_by_name: HashMap<_, Vec<_>> = HashMap::new();
-    file_fields.iter().for_each(|it| fields_by_name.entry(&it.name).or_default().push(it));
-    // A caller that maps a file's columns to fields itself may have written it with other ids.
-    let is_declared = |field: &Field| {
-        fields_by_name.get(&field.name).is_some_and(|stored| {
-            stored.iter().all(|it| !it.nullable)
-                || stored.iter().any(|it| {
-                    (it.id, it.parent_id, it.nullable) == (field.id, field.parent_id, false)
-                })
-        })
-    };
+    let has_table_ids = has_table_field_ids(&message, &file_fields);
+    let declared_ids: HashSet<_> = (file_fields.iter().filter(|it| has_table_ids && !it.nullable))
+        .map(|field| (field.id, field.parent_id))
+        .collect();
+    let is_declared = |field: &Field| declared_ids.contains(&(field.id, field.parent_id));
     Ok(required_fields.into_iter().filter(|it| !is_declared(it.0)).map(|it| it.1).collect())
 }
 
+/// Also checks deleted rows, which Lance decodes.
 async fn check_column(
     schema: &TableSchema,
     state: &FragmentState,
@@ -105,16 +147,20 @@ async fn check_column(
             READ_BYTES,
             source.clone(),
         );
-        let batch = batch.await?;
+        // The commit may map the field to a column of another type.
+        let batch = batch.await.map_err(|cause| match cause.kind {
+            ErrorKind::Internal if !cause.is_from_store => {
+                Error { kind: ErrorKind::InvalidInput, ..cause }
+            }
+            _ => cause,
+        })?;
         row_count = batch.num_rows() as u32;
-        let live_indexes = (0..row_count).filter(|index| !state.is_deleted(start + index));
-        let values = take(batch.column(0), &UInt32Array::from_iter_values(live_indexes), None)
-            .or_internal("cannot select the live rows")?;
+        let values = batch.column(0);
         ensure!(
             (field.is_nullable() || values.logical_null_count() == 0)
                 && restore_nullability(values.to_data(), field.data_type()).is_some(),
             InvalidInput,
-            "a new data file has a null in a non-nullable field of column {name:?}"
+            "a data file has a null in a non-nullable field of column {name:?}"
         );
         (start, row_count) = (start + row_count, row_count.saturating_mul(READ_GROWTH_FACTOR));
     }

@@ -246,6 +246,10 @@ impl Permissions {
         )
     }
 
+    pub fn is_edit(&self) -> bool {
+        matches!(self.base, Base::Parent) && self.operation_name != "Append"
+    }
+
     /// A version after which the client must have seen every commit, unless none can harm this one.
     pub fn find_dependency_version(
         &self,

@@ -286,3 +286,36 @@ fn names_parse_back_and_other_names_do_not() {
     assert_eq!(parse_deletion_file_name(TableId(1), "3-9-12345.bin"), None);
     assert_eq!(parse_deletion_file_name(TableId(2), &name), None);
 }
+
+#[tokio::test]
+async fn data_replacement_after_abridged_listing_is_refused_only_if_its_fragment_lost_rows() {
+    let head = TestTable::build().await.history.get_head().clone();
+    // Fragment 0 last lost rows in version 4, fragment 1 never has, and fragment 9 does not exist.
+    for (fragment_id, read_version, end_version, is_refused) in [
+        (0, 3, 5, true),
+        (0, 4, 5, false),
+        (0, 3, 3, false),
+        (0, 3, 0, false),
+        (1, 2, 5, false),
+        (9, 2, 5, true),
+    ] {
+        let group = pb::transaction::DataReplacementGroup { fragment_id, ..Default::default() };
+        let replacement =
+            pb::transaction::DataReplacement { replacements: vec![group], ..Default::default() };
+        let operation = Some(pb::transaction::Operation::DataReplacement(replacement));
+        let transaction = pb::Transaction { read_version, operation, ..Default::default() };
+        let intent = Intent::Lance {
+            parent_version: head.version,
+            change: Change::default(),
+            transaction: transaction.encode_to_vec().into(),
+            is_row_level: false,
+        };
+        let parent = async { Ok(head.clone()) };
+        let result = check_data_replacement(&intent, Version(end_version), parent).await;
+        assert_eq!(
+            result.err().map(|error| error.kind),
+            is_refused.then_some(ErrorKind::InvalidInput),
+            "fragment {fragment_id}, read at {read_version}, abridged below {end_version}"
+        );
+    }
+}

@@ -47,6 +47,7 @@ pub struct LanceCommitter {
     staged_commits: staged_commits::StagedCommits,
     /// Those of the tables whose primary this node is.
     recent_uploads: table_source::RecentUploads,
+    restore_times: table_source::RestoreTimes,
     /// The commit locks of the tables whose primary this node is.
     lock_queues: lock_queue::LockQueues,
 }
@@ -70,6 +71,7 @@ impl LanceCommitter {
             handles: Default::default(),
             staged_commits: Default::default(),
             recent_uploads: Default::default(),
+            restore_times: Default::default(),
             lock_queues: Default::default(),
         })
     }

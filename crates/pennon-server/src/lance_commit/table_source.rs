@@ -6,8 +6,8 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use pennon_core::{
-    DataFile, ErrorKind, LeaseId, Result, TableId, TableInfo, TableState, Version, error,
-    layout::FileNamer,
+    DataFile, ErrorKind, LeaseId, Result, TableId, TableInfo, TableState, Version, ensure, error,
+    layout::{FileNamer, RESTORE_MARKER_KEY, has_default_location},
 };
 use pennon_lance::{FileSource, TableSource};
 use pennon_proto::catalog::{Command, LeaseKind};
@@ -24,6 +24,7 @@ use crate::{
 /// store request while it holds the commit lock.
 pub(super) const UPLOAD_CONFIRMATION_LIFETIME_MS: u64 = 20_000;
 const MAX_RECENT_UPLOAD_COUNT: usize = 16_384;
+const MAX_RESTORE_TIME_COUNT: usize = 4096;
 /// Longer than a commit can take from its check to the catalog's log.
 const RESTORE_LEASE_DURATION_S: u64 = 900;
 
@@ -48,6 +49,15 @@ impl RecentUploads {
     }
 }
 
+/// The modification time of the restore marker, or 0. A later restore gives each table a new id.
+pub(super) struct RestoreTimes(quick_cache::sync::Cache<TableId, u64>);
+
+impl Default for RestoreTimes {
+    fn default() -> Self {
+        Self(quick_cache::sync::Cache::new(MAX_RESTORE_TIME_COUNT))
+    }
+}
+
 /// A table's files as its gateway serves them. Contents may come from the cache, but only the store
 /// says that a file exists, and only the catalog that a version is retained.
 pub(super) struct CommitSource {
@@ -57,6 +67,8 @@ pub(super) struct CommitSource {
     namer: FileNamer,
     accepts_recent_uploads: bool,
     memory: GrowingReservation,
+    /// The earliest modification time of a file that the store was asked about.
+    min_modified_at_ms: Mutex<Option<u64>>,
     /// The lease on the version that the commit restores.
     pub lease_id: Mutex<Option<LeaseId>>,
 }
@@ -74,8 +86,33 @@ impl CommitSource {
             namer: committer.cluster.create_file_namer(table.get_id()),
             accepts_recent_uploads,
             memory: GrowingReservation::new(&committer.runtime.memory, MemoryClass::Request),
+            min_modified_at_ms: Mutex::default(),
             lease_id: Mutex::default(),
         }))
+    }
+
+    /// Call this after the translation of an edit. One whose new files precede a restore of the
+    /// catalog may have read a lost version, whose number a later commit has taken.
+    pub async fn check_files_follow_restore(&self) -> Result<()> {
+        let modified_at_ms = *self.min_modified_at_ms.lock();
+        let Some(modified_at_ms) = modified_at_ms.filter(|_| !has_default_location(&self.info))
+        else {
+            return Ok(());
+        };
+        let read_restore_time = async {
+            match self.committer.pages.read_object_info(RESTORE_MARKER_KEY).await {
+                Err(error) if error.kind == ErrorKind::NotFound => Ok(0),
+                marker => marker.map(|marker| marker.modified_at_ms),
+            }
+        };
+        let restore_times = &self.committer.restore_times.0;
+        ensure!(
+            modified_at_ms
+                >= restore_times.get_or_insert_async(&self.info.id, read_restore_time).await?,
+            InvalidInput,
+            "the commit has a file from before the catalog was restored, and has not landed; repeat the edit on the latest version"
+        );
+        Ok(())
     }
 }
 
@@ -121,8 +158,11 @@ impl TableSource for CommitSource {
         if let Some(size_bytes) = recent_size_bytes.filter(|_| self.accepts_recent_uploads) {
             return Ok(size_bytes);
         }
-        let size_bytes = self.committer.pages.read_object_size(&key).await;
-        size_bytes.map_err(|cause| cause.add_context(format!("cannot read {path:?}")))
+        let object = self.committer.pages.read_object_info(&key).await;
+        let object = object.map_err(|cause| cause.add_context(format!("cannot read {path:?}")))?;
+        let mut min_ms = self.min_modified_at_ms.lock();
+        *min_ms = Some(min_ms.unwrap_or(u64::MAX).min(object.modified_at_ms));
+        Ok(object.size_bytes)
     }
 
     async fn retain_table_state(&self, version: Version) -> Result<TableState> {

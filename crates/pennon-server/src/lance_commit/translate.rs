@@ -44,6 +44,9 @@ pub(super) async fn prepare_staged_manifest(
     let prepare = async move {
         let translate = async {
             let commit = translate_manifest(&parent, manifest, source.clone()).await?;
+            if commit.is_edit {
+                source.check_files_follow_restore().await?;
+            }
             if let Some(read_version) = commit.dependency_version.filter(|it| *it < parent.version)
             {
                 check_retained_versions(&source.committer, table_id, read_version, parent.version)
@@ -160,6 +163,9 @@ async fn submit_transaction(
     }
     let source = CommitSource::open(committer, &table, false).await?;
     let commit = translate_row_transaction(&base, transaction, source.clone()).await?;
+    if commit.is_edit {
+        source.check_files_follow_restore().await?;
+    }
     match check_new_keys(&source, &commit).await {
         // A key that a concurrent commit wrote is a conflict, not a duplicate.
         Err(duplicate) if duplicate.kind == ErrorKind::DuplicateKey => {

@@ -15,7 +15,7 @@ use pennon_core::{
     layout::{get_file_name_epoch, get_object_key},
 };
 use pennon_index::compute_extent_key;
-use pennon_store::Priority;
+use pennon_store::{ObjectInfo, Priority};
 use pennon_transport::{Body, decode_message, encode_message};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -143,16 +143,16 @@ impl PageStore {
     pub async fn get_object_size(self: &Arc<Self>, table_id: TableId, key: &str) -> Result<u64> {
         let read_size = || {
             let (pages, key) = (self.clone(), key.to_owned());
-            async move { pages.read_object_size(&key).await.map(encode_object_size) }
+            async move { Ok(encode_object_size(pages.read_object_info(&key).await?.size_bytes)) }
         };
         let size_key = self.get_object_size_key(table_id, key);
         let extent = self.cache.get_or_load_recent(size_key, Admission::Normal, read_size).await?;
         Ok(extent.get_data().as_ref().get_u64_le())
     }
 
-    /// The size of an object that exists now, from the store.
-    pub async fn read_object_size(&self, key: &str) -> Result<u64> {
-        Ok(self.store.head(key, Priority::Demand).await.map_err(redact_store_error)?.size_bytes)
+    /// The metadata of an object that exists now, from the store.
+    pub async fn read_object_info(&self, key: &str) -> Result<ObjectInfo> {
+        self.store.head(key, Priority::Demand).await.map_err(redact_store_error)
     }
 
     /// Saves [`Self::get_object_size`] its request.

@@ -133,9 +133,8 @@ impl Caller {
             _ => cause,
         })?;
         let origin = user_agent.and_then(HandleOrigin::parse_user_agent);
-        let current_origin = HandleOrigin::new(services, &info, handle_id);
-        origin.as_ref().map_or(Ok(()), |origin| origin.check_history(&current_origin))?;
-        let handle_id = origin.unwrap_or(current_origin).handle_id;
+        origin.as_ref().map_or(Ok(()), |origin| origin.check_history(services, &info))?;
+        let handle_id = origin.map_or(handle_id, |origin| origin.handle_id);
         let handle = (permission >= Permission::Write)
             .then(|| services.committer.handles.get_handle(handle_id, table_id));
         let _request_guard =

@@ -1,21 +1,19 @@
 //! What a dataset handle was opened on. A client refreshes its credentials by the table's name, but
 //! keeps the `user_agent` that was issued first, so that option carries it.
 
-use pennon_core::{Result, TableId, TableInfo, ensure};
+use pennon_core::{Result, TableId, TableInfo, ensure, layout::has_default_location};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::api::Services;
 
 /// The magic and the format version.
-const USER_AGENT_PREFIX: &str = "pennon-handle-1/";
+const USER_AGENT_PREFIX: &str = "pennon-handle-2/";
 
 /// It is not signed, and grants nothing.
 #[derive(Serialize, Deserialize)]
 pub(super) struct HandleOrigin {
     pub handle_id: u64,
     table_id: TableId,
-    location_hash: u64,
     recovery_epoch: u64,
 }
 
@@ -24,7 +22,6 @@ impl HandleOrigin {
         Self {
             handle_id,
             table_id: info.id,
-            location_hash: xxh3_64(info.location.as_bytes()),
             recovery_epoch: services.cluster.catalog.get_recovery_epoch(),
         }
     }
@@ -38,15 +35,16 @@ impl HandleOrigin {
         postcard::from_bytes(&hex::decode(user_agent.strip_prefix(USER_AGENT_PREFIX)?).ok()?).ok()
     }
 
-    /// Fails if a version number at the handle's location may now mean other rows than it has read.
-    /// A Lance session reuses its S3 client for the next table of a name, which has another location.
-    pub fn check_history(&self, current: &Self) -> Result<()> {
+    /// Fails if a version number of `info` may now mean other rows than the handle has read.
+    ///
+    /// A Lance session reuses its S3 client for the next table of a name. Nothing then shows when that
+    /// table was opened, so it must be the only one that its location has had.
+    pub fn check_history(&self, services: &Services, info: &TableInfo) -> Result<()> {
         ensure!(
-            self.location_hash != current.location_hash
-                || (self.table_id == current.table_id
-                    && self.recovery_epoch >= current.recovery_epoch),
+            (self.table_id == info.id || has_default_location(info))
+                && self.recovery_epoch >= services.cluster.catalog.get_recovery_epoch(),
             PermissionDenied,
-            "the table was registered again, or its catalog was recovered, after this dataset was opened; open it again, in a new Lance session"
+            "the table was registered, or its catalog was recovered, after this dataset was opened; open it again, in a new Lance session"
         );
         Ok(())
     }

@@ -272,6 +272,7 @@ impl Client<'_> {
                     version == expected_version,
                     "an undrop gave version {version}, not {expected_version}"
                 );
+                self.update_next_fragment_id(table_index).await?;
                 count_event("lifecycle.undropped_tables");
             }
             Err(error) => ensure!(
@@ -281,6 +282,17 @@ impl Client<'_> {
                 table.name
             ),
         }
+        Ok(())
+    }
+
+    /// A restore of the catalog skips a random number of fragment ids, also in a dropped table.
+    async fn update_next_fragment_id(&mut self, table_index: usize) -> Result<()> {
+        let table = &self.model.tables[table_index];
+        let (table_id, version) = (table.id, table.get_head().version);
+        let state =
+            self.decide_request(|_| self.node.catalog.get_table_state(table_id, version)).await??;
+        let head = self.model.tables[table_index].versions.get_mut(&version);
+        head.context("the model has no head")?.state.next_fragment_id = state.next_fragment_id;
         Ok(())
     }
 
@@ -327,6 +339,9 @@ impl Client<'_> {
                 .iter()
                 .filter(|key| table.dropped_at_ms.is_some() || !head_keys.contains(key));
             self.model.disowned_keys.extend(replaced_keys.cloned());
+        }
+        for table_index in self.list_live_tables() {
+            self.update_next_fragment_id(table_index).await?;
         }
         count_event("lifecycle.restored_catalogs");
         Ok(())

@@ -1,0 +1,25 @@
+# A prepared transaction edited the commits that followed a restore
+
+**Found by:** a model testing the fix in `lance-handle-outlives-its-table.md`.
+
+**Symptom:** A Lance transaction was prepared at a version that a recovery lost, and committed through a new handle. It
+removed or replaced rows that were written after the recovery.
+
+**Cause:** A transaction holds no table id. Later commits reused its read version and its fragment ids.
+
+**Fix:** A restore, also that of a forced admission, skips a random number of fragment ids in each table, and writes
+`_pennon/last-restore`. An edit is refused if the store says that one of its new files is older than that object. The ids cover
+a delete of whole fragments, which names no file. The times cover an edit of a fragment that outlived the restore.
+
+Rejected: catalog time, which may be far ahead of the store's; a fixed number of ids, which a second restore of the same
+version would repeat; an empty version for the skip, which would change the restored version numbers.
+
+**Still open:** A transaction that names no new file and no lost fragment, such as a Project, is not recognized. Only skipped
+version numbers would show it, and versions are consecutive throughout Pennon and Lance. A file from the same second as the
+restore passes, and a lost renumbering or a lost overwrite by an old Lance client may have used other ids.
+
+**Tests:** The cases `prepared_delete_removes_later_fragment`, `prepared_column_edit_replaces_later_fragment` and
+`prepared_edit_reverts_write_after_restore`. `prepared_projection_drops_later_column` is an expected failure.
+
+**Cost:** An edit that was prepared on a version that survived is refused too. The restored version has a higher
+`max_fragment_id` as the head than in the archive. A node asks the store for the marker once for each registered or restored table.
