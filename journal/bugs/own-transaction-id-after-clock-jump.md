@@ -15,6 +15,10 @@ earlier clients have no mark. Both can only cause a refusal.
 
 **Tests.** That case, `own_transaction_id_lands_twice_after_clock_jump`, and `id_below_the_floor_is_admitted_unless_it_may_have_been_forgotten`.
 
+**Found by a model testing the fix.** A forced admission that restored the archive kept the survivor's admissions and renewals, so an id whose
+commit was archived landed again (`admitted_id_lands_twice_after_force_admit`). A restore now ends them. Still open: one random id in 32,768 has
+the mark, and is refused as before (`own_id_with_issue_mark_is_refused`). A longer mark would leave issued ids too few random bits.
+
 **Cost.** Issued ids have 58 random bits. While catalog time is ahead, an own id takes one more log entry, at most 8,192 are
 admitted in a lifetime, and such a write that omits columns conflicts with a backfill for the length of the offset.
 

@@ -1,5 +1,6 @@
 //! The tables of an earlier cluster's archive, and which of that cluster's objects are this one's.
 
+use pennon_core::stored_format::FormatVersion;
 use pennon_core::{
     ClusterMetadata, Result, TableId, TableInfo, TableName, TableState, Version, ensure,
     limits::MAX_NAME_BYTES,
@@ -137,6 +138,10 @@ impl CatalogState {
         }
         self.floors.transaction_ms = self.floors.transaction_ms.max(import.transaction_floor_ms);
         self.forgotten_ids = ForgottenIds::from_floor(self.floors.transaction_ms);
+        if self.log_format_version >= FormatVersion::V5 {
+            // A renewed id would stay current, although the outcome of its archived commit is unknown.
+            self.renewal_times_ms.clear();
+        }
         self.import_former_heads(import.former_heads.clone());
         for table in &import.deregistered_tables {
             self.import_deregistered_table(table.clone());
