@@ -16,5 +16,5 @@ In a shorter run side by side, the builds had 22 and 0.
 
 **Cost:** A shortage can hold keys for 2 s longer. Throughput did not improve: both builds took about 18 s for each update on that machine.
 
-**Open:** The order is still not strict. With no restart, one client's second update passed five first ones. The cause was not found; the
+**Open** (`write_passes_update_short_of_memory`): The order is still not strict. A small update passed 6 of 12 bulk ones that had started 2 s earlier. With no restart, one client's second update passed five first ones. The cause was not found; the
 node may have refused those before they joined the queues of their keys.
