@@ -34,6 +34,7 @@ mod stored_dictionary;
 mod stored_types;
 mod transaction;
 mod translate;
+mod utf8_stream;
 mod value_limit;
 
 pub use barrier::{BarrierScope, UncheckedEdit, build_barrier_commit};

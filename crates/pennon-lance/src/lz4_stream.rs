@@ -6,6 +6,10 @@ use pennon_core::{Result, ensure};
 const WINDOW_BYTES: usize = 64 << 10;
 const BUFFER_BYTES: usize = 4 * WINDOW_BYTES;
 const MIN_MATCH_BYTES: usize = 4;
+/// A block ends with this many literals or more.
+const MIN_LAST_LITERAL_BYTES: usize = 5;
+/// The last match of a block starts at least this far before the end of the output.
+const MIN_LAST_MATCH_DISTANCE: usize = 12;
 /// A length field of a token with this value continues in the following bytes.
 const EXTENDED_LENGTH: usize = 15;
 
@@ -27,6 +31,9 @@ pub(crate) struct Lz4Decoder {
     literal_bytes: usize,
     match_bytes: usize,
     distance: usize,
+    last_match_bytes: usize,
+    /// Since the last match.
+    trailing_literal_bytes: usize,
     /// The end of the output, of which the first `emitted_bytes` have been emitted.
     buffer: Vec<u8>,
     emitted_bytes: usize,
@@ -53,6 +60,7 @@ impl Lz4Decoder {
                     read_bytes = self.literal_bytes.min(input.len()).min(self.make_room(&mut emit));
                     self.buffer.extend_from_slice(&input[..read_bytes]);
                     self.literal_bytes -= read_bytes;
+                    self.trailing_literal_bytes += read_bytes;
                     if self.literal_bytes == 0 { Field::DistanceLow } else { Field::Literal }
                 }
                 Field::DistanceLow => {
@@ -77,6 +85,15 @@ impl Lz4Decoder {
         Ok(())
     }
 
+    /// Whether a block may end after the input so far.
+    pub fn is_complete(&self) -> bool {
+        matches!(self.field, Field::DistanceLow)
+            && (self.last_match_bytes == 0
+                || self.trailing_literal_bytes >= MIN_LAST_LITERAL_BYTES
+                    && self.last_match_bytes + self.trailing_literal_bytes
+                        >= MIN_LAST_MATCH_DISTANCE)
+    }
+
     fn copy_match(&mut self, emit: &mut impl FnMut(&[u8])) -> Result<Field> {
         let (mut distance, mut remaining_bytes) =
             (self.distance, self.match_bytes + MIN_MATCH_BYTES);
@@ -85,6 +102,7 @@ impl Lz4Decoder {
             Internal,
             "an LZ4 match has the invalid distance {distance}"
         );
+        (self.last_match_bytes, self.trailing_literal_bytes) = (remaining_bytes, 0);
         while remaining_bytes > 0 {
             let size_bytes = remaining_bytes.min(distance).min(self.make_room(emit));
             let start = self.buffer.len() - distance;
@@ -121,24 +139,25 @@ mod tests {
     use super::*;
 
     proptest! {
-        #![proptest_config(ProptestConfig::with_cases(64))]
+           #![proptest_config(ProptestConfig::with_cases(64))]
 
-        #[test]
-        fn block_decodes_in_chunks_of_any_size(
-            runs in vec((vec(any::<u8>(), 1..700), 1..600_usize), 0..20),
-            chunk_bytes in 1..3000_usize,
-        ) {
-            let data: Vec<_> = runs.iter().flat_map(|(run, count)| run.repeat(*count)).collect();
-            let (mut decoder, mut output) = (Lz4Decoder::default(), Vec::new());
-            for chunk in lz4_flex::block::compress(&data).chunks(chunk_bytes) {
-                decoder.decode_chunk(chunk, |part| output.extend_from_slice(part)).unwrap();
-            }
-            prop_assert!(output == data);
-        }
+           #[test]
+           fn block_decodes_in_chunks_of_any_size(
+               runs in vec((vec(any::<u8>(), 1..700), 1..600_usize), 0..20),
+               chunk_bytes in 1..3000_usize,
+           ) {
+               let data: Vec<_> = runs.iter().flat_map(|(run, count)| run.repeat(*count)).collect();
+               let (mut decoder, mut output) = (Lz4Decoder::default(), Vec::new());
+               for chunk in lz4_flex::block::compress(&data).chunks(chunk_bytes) {
+                   decoder.decode_chunk(chunk, |part| output.extend_from_slice(part)).unwrap();
+               }
+               prop_assert!(output == data);
+    prop_assert!(data.is_empty() || decoder.is_complete());
+           }
 
-        #[test]
-        fn corrupt_block_does_not_panic(block in vec(any::<u8>(), 0..200)) {
-            Lz4Decoder::default().decode_chunk(&block, |_| {}).ok();
-        }
-    }
+           #[test]
+           fn corrupt_block_does_not_panic(block in vec(any::<u8>(), 0..200)) {
+               Lz4Decoder::default().decode_chunk(&block, |_| {}).ok();
+           }
+       }
 }

@@ -3,10 +3,15 @@
 //! Lance reads the rows twice, with metadata that moves each dictionary to a range beyond the end of
 //! its file. The first time, each entry there is a marker with its own number, so the rows show which
 //! entries they use. The second time, those entries have their values, and the others are empty.
+//!
+//! Only a valid block with the current header is accepted. The caller leaves any other to Lance.
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
-use arrow::array::{Array, AsArray, RecordBatch, make_array};
+use arrow::{
+    array::{Array, AsArray, RecordBatch, make_array},
+    datatypes::DataType::{Binary, BinaryView, LargeBinary, LargeUtf8, Utf8, Utf8View},
+};
 use bytes::Bytes;
 use lance_encoding::decoder::{ColumnInfo, PageInfo};
 use lance_file::reader::{BufferDescriptor, CachedFileMetadata};
@@ -15,6 +20,7 @@ use pennon_core::{DataFile, Result, ensure};
 use crate::{
     FileSource, ValueLimit,
     stored_dictionary::{STREAM_BYTES, StoredDictionary},
+    utf8_stream::Utf8Validator,
 };
 
 /// A dictionary that takes less in its file is decoded whole.
@@ -74,32 +80,60 @@ impl Dictionary {
         block.into()
     }
 
-    /// The range of each entry of `numbers`, which are sorted, in the stored block.
-    async fn locate_entries(
-        &self,
-        source: &dyn FileSource,
-        file: &DataFile,
-        numbers: impl Iterator<Item = u64>,
-    ) -> Result<Vec<Range<u64>>> {
-        let (values_start, mut words) = (self.get_values_start() as u64, Vec::new());
-        let range = 0..values_start;
-        self.stored.append_ranges(source, file, std::slice::from_ref(&range), &mut words).await?;
-        let get_word = |index: u64| {
-            let bytes = words[index as usize * self.offset_bytes..][..self.offset_bytes].iter();
-            bytes.rev().fold(0, |word, byte| word << 8 | u64::from(*byte))
-        };
-        let offsets = (2..self.stored.entry_count + 3).map(get_word);
+    /// The stored block up to its values.
+    async fn read_offsets(&self, source: &dyn FileSource, file: &DataFile) -> Result<Vec<u8>> {
+        let (range, mut words) = (0..self.get_values_start() as u64, Vec::new());
+        let ranges = std::slice::from_ref(&range);
+        let block_bytes = self.stored.append_ranges(source, file, ranges, &mut words, None).await?;
+        let offsets = (0..=self.stored.entry_count).map(|index| self.get_offset(&words, index));
         ensure!(
             words.starts_with(&self.start_block(std::iter::empty(), 0)[..3 * self.offset_bytes])
                 && offsets.is_sorted()
-                && get_word(self.stored.entry_count + 2) < OFFSET_STEP / 2,
+                && self.get_offset(&words, self.stored.entry_count)
+                    <= block_bytes.min(OFFSET_STEP / 2),
             Internal,
-            "a dictionary of data file {} has an invalid header or invalid offsets",
+            "a dictionary of data file {} has an unknown header or invalid offsets",
             file.id
         );
-        let get_offset = |number: u64| values_start + get_word(number - self.numbers.start + 2);
-        Ok(numbers.map(|number| get_offset(number)..get_offset(number + 1)).collect())
+        Ok(words)
     }
+
+    /// Where the entry at `index` starts in the stored block, which starts with `words`.
+    fn get_offset(&self, words: &[u8], index: u64) -> u64 {
+        let bytes = words[(index as usize + 2) * self.offset_bytes..][..self.offset_bytes].iter();
+        let offset = bytes.rev().fold(0_u64, |word, byte| word << 8 | u64::from(*byte));
+        offset.saturating_add(self.get_values_start() as u64)
+    }
+
+    /// Appends the stored bytes at `ranges` to `block`. With `is_text`, all entries of a compressed
+    /// dictionary must be UTF-8: an invalid one may be the only evidence of corruption in others.
+    async fn append_values(
+        &self,
+        (source, file): (&dyn FileSource, &DataFile),
+        (words, is_text): (&[u8], bool),
+        ranges: &[Range<u64>],
+        block: &mut Vec<u8>,
+    ) -> Result<()> {
+        let boundary_count = if is_text { self.stored.entry_count + 1 } else { 0 };
+        let mut validator =
+            Utf8Validator::new((0..boundary_count).map(|index| self.get_offset(words, index)));
+        let mut inspect = |data: &[u8]| validator.validate_chunk(data);
+        self.stored.append_ranges(source, file, ranges, block, Some(&mut inspect)).await?;
+        ensure!(
+            validator.is_valid(),
+            Internal,
+            "a dictionary of data file {} has invalid UTF-8",
+            file.id
+        );
+        Ok(())
+    }
+}
+
+/// How the rows use one entry.
+#[derive(Default)]
+struct EntryUse {
+    count: u64,
+    is_text: bool,
 }
 
 /// The large dictionaries of the files of one fragment, for one read.
@@ -209,10 +243,16 @@ impl PartialDictionaries {
             if numbers.is_empty() {
                 continue;
             }
-            let ranges = dictionary.locate_entries(source, file, numbers.iter().copied()).await?;
+            let words = dictionary.read_offsets(source, file).await?;
+            let get_offset =
+                |number: u64| dictionary.get_offset(&words, number - dictionary.numbers.start);
+            let ranges: Vec<_> =
+                numbers.iter().map(|it| get_offset(*it)..get_offset(it + 1)).collect();
+            let is_text = entries.clone().any(|(_, entry_use)| entry_use.is_text);
             let sizes: Vec<_> = ranges.iter().map(|range| range.end - range.start).collect();
-            for (size_bytes, (_, use_count)) in sizes.iter().zip(entries) {
-                total_bytes = total_bytes.saturating_add(size_bytes.saturating_mul(*use_count));
+            for (size_bytes, (_, entry_use)) in sizes.iter().zip(entries) {
+                total_bytes =
+                    total_bytes.saturating_add(size_bytes.saturating_mul(entry_use.count));
             }
             ensure!(
                 sizes.iter().all(|size_bytes| *size_bytes <= u64::from(u32::MAX)),
@@ -225,7 +265,9 @@ impl PartialDictionaries {
             let value_bytes = sizes.iter().sum::<u64>() as usize;
             let mut block =
                 dictionary.start_block(dictionary.numbers.clone().map(get_size), value_bytes);
-            dictionary.stored.append_ranges(source, file, &ranges, &mut block).await?;
+            dictionary
+                .append_values((source, file), (&words, is_text), &ranges, &mut block)
+                .await?;
             dictionary.block = Some(block.into());
         }
         Ok(self)
@@ -233,13 +275,15 @@ impl PartialDictionaries {
 }
 
 /// Counts the uses of each marker in `array`, at any depth.
-fn count_markers(array: &dyn Array, use_counts: &mut BTreeMap<u64, u64>) {
+fn count_markers(array: &dyn Array, use_counts: &mut BTreeMap<u64, EntryUse>) {
     let mut count_value = |array: &dyn Array, index: usize| {
         if let Some([MARKER_PREFIX, digits @ ..]) = get_bytes(array, index)
             && digits.len() == MARKER_DIGIT_COUNT
         {
             let number = digits.iter().fold(0, |number, digit| number << 7 | u64::from(*digit));
-            *use_counts.entry(number).or_default() += 1;
+            let entry_use = use_counts.entry(number).or_default();
+            entry_use.count += 1;
+            entry_use.is_text |= matches!(array.data_type(), Utf8 | LargeUtf8 | Utf8View);
         }
     };
     if let Some(dictionary) = array.as_any_dictionary_opt() {
@@ -264,7 +308,6 @@ fn count_markers(array: &dyn Array, use_counts: &mut BTreeMap<u64, u64>) {
 
 /// `None` unless `array` has strings or binary values.
 fn get_bytes(array: &dyn Array, index: usize) -> Option<&[u8]> {
-    use arrow::datatypes::DataType::*;
     Some(match array.data_type() {
         Utf8 => array.as_string::<i32>().value(index).as_bytes(),
         LargeUtf8 => array.as_string::<i64>().value(index).as_bytes(),

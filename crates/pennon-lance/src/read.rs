@@ -14,7 +14,7 @@ use lance_file::{reader::CachedFileMetadata, version::ConcreteFileVersion};
 use lance_io::scheduler::{ScanScheduler, SchedulerConfig};
 use lance_table::format::DataFile as LanceDataFile;
 use lance_table_runtime::{FileFragment, FragReadConfig, FragmentReader};
-use pennon_core::{Fragment, Result, ensure, error};
+use pennon_core::{ErrorKind, Fragment, Result, ensure, error};
 use pennon_rows::{count_rows_within, measure_rows};
 
 use crate::{
@@ -246,7 +246,8 @@ async fn read_with<F: Future<Output = lance_core::Result<Vec<RecordBatch>>>>(
         let result = read.read_stored_batches(store, None, &read_rows).await;
         let batches = match (result, read.source.get_value_limit(), dictionaries.get()) {
             (Err(_), Some(limit), Some(dictionaries)) if limit.has_oversized_dictionaries() => {
-                Box::pin(read.read_with_partial_dictionaries(dictionaries, limit, &read_rows)).await
+                Box::pin(read.read_with_oversized_dictionaries(dictionaries, limit, &read_rows))
+                    .await
             }
             (result, ..) => result,
         };
@@ -335,6 +336,31 @@ impl LanceRead<'_> {
         store.run_operation(self.schema, self.fragment.physical_row_count, operation).await
     }
 
+    fn create_store(&self) -> FragmentStore {
+        let mut store = FragmentStore::new(&self.fragment.files, self.source.clone());
+        store.batch_row_count = self.batch_row_count;
+        store
+    }
+
+    /// If `dictionaries` cannot be read partially, Lance decodes them whole. So Lance alone decides
+    /// whether a file is corrupt or has another layout.
+    async fn read_with_oversized_dictionaries<
+        F: Future<Output = lance_core::Result<Vec<RecordBatch>>>,
+    >(
+        &self,
+        dictionaries: &[Vec<StoredDictionary>],
+        limit: &ValueLimit,
+        read_rows: &impl Fn(FragmentReader) -> F,
+    ) -> Result<Vec<RecordBatch>> {
+        match self.read_with_partial_dictionaries(dictionaries, limit, read_rows).await {
+            Err(error) if error.kind == ErrorKind::Internal && !error.is_from_store => {
+                limit.require_whole_dictionaries();
+                self.read_stored_batches(self.create_store(), None, read_rows).await
+            }
+            result => result,
+        }
+    }
+
     /// As [`Self::read_stored_batches`], with only the entries of `dictionaries` that the rows use.
     async fn read_with_partial_dictionaries<
         F: Future<Output = lance_core::Result<Vec<RecordBatch>>>,
@@ -345,9 +371,7 @@ impl LanceRead<'_> {
         read_rows: &impl Fn(FragmentReader) -> F,
     ) -> Result<Vec<RecordBatch>> {
         let read_batches = |dictionaries| {
-            let mut store = FragmentStore::new(&self.fragment.files, self.source.clone());
-            store.batch_row_count = self.batch_row_count;
-            self.read_stored_batches(store, Some(Arc::new(dictionaries)), read_rows)
+            self.read_stored_batches(self.create_store(), Some(Arc::new(dictionaries)), read_rows)
         };
         let dictionaries = PartialDictionaries::new(dictionaries);
         limit.check_dictionary(dictionaries.estimate_overhead_bytes(), &0.into(), false)?;

@@ -11,6 +11,7 @@ use lance_encoding::{
     },
 };
 use pennon_core::{DataFile, Result, ensure};
+use zstd::stream::raw::{Decoder, Operation};
 
 use crate::{FileSource, error::Context, lz4_stream::Lz4Decoder};
 
@@ -19,6 +20,9 @@ const CHUNK_BYTES: u64 = 2 << 20;
 const CHUNK_CONCURRENCY: usize = 4;
 /// The memory of [`StoredDictionary::append_ranges`], beside its output.
 pub(crate) const STREAM_BYTES: usize = CHUNK_BYTES as usize * CHUNK_CONCURRENCY;
+
+/// Receives all decompressed bytes, in order.
+type Inspector<'a> = dyn FnMut(&[u8]) + Send + 'a;
 
 /// A compressed dictionary starts with its decoded size.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -80,9 +84,16 @@ impl StoredDictionary {
 
     /// The bytes that decompression allocates. `data` starts with the stored dictionary.
     pub fn parse_decompressed_bytes(&self, data: &[u8]) -> usize {
+        u32::try_from(self.parse_prefix(data)).unwrap_or(0) as usize
+    }
+
+    fn parse_prefix(&self, data: &[u8]) -> u64 {
         let prefix = data.get(..self.codec.get_prefix_bytes()).unwrap_or_default();
-        let size_bytes = prefix.iter().rev().fold(0, |size, byte| size << 8 | u64::from(*byte));
-        u32::try_from(size_bytes).unwrap_or(0) as usize
+        prefix.iter().rev().fold(0, |size, byte| size << 8 | u64::from(*byte))
+    }
+
+    fn is_compressed(&self) -> bool {
+        self.codec != Codec::Uncompressed
     }
 
     /// The size of an offset, if the entries are strings or binary values.
@@ -112,13 +123,18 @@ impl StoredDictionary {
     }
 
     /// Appends the decompressed bytes at `ranges`, which are sorted and disjoint, to `output`.
+    /// Returns the decompressed size that the file declares.
+    ///
+    /// Corruption anywhere in a compressed block can change those bytes. With `inspect`, such a block
+    /// is decoded to its end, passed to `inspect` and validated. Without it, the bytes are unvalidated.
     pub async fn append_ranges(
         &self,
         source: &dyn FileSource,
         file: &DataFile,
         ranges: &[Range<u64>],
         output: &mut Vec<u8>,
-    ) -> Result<()> {
+        mut inspect: Option<&mut Inspector<'_>>,
+    ) -> Result<u64> {
         ensure!(
             self.range.end <= file.size_bytes,
             Internal,
@@ -126,11 +142,11 @@ impl StoredDictionary {
             self.range,
             file.id
         );
-        let start = self.range.start + self.codec.get_prefix_bytes() as u64;
+        let start = self.range.start;
         // Only an uncompressed dictionary can skip chunks.
         let is_required = |offset: &u64| {
             let range = ranges.get(ranges.partition_point(|range| range.end <= offset - start));
-            self.codec != Codec::Uncompressed
+            self.is_compressed()
                 || range.is_some_and(|range| range.start < offset - start + CHUNK_BYTES)
         };
         let offsets: Vec<_> =
@@ -142,18 +158,31 @@ impl StoredDictionary {
         let mut chunks = stream::iter(offsets).map(read_chunk).buffered(CHUNK_CONCURRENCY);
         let mut filter = RangeFilter { ranges, offset: 0, output };
         filter.copy_ranges(&[]);
-        let (mut lz4, mut zstd) = (Lz4Decoder::default(), None);
-        while !filter.ranges.is_empty()
+        let (mut lz4, mut zstd) = (Lz4Decoder::default(), ZstdDecoder::default());
+        let is_validated = self.is_compressed() && inspect.is_some();
+        let mut declared_bytes = self.get_stored_bytes();
+        while (is_validated || !filter.ranges.is_empty())
             && let Some((offset, chunk)) = chunks.try_next().await?
         {
-            match self.codec {
-                Codec::Uncompressed => {
-                    filter.offset = offset;
-                    filter.copy_ranges(&chunk);
+            let mut input = &chunk[..];
+            if !self.is_compressed() {
+                filter.offset = offset;
+            } else if offset == 0 {
+                declared_bytes = self.parse_prefix(input);
+                input = input.get(self.codec.get_prefix_bytes()..).unwrap_or_default();
+            }
+            let mut emit = |data: &[u8]| {
+                filter.copy_ranges(data);
+                if is_validated && let Some(inspect) = &mut inspect {
+                    inspect(data);
                 }
-                Codec::Lz4 => lz4.decode_chunk(&chunk, |data| filter.copy_ranges(data))?,
-                Codec::Zstd => decode_zstd_chunk(&mut zstd, &chunk, &mut filter)
-                    .or_internal("cannot decompress a dictionary")?,
+            };
+            match self.codec {
+                Codec::Uncompressed => emit(input),
+                Codec::Lz4 => lz4.decode_chunk(input, emit)?,
+                Codec::Zstd => {
+                    zstd.decode_chunk(input, emit).or_internal("cannot decompress a dictionary")?
+                }
             }
         }
         ensure!(
@@ -163,31 +192,49 @@ impl StoredDictionary {
             file.id,
             filter.ranges[0].end
         );
-        Ok(())
+        let is_complete =
+            if self.codec == Codec::Lz4 { lz4.is_complete() } else { zstd.is_complete };
+        ensure!(
+            !is_validated || is_complete && filter.offset == declared_bytes,
+            Internal,
+            "a dictionary of data file {} is truncated, or its {} bytes are not the declared {declared_bytes}",
+            file.id,
+            filter.offset
+        );
+        Ok(declared_bytes)
     }
 }
 
-/// `decoder` is `None` before the first chunk.
-fn decode_zstd_chunk(
-    decoder: &mut Option<zstd::stream::raw::Decoder<'static>>,
-    chunk: &[u8],
-    filter: &mut RangeFilter,
-) -> std::io::Result<()> {
-    use zstd::stream::raw::{Decoder, Operation};
-    let decoder = match decoder {
-        Some(decoder) => decoder,
-        None => decoder.insert(Decoder::new()?),
-    };
-    let (mut input, mut buffer) = (chunk, vec![0; 128 << 10]);
-    while !filter.ranges.is_empty() {
-        let status = decoder.run_on_buffers(input, &mut buffer)?;
-        if status.bytes_read + status.bytes_written == 0 {
-            break;
+#[derive(Default)]
+struct ZstdDecoder {
+    /// `None` before the first chunk.
+    decoder: Option<Decoder<'static>>,
+    /// Whether the input so far ends with a whole frame.
+    is_complete: bool,
+}
+
+impl ZstdDecoder {
+    fn decode_chunk(
+        &mut self,
+        mut input: &[u8],
+        mut emit: impl FnMut(&[u8]),
+    ) -> std::io::Result<()> {
+        let decoder = match &mut self.decoder {
+            Some(decoder) => decoder,
+            decoder => decoder.insert(Decoder::new()?),
+        };
+        let mut buffer = vec![0; 128 << 10];
+        while !(self.is_complete && input.is_empty()) {
+            let status = decoder.run_on_buffers(input, &mut buffer)?;
+            self.is_complete = status.remaining == 0;
+            if status.bytes_read + status.bytes_written == 0 {
+                break;
+            }
+            emit(&buffer[..status.bytes_written]);
+            input = &input[status.bytes_read..];
         }
-        filter.copy_ranges(&buffer[..status.bytes_written]);
-        input = &input[status.bytes_read..];
+        Ok(())
     }
-    Ok(())
 }
 
 /// Keeps some ranges of a stream.

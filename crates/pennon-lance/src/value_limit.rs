@@ -33,7 +33,9 @@ pub struct ValueLimit {
     /// Covers the dictionaries for which a read was stopped.
     dictionary_bytes: AtomicUsize,
     max_whole_dictionary_bytes: usize,
-    has_oversized_dictionaries: AtomicBool,
+    /// Covers the dictionaries beyond `max_whole_dictionary_bytes` for which a read was stopped.
+    oversized_dictionary_bytes: AtomicUsize,
+    requires_whole_dictionaries: AtomicBool,
 }
 
 impl ValueLimit {
@@ -81,7 +83,13 @@ impl ValueLimit {
 
     /// Whether a read has met dictionaries that it must not decode whole.
     pub(crate) fn has_oversized_dictionaries(&self) -> bool {
-        self.has_oversized_dictionaries.load(Relaxed)
+        self.oversized_dictionary_bytes.load(Relaxed) > 0
+            && !self.requires_whole_dictionaries.load(Relaxed)
+    }
+
+    /// From now on, dictionaries of any size are decoded whole.
+    pub(crate) fn require_whole_dictionaries(&self) {
+        self.requires_whole_dictionaries.store(true, Relaxed);
     }
 
     /// Checks `size_bytes` more for dictionaries. `total_bytes` sums those of one read. With
@@ -98,7 +106,7 @@ impl ValueLimit {
             return Ok(());
         }
         if may_read_partially && sum_bytes > self.max_whole_dictionary_bytes {
-            self.has_oversized_dictionaries.store(true, Relaxed);
+            self.oversized_dictionary_bytes.fetch_max(sum_bytes.next_power_of_two(), Relaxed);
         } else {
             self.dictionary_bytes.fetch_max(sum_bytes.next_power_of_two(), Relaxed);
         }
@@ -120,7 +128,11 @@ impl ValueLimit {
     }
 
     fn get_required_bytes(&self) -> usize {
-        self.value_bytes.load(Relaxed).max(self.dictionary_bytes.load(Relaxed))
+        let size_bytes = self.value_bytes.load(Relaxed).max(self.dictionary_bytes.load(Relaxed));
+        match self.requires_whole_dictionaries.load(Relaxed) {
+            true => size_bytes.max(self.oversized_dictionary_bytes.load(Relaxed)),
+            false => size_bytes,
+        }
     }
 }
 
@@ -152,7 +164,8 @@ impl LimitedSource {
             value_bytes: 1.into(),
             dictionary_bytes: 1.into(),
             max_whole_dictionary_bytes,
-            has_oversized_dictionaries: false.into(),
+            oversized_dictionary_bytes: 0.into(),
+            requires_whole_dictionaries: false.into(),
         };
         Arc::new(Self { source, limit })
     }

@@ -102,9 +102,12 @@ impl PageStore {
                 let max_bytes = extent.get_max_bytes().min(4 * Extent::TARGET_BYTES);
                 let file_bytes = offsets.len() * super::estimate_row_bytes(fragment);
                 let size_bytes = 2 * max_bytes.max(file_bytes);
-                let _memory =
-                    self.reserve_load(MemoryClass::Load, size_bytes, Priority::Prefetch).await?;
-                let batch = read_fragment_prefix(lance, fragment, offsets, None, max_bytes, reader);
+                let pool @ (class, priority) = (MemoryClass::Load, Priority::Prefetch);
+                let mut memory = self.reserve_load(class, size_bytes, priority).await?;
+                let read = |files| {
+                    read_fragment_prefix(lance, fragment, offsets.clone(), None, max_bytes, files)
+                };
+                let batch = self.read_within_memory(reader, &mut memory, pool, read);
                 let rows = codec.encode_batch(&batch.await?)?;
                 // An extent that must be split is left to its first read.
                 if rows.get_row_count() == extent.offsets.len() {

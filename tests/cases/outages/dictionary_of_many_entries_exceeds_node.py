@@ -1,0 +1,35 @@
+# expected-failure: strict
+"""A Lance client stores a dictionary of 12 million short strings. A cold take of one row exceeds the
+budget of a node of 128 MiB, because the node holds a marker and offsets for every entry. With
+--control the dictionary has as many bytes in 12,000 entries.
+"""
+
+import os
+
+import lance
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+from support.harness import IS_CONTROL, SMALL_CLUSTER, Cluster, PeakRss, empty_caches, finish
+from support.lance_clients import Bucket, build_table_options
+
+MEMORY_MIB = 128
+ENTRY_COUNT, ENTRY_BYTES = (12_000, 12_000) if IS_CONTROL else (12_000_000, 12)
+
+texts = pc.utf8_lpad(pa.array(np.arange(ENTRY_COUNT)).cast(pa.string()), ENTRY_BYTES, "0")
+keys = pa.array(np.random.default_rng(0).integers(0, ENTRY_COUNT, 100_000), pa.int32())
+rows = pa.table({"text": pa.DictionaryArray.from_arrays(keys, texts)})
+with Cluster(*SMALL_CLUSTER, "--memory-bytes", f"{MEMORY_MIB}MiB") as cluster:
+    options = Bucket(cluster).options
+    os.environ.update({name.upper(): value for name, value in options.items()})
+    os.environ["AWS_ENDPOINT_URL"] = options["aws_endpoint"]
+    lance.write_dataset(rows, enable_stable_row_ids=True, **build_table_options(cluster))
+    empty_caches(cluster)
+    with PeakRss(cluster.caches, 4000) as peak:
+        value = cluster.connect().open_table("t").take([7])["text"][0].as_py()
+is_equal = value == rows["text"][7].as_py()
+finish(
+    peak.mib <= 1.1 * MEMORY_MIB and is_equal,
+    f"the value, and about {MEMORY_MIB} MiB at most",
+    f"is_equal={is_equal}, {peak.mib} MiB",
+)
