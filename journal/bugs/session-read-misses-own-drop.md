@@ -13,9 +13,9 @@ A drop or an error has no version field, so the client recorded nothing, and a l
 
 ## Fix
 
-The client counts the replies that may show such a state: a drop or replacement of a table or namespace, a definite error, and
-a list of tables. After one, the next latest read of every table is linearizable. A count for each table would miss
-the replies that do not name an id.
+The client counts the replies that may show such a state: a drop or replacement of a table or namespace, or a definite
+error. After one, the next latest read of every table is linearizable. A count for each table would miss
+the replies that do not name an id. A list of tables does the same for each table that it lacks.
 
 ## Test
 

@@ -150,7 +150,14 @@ impl Client {
     pub async fn list_tables(&self, namespace: NamespacePath) -> Result<Vec<TableSummary>> {
         let tables: Vec<TableSummary> = self.query(AdminRequest::ListTables(namespace)).await?;
         tables.iter().for_each(|table| self.record_tags(&table.info));
-        self.router.require_linearizable_reads();
+        // A table that the list lacks may have been dropped.
+        let mut entries = self.router.find_table_entries(None);
+        for table in &tables {
+            entries.remove(&table.info.id);
+        }
+        for entry in entries.into_values() {
+            Table { client: self.clone(), entry }.require_linearizable_read();
+        }
         Ok(tables)
     }
 
