@@ -75,8 +75,11 @@ def test_staged_commit_of_a_deleted_file_is_refused(tmp_path: Path, directory: s
 
 
 def test_restore_of_an_expired_version_is_refused_although_the_node_holds_it(
-    table: RemoteTable,
+    private_cluster: Cluster,
 ) -> None:
+    """Version 1 stays until the next export, which other tables of a shared cluster would delay."""
+    table = RemoteTable(private_cluster.api, "t")
+
     def list_versions() -> list[int]:
         return [entry["version"] for entry in table.post("version/list")["versions"]]
 

@@ -144,8 +144,10 @@ def test_versions_lists_every_version_across_pages(table: RemoteTable) -> None:
 
 
 def test_tagged_version_stays_readable_after_its_deletions_version_expires(
-    table: RemoteTable,
+    private_cluster: Cluster,
 ) -> None:
+    """Version 1 stays until the next export, which other tables of a shared cluster would delay."""
+    table = RemoteTable(private_cluster.api, "t")
     table.create(make_rows(range(100)), primary_key="id", retention_s=1)
     delete_version = table.delete(keys=[3])
     tagged_version = table.insert(make_rows([100]))
