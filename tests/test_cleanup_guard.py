@@ -118,6 +118,24 @@ def test_late_placeholder_of_a_deregistered_table_is_deleted(tmp_path):
         wait_until(lambda: not plain_table.list_objects("_versions/"), "cleanup deletes it")
 
 
+def test_late_placeholder_below_the_head_of_a_deregistered_table_is_deleted(tmp_path):
+    settings = [*CLEANUP_SETTINGS, "--catalog-set=transaction_lifetime_s=15"]
+    with start_proxied_cluster(tmp_path, *settings) as (cluster, proxy):
+        proxy.is_delayed = lambda method, target: method == "PUT" and b".manifest" in target
+        table = RemoteTable(cluster.api, "t")
+        table.write_lance(make_rows([1]), "create")
+        table.write_lance(make_rows([2]), "append")
+        plain_table = find_plain_table(cluster, table)
+        table.post("deregister")
+        manifest_keys = set(plain_table.list_objects("_versions/"))
+        assert proxy.send_delayed()[0] == 200
+        wait_until(
+            lambda: set(plain_table.list_objects("_versions/")) == manifest_keys,
+            "cleanup deletes the placeholder",
+        )
+        check_table_is_plain(plain_table, {})
+
+
 def test_direct_commit_to_an_unfenced_declared_table_is_reported_as_a_fork(tmp_path):
     with start_cluster(tmp_path, "--cache-nodes=1", *EXPORT_OFTEN) as cluster:
         table = RemoteTable(cluster.api, "t")

@@ -151,14 +151,14 @@ impl Cleaner<'_> {
         self.delete_cleanup_guards(table_id, &removed.location).await?;
         let (store, head) = (&self.leader.context.store, removed.table.history.get_head());
         let manifests = list_manifests(store, &removed.location, Priority::Maintenance).await?;
-        if let Some((_, object)) =
-            manifests.iter().find(|(version, _)| *version == Some(head.version))
-        {
+        let find_manifest = |version| manifests.iter().find(|(it, _)| *it == Some(version));
+        if let Some((_, object)) = find_manifest(head.version) {
             let unfence = |file: Option<Bytes>| remove_fence(&file?, head.timestamp_ms);
             store.update_object(&object.key, Priority::Maintenance, unfence).await?;
         }
-        // A declared table has only the placeholder of version 1, which has no timestamp.
-        if let (Version(0), [(Some(Version::FIRST), object)]) = (head.version, &manifests[..]) {
+        // The placeholder of a declared table has no timestamp. Its PUT may also have arrived after
+        // the deregistration deleted the export of version 1.
+        if let Some((_, object)) = find_manifest(Version::FIRST) {
             let is_placeholder =
                 |file: &Bytes| has_fence(file) && read_timestamp_ms(file).is_none();
             store.delete_if_matching(&object.key, Priority::Maintenance, is_placeholder).await?;
