@@ -15,7 +15,8 @@ The first version counted epochs from 0, which a restore repeated while the ids 
 (`restore_repeats_name_epoch`). The numbers now start at a hash of the table id, which a restore replaces.
 
 A file of equal size also kept its ETag in the gateway, so a client's cache could stay valid. The ETag of a client's
-file now includes the epoch. A client that caches by the path alone cannot be helped.
+file now includes the epoch. A client that caches by the path alone cannot be helped: a pylance session that had read
+the deleted file returned its rows again, while a new session on the same node did not.
 
 | Option | Why not |
 |---|---|
@@ -23,8 +24,7 @@ file now includes the epoch. A client that caches by the path alone cannot be he
 | A tombstone in the store | Two requests and one permanent object for each file of every Lance client |
 | The current epoch in the keys of rows too | Fetches would miss at each new epoch |
 
-**Limit.** A node takes the epoch from its feed. Old pages need a node that has missed two epochs in a row, the
-first of them after the deletion, and that serves or commits the new file. That was not reproduced.
+A node takes the epoch from its feed, so a commit can have [a stale one](commit-spans-two-name-epochs.md).
 
 **Tests.** The case `reused_generated_name_reads_old_file`, and `forgotten_name_is_cached_under_another_epoch`.
 

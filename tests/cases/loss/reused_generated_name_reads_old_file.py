@@ -1,11 +1,13 @@
 """Cleanup deletes a cached file with a name that Lance generated. 25 minutes later, by the voters'
 clocks, it deletes 33,000 orphans with such names. A client then commits other rows under the first
 name, and a scan and a take return the old rows. The gateway also gives both files one ETag.
+A first attempt of that commit is staged before the orphans, and creates its version after them.
 With --control there are no orphans, and the commit is refused.
 """
 
 import secrets
 import tempfile
+import threading
 import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
@@ -25,6 +27,7 @@ from support.harness import (
     wait_until,
 )
 from support.lance_clients import Bucket, build_table_options, connect_gateway, open_dataset
+from support.tcp_proxies import TcpProxy
 
 ORPHAN_COUNT = 0 if IS_CONTROL else 33_000
 # The voters' clocks start this far behind the store's, which allows 900 s, and end this far ahead.
@@ -56,6 +59,41 @@ def has_time_advanced():
     response = cluster.post("/v1/transaction-id", {})
     time_ms = uuid.UUID(response.json()["transaction_id"]).int >> 80 if response.ok else 0
     return time_ms / 1000 > time.time() + OFFSET_S - 60
+
+
+def stage_commit():
+    """Starts the commit, and holds its `version/create`. Returns the function that finishes it."""
+    staged_event, released_event = threading.Event(), threading.Event()
+
+    def hold_creation(data):
+        if b"/version/create" in data:
+            staged_event.set()
+            released_event.wait()
+
+    def commit_until_staged():
+        """Cleanup can take the file for an orphan before that."""
+        wait_until(lambda: commit_file(dataset) or staged_event.is_set(), 60)
+
+    proxy = TcpProxy(cluster.url)
+    proxy.before_request = hold_creation
+    dataset = lance.dataset(**build_table_options(cluster, url=f"http://{proxy.address}"))
+    thread = threading.Thread(target=commit_until_staged, daemon=True)
+    thread.start()
+    assert staged_event.wait(60), "the commit was not staged"
+    # With the default `orphan_age_s`, cleanup would not take the file for an orphan.
+    bucket.client.delete_object(Bucket=bucket.name, Key=prefix + fragment.data_files()[0].path)
+
+    def finish_commit():
+        released_event.set()
+        thread.join(120)
+
+    return finish_commit
+
+
+def commit_file(dataset):
+    session.upload_file(new_path, fragment.data_files()[0].path)
+    append = lance.LanceOperation.Append([fragment.metadata])
+    print(attempt(lambda: lance.LanceDataset.commit(dataset, append, dataset.version))[0])
 
 
 def wait_for_deletions():
@@ -93,14 +131,14 @@ with (
     new_path = f"{directory}/t/data/{new_fragment.data_files()[0].path}"
     session = LanceFileSession(bucket.format_uri(prefix), storage_options=bucket.options)
     orphan_names = [f"{index:024b}{secrets.token_hex(13)}.lance" for index in range(ORPHAN_COUNT)]
+    finish_staged_commit = stage_commit()
     with ThreadPoolExecutor(8) as executor:
         list(executor.map(lambda name: session.upload_file(new_path, name), orphan_names))
     wait_for_deletions()
+    finish_staged_commit()
 
     def commit_reused_name():
-        session.upload_file(new_path, fragment.data_files()[0].path)
-        dataset, append = open_dataset(cluster), lance.LanceOperation.Append([fragment.metadata])
-        attempt(lambda: lance.LanceDataset.commit(dataset, append, dataset.version))
+        commit_file(open_dataset(cluster))
         return open_dataset(cluster).count_rows() == 2
 
     expected_ids = [0, 2] if wait_until(commit_reused_name, 30) else [0]

@@ -9,10 +9,13 @@ use std::{cell::LazyCell, collections::BTreeSet, sync::Arc};
 
 use imbl::OrdSet;
 use pennon_core::{
-    Change, NameEpoch, Result, TableId, TableState, ensure,
+    Change, Delta, FileLocation, FragmentState, NameEpoch, Operation, Result, TableId, TableState,
+    ensure,
+    layout::get_file_name_epoch,
     stored_format::{FormatVersion, added_in_version_4, added_in_version_5},
 };
 use pennon_proto::catalog::MetadataChange;
+use prost::Message;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -63,11 +66,8 @@ impl DeletedNames {
         }
     }
 
-    /// The numbers start at a hash of `table_id`. A restore gives the table a new id and epoch 0, and
-    /// must not repeat a number that the ids of its files hold.
     fn advance_epoch(&mut self, table_id: TableId) {
-        let start = xxh3_64(&table_id.0.to_le_bytes()) / 2;
-        let number = self.epoch.map_or(start, |epoch| epoch.number) + 1;
+        let number = self.epoch.map_or(compute_epoch_start(table_id), |epoch| epoch.number) + 1;
         self.epoch = Some(NameEpoch { number, applies_to_indexes: self.is_full() });
     }
 
@@ -94,6 +94,29 @@ impl DeletedNames {
                 "cannot verify that the name {path} is unused: cleanup has deleted {MAX_NAME_COUNT} client-named files of the table; let Lance name the file, or include a random UUID in the name"
             );
         }
+        Ok(())
+    }
+
+    /// A node gives a new data file the epoch that it knows at the translation of the commit. Two epochs
+    /// later, a deleted file of that name and epoch may be forgotten, and would have the same id.
+    pub(super) fn check_added_epochs(&self, head: &TableState, delta: &Delta) -> Result<()> {
+        let Some(NameEpoch { number, .. }) = self.epoch else { return Ok(()) };
+        let is_first_epoch = number - 1 == compute_epoch_start(head.table_id);
+        let valid_numbers = [number, if is_first_epoch { 0 } else { number - 1 }];
+        let has_stale_file = |FragmentState { fragment, .. }: &FragmentState| {
+            let head_files = head.fragments.get(&fragment.id).map(|it| &it.fragment.files[..]);
+            fragment.files.iter().any(|file| {
+                matches!(file.location, FileLocation::External { .. })
+                    && !valid_numbers.contains(&get_file_name_epoch(file))
+                    && head_files.unwrap_or_default().iter().all(|it| it.id != file.id)
+            })
+        };
+        ensure!(
+            !delta.change.added_fragments.iter().any(has_stale_file)
+                || adds_committed_files(&delta.operation),
+            Expired,
+            "cleanup has deleted over {RANDOM_NAME_COUNT} files of the table during the commit, so its file names cannot be verified as unused; repeat the commit"
+        );
         Ok(())
     }
 
@@ -125,6 +148,29 @@ impl CatalogState {
                 self.publish_name_epoch(table_id);
             }
         }
+    }
+}
+
+/// The numbers start at a hash of `table_id`. A restore gives the table a new id and epoch 0, and
+/// must not repeat a number that the ids of its files hold.
+fn compute_epoch_start(table_id: TableId) -> u64 {
+    xxh3_64(&table_id.0.to_le_bytes()) / 2
+}
+
+/// The field of Lance's `Transaction` message that marks a restore.
+#[derive(Message)]
+struct LanceTransaction {
+    #[prost(message, optional, tag = "106")]
+    restore: Option<()>,
+}
+
+/// Whether the added files are those of an earlier version, and keep their ids.
+fn adds_committed_files(operation: &Operation) -> bool {
+    match operation {
+        Operation::Lance { transaction, .. } => {
+            LanceTransaction::decode(&transaction[..]).is_ok_and(|it| it.restore.is_some())
+        }
+        operation => matches!(operation, Operation::Renumbering(_)),
     }
 }
 

@@ -94,6 +94,7 @@ impl CatalogState {
     pub(super) fn check_deletion_marks(&self, table: &TableRecord, delta: &Delta) -> Result<()> {
         let change = &delta.change;
         table.garbage.deleted_names.check_added_names(table.history.get_head(), change)?;
+        table.garbage.deleted_names.check_added_epochs(table.history.get_head(), delta)?;
         ensure!(
             !(change.added_fragments.iter().any(has_unknown_deletion_file)
                 && table.garbage.marks.has_deletion_file()),
@@ -134,7 +135,7 @@ mod tests {
     use bytes::Bytes;
     use pennon_core::{
         Change, DataFile, Deletions, ErrorKind, FileId, FileLocation, Fragment, FragmentId,
-        FragmentState, SharedObjectId, TableName, TransactionId,
+        FragmentState, SharedObjectId, TableName, TransactionId, layout::FileNamer,
     };
 
     use super::*;
@@ -162,22 +163,18 @@ mod tests {
         table_id: TableId,
         location: FileLocation,
     ) -> Result<()> {
-        commit_fragment(state, table_id, location, None)
+        commit_fragment(state, table_id, (FileId::default(), location), None, &[])
     }
 
     fn commit_fragment(
         state: &mut CatalogState,
         table_id: TableId,
-        location: FileLocation,
+        (id, location): (FileId, FileLocation),
         deletions: Option<Arc<Deletions>>,
+        transaction: &'static [u8],
     ) -> Result<()> {
         let head = state.tables[&table_id].history.get_head();
-        let file = DataFile {
-            id: FileId::default(),
-            location,
-            size_bytes: 1,
-            lance_metadata: Bytes::new(),
-        };
+        let file = DataFile { id, location, size_bytes: 1, lance_metadata: Bytes::new() };
         let (row_ids, lineage, lance_metadata) = Default::default();
         let fragment = Fragment {
             id: FragmentId(0),
@@ -194,7 +191,7 @@ mod tests {
             transaction_id: TransactionId::new(state.floors.clock_ms, rand::random()),
             parent_transaction_id: head.transaction_id,
             timestamp_ms: state.floors.clock_ms,
-            operation: Operation::Lance { transaction: Bytes::new(), is_row_level: false },
+            operation: Operation::Lance { transaction: transaction.into(), is_row_level: false },
             change: Change { added_fragments, ..Change::default() },
         };
         state.apply_commit(&[delta.into()], Default::default()).map(drop)
@@ -234,7 +231,8 @@ mod tests {
             let lance_metadata = Bytes::copy_from_slice(message);
             let deletions = Deletions { offsets: [0].into(), version: Version(1), lance_metadata };
             let [(location, _), _] = list_files();
-            commit_fragment(&mut state, table_id, location, Some(deletions.into())).unwrap();
+            let file = (FileId::default(), location);
+            commit_fragment(&mut state, table_id, file, Some(deletions.into()), &[]).unwrap();
             let object = StoredObject::from_relative_key("_deletions/0-0-0.arrow");
             mark_object(&mut state, table_id, &object);
             assert_eq!(
@@ -285,8 +283,40 @@ mod tests {
         assert!(!state.tables[&table_id].garbage.marks.has_expired_marks(&state.floors));
     }
 
+    /// As a node that knows the current epoch.
+    fn translate_name(
+        state: &CatalogState,
+        table_id: TableId,
+        name: &str,
+    ) -> (FileId, FileLocation) {
+        let epoch = state.metadata.name_epochs.get(&table_id).map_or(0, |epoch| epoch.number);
+        let namer = FileNamer::new("", table_id).with_name_epoch(epoch);
+        let (id, location, _) = namer.parse_file_name(name).unwrap();
+        (id, location)
+    }
+
     fn commit_name(state: &mut CatalogState, table_id: TableId, name: &str) -> Result<()> {
-        commit_file(state, table_id, FileLocation::External { path: name.into() })
+        commit_fragment(state, table_id, translate_name(state, table_id, name), None, &[])
+    }
+
+    #[test]
+    fn new_file_is_refused_two_epochs_after_its_translation() {
+        /// A Lance transaction that restores version 1.
+        const RESTORE: &[u8] = &[0xd2, 0x06, 0x02, 0x08, 0x01];
+        let (mut state, table_id) = create_state();
+        let files = ["a.lance", "b.lance"].map(|name| translate_name(&state, table_id, name));
+        let commit = |state: &mut CatalogState, index: usize, transaction| {
+            commit_fragment(state, table_id, files[index].clone(), None, transaction)
+        };
+        let names: Vec<_> = (0..32_769).map(|index| format!("{index:050x}.lance")).collect();
+        delete_data_files(&mut state, table_id, &names[1..]);
+        commit(&mut state, 0, &[]).expect("the epoch has advanced once");
+
+        delete_data_files(&mut state, table_id, &names[..1]);
+
+        commit(&mut state, 0, &[]).expect("the head has the file");
+        assert_eq!(commit(&mut state, 1, &[]).unwrap_err().kind, ErrorKind::Expired);
+        commit(&mut state, 1, RESTORE).expect("a restored file keeps its id");
     }
 
     #[test]
