@@ -106,7 +106,11 @@ pub enum CommitOperation {
     Admit(TransactionId),
 }
 
-/// Whether a client's own id is current by the wall clock, and old by a catalog time that is ahead.
+/// A smaller offset of catalog time is taken for the skew of the clocks.
+const MIN_ADMISSION_OFFSET_MS: u64 = 1000;
+
+/// Whether a client's own id is current by the wall clock, and would expire early by a catalog time
+/// that is ahead.
 pub fn needs_admission(
     id: TransactionId,
     catalog_time_ms: u64,
@@ -115,7 +119,7 @@ pub fn needs_admission(
 ) -> bool {
     let lifetime_ms = lifetime.as_millis() as u64;
     !id.is_issued()
-        && catalog_time_ms > wall_time_ms + lifetime_ms / 2
+        && catalog_time_ms > wall_time_ms + MIN_ADMISSION_OFFSET_MS
         && id.get_timestamp_ms().abs_diff(wall_time_ms) <= lifetime_ms
 }
 

@@ -84,11 +84,15 @@ impl CatalogState {
         {
             return Ok(());
         }
-        ensure!(
-            self.renewal_times_ms.len() < MAX_RENEWED_ID_COUNT,
-            Overloaded,
-            "catalog time is ahead of the clocks, which limits the rate of clients' own transaction ids; POST /v1/transaction-id returns one without that limit"
-        );
+        if self.renewal_times_ms.len() >= MAX_RENEWED_ID_COUNT {
+            // With half of its lifetime left, an id also works without an admission.
+            ensure!(
+                id.get_timestamp_ms() >= self.floors.transaction_ms.midpoint(self.floors.clock_ms),
+                Overloaded,
+                "catalog time is ahead of the clocks, which limits the rate of clients' own transaction ids; POST /v1/transaction-id returns one without that limit"
+            );
+            return Ok(());
+        }
         for id in [id, id.get_staging_id(), id.get_publishing_id(), id.get_reporting_id()] {
             self.renewal_times_ms.insert(id, self.floors.clock_ms);
         }
@@ -256,6 +260,21 @@ mod tests {
         }
         assert_eq!(state.outcomes.len(), 0);
         assert!(is_decided(&mut state, build_id(59_500)), "only issued ids had this timestamp");
+    }
+
+    #[test]
+    fn id_beyond_the_admission_limit_needs_half_of_its_lifetime() {
+        let mut state = CatalogState::default();
+        state.start_entry(FormatVersion::CURRENT);
+        advance_clock(&mut state, 5000);
+        for index in 0..MAX_RENEWED_ID_COUNT as u128 / 4 {
+            state.admit_transaction(TransactionId::new(4600, index)).unwrap();
+        }
+
+        assert!(is_decided(&mut state, TransactionId::new(4500, 0)));
+        let error = state.admit_transaction(TransactionId::new(4499, 0)).unwrap_err();
+        assert_eq!(error.kind, ErrorKind::Overloaded);
+        assert_eq!(state.renewal_times_ms.len(), MAX_RENEWED_ID_COUNT);
     }
 
     #[test]
