@@ -20,6 +20,13 @@ No client can cancel a DELETE that a store has authenticated, and then applies o
 condition (`authenticated_delete_removes_tag`, an expected failure): the tag must be absent, only a DELETE does that, and
 Lance may create the key at any later time. A node whose clock is over 30 s ahead of the store's also cannot sign so short an expiry.
 
+| Attempt | Result |
+|---|---|
+| Overwrite the file with an empty one, `{}` or `null` | pylance fails to list the tags, and refuses to create that one again |
+| Delete one version of the object | In a MinIO bucket without versioning, its id is `null` for every write |
+| `DeleteObjects` with an ETag | MinIO deleted the file although the ETag differed |
+| Keep the table frozen until the DELETE is answered | Not built. No answer comes once the connection or the node is lost, so the table could never leave |
+
 **Tests.** `late_delete_removes_tag.py` and `failed_deregistration_removes_tag_late.py` in `tests/cases/loss`.
 `test_late_delete_of_a_failed_deregistration_removes_no_tag` sent its DELETE after at most 25 s, and now sends
 it after the second call has returned. `test_late_creation_of_a_failed_deregistration_restores_no_tag` and

@@ -24,6 +24,9 @@ admitted in a lifetime, and such a write that omits columns conflicts with a bac
 
 | Considered, not built | Why not |
 |---|---|
+| A longer mark | Every id that Pennon can issue is also a valid id of a client's own, so some are always refused. Each further bit of the mark doubles the collisions of issued ids on every cluster |
+| Issuing version 8 UUIDs, with no mark | It is exact, but the docs of 16d2364 say that `POST /v1/transaction-id` returns version 7 |
+| Recording the forgotten issued ids too | They cover every timestamp since the jump, which the true time reaches one offset later |
 | A second floor that follows the wall clocks | They reach the times of ids that have landed and been forgotten, which would land twice |
 | Slowing catalog time until the clocks catch up | Clients extrapolate it at full speed, and the check of backfills needs their estimate not to be ahead |
 | Shifting a client's id by the offset | An id from the time of the wrong clocks, repeated one offset later, would land twice |

@@ -17,6 +17,8 @@ No fix was built. The directory holds the only copy of acknowledged rows, and ca
 tells it from that of a deregistered table, or of an earlier cluster on the bucket, which cleanup must never delete. A sweep would
 have to infer that from the id and the manifests, and a wrong inference loses a table to save space.
 
+Even an exact sweep would delete rows that a user can still want: the table's retention was lost with it, so no time is known at which they expire.
+
 ## Test
 
 The case `restore_leaks_lost_table`, expected to fail.
