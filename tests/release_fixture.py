@@ -201,19 +201,23 @@ def write_cluster(cluster: Cluster) -> dict[str, Any]:
     }
 
 
-def write_fixture(output_path: Path) -> None:
+def pack_paths(data_directory: Path, paths: list[str], output_path: Path) -> None:
     def remove_owner(member: tarfile.TarInfo) -> tarfile.TarInfo:
         member.uid, member.gid, member.uname, member.gname = 0, 0, "", ""
         return member
 
+    with tarfile.open(output_path, "w:xz", preset=9) as archive:
+        for path in paths:
+            archive.add(data_directory / path, path, filter=remove_owner)
+
+
+def write_fixture(output_path: Path) -> None:
     with tempfile.TemporaryDirectory() as directory_name:
         data_directory = Path(directory_name) / "data"
         with start_cluster(Path(directory_name), *WRITER_SETTINGS) as cluster:
             (data_directory / "expected.json").write_text(json.dumps(write_cluster(cluster)))
             cluster.kill_processes()
-        with tarfile.open(output_path, "w:xz", preset=9) as archive:
-            for name in ["expected.json", *STORED_PATHS]:
-                archive.add(data_directory / name, name, filter=remove_owner)
+        pack_paths(data_directory, ["expected.json", *STORED_PATHS], output_path)
 
 
 if __name__ == "__main__":

@@ -11,9 +11,9 @@ deletion of a tag caused a false fork.
 advances the metadata version: beside a compaction lease it did not, so the archive would have missed it.
 
 A model testing upgrades found that a snapshot of format 3 lacks `registered_tags` too, as does an older archive. The migration takes
-them from `bucket_tags`, unless the earlier release has attempted a deregistration. For a table without either, the leader records the
+them from `bucket_tags`, [also after a failed deregistration](upgrade-loses-registered-tags.md). For a table without either, the leader records the
 tag files that are older than the registration before it freezes the table. After the restore of such an archive, the file of each
-current tag counts as Pennon's. What a failed deregistration of an earlier release has already moved or deleted is recorded nowhere.
+current tag counts as Pennon's.
 
 The rest of the catalog's state was checked by reading:
 

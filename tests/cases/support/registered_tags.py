@@ -2,10 +2,14 @@
 
 import contextlib
 import threading
+from functools import partial
 
 import lance
 import pyarrow as pa
 from support.deployment import Deployment, create_s3_client, poll_until
+from support.harness import FAST_STORE, Cluster, call_route, finish
+from support.lance_clients import Bucket
+from support.releases import build_unpack_prefix
 from support.store_proxies import HandlerProxy, ProxyHandler
 
 URI = "s3://pennon/old/t"
@@ -73,3 +77,22 @@ def purge_table(cluster, tags):
     cluster.post("table/t/drop").raise_for_status()
     assert poll_until(lambda: not count_objects(cluster, "_refs/branches/"), 45), "no purge"
     return {name: tag["version"] for name, tag in tags.list().items()}
+
+
+def check_purge_of_fault_fixture(has_catalog):
+    """Drops the tables of tests/fault_fixture.py, and ends the case by the tags that are left."""
+    settings = [f"--catalog-set={name}={value}" for name, value in SETTINGS.items()]
+    prefix = build_unpack_prefix("faults/16d2364", has_catalog)
+    names, actual = ["in_snapshot", "in_log"], []
+    with Cluster("--cache-nodes=1", *FAST_STORE, *settings, prefix=prefix) as cluster:
+        if not has_catalog:
+            cluster.cli("restore").check_returncode()
+        for name in names:
+            call_route(cluster, "drop", name=name)
+        for name in names:
+            open_dataset = partial(Bucket(cluster).open_dataset, f"old/{name}")
+            list_keys = partial(Bucket(cluster).list_keys, f"old/{name}/_versions/1")
+            assert poll_until(lambda it=list_keys: len(it()) == 2, 90), f"{name} is not purged"
+            actual.append({tag: it["version"] for tag, it in open_dataset().tags.list().items()})
+    expected = [{"kept": 1, "deleted": 1, "moved": 1, "raised": 1, "lowered": 2}] * len(names)
+    finish(actual == expected, expected, actual)

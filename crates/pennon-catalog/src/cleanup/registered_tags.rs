@@ -10,7 +10,7 @@ use pennon_core::{
 use pennon_store::{ObjectInfo, Priority};
 use serde_json::{Map, Value};
 
-use super::{Cleaner, fences::list_manifests};
+use super::{Cleaner, fences::list_manifests, manifests::is_exported_manifest};
 use crate::{
     leader_handle::{LeaderHandle, run_all, run_concurrently},
     ownership::claim_bucket,
@@ -82,6 +82,15 @@ impl Cleaner<'_> {
         let backup_ids = &BTreeSet::from_iter(
             backup_ids.filter(|id| (table.get_first_table_id()..=table_id).contains(id)),
         );
+        // An earlier release deleted tag files without a backup. Once a purge has deleted Pennon's
+        // manifests, it may be Lance that has deleted a file.
+        let mut may_lack_backups = false;
+        if !table.has_registered_bucket_tags
+            && let Some((_, newest)) = manifests.iter().max_by_key(|(version, _)| *version)
+        {
+            let file = store.get_if_present(&newest.key, priority).await?;
+            may_lack_backups = file.is_some_and(|file| is_exported_manifest(&file));
+        }
         let format_key = |name: &String| format!("{prefix}{name}.json");
         let mut updates = Vec::new();
         for (name, &version) in &table.registered_tags {
@@ -96,20 +105,27 @@ impl Cleaner<'_> {
                         backup = store.get_if_present(&key, priority).await?;
                     }
                 }
+                let build_target = || {
+                    Fields::from_iter([
+                        ("version".into(), version.0.into()),
+                        ("manifestSize".into(), manifest.size_bytes.into()),
+                    ])
+                };
                 let restore_fields = |mut fields: Fields| {
                     let stored_version = find_version(&fields)?;
                     if stored_version != version
                         && table.bucket_tags.contains(&(name.clone(), stored_version))
                     {
-                        fields.insert("version".into(), version.0.into());
-                        fields.insert("manifestSize".into(), manifest.size_bytes.into());
+                        fields.extend(build_target());
                     }
                     fields.remove(TAG_MARK_FIELD);
                     Some(fields)
                 };
                 let (key, backup_fields) = (format_key(name), backup.and_then(parse_fields));
+                let new_fields = (backup_fields.clone().and_then(restore_fields))
+                    .or_else(|| may_lack_backups.then(build_target));
                 // A late PUT could create a tag that Lance has deleted since.
-                if let Some(fields) = backup_fields.clone().and_then(restore_fields)
+                if let Some(fields) = new_fields
                     && store.get_if_present(&key, priority).await?.is_none()
                 {
                     return store.create_object_once(&key, encode_fields(fields), priority).await;

@@ -38,7 +38,7 @@ impl CatalogState {
             self.migrate_from_version_3();
         }
         if previous_version < FormatVersion::V5 && !self.is_replaying_version_4() {
-            self.migrate_registered_tags();
+            self.migrate_registered_tags(previous_version);
             self.forgotten_ids = ForgottenIds::from_floor(self.floors.transaction_ms);
             // The next archive object then holds the tag files.
             self.archive.needs_directory = true;

@@ -199,7 +199,9 @@ pub(crate) struct TableRecord {
     /// have changed.
     #[serde(deserialize_with = "added_in_version_3")]
     pub bucket_tags: OrdSet<(String, Version)>,
-    /// Whether `bucket_tags` includes the tags of the registration. An archive of format version 4 lacks them.
+    /// Whether the record of the registered tags is complete: `bucket_tags` includes them, and each
+    /// deleted file has a backup. It is not after the restore of an archive before format version 5,
+    /// or a failed deregistration under format version 3.
     #[serde(deserialize_with = "added_in_version_3")]
     pub has_registered_bucket_tags: bool,
     /// The sorted objects that are protected for each version and not yet part of `export`.

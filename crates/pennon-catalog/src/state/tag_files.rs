@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use imbl::{OrdMap, OrdSet};
-use pennon_core::{TableId, Version};
+use pennon_core::{TableId, Version, stored_format::FormatVersion};
 use serde::{Deserialize, Serialize};
 
 use super::{CatalogState, TableRecord, removal::LateRequests};
@@ -42,6 +42,24 @@ impl TableRecord {
             && self.registered_tags.is_empty()
     }
 
+    /// The registered tags among `bucket_tags`, to which each freeze has added the tags of its time.
+    /// Only a version below the fence can be the registered one, and a moved tag had another version
+    /// than in `current_tags`. A later tag on such a version cannot be told from a registered one.
+    fn infer_registered_tags(
+        &self,
+        current_tags: &OrdMap<String, Version>,
+    ) -> OrdMap<String, Version> {
+        let mut tags = OrdMap::new();
+        for (name, version) in &self.bucket_tags {
+            if *version < self.retention.fence_version
+                && tags.get(name).is_none_or(|it| Some(it) == current_tags.get(name))
+            {
+                tags.insert(name.clone(), *version);
+            }
+        }
+        tags
+    }
+
     /// `None` if the table was never registered or frozen.
     pub fn find_tag_files(&self) -> Option<TagFiles> {
         let is_recorded = self.has_registered_bucket_tags
@@ -67,13 +85,20 @@ impl TableRecord {
 
 impl CatalogState {
     /// A snapshot of format version 3 has no `registered_tags`. Until a freeze they equal `bucket_tags`.
-    pub(super) fn migrate_registered_tags(&mut self) {
-        let tables = self.iter_archived_tables().filter(|(_, table)| {
-            table.has_registered_bucket_tags && matches!(table.late_requests, LateRequests::None)
-        });
-        for table_id in Vec::from_iter(tables.map(|(table_id, _)| table_id)) {
-            if let Some(table) = self.find_archived_table_mut(table_id) {
+    /// `previous_version` is the format of the log before version 5.
+    pub(super) fn migrate_registered_tags(&mut self, previous_version: FormatVersion) {
+        let tables = self.iter_archived_tables().filter(|(_, it)| it.has_registered_bucket_tags);
+        let infos = tables.filter_map(|(table_id, _)| self.find_table_info(table_id).cloned());
+        for info in Vec::from_iter(infos) {
+            let Some(table) = self.find_archived_table_mut(info.id) else { continue };
+            if matches!(table.late_requests, LateRequests::None) {
                 table.registered_tags = table.bucket_tags.iter().cloned().collect();
+            } else if previous_version < FormatVersion::V4 {
+                table.has_registered_bucket_tags = false;
+                // A voter that has replayed the registration has the exact tags.
+                if table.registered_tags.is_empty() {
+                    table.registered_tags = table.infer_registered_tags(&info.tags);
+                }
             }
         }
     }
@@ -90,7 +115,7 @@ impl CatalogState {
 
 #[cfg(test)]
 mod tests {
-    use pennon_core::{TableName, stored_format::FormatVersion};
+    use pennon_core::TableName;
 
     use super::*;
 
