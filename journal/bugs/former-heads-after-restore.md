@@ -15,6 +15,11 @@ a name that was reused twice, or whose earlier table is purged, always need `tab
 all pinned reads in `tests/test_releases.py`. So the upgrade, and a restore from those formats, records which table has which
 name, and a pinned read of any other pair needs `table_id`, as every write with a base version there already did.
 
-**Still open** (`restore_of_format_3_forgets_rename`). An archive of format 3 has no trace of a vacant name, a catalog that
-16d2364 upgraded has none of format 2, and no state shows a reuse that was complete under format 2. Each looks like a state in
-which the name was never used. A refusal there would hit every pinned read that the docs of 16d2364 allow.
+**An archive of format 3** has no trace of a vacant name either (`restore_of_format_3_forgets_rename`). The same rule now follows its
+restore, and the upgrade of a catalog that 16d2364 restored (`upgrade_of_restored_catalog_forgets_rename`), that has a table of format 1,
+or whose record overflowed. On those clusters, a pinned read of any name that is taken afterwards needs `table_id`. Reading the older
+trailers would refuse less, but cleanup deletes them, and none shows a name that lasted less than one archive interval.
+
+**Still open** (`unrecorded_reuse_precedes_upgrade`). No state shows such a reuse if it was complete before the upgrade, and a
+catalog that 16d2364 upgraded has no trace of format 2. The stored state and the request are then those of a cluster on which the name was
+never reused. The only safe answer would refuse the pinned reads of existing tables, so the upgrade would stop working programs.

@@ -6,7 +6,7 @@
 use std::{sync::Arc, time::Duration};
 
 use imbl::OrdMap;
-use pennon_core::{Result, Version, error, stored_format::FormatVersion};
+use pennon_core::{Result, Version, error};
 use pennon_proto::catalog::VersionInfo;
 use pennon_store::{Priority, Upload};
 use serde::Serialize;
@@ -166,7 +166,6 @@ fn build_trailer(state: &CatalogState, update: ArchiveUpdate) -> Trailer {
         owned_since_ms: state.get_ownership_start_ms().unwrap_or(state.created_at_ms),
         max_transaction_ms: state.get_max_transaction_ms(),
         deregistered_tables: state.list_deregistered_tables(),
-        format_version: FormatVersion::CURRENT,
         former_heads: state.find_unarchived_former_heads(update.has_directory),
         tag_files: state
             .iter_archived_tables()

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A table was renamed under catalog format 3, whose archive omits vacant names. After a restore a
 new table takes the name. A REST take with a version of the earlier table, and no `table_id`, returns
 the new table's row. With --control the archive has format 2.

@@ -3,6 +3,8 @@
 import sys
 from pathlib import Path
 
+from support.harness import finish
+
 ERASE_CATALOG = """rm -r "$4"/catalog-[0-9] &&
 sed -i -E 's/("is_created": *)true/\\1false/' "$4/cluster.json" &&"""
 
@@ -12,3 +14,9 @@ def build_unpack_prefix(release, has_catalog=True):
     unpack = f'mkdir "$4" && {sys.executable} -m tarfile -e "$0" "$4" &&'
     script = f'{unpack} {"" if has_catalog else ERASE_CATALOG} exec "$@"'
     return ["sh", "-c", script, Path(__file__).parents[2] / f"releases/{release}.tar.xz"]
+
+
+def check_pinned_take_is_refused(cluster, name):
+    """Ends the case by the answer to a take of version 1 of table `name`, without `table_id`."""
+    response = cluster.post(f"/v1/table/{name}/take", {"row_ids": [0], "version": 1})
+    finish("table_id" in response.text, "a refusal for lack of table_id", response.status_code)

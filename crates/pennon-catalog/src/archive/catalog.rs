@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use imbl::OrdMap;
-use pennon_core::{ClusterMetadata, Result, TableId, error, stored_format::FormatVersion};
+use pennon_core::{ClusterMetadata, Result, TableId, error};
 use pennon_store::{Priority, Store};
 
 use super::{
@@ -28,8 +28,6 @@ pub(crate) struct ArchivedCatalog {
     pub max_transaction_ms: u64,
     /// `None` before format version 4.
     former_heads: Option<FormerHeads>,
-    /// That of the newest trailer.
-    format_version: FormatVersion,
 }
 
 impl ArchivedCatalog {
@@ -46,10 +44,9 @@ impl ArchivedCatalog {
         let table_ids = tables_with_reused_name.range(compute_table_id_range(self.owned_since_ms));
         let reused_names = table_ids.filter_map(|table_id| Some(&tables.get(table_id)?.name));
         let mut former_heads = FormerHeads::from_old_archive(dropped_tables, reused_names);
-        if self.format_version < FormatVersion::V3 {
-            let dropped_infos = self.dropped_tables.iter().map(|dropped| &dropped.info);
-            former_heads.mark_incomplete(tables.values().chain(dropped_infos).map(AsRef::as_ref));
-        }
+        // The archive has no trace of a name that a rename or a purge has left vacant.
+        let dropped_infos = self.dropped_tables.iter().map(|dropped| &dropped.info);
+        former_heads.mark_incomplete(tables.values().chain(dropped_infos).map(AsRef::as_ref));
         former_heads
     }
 }
@@ -91,7 +88,6 @@ pub(crate) async fn load_catalog(store: &Store, object_id: u64) -> Result<Archiv
             time_ms => time_ms,
         };
         catalog.metadata_version = trailer.update.metadata_version;
-        catalog.format_version = trailer.format_version;
         catalog.clock_ms = trailer.update.clock_ms;
         catalog.max_transaction_ms = trailer.max_transaction_ms;
         catalog.deregistered_tables = trailer.deregistered_tables;

@@ -47,9 +47,6 @@ pub(crate) struct Trailer {
     /// Valid with `metadata`.
     #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_5")]
     pub tag_files: OrdMap<TableId, TagFiles>,
-    /// From the header of the block.
-    #[serde(skip, default = "FormatVersion::get_decoded_version")]
-    pub format_version: FormatVersion,
 }
 
 pub(crate) fn format_object_key(object_id: u64) -> String {

@@ -43,7 +43,7 @@ impl CatalogState {
             // The next archive object then holds the tag files.
             self.archive.needs_directory = true;
             self.migrate_name_epochs();
-            if previous_version < FormatVersion::V3 && self.has_claimed_bucket() {
+            if previous_version < FormatVersion::V4 {
                 self.distrust_unrecorded_heads();
             }
         }

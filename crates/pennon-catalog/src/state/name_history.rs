@@ -162,7 +162,12 @@ impl CatalogState {
     }
 
     /// As [`Self::distrust_unrecorded_names`], for the pinned reads of the names that are taken later.
+    /// Format 3 also lost its former names in a restore, and at their limit.
     pub(super) fn distrust_unrecorded_heads(&mut self) {
+        let is_restored = !matches!(self.restore_status, RestoreStatus::NotStarted);
+        if !is_restored && !self.name_history.has_overflowed {
+            return;
+        }
         let mut former_heads = self.name_history.former_heads.clone();
         let dropped_infos = self.iter_dropped_tables().map(|(dropped, _)| &dropped.info);
         former_heads
