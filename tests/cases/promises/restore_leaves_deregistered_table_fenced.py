@@ -12,11 +12,13 @@ from support.deployment import Deployment
 from support.harness import IS_CONTROL, attempt, finish, format_result, wait_until
 from support.store_proxies import HandlerProxy, ProxyHandler
 
-FENCE_PADDING = b"\xfa\xff\xff\xff\x0f\x0e"
+FENCE_PADDING = b"\xfa\xff\xff\xff\x0f"
+refusal_event = threading.Event()
 
 
 def refuse_fence_removal(handler):
     if is_refused := handler.command == "PUT" and FENCE_PADDING in handler.body:
+        refusal_event.set()
         handler.send_s3_error(403, "AccessDenied")
     return is_refused
 
@@ -40,6 +42,7 @@ with cluster:
     table = cluster.connect().create_table("t", pa.table({"id": [1]}))
     uri = f"s3://pennon/{table.describe().location}"
     print(cluster.post("table/t/deregister").text[:160])
+    assert refusal_event.is_set(), "the proxy refused no PUT"
     cluster.voters[0].config["cleanup_interval_ms"] = 200
     cluster.voters[0].config["transaction_lifetime_s"] = 4
     if IS_CONTROL:
