@@ -1,4 +1,4 @@
-# Old Lance releases ignored the fence (open for Lance 1, 2, and 0.18 and older)
+# Old Lance releases ignored the fence (open for an empty table, and for Lance 0.11 and older)
 
 Found by a model testing older pylance releases. pylance 11 committed a delete or a restore straight in the
 bucket, and the cleanup of pylance 11 and 13 deleted files of tagged and live versions.
@@ -40,9 +40,17 @@ and stopped only 0.20: the others skip a name without a version, as current Lanc
 Of 192 fields appended to the newest manifest, pylance 15 read 117, and none of those made the cleanup of 2.0.1 fail. An earlier timestamp
 made it keep the data files. That was not built: direct readers would see the false time, and `asof` selects versions by it.
 
+That search covered only top-level fields. Lance 13 also removed field 6 of `DataFragment`, a message since 0.12, so the first fragment
+of a fence now holds it as an integer: the **fragment guard**. The cleanup of pylance 0.18.2, 1.0.4 and 2.0.1 failed on it and
+deleted nothing, and each appended to the table after its deregistration.
+
+A fence without a fragment has no such guard. By the source of Lance 2 and 14, a false fragment or a malformed index would also break
+current readers, and no other field was removed. A fence that an earlier release wrote gets the guard with the next export.
+
 **Tests.** The `old_lance_*.py` in `tests/cases/loss`, `tests/test_cleanup_guard.py` and `tests/test_releases.py`.
-`old_lance_cleanup_deletes_registered_history.py` is an expected failure.
+`old_lance_cleanup_deletes_history_of_empty_table.py` is an expected failure.
 
 **Cost.** Lance 13 and older cannot read an export straight from the bucket. They read through the gateway,
 and read a deregistered table. In a guarded directory no release can list or delete branches, so
 `test_direct_tag_or_branch_is_a_fork_that_stops_cleanup` now deletes the branch's file. A registration sends one more GET and PUT.
+Lance 12 and older report a fence as a decoding error instead of an unknown flag.

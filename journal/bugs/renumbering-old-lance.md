@@ -1,4 +1,4 @@
-# A renumbering gives pylance 10 the row id of another row (open)
+# A renumbering gave pylance 10 the row id of another row
 
 **Found by:** a model testing Lance clients.
 
@@ -7,7 +7,10 @@ delete by that id removed the wrong row. pylance 11, 12, 13 and 15 pass.
 
 **Cause:** Its `RowIdSequenceKey` is the fragment id alone, under the dataset's URI.
 
-**Fix:** None. A reader flag that Lance 10 does not know was tried on renumbered versions. It refused new
+**Fix:** Once a table with stable row ids may have reused a fragment id, the gateway's manifests have the fragment guard of
+`old-lance-ignores-fence.md`. Lance 12 and older cannot decode them, also in an open session.
+
+**Failed attempts:** A reader flag that Lance 10 does not know was tried on renumbered versions. It refused new
 sessions, which are safe, but `checkout_latest` of an open session accepted the version. It was removed.
 
 Refusing renumbered versions to the `User-Agent` `pylance/10` was built next, and the case still failed. Through a
@@ -21,6 +24,7 @@ The issued `user_agent` could now show that a handle is older than a renumbering
 stop the long-lived handles of Lance 11 and later. The one S3 storage option that Lance 11 adds, `aws_provider_scheme`, is ignored
 beside issued credentials, and its REST client is that of Lance 10. So no request tells the two apart.
 
-**Tests:** The case `renumbering_confuses_old_lance_session`, an expected failure.
+**Tests:** The case `renumbering_confuses_old_lance_session`.
 
-**Cost:** None.
+**Cost:** Lance 11 and 12, and new sessions of older releases, are refused too, although they are safe. By default they
+already cannot open a table whose compaction has spilled its lineage.

@@ -3,8 +3,10 @@
 //! The fence is a suffix of the `Manifest` message that repeats both flag fields with more bits.
 //! The later value of a protobuf scalar wins, so the table's own flags apply again without it.
 
+use std::ops::Range;
+
 use bytes::Bytes;
-use prost::Message;
+use prost::{Message, encoding};
 
 use crate::{
     Result, error,
@@ -19,6 +21,13 @@ const FENCE_BYTES: usize = 23;
 /// Field 17 as an empty string. Lance 1 and later reserve and skip it. In Lance 0.19 to 0.39 it is an
 /// integer, so their cleanup, which reads every manifest and no flag, fails before it deletes anything.
 const RESERVED_FIELD: [u8; 3] = [0x8a, 0x01, 0];
+/// `Manifest.fragments`.
+const FRAGMENTS_FIELD_NUMBER: u32 = 2;
+/// Field 6 of a `DataFragment` as an integer. Lance 13 and later reserve and skip it. In Lance 0.12
+/// to 12 it is a message, so they cannot decode the manifest, also where they check no flag.
+const FRAGMENT_GUARD: [u8; 2] = [6 << 3, 0];
+/// `DataFragment.id` with its default value, which the fragment's own field overrides.
+const FRAGMENT_PADDING: [u8; 2] = [1 << 3, 0];
 /// The keys of `reader_feature_flags` and `writer_feature_flags`.
 const FLAG_FIELD_KEYS: [u8; 2] = [9 << 3, 10 << 3];
 /// The highest field number with 17 zero bytes, which Lance skips. Tags and open handles hold the
@@ -103,14 +112,46 @@ pub fn read_timestamp_ms(file: &[u8]) -> Option<u64> {
     whole_ms.checked_add(u64::try_from(timestamp.nanos).ok()? / 1_000_000)
 }
 
+/// The offset of the first fragment's length prefix in `message`, and the range of its fields.
+fn find_first_fragment(message: &[u8]) -> Option<(usize, Range<usize>)> {
+    let mut remaining_bytes = message;
+    loop {
+        let (number, wire_type) = encoding::decode_key(&mut remaining_bytes).ok()?;
+        let length_offset = message.len() - remaining_bytes.len();
+        encoding::skip_field(wire_type, number, &mut remaining_bytes, Default::default()).ok()?;
+        if (number, wire_type) == (FRAGMENTS_FIELD_NUMBER, encoding::WireType::LengthDelimited) {
+            let length = prost::decode_length_delimiter(&message[length_offset..]).ok()?;
+            let end = message.len() - remaining_bytes.len();
+            return Some((length_offset, end - length..end));
+        }
+    }
+}
+
+/// Starts the first fragment, if any, with [`FRAGMENT_GUARD`], and ends the message with `suffix`.
+fn build_guarded_file(file: &[u8], suffix: &[u8]) -> Option<Bytes> {
+    let (sections, mut message, footer) = split_manifest(file)?;
+    let mut prefix = Vec::new();
+    if let Some((length_offset, fields)) = find_first_fragment(message) {
+        prefix.extend(&message[..length_offset]);
+        encoding::encode_varint((FRAGMENT_GUARD.len() + fields.len()) as u64, &mut prefix);
+        prefix.extend(FRAGMENT_GUARD);
+        message = &message[fields.start..];
+    }
+    let length = u32::try_from(prefix.len() + message.len() + suffix.len()).ok()?.to_le_bytes();
+    Some([sections, &length, &prefix, message, suffix, footer].concat().into())
+}
+
+/// Keeps Lance 12 and older from decoding `file`, unless it has no fragment.
+pub fn add_fragment_guard(file: &[u8]) -> Result<Bytes> {
+    build_guarded_file(file, &[])
+        .ok_or_else(|| error!(Internal, "cannot add a fragment guard to a malformed manifest"))
+}
+
+/// Also adds the guard of [`add_fragment_guard`].
 pub fn add_fence(file: &[u8]) -> Result<Bytes> {
-    let build_file = || {
-        let (sections, message, footer) = split_manifest(file)?;
-        let fence = ManifestHeader::decode(message).ok()?.encode_fence();
-        let length = u32::try_from(message.len() + fence.len()).ok()?.to_le_bytes();
-        Some([sections, &length, message, &fence, footer].concat().into())
-    };
-    build_file().ok_or_else(|| error!(Internal, "cannot add a fence to a malformed manifest"))
+    decode_manifest::<ManifestHeader>(file)
+        .and_then(|header| build_guarded_file(file, &header.encode_fence()))
+        .ok_or_else(|| error!(Internal, "cannot add a fence to a malformed manifest"))
 }
 
 /// Whether [`add_fence`] produced `file`. Format versions 1 to 3 set only the writer flag.
@@ -128,8 +169,15 @@ pub fn remove_fence(file: &[u8], timestamp_ms: u64) -> Option<Bytes> {
         return None;
     }
     let (sections, message, _) = split_manifest(file)?;
-    let (end, mut file) = (sections.len() + size_of::<u32>() + message.len(), file.to_vec());
-    file[end - FENCE_BYTES..end].copy_from_slice(&PADDING);
+    let mut file = file.to_vec();
+    let new_message = &mut file[sections.len() + size_of::<u32>()..][..message.len()];
+    *new_message.last_chunk_mut()? = PADDING;
+    // The fence of an earlier release has no fragment guard.
+    if let Some((_, fields)) = find_first_fragment(message)
+        && message[fields.clone()].starts_with(&FRAGMENT_GUARD)
+    {
+        *new_message[fields].first_chunk_mut()? = FRAGMENT_PADDING;
+    }
     Some(file.into())
 }
 
@@ -142,6 +190,49 @@ mod tests {
         (header.reader_feature_flags, header.writer_feature_flags)
     }
 
+    fn build_file(message: &[u8]) -> Vec<u8> {
+        [&(message.len() as u32).to_le_bytes()[..], message, &[0; 16]].concat()
+    }
+
+    /// The fields of Lance 12.
+    #[derive(Message, PartialEq)]
+    struct OldManifest {
+        #[prost(string, tag = "1")]
+        schema: String,
+        #[prost(message, repeated, tag = "2")]
+        fragments: Vec<OldFragment>,
+        #[prost(message, optional, tag = "7")]
+        timestamp: Option<prost_types::Timestamp>,
+    }
+
+    #[derive(Message, PartialEq)]
+    struct OldFragment {
+        #[prost(uint64, tag = "1")]
+        id: u64,
+        #[prost(string, tag = "6")]
+        external_row_ids: String,
+    }
+
+    #[test]
+    fn old_lance_decodes_fragments_only_after_the_fence_is_removed() {
+        // The guard extends the length prefix of a fragment of 126 or 127 bytes.
+        for size_bytes in 0..140 {
+            for ids in [[0, 1], [5, 9]] {
+                let build_fragment =
+                    |id| OldFragment { id, external_row_ids: "a".repeat(size_bytes) };
+                let manifest = OldManifest {
+                    schema: "schema".into(),
+                    fragments: ids.map(build_fragment).into(),
+                    timestamp: Some(Default::default()),
+                };
+                let fenced_file = add_fence(&build_file(&manifest.encode_to_vec())).unwrap();
+                assert_eq!(decode_manifest::<OldManifest>(&fenced_file), None);
+                let writable_file = remove_fence(&fenced_file, 0).unwrap();
+                assert_eq!(decode_manifest(&writable_file), Some(manifest));
+            }
+        }
+    }
+
     #[test]
     fn removing_the_fence_restores_the_flags_and_keeps_the_size() {
         for flags in [0, 3, FENCE_READER_FLAG] {
@@ -152,7 +243,7 @@ mod tests {
                 writer_feature_flags: flags,
             }
             .encode_to_vec();
-            let file = [&(message.len() as u32).to_le_bytes()[..], &message, &[0; 16]].concat();
+            let file = build_file(&message);
             assert_eq!(remove_fence(&file, 2005), None);
 
             let fenced_file = add_fence(&file).unwrap();

@@ -7,7 +7,9 @@
 use bytes::{Buf, BufMut, Bytes};
 use lance_table::format::{MAGIC, MAJOR_VERSION, MINOR_VERSION, pb};
 use pennon_core::{
-    Delta, Fragment, Result, TableState, error, layout::FileNamer, manifest_fence::add_fence,
+    Delta, Fragment, Result, TableState, Version, error,
+    layout::FileNamer,
+    manifest_fence::{add_fence, add_fragment_guard},
 };
 use prost::Message;
 
@@ -98,8 +100,23 @@ pub fn generate_read_only_manifest(
     add_fence(&generate_manifest(state, delta, namer)?)
 }
 
+/// As [`generate_manifest`], for the clients of the gateway.
+pub fn generate_gateway_manifest(
+    state: &TableState,
+    delta: Option<&Delta>,
+    namer: &FileNamer,
+) -> Result<Bytes> {
+    let mut file = generate_manifest(state, delta, namer)?;
+    // Lance 10 and older cache row ids by the fragment id alone, and an open dataset checks no flag.
+    let may_reuse_ids = state.is_renumbered_after(Version(0)) || state.has_unknown_numbering();
+    if may_reuse_ids && state.definition.has_stable_row_ids {
+        file = add_fragment_guard(&file)?;
+    }
+    pad_manifest_file(file, delta.map_or(0, |delta| delta.change.staged_manifest_bytes as usize))
+}
+
 /// Extends a generated manifest `file` to at least `min_bytes`. Only its last section moves.
-pub fn pad_manifest_file(file: Bytes, min_bytes: usize) -> Result<Bytes> {
+fn pad_manifest_file(file: Bytes, min_bytes: usize) -> Result<Bytes> {
     if file.len() >= min_bytes {
         return Ok(file);
     }

@@ -38,7 +38,7 @@ with Cluster(*SMALL_CLUSTER, *SETTINGS) as cluster:
         job = subprocess.run(
             [sys.executable, "-"], input=program, env=environment, capture_output=True, text=True
         )
-    if "Not supported" in job.stderr:
+    if "Not supported" in job.stderr or "DataFragment.row_id_sequence" in job.stderr:
         finish(True, "the direct restore is refused", job.stderr[-200:])
     assert job.returncode == 0, job.stderr
     direct_version = bucket.open_dataset(location).version

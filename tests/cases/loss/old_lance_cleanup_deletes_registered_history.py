@@ -1,4 +1,3 @@
-# expected-failure: strict
 """pylance 2 reads no branch file, and decodes a fence. It opens the last version from before the
 registration straight in the bucket, and its `cleanup_old_versions` deletes the data file of an older
 version that Pennon retains. With --control it is pylance 3, which the cleanup guard stops.

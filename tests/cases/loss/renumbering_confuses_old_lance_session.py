@@ -1,4 +1,3 @@
-# expected-failure: strict
 """After a renumbering, a long-lived pylance 10 dataset gives a row the `_rowid` of another, so
 `take` and `delete` hit that other row. It needs an older pylance, which the gateway serves without
 a warning, and a session that outlives a cycle of fragment ids. pylance 13 and 15 and LanceDB 0.42
@@ -9,7 +8,7 @@ import dataclasses
 
 import lance
 import pyarrow as pa
-from support.harness import FAST_STORE, IS_CONTROL, Cluster, finish
+from support.harness import FAST_STORE, IS_CONTROL, Cluster, attempt, finish
 from support.lance_clients import rerun_with_pylance
 
 rerun_with_pylance("10.0.0")
@@ -35,7 +34,10 @@ with Cluster("--catalog-nodes", 1, "--cache-nodes", 1, *FAST_STORE) as cluster:
     dataset.to_table(with_row_id=True)
     skip_to_fragment_id(table, LAST_ID)
     table.append([{"id": "bob"}])
-    dataset.checkout_latest()
+    error, _ = attempt(dataset.checkout_latest)
+    if error is not None:
+        is_refused = "DataFragment.row_id_sequence" in str(error)
+        finish(is_refused and not IS_CONTROL, "only a renumbered version is refused", error)
     row_ids = dataset.to_table(filter="id = 'bob'", with_row_id=True)["_rowid"]
     snapshot = table.snapshot(dataset.version)
     taken_ids = snapshot.take(row_ids)["id"].to_pylist()

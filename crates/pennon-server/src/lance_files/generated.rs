@@ -8,7 +8,7 @@ use pennon_cache::{Admission, Extent, ExtentKey};
 use pennon_core::{Deletions, ErrorKind, FragmentId, Result, TableId, TableInfo, Version, error};
 use pennon_lance::{
     estimate_manifest_memory_bytes, format_manifest_name, generate_deletion_file,
-    generate_manifest, pad_manifest_file,
+    generate_gateway_manifest,
 };
 use pennon_proto::catalog::{OperationKind, VersionRange};
 use serde::{Deserialize, Serialize};
@@ -51,8 +51,7 @@ pub async fn get_manifest(
         let reservation = memory.reserve(class, size_bytes).await?;
         let generate = async move {
             let _reservation = reservation;
-            let file = generate_manifest(&state, delta.as_deref(), &namer)?;
-            pad_manifest_file(file, delta.map_or(0, |it| it.change.staged_manifest_bytes as usize))
+            generate_gateway_manifest(&state, delta.as_deref(), &namer)
         };
         files.runtime.background.run(generate).await
     };
