@@ -9,7 +9,8 @@
 **Fix:** It is a Delete that names one fragment of the edit with other files, so it conflicts only with commits that also
 touch that fragment. For a `merge_insert` that only inserts keys it is an empty Append. An edit with neither gets none, as
 in Lance 15. A Rewrite would also have failed index builds. It is used only if the head lacks the fragment: a model
-testing this fix found that Lance then ignores the Delete.
+testing this fix found that Lance then ignores the Delete. In 24 builds of BTREE, text and vector indexes by pylance 14 and 15
+across such a Rewrite, those that had read the fragment conflicted, and the others landed and answered correctly.
 
 The barrier now follows the head, so an edit that has lost its race is redone and not refused. A handle's retained barrier
 shows that its next edit of that fragment read a later version, so a thread that polls `versions()` no longer starves it.
