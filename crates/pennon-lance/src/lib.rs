@@ -56,8 +56,9 @@ pub use lance_namespace::{
 };
 pub use lineage::has_long_lineage;
 pub use manifest::{
-    DECODED_MANIFEST_FACTOR, estimate_manifest_memory_bytes, generate_gateway_manifest,
-    generate_manifest, generate_read_only_manifest, is_read_only_manifest,
+    DECODED_MANIFEST_FACTOR, estimate_generation_memory_bytes, estimate_manifest_memory_bytes,
+    generate_gateway_manifest, generate_manifest, generate_read_only_manifest,
+    is_read_only_manifest,
 };
 pub use metadata_cache::{get_metadata_cache_bytes, set_metadata_cache_capacity};
 pub use names::*;

@@ -7,7 +7,7 @@
 use bytes::{Buf, BufMut, Bytes};
 use lance_table::format::{MAGIC, MAJOR_VERSION, MINOR_VERSION, pb};
 use pennon_core::{
-    Delta, Fragment, Result, TableState, Version, error,
+    Delta, Fragment, Operation, Result, TableState, Version, error,
     layout::FileNamer,
     manifest_fence::{add_fence, add_fragment_guard},
 };
@@ -51,6 +51,17 @@ pub fn estimate_manifest_memory_bytes(state: &TableState) -> usize {
     fragment_bytes.sum::<usize>()
         + ROW_ID_ENCODING_FACTOR * max_row_id_bytes.unwrap_or_default()
         + DECODED_MANIFEST_FACTOR * state.definition.lance_manifest.len()
+}
+
+/// As [`estimate_manifest_memory_bytes`], with the transaction of a Lance client in `delta`.
+pub fn estimate_generation_memory_bytes(state: &TableState, delta: Option<&Delta>) -> usize {
+    /// The file is copied when it gets a fence, a guard or padding.
+    const TRANSACTION_COPY_COUNT: usize = 2;
+    let transaction_bytes = match delta.map(|delta| &delta.operation) {
+        Some(Operation::Lance { transaction, .. }) => transaction.len(),
+        _ => 0,
+    };
+    estimate_manifest_memory_bytes(state) + TRANSACTION_COPY_COUNT * transaction_bytes
 }
 
 /// The memory that checks a manifest file of `size_bytes`: its message, that of `parent` and the new

@@ -45,7 +45,7 @@ impl HistoryTranslator {
         version: Version,
         manifest_file: &Bytes,
     ) -> Result<Delta> {
-        let manifest = ParsedManifest::parse(manifest_file)?;
+        let mut manifest = ParsedManifest::parse(manifest_file)?;
         let parent = &self.state;
         let mut state = manifest.build_empty_state(parent)?;
         ensure!(state.version == version, InvalidInput, "the file holds version {}", state.version);
@@ -59,15 +59,7 @@ impl HistoryTranslator {
         state.fragments =
             translator.translate_all(parent, &self.messages, &manifest.message.fragments).await?;
         check_distinct_files(state.fragments.values())?;
-        let transaction = match manifest.message.transaction_file.as_str() {
-            name if manifest.transaction.is_empty() && !name.is_empty() && !name.contains('/') => {
-                match self.source.read_object(&format!("_transactions/{name}")).await {
-                    Err(error) if error.kind == pennon_core::ErrorKind::NotFound => Bytes::new(),
-                    result => result?,
-                }
-            }
-            _ => manifest.transaction,
-        };
+        manifest.load_transaction_file(self.source.as_ref()).await?;
         let delta = Delta {
             change: compute_change(parent, &state),
             table_id: state.table_id,
@@ -75,7 +67,7 @@ impl HistoryTranslator {
             transaction_id: state.transaction_id,
             parent_transaction_id: parent.transaction_id,
             timestamp_ms: state.timestamp_ms,
-            operation: Operation::Lance { transaction, is_row_level: false },
+            operation: Operation::Lance { transaction: manifest.transaction, is_row_level: false },
         };
         (self.state, self.messages) = (state, manifest.message.fragments);
         Ok(delta)

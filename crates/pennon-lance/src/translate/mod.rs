@@ -43,7 +43,7 @@ use crate::{
     FileSource, TableSchema,
     column_groups::keep_stored_fields,
     index::check_index_numbering,
-    manifest::{build_state_message, estimate_translation_memory_bytes},
+    manifest::{DECODED_MANIFEST_FACTOR, build_state_message, estimate_translation_memory_bytes},
 };
 
 /// Reads the objects and versions of one table. Paths are relative to the table's location.
@@ -125,6 +125,13 @@ pub async fn translate_manifest(
         InvalidInput,
         "the manifest is of version {version}, but is committed as version {expected_version}"
     );
+    // `UncheckedEdit` reads only an inline transaction.
+    if manifest.transaction.is_empty() && manifest.is_writer_gap_aware() {
+        manifest.load_transaction_file(source.as_ref()).await?;
+        source
+            .reserve_memory((DECODED_MANIFEST_FACTOR * manifest.transaction.len()) as u64)
+            .await?;
+    }
     let permissions = Permissions::from_transaction(&manifest.transaction)?;
     let base = match permissions.base {
         Base::Parent => parent.clone(),

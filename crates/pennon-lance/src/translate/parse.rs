@@ -6,9 +6,10 @@ use bytes::Bytes;
 use lance_core::datatypes::LANCE_UNENFORCED_PRIMARY_KEY;
 use lance_file::format::pb::Field;
 use lance_table::format::{MAGIC, pb};
-use pennon_core::{FragmentId, Result, TableState, Version, ensure, error};
+use pennon_core::{ErrorKind, FragmentId, Result, TableState, Version, ensure, error};
 use prost::Message;
 
+use super::TableSource;
 use crate::{
     definition::{decode_definition, extract_definition},
     error::Context,
@@ -51,6 +52,18 @@ impl ParsedManifest {
         // A copy, because a delta must not keep the whole file in memory.
         let transaction = Bytes::copy_from_slice(transaction);
         Ok(Self { transaction, message, message_offset: message_offset as usize, indices })
+    }
+
+    /// Reads a transaction that is not inline from its file. It stays empty if that file is absent.
+    pub async fn load_transaction_file(&mut self, source: &dyn TableSource) -> Result<()> {
+        let name = &self.message.transaction_file;
+        if self.transaction.is_empty() && !name.is_empty() && !name.contains('/') {
+            self.transaction = match source.read_object(&format!("_transactions/{name}")).await {
+                Err(error) if error.kind == ErrorKind::NotFound => Bytes::new(),
+                result => result?,
+            };
+        }
+        Ok(())
     }
 
     /// Whether the writer checks an edit or an index against versions that its listing lacks.

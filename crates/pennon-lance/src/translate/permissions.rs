@@ -20,6 +20,9 @@ use crate::{
     index::decode_index_message,
 };
 
+/// A delta holds the whole transaction, because Lance compares it to recognize its own commit.
+const MAX_TRANSACTION_BYTES: usize = 128 << 20;
+
 /// The version that a manifest is compared with.
 #[derive(Clone, Copy, Default)]
 pub(super) enum Base {
@@ -56,7 +59,13 @@ impl Permissions {
         ensure!(
             !transaction.is_empty(),
             Unsupported,
-            "the manifest holds no transaction: the Lance client is too old, or the transaction exceeds Lance's limit of 20 MiB"
+            "the manifest holds no transaction: the Lance client is too old, or its transaction file is missing. A transaction of over 20 MiB needs Lance 15"
+        );
+        ensure!(
+            transaction.len() <= MAX_TRANSACTION_BYTES,
+            LimitExceeded,
+            "the transaction has {} bytes, and the limit is {MAX_TRANSACTION_BYTES}",
+            transaction.len()
         );
         let transaction =
             pb::Transaction::decode(transaction).or_invalid("cannot decode the transaction")?;

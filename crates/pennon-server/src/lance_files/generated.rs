@@ -7,7 +7,7 @@ use bytes::Bytes;
 use pennon_cache::{Admission, Extent, ExtentKey};
 use pennon_core::{Deletions, ErrorKind, FragmentId, Result, TableId, TableInfo, Version, error};
 use pennon_lance::{
-    estimate_manifest_memory_bytes, format_manifest_name, generate_deletion_file,
+    estimate_generation_memory_bytes, format_manifest_name, generate_deletion_file,
     generate_gateway_manifest,
 };
 use pennon_proto::catalog::{OperationKind, VersionRange};
@@ -47,7 +47,8 @@ pub async fn get_manifest(
         let namer = files.cluster.create_file_namer(table_id);
         let (memory, class) = (&files.runtime.memory, MemoryClass::Request);
         // A manifest that exceeds the pool is still served, one at a time.
-        let size_bytes = estimate_manifest_memory_bytes(&state).min(memory.get_max_bytes(class));
+        let size_bytes = estimate_generation_memory_bytes(&state, delta.as_deref())
+            .min(memory.get_max_bytes(class));
         let reservation = memory.reserve(class, size_bytes).await?;
         let generate = async move {
             let _reservation = reservation;

@@ -15,6 +15,8 @@ use crate::{
 
 /// The limit on one PUT or one part, and on a manifest.
 pub(super) const MAX_UPLOAD_BYTES: usize = 128 << 20;
+/// Lance copies a transaction of up to this size into its manifest, so nothing reads its file.
+const MAX_INLINE_TRANSACTION_BYTES: usize = 20 << 20;
 const MAX_TAG_FILE_BYTES: usize = 4 << 10;
 
 /// Returns the ETag. `is_create_only` is `If-None-Match: *`.
@@ -59,8 +61,8 @@ pub(super) async fn put_object(
             let version = put_tag(caller, tag, &data, is_create_only).await?;
             return Ok(compute_e_tag(caller, key, version.0));
         }
-        ObjectPath::Transaction => {}
-        ObjectPath::ClientFile => {
+        ObjectPath::Transaction if data.len() <= MAX_INLINE_TRANSACTION_BYTES => {}
+        ObjectPath::ClientFile | ObjectPath::Transaction => {
             let put = services.store.put_if_absent(key, data.clone(), Priority::Demand);
             put.await.map_err(|error| convert_creation_error(key, error))?;
             handle.record_upload(&services.committer, key, data.len() as u64);

@@ -12,7 +12,7 @@ use pennon_core::{
     manifest_fence::read_timestamp_ms,
 };
 use pennon_lance::{
-    estimate_manifest_memory_bytes, generate_deletion_file, generate_manifest,
+    estimate_generation_memory_bytes, generate_deletion_file, generate_manifest,
     generate_read_only_manifest, rename_deletion_file,
 };
 
@@ -160,7 +160,7 @@ impl ExportWriter {
         let key = directory.format_manifest_key(state.version);
         let stale_kind =
             directory.read_kind(state.version).await?.filter(|kind| kind.is_stale(state));
-        let memory_bytes = estimate_manifest_memory_bytes(state);
+        let memory_bytes = estimate_generation_memory_bytes(state, delta);
         let _reservation = directory.memory.reserve(MemoryClass::Request, memory_bytes).await?;
         let is_read_only = role != ManifestRole::Writable;
         let generate = if is_read_only { generate_read_only_manifest } else { generate_manifest };
