@@ -16,7 +16,8 @@ The first version counted epochs from 0, which a restore repeated while the ids 
 
 A file of equal size also kept its ETag in the gateway, so a client's cache could stay valid. The ETag of a client's
 file now includes the epoch. A client that caches by the path alone cannot be helped: a pylance session that had read
-the deleted file returned its rows again, while a new session on the same node did not.
+the deleted file returned its rows again, while a new session on the same node did not (`lance_session_reads_deleted_file`, open).
+Only a refusal of every deleted name would prevent that, and such a record has no bound.
 
 | Option | Why not |
 |---|---|

@@ -6,6 +6,7 @@ With --control there are no orphans, and the commit is refused.
 """
 
 import secrets
+import sys
 import tempfile
 import threading
 import time
@@ -29,6 +30,7 @@ from support.harness import (
 from support.lance_clients import Bucket, build_table_options, connect_gateway, open_dataset
 from support.tcp_proxies import TcpProxy
 
+KEEPS_SESSION = "--keep-session" in sys.argv
 ORPHAN_COUNT = 0 if IS_CONTROL else 33_000
 # The voters' clocks start this far behind the store's, which allows 900 s, and end this far ahead.
 OFFSET_S = 750
@@ -44,7 +46,8 @@ ARGUMENTS = [*(f"--catalog-set={it}" for it in SETTINGS), "--cache-set=export_in
 
 def read_ids():
     """The ids of a scan, and those of a native take."""
-    rows = open_dataset(cluster).to_table(with_row_id=True)
+    first_dataset.checkout_latest()
+    rows = (first_dataset if KEEPS_SESSION else open_dataset(cluster)).to_table(with_row_id=True)
     fetched_rows = cluster.connect().open_table("t").snapshot().take(rows["_rowid"])
     return [rows["id"].to_pylist(), fetched_rows["id"].to_pylist()]
 
@@ -116,6 +119,7 @@ with (
     bucket, table_options = Bucket(cluster), build_table_options(cluster)
     [fragment] = lance.write_dataset(pa.table({"id": [1]}), **table_options).get_fragments()
     prefix = f"{get_location(cluster)}/data/"
+    first_dataset = open_dataset(cluster)
     assert read_ids() == [[1], [1]]
     old_e_tag = get_e_tag()
     lance.write_dataset(pa.table({"id": [0]}), mode="overwrite", **table_options)
