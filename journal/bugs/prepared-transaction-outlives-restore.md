@@ -14,9 +14,26 @@ a delete of whole fragments, which names no file. The times cover an edit of a f
 Rejected: catalog time, which may be far ahead of the store's; a fixed number of ids, which a second restore of the same
 version would repeat; an empty version for the skip, which would change the restored version numbers.
 
-**Still open:** A transaction that names no new file and no lost fragment, such as a Project, is not recognized. Only skipped
-version numbers would show it, and versions are consecutive throughout Pennon and Lance. A file from the same second as the
-restore passes, and a lost renumbering or a lost overwrite by an old Lance client may have used other ids.
+**Still open:** A transaction that names no new file and no lost fragment, such as a Project, is not recognized. Nor is one whose
+files were all uploaded during a forced admission, in the marker's second or later. A lost renumbering, or a lost overwrite by an
+old Lance client, may have used other fragment ids than those that are skipped.
+
+No check can recognize that Project. Built with `LanceSchema.from_pyarrow`, it holds nothing from the server but its read version,
+so a valid one that is prepared on the reused number is the same transaction. That rules out a marker in the served schema and
+skipped field ids. Refusing both would refuse the column drops of every restored table, as the number of lost versions is unknown.
+
+**Failed attempt:** The number must therefore not be reused. In a prototype, a restore gave each head a version 1 to 17 million higher
+and started a new archive span. The four cases passed without the marker and the skipped fragment ids. But a restore
+cannot tell whether it has lost anything, and after one that had not:
+
+| | Today | Prototype |
+|---|---|---|
+| `versions()` | 1 to 12 | 1 to 12, then 14,208,851 |
+| pylance's `get_transactions()` | 10 transactions | "Not found" |
+| An upsert with base version 12 | Lands | Refused as older than the conflict window |
+
+It was removed, because every restore would break the promise that versions have no gaps. Filling the gap with empty versions was
+not built: a read of a lost version would then return the restored rows instead of an error.
 
 **Tests:** The cases `prepared_delete_removes_later_fragment`, `prepared_column_edit_replaces_later_fragment` and
 `prepared_edit_reverts_write_after_restore`. `prepared_projection_drops_later_column` is an expected failure.
