@@ -57,9 +57,10 @@ impl Table {
         VersionSelector::Session { min_version: Version(self.entry.seen_version.load(Relaxed)) }
     }
 
-    /// `None` selects the latest version.
+    /// `None` selects the latest version. That read is linearizable in a session too, because a
+    /// change of the name, the tags or the retention has no version that a session could require.
     pub async fn describe(&self, version: Option<Version>) -> Result<TableDescription> {
-        let version = version.map_or_else(|| self.select_latest_version(), VersionSelector::Pinned);
+        let version = version.map_or(VersionSelector::Latest, VersionSelector::Pinned);
         let message = DescribeTableRequest { table: TableSelector::Id(self.get_id()), version };
         let request = Request::new_read(&self.client.router, method::DESCRIBE_TABLE, &message)?;
         let description = self.send_to_first_shard(request).await?;
