@@ -31,3 +31,9 @@ A model checked each suspicion against the journal, the code or real processes.
 | The leadership alternates, a restart took 66 s, the last node's drain | Fixed: [leadership](bugs/leadership-alternates.md), [readiness](bugs/new-tables-delay-readiness.md), [drain](bugs/drain-of-last-node.md) |
 | With a disk tier, the loss of a node makes the others refuse fetches | Not reproduced while both copies are warm: six kills in `node-replacement.toml`, with 600,000 rows and 4,000 fetches/s, failed no fetch. Of four later kills in the same two runs, three came before the previous node had refilled, and failed 134, 3,436 and 3,935 fetches as the store was read. Other work kept all 32 cores busy, so [warming paused](misses-and-warming.md#warming-order-and-pace) and took 50 s or more. Each run also had one burst, of 762 and of 42 fetches, that was refused for a slow disk while a node refilled. Other work shared that disk |
 | A documented change of membership fails | Not reproduced. Under one writer, five voters were added and five removed, leaders included, a disk was replaced, an address changed, all nodes restarted and a cache node removed. None of 633 appends failed or was lost |
+| A cache node that lags two name epochs | [Fixed](bugs/commit-spans-two-name-epochs.md) for a commit. Not reproduced for reads: a node that was paused through both epochs answered a waiting scan and take with the new rows. A pylance session that had read the old file [returns its rows](bugs/reused-lance-file-name.md), with or without a lag |
+| A late placeholder in a deregistered directory | [Fixed](bugs/late-placeholder-below-head.md) for a table with versions. One that arrives after the catalog has forgotten the table stays, and replaces nothing |
+| A tag name over 250 bytes on MinIO | With 251 or 255 bytes, the deregistration fails at once and names the tag's file. Writes go on, a drop purges the table, and the call succeeds after the tag's deletion. 250 bytes work |
+| Snapshots and restores with admitted transaction ids | Not reproduced. Inserts and overwriting creates were repeated after snapshots, restarts, the replacement of each voter's disk, their expiry, a step back of the clocks and a restore. Each got its first outcome or `OutcomeUnknown`, and none landed twice |
+| The repeat window at an offset under half a lifetime | [Fixed](bugs/small-clock-offset-shortens-repeats.md) |
+| The barrier of a Lance 14 edit gives an index the wrong coverage | Not reproduced in 24 index builds across one |
