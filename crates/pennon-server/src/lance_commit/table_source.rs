@@ -138,11 +138,18 @@ impl TableSource for CommitSource {
 
     async fn read_object(&self, path: &str) -> Result<Bytes> {
         let key = format!("{}/{path}", self.info.location);
-        if let ObjectPath::GeneratedDeletionFile(fragment_id, version) =
-            ObjectPath::parse(self.info.id, &self.info.location, &key)?
-        {
-            return get_deletion_file(&self.committer.files, self.info.id, fragment_id, version)
-                .await;
+        match ObjectPath::parse(self.info.id, &self.info.location, &key)? {
+            ObjectPath::GeneratedDeletionFile(fragment_id, version) => {
+                let files = &self.committer.files;
+                return get_deletion_file(files, self.info.id, fragment_id, version).await;
+            }
+            // Each attempt of a commit replaces this file.
+            ObjectPath::Transaction => {
+                let size_bytes = self.committer.pages.read_object_info(&key).await?.size_bytes;
+                self.reserve_memory(size_bytes).await?;
+                return self.committer.pages.read_uncached_object(&key, size_bytes).await;
+            }
+            _ => {}
         }
         let size_bytes = self.get_object_size(path).await?;
         self.reserve_memory(2 * size_bytes).await?;

@@ -155,6 +155,11 @@ impl PageStore {
         self.store.head(key, Priority::Demand).await.map_err(redact_store_error)
     }
 
+    /// Reads the first `size_bytes` of an object that can be replaced.
+    pub async fn read_uncached_object(&self, key: &str, size_bytes: u64) -> Result<Bytes> {
+        self.store.get_range(key, 0..size_bytes, Priority::Demand).await.map_err(redact_store_error)
+    }
+
     /// Saves [`Self::get_object_size`] its request.
     pub fn record_object_size(&self, table_id: TableId, key: &str, size_bytes: u64) {
         let size_key = self.get_object_size_key(table_id, key);

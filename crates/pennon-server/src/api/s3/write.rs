@@ -62,10 +62,12 @@ pub(super) async fn put_object(
             return Ok(compute_e_tag(caller, key, version.0));
         }
         ObjectPath::Transaction if data.len() <= MAX_INLINE_TRANSACTION_BYTES => {}
-        ObjectPath::ClientFile | ObjectPath::Transaction => {
-            let put = services.store.put_if_absent(key, data.clone(), Priority::Demand);
-            put.await.map_err(|error| convert_creation_error(key, error))?;
-            handle.record_upload(&services.committer, key, data.len() as u64);
+        ObjectPath::Transaction => {
+            delete_uncommitted_transaction(caller, key).await?;
+            create_object(caller, key, &data).await?;
+        }
+        ObjectPath::ClientFile => {
+            create_object(caller, key, &data).await?;
             let contents = UploadContents::Whole(data.clone());
             let fill_rows = fill_rows(caller, key, data.len() as u64, contents);
             tokio::join!(fill_rows, services.pages.fill_object(caller.info.id, key, data));
@@ -73,6 +75,21 @@ pub(super) async fn put_object(
         _ => return Err(build_unwritable_error(key)),
     }
     Ok(e_tag)
+}
+
+async fn create_object(caller: &Caller, key: &str, data: &Bytes) -> Result<()> {
+    let put = caller.services.store.put_if_absent(key, data.clone(), Priority::Demand);
+    put.await.map_err(|error| convert_creation_error(key, error))?;
+    caller.get_writer()?.record_upload(&caller.services.committer, key, data.len() as u64);
+    Ok(())
+}
+
+/// Each attempt of a Lance commit uploads its transaction at the same `key`, and a rebase changes it.
+async fn delete_uncommitted_transaction(caller: &Caller, key: &str) -> Result<()> {
+    if caller.get_writer()?.has_uncommitted_upload(key) {
+        caller.services.store.delete_many(&[key.to_owned()], Priority::Demand).await?;
+    }
+    Ok(())
 }
 
 /// The path below `data/`, if `key` is a data file.
@@ -161,6 +178,10 @@ async fn create_from_parts(
     part_e_tags: Vec<String>,
 ) -> Result<String> {
     let (services, store) = (&caller.services, &caller.services.store);
+    let is_transaction = matches!(caller.parse_path(key)?, ObjectPath::Transaction);
+    if is_transaction {
+        delete_uncommitted_transaction(caller, key).await?;
+    }
     // The completion is conditional, but some stores ignore its condition.
     match store.head(key, Priority::Demand).await {
         Err(error) if error.kind == ErrorKind::NotFound => {}
@@ -172,7 +193,10 @@ async fn create_from_parts(
     let parts = UploadContents::Parts(part_e_tags.iter().enumerate().map(name_part).collect());
     let completion = store.complete_multipart(key, upload_id, part_e_tags, Priority::Demand);
     completion.await.map_err(|error| convert_creation_error(key, error))?;
-    let size_bytes = services.pages.get_object_size(caller.info.id, key).await?;
+    let size_bytes = match is_transaction {
+        true => services.pages.read_object_info(key).await?.size_bytes,
+        false => services.pages.get_object_size(caller.info.id, key).await?,
+    };
     if !matches!(caller.parse_path(key)?, ObjectPath::StagedManifest(_)) {
         caller.get_writer()?.record_upload(&services.committer, key, size_bytes);
         fill_rows(caller, key, size_bytes, parts).await;
