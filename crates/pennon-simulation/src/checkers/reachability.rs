@@ -50,6 +50,8 @@ pub struct ModelTable {
     /// The files that the table's manifests named at its registration.
     pub registered_keys: BTreeSet<String>,
     pub dropped_at_ms: Option<u64>,
+    /// The restores whose skipped fragment ids the model's head does not include yet.
+    pub pending_restore_count: u32,
 }
 
 #[derive(Default)]
@@ -84,6 +86,7 @@ impl ModelTable {
             manifests: BTreeMap::new(),
             registered_keys,
             dropped_at_ms,
+            pending_restore_count: 0,
         }
     }
 

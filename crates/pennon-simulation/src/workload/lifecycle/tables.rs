@@ -291,8 +291,15 @@ impl Client<'_> {
         let (table_id, version) = (table.id, table.get_head().version);
         let state =
             self.decide_request(|_| self.node.catalog.get_table_state(table_id, version)).await??;
-        let head = self.model.tables[table_index].versions.get_mut(&version);
-        head.context("the model has no head")?.state.next_fragment_id = state.next_fragment_id;
+        let table = &mut self.model.tables[table_index];
+        let restore_count = std::mem::take(&mut table.pending_restore_count);
+        let head = &mut table.versions.get_mut(&version).context("the model has no head")?.state;
+        let (old_id, new_id) = (head.next_fragment_id.0, state.next_fragment_id.0);
+        ensure!(
+            (old_id + (restore_count << 20)..=old_id + (restore_count << 24)).contains(&new_id),
+            "{restore_count} restores changed next_fragment_id from {old_id} to {new_id}"
+        );
+        head.next_fragment_id = state.next_fragment_id;
         Ok(())
     }
 
@@ -316,6 +323,7 @@ impl Client<'_> {
         let metadata = self.node.catalog.get_metadata();
         for table_index in 0..self.model.tables.len() {
             let table = &mut self.model.tables[table_index];
+            table.pending_restore_count += 1;
             if table.dropped_at_ms.is_none() {
                 let (_, version) = versions
                     .iter()
