@@ -14,5 +14,5 @@ further epoch while it catches up with the leader of its own.
 **Tests.** The case `force_admit_refuses_versions_by_name`. `force_admit_forgets_lost_name` covers both kinds of
 evidence.
 
-**Cost.** If a rolled-back disk completes the majority, and the lost entries renamed or registered a table but
-created none, that name does not count as reused.
+**Cost.** A rolled-back disk can leave no evidence, so the names are now kept
+[only with `--trust-disks`](forced-admission-trusts-rolled-back-disk.md).

@@ -9,9 +9,7 @@ handle of the lost version read and deleted the later row.
 
 **Fix:** On any evidence of a loss, the leader archives its state and restores it, which loses nothing more and changes the ids.
 
-**Open:** A rolled-back disk that completes an intact majority leaves no evidence unless the archive is ahead or a table was lost
-(`force_admit_misses_rolled_back_disk`). New ids after every forced admission would end all handles and leases, and refuse
-writes by name, after [one that loses nothing](forced-admission-distrusted-names.md). Emptying that disk avoids the bug.
+A [rolled-back disk](forced-admission-trusts-rolled-back-disk.md) leaves no such evidence.
 
 **Test:** `force_admit_snapshot_deletes_later_row`.
 

@@ -579,10 +579,13 @@ impl CatalogClient {
         }
     }
 
-    /// Overrides the restart rule on the catalog node at `address`.
-    pub async fn force_admission(&self, address: &str) -> Result<()> {
+    /// Overrides the restart rule on the catalog node at `address`. `trusts_disks` asserts that no
+    /// voter's disk was rolled back.
+    pub async fn force_admission(&self, address: &str, trusts_disks: bool) -> Result<()> {
         let channel = self.shared.sessions.discovery.get_channel(address);
-        channel.call_message(method::FORCE_ADMISSION, &(), self.shared.request_timeout).await
+        let method =
+            if trusts_disks { method::FORCE_TRUSTED_ADMISSION } else { method::FORCE_ADMISSION };
+        channel.call_message(method, &(), self.shared.request_timeout).await
     }
 
     async fn decide_one(&self, operation: CommitOperation) -> Result<CommitResult> {

@@ -41,7 +41,7 @@ async fn recover_state(leader: &LeaderHandle) -> Result<()> {
     let (epoch, state) = (context.raft.get_recovery_epoch(), context.replica.clone_state());
     context.bucket.wait_until_shared().await?;
     let is_owner = read_ownership(context).await?.unwrap_or(state.has_claimed_bucket());
-    // Raft skips an epoch unless a majority of the logs is intact. Those may still be rolled back.
+    // Raft skips an epoch unless the operator asserts that an intact majority was not rolled back.
     let may_lack_entries =
         epoch > state.recovery.epoch + 1 || has_lost_table(context, &state).await?;
     if is_owner && let Some(object_id) = find_newer_object_id(context, &state).await? {

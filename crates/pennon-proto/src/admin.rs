@@ -41,6 +41,8 @@ pub enum AdminRequest {
     /// `Option<Bytes>`: the table's schema at the transaction's commit, as an Arrow IPC stream, if
     /// that outcome is remembered.
     FindCommit { table_id: TableId, transaction_id: TransactionId },
+    /// As `ForceAdmission`, with the operator's assertion that no disk was rolled back.
+    ForceTrustedAdmission(NodeId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

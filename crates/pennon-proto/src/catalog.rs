@@ -59,6 +59,8 @@ pub mod method {
     pub const GET_CONTACT_COUNT: u8 = 161;
     /// As `GET_WALL_TIME`, to a number that rises while the node reaches the store.
     pub const GET_MARKER_READ_COUNT: u8 = 162;
+    /// As `FORCE_ADMISSION`, with the operator's assertion that no disk was rolled back.
+    pub const FORCE_TRUSTED_ADMISSION: u8 = 139;
 }
 
 /// Returns the Unix time in milliseconds. The simulation injects its own.

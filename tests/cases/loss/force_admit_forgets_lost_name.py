@@ -1,9 +1,8 @@
 """`force-admit` loses the entry that gave a table its name, and a new table takes the name. A REST
 write with the lost table's version and no `table_id` lands in the new one. The entry is a rename
-whose disks are emptied, or a create whose disk is rolled back.
+whose disks are emptied, or a create whose disk is rolled back. Both must be detected despite `--trust-disks`.
 """
 
-import shutil
 import time
 
 import pyarrow as pa
@@ -14,21 +13,19 @@ from support.harness import finish
 def lose_rename(cluster):
     survivor = cluster.stop_follower()
     cluster.post("table/first/rename", {"new_table_name": "lost"}).raise_for_status()
-    cluster.recover_from_lost_majority(survivor)
+    cluster.recover_from_lost_majority(survivor, "--trust-disks")
 
 
 def lose_create(cluster):
     survivor = cluster.stop_follower()
     rolled_back = cluster.get_leader()
-    data_directory = rolled_back.config["data_dir"]
-    backup_directory = shutil.copytree(data_directory, f"{cluster.directory}/backup")
+    cluster.back_up_disk(rolled_back)
     cluster.connect().create_table("lost", [{"id": 0}], primary_key="id")
     cluster.stop(*cluster.voters)
-    shutil.copytree(backup_directory, data_directory, dirs_exist_ok=True)
+    cluster.roll_back_disk(rolled_back)
     cluster.start(survivor, rolled_back)
     time.sleep(3)
-    for node in [survivor, rolled_back]:
-        cluster.require_command("membership", "force-admit", node.id, "--accept-data-loss")
+    cluster.force_admission(survivor, rolled_back, trust_disks=True)
     cluster.require_ready(survivor, rolled_back, *cluster.caches)
 
 

@@ -1,10 +1,8 @@
-# expected-failure: strict
 """A voter whose disk was rolled back completes an intact majority for `force-admit`. Nothing shows
 that an unarchived commit is lost, so the table keeps its id, and a snapshot of the lost version
-deletes a later row. With --control that disk is emptied, as docs/catalog-operations.md says.
+deletes a later row. With --control that disk is emptied.
 """
 
-import shutil
 import time
 
 from support.deployment import Deployment
@@ -13,17 +11,15 @@ from support.harness import IS_CONTROL, attempt, finish
 with Deployment(cache_count=1, catalog={"archive_interval_ms": 600_000}) as cluster:
     table = cluster.connect().create_table("t", [{"id": 0}], primary_key="id")
     survivor, rolled_back = cluster.stop_follower(), cluster.get_leader()
-    data_directory = rolled_back.config["data_dir"]
-    backup_directory = shutil.copytree(data_directory, f"{cluster.directory}/backup")
+    cluster.back_up_disk(rolled_back)
     row_ids, snapshot = table.append([{"id": 10}]).row_ids, table.snapshot()
     cluster.stop(*cluster.voters)
     cluster.wipe(rolled_back)
     if not IS_CONTROL:
-        shutil.copytree(backup_directory, data_directory, dirs_exist_ok=True)
+        cluster.roll_back_disk(rolled_back)
     cluster.start(survivor, rolled_back)
     time.sleep(3)
-    for node in [survivor, rolled_back]:
-        cluster.require_command("membership", "force-admit", node.id, "--accept-data-loss")
+    cluster.force_admission(survivor, rolled_back)
     cluster.stop(*cluster.caches)
     cluster.start(*cluster.caches)
     cluster.require_ready(survivor, rolled_back, *cluster.caches)

@@ -1,6 +1,6 @@
-"""Two intact voters restart without the third, and are admitted with `force-admit`, which loses
-nothing. From then on a REST write with `base_version` and no `table_id` gets 400 on every table
-that is created later, even under a new name. With --control all three voters restart.
+"""Two intact voters restart without the third, and are admitted with `force-admit --trust-disks`,
+which loses nothing. From then on a REST write with `base_version` and no `table_id` gets 400
+on every table that is created later, even under a new name. With --control all three voters restart.
 """
 
 import time
@@ -15,8 +15,8 @@ with Deployment(cache_count=1, latency_ms=(1, 2)) as cluster:
     cluster.stop(*cluster.voters)
     cluster.start(*voters)
     time.sleep(2)
-    for node in [] if IS_CONTROL else voters:
-        cluster.require_command("membership", "force-admit", node.id, "--accept-data-loss")
+    if not IS_CONTROL:
+        cluster.force_admission(*voters, trust_disks=True)
     cluster.require_ready(*voters)
     cluster.connect().create_table("later", [{"id": 0}], primary_key="id")
     responses = [

@@ -330,7 +330,19 @@ class Deployment:
         self.stop(follower)
         return follower
 
-    def recover_from_lost_majority(self, survivor):
+    def force_admission(self, *nodes, trust_disks=False):
+        flags = ["--accept-data-loss", *(["--trust-disks"] if trust_disks else [])]
+        for node in nodes:
+            self.require_command("membership", "force-admit", node.id, *flags)
+
+    def back_up_disk(self, node):
+        shutil.copytree(node.config["data_dir"], f"{self.directory}/backup-{node.id}")
+
+    def roll_back_disk(self, node):
+        self.wipe(node)
+        shutil.copytree(f"{self.directory}/backup-{node.id}", node.config["data_dir"])
+
+    def recover_from_lost_majority(self, survivor, *flags):
         """Empties every other voter's disk, and follows the recovery of docs/deployment.md and catalog-operations.md."""
         self.stop(*self.voters)
         self.wipe(*(node for node in self.voters if node is not survivor))
@@ -338,7 +350,7 @@ class Deployment:
         time.sleep(3)
         for node in self.voters:
             status, output = self.run_command(
-                "membership", "force-admit", node.id, "--accept-data-loss"
+                "membership", "force-admit", node.id, "--accept-data-loss", *flags
             )
             # Once a quorum leads, a cache node with a lost commit exits, and relays no command.
             assert status == 0 or all(cache.process.poll() for cache in self.caches), output

@@ -148,8 +148,10 @@ async fn forced_admission_keeps_archived_commits_and_revocations() {
     }
     cluster.restart_all_nodes().await;
     for address in cluster.build_client_config().addresses {
-        wait_until("the override", async || writer.client.force_admission(&address).await.is_ok())
-            .await;
+        wait_until("the override", async || {
+            writer.client.force_admission(&address, true).await.is_ok()
+        })
+        .await;
     }
 
     let writer = Writer::connect(&cluster).await;

@@ -3,7 +3,8 @@
 //! It still waits for the log of a peer that was running at that time, even if the peer misses a
 //! probe. It also raises the term to the next multiple of `TERMS_PER_RECOVERY_EPOCH`. Raft makes the
 //! term durable and passes it on, so every later leader knows that its log may lack commits.
-//! Without a majority of intact logs it skips one multiple, which tells the leader that too.
+//! It skips one multiple, which makes the leader assume a loss, unless a majority of the logs is intact
+//! and the operator asserts that none was rolled back. No report can show a rollback.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -22,6 +23,13 @@ pub fn get_recovery_epoch(term: u64) -> u64 {
     term / TERMS_PER_RECOVERY_EPOCH
 }
 
+#[derive(Clone, Copy)]
+pub struct Override {
+    pub forced_at: Instant,
+    /// Whether the operator asserts that no voter's disk was rolled back.
+    pub trusts_disks: bool,
+}
+
 /// The epoch that this process has started, or 0.
 #[derive(Default)]
 pub struct RecoveryEpoch(u64);
@@ -29,11 +37,12 @@ pub struct RecoveryEpoch(u64);
 impl RecoveryEpoch {
     /// The first vote of an epoch after that of the best log. A leader of the epoch that this
     /// process has started is not deposed.
-    pub fn build_vote(&mut self, evidence: &Evidence) -> Vote {
+    pub fn build_vote(&mut self, evidence: &Evidence, trusts_disks: bool) -> Vote {
         let last_log_id = evidence.get_best_report().last_log_id;
         let log_epoch = get_recovery_epoch(last_log_id.map_or(0, |log_id| log_id.leader_id.term));
         if self.0 == 0 || self.0 != log_epoch {
-            self.0 = self.0.max(log_epoch + if evidence.has_intact_majority() { 1 } else { 2 });
+            let is_lossless = trusts_disks && evidence.has_intact_majority();
+            self.0 = self.0.max(log_epoch + if is_lossless { 1 } else { 2 });
         }
         Vote::new(self.0 * TERMS_PER_RECOVERY_EPOCH, evidence.node_id)
     }

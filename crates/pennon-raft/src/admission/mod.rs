@@ -28,7 +28,7 @@ use tokio::time::Instant;
 
 use self::duplicate::check_own_addresses;
 pub use self::forced::get_recovery_epoch;
-use self::forced::{RecoveryEpoch, ReportHistory};
+use self::forced::{Override, RecoveryEpoch, ReportHistory};
 use self::replay::wait_for_replay;
 use self::rule::{Decision, Evidence, Requirement};
 pub use self::vote_token::{IssuedToken, ReceivedTokens, VoteToken};
@@ -47,8 +47,7 @@ use crate::types::{Entry, LogId, Membership, Raft, Vote};
 pub struct AdmissionState {
     status: Mutex<Admission>,
     requirement: Mutex<Requirement>,
-    /// When the operator last overrode the rule.
-    forced_at: Mutex<Option<Instant>>,
+    last_override: Mutex<Option<Override>>,
     is_ready: AtomicBool,
     is_damaged: AtomicBool,
     /// The id and address of the sender of the latest heartbeat. It is probed like any other peer,
@@ -62,7 +61,7 @@ impl AdmissionState {
         Self {
             status: Mutex::new(Admission::Waiting("it has not probed its peers yet".into())),
             requirement: Mutex::new(Requirement::Unknown),
-            forced_at: Mutex::default(),
+            last_override: Mutex::default(),
             is_ready: AtomicBool::new(false),
             is_damaged: AtomicBool::new(is_damaged),
             last_leader: Mutex::default(),
@@ -85,8 +84,8 @@ impl AdmissionState {
         self.is_ready.load(Ordering::Relaxed)
     }
 
-    pub fn force(&self) {
-        *self.forced_at.lock() = Some(Instant::now());
+    pub fn force(&self, trusts_disks: bool) {
+        *self.last_override.lock() = Some(Override { forced_at: Instant::now(), trusts_disks });
     }
 
     pub fn record_leader(&self, node_id: u64, address: String) {
@@ -162,8 +161,10 @@ async fn wait_for_admission(node: &Arc<NodeState>, applier: Applier) -> Result<(
         reports.insert(node_id, node.build_report());
         tracing::debug!(?reports, "probed the peers");
         history.record_reports(&reports);
-        let forced_at = *node.admission.forced_at.lock();
-        let surviving_reports = forced_at.map(|time| history.list_surviving_reports(time));
+        let last_override = *node.admission.last_override.lock();
+        let trusts_disks = last_override.is_some_and(|it| it.trusts_disks);
+        let surviving_reports =
+            last_override.map(|it| history.list_surviving_reports(it.forced_at));
         let mut evidence =
             Evidence { node_id, reports: &reports, foreign_ids: &foreign_ids, is_forced: false };
         if let Some(reports) = &surviving_reports
@@ -195,7 +196,7 @@ async fn wait_for_admission(node: &Arc<NodeState>, applier: Applier) -> Result<(
                     start_raft(node, applier, cluster_id, highest_vote).await?;
                 }
                 if evidence.is_forced {
-                    raise_vote(node, recovery_epoch.build_vote(&evidence)).await?;
+                    raise_vote(node, recovery_epoch.build_vote(&evidence, trusts_disks)).await?;
                 } else {
                     // Each is sufficient, and an earlier one can name an entry that no log has now.
                     safe_requirement = requirement.min(safe_requirement);

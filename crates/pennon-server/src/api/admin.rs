@@ -88,14 +88,15 @@ pub(crate) async fn answer_request(
             check_cluster_admin()?;
             encode_message(&catalog.get_status().await?)
         }
-        AdminRequest::ForceAdmission(node_id) => {
+        AdminRequest::ForceAdmission(node_id) | AdminRequest::ForceTrustedAdmission(node_id) => {
             check_cluster_admin()?;
             // Only an address that the catalog itself names is contacted.
             let member =
                 catalog.get_status().await?.members.into_iter().find(|member| member.id == node_id);
             let member =
                 member.ok_or_else(|| error!(NotFound, "catalog node {node_id} does not exist"))?;
-            encode_message(&catalog.force_admission(&member.address).await?)
+            let trusts_disks = matches!(request, AdminRequest::ForceTrustedAdmission(_));
+            encode_message(&catalog.force_admission(&member.address, trusts_disks).await?)
         }
     }
 }

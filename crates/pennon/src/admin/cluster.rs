@@ -37,6 +37,9 @@ pub enum MembershipCommand {
         /// Confirms that acknowledged commits which only the missing nodes hold are lost
         #[arg(long, required = true)]
         accept_data_loss: bool,
+        /// Asserts that no voter's disk was rolled back. Tables then keep their ids if most disks are intact
+        #[arg(long)]
+        trust_disks: bool,
     },
 }
 
@@ -117,6 +120,9 @@ pub async fn change_membership(target: &Target, command: MembershipCommand) -> R
         }
         MembershipCommand::RemoveCacheNode { node_id } => {
             Command::RemoveCacheNode { node_id: NodeId(node_id) }
+        }
+        MembershipCommand::ForceAdmit { node_id, trust_disks: true, .. } => {
+            return Ok(target.connect().await?.force_trusted_admission(NodeId(node_id)).await?);
         }
         MembershipCommand::ForceAdmit { node_id, .. } => {
             return Ok(target.connect().await?.force_admission(NodeId(node_id)).await?);
