@@ -19,6 +19,20 @@ Tagged states are encoded as differences, in the log and in snapshots.
 **Cost.** A second connection between voters, and a new encoding in format 4. Other commits still wait behind a large entry.
 Splitting it was not built: a commit to the same table between the parts would void them.
 
-**Open.** `bulk_commit_delays_other_table` still fails. In one run at a load average of 80, the longest append to the other table took 3.5 s.
-The leader's log syncs took 1.8 s and its Raft threads 2.3 CPU-seconds, against 0.13 for applying and 0.11 for the sequencer. So the wait is
-for the entry's bytes, and only parts that other entries can pass would end it. Those need a new record, and staged parts in snapshots.
+**Open.** `bulk_commit_delays_other_table` still fails. The wait is for the entry's bytes: each copy of 126 MB takes about 0.1 s of system time.
+Raft now encodes an entry with one copy, for the log and for a request. In five alternating runs at a load average of 16 to 20, the longest
+append to the other table fell from 1.34 to 1.98 s (median 1.59) to 1.13 to 1.46 s (1.22). The run of 1.13 s had these steps:
+
+| Step | Seconds |
+|---|---|
+| The sequencer's copy | 0.10 of CPU |
+| The leader's Raft thread, which sends to two followers | 0.41 of CPU |
+| The leader's I/O threads, which encode and write | 0.92 of CPU, in parallel |
+| A follower's Raft thread, which receives | 0.30 of CPU |
+| Its I/O threads, which decode and write | 0.53 of CPU. Its writes and syncs lasted 0.24 |
+| Applying | 0.09 of CPU |
+
+In the same run an append took 0.44 s while the cache node's RPC threads received the request.
+
+Only parts that other entries can pass would end the wait. They were not built: they need a new record, staged parts in snapshots, their removal after a
+rejection or a failover, and a sync for each part, which on slow disks would outlast the request's timeout.

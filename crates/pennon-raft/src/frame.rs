@@ -7,9 +7,11 @@
 use std::io::{self, ErrorKind, Read};
 
 use crc_fast::{CrcAlgorithm, Digest};
+use postcard::ser_flavors::Size;
 use serde::Serialize;
 
 const FORMAT_VERSION: u32 = 1;
+const FRAME_HEADER_BYTES: usize = 8;
 
 pub type Magic = [u8; 8];
 
@@ -49,16 +51,30 @@ pub fn read_header(reader: &mut (impl Read + ?Sized), expected_magic: &Magic) ->
     }
 }
 
-pub fn append_frame(buffer: &mut Vec<u8>, payload: &[u8]) -> io::Result<()> {
+fn encode_frame_header(payload: &[u8]) -> io::Result<[[u8; 4]; 2]> {
     let length = u32::try_from(payload.len()).map_err(io::Error::other)?.to_le_bytes();
-    buffer.extend(length);
-    buffer.extend(compute_checksum(&length, payload));
+    Ok([length, compute_checksum(&length, payload)])
+}
+
+pub fn append_frame(buffer: &mut Vec<u8>, payload: &[u8]) -> io::Result<()> {
+    buffer.extend_from_slice(encode_frame_header(payload)?.as_flattened());
     buffer.extend_from_slice(payload);
     Ok(())
 }
 
+/// Copies the bytes of an entry once. A buffer that grew meanwhile would copy them again.
+pub fn append_encoding(buffer: &mut Vec<u8>, message: &impl Serialize) -> postcard::Result<()> {
+    buffer.reserve(postcard::serialize_with_flavor(message, Size::default())?);
+    postcard::to_io(message, buffer).map(drop)
+}
+
 pub fn append_message(buffer: &mut Vec<u8>, message: &impl Serialize) -> io::Result<()> {
-    append_frame(buffer, &postcard::to_stdvec(message).map_err(io::Error::other)?)
+    let offset = buffer.len();
+    buffer.extend([0; FRAME_HEADER_BYTES]);
+    append_encoding(buffer, message).map_err(io::Error::other)?;
+    let (header, payload) = buffer[offset..].split_at_mut(FRAME_HEADER_BYTES);
+    header.copy_from_slice(encode_frame_header(payload)?.as_flattened());
+    Ok(())
 }
 
 pub fn read_frame(reader: &mut (impl Read + ?Sized)) -> io::Result<Vec<u8>> {

@@ -17,12 +17,13 @@ use openraft::raft::{
 };
 use openraft::{BasicNode, RaftNetworkFactory, RaftNetworkV2};
 use pennon_core::{Error, ErrorKind, Result, ensure, error};
-use pennon_transport::{decode_message, encode_message};
+use pennon_transport::decode_message;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 
 use crate::election_delay::MAX_ELECTION_DELAY;
+use crate::frame::append_encoding;
 use crate::messages::{Append, AppendKind, AppendRejection, Ballot, Probe, Report, method};
 use crate::node::NodeState;
 use crate::snapshot::{SnapshotFile, transfer};
@@ -39,7 +40,10 @@ fn convert_error(error: Error) -> RPCError<Types> {
 }
 
 pub fn encode_request(node: &NodeState, target: u64, message: &impl Serialize) -> Result<Bytes> {
-    Ok(encode_message(&(target, node.log.get_cluster_id(), message))?.into_bytes())
+    let mut body = Vec::new();
+    append_encoding(&mut body, &(target, node.log.get_cluster_id(), message))
+        .map_err(|cause| error!(Internal, "cannot encode a Raft request: {cause}"))?;
+    Ok(body.into())
 }
 
 /// Returns the reports of the nodes in `addresses` that answer in time, this node excepted.
