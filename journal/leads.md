@@ -37,3 +37,4 @@ A model checked each suspicion against the journal, the code or real processes.
 | Snapshots and restores with admitted transaction ids | Not reproduced. Inserts and overwriting creates were repeated after snapshots, restarts, the replacement of each voter's disk, their expiry, a step back of the clocks and a restore. Each got its first outcome or `OutcomeUnknown`, and none landed twice |
 | The repeat window at an offset under half a lifetime | [Fixed](bugs/small-clock-offset-shortens-repeats.md) |
 | The barrier of a Lance 14 edit gives an index the wrong coverage | Not reproduced in 24 index builds across one |
+| The planner counts deleted rows in a table's size | By reading, it breaks no promise. The manual defines the size as that of the head's files, and placement is a hint. Compaction rewrites a fragment at 70% deleted rows, or 10% once idle, so a nearly full cluster may omit second copies that would fit |

@@ -103,3 +103,11 @@ match. 5ee49d2 restored the limit of 819 but left the test, which would have pas
 | ebfc827: the cases of old Lance releases, and the fork test of a declared table | a model | As strict. Half of `old_lance_edit_refused_without_gap` became an expected failure of its own. The new `shared_old_lance_handle_reverts_edit` would also pass if every edit were refused |
 | 70a092d: the simulation's leak check | a model | Weaker: it accepted every guard and tag backup under a kept table. It now accepts only a guard with that table's id or an earlier one, as after a restore. A second review found that this accepted the guard of an earlier table at the location, which it no longer does. It does not check that the table needs a guard: the simulation's exports have no fence, so any table may |
 | 70a092d: the two cases of failed deregistrations | a model | One is stricter, and one as strict |
+| 9639538 | a model | Stricter |
+| 725cada, 43637f5 | a model | At least as strict |
+| e69c5f1 to 632bd02 | a model | None is weaker, though the test of a declared table's fence now pauses the cache node |
+| 636115b: `restore_recovers_the_archived_versions_under_new_ids_and_keeps_lost_files` | a model | As strict. It bounds the skipped fragment ids, and compares the rest of the head |
+| 636115b: the `lifecycle` simulation | a model | Weaker: it accepted any next fragment id after a restore, and after every undrop. It now requires the documented skip for each restore, and none otherwise |
+| ea15256: the simulation's leak check; a51322e: `block_decodes_in_chunks_of_any_size` | a model | Stricter |
+| 111097f, 31cd647, eaa6d1a, 5ffe269, bdc876a, af7fec1 | a model | Additions only, and one new argument in the arbiter's tests |
+| 985c1a2: the cases `force_admit_leaves_stale_cache_node` and `lance_handle_outlives_forced_admission` | a model | Unchanged but weaker: their tables got new ids, so no node exited and no handle depended on the recovery epoch. Both now lose a commit of a table that keeps its id, and the first requires the exits |

@@ -26,6 +26,8 @@ proposals once openraft's own first entry is applied, and writes no second one. 
 **Open:** A vote, the leader's first entry and the commit each need a sync, so slow disks always exceed a fixed bound: at 300 ms, those
 three and the shortest election timeout add up to 2.05 s. A shorter election timeout was not tried: it would depose leaders on the same
 busy machines. Nor was a campaign on a closed connection, which would not cover a pause or a partition.
+The other two syncs stay for safety. The candidate's own vote must be durable before it counts, and openraft orders it before the requests. The first tick must be
+applied before a commit is resolved against the catalog's clock and floors.
 
 **Tests:** `only_the_commit_of_a_durable_vote_waits_for_no_sync`, and the case `failover_waits_for_slow_disks`, an expected failure.
 
