@@ -87,16 +87,6 @@ impl Client {
         }
     }
 
-    /// The URL of a node that answers, for the REST API and the S3 gateway. It prefers
-    /// `replicas`.
-    pub(crate) fn select_url(&self, replicas: &[NodeId]) -> Option<String> {
-        let nodes = self.router.nodes.load();
-        let get_rank =
-            |id| replicas.iter().position(|&replica| replica == id).unwrap_or(usize::MAX);
-        let node = nodes.values().min_by_key(|node| (!node.is_healthy(), get_rank(node.id)))?;
-        Some(node.url.clone())
-    }
-
     /// Stamped with the cluster's time, so the local clock may be wrong.
     pub fn create_transaction_id(&self) -> TransactionId {
         TransactionId::new(self.router.estimate_cluster_time_ms(), generate_id()).mark_as_issued()

@@ -99,6 +99,9 @@ struct Attempts {
     pending: SmallVec<[Attempt; 2]>,
     /// The nodes that have been tried since the last delay, pending ones included.
     tried_node_ids: SmallVec<[NodeId; 4]>,
+    /// The nodes that have failed, other than by overload, since no further node was acceptable.
+    /// A slow failure outlasts several resets of `tried_node_ids`.
+    failed_node_ids: Vec<NodeId>,
     last_error: Option<Error>,
     is_outcome_unknown: bool,
     has_hedged: bool,
@@ -208,6 +211,9 @@ impl<'a> Request<'a> {
                     });
                 }
             };
+            if error.kind != ErrorKind::Overloaded {
+                attempts.failed_node_ids.push(attempt.call.node.id);
+            }
             if !self.handle_transient_error(&mut attempts, error)? {
                 let delay = retry_delay.mul_f64(rand::random_range(0.5..1.5));
                 timer.as_mut().reset(deadline.min(Instant::now() + delay));
@@ -371,7 +377,11 @@ impl<'a> Request<'a> {
                 node.is_healthy()
             }
         };
-        let node = self.select_node(&attempts.tried_node_ids).filter(is_acceptable);
+        let excluded_ids = [&attempts.tried_node_ids[..], &attempts.failed_node_ids].concat();
+        let node = self.select_node(&excluded_ids).filter(is_acceptable);
+        if node.is_none() {
+            attempts.failed_node_ids.clear();
+        }
         Ok(self.start_attempt(attempts, node, false))
     }
 

@@ -42,8 +42,7 @@ impl Table {
     /// The URL of the healthy node that is best for this table's REST and gateway requests.
     pub async fn select_url(&self) -> Result<String> {
         let placement = self.client.router.get_placement(&self.entry).await?;
-        let url = self.client.select_url(get_replicas(&placement, 0));
-        url.ok_or_else(|| error!(Unavailable, "no cache node is known"))
+        self.client.select_url(get_replicas(&placement, 0)).await
     }
 
     /// Selects the latest version under the client's [`Consistency`].

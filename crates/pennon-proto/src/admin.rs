@@ -43,6 +43,8 @@ pub enum AdminRequest {
     FindCommit { table_id: TableId, transaction_id: TransactionId },
     /// As `ForceAdmission`, with the operator's assertion that no disk was rolled back.
     ForceTrustedAdmission(NodeId),
+    /// `bool`: false if the answering node's requests to the store fail.
+    CheckStoreLink,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

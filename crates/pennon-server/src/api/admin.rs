@@ -1,10 +1,11 @@
 //! Answers the listings and catalog commands that native clients send.
 
-use std::sync::atomic::Ordering;
+use std::{sync::atomic::Ordering, time::Duration};
 
 use pennon_core::{ClusterMetadata, Permission, Result, TableInfo, error};
 use pennon_proto::admin::{AdminRequest, DroppedIndex, JobFailure, TableSummary};
 use pennon_proto::catalog::CommandOptions;
+use pennon_store::{IDENTITY_KEY, Priority};
 use pennon_transport::{Body, encode_message};
 
 use super::{
@@ -13,6 +14,21 @@ use super::{
     repeats::authorize_repeat,
 };
 use crate::pages::Schemas;
+
+const STORE_PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Starts a read if the last one was not answered. A node that clients avoid may send no other.
+fn check_store_link(services: &Services) -> bool {
+    if !services.store.is_unresponsive() {
+        return services.writer.find_store_outage().is_none();
+    }
+    let store = services.store.clone();
+    services.runtime.background.spawn(async move {
+        let probe = store.get_if_present(IDENTITY_KEY, Priority::Maintenance);
+        let _ = tokio::time::timeout(STORE_PROBE_TIMEOUT, probe).await;
+    });
+    false
+}
 
 pub(crate) async fn answer_request(
     services: &Services,
@@ -84,6 +100,7 @@ pub(crate) async fn answer_request(
         AdminRequest::ListApiKeys => {
             encode_message(&services.authorizer.list_api_keys(principal).await?)
         }
+        AdminRequest::CheckStoreLink => encode_message(&check_store_link(services)),
         AdminRequest::GetCatalogStatus => {
             check_cluster_admin()?;
             encode_message(&catalog.get_status().await?)

@@ -43,11 +43,16 @@ impl Writer {
         *self.store_outage_started_at.lock() = None;
     }
 
+    /// The duration of the current outage, from `MIN_OUTAGE_DURATION` on.
+    pub(crate) fn find_store_outage(&self) -> Option<Duration> {
+        let duration = self.store_outage_started_at.lock().map(|it| it.elapsed());
+        duration.filter(|duration| *duration >= MIN_OUTAGE_DURATION)
+    }
+
     pub(super) fn check_store(&self, write_started_at: Instant) -> Result<()> {
-        let duration =
-            self.store_outage_started_at.lock().map_or(Duration::ZERO, |it| it.elapsed());
+        let Some(duration) = self.find_store_outage() else { return Ok(()) };
         ensure!(
-            duration < MIN_OUTAGE_DURATION || write_started_at.elapsed() < MIN_WRITE_DURATION,
+            write_started_at.elapsed() < MIN_WRITE_DURATION,
             Unavailable,
             "node {} has not been able to write to the object store for {duration:.0?}",
             self.cluster.info.id

@@ -1,0 +1,15 @@
+# `to_lance()` chose a primary that could not reach the store
+
+**Found by:** a model testing partitions.
+
+**Symptom:** Scans and commits of each new dataset hung for as long as the partition lasted.
+
+**Cause:** The client ranked the nodes only by pings and placement.
+
+**Fix:** It asks the best node whether its store requests fail, and if so up to eight others. A node whose last read was not
+answered starts another, so that it notices the end of the outage. A probe for every question would add a store round trip to each `to_lance()`.
+
+**Test:** The case `to_lance_keeps_primary_without_store`.
+
+**Cost:** One more request in `describe()` and `to_lance()`. A node that has sent the store nothing since the cut is still
+chosen until one of its requests fails.
