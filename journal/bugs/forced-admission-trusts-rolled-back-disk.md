@@ -21,4 +21,5 @@ rolled back, and `--trust-disks` asserts it. Evidence of a loss overrides that f
 `force_admit_forgets_lost_name` and `force_admit_leaves_stale_cache_node` give it wrongly.
 
 **Cost:** Without the flag, a forced admission that loses nothing also ends handles and leases, starts the caches cold, and
-makes every name count as reused. The protocol has two new requests, and no stored format changes.
+makes every name count as reused. A native write in flight gets `OutcomeUnknown` at its timeout.
+The protocol has two new requests, and no stored format changes.
