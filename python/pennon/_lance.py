@@ -140,7 +140,19 @@ def _encode_fragments(
     fragments: list[lance.FragmentMetadata], unused_fields: set[str]
 ) -> list[dict[str, object]]:
     """The server reads none of `unused_fields`, which can take many bytes for each row."""
-    return [
-        {name: value for name, value in fragment.to_json().items() if name not in unused_fields}
-        for fragment in fragments
-    ]
+    encoded_fragments = []
+    for fragment in fragments:
+        fields = {name: it for name, it in fragment.to_json().items() if name not in unused_fields}
+        if "Inline" in (row_ids := fields.get("row_id_meta") or {}):
+            row_ids["Inline"] = min(row_ids["Inline"], _encode_row_id_segment(fragment), key=len)
+        encoded_fragments.append(fields)
+    return encoded_fragments
+
+
+def _encode_row_id_segment(fragment: lance.FragmentMetadata) -> list[int]:
+    """pylance writes a segment for each run, which triples the size of unordered row ids."""
+    from lance.fragment import RowIdSequence
+
+    assert fragment.row_id_meta is not None
+    row_ids = RowIdSequence.from_inline_metadata(fragment.row_id_meta).to_pyarrow()
+    return list(json.loads(RowIdSequence(row_ids).to_inline_metadata().json())["Inline"])

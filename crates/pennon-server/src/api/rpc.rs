@@ -46,9 +46,10 @@ const CONNECTION_BYTES: usize = 4 << 10;
 /// A routing map of thousands of tables takes milliseconds, and is built on a background thread.
 const MAX_INLINE_MAP_TABLE_COUNT: u64 = 64;
 const MAX_REQUEST_BYTES: usize = 256 << 20;
-const MAX_TRANSACTION_JSON_BYTES: usize = 8 << 20;
 /// A bound on the size of a parsed transaction, as a multiple of its JSON.
 const TRANSACTION_EXPANSION_FACTOR: usize = 16;
+/// An estimate of the same ratio for the fragments that Lance writes, held until the commit ends.
+const RETAINED_TRANSACTION_FACTOR: usize = 2;
 
 pub async fn serve(
     services: Arc<Services>,
@@ -278,10 +279,13 @@ impl RpcHandler {
         self.check_write_permission(client, table_id, transaction_id).await?;
         let (Services { runtime, committer, .. }, size_bytes) =
             (&*self.services, transaction_json.len());
+        let max_bytes =
+            runtime.memory.get_max_bytes(MemoryClass::Request) / TRANSACTION_EXPANSION_FACTOR;
         ensure!(
-            size_bytes <= MAX_TRANSACTION_JSON_BYTES,
+            size_bytes <= max_bytes,
             LimitExceeded,
-            "the transaction has {size_bytes} bytes of JSON, and the limit is {MAX_TRANSACTION_JSON_BYTES}"
+            "the transaction has {size_bytes} bytes of JSON, and a node with memory_bytes {} allows {max_bytes}",
+            runtime.memory.get_total_bytes()
         );
         let memory = runtime
             .memory
@@ -293,6 +297,7 @@ impl RpcHandler {
                 .map_err(|cause| error!(InvalidInput, "the transaction is not valid: {cause}"))
         };
         let transaction = runtime.background.run(parse).await?;
+        let _memory = runtime.memory.track(RETAINED_TRANSACTION_FACTOR * size_bytes);
         let commit = lance_commit::commit_transaction(
             committer,
             table_id,
