@@ -1,7 +1,9 @@
 //! Tags and leases: the two ways to retain a version.
 
+use std::sync::Arc;
+
 use axum::Json;
-use pennon_core::{LeaseId, Permission, Result, TableId, TableInfo, Version, error};
+use pennon_core::{ErrorKind, LeaseId, Permission, Result, TableId, TableInfo, Version, error};
 use pennon_lance::namespace_models::{
     CreateTableTagRequest, DeleteTableTagRequest, GetTableTagVersionRequest,
     GetTableTagVersionResponse, ListTableTagsResponse, TagContents, UpdateTableTagRequest,
@@ -16,6 +18,9 @@ use super::{
     json::{EmptyRequest, JsonCall},
 };
 use crate::lance_files::get_manifest;
+
+/// How often a listing reads a tag that moves while its version expires.
+const MAX_TAG_READ_COUNT: usize = 4;
 
 pub(super) fn find_tag(info: &TableInfo, tag: &str) -> Result<Version> {
     info.tags
@@ -69,15 +74,38 @@ pub(super) async fn get_tag_version(
 pub(super) async fn list_tags(
     JsonCall(call, _): JsonCall<EmptyRequest>,
 ) -> ApiResult<Json<ListTableTagsResponse>> {
-    let info = call.resolve_table(Permission::Read).await?;
+    Ok(Json(call.read_table(|info| list_table_tags(&call, info)).await?))
+}
+
+async fn list_table_tags(call: &Call, info: Arc<TableInfo>) -> Result<ListTableTagsResponse> {
     let (tags, page_token) = call.paginate_names(info.tags.keys().cloned())?;
     let mut response = ListTableTagsResponse { page_token, ..Default::default() };
     for tag in tags {
-        let version = info.tags[&tag];
-        let manifest_size = get_manifest(&call.services.files, info.id, version).await?.len();
-        response.tags.insert(tag, TagContents::new(version.0 as i64, manifest_size as i64));
+        if let Some(contents) = describe_tag(call, &info, &tag).await? {
+            response.tags.insert(tag, contents);
+        }
     }
-    Ok(Json(response))
+    Ok(response)
+}
+
+/// The version of `tag` in `info` may expire once the tag is moved, or deleted, which gives `None`.
+async fn describe_tag(call: &Call, info: &TableInfo, tag: &str) -> Result<Option<TagContents>> {
+    let (cluster, mut version) = (&call.services.cluster, find_tag(info, tag)?);
+    for _ in 0..MAX_TAG_READ_COUNT {
+        let error = match get_manifest(&call.services.files, info.id, version).await {
+            Err(error) if error.kind == ErrorKind::VersionNotFound => error,
+            manifest => {
+                return Ok(Some(TagContents::new(version.0 as i64, manifest?.len() as i64)));
+            }
+        };
+        cluster.catalog.pass_read_barrier().await?;
+        match cluster.get_table_info(info.id).await?.tags.get(tag) {
+            None => return Ok(None),
+            Some(new_version) if *new_version == version => return Err(error),
+            Some(new_version) => version = *new_version,
+        }
+    }
+    Err(error!(Unavailable, "tag {tag:?} moved {MAX_TAG_READ_COUNT} times during the listing"))
 }
 
 #[derive(Deserialize)]
