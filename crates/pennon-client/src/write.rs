@@ -10,7 +10,10 @@ use pennon_proto::service::{
 };
 
 use crate::{
-    EncodedRows, Snapshot, Table, encode_rows, encoding::Spool, request::Request, run_computation,
+    EncodedRows, Snapshot, Table, encode_rows,
+    encoding::Spool,
+    request::{Request, qualify_retry_error},
+    run_computation,
     upload::get_operation_rows,
 };
 
@@ -145,6 +148,7 @@ impl Table {
                 "transaction id {transaction_id} was already used for another operation, target or set of rows, and that write may have committed; repeat it with its original arguments"
             );
         }
+        let is_own_id = sent_writes.lock().is_own_id(transaction_id);
         let is_repeat = sent_writes.lock().record_call(transaction_id);
         self.client.router.refresh_if_old();
         let error = match self.send_to_first_shard::<CommitResult>(request).await {
@@ -153,6 +157,12 @@ impl Table {
                 return Ok(commit);
             }
             Err(error) => sent_writes.lock().record_failure(transaction_id, is_repeat, error),
+        };
+        // Another client may have committed under an id that this one has not created.
+        let error = if !is_own_id && error.kind.is_transient() {
+            qualify_retry_error(error)
+        } else {
+            error
         };
         match &error.conflict {
             Some(conflict) => self.record_version(conflict.winning_version),

@@ -15,16 +15,17 @@ use super::{Services, auth::Principal};
 
 /// Call it before a request is refused with `error` for the state of its table. Afterwards the
 /// transaction has an outcome, which may be an earlier one, so no delayed copy of it can land.
+/// Returns the catalog's error, or `None` if the transaction has landed on `table_id`.
 pub async fn record_refusal(
     services: &Services,
     transaction_id: TransactionId,
     table_id: Option<TableId>,
     error: &Error,
-) -> Result<()> {
+) -> Result<Option<Error>> {
     let table_id = table_id.unwrap_or(UNRESOLVED_TABLE_ID);
     match services.cluster.catalog.reject(transaction_id, table_id, error.clone()).await {
         Err(cause) if cause.kind.is_transient() => Err(cause),
-        _ => Ok(()),
+        outcome => Ok(outcome.err()),
     }
 }
 

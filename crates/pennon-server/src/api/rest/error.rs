@@ -48,6 +48,25 @@ pub(super) fn add_retry_hint(error: Error, transaction_id: TransactionId) -> Err
     }
 }
 
+/// For a request with its client's transaction id. A node that is unavailable or overloaded cannot
+/// tell whether an earlier request with that id has landed, or is still running on another node.
+pub(super) fn qualify_repeat_response(response: Response) -> Response {
+    match response.extensions().get() {
+        Some(Error {
+            kind: kind @ (ErrorKind::Unavailable | ErrorKind::Overloaded),
+            message,
+            ..
+        }) => {
+            let error = error!(
+                OutcomeUnknown,
+                "this attempt failed with {kind:?}: {message}; an earlier one may have committed, so repeat the request with the same transaction_id after a delay"
+            );
+            ApiError::from(error).into_response()
+        }
+        _ => response,
+    }
+}
+
 impl From<Error> for ApiError {
     fn from(error: Error) -> Self {
         let error = error.attribute_to_service();
@@ -80,7 +99,7 @@ impl From<Error> for ApiError {
 
 impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
-        let Error { kind, message, conflict, .. } = self.error;
+        let Error { kind, message, conflict, .. } = self.error.clone();
         if kind == ErrorKind::Internal {
             tracing::error!(error = message, "a REST request failed");
         }
@@ -96,6 +115,6 @@ impl IntoResponse for ApiError {
         if let Some(conflict) = conflict {
             body["conflict"] = json!(conflict);
         }
-        (self.status, Extension(kind), Json(body)).into_response()
+        (self.status, Extension(self.error), Json(body)).into_response()
     }
 }

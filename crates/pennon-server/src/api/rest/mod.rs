@@ -21,7 +21,7 @@ use axum::{
     Extension, Router,
     body::{Body, HttpBody},
     extract::{OriginalUri, Request, State},
-    http::{Method, StatusCode, header::CONTENT_TYPE},
+    http::{Method, StatusCode, Uri, header::CONTENT_TYPE},
     middleware,
     response::{IntoResponse, Response},
     routing::{MethodRouter, any, delete, get, post},
@@ -33,7 +33,7 @@ use tokio_util::sync::CancellationToken;
 
 use self::{
     call::Authenticated,
-    error::ApiError,
+    error::{ApiError, qualify_repeat_response},
     parameters::{KnownParameters, TableRoute},
 };
 use super::{Services, listener, s3};
@@ -192,6 +192,7 @@ fn build_router() -> Router<Service> {
         .route("/v1/table/version/batch-create", post(versions::create_versions))
         .nest("/v1/namespace/{id}", namespace_routes)
         .nest("/v1/table/{id}", table_routes.route_layer(Extension(TableRoute)))
+        .route_layer(middleware::map_response(qualify_possible_repeat))
         .route("/v1/transaction/{*rest}", any(refuse_unsupported_route))
         .route("/v1/materialized_view/{*rest}", any(refuse_unsupported_route))
         .route(&format!("/{}", s3::BUCKET), any(call_gateway))
@@ -200,6 +201,14 @@ fn build_router() -> Router<Service> {
         .method_not_allowed_fallback(refuse_unknown_route)
         .fallback(refuse_unknown_route)
         .layer(middleware::from_fn(log_request))
+}
+
+async fn qualify_possible_repeat(uri: Uri, response: Response) -> Response {
+    let mut parameters = url::form_urlencoded::parse(uri.query().unwrap_or_default().as_bytes());
+    match parameters.any(|(name, _)| IDEMPOTENCY.contains(&&*name)) {
+        true => qualify_repeat_response(response),
+        false => response,
+    }
 }
 
 /// The query string is left out, since it can hold a signature.

@@ -79,7 +79,8 @@ pub(super) async fn report_replaced_table(mut request: Request, next: Next) -> R
     let resolved_name = ResolvedName::default();
     request.extensions_mut().insert(resolved_name.clone());
     let response = next.run(request).await;
-    let is_not_found = response.extensions().get() == Some(&ErrorKind::TableNotFound);
+    let is_not_found =
+        matches!(response.extensions().get(), Some(Error { kind: ErrorKind::TableNotFound, .. }));
     let Some(lookup) = resolved_name.0.get().filter(|_| is_not_found) else { return response };
     match lookup.select_error().await {
         error if error.kind.is_retryable() => ApiError::from(error).into_response(),

@@ -10,14 +10,15 @@ use axum::{
 };
 use bytes::Bytes;
 use pennon_core::{
-    CommitResult, Error, ErrorKind, KeyList, Permission, Result, RowId, TableId, TableInfo,
-    TableName, TableState, TransactionId, Version, ensure, error,
+    CommitResult, Error, ErrorKind, KeyList, Permission, RequestDigest, Result, RowId, TableId,
+    TableInfo, TableName, TableState, Version, ensure, error,
 };
 use pennon_lance::namespace_models::{
     CreateTableResponse, InsertIntoTableResponse, MergeInsertIntoTableResponse,
 };
-use pennon_proto::service::{
-    CreateTableRequest, FetchRequest, RowSelector, VersionSelector, WriteOperation,
+use pennon_proto::{
+    catalog::UNRESOLVED_TABLE_ID,
+    service::{CreateTableRequest, FetchRequest, RowSelector, VersionSelector, WriteOperation},
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -25,7 +26,7 @@ use serde_json::{Value, json};
 use super::{
     arrow_reply::encode_batches,
     call::{Call, TableReply, build_table_reply, parse_mode},
-    error::{ApiResult, add_retry_hint},
+    error::{ApiResult, add_retry_hint, qualify_repeat_response},
     json::JsonCall,
     parameters::TABLE_ID_HEADER,
     tables::{get_properties, vend_new_table_credentials},
@@ -66,8 +67,8 @@ pub(super) async fn create_table(
         }
         _ => match write_new_table(&call, name, None, body).await {
             Err(error) if error.kind == ErrorKind::AlreadyExists && mode == "exist_ok" => {
-                let (info, head) = find_existing_table(&call).await?.ok_or_else(|| {
-                    error!(OutcomeUnknown, "the request found an existing table, which has since been dropped or renamed")
+                let (info, head) = find_reported_table(&call).await?.ok_or_else(|| {
+                    error!(OutcomeUnknown, "the request found an existing table, which has since been dropped, replaced or renamed")
                 })?;
                 (info, head.version)
             }
@@ -93,6 +94,22 @@ async fn find_existing_table(call: &Call) -> Result<Option<(Arc<TableInfo>, Tabl
         // A declared name has no version.
         Err(Error { kind: ErrorKind::TableNotFound | ErrorKind::VersionNotFound, .. }) => Ok(None),
         table => table.map(Some),
+    }
+}
+
+/// As [`find_existing_table`], but `None` if an earlier attempt of the call has reported another table.
+async fn find_reported_table(call: &Call) -> Result<Option<(Arc<TableInfo>, TableState)>> {
+    let table = find_existing_table(call).await?;
+    let (Some((info, _)), Some(transaction_id)) = (&table, call.parse_transaction_id()?) else {
+        return Ok(table);
+    };
+    let (id, digest) = (transaction_id.get_reporting_id(), RequestDigest::from_request(&info.id));
+    let error = error!(AlreadyExists, "table {} already exists", info.name);
+    let catalog = &call.services.cluster.catalog;
+    match catalog.reject_with_digest(id, UNRESOLVED_TABLE_ID, digest, error).await {
+        Err(error) if error.kind == ErrorKind::AlreadyExists => Ok(table),
+        Err(error) if error.kind.is_transient() => Err(error),
+        _ => Ok(None),
     }
 }
 
@@ -161,9 +178,9 @@ pub(super) async fn insert_rows(
     }
     let table_id =
         resolve_write_target(&call, call.parse_transaction_id()?, has_base_version(&call)).await?;
-    let (transaction_id, result) = write_body(&call, table_id, WriteMode::Append, body).await?;
+    let (attempt, result) = write_body(&call, table_id, WriteMode::Append, body).await?;
     Ok(Json(InsertIntoTableResponse {
-        transaction_id: Some(transaction_id.to_string()),
+        transaction_id: Some(attempt.transaction_id.to_string()),
         num_inserted_rows: Some(result.row_ids.get_row_count().into()),
         version: Some(result.version.0 as i64),
         ..Default::default()
@@ -178,12 +195,13 @@ pub(super) async fn merge_rows(
         parse_merge_mode(&call, schemas.definition.primary_key.as_deref())
     })
     .await?;
-    let (transaction_id, result) = write_body(&call, table_id, mode, body).await?;
+    let (attempt, result) = write_body(&call, table_id, mode, body).await?;
     // The commit has landed, so a failure to count its rows is not an error.
-    let delta = call.services.tables.get_delta(table_id, result.version).await.ok().flatten();
+    let delta =
+        call.services.tables.get_delta(attempt.table_id, result.version).await.ok().flatten();
     let updated_row_count = delta.map(|delta| delta.change.deleted_rows.len() as i64);
     Ok(Json(MergeInsertIntoTableResponse {
-        transaction_id: Some(transaction_id.to_string()),
+        transaction_id: Some(attempt.transaction_id.to_string()),
         num_updated_rows: updated_row_count,
         num_inserted_rows: updated_row_count
             .map(|count| i64::from(result.row_ids.get_row_count()) - count),
@@ -232,7 +250,7 @@ async fn write_body(
     table_id: TableId,
     mode: WriteMode,
     body: Body,
-) -> Result<(TransactionId, CommitResult)> {
+) -> Result<(WriteAttempt, CommitResult)> {
     let options = build_write_options(call, table_id)?;
     let (caller, transaction_id) = (call.create_write_caller(), call.get_transaction_id()?);
     let _connection_guard = caller.watch_connection();
@@ -251,8 +269,9 @@ async fn write_body(
         Result::Ok((result, transaction.get_digest()))
     };
     let (result, digest) = call.services.runtime.background.run(write).await?;
-    let attempt = WriteAttempt { transaction_id, table_id, digest };
-    Ok((transaction_id, attempt.resolve_outcome(call, result).await?))
+    let mut attempt = WriteAttempt { transaction_id, table_id, digest };
+    let result = attempt.resolve_outcome(call, result).await?;
+    Ok((attempt, result))
 }
 
 /// Keys still need [`convert_keys`].
@@ -326,7 +345,16 @@ pub(super) struct CommitTransactionRequest {
 }
 
 pub(super) async fn commit_transaction(
-    JsonCall(mut call, request): JsonCall<CommitTransactionRequest>,
+    JsonCall(call, request): JsonCall<CommitTransactionRequest>,
+) -> Response {
+    let has_transaction_id = request.transaction_id.is_some();
+    let response = commit_row_transaction(call, request).await.into_response();
+    if has_transaction_id { qualify_repeat_response(response) } else { response }
+}
+
+async fn commit_row_transaction(
+    mut call: Call,
+    request: CommitTransactionRequest,
 ) -> ApiResult<Json<Value>> {
     call.body_reservation = None;
     let transaction_id = request.transaction_id.map_or_else(|| call.get_transaction_id(), Ok)?;

@@ -55,6 +55,7 @@ pub(super) async fn resolve_and_parse_write<T>(
 /// One attempt of a write, after it has resolved its table.
 pub(super) struct WriteAttempt {
     pub transaction_id: TransactionId,
+    /// [`Self::resolve_outcome`] sets it to the table of the outcome.
     pub table_id: TableId,
     /// It has no content unless this node has hashed the whole request.
     pub digest: RequestDigest,
@@ -68,7 +69,7 @@ impl WriteAttempt {
     /// The outcome to report for `result`. Overlapping attempts of a write by name may resolve
     /// different tables, so the refusal of one does not show that the write never lands.
     pub async fn resolve_outcome(
-        &self,
+        &mut self,
         call: &Call,
         result: Result<CommitResult>,
     ) -> Result<CommitResult> {
@@ -89,7 +90,7 @@ impl WriteAttempt {
         outcome.map_err(|error| add_retry_hint(error, self.transaction_id))
     }
 
-    async fn resolve_refusal(&self, call: &Call, refusal: Error) -> Result<CommitResult> {
+    async fn resolve_refusal(&mut self, call: &Call, refusal: Error) -> Result<CommitResult> {
         let (catalog, id) = (&call.services.cluster.catalog, self.transaction_id);
         if catalog.find_transaction(id).await?.is_none_or(|it| it.table_id == self.table_id) {
             return Err(refusal);
@@ -112,6 +113,7 @@ impl WriteAttempt {
             "transaction {id} has an outcome on another table that had the name {}",
             call.get_table_name()
         );
+        self.table_id = table_id;
         // This records nothing. It returns the existing outcome if the digest matches.
         catalog.reject_with_digest(id, table_id, self.digest, refusal).await
     }
@@ -127,23 +129,28 @@ async fn find_landed_table(
     let is_decided = resolved_info
         .is_err_and(|error| error.kind.is_transient() || error.kind == ErrorKind::PermissionDenied);
     let Some(transaction_id) = transaction_id.filter(|_| !is_decided) else { return Ok(None) };
-    if let Err(error) = resolved_info {
-        record_refusal(&call.services, transaction_id, call.expected_table_id, error).await?;
-    }
-    let Some(commit) = catalog.find_transaction(transaction_id).await? else { return Ok(None) };
+    let recorded_error = match resolved_info {
+        Err(error) => {
+            record_refusal(&call.services, transaction_id, call.expected_table_id, error).await?
+        }
+        Ok(_) => None,
+    };
+    let Some(commit) = catalog.find_transaction(transaction_id).await? else {
+        // The first refusal has no table, and its cause may have changed since.
+        return recorded_error.map_or(Ok(None), Err);
+    };
     let table_id = commit.table_id;
     let only_id =
         resolved_info.ok().filter(|info| call.is_table_identified(info)).map(|info| info.id);
     if call.expected_table_id.or(only_id).is_some_and(|expected_id| expected_id != table_id) {
         return Ok(None);
     }
-    let (rejection_kind, is_deregistered) = (commit.rejection_kind, commit.table.is_none());
+    let rejection_kind = commit.rejection_kind;
     match (match_repeat(call, commit), rejection_kind, resolved_info) {
         (Err(_), Some(kind), Err(error)) => Err(restate_rejection(kind, error.clone())),
-        (Err(_), Some(kind), Ok(_)) if is_deregistered || kind == ErrorKind::TableNotFound => {
+        (Err(_), Some(kind), Ok(_)) => {
             Err(restate_rejection(kind, error!(TableNotFound, "its table has left the name")))
         }
-        (Err(_), Some(_), Ok(_)) => Ok(None),
         (definition, ..) => {
             let definition = definition?;
             call.resolved_name.record_first_table(table_id);

@@ -1,0 +1,15 @@
+# The repeat of a landed write got `Unavailable`
+
+**Found.** A model reading the promises suspected it, and another reproduced it: over REST while the catalog was down, and through
+a second native client while the cache node was down. That error means that no attempt can land, so the caller may write again with a new id.
+
+**Cause.** A node or a client considered only the attempts that it had made itself.
+
+**Fix.** Neither can know of the others in an outage or an overload. So a REST request with a `transaction_id`, and a native write with an id that its
+client did not create, get `OutcomeUnknown` instead of `Unavailable` or `Overloaded`.
+
+**Test.** The case `unavailable_repeat_denies_landed_write`.
+
+**Cost.** First attempts with such an id get 504 too, and the cause only in the message. A native client records each id that it creates. Unmeasured.
+
+**Limit.** A client that created an id does not know that another client has sent it.
