@@ -83,7 +83,8 @@ async fn serve_catalog(options: HostOptions, status: &ServerStatus) -> Result<()
         Environment { clock, file_system: Arc::new(disk), network, store, raft_config, threads };
     let node = CatalogNode::start(config, environment).await?;
     if is_restart && is_planted(PlantedBug::VoteAfterRestart) {
-        node.handle(&ConnectionState::default(), method::FORCE_ADMISSION, Bytes::new()).await?;
+        node.handle(&ConnectionState::default(), method::FORCE_TRUSTED_ADMISSION, Bytes::new())
+            .await?;
     }
     *status.node.lock() = Some(node.clone());
     tokio::spawn(accept_incoming(Arc::new(FrontEnd { host_id, node: node.clone() })));
