@@ -14,6 +14,11 @@ import pennon
 
 ID_FIELD = KEYED_SCHEMA.field("id")
 POINT = pa.struct([pa.field("x", pa.int32(), nullable=False), ("label", pa.string())])
+PACKED_KEY = "lance-encoding:packed"
+
+
+def build_struct_field(child_type: pa.DataType, metadata: dict[str, str]) -> pa.Field:
+    return pa.field("c", pa.struct({"x": child_type}), metadata=metadata)
 
 
 def build_rows(field: pa.Field, values: Any, first_id: int = 0) -> pa.Table:
@@ -86,6 +91,9 @@ def test_dictionary_of_any_values_is_read_and_written(
         (pa.field("c", pa.list_(pa.int32()), metadata={"packed": "true"}), [1], "2.2"),
         (pa.field("c", POINT, metadata={"lance-encoding:packed": "1"}), {"x": 1}, "2.2"),
         (pa.field("c", pa.list_(POINT, 1)), [{"x": 1}], "2.0"),
+        (build_struct_field(pa.list_(pa.bool_(), 8), {"packed": "true"}), {"x": [True] * 8}, "2.0"),
+        (build_struct_field(pa.int32(), {PACKED_KEY: "false"}), {"x": 1}, "2.0"),
+        (build_struct_field(pa.int32(), {"packed": "no", PACKED_KEY: "true"}), {"x": 1}, "2.0"),
     ],
 )
 def test_value_that_lance_cannot_read_back_is_refused(

@@ -13,6 +13,11 @@ cannot arise, because conversion makes the values under a null list null. Then 1
 written through Pennon, and read by `get` and by a scan after a restart: every acknowledged row was
 equal. Files that were already written stay unreadable.
 
-**Tests.** `cases/loss/packed_list_loses_rows.py` and `test_stored_rows.py`.
+A model testing the clients later found a fifth kind: a struct in a packed struct of format 2.0. Then 34 kinds of child
+were written under a packed struct in formats 2.0 to 2.2, with plain Lance and through Pennon, and 25 combinations of the two
+metadata keys with plain Lance. That showed two more, both in format 2.0: a fixed-size list of booleans as the child, and metadata
+on which the encoder and the decoder disagree, such as `lance-encoding:packed=false`. All three are refused.
+
+**Tests.** The cases `packed_list_loses_rows` and `packed_nested_struct_loses_rows`, and `test_stored_rows.py`.
 
 **Cost.** None.

@@ -7,8 +7,9 @@ use arrow::{
     array::{Array, AsArray, RecordBatch},
     datatypes::{DataType, Field as ArrowField},
 };
-use lance_arrow::FieldExt;
-use lance_core::datatypes::Field;
+use lance_arrow::{DataTypeExt, FieldExt};
+use lance_core::{datatypes::Field, utils::parse::str_is_truthy};
+use lance_encoding::constants::{PACKED_STRUCT_LEGACY_META_KEY, PACKED_STRUCT_META_KEY};
 use lance_file::version::ConcreteFileVersion;
 use pennon_core::{Fragment, Result, ensure};
 
@@ -33,7 +34,29 @@ pub(crate) fn check_storable_field(field: &Field, version: ConcreteFileVersion) 
         InvalidInput,
         "Lance cannot read back the field {name:?}: a map or a fixed-size list of structs needs file format 2.2"
     );
+    if version == ConcreteFileVersion::V2_0 && field.logical_type.is_struct() {
+        check_packing_in_format_2_0(field)?;
+    }
     field.children.iter().try_for_each(|child| check_storable_field(child, version))
+}
+
+fn check_packing_in_format_2_0(field: &Field) -> Result<()> {
+    let Field { name, metadata, .. } = field;
+    // The encoder prefers the legacy key, and ignores the value of the other.
+    let is_packed_by_encoder = (metadata.get(PACKED_STRUCT_LEGACY_META_KEY))
+        .map_or(metadata.contains_key(PACKED_STRUCT_META_KEY), |value| str_is_truthy(value));
+    ensure!(
+        is_packed_by_encoder == field.is_packed_struct(),
+        InvalidInput,
+        "Lance cannot read back the field {name:?}: in file format 2.0, its `packed` and `lance-encoding:packed` metadata must be \"true\" or absent"
+    );
+    let has_byte_width = |child: &Field| child.data_type().byte_width_opt().is_some();
+    ensure!(
+        !is_packed_by_encoder || field.children.iter().all(has_byte_width),
+        InvalidInput,
+        "Lance cannot read back the field {name:?}: in file format 2.0, a packed struct holds only fixed-width values, and no boolean or struct"
+    );
+    Ok(())
 }
 
 #[derive(Clone, Debug)]
