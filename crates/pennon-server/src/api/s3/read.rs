@@ -37,6 +37,13 @@ impl Object {
             let file = services.pages.resolve_object(info.id, key, size_bytes);
             Result::Ok((size_bytes, Contents::Stored(file)))
         };
+        // A file system client lists a directory only after a 404 for its key, with or without a slash.
+        let directory = key.strip_suffix('/');
+        if directory.unwrap_or(key) == info.location
+            || directory.is_some_and(|key| caller.parse_path(key).is_ok())
+        {
+            return Err(error!(NotFound, "{key:?} does not exist"));
+        }
         let mut tagged_version = None;
         let (size_bytes, contents) = match caller.parse_path(key)? {
             ObjectPath::Manifest(version) => {
