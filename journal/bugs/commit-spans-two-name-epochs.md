@@ -10,8 +10,9 @@ the client created the version. A take then returned the deleted file's row.
 **Fix:** The catalog refuses a new data file whose epoch is neither the current nor the previous one, whatever delayed it. The files
 of the head and of a restored version keep their ids.
 
-A deletion file has no id, and is not checked. Its name holds its fragment and read version besides a random number, so only a client
-that forges all three could reuse one in such a commit. That was not reproduced.
+A deletion file has no id. A client that uploaded other contents under a deleted file's name got the cached offsets, and a take lacked
+the wrong row. The node that holds a staged manifest now refuses its commit two epochs after the staging. That does not cover
+two epochs that pass during `version/create` or `commit_transaction`, or that the node's feed has not delivered. Neither was reproduced.
 
 **Tests:** The case `reused_generated_name_reads_old_file`, and `new_file_is_refused_two_epochs_after_its_translation`.
 

@@ -4,6 +4,7 @@ use std::{fmt, sync::Arc};
 
 use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{NodeId, RowId, TableId, Version, layout::FILE_NAME_PREFIX};
 
@@ -161,6 +162,14 @@ pub struct NameEpoch {
     pub number: u64,
     /// False while the table has forgotten no name of an index.
     pub applies_to_indexes: bool,
+}
+
+impl NameEpoch {
+    /// The numbers after 0 start at a hash of `table_id`. A restore gives the table a new id and epoch 0,
+    /// and must not repeat a number that the ids of its files hold.
+    pub fn compute_next_number(table_id: TableId, number: u64) -> u64 {
+        1 + if number == 0 { xxh3_64(&table_id.0.to_le_bytes()) / 2 } else { number }
+    }
 }
 
 /// A clone takes constant time.

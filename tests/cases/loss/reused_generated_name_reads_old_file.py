@@ -2,6 +2,7 @@
 clocks, it deletes 33,000 orphans with such names. A client then commits other rows under the first
 name, and a scan and a take return the old rows. The gateway also gives both files one ETag.
 A first attempt of that commit is staged before the orphans, and creates its version after them.
+So does a delete that reuses the name of a deletion file, and a take then lacks the wrong row.
 With --control there are no orphans, and the commit is refused.
 """
 
@@ -64,8 +65,8 @@ def has_time_advanced():
     return time_ms / 1000 > time.time() + OFFSET_S - 60
 
 
-def stage_commit():
-    """Starts the commit, and holds its `version/create`. Returns the function that finishes it."""
+def stage_commit(commit, key):
+    """Starts `commit` of the file `key`, and holds its `version/create` until the result is called."""
     staged_event, released_event = threading.Event(), threading.Event()
 
     def hold_creation(data):
@@ -75,7 +76,7 @@ def stage_commit():
 
     def commit_until_staged():
         """Cleanup can take the file for an orphan before that."""
-        wait_until(lambda: commit_file(dataset) or staged_event.is_set(), 60)
+        wait_until(lambda: commit(dataset) or staged_event.is_set(), 60)
 
     proxy = TcpProxy(cluster.url)
     proxy.before_request = hold_creation
@@ -84,7 +85,7 @@ def stage_commit():
     thread.start()
     assert staged_event.wait(60), "the commit was not staged"
     # With the default `orphan_age_s`, cleanup would not take the file for an orphan.
-    bucket.client.delete_object(Bucket=bucket.name, Key=prefix + fragment.data_files()[0].path)
+    bucket.client.delete_object(Bucket=bucket.name, Key=key)
 
     def finish_commit():
         released_event.set()
@@ -97,6 +98,33 @@ def commit_file(dataset):
     session.upload_file(new_path, fragment.data_files()[0].path)
     append = lance.LanceOperation.Append([fragment.metadata])
     print(attempt(lambda: lance.LanceDataset.commit(dataset, append, dataset.version))[0])
+
+
+def release_deletion_file():
+    """Deletes id 0 and undoes that. Returns a commit that deletes id 3 with that file's key, and the key."""
+    dataset = open_dataset(cluster)
+    dataset.tags.create("undeleted", dataset.version)
+
+    def get_key(metadata):
+        return metadata.deletion_file.path(metadata.id, get_location(cluster))
+
+    other_key = get_key(dataset.get_fragments()[0].delete("id = 3"))
+    contents = bucket.client.get_object(Bucket=bucket.name, Key=other_key)["Body"].read()
+    dataset.delete("id = 0")
+    metadata = dataset.get_fragments()[0].metadata
+    key = get_key(metadata)
+    dataset.checkout_version("undeleted").restore()
+    dataset.tags.delete("undeleted")
+    assert wait_until(
+        lambda: not bucket.client.list_objects_v2(Bucket=bucket.name, Prefix=key)["KeyCount"], 180
+    )
+
+    def commit_deletion(dataset):
+        bucket.client.put_object(Bucket=bucket.name, Key=key, Body=contents)
+        delete = lance.LanceOperation.Delete([metadata], [], "id = 3")
+        print(attempt(lambda: lance.LanceDataset.commit(dataset, delete, dataset.version))[0])
+
+    return commit_deletion, key
 
 
 def wait_for_deletions():
@@ -122,7 +150,9 @@ with (
     first_dataset = open_dataset(cluster)
     assert read_ids() == [[1], [1]]
     old_e_tag = get_e_tag()
-    lance.write_dataset(pa.table({"id": [0]}), mode="overwrite", **table_options)
+    lance.write_dataset(pa.table({"id": [0, 3]}), mode="overwrite", **table_options)
+    row_ids = open_dataset(cluster).to_table(with_row_id=True)["_rowid"]
+    deletion = release_deletion_file()
     wait_for_deletions()
 
     for node in cluster.catalogs:
@@ -135,11 +165,23 @@ with (
     new_path = f"{directory}/t/data/{new_fragment.data_files()[0].path}"
     session = LanceFileSession(bucket.format_uri(prefix), storage_options=bucket.options)
     orphan_names = [f"{index:024b}{secrets.token_hex(13)}.lance" for index in range(ORPHAN_COUNT)]
-    finish_staged_commit = stage_commit()
+    finish_staged_commit = stage_commit(commit_file, prefix + fragment.data_files()[0].path)
+    finish_staged_deletion = stage_commit(*deletion)
     with ThreadPoolExecutor(8) as executor:
         list(executor.map(lambda name: session.upload_file(new_path, name), orphan_names))
     wait_for_deletions()
     finish_staged_commit()
+    finish_staged_deletion()
+    live_ids = cluster.connect().open_table("t").snapshot().take(row_ids)["id"].to_pylist()
+    if 0 not in live_ids:
+        finish(False, "id 0 is live", live_ids)
+
+    def delete_second_row():
+        """Cleanup can take the deletion file for an orphan."""
+        attempt(lambda: open_dataset(cluster).delete("id = 3"))
+        return open_dataset(cluster).count_rows("id = 3") == 0
+
+    assert wait_until(delete_second_row, 60)
 
     def commit_reused_name():
         commit_file(open_dataset(cluster))

@@ -67,7 +67,8 @@ impl DeletedNames {
     }
 
     fn advance_epoch(&mut self, table_id: TableId) {
-        let number = self.epoch.map_or(compute_epoch_start(table_id), |epoch| epoch.number) + 1;
+        let number =
+            NameEpoch::compute_next_number(table_id, self.epoch.unwrap_or_default().number);
         self.epoch = Some(NameEpoch { number, applies_to_indexes: self.is_full() });
     }
 
@@ -101,7 +102,7 @@ impl DeletedNames {
     /// later, a deleted file of that name and epoch may be forgotten, and would have the same id.
     pub(super) fn check_added_epochs(&self, head: &TableState, delta: &Delta) -> Result<()> {
         let Some(NameEpoch { number, .. }) = self.epoch else { return Ok(()) };
-        let is_first_epoch = number - 1 == compute_epoch_start(head.table_id);
+        let is_first_epoch = number == NameEpoch::compute_next_number(head.table_id, 0);
         let valid_numbers = [number, if is_first_epoch { 0 } else { number - 1 }];
         let has_stale_file = |FragmentState { fragment, .. }: &FragmentState| {
             let head_files = head.fragments.get(&fragment.id).map(|it| &it.fragment.files[..]);
@@ -149,12 +150,6 @@ impl CatalogState {
             }
         }
     }
-}
-
-/// The numbers start at a hash of `table_id`. A restore gives the table a new id and epoch 0, and
-/// must not repeat a number that the ids of its files hold.
-fn compute_epoch_start(table_id: TableId) -> u64 {
-    xxh3_64(&table_id.0.to_le_bytes()) / 2
 }
 
 /// The field of Lance's `Transaction` message that marks a restore.

@@ -21,7 +21,7 @@ use super::{
     handle::CommitOutcome,
     peer::{PeerRequest, send_request},
     repeats::{check_repeat, derive_transaction_id},
-    staged_commits::{PreparedCommit, STAGED_COMMIT_LIFETIME},
+    staged_commits::{CheckStart, PreparedCommit, STAGED_COMMIT_LIFETIME},
     table_source::release_lease,
 };
 use crate::write::Caller;
@@ -59,6 +59,10 @@ pub async fn stage_manifest(
     manifest: Bytes,
 ) -> Result<()> {
     let (table_id, checked_at) = (staged.table_id, Instant::now());
+    let name_epoch =
+        committer.cluster.catalog.read_metadata(|it| it.name_epochs.get(&table_id).copied());
+    let check_start =
+        CheckStart { checked_at, table_id, name_epoch: name_epoch.unwrap_or_default() };
     let parent_version = Version(staged.version.0.saturating_sub(1));
     let request = PeerRequest::PrepareCommit {
         table_id,
@@ -97,7 +101,7 @@ pub async fn stage_manifest(
         return Err(error.clone());
     }
     let (memory, key) = (&committer.runtime.memory, staged.key.clone());
-    committer.staged_commits.insert(memory, key, commit, handle.clone(), checked_at).await
+    committer.staged_commits.insert(memory, key, commit, handle.clone(), check_start).await
 }
 
 /// Commits all of `manifests`, each as exactly the version that it names, or none of them.

@@ -76,7 +76,10 @@ async fn execute_request(
             committer.writer.delay_compaction(table_id, COMPACTION_DELAY);
             return prepare_staged_manifest(committer, table_id, version, manifest).await.map(Some);
         }
-        PeerRequest::GetStagedCommit { key } => return committer.staged_commits.start_commit(&key),
+        PeerRequest::GetStagedCommit { key } => {
+            let metadata = committer.cluster.catalog.get_metadata();
+            return committer.staged_commits.start_commit(&key, &metadata);
+        }
         PeerRequest::FinishCommit { key, outcome } => {
             committer.staged_commits.finish_commit(&key, outcome)
         }

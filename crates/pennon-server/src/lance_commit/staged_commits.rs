@@ -3,7 +3,7 @@
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use pennon_core::{Intent, LeaseId, Result, ensure};
+use pennon_core::{ClusterMetadata, Intent, LeaseId, NameEpoch, Result, TableId, ensure};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
@@ -35,10 +35,36 @@ pub(super) struct PreparedCommit {
     pub needs_reload: bool,
 }
 
+/// The time and the table's name epoch at which the check of a commit began.
+#[derive(Clone, Copy)]
+pub(super) struct CheckStart {
+    pub checked_at: Instant,
+    pub table_id: TableId,
+    pub name_epoch: NameEpoch,
+}
+
+impl CheckStart {
+    /// The check may have read the cached contents of a deleted file, and two epochs later the catalog
+    /// no longer refuses that file's name. A deletion file has no id from which it could tell the epoch.
+    fn check_name_epoch(&self, metadata: &ClusterMetadata) -> Result<()> {
+        let number = self.name_epoch.number;
+        let valid_numbers = [number, NameEpoch::compute_next_number(self.table_id, number)];
+        let epoch = metadata.name_epochs.get(&self.table_id);
+        ensure!(
+            epoch.is_none_or(|epoch| valid_numbers.contains(&epoch.number)),
+            Expired,
+            "cleanup has deleted too many files of table {} since the manifest was staged to verify that its file names are unused; repeat the commit",
+            self.table_id
+        );
+        Ok(())
+    }
+}
+
 struct StagedCommit {
     /// An error is a lost race.
     commit: Result<PreparedCommit>,
     handle: Arc<Handle>,
+    check_start: CheckStart,
     staged_at: Instant,
     expires_at: Instant,
     /// Present once the commit has started, so that the commit lock outlasts it.
@@ -51,14 +77,13 @@ struct StagedCommit {
 pub(super) struct StagedCommits(Arc<Mutex<HashMap<String, StagedCommit>>>);
 
 impl StagedCommits {
-    /// `checked_at` is when the check of the commit began.
     pub async fn insert(
         &self,
         memory: &Arc<MemoryBudget>,
         key: String,
         commit: Result<PreparedCommit>,
         handle: Arc<Handle>,
-        checked_at: Instant,
+        check_start: CheckStart,
     ) -> Result<()> {
         let max_bytes = memory.get_max_bytes(MemoryClass::Request) / MEMORY_DIVISOR;
         let deadline = Instant::now() + EVICTION_TIMEOUT;
@@ -76,7 +101,8 @@ impl StagedCommits {
             memory.reserve(MemoryClass::Request, ENTRY_BYTES + 4 * encoded_bytes).await?;
         let check_lifetime =
             MAX_FILE_CHECK_AGE - Duration::from_millis(UPLOAD_CONFIRMATION_LIFETIME_MS);
-        let expires_at = (Instant::now() + STAGED_COMMIT_LIFETIME).min(checked_at + check_lifetime);
+        let expires_at =
+            (Instant::now() + STAGED_COMMIT_LIFETIME).min(check_start.checked_at + check_lifetime);
         let (commits, expiring_key) = (Arc::downgrade(&self.0), key.clone());
         // The task cannot remove the entry before it exists.
         let mut entries = self.0.lock();
@@ -88,6 +114,7 @@ impl StagedCommits {
         let staged = StagedCommit {
             commit,
             handle,
+            check_start,
             staged_at: Instant::now(),
             expires_at,
             request_guard,
@@ -113,13 +140,19 @@ impl StagedCommits {
         true
     }
 
-    pub fn start_commit(&self, key: &str) -> Result<Option<PreparedCommit>> {
+    pub fn start_commit(
+        &self,
+        key: &str,
+        metadata: &ClusterMetadata,
+    ) -> Result<Option<PreparedCommit>> {
         let mut commits = self.0.lock();
         // After a pause of the process, a request may run before the expiry task.
         let staged = commits.get_mut(key).filter(|staged| staged.expires_at > Instant::now());
         let Some(staged) = staged else { return Ok(None) };
         staged.request_guard = Some(staged.handle.track_activity());
-        staged.commit.clone().map(Some)
+        let commit = staged.commit.clone()?;
+        staged.check_start.check_name_epoch(metadata)?;
+        Ok(Some(commit))
     }
 
     pub fn finish_commit(&self, key: &str, outcome: CommitOutcome) {
@@ -144,7 +177,8 @@ mod tests {
             MemoryBudget::open_for_test(192 << 20).await,
         );
         let handle = handle.get_handle(1, TableId(1));
-        commits.insert(&memory, "key".into(), Ok(commit), handle, checked_at).await.unwrap();
+        let start = CheckStart { checked_at, table_id: TableId(1), name_epoch: Default::default() };
+        commits.insert(&memory, "key".into(), Ok(commit), handle, start).await.unwrap();
         commits
     }
 
@@ -152,7 +186,7 @@ mod tests {
     async fn staged_commit_expires_on_a_node_that_stages_nothing_else() {
         let commits = stage_commit(Instant::now()).await;
         sleep(STAGED_COMMIT_LIFETIME / 2).await;
-        assert!(commits.start_commit("key").unwrap().is_some());
+        assert!(commits.start_commit("key", &Default::default()).unwrap().is_some());
         sleep(STAGED_COMMIT_LIFETIME).await;
         assert!(commits.0.lock().is_empty());
     }
@@ -161,6 +195,12 @@ mod tests {
     async fn commit_whose_files_were_checked_too_long_ago_never_starts() {
         let checked_at = Instant::now();
         sleep(MAX_FILE_CHECK_AGE).await;
-        assert!(stage_commit(checked_at).await.start_commit("key").unwrap().is_none());
+        assert!(
+            stage_commit(checked_at)
+                .await
+                .start_commit("key", &Default::default())
+                .unwrap()
+                .is_none()
+        );
     }
 }
