@@ -10,6 +10,7 @@ import pyarrow as pa
 import pytest
 from cluster import ApiError, Cluster, RemoteTable
 from lance.namespace import RestNamespace
+from lance.optimize import Compaction
 from rows import make_rows, scan_keys
 
 import pennon
@@ -138,3 +139,43 @@ def test_delete_that_was_prepared_on_other_files_is_refused(table: RemoteTable) 
     operation = lance.LanceOperation.Delete([replace(fragment, files=files)], [], "id = 1")
     with pytest.raises(LANCE_ERRORS, match="conflicts with a later write to fragment 0"):
         lance.LanceDataset.commit(dataset, operation, dataset.version)
+
+
+@pytest.mark.parametrize(
+    "difference", ["no_deletions", "other_deletions", "missing_file", "other_file"]
+)
+def test_rewrite_of_other_fragment_contents_is_refused(table: RemoteTable, difference: str) -> None:
+    """As for a plan of a version whose number a restore of the catalog has reused."""
+    dataset = table.write_lance(pa.table({"id": range(3)}), "create")
+    dataset.add_columns({"extra": "id + 1"})
+    with_other_deletions = dataset.get_fragment(0).delete("id = 2")
+    dataset.delete("id = 1")
+    current = dataset.get_fragment(0).metadata
+    lost_file = lance.fragment.DataFile("lost.lance", current.files[1].fields)
+    old_fragments: Any = {
+        "no_deletions": [replace(current, deletion_file=None)],
+        "other_deletions": [with_other_deletions],
+        "missing_file": [replace(current, files=current.files[:1])],
+        "other_file": [replace(current, files=[current.files[0], lost_file])],
+    }[difference]
+    new_fragments = lance.fragment.write_fragments(dataset.to_table(), dataset)
+    group = lance.LanceOperation.RewriteGroup(old_fragments, new_fragments)
+    with pytest.raises(LANCE_ERRORS, match="conflicts with a later write to fragment"):
+        lance.LanceDataset.commit(
+            dataset, lance.LanceOperation.Rewrite([group], []), dataset.version
+        )
+
+
+@pytest.mark.parametrize("file_version", ["2.0", "2.2"])
+def test_compaction_lands_after_columns_were_dropped(table: RemoteTable, file_version: str) -> None:
+    rows = pa.table({"id": range(4), "text": ["a"] * 4, "point": [{"x": 1, "y": 2}] * 4})
+    options = {"max_rows_per_file": 2, "data_storage_version": file_version}
+    dataset = table.write_lance(rows, "create", **options)
+    dataset.add_columns({"extra": "id + 1"})
+    dataset.alter_columns({"path": "point.y", "data_type": pa.int32()})
+    dataset.delete("id = 1")
+    results = [task.execute(dataset) for task in Compaction.plan(dataset, {}).tasks]
+    table.open_lance().drop_columns(["text", "extra", "point.y"])
+    assert Compaction.commit(table.open_lance(), results).fragments_removed == 2
+    expected = [{"id": key, "point": {"x": 1}} for key in [0, 2, 3]]
+    assert table.open_lance().to_table().to_pylist() == expected

@@ -36,7 +36,7 @@ pub fn list_manifest_files(file: &Bytes) -> Result<Vec<String>> {
     Ok(paths)
 }
 
-fn format_deletion_path(fragment_id: u64, message: pb::DeletionFile) -> Result<String> {
+pub(crate) fn format_deletion_path(fragment_id: u64, message: pb::DeletionFile) -> Result<String> {
     let file =
         DeletionFile::try_from(message).or_internal("cannot decode a deletion file's name")?;
     Ok(relative_deletion_file_path(fragment_id, &file))

@@ -3,10 +3,10 @@
 use std::collections::HashSet;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use pennon_core::{ErrorKind, Result, TableState, ensure, error};
+use pennon_core::{ErrorKind, FragmentState, Result, TableState, ensure, error, layout::FileNamer};
 
 use super::TableSource;
-use crate::list_index_files;
+use crate::{export::format_deletion_path, fragment::build_deletion_message, list_index_files};
 
 const CHECK_CONCURRENCY: usize = 32;
 
@@ -29,6 +29,30 @@ pub(super) async fn check_new_file(
         "{path:?} has {size_bytes} bytes, but the commit records {recorded_bytes}"
     );
     Ok(size_bytes)
+}
+
+/// The first of `paths` that is no data, deletion or index file of `state`. A commit also names an
+/// existing file if it changes its metadata, as Lance does for an index that lists no files.
+pub fn find_new_file<'a>(
+    state: &TableState,
+    namer: &FileNamer,
+    paths: &'a [String],
+) -> Result<Option<&'a String>> {
+    let mut known_paths: HashSet<_> =
+        state.indices.iter().map(|index| format!("_indices/{}", index.uuid)).collect();
+    for FragmentState { fragment, deletions } in state.fragments.values() {
+        let names = fragment.files.iter().map(|file| namer.format_file_name(file));
+        known_paths.extend(names.map(|name| format!("data/{name}")));
+        if let Some(deletions) = deletions {
+            let message = build_deletion_message(state.table_id, deletions)?;
+            known_paths.insert(format_deletion_path(fragment.id.0.into(), message)?);
+        }
+    }
+    Ok(paths.iter().find(|path| {
+        let directory_end =
+            path.match_indices('/').nth(1).filter(|_| path.starts_with("_indices/"));
+        !known_paths.contains(&path[..directory_end.map_or(path.len(), |(index, _)| index)])
+    }))
 }
 
 /// Checks the index files that `state` records and `base` does not.

@@ -15,11 +15,14 @@ mod null_values;
 mod parse;
 mod permissions;
 mod rebase;
+mod repacked_columns;
+mod rewritten_fragments;
 
 use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+pub use files::find_new_file;
 pub(crate) use fragments::find_message;
 pub use history::{HistoryTranslator, build_registered_transaction_id};
 pub use keys::check_unique_keys;
@@ -57,6 +60,10 @@ pub trait TableSource: FileSource {
     async fn retain_table_state(&self, version: Version) -> Result<TableState>;
     /// Called before an allocation that grows with the commit, and lasts as long as this source.
     async fn reserve_memory(&self, size_bytes: u64) -> Result<()>;
+    /// The store's time of the last restore of the catalog that may have lost versions of the table, or 0.
+    async fn get_restore_time_ms(&self) -> Result<u64> {
+        Ok(0)
+    }
 }
 
 /// A commit that is valid, provided that it passes [`Self::check_existing_rows`].
@@ -146,6 +153,7 @@ pub async fn translate_manifest(
     let mut state = manifest.build_empty_state(parent)?;
     permissions.check_definition(&base, &state)?;
     permissions.check_fragment_messages(&base_messages, &manifest.message.fragments)?;
+    permissions.check_rewritten_fragments(&base, &base_messages, source.as_ref()).await?;
     let schema = TableSchema::new(&state.definition)?;
     pennon_rows::check_null_row_size(schema.get_arrow_schema())?;
     let translator = FragmentTranslator::new(&state, &schema, source.clone(), Trust::Untrusted);
@@ -176,6 +184,7 @@ pub async fn translate_manifest(
     if matches!(permissions.base, Base::Parent) {
         check_tightened_columns(&base, &state, &schema, &source).await?;
     }
+    permissions.check_repacked_columns(&base, &state, &schema, &source).await?;
 
     let mut change = compute_change(parent, &state);
     change.is_backfill = is_backfill(parent, &state)?;

@@ -21,12 +21,12 @@ use crate::{
     stored_types::restore_nullability,
 };
 
-const READ_BYTES: usize = 4 << 20;
+pub(super) const READ_BYTES: usize = 4 << 20;
 /// A read is fetched, decoded and joined.
-const READ_COPY_COUNT: usize = 4;
-const FIRST_READ_ROW_COUNT: u32 = 512;
+pub(super) const READ_COPY_COUNT: usize = 4;
+pub(super) const FIRST_READ_ROW_COUNT: u32 = 512;
 /// Each later read asks for this multiple of the rows that the previous one returned.
-const READ_GROWTH_FACTOR: u32 = 4;
+pub(super) const READ_GROWTH_FACTOR: u32 = 4;
 /// The check of a schema change stops after this many fragments, or this size of their files.
 const MAX_CHECKED_FRAGMENT_COUNT: usize = 256;
 const MAX_CHECKED_BYTES: u64 = 1 << 30;

@@ -1,6 +1,6 @@
 //! What a transaction allows its manifest to change.
 
-use std::collections::HashSet;
+use std::{collections::HashSet, sync::Arc};
 
 use lance_table::{
     format::{
@@ -14,9 +14,12 @@ use pennon_core::{
 };
 use prost::Message;
 
-use super::{file_fields::collect_field_ids, fragments::find_message};
+use super::{
+    TableSource, file_fields::collect_field_ids, fragments::find_message,
+    repacked_columns::find_changed_values, rewritten_fragments::find_changed_fragment,
+};
 use crate::{
-    definition::decode_definition, error::Context, fragment::build_deletion_message,
+    TableSchema, definition::decode_definition, error::Context, fragment::build_deletion_message,
     index::decode_index_message,
 };
 
@@ -42,8 +45,12 @@ pub(super) struct Permissions {
     removed_fragment_ids: HashSet<u64>,
     /// The fragments whose rows a Delete or an Update has read, and deletes or changes.
     edited_fragment_ids: Vec<u64>,
-    /// The fragments that a Rewrite replaces, or that lose rows, as the writer read them.
+    /// The fragments that lose rows, with the data files that the writer read.
     read_fragments: Vec<pb::DataFragment>,
+    /// The fragments that a Rewrite replaces, as the writer read them.
+    rewritten_fragments: Vec<pb::DataFragment>,
+    /// Whether it is a DataReplacement that declares that it changes no value.
+    is_repack: bool,
     index_uuids: HashSet<Vec<u8>>,
     can_add_fragments: bool,
     /// Compaction reserves the ids of its fragments in an earlier version.
@@ -123,7 +130,7 @@ impl Permissions {
                 {
                     self.removed_fragment_ids
                         .extend(old_fragments.iter().map(|fragment| fragment.id));
-                    self.read_fragments.extend(old_fragments);
+                    self.rewritten_fragments.extend(old_fragments);
                     self.allow_new_fragments(new_fragments);
                 }
                 self.allow_indices(rewrite.rewritten_indices.into_iter().map(|index| index.new_id));
@@ -144,6 +151,7 @@ impl Permissions {
                 "Project"
             }
             Operation::DataReplacement(replacement) => {
+                self.is_repack = replacement.data_change == Some(false);
                 let files = replacement.replacements.into_iter().flat_map(|group| group.new_file);
                 self.data_file_paths.extend(files.map(|file| file.path));
                 self.can_replace_columns = true;
@@ -382,6 +390,31 @@ impl Permissions {
             }
         }
         Ok(())
+    }
+
+    pub async fn check_rewritten_fragments(
+        &self,
+        base: &TableState,
+        base_messages: &[pb::DataFragment],
+        source: &dyn TableSource,
+    ) -> Result<()> {
+        let changed_id =
+            find_changed_fragment(base, base_messages, &self.rewritten_fragments, source).await?;
+        changed_id.map_or(Ok(()), |id| Err(self.build_conflict_error(id)))
+    }
+
+    pub async fn check_repacked_columns(
+        &self,
+        base: &TableState,
+        state: &TableState,
+        schema: &TableSchema,
+        source: &Arc<dyn TableSource>,
+    ) -> Result<()> {
+        if !self.is_repack || source.get_restore_time_ms().await? == 0 {
+            return Ok(());
+        }
+        let changed_id = Box::pin(find_changed_values(base, state, schema, source)).await?;
+        changed_id.map_or(Ok(()), |id| Err(self.build_conflict_error(id)))
     }
 
     pub fn check_state(

@@ -6,10 +6,10 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use pennon_core::{
-    DataFile, ErrorKind, LeaseId, Result, TableId, TableInfo, TableState, Version, ensure, error,
+    DataFile, ErrorKind, LeaseId, Result, TableId, TableInfo, TableState, Version, error,
     layout::{FileNamer, RESTORE_MARKER_KEY, has_default_location},
 };
-use pennon_lance::{FileSource, TableSource};
+use pennon_lance::{FileSource, TableSource, find_new_file};
 use pennon_proto::catalog::{Command, LeaseKind};
 use pennon_store::Priority;
 
@@ -67,8 +67,8 @@ pub(super) struct CommitSource {
     namer: FileNamer,
     accepts_recent_uploads: bool,
     memory: GrowingReservation,
-    /// The earliest modification time of a file that the store was asked about.
-    min_modified_at_ms: Mutex<Option<u64>>,
+    /// The files that the store was asked about, and that precede the last restore of the catalog.
+    pre_restore_paths: Mutex<Vec<String>>,
     /// The lease on the version that the commit restores.
     pub lease_id: Mutex<Option<LeaseId>>,
 }
@@ -86,32 +86,23 @@ impl CommitSource {
             namer: committer.cluster.create_file_namer(table.get_id()),
             accepts_recent_uploads,
             memory: GrowingReservation::new(&committer.runtime.memory, MemoryClass::Request),
-            min_modified_at_ms: Mutex::default(),
+            pre_restore_paths: Mutex::default(),
             lease_id: Mutex::default(),
         }))
     }
 
     /// Call this after the translation of an edit. One whose new files precede a restore of the
     /// catalog may have read a lost version, whose number a later commit has taken.
-    pub async fn check_files_follow_restore(&self) -> Result<()> {
-        let modified_at_ms = *self.min_modified_at_ms.lock();
-        let Some(modified_at_ms) = modified_at_ms.filter(|_| !has_default_location(&self.info))
-        else {
-            return Ok(());
-        };
-        let read_restore_time = async {
-            match self.committer.pages.read_object_info(RESTORE_MARKER_KEY).await {
-                Err(error) if error.kind == ErrorKind::NotFound => Ok(0),
-                marker => marker.map(|marker| marker.modified_at_ms),
-            }
-        };
-        let restore_times = &self.committer.restore_times.0;
-        ensure!(
-            modified_at_ms
-                >= restore_times.get_or_insert_async(&self.info.id, read_restore_time).await?,
-            InvalidInput,
-            "the commit has a file from before the catalog was restored, and has not landed; repeat the edit on the latest version"
-        );
+    pub fn check_files_follow_restore(&self, base: &TableState) -> Result<()> {
+        let paths = self.pre_restore_paths.lock();
+        if !paths.is_empty()
+            && let Some(path) = find_new_file(base, &self.namer, &paths)?
+        {
+            return Err(error!(
+                InvalidInput,
+                "the commit has a file from before the catalog was restored, {path:?}, and has not landed; repeat the edit on the latest version"
+            ));
+        }
         Ok(())
     }
 }
@@ -167,8 +158,10 @@ impl TableSource for CommitSource {
         }
         let object = self.committer.pages.read_object_info(&key).await;
         let object = object.map_err(|cause| cause.add_context(format!("cannot read {path:?}")))?;
-        let mut min_ms = self.min_modified_at_ms.lock();
-        *min_ms = Some(min_ms.unwrap_or(u64::MAX).min(object.modified_at_ms));
+        if object.modified_at_ms < self.get_restore_time_ms().await? {
+            self.reserve_memory((2 * size_of::<String>() + path.len()) as u64).await?;
+            self.pre_restore_paths.lock().push(path.to_owned());
+        }
         Ok(object.size_bytes)
     }
 
@@ -188,6 +181,19 @@ impl TableSource for CommitSource {
 
     async fn reserve_memory(&self, size_bytes: u64) -> Result<()> {
         self.memory.grow(size_bytes).await
+    }
+
+    async fn get_restore_time_ms(&self) -> Result<u64> {
+        if has_default_location(&self.info) {
+            return Ok(0);
+        }
+        let read_restore_time = async {
+            match self.committer.pages.read_object_info(RESTORE_MARKER_KEY).await {
+                Err(error) if error.kind == ErrorKind::NotFound => Ok(0),
+                marker => marker.map(|marker| marker.modified_at_ms),
+            }
+        };
+        self.committer.restore_times.0.get_or_insert_async(&self.info.id, read_restore_time).await
     }
 }
 

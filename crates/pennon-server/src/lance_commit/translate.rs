@@ -45,7 +45,7 @@ pub(super) async fn prepare_staged_manifest(
         let translate = async {
             let commit = translate_manifest(&parent, manifest, source.clone()).await?;
             if commit.is_edit {
-                source.check_files_follow_restore().await?;
+                source.check_files_follow_restore(&parent)?;
             }
             if let Some(read_version) = commit.dependency_version.filter(|it| *it < parent.version)
             {
@@ -164,7 +164,7 @@ async fn submit_transaction(
     let source = CommitSource::open(committer, &table, false).await?;
     let commit = translate_row_transaction(&base, transaction, source.clone()).await?;
     if commit.is_edit {
-        source.check_files_follow_restore().await?;
+        source.check_files_follow_restore(&base)?;
     }
     match check_new_keys(&source, &commit).await {
         // A key that a concurrent commit wrote is a conflict, not a duplicate.

@@ -1,0 +1,72 @@
+//! Checks that a repack of columns changes no value. Its plan may be of a version that a restore of
+//! the catalog has lost, and its transaction does not name the files that it read.
+
+use std::{
+    collections::{BTreeSet, HashMap},
+    sync::Arc,
+};
+
+use pennon_core::{FragmentState, Result, TableState};
+
+use super::{
+    TableSource,
+    file_fields::iter_ancestors,
+    null_values::{FIRST_READ_ROW_COUNT, READ_BYTES, READ_COPY_COUNT, READ_GROWTH_FACTOR},
+};
+use crate::{
+    TableSchema, definition::decode_definition, fragment::decode_file_message, read_fragment_prefix,
+};
+
+/// More comparisons, of up to [`READ_BYTES`] each, could outlast the client's timeout.
+const MAX_COMPARISON_COUNT: usize = 128;
+
+/// The id of the first fragment whose new files in `state` have other values than it has in `base`.
+pub(super) async fn find_changed_values(
+    base: &TableState,
+    state: &TableState,
+    schema: &TableSchema,
+    source: &Arc<dyn TableSource>,
+) -> Result<Option<u64>> {
+    source.reserve_memory((2 * READ_BYTES * READ_COPY_COUNT) as u64).await?;
+    let fields = decode_definition(&state.definition)?.fields;
+    let fields_by_id: HashMap<_, _> = fields.iter().map(|field| (field.id, field)).collect();
+    let find_column_name = |id| Some(iter_ancestors(&fields_by_id, id).last()?.name.clone());
+    let mut comparison_count = 0;
+    for (id, FragmentState { fragment: new, .. }) in &state.fragments {
+        let Some(FragmentState { fragment: old, .. }) = base.fragments.get(id) else { continue };
+        let mut names = BTreeSet::new();
+        for file in new.files.iter().filter(|file| old.files.iter().all(|it| it.id != file.id)) {
+            let field_ids = decode_file_message(&file.lance_metadata)?.fields;
+            names.extend(field_ids.into_iter().filter_map(find_column_name));
+        }
+        let names = Vec::from_iter(names);
+        let (mut start, mut row_count) = (0, FIRST_READ_ROW_COUNT);
+        while !names.is_empty() && start < new.physical_row_count {
+            if comparison_count == MAX_COMPARISON_COUNT {
+                return Ok(None);
+            }
+            comparison_count += 1;
+            let end = new.physical_row_count.min(start.saturating_add(row_count));
+            let [old_rows, new_rows] = [old, new].map(|fragment| {
+                read_fragment_prefix(
+                    schema,
+                    fragment,
+                    start..end,
+                    Some(&names),
+                    READ_BYTES,
+                    source.clone(),
+                )
+            });
+            let (old_rows, new_rows) = futures::try_join!(old_rows, new_rows)?;
+            let common_count = old_rows.num_rows().min(new_rows.num_rows());
+            if old_rows.slice(0, common_count).columns()
+                != new_rows.slice(0, common_count).columns()
+            {
+                return Ok(Some(id.0.into()));
+            }
+            start += common_count as u32;
+            row_count = (common_count as u32).saturating_mul(READ_GROWTH_FACTOR);
+        }
+    }
+    Ok(None)
+}
