@@ -8,7 +8,8 @@ delete by that id removed the wrong row. pylance 11, 12, 13 and 15 pass.
 **Cause:** Its `RowIdSequenceKey` is the fragment id alone, under the dataset's URI.
 
 **Fix:** Once a table with stable row ids may have reused a fragment id, the gateway's manifests have the fragment guard of
-`old-lance-ignores-fence.md`. Lance 12 and older cannot decode them, also in an open session.
+`old-lance-ignores-fence.md`. Lance 12 and older cannot decode them, also in an open session. A manifest without fragments has no guard, and a model
+testing this fix found that the session could append to one. The server therefore refuses those releases' commits too.
 
 **Failed attempts:** A reader flag that Lance 10 does not know was tried on renumbered versions. It refused new
 sessions, which are safe, but `checkout_latest` of an open session accepted the version. It was removed.
@@ -24,7 +25,7 @@ The issued `user_agent` could now show that a handle is older than a renumbering
 stop the long-lived handles of Lance 11 and later. The one S3 storage option that Lance 11 adds, `aws_provider_scheme`, is ignored
 beside issued credentials, and its REST client is that of Lance 10. So no request tells the two apart.
 
-**Tests:** The case `renumbering_confuses_old_lance_session`.
+**Tests:** The cases `renumbering_confuses_old_lance_session` and `old_lance_session_passes_empty_renumbered_table`.
 
 **Cost:** Lance 11 and 12, and new sessions of older releases, are refused too, although they are safe. By default they
 already cannot open a table whose compaction has spilled its lineage.

@@ -111,6 +111,12 @@ pub fn generate_read_only_manifest(
     add_fence(&generate_manifest(state, delta, namer)?)
 }
 
+/// Lance 10 and older cache row ids by the fragment id alone, and an open dataset checks no flag.
+pub(crate) fn needs_fragment_guard(state: &TableState) -> bool {
+    let may_reuse_ids = state.is_renumbered_after(Version(0)) || state.has_unknown_numbering();
+    may_reuse_ids && state.definition.has_stable_row_ids
+}
+
 /// As [`generate_manifest`], for the clients of the gateway.
 pub fn generate_gateway_manifest(
     state: &TableState,
@@ -118,9 +124,7 @@ pub fn generate_gateway_manifest(
     namer: &FileNamer,
 ) -> Result<Bytes> {
     let mut file = generate_manifest(state, delta, namer)?;
-    // Lance 10 and older cache row ids by the fragment id alone, and an open dataset checks no flag.
-    let may_reuse_ids = state.is_renumbered_after(Version(0)) || state.has_unknown_numbering();
-    if may_reuse_ids && state.definition.has_stable_row_ids {
+    if needs_fragment_guard(state) {
         file = add_fragment_guard(&file)?;
     }
     pad_manifest_file(file, delta.map_or(0, |delta| delta.change.staged_manifest_bytes as usize))

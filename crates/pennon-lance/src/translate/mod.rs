@@ -46,7 +46,10 @@ use crate::{
     FileSource, TableSchema,
     column_groups::keep_stored_fields,
     index::check_index_numbering,
-    manifest::{DECODED_MANIFEST_FACTOR, build_state_message, estimate_translation_memory_bytes},
+    manifest::{
+        DECODED_MANIFEST_FACTOR, build_state_message, estimate_translation_memory_bytes,
+        needs_fragment_guard,
+    },
 };
 
 /// Reads the objects and versions of one table. Paths are relative to the table's location.
@@ -151,6 +154,16 @@ pub async fn translate_manifest(
     };
     let base_messages = build_state_message(&base, source.get_file_namer())?.fragments;
     let mut state = manifest.build_empty_state(parent)?;
+    // A parent without fragments has no guard, and Lance does not decode the manifest that it commits.
+    ensure!(
+        !(manifest.is_writer_stopped_by_guard()
+            && needs_fragment_guard(&TableState {
+                definition: state.definition.clone(),
+                ..parent.clone()
+            })),
+        Unsupported,
+        "the table may have reused fragment ids, so a commit needs Lance 13 or later"
+    );
     permissions.check_definition(&base, &state)?;
     permissions.check_fragment_messages(&base_messages, &manifest.message.fragments)?;
     permissions.check_rewritten_fragments(&base, &base_messages, source.as_ref()).await?;

@@ -76,6 +76,11 @@ impl ParsedManifest {
         self.find_lance_major_version() >= Some(14)
     }
 
+    /// Whether the writer cannot decode a manifest with the fragment guard.
+    pub fn is_writer_stopped_by_guard(&self) -> bool {
+        self.find_lance_major_version().is_some_and(|major_version| major_version <= 12)
+    }
+
     fn find_lance_major_version(&self) -> Option<u64> {
         let writer = self.message.writer_version.as_ref().filter(|it| it.library == "lance")?;
         writer.version.split('.').next()?.parse().ok()
