@@ -9,6 +9,6 @@
 **Fix:** The check ignores the data files, deletion files and index directories of the commit's base version, and its error names the file.
 An edit that adds an old file which only an earlier version has is still refused. Lance's `restore` is no edit, and lands.
 
-**Test:** The case `restore_refuses_edits_of_table_with_old_index`.
+**Tests:** The cases `restore_refuses_edits_of_table_with_old_index` and, for an unchanged deletion file in `table.commit`, `restore_refuses_new_fragment_delete`.
 
 **Cost:** An append can also cause a node's one request for the marker of a table.

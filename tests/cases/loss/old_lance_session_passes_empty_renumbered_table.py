@@ -47,4 +47,6 @@ with Cluster(*SMALL_CLUSTER) as cluster:
         finish(is_refused and not IS_CONTROL, "only a renumbered version is refused", error)
     row_ids = dataset.to_table(with_row_id=True)["_rowid"]
     taken_ids = table.take(row_ids)["id"].to_pylist()
-finish(taken_ids == ["carol"], "row id [7] takes ['carol']", f"{row_ids.to_pylist()} takes {taken_ids}")
+finish(
+    taken_ids == ["carol"], "row id [7] takes ['carol']", f"{row_ids.to_pylist()} takes {taken_ids}"
+)
