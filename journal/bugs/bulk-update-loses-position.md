@@ -16,5 +16,14 @@ In a shorter run side by side, the builds had 22 and 0.
 
 **Cost:** A shortage can hold keys for 2 s longer. Throughput did not improve: both builds took about 18 s for each update on that machine.
 
-**Open** (`write_passes_update_short_of_memory`): The order is still not strict. A small update passed 6 of 12 bulk ones that had started 2 s earlier. With no restart, one client's second update passed five first ones. The cause was not found; the
-node may have refused those before they joined the queues of their keys.
+## The waiting writes took the memory
+
+A write joins the queues of its keys only once it has the memory to read them. Each waiting update held its key list, 17 bytes a key,
+and one that had restarted while it read them held its doubled reservation. So later updates waited outside the queues, where small ones
+passed them, and the holder of the keys could not grow. Of 40 updates on a node of 256 MiB, none landed in 120 s.
+
+A waiting write without a base version now keeps only the 5-byte hashes, and spare memory only if it has lost its key lock to a shortage.
+All 40 land in about 30 s (`waiting_updates_starve_key_holder`), and a small update committed after all of 36.
+
+**Open** (`write_passes_update_short_of_memory`): The same happens once the hashes fill the pool: a small update passed others among 40 on a node of 128 MiB, and
+most of 90 timed out on one of 256 MiB. A strict order would make each small write wait for every older write whose keys are unread, so that a bulk load would delay unrelated keys.

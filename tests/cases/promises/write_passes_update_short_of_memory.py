@@ -1,6 +1,6 @@
 # expected-failure: race
-"""Bulk updates of the same keys wait for the memory of a small node. A small update of one of those
-keys starts seconds later, and commits before some of them.
+"""So many bulk updates of the same keys reach the smallest node that even the hashes of their keys
+exceed its memory. Some cannot join the queues of their keys, so a newer small update commits first.
 
 Promise: docs/writes.md, "writes that share a key run oldest first". With --control the node has
 the memory for all of them.
@@ -12,18 +12,25 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import pyarrow as pa
 from support.deployment import Deployment
-from support.harness import IS_CONTROL, finish
+from support.harness import IS_CONTROL, attempt, finish, wait_until
 
-CLIENT_COUNT, ROW_COUNT = 12, 150_000
+CLIENT_COUNT, ROW_COUNT = 40, 150_000
+ROUTE = "table/t/merge_insert?on=id&when_matched_update_all=true"
 
-with Deployment(1, 1, cache={"memory_bytes": (4096 if IS_CONTROL else 256) << 20}) as cluster:
-    keys = np.arange(ROW_COUNT)
-    cluster.connect().create_table("t", pa.table({"id": keys, "a": keys, "b": keys}), "id")
-    tables = [cluster.connect(write_timeout_s=300).open_table("t") for _ in range(CLIENT_COUNT + 1)]
+with (
+    ThreadPoolExecutor(CLIENT_COUNT) as executor,
+    Deployment(
+        1, 1, latency_ms=(0, 0), cache={"memory_bytes": (4096 if IS_CONTROL else 128) << 20}
+    ) as cluster,
+):
+    keys, database = np.arange(ROW_COUNT), cluster.connect(write_timeout_s=90)
+    table = database.create_table("t", pa.table({"id": keys, "a": keys, "b": keys}), "id")
     rows = pa.table({"id": keys, "a": keys + 1})
-    with ThreadPoolExecutor(CLIENT_COUNT) as executor:
-        updates = [executor.submit(table.update, rows) for table in tables[1:]]
-        time.sleep(2)
-        small_version = tables[0].update([{"id": 0, "a": 0}]).version
-        passed_count = sum(update.result().version > small_version for update in updates)
-finish(passed_count == 0, "the small update commits last", f"it passed {passed_count} older ones")
+    for _ in range(CLIENT_COUNT):
+        executor.submit(cluster.post, ROUTE, rows)
+    time.sleep(3)
+    version, _ = attempt(lambda: table.update([{"id": 0, "a": 0}]).version)
+    is_last = isinstance(version, int) and not wait_until(
+        lambda: table.describe().version > version, 20
+    )
+finish(is_last, "the small update commits last", f"is_last={is_last}, with the result {version}")

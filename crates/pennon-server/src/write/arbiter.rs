@@ -36,7 +36,7 @@ const IDLE_CAPACITY: usize = 16;
 
 /// With 32 bits, a write of 1,000 keys would collide with most bulk writes, and wait for them.
 /// Each further byte lowers the number of keys that fit a node's memory.
-type KeyHash = [u8; 5];
+pub type KeyHash = [u8; 5];
 
 /// The sorted, distinct hashes of a write's keys or row ids. A collision only delays a write.
 #[derive(Clone, Serialize, Deserialize)]

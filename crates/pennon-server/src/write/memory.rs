@@ -87,6 +87,7 @@ impl WorkingMemory {
         let Some(reservation) = self.reservations.first_mut() else { return false };
         let resize = timeout(LOCKED_RESERVATION_TIMEOUT, reservation.resize(self.initial_bytes));
         self.has_shortage = !matches!(resize.await, Ok(Ok(())));
+        self.has_restarted |= self.has_shortage;
         if !self.has_shortage {
             self.reservations.truncate(1);
         }
@@ -139,7 +140,8 @@ impl WorkingMemory {
         }
     }
 
-    /// Releases what is not required yet. A step that has restarted keeps it, so that it finishes.
+    /// Releases what is not required yet. A step that has lost its key lock to a shortage keeps it,
+    /// so that it finishes.
     pub fn release_spare_bytes(&mut self) {
         if !self.has_restarted {
             self.shrink_to(self.input_bytes + self.row_bytes + self.key_bytes);
@@ -173,7 +175,7 @@ impl WorkingMemory {
         let reservation = self.budget.try_reserve(MemoryClass::Request, target_bytes - held_bytes);
         if reservation.is_err() {
             metrics::counter!("pennon_write_memory_restarts_total").increment(1);
-            (self.has_shortage, self.has_restarted) = (true, true);
+            self.has_shortage = true;
             self.initial_bytes = target_bytes.max(2 * self.initial_bytes).min(max_bytes);
         }
         reservation.map(|reservation| self.reservations.push(reservation))

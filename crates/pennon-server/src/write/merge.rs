@@ -18,6 +18,7 @@ use pennon_rows::{encode_keys, may_omit_column, measure_rows};
 
 use super::{
     WriteMode,
+    arbiter::KeyHash,
     commit::{Effect, Write, get_key_field, is_lost_race},
     input::{RowReader, Segment},
     keys::KeyListSize,
@@ -87,11 +88,16 @@ impl Write<'_> {
         segments: &[Segment],
         memory: &mut WorkingMemory,
     ) -> Result<CommitResult> {
-        let keys = stager.read_keys(segments, memory).await?;
+        let mut keys = stager.read_keys(segments, memory).await?;
         let (mut claim, key_size) = (self.claim_keys(&keys, &[]), KeyListSize::measure(&keys));
         if claim.try_lock().is_some() {
-            // The queue of one key must not hold the memory that other tables' writes need.
-            memory.require_commit(key_size.estimate_list_bytes())?;
+            // The queue of one key must not hold the memory that other tables' writes need, or that
+            // older writes need to join it. Only a write with a base version checks its keys again.
+            let mut key_bytes = key_size.estimate_list_bytes();
+            if self.options.base_version.is_none() {
+                (keys, key_bytes) = (KeyList::default(), size_of::<KeyHash>() * key_size.key_count);
+            }
+            memory.require_commit(key_bytes)?;
             memory.release_spare_bytes();
         }
         let mut claim = self.lock_claim(claim, &keys, &[], || None).await?;
