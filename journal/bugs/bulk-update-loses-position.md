@@ -26,4 +26,4 @@ A waiting write without a base version now keeps only the 5-byte hashes, and spa
 All 40 land in about 30 s (`waiting_updates_starve_key_holder`), and a small update committed after all of 36.
 
 **Open** (`write_passes_update_short_of_memory`): The same happens once the hashes fill the pool: a small update passed others among 40 on a node of 128 MiB, and
-most of 90 timed out on one of 256 MiB. A strict order would make each small write wait for every older write whose keys are unread, so that a bulk load would delay unrelated keys.
+34 of 90 timed out on one of 256 MiB. A strict order would make each small write wait for every older write whose keys are unread, so that a bulk load would delay unrelated keys.
