@@ -22,6 +22,7 @@ mod lz4_stream;
 mod manifest;
 mod metadata_cache;
 mod names;
+mod packed_nulls;
 mod partial_dictionaries;
 mod read;
 mod small_decode;

@@ -18,6 +18,7 @@ use pennon_rows::{MAX_JSON_DEPTH, widen_dictionaries};
 use crate::{
     error::Context,
     jsonb::{format_jsonb, measure_jsonb_depth, measure_text_depth},
+    packed_nulls::remove_packed_child_nulls,
 };
 
 /// Pennon refuses JSON deeper than [`MAX_JSON_DEPTH`], but a Lance client does not. Lance's codec is
@@ -45,7 +46,8 @@ pub(crate) fn convert_to_stored_types(
     batch: &RecordBatch,
     narrow_schema: Option<&SchemaRef>,
 ) -> Result<RecordBatch> {
-    let batch = encode_json_columns(batch)?;
+    let batch = remove_packed_child_nulls(encode_json_columns(batch)?)
+        .or_invalid("cannot encode a packed struct")?;
     let Some(schema) = narrow_schema else { return Ok(batch) };
     pennon_rows::conform_batch(&batch, schema).map_err(|cause| {
         error!(
@@ -113,7 +115,7 @@ fn run_json_codec(
     result.unwrap_or_else(|_| Err(error!(Internal, "a stored JSON value is corrupt")))
 }
 
-fn get_child_fields(data_type: &DataType) -> &[FieldRef] {
+pub(crate) fn get_child_fields(data_type: &DataType) -> &[FieldRef] {
     use DataType::*;
     match data_type {
         Struct(fields) => fields,
