@@ -3,10 +3,12 @@
 //! Cache nodes contact every voter, often while their heartbeats go unanswered and rarely otherwise. A
 //! cluster whose cache nodes are all down keeps its leader.
 //!
-//! The role passes only to a voter of a higher rank, so it cannot return while the links stay as they are.
+//! The role passes only to a voter that reaches a quorum and has a higher rank, so it cannot return
+//! while the links stay as they are. If cache nodes reach only voters that the leader does not, it
+//! passes through a relay. Two majorities share a voter, which reaches a majority of up to five.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeSet,
     future::ready,
     sync::{
         Arc,
@@ -25,15 +27,6 @@ use crate::{config::DEFAULT_OWNERSHIP_LEASE_MS, context::Context};
 const CHECK_INTERVAL: Duration = Duration::from_millis(150);
 /// Intervals are counted, not timed, so that a pause of the process is not taken for a partition.
 const MAX_SILENT_INTERVAL_COUNT: u32 = 5;
-
-/// A counter that each voter has, and that rises while the voter reaches `peer_name`.
-struct Link<'a> {
-    peer_name: &'static str,
-    counter: &'a AtomicU64,
-    /// Reads the counter of another voter.
-    method: u8,
-    check_interval: Duration,
-}
 
 /// The nodes, which may include the leader, that were seen to reach each peer.
 #[derive(Debug, Default)]
@@ -55,102 +48,103 @@ impl Reachability {
 }
 
 pub(crate) async fn watch_for_isolation(context: Arc<Context>) {
-    let cache_link = Link {
-        peer_name: "the cache nodes",
-        counter: &context.contact_count,
-        method: method::GET_CONTACT_COUNT,
-        check_interval: CHECK_INTERVAL,
-    };
+    let context = &*context;
     // Each voter reads the marker about four times in a lease.
     let lease =
         Duration::from_millis(context.config.ownership_lease_ms.max(DEFAULT_OWNERSHIP_LEASE_MS));
-    let store_link = Link {
-        peer_name: "the store",
-        counter: &context.marker_read_count,
-        method: method::GET_MARKER_READ_COUNT,
-        check_interval: lease / 8,
-    };
-    // The cache link alone decides the order of two voters that differ in it.
-    let omit_store_link =
-        |cache_link_ids| ready(Reachability { cache_link_ids, store_link_ids: Vec::new() });
-    // The delay also lets the leader recover from an outage of all voters later than the others.
-    let add_cache_link = |ids| measure_cache_link(&context, ids, lease * 3 / 4);
     tokio::join!(
-        watch_link(&context, cache_link, omit_store_link),
-        watch_link(&context, store_link, add_cache_link)
+        watch_link(context, "the cache nodes", &context.contact_count, CHECK_INTERVAL, || {
+            find_successor_or_relay(context)
+        }),
+        watch_link(context, "the store", &context.marker_read_count, lease / 8, || {
+            find_successor_by_rank(context, lease)
+        })
     );
 }
 
-/// `measure_reachability` gets the other nodes that have `link` while the leader lacks it.
-async fn watch_link<F: Future<Output = Reachability>>(
+/// `counter` rises while this voter reaches `peer_name`.
+async fn watch_link<F: Future<Output = Option<NodeId>>>(
     context: &Context,
-    link: Link<'_>,
-    measure_reachability: impl Fn(Vec<NodeId>) -> F,
+    peer_name: &str,
+    counter: &AtomicU64,
+    check_interval: Duration,
+    find_successor: impl Fn() -> F,
 ) {
-    let (mut silent_interval_count, mut previous_counts) = (0, BTreeMap::new());
-    let mut own_count = link.counter.load(Relaxed);
+    let (mut silent_interval_count, mut own_count) = (0, counter.load(Relaxed));
     loop {
-        sleep(link.check_interval).await;
+        let needs_successor = silent_interval_count == MAX_SILENT_INTERVAL_COUNT;
+        let interval_end = sleep(check_interval);
+        let successor_id = if needs_successor { find_successor().await } else { None };
+        interval_end.await;
         silent_interval_count = MAX_SILENT_INTERVAL_COUNT.min(silent_interval_count + 1);
-        let counts = match silent_interval_count {
-            MAX_SILENT_INTERVAL_COUNT => read_contact_counts(context, link.method).await,
-            _ => BTreeMap::new(),
-        };
-        let reachability = measure_reachability(list_risen_counts(&previous_counts, &counts)).await;
-        let node_ids = Vec::from_iter(reachability.list_successors(context.config.node_id));
-        let current_count = link.counter.load(Relaxed);
+        let current_count = counter.load(Relaxed);
         if std::mem::replace(&mut own_count, current_count) != current_count {
             silent_interval_count = 0;
-        } else if !node_ids.is_empty() {
+        } else if let Some(successor_id) = successor_id {
             tracing::warn!(
-                ?node_ids,
-                "only other voters reach {}; transferring the leadership",
-                link.peer_name
+                %successor_id,
+                "only other voters reach {peer_name}; transferring the leadership"
             );
-            context.raft.transfer_leadership(&node_ids).await;
+            context.raft.transfer_leadership(successor_id).await;
             silent_interval_count = 0;
         }
-        previous_counts = counts;
     }
 }
 
-/// Returns at once if `store_link_ids` is empty, and otherwise after `duration`.
-async fn measure_cache_link(
-    context: &Context,
-    store_link_ids: Vec<NodeId>,
-    duration: Duration,
-) -> Reachability {
+/// A voter that cache nodes contact while they search for a leader.
+pub(crate) async fn find_contacted_successor(context: &Context) -> Option<NodeId> {
+    let is_contacted = |id| has_count_risen(context, id, method::GET_CONTACT_COUNT, CHECK_INTERVAL);
+    context.raft.find_successor(is_contacted).await
+}
+
+async fn find_successor_or_relay(context: &Context) -> Option<NodeId> {
+    let is_relay =
+        |id| async move { read_value(context, id, method::CHECK_RELAY).await == Some(1) };
+    match find_contacted_successor(context).await {
+        None => context.raft.find_successor(is_relay).await,
+        successor_id => successor_id,
+    }
+}
+
+/// For a leader that does not reach the store.
+async fn find_successor_by_rank(context: &Context, lease: Duration) -> Option<NodeId> {
+    let store_link_ids = list_risen_counts(context, method::GET_MARKER_READ_COUNT, lease / 8).await;
     if store_link_ids.is_empty() {
-        return Reachability::default();
+        return None;
     }
-    let read_counts = || async {
-        let mut counts = read_contact_counts(context, method::GET_CONTACT_COUNT).await;
-        counts.insert(context.config.node_id, context.contact_count.load(Relaxed));
-        counts
-    };
-    let first_counts = read_counts().await;
+    let (own_id, own_count) = (context.config.node_id, context.contact_count.load(Relaxed));
+    // The delay also lets the leader recover from an outage of all voters later than the others.
+    let list_linked_ids = |method| list_risen_counts(context, method, lease * 3 / 4);
+    let (mut cache_link_ids, store_link_ids) = tokio::join!(
+        list_linked_ids(method::GET_CONTACT_COUNT),
+        list_linked_ids(method::GET_MARKER_READ_COUNT)
+    );
+    cache_link_ids.extend((context.contact_count.load(Relaxed) > own_count).then_some(own_id));
+    let successor_ids = Reachability { cache_link_ids, store_link_ids }.list_successors(own_id);
+    context.raft.find_successor(|id| ready(successor_ids.contains(&id))).await
+}
+
+async fn list_risen_counts(context: &Context, method: u8, duration: Duration) -> Vec<NodeId> {
+    let check_member =
+        |id| async move { has_count_risen(context, id, method, duration).await.then_some(id) };
+    let checks = context.list_other_members().into_keys().map(check_member);
+    join_all(checks).await.into_iter().flatten().collect()
+}
+
+async fn has_count_risen(
+    context: &Context,
+    node_id: NodeId,
+    method: u8,
+    duration: Duration,
+) -> bool {
+    let Some(first_count) = read_value(context, node_id, method).await else { return false };
     sleep(duration).await;
-    let cache_link_ids = list_risen_counts(&first_counts, &read_counts().await);
-    Reachability { cache_link_ids, store_link_ids }
+    read_value(context, node_id, method).await > Some(first_count)
 }
 
-fn list_risen_counts(
-    previous_counts: &BTreeMap<NodeId, u64>,
-    counts: &BTreeMap<NodeId, u64>,
-) -> Vec<NodeId> {
-    let has_risen = |id: &NodeId| previous_counts.get(id).is_some_and(|it| *it < counts[id]);
-    counts.keys().copied().filter(has_risen).collect()
-}
-
-async fn read_contact_counts(context: &Context, method: u8) -> BTreeMap<NodeId, u64> {
-    let read_count = async |(node_id, address): (NodeId, String)| {
-        Some((node_id, context.read_member_value(node_id, &address, method).await.ok()?))
-    };
-    join_all(context.list_other_members().into_iter().map(read_count))
-        .await
-        .into_iter()
-        .flatten()
-        .collect()
+async fn read_value(context: &Context, node_id: NodeId, method: u8) -> Option<u64> {
+    let address = context.list_other_members().remove(&node_id)?;
+    context.read_member_value(node_id, &address, method).await.ok()
 }
 
 #[cfg(test)]

@@ -388,7 +388,10 @@ impl Handler for CatalogNode {
                 self.state.check_cluster_id(decode_message(&body)?)?;
                 encode_message(&context.bucket.lend_lease()?)
             }
-            method::GET_WALL_TIME | method::GET_CONTACT_COUNT | method::GET_MARKER_READ_COUNT => {
+            method::GET_WALL_TIME
+            | method::GET_CONTACT_COUNT
+            | method::GET_MARKER_READ_COUNT
+            | method::CHECK_RELAY => {
                 let (cluster_id, node_id): (u64, NodeId) = decode_message(&body)?;
                 self.state.check_cluster_id(cluster_id)?;
                 ensure!(
@@ -399,6 +402,10 @@ impl Handler for CatalogNode {
                 encode_message(&match method {
                     method::GET_WALL_TIME => (context.clock)(),
                     method::GET_CONTACT_COUNT => context.contact_count.load(Relaxed),
+                    method::CHECK_RELAY => {
+                        let search = crate::isolation::find_contacted_successor(context);
+                        Box::pin(search).await.is_some().into()
+                    }
                     _ => context.marker_read_count.load(Relaxed),
                 })
             }

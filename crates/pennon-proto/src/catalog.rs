@@ -61,6 +61,8 @@ pub mod method {
     pub const GET_MARKER_READ_COUNT: u8 = 162;
     /// As `FORCE_ADMISSION`, with the operator's assertion that no disk was rolled back.
     pub const FORCE_TRUSTED_ADMISSION: u8 = 139;
+    /// As `GET_WALL_TIME`, to 1 if the node reaches an electable voter that cache nodes reach, or 0.
+    pub const CHECK_RELAY: u8 = 163;
 }
 
 /// Returns the Unix time in milliseconds. The simulation injects its own.

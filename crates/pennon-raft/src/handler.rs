@@ -11,7 +11,7 @@ use pennon_transport::{Body, decode_message, encode_message};
 
 use crate::messages::{Append, AppendKind, AppendRejection, Ballot, Probe, method};
 use crate::node::NodeState;
-use crate::peers::probe_peers;
+use crate::peers::probe_quorum;
 use crate::read_index::confirm_vote;
 use crate::types::Types;
 
@@ -71,6 +71,10 @@ pub async fn handle_request(node: &Arc<NodeState>, method: u8, body: &Bytes) -> 
                 );
             encode_message(&task.await.map_err(convert_error)??)
         }
+        method::PROBE_SUCCESSOR => {
+            probe_quorum(node).await?;
+            encode_message(&node.build_report())
+        }
         method::TRANSFER_LEADER => {
             encode_message(&handle_transfer_leader(node, decode_message(message)?).await?)
         }
@@ -110,7 +114,7 @@ async fn handle_transfer_leader(
     if *request.to_node_id() == node.get_id() {
         ensure!(node.admission.is_admitted(), Unavailable, "this node may not campaign yet");
         // This campaign has no pre-vote to collect vote tokens.
-        probe_peers(node, node.get_addresses(), &Probe { restarted_process: None }).await;
+        probe_quorum(node).await?;
     }
     node.get_raft()?.handle_transfer_leader(request).await.map_err(convert_error)
 }

@@ -30,6 +30,8 @@ pub mod method {
     pub const TRANSFER_LEADER: u8 = 101;
     /// `Vote`, answered by `()` if the node has no higher one.
     pub const CONFIRM_LEADER: u8 = 102;
+    /// `()`, answered by `Report` if a quorum answers the node's own probes.
+    pub const PROBE_SUCCESSOR: u8 = 103;
 }
 
 /// A larger request is encoded and decoded on a blocking thread, so that it delays no heartbeat.

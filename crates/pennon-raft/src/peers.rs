@@ -1,13 +1,13 @@
 //! The sending side of the requests between Raft nodes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::{BoxFuture, join_all};
-use futures::stream::BoxStream;
+use futures::future::BoxFuture;
+use futures::stream::{BoxStream, FuturesUnordered};
 use futures::{Stream, StreamExt};
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
@@ -27,7 +27,7 @@ use crate::frame::append_encoding;
 use crate::messages::{Append, AppendKind, AppendRejection, Ballot, Probe, Report, method};
 use crate::node::NodeState;
 use crate::snapshot::{SnapshotFile, transfer};
-use crate::types::{Snapshot, Types, Vote, get_entry_bytes};
+use crate::types::{Snapshot, Types, Vote, get_entry_bytes, has_quorum};
 
 /// Entries that arrive while this many requests are unanswered join the next request.
 const MAX_APPENDS_IN_FLIGHT: usize = 4;
@@ -52,6 +52,36 @@ pub async fn probe_peers(
     addresses: BTreeMap<u64, String>,
     probe: &Probe,
 ) -> BTreeMap<u64, Report> {
+    start_probes(node, addresses, probe).collect().await
+}
+
+/// Collects vote tokens, and fails unless a quorum can vote for this node. Once one has answered,
+/// a silent member adds only half a heartbeat interval.
+pub async fn probe_quorum(node: &Arc<NodeState>) -> Result<()> {
+    let (membership, probe) = (node.get_membership(), Probe { restarted_process: None });
+    let mut reports = start_probes(node, node.resolve_addresses(&membership), &probe);
+    let mut voting_ids = BTreeSet::from([node.get_id()]);
+    while !has_quorum(&membership, |node_id| voting_ids.contains(&node_id)) {
+        let Some((node_id, report)) = reports.next().await else {
+            return Err(error!(
+                Unavailable,
+                "the reachable voters {voting_ids:?} are not a quorum"
+            ));
+        };
+        if report.is_vote_restored && !node.is_foreign(&report) {
+            voting_ids.insert(node_id);
+        }
+    }
+    // With the other tokens, a campaign does not depend on every disk of the first quorum.
+    let _ = tokio::time::timeout(node.config.get_heartbeat_interval() / 2, reports.count()).await;
+    Ok(())
+}
+
+fn start_probes<'a>(
+    node: &'a Arc<NodeState>,
+    addresses: BTreeMap<u64, String>,
+    probe: &'a Probe,
+) -> BoxStream<'a, (u64, Report)> {
     let timeout = node.config.get_election_timeout() / 2;
     let peers = addresses.into_iter().filter(|(node_id, _)| *node_id != node.get_id());
     let calls = peers.map(|(target, address)| async move {
@@ -69,7 +99,7 @@ pub async fn probe_peers(
         node.received_tokens.insert(target, report.vote_token);
         Some((target, report))
     });
-    join_all(calls).await.into_iter().flatten().collect()
+    FuturesUnordered::from_iter(calls).filter_map(std::future::ready).boxed()
 }
 
 pub struct PeerClientFactory(pub Arc<NodeState>);

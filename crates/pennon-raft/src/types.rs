@@ -75,3 +75,9 @@ pub fn get_entry_bytes(entry: &Entry) -> u64 {
         _ => OVERHEAD_BYTES,
     }
 }
+
+/// Whether `is_counted` holds for a majority of each set of voters in `membership`.
+pub fn has_quorum(membership: &StoredMembership, is_counted: impl Fn(u64) -> bool) -> bool {
+    let mut voter_sets = membership.get_joint_config().iter();
+    voter_sets.all(|ids| ids.iter().filter(|&&id| is_counted(id)).count() > ids.len() / 2)
+}

@@ -40,7 +40,8 @@ pub fn run_seed(arguments: &Arguments, seed: u64) -> bool {
     arguments.planted_bug.map(|bug| PLANTED_BUG.set(bug));
     start_simulating(seed);
     // A new thread draws its hash seeds from the simulated entropy.
-    let result = thread::scope(|scope| scope.spawn(|| run_scenario(arguments.scenario)).join());
+    let result =
+        thread::scope(|scope| scope.spawn(|| run_scenario(arguments.scenario, seed)).join());
 
     let history = HISTORY.lock();
     let mut violations =

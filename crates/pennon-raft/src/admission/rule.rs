@@ -17,7 +17,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::Admission;
 use crate::messages::Report;
-use crate::types::{LogId, Vote};
+use crate::types::{LogId, Vote, has_quorum};
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Decision {
@@ -139,9 +139,8 @@ impl Evidence<'_> {
 
     /// Whether the reports hold every committed entry, unless a disk was rolled back.
     pub fn has_intact_majority(&self) -> bool {
-        let is_intact = |node_id: &&u64| self.reports.get(node_id).is_some_and(|it| !is_empty(it));
-        let voter_sets = self.get_best_report().membership.get_joint_config();
-        voter_sets.iter().all(|voters| voters.iter().filter(is_intact).count() > voters.len() / 2)
+        let is_intact = |node_id| self.reports.get(&node_id).is_some_and(|it| !is_empty(it));
+        has_quorum(&self.get_best_report().membership, is_intact)
     }
 
     fn may_have_commits(&self) -> bool {

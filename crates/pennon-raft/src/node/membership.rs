@@ -1,17 +1,20 @@
 //! Inspecting and changing the members of the cluster, and handing leadership to one of them.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::future::ready;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use openraft::errors::{ClientWriteError, RaftError};
-use openraft::{BasicNode, EntryPayload, Precondition};
+use openraft::{BasicNode, EntryPayload, LogIdOptionExt, Precondition};
 use pennon_core::{Error, NodeId, Result, ensure, error};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::NodeState;
-use crate::messages::{Probe, Report};
-use crate::peers::probe_peers;
+use crate::messages::{Probe, Report, method};
+use crate::peers::{PeerClient, probe_peers};
 use crate::types::{Membership, Raft, Types};
 use crate::{Admission, MemberStatus, RaftStatus};
 
@@ -174,18 +177,47 @@ pub async fn remove_voter(node: &Arc<NodeState>, node_id: u64) -> Result<()> {
 
 /// Does nothing unless this node leads and another voter can. Gives up after a timeout.
 pub async fn transfer_leadership(node: &Arc<NodeState>) {
-    transfer_leadership_to(node, |_| true).await
+    if get_leading_raft(node).is_ok()
+        && let Some(successor) = find_successor(node, |_| ready(true)).await
+    {
+        transfer_leadership_to(node, successor).await;
+    }
 }
 
-pub async fn transfer_leadership_to(node: &Arc<NodeState>, is_eligible: impl Fn(u64) -> bool) {
+/// Another voter that is eligible, is admitted and reaches a quorum. The first that is also ready
+/// and has every entry applied here ends the search, so that a silent voter does not delay it.
+/// A follower only learns whether one exists, so any such voter ends its search.
+pub async fn find_successor<F: Future<Output = bool>>(
+    node: &Arc<NodeState>,
+    check_eligibility: impl Fn(NodeId) -> F,
+) -> Option<u64> {
+    let (voter_ids, applied_index) = (get_target_voters(node), *node.published_index.borrow());
+    let mut addresses = node.get_addresses();
+    addresses.retain(|node_id, _| *node_id != node.get_id() && voter_ids.contains(node_id));
+    let probe_voter = |(node_id, address)| {
+        let is_eligible = check_eligibility(NodeId(node_id));
+        async move {
+            let peer = is_eligible.await.then(|| PeerClient::new(node, node_id, address))?;
+            let call = peer.call(method::PROBE_SUCCESSOR, &(), node.config.get_election_timeout());
+            let report: Report = call.await.ok()?;
+            let rank = (report.is_ready, report.last_log_id, node_id);
+            (report.admission == Admission::Admitted).then_some(rank)
+        }
+    };
+    let mut ranks = FuturesUnordered::from_iter(addresses.into_iter().map(probe_voter));
+    let mut best_rank = None;
+    while let Some(rank) = ranks.next().await {
+        best_rank = best_rank.max(rank);
+        let Some((is_ready, last_log_id, _)) = rank else { continue };
+        if is_ready && last_log_id.index() >= applied_index || get_leading_raft(node).is_err() {
+            break;
+        }
+    }
+    best_rank.map(|(_, _, node_id)| node_id)
+}
+
+pub async fn transfer_leadership_to(node: &NodeState, successor: u64) {
     let Ok(raft) = get_leading_raft(node) else { return };
-    let reports = collect_reports(node, node.get_addresses()).await;
-    let successor = get_target_voters(node)
-        .into_iter()
-        .filter(|&node_id| node_id != node.get_id() && is_admitted(&reports, node_id))
-        .filter(|&node_id| is_eligible(node_id))
-        .max_by_key(|node_id| (reports[node_id].is_ready, reports[node_id].last_log_id));
-    let Some(successor) = successor else { return };
     if raft.trigger().transfer_leader(successor).await.is_ok() {
         let mut leadership = node.proposer.leadership.subscribe();
         let wait = leadership.wait_for(|leadership| {

@@ -177,9 +177,17 @@ impl<S: StateMachine> RaftNode<S> {
         self.state.failure.wait().await.clone()
     }
 
-    /// Does nothing unless this node leads and one of `node_ids` can.
-    pub async fn transfer_leadership(&self, node_ids: &[NodeId]) {
-        membership::transfer_leadership_to(&self.state, |id| node_ids.contains(&NodeId(id))).await
+    /// Another voter that passes `check_eligibility` and can win an election. Any node may ask.
+    pub async fn find_successor<F: Future<Output = bool>>(
+        &self,
+        check_eligibility: impl Fn(NodeId) -> F,
+    ) -> Option<NodeId> {
+        membership::find_successor(&self.state, check_eligibility).await.map(NodeId)
+    }
+
+    /// Does nothing unless this node leads. Gives up after a timeout.
+    pub async fn transfer_leadership(&self, successor_id: NodeId) {
+        membership::transfer_leadership_to(&self.state, successor_id.0).await
     }
 
     /// Transfers leadership if this node leads, then stops. Keep serving `handle_request` until

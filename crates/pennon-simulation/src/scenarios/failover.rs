@@ -28,7 +28,7 @@ pub fn run_without_faults(cluster: &mut Cluster) -> Result<()> {
 }
 
 /// Runs until every cache node has had a commit decided by a new leader.
-fn measure_failover(cluster: &mut Cluster, fault_name: &str) -> Result<()> {
+pub fn measure_failover(cluster: &mut Cluster, fault_name: &str) -> Result<()> {
     let start_ms = get_elapsed_ms();
     // Answers that the old leader had already sent arrive within this time.
     let first_new_answer_ms = start_ms + 100;

@@ -7,6 +7,7 @@ mod failover;
 mod lifecycle;
 mod random;
 mod restarts;
+mod transfers;
 
 use anyhow::Result;
 
@@ -53,6 +54,12 @@ pub enum Scenario {
     CorruptMajority,
     /// The leader, and then every voter, cannot reach the store.
     StorePartition,
+    /// The leader loses the cache nodes while a follower is paused or reaches no other follower.
+    /// Commits must resume within 2 s.
+    LeaderTransfer,
+    /// Links of voters to each other, to the cache nodes and to the store are cut. Seeds below 512
+    /// enumerate those of three voters, and the others sample those of five.
+    LinkPartitions,
     /// Random histories of tables, against a model of which objects are reachable.
     Lifecycle,
     /// The same, while leaders crash or pause and the store fails.
@@ -66,12 +73,14 @@ impl Scenario {
     }
 }
 
-pub fn run_scenario(scenario: Scenario) -> Result<()> {
+pub fn run_scenario(scenario: Scenario, seed: u64) -> Result<()> {
     if scenario.is_lifecycle() {
         return lifecycle::play_history(matches!(scenario, Scenario::LifecycleFaults));
     }
     let voter_count = match scenario {
         Scenario::ForgottenVote | Scenario::UncommittedMembership => 5,
+        Scenario::LinkPartitions if seed < transfers::THREE_VOTER_PARTITION_COUNT => 3,
+        Scenario::LinkPartitions => 5,
         Scenario::LeaderRemoval => 4,
         Scenario::ReplacedPeers | Scenario::RemovedVoterReads => 3,
         _ => 3 + 2 * rand::random_range(0..2),
@@ -103,6 +112,8 @@ pub fn run_scenario(scenario: Scenario) -> Result<()> {
             directories::restart_on_foreign_directories(cluster, foreign_images)
         }
         Scenario::StorePartition => failover::cut_voters_off_from_store(cluster),
+        Scenario::LeaderTransfer => transfers::cut_leader_beside_faulty_follower(cluster),
+        Scenario::LinkPartitions => transfers::cut_links(cluster, seed),
         Scenario::CorruptMajority => directories::corrupt_majority(cluster),
         Scenario::Lifecycle | Scenario::LifecycleFaults => unreachable!("it has its own cluster"),
     }?;

@@ -19,7 +19,7 @@ use rand::random_range;
 use rand::seq::IteratorRandom;
 
 pub use self::administration::change_voter;
-pub use self::writes::build_stale_delta;
+pub use self::writes::{LAGGING_NODE_MESSAGE, build_stale_delta};
 use crate::environment::network::Interface;
 use crate::environment::store::connect_to_store;
 use crate::environment::{HostId, sleep_ms};

@@ -24,6 +24,8 @@ use crate::history::{HISTORY, Key, Outcome, Write, WriteKind, get_timestamp};
 const KEY_COUNT: Key = 24;
 const MAX_RETRY_QUEUE_LENGTH: usize = 16;
 const SHARED_OBJECT_OPEN_MS: u64 = 200;
+/// The refusal of a repeat that reaches a node before its base version does. It needs no fault.
+pub const LAGGING_NODE_MESSAGE: &str = "this node is behind the base version";
 
 type Transaction = (TransactionId, Vec<Write>);
 
@@ -123,11 +125,7 @@ async fn prepare_request(
 ) -> Result<CommitRequest> {
     let history = node.open_table(write.table_id).await?;
     let head = history.get_head();
-    ensure!(
-        head.version >= write.base_version,
-        Unavailable,
-        "this node is behind the base version"
-    );
+    ensure!(head.version >= write.base_version, Unavailable, "{LAGGING_NODE_MESSAGE}");
     let file = create_file(node, write.keys.iter().map(|&key| (key, transaction_id)).collect());
     let request = build_request(transaction_id, write, head, file.clone())?;
     upload_file(node, write.table_id, &file).await?;

@@ -178,3 +178,14 @@ fn corrupt_majority_waits_for_its_disks() {
 fn commits_need_the_ownership_lease_of_some_voter() {
     assert_seeds_pass("store-partition", 10);
 }
+
+#[test]
+fn faulty_follower_delays_no_leadership_transfer() {
+    assert_seeds_pass("leader-transfer", 40);
+}
+
+#[test]
+fn leadership_settles_on_a_voter_that_can_serve() {
+    let counters = assert_seeds_pass("link-partitions --first-seed=496", 64);
+    assert!(counters["servable_partitions"] > 10, "{counters:?}");
+}

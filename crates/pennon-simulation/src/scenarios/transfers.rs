@@ -1,0 +1,99 @@
+//! Partitions after which a leader that keeps its quorum must pass on its role.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Result, ensure};
+use rand::{random, random_range};
+
+use super::failover::measure_failover;
+use crate::cluster::{CACHE_IDS, Cluster};
+use crate::environment::HostId;
+use crate::environment::network::NETWORK;
+use crate::environment::store::CUT_OFF_HOSTS;
+use crate::history::{HISTORY, count_event};
+use crate::workload::LAGGING_NODE_MESSAGE;
+
+/// Three links between voters, three to the cache nodes and three to the store.
+pub const THREE_VOTER_PARTITION_COUNT: u64 = 1 << 9;
+
+pub fn cut_leader_beside_faulty_follower(cluster: &mut Cluster) -> Result<()> {
+    let voter_ids = cluster.list_voters_from_leader()?;
+    let fault_name = if random() {
+        cluster.set_paused(voter_ids[1], true);
+        "follower_pause"
+    } else {
+        NETWORK.lock().partition(&voter_ids[1..2], &voter_ids[2..]);
+        "follower_partition"
+    };
+    cluster.run_for(random_range(0..3000))?;
+    NETWORK.lock().partition(&voter_ids[..1], &CACHE_IDS);
+    measure_failover(cluster, fault_name)
+}
+
+/// Blocks one direction or both.
+fn cut_link(left_ids: &[HostId], right_ids: &[HostId]) {
+    match random_range(0..3) {
+        0 => NETWORK.lock().block_links(left_ids, right_ids),
+        1 => NETWORK.lock().block_links(right_ids, left_ids),
+        _ => NETWORK.lock().partition(left_ids, right_ids),
+    }
+}
+
+fn is_linked(left_id: HostId, right_id: HostId) -> bool {
+    let blocked_links = &NETWORK.lock().blocked_links;
+    !blocked_links.contains(&(left_id, right_id)) && !blocked_links.contains(&(right_id, left_id))
+}
+
+/// If any voter can serve, one such voter must become the leader, commit, and keep the role.
+pub fn cut_links(cluster: &mut Cluster, seed: u64) -> Result<()> {
+    let voter_ids = cluster.list_voters_from_leader()?;
+    let cut_mask = if seed < THREE_VOTER_PARTITION_COUNT { seed } else { random() };
+    let mut bits = (0..u64::BITS).map(|index| cut_mask >> index & 1);
+    let mut is_next_link_cut = || bits.next() == Some(1);
+    for (index, &voter_id) in voter_ids.iter().enumerate() {
+        for &peer_id in voter_ids[..index].iter().filter(|_| is_next_link_cut()) {
+            cut_link(&[voter_id], &[peer_id]);
+        }
+        if is_next_link_cut() {
+            cut_link(&[voter_id], &CACHE_IDS);
+        }
+        CUT_OFF_HOSTS.lock().extend(is_next_link_cut().then_some(voter_id));
+    }
+    let (links, storeless_ids) =
+        (NETWORK.lock().blocked_links.clone(), CUT_OFF_HOSTS.lock().clone());
+    tracing::warn!(?voter_ids, ?links, ?storeless_ids, "cut links");
+    let list_linked_ids = |voter_id| voter_ids.iter().filter(move |&&id| is_linked(voter_id, id));
+    let has_quorum = |voter_id| list_linked_ids(voter_id).count() > voter_ids.len() / 2;
+    let can_serve = |&voter_id: &HostId| {
+        let has_lease = list_linked_ids(voter_id).any(|id| !storeless_ids.contains(id));
+        has_quorum(voter_id) && has_lease && is_linked(voter_id, CACHE_IDS[0])
+    };
+    cluster.run_for(20_000)?;
+    let leader = cluster.find_leader();
+    // A repeat of an earlier write may have outlived its transaction id.
+    let earlier_ids = BTreeSet::from_iter(HISTORY.lock().writes.keys().map(|(id, _)| *id));
+    // Two transfers of a leader without the store are less than this far apart.
+    cluster.run_for(16_000)?;
+    let new_leader = cluster.find_leader();
+    ensure!(new_leader == leader, "liveness: leader {new_leader:?} replaced {leader:?}");
+    if !voter_ids.iter().any(can_serve) {
+        count_event("unservable_partitions");
+    } else if leader.is_none() && voter_ids.len() > 3 && !has_quorum(voter_ids[0]) {
+        // Raft elects no voter whose only quorum includes a longer log.
+        count_event("leaderless_partitions");
+    } else {
+        count_event("servable_partitions");
+        cluster.wait_for_commit()?;
+        let history = HISTORY.lock();
+        let mut outcomes =
+            history.outcomes.iter().filter(|it| !earlier_ids.contains(&it.transaction_id));
+        let failure = outcomes.find(|it| {
+            it.result
+                .as_ref()
+                .is_err_and(|it| it.kind.is_transient() && it.message != LAGGING_NODE_MESSAGE)
+        });
+        ensure!(failure.is_none(), "liveness: leader {leader:?} did not decide {failure:?}");
+    }
+    CUT_OFF_HOSTS.lock().clear();
+    Ok(())
+}
