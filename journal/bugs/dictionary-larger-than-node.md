@@ -17,4 +17,4 @@ entries they use. The node streams the real dictionary, and the second block has
 
 **Cost.** Such a load reads the file's metadata and the start of the dictionary twice more. Not measured.
 
-**Not covered.** By reading: dictionaries of fixed-size values and those of file format 2.0 are still decoded whole.
+Dictionaries of fixed-size values and those of file format 2.0 are decoded whole, [or refused](row-larger-than-node.md).

@@ -46,6 +46,14 @@ The attempt refused a fetch whose first load had not started after 500 ms, while
 | 4,000, with a store latency of 80 to 130 ms | 1,339 and 4,057 | 2,579 and 2,439 |
 
 No gain showed, so it was removed. A variant that also refused fetches with started loads had 570 timeouts against 4,153, but answered 504 misses against 4,174.
-Not tried: sending the client's timeout with the fetch, and a limit on the share of `loads` that extents take in a full cache.
+
+**A third attempt failed too.** While loads queued, credit paid for at most half the size of `loads` in extents each second. In two simultaneous pairs
+of runs of the case, at a load average of 85 to 110, there were 1,205 and 4,046 timeouts without it, and 1,530 and 4,427 with it. It was removed.
+In the first pair the nodes answered under 40 misses, so such a machine may hide a gain. Not tried: sending the client's timeout with the fetch,
+and counting the wait for key runs in admission.
+
+**`bulk-edits.toml` with half the cache** ran once, with 400,000 rows, 1,000 fetches/s and 3 commits/s for 60 s, at a load average of 70. It answered 972 fetches a second
+and every commit. With the warm-up, 1,199 misses were refused although the store throttled nothing, and 951 fetches timed out. The failures came in bursts, with 35 s between two of them.
+No fetch had the refusal of a hit, and the disks filled to 1,560 of 1,577 MB.
 
 **Leads.** A fetch can join a replica's prefetch that waits for memory on the primary: read, but not reproduced. Two others are [fixed](waits-for-memory.md).

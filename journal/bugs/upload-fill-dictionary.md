@@ -11,4 +11,4 @@ gateway, and took a node of 128 MiB to 466 MiB.
 
 **Cost.** Not measured.
 
-**Not covered.** By reading: `decode_key_run` still reads the key column without that limit.
+The read of the key column had [a later fix](row-larger-than-node.md).

@@ -21,7 +21,7 @@ use crate::{
     FileSource, TableSchema, ValueLimit,
     error::Context,
     partial_dictionaries::PartialDictionaries,
-    source::{FragmentStore, MIN_BLOCK_BYTES},
+    source::{FragmentStore, MAX_BLOCK_BYTES, MIN_BLOCK_BYTES, has_refused_read},
     split_lists::{merge_file_batches, split_projection},
     stored_dictionary::StoredDictionary,
     stored_types::{convert_from_stored_types, restore_nullability},
@@ -31,6 +31,8 @@ use crate::{
 /// A bounded read decodes this many rows at a time, or more if that makes too many batches.
 const MIN_BATCH_ROW_COUNT: u32 = 8;
 const MAX_BATCH_COUNT: u32 = 64;
+/// A read that exceeds the node's capacity is repeated with this share of its rows, as a divisor.
+const REFUSED_READ_DIVISOR: u32 = 16;
 /// To decode all of an uncompressed file of this size costs less than to open Lance's reader.
 const MAX_WHOLE_TAKE_BYTES: usize = 256 << 10;
 /// The columns that count as narrow take at most this share of their file together, as a divisor.
@@ -63,14 +65,14 @@ pub async fn read_fragment_prefix(
     max_bytes: usize,
     source: Arc<dyn FileSource>,
 ) -> Result<RecordBatch> {
-    let row_count = offsets.len() as u32;
+    let mut row_count = offsets.len() as u32;
     let max_row_count = match max_bytes {
         usize::MAX => row_count,
         _ => row_count.div_ceil(MAX_BATCH_COUNT).max(MIN_BATCH_ROW_COUNT).min(row_count),
     };
     let max_row_count = limit_batch_row_count(schema, max_row_count);
     // The rows of one batch, and of the read. The entries of partial dictionaries are all held at once.
-    let get_row_counts = || match source.get_value_limit() {
+    let get_row_counts = |row_count| match source.get_value_limit() {
         Some(limit) if limit.has_oversized_dictionaries() => {
             (limit.limit_row_count(max_row_count), limit.limit_row_count(row_count).min(row_count))
         }
@@ -78,13 +80,27 @@ pub async fn read_fragment_prefix(
         None => (max_row_count, row_count),
     };
     loop {
-        let (row_counts @ (batch_row_count, row_count), source) =
-            (get_row_counts(), source.clone());
-        let offsets = offsets.start..offsets.start + row_count;
-        let read =
-            read_batches(schema, fragment, offsets, columns, max_bytes, batch_row_count, source);
+        let row_counts @ (batch_row_count, read_row_count) = get_row_counts(row_count);
+        let offsets = offsets.start..offsets.start + read_row_count;
+        let read = read_batches(
+            schema,
+            fragment,
+            offsets,
+            columns,
+            max_bytes,
+            batch_row_count,
+            source.clone(),
+        );
         match read.await {
-            Err(_) if get_row_counts() != row_counts => {}
+            Err(error)
+                if error.kind == ErrorKind::LimitExceeded
+                    && has_refused_read(&*source)
+                    && read_row_count > 1
+                    && max_bytes != usize::MAX =>
+            {
+                row_count = read_row_count.div_ceil(REFUSED_READ_DIVISOR);
+            }
+            Err(_) if get_row_counts(row_count) != row_counts => {}
             result => return result,
         }
     }
@@ -194,6 +210,7 @@ fn limit_batch_row_count(schema: &TableSchema, row_count: u32) -> u32 {
     }
 }
 
+#[derive(Clone, Copy)]
 struct RowSelection {
     row_count: usize,
     /// The rows that are decoded at a time.
@@ -205,7 +222,29 @@ struct RowSelection {
     is_sparse: bool,
 }
 
+/// The first refusal may be for values that only lie near the rows, so it is checked with exact requests.
 async fn read_with<F: Future<Output = lance_core::Result<Vec<RecordBatch>>>>(
+    schema: &TableSchema,
+    fragment: &Fragment,
+    selection: RowSelection,
+    columns: Option<&[String]>,
+    source: Arc<dyn FileSource>,
+    read_rows: impl Fn(FragmentReader) -> F,
+) -> Result<RecordBatch> {
+    loop {
+        let is_exact = has_refused_read(&*source);
+        match read_selection(schema, fragment, selection, columns, source.clone(), &read_rows).await
+        {
+            Err(error)
+                if error.kind == ErrorKind::LimitExceeded
+                    && !is_exact
+                    && has_refused_read(&*source) => {}
+            result => return result,
+        }
+    }
+}
+
+async fn read_selection<F: Future<Output = lance_core::Result<Vec<RecordBatch>>>>(
     schema: &TableSchema,
     fragment: &Fragment,
     RowSelection { row_count, batch_row_count, end_offset, max_whole_bytes, is_sparse }: RowSelection,
@@ -229,6 +268,11 @@ async fn read_with<F: Future<Output = lance_core::Result<Vec<RecordBatch>>>>(
     } else {
         let mut store = FragmentStore::new(&fragment.files, source.clone());
         store.batch_row_count = batch_row_count;
+        // Twice the mean size of the rows, and a gap for each column's offsets and values.
+        let row_bytes =
+            fragment.get_size_bytes().div_ceil(physical_row_count.max(1).into()) as usize;
+        let column_count = schema.manifest.schema.fields_pre_order().count();
+        store.expected_bytes = 2 * (row_count * row_bytes + column_count * MAX_BLOCK_BYTES);
         if is_sparse {
             store.max_block_bytes = MIN_BLOCK_BYTES;
         } else if columns.is_none() {

@@ -40,7 +40,9 @@ use crate::{
 
 /// A block is the first read of a file's tail, and the largest gap that a merged read spans.
 pub(crate) const MIN_BLOCK_BYTES: usize = 4 << 10;
-const MAX_BLOCK_BYTES: usize = 64 << 10;
+pub(crate) const MAX_BLOCK_BYTES: usize = 64 << 10;
+/// It holds a file's footer. With it, the requests contain no value of another row.
+const EXACT_BLOCK_BYTES: usize = 64;
 /// Lance merges the reads of different columns too. The block is smaller for a wide table, so that
 /// one gap for each column adds up to at most this.
 const MAX_TOTAL_GAP_BYTES: usize = 4 << 20;
@@ -71,6 +73,9 @@ pub trait FileSource: Send + Sync + 'static {
         None
     }
 
+    /// Drops any bytes that the source keeps for the repeat of a read.
+    fn release_buffers(&self) {}
+
     /// `range` is relative to the start of `file`, and within it.
     async fn read_range(&self, file: &DataFile, range: Range<u64>) -> Result<Bytes>;
 
@@ -85,6 +90,10 @@ pub trait FileSource: Send + Sync + 'static {
     }
 }
 
+pub(crate) fn has_refused_read(source: &dyn FileSource) -> bool {
+    source.get_value_limit().is_some_and(ValueLimit::has_refused_read)
+}
+
 /// The files of one fragment, for the duration of one read.
 pub(crate) struct FragmentStore {
     source: Arc<dyn FileSource>,
@@ -96,8 +105,11 @@ pub(crate) struct FragmentStore {
     /// Lance flattens errors to text, so the first one of `source` is kept here.
     source_error: OnceLock<Error>,
     pub max_block_bytes: usize,
-    /// The rows that Lance decodes at a time.
+    /// The rows that Lance decodes at a time. With 0, the limit of `source` does not apply.
     pub batch_row_count: usize,
+    /// The bytes that the read is expected to request.
+    pub expected_bytes: usize,
+    stored_bytes: AtomicUsize,
     decompressed_bytes: AtomicUsize,
     dictionary_bytes: AtomicUsize,
     /// For each file, the dictionaries that count against the limit of `source`.
@@ -119,7 +131,9 @@ impl FragmentStore {
             metadata,
             source_error,
             max_block_bytes: MAX_BLOCK_BYTES,
-            batch_row_count: 1,
+            batch_row_count: 0,
+            expected_bytes: 0,
+            stored_bytes: 0.into(),
             decompressed_bytes: 0.into(),
             dictionary_bytes: 0.into(),
             dictionaries: Arc::default(),
@@ -209,7 +223,8 @@ impl FragmentStore {
     }
 
     async fn read_range(&self, file_index: usize, range: Range<u64>) -> Result<Bytes> {
-        let (file, limit) = (&self.files[file_index], self.source.get_value_limit());
+        let file = &self.files[file_index];
+        let limit = self.source.get_value_limit().filter(|_| self.batch_row_count > 0);
         let dictionaries = self.dictionaries.get().into_iter().flat_map(|it| &it[file_index]);
         let dictionaries: Vec<_> =
             dictionaries.filter(|it| range.contains(&it.range.start)).collect();
@@ -218,16 +233,26 @@ impl FragmentStore {
                 (&self.dictionary_bytes, self.partial_dictionaries.is_none());
             limit.map_or(Ok(()), |limit| limit.check_dictionary(size_bytes, total_bytes, is_whole))
         };
+        let mut other_bytes = range.end - range.start;
         for dictionary in &dictionaries {
-            check_dictionary(
-                (dictionary.range.end.min(range.end) - dictionary.range.start) as usize,
-            )?;
+            let size_bytes = dictionary.range.end.min(range.end) - dictionary.range.start;
+            check_dictionary(size_bytes as usize)?;
+            other_bytes = other_bytes.saturating_sub(size_bytes);
         }
         let bytes = match &self.contents[file_index] {
             Some(contents) if contents.len() as u64 >= range.end => {
                 contents.slice(range.start as usize..range.end as usize)
             }
-            _ => self.read_source_range(file_index, range.clone()).await?,
+            _ => {
+                if let Some(limit) = limit {
+                    limit.check_request(
+                        other_bytes as usize,
+                        self.expected_bytes,
+                        &self.stored_bytes,
+                    )?;
+                }
+                self.read_source_range(file_index, range.clone()).await?
+            }
         };
         pennon_core::ensure!(
             bytes.len() as u64 == range.end - range.start,
@@ -278,8 +303,11 @@ fn build_table(schema: &TableSchema, store: Arc<FragmentStore>) -> Arc<Table> {
     let session =
         Arc::new(TableSession::with_caches(NO_CACHE.clone(), metadata_cache, Arc::default()));
     let column_count = schema.manifest.schema.fields_pre_order().count();
-    let block_bytes =
-        (MAX_TOTAL_GAP_BYTES / column_count.max(1)).clamp(MIN_BLOCK_BYTES, store.max_block_bytes);
+    let block_bytes = match has_refused_read(&*store.source) {
+        true => EXACT_BLOCK_BYTES,
+        false => (MAX_TOTAL_GAP_BYTES / column_count.max(1))
+            .clamp(MIN_BLOCK_BYTES, store.max_block_bytes),
+    };
     // The source retries by itself.
     let retry_count = 0;
     let store = Arc::new(LanceStore::new(

@@ -2,7 +2,7 @@
 //!
 //! Lance reports no decoded size in advance. But it stores each value or block that it compresses
 //! with zstd as the decoded length, in 8 bytes, and a frame. So the bytes that it reads give the sizes.
-//! Other data with that pattern only raises the estimate. Lance decodes a dictionary whole, and by
+//! Other data with that pattern raises the estimate. Lance decodes a dictionary whole, and by
 //! default compresses it with LZ4. That has no magic number, so the file's metadata locates its length.
 
 use std::{
@@ -17,6 +17,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use memchr::memmem::Finder;
 use pennon_core::{DataFile, Result, TableId, error};
+use zstd::zstd_safe::find_frame_compressed_size;
 
 use crate::FileSource;
 
@@ -24,21 +25,92 @@ const ZSTD_MAGIC_NUMBER: [u8; 4] = [0x28, 0xB5, 0x2F, 0xFD];
 const INITIAL_MAX_BYTES: usize = 4 << 20;
 /// LZ4 expands at most 255 times, so the dictionaries of a smaller file are within any limit.
 pub(crate) const MIN_CHECKED_FILE_BYTES: u64 = INITIAL_MAX_BYTES as u64 / 255;
+/// A larger read may exceed its caller's pool, even if it was expected.
+const MAX_UNCOUNTED_STORED_BYTES: usize = 8 << 20;
+/// Stored bytes are held beside their decoded copy.
+const STORED_COPY_COUNT: usize = 2;
 
-/// The decompressed bytes of one batch. All sizes are powers of two.
+/// The decompressed bytes of one batch. The atomic sizes are powers of two.
 pub struct ValueLimit {
     max_bytes: AtomicUsize,
+    /// A read that needs more is refused, whatever `max_bytes` is.
+    capacity_bytes: usize,
+    has_refused_read: AtomicBool,
     /// Covers the largest value for which a read was stopped.
     value_bytes: AtomicUsize,
-    /// Covers the dictionaries for which a read was stopped.
-    dictionary_bytes: AtomicUsize,
+    /// Covers the dictionaries or stored bytes for which a read was stopped.
+    buffer_bytes: AtomicUsize,
     max_whole_dictionary_bytes: usize,
-    /// Covers the dictionaries beyond `max_whole_dictionary_bytes` for which a read was stopped.
-    oversized_dictionary_bytes: AtomicUsize,
+    /// Whether a read was stopped for dictionaries beyond `max_whole_dictionary_bytes`.
+    has_oversized_dictionaries: AtomicBool,
     requires_whole_dictionaries: AtomicBool,
 }
 
 impl ValueLimit {
+    /// A read whose dictionaries exceed `max_whole_dictionary_bytes` decodes only the entries that it uses.
+    pub fn new(capacity_bytes: usize, max_whole_dictionary_bytes: usize) -> Self {
+        Self {
+            max_bytes: INITIAL_MAX_BYTES.into(),
+            capacity_bytes,
+            has_refused_read: false.into(),
+            value_bytes: 1.into(),
+            buffer_bytes: 1.into(),
+            max_whole_dictionary_bytes,
+            has_oversized_dictionaries: false.into(),
+            requires_whole_dictionaries: false.into(),
+        }
+    }
+
+    /// For a caller that cannot repeat a read: only one that exceeds the capacity is stopped.
+    pub fn raise_to_capacity(self) -> Self {
+        Self { max_bytes: self.capacity_bytes.next_power_of_two().into(), ..self }
+    }
+
+    fn check_capacity(&self, size_bytes: usize, subject: &str) -> Result<()> {
+        if size_bytes <= self.capacity_bytes {
+            return Ok(());
+        }
+        self.has_refused_read.store(true, Relaxed);
+        Err(error!(
+            LimitExceeded,
+            "{subject} would take {size_bytes} bytes to decode, and this node's limit is {}; raise its memory_bytes, or read the rows with a Lance client",
+            self.capacity_bytes
+        ))
+    }
+
+    /// Whether a read has exceeded the capacity.
+    pub(crate) fn has_refused_read(&self) -> bool {
+        self.has_refused_read.load(Relaxed)
+    }
+
+    /// Checks a request for `size_bytes` of a file. `total_bytes` sums the requests of one read,
+    /// whose caller has memory for `expected_bytes`.
+    pub(crate) fn check_request(
+        &self,
+        size_bytes: usize,
+        expected_bytes: usize,
+        total_bytes: &AtomicUsize,
+    ) -> Result<()> {
+        let sum_bytes = total_bytes.fetch_add(size_bytes, Relaxed) + size_bytes;
+        if sum_bytes <= expected_bytes.min(MAX_UNCOUNTED_STORED_BYTES) {
+            return Ok(());
+        }
+        self.check_buffers(STORED_COPY_COUNT * sum_bytes, "the stored values of a row")
+    }
+
+    fn check_buffers(&self, size_bytes: usize, subject: &str) -> Result<()> {
+        self.check_capacity(size_bytes, subject)?;
+        let max_bytes = self.max_bytes.load(Relaxed);
+        if size_bytes <= max_bytes {
+            return Ok(());
+        }
+        self.buffer_bytes.fetch_max(size_bytes.next_power_of_two(), Relaxed);
+        Err(error!(
+            LimitExceeded,
+            "{subject} take {size_bytes} bytes, over the limit of {max_bytes}"
+        ))
+    }
+
     /// The most rows, up to `row_count`, that a batch may have.
     pub(crate) fn limit_row_count(&self, row_count: u32) -> u32 {
         let max_row_count = self.max_bytes.load(Relaxed) / self.value_bytes.load(Relaxed);
@@ -46,16 +118,23 @@ impl ValueLimit {
     }
 
     /// Checks `data`, which a read in batches of `row_count` rows has requested. `total_bytes` sums
-    /// the values of all its requests.
+    /// the values of all its requests, which one row with lists may hold.
     pub(crate) fn check_values(
         &self,
         data: &[u8],
         row_count: usize,
         total_bytes: &AtomicUsize,
     ) -> Result<()> {
-        let (sum_bytes, value_bytes) =
-            iter_value_sizes(data).fold((0, 0), |(sum, max), size| (sum + size, size.max(max)));
+        let (mut sum_bytes, mut value_bytes) = (0, 0);
+        for (size_bytes, frame) in iter_values(data) {
+            // Other data with the magic number must not cause a refusal.
+            if size_bytes > INITIAL_MAX_BYTES && find_frame_compressed_size(frame).is_err() {
+                continue;
+            }
+            (sum_bytes, value_bytes) = (sum_bytes + size_bytes, size_bytes.max(value_bytes));
+        }
         let sum_bytes = total_bytes.fetch_add(sum_bytes, Relaxed) + sum_bytes;
+        self.check_capacity(sum_bytes, "the values of a row")?;
         let max_bytes = self.max_bytes.load(Relaxed);
         if sum_bytes.min(value_bytes.saturating_mul(row_count)) <= max_bytes {
             return Ok(());
@@ -69,6 +148,7 @@ impl ValueLimit {
 
     /// Checks that `row_count` rows may take `size_bytes`.
     pub(crate) fn check_rows(&self, size_bytes: usize, row_count: usize) -> Result<()> {
+        self.check_capacity(size_bytes, "the dictionary entries of a row")?;
         let max_bytes = self.max_bytes.load(Relaxed);
         if size_bytes <= max_bytes {
             return Ok(());
@@ -83,7 +163,7 @@ impl ValueLimit {
 
     /// Whether a read has met dictionaries that it must not decode whole.
     pub(crate) fn has_oversized_dictionaries(&self) -> bool {
-        self.oversized_dictionary_bytes.load(Relaxed) > 0
+        self.has_oversized_dictionaries.load(Relaxed)
             && !self.requires_whole_dictionaries.load(Relaxed)
     }
 
@@ -101,19 +181,18 @@ impl ValueLimit {
         may_read_partially: bool,
     ) -> Result<()> {
         let sum_bytes = total_bytes.fetch_add(size_bytes, Relaxed) + size_bytes;
-        let max_bytes = self.max_bytes.load(Relaxed);
-        if sum_bytes <= max_bytes {
-            return Ok(());
+        if may_read_partially
+            && sum_bytes > self.max_bytes.load(Relaxed).min(self.capacity_bytes)
+            && sum_bytes > self.max_whole_dictionary_bytes
+            && !self.requires_whole_dictionaries.load(Relaxed)
+        {
+            self.has_oversized_dictionaries.store(true, Relaxed);
+            return Err(error!(
+                LimitExceeded,
+                "dictionaries of {sum_bytes} bytes must be read partially"
+            ));
         }
-        if may_read_partially && sum_bytes > self.max_whole_dictionary_bytes {
-            self.oversized_dictionary_bytes.fetch_max(sum_bytes.next_power_of_two(), Relaxed);
-        } else {
-            self.dictionary_bytes.fetch_max(sum_bytes.next_power_of_two(), Relaxed);
-        }
-        Err(error!(
-            LimitExceeded,
-            "dictionaries of {sum_bytes} bytes exceed the limit of {max_bytes}"
-        ))
+        self.check_buffers(sum_bytes, "the dictionaries of a row")
     }
 
     /// Whether a read was stopped.
@@ -121,26 +200,24 @@ impl ValueLimit {
         self.get_required_bytes() > 1
     }
 
-    /// If one value or the dictionaries have exceeded the limit, raises it and returns the new one.
+    /// If one value, the dictionaries or the stored bytes have exceeded the limit, raises it and returns the new one.
     pub fn raise_limit(&self) -> Option<usize> {
         let size_bytes = self.get_required_bytes();
         (self.max_bytes.fetch_max(size_bytes, Relaxed) < size_bytes).then_some(size_bytes)
     }
 
     fn get_required_bytes(&self) -> usize {
-        let size_bytes = self.value_bytes.load(Relaxed).max(self.dictionary_bytes.load(Relaxed));
-        match self.requires_whole_dictionaries.load(Relaxed) {
-            true => size_bytes.max(self.oversized_dictionary_bytes.load(Relaxed)),
-            false => size_bytes,
-        }
+        self.value_bytes.load(Relaxed).max(self.buffer_bytes.load(Relaxed))
     }
 }
 
-fn iter_value_sizes(data: &[u8]) -> impl Iterator<Item = usize> {
+/// The decoded size of each value, and the bytes from the start of its frame.
+fn iter_values(data: &[u8]) -> impl Iterator<Item = (usize, &[u8])> {
     static FINDER: LazyLock<Finder> = LazyLock::new(|| Finder::new(&ZSTD_MAGIC_NUMBER));
-    let lengths = FINDER.find_iter(data).filter_map(|offset| data[..offset].last_chunk());
-    let sizes = lengths.filter_map(|length| u32::try_from(u64::from_le_bytes(*length)).ok());
-    sizes.map(|size_bytes| size_bytes as usize)
+    FINDER.find_iter(data).filter_map(|offset| {
+        let size_bytes = u32::try_from(u64::from_le_bytes(*data[..offset].last_chunk()?)).ok()?;
+        Some((size_bytes as usize, &data[offset..]))
+    })
 }
 
 /// A source whose reads of rows fail if a batch would exceed `limit`.
@@ -151,22 +228,10 @@ pub struct LimitedSource {
 
 impl LimitedSource {
     pub fn new(source: Arc<dyn FileSource>) -> Arc<Self> {
-        Self::with_dictionary_limit(source, usize::MAX)
+        Self::with_limit(source, ValueLimit::new(usize::MAX, usize::MAX))
     }
 
-    /// A read whose dictionaries exceed `max_whole_dictionary_bytes` decodes only the entries that it uses.
-    pub fn with_dictionary_limit(
-        source: Arc<dyn FileSource>,
-        max_whole_dictionary_bytes: usize,
-    ) -> Arc<Self> {
-        let limit = ValueLimit {
-            max_bytes: INITIAL_MAX_BYTES.into(),
-            value_bytes: 1.into(),
-            dictionary_bytes: 1.into(),
-            max_whole_dictionary_bytes,
-            oversized_dictionary_bytes: 0.into(),
-            requires_whole_dictionaries: false.into(),
-        };
+    pub fn with_limit(source: Arc<dyn FileSource>, limit: ValueLimit) -> Arc<Self> {
         Arc::new(Self { source, limit })
     }
 }

@@ -1,7 +1,7 @@
-# expected-failure: strict
 """A Lance client stores a dictionary of 12 million short strings. A cold take of one row exceeds the
-budget of a node of 128 MiB, because the node holds a marker and offsets for every entry. With
---control the dictionary has as many bytes in 12,000 entries.
+budget of a node of 128 MiB, because the node holds a marker and offsets for every entry. Such a node
+must refuse the take, and one of 1 GiB must answer. With --control the dictionary has as many bytes in
+12,000 entries, and both must answer.
 """
 
 import os
@@ -10,7 +10,15 @@ import lance
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
-from support.harness import IS_CONTROL, SMALL_CLUSTER, Cluster, PeakRss, empty_caches, finish
+from support.harness import (
+    IS_CONTROL,
+    SMALL_CLUSTER,
+    Cluster,
+    PeakRss,
+    attempt,
+    finish,
+    format_result,
+)
 from support.lance_clients import Bucket, build_table_options
 
 MEMORY_MIB = 128
@@ -24,12 +32,18 @@ with Cluster(*SMALL_CLUSTER, "--memory-bytes", f"{MEMORY_MIB}MiB") as cluster:
     os.environ.update({name.upper(): value for name, value in options.items()})
     os.environ["AWS_ENDPOINT_URL"] = options["aws_endpoint"]
     lance.write_dataset(rows, enable_stable_row_ids=True, **build_table_options(cluster))
-    empty_caches(cluster)
-    with PeakRss(cluster.caches, 4000) as peak:
-        value = cluster.connect().open_table("t").take([7])["text"][0].as_py()
-is_equal = value == rows["text"][7].as_py()
-finish(
-    peak.mib <= 1.1 * MEMORY_MIB and is_equal,
-    f"the value, and about {MEMORY_MIB} MiB at most",
-    f"is_equal={is_equal}, {peak.mib} MiB",
-)
+    failures = []
+    for memory_mib in (MEMORY_MIB, 1024):
+        cluster.kill(cluster.caches[0])
+        cluster.start(cluster.caches[0], "--memory-bytes", str(memory_mib << 20))
+        with PeakRss(cluster.caches, 4000) as peak:
+            value, _ = attempt(
+                lambda: cluster.connect().open_table("t").take([7])["text"][0].as_py()
+            )
+        may_refuse = memory_mib == MEMORY_MIB and not IS_CONTROL
+        is_expected = value == rows["text"][7].as_py() or (
+            may_refuse and "memory_bytes" in str(value)
+        )
+        if peak.mib > 1.1 * memory_mib or not is_expected:
+            failures.append(f"{peak.mib} of {memory_mib} MiB, {format_result(value)}")
+finish(not failures, "the value or the small node's refusal, within memory_bytes", failures)

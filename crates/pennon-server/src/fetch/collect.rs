@@ -103,6 +103,7 @@ pub async fn collect_reply(
     }
 
     let mut buffer = RowBuffer::new(&runtime.memory, references.len(), projection);
+    buffer.start_loads();
     let (chunk_row_count, chunk_bytes) = measure_chunk(&references);
     if chunk_row_count == references.len() {
         buffer.reserve_bytes(chunk_bytes).await?;
@@ -120,33 +121,35 @@ pub async fn collect_reply(
     }
     // A slow reply of another shard takes the permit of a miss without being one.
     let mut is_miss = permit.is_miss();
-    if !buffer.list_missing_positions().is_empty() && origin != FetchOrigin::Shard {
-        check_origin()?;
-        let row_ids: Vec<_> = row_ids.iter().flatten().copied().collect();
-        is_miss |= Box::pin(fetch_from_other_shards(
-            fetcher,
-            &source,
-            version,
-            &row_ids,
-            &mut buffer,
-            permit,
-            is_scan,
-        ))
-        .await?;
-    }
-    if let missing_row_count @ 1.. = buffer.list_missing_positions().len() {
-        let unit = admit_miss(missing_row_count)?;
-        is_miss = true;
-        buffer.change_class(MemoryClass::Miss);
-        let options = if is_scan { LoadOptions::SCAN } else { LoadOptions::DEMAND };
-        buffer.start_loads();
-        Box::pin(pages.load_missing_rows(&source, &references, &mut buffer, options, unit)).await?;
-        // The disk's buffers and the copies of a chunk.
-        if !Box::pin(buffer.finish_loads(2 * chunk_bytes)).await? {
-            Box::pin(pages.copy_cached_rows(&references, &mut buffer, options.admission)).await?;
+    let options = if is_scan { LoadOptions::SCAN } else { LoadOptions::DEMAND };
+    // It repeats at most once.
+    loop {
+        if !buffer.list_missing_positions().is_empty() && origin != FetchOrigin::Shard {
+            check_origin()?;
+            let row_ids: Vec<_> = row_ids.iter().flatten().copied().collect();
+            is_miss |= Box::pin(fetch_from_other_shards(
+                fetcher,
+                &source,
+                version,
+                &row_ids,
+                &mut buffer,
+                permit,
+                is_scan,
+            ))
+            .await?;
+        }
+        if let missing_row_count @ 1.. = buffer.list_missing_positions().len() {
+            let unit = admit_miss(missing_row_count)?;
+            is_miss = true;
+            buffer.change_class(MemoryClass::Miss);
             Box::pin(pages.load_missing_rows(&source, &references, &mut buffer, options, unit))
                 .await?;
         }
+        // The disk's buffers and the copies of a chunk.
+        if Box::pin(buffer.finish_loads(2 * chunk_bytes)).await? {
+            break;
+        }
+        Box::pin(pages.copy_cached_rows(&references, &mut buffer, options.admission)).await?;
     }
     let (rows, reservation) = buffer.finish();
     let rows = ProjectedRows(rows.into_iter());

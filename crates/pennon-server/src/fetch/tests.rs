@@ -101,6 +101,12 @@ async fn stalled_misses_are_refused_and_take_nothing_from_a_hit() {
     check_rows(&fetched.to_record_batch().unwrap(), &texts, 0..10);
 }
 
+async fn wait_for_waiter(node: &TestNode, class: MemoryClass) {
+    while node.runtime.memory.count_waiters(class) == 0 {
+        tokio::time::sleep(std::time::Duration::from_millis(1)).await;
+    }
+}
+
 #[tokio::test]
 async fn miss_that_outgrows_its_memory_waits_for_more() {
     let texts = generate_texts(2000, 4000);
@@ -111,22 +117,33 @@ async fn miss_that_outgrows_its_memory_waits_for_more() {
     let request = FetchRequest { columns, ..build_request(select_row_ids(0..2000)) };
     let mut fetch = Box::pin(node.fetcher.fetch(&request));
     let loads = memory.reserve(MemoryClass::Load, memory.get_max_bytes(MemoryClass::Load)).await;
-    let wait_for_waiter = async |class| {
-        while memory.count_waiters(class) == 0 {
-            tokio::time::sleep(std::time::Duration::from_millis(1)).await;
-        }
-    };
     let block_large_pool = async {
-        wait_for_waiter(MemoryClass::Load).await;
+        wait_for_waiter(&node, MemoryClass::Load).await;
         let _large_pool = memory.reserve(class, memory.get_max_bytes(class) - (1 << 20)).await;
         drop(loads);
-        wait_for_waiter(class).await;
+        wait_for_waiter(&node, class).await;
     };
     tokio::select! {
         () = block_large_pool => {}
         result = &mut fetch => panic!("the fetch did not wait: {:?}", result.err()),
     }
     check_rows(&fetch.await.unwrap().to_record_batch().unwrap(), &texts, 0..2000);
+}
+
+#[tokio::test]
+async fn hit_that_exceeds_its_estimate_waits_for_memory() {
+    let texts = vec!["x".repeat(100_000); 100];
+    let node = TestNode::start(&texts).await;
+    let (memory, class) = (&node.runtime.memory, MemoryClass::Request);
+    let request = build_request(select_row_ids(0..100));
+    node.fetcher.fetch(&request).await.unwrap();
+    let large_pool = memory.reserve(class, memory.get_max_bytes(class)).await.unwrap();
+    let mut fetch = Box::pin(node.fetcher.fetch(&request));
+    tokio::select! {
+        () = wait_for_waiter(&node, class) => drop(large_pool),
+        result = &mut fetch => panic!("the fetch did not wait: {:?}", result.err()),
+    }
+    check_rows(&fetch.await.unwrap().to_record_batch().unwrap(), &texts, 0..100);
 }
 
 #[tokio::test]

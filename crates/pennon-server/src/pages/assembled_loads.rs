@@ -2,23 +2,13 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use bytes::Bytes;
-use futures::{
-    FutureExt,
-    future::{BoxFuture, try_join_all},
-};
-use pennon_cache::Extent;
-use pennon_core::Result;
+use futures::{FutureExt, future::BoxFuture};
+use pennon_core::{ErrorKind, Result};
 
 use super::{
     LoadOptions, LoadUnit, PageStore, RowBuffer, RowReference, RowSource, assembly::RowAssembly,
     measure_chunk,
 };
-use crate::runtime::{MemoryClass, Reservation};
-
-/// The read-ahead of one fetch is this share of the node's memory, as a divisor, which the cache's
-/// queue of scans holds.
-const READ_AHEAD_DIVISOR: usize = 64;
 
 /// Rows with the same assembly.
 pub(super) struct GroupedRows {
@@ -72,48 +62,46 @@ impl PageStore {
         positions.retain(|&position| references[position].records.is_some());
         // The rows of one extent then share a chunk.
         positions.sort_unstable_by_key(|&position| references[position].address);
-        let (mut positions, mut chunks) = (&positions[..], Vec::new());
+        // The largest ratio so far of the records' memory to their size in the files.
+        let (mut positions, mut expansion_factor) = (&positions[..], None);
         while !positions.is_empty() {
-            let (row_count, size_bytes) =
-                measure_chunk(positions.iter().map(|&it| &references[it]));
-            let chunk = positions.split_off(..row_count).expect("a chunk is a prefix");
-            let extents = chunk.chunk_by(|&left, &right| {
-                references[left].address.0 == references[right].address.0
-            });
-            chunks.push((chunk, size_bytes + (extents.count() - 1) * Extent::TARGET_BYTES));
-        }
-        let max_window_bytes = self.runtime.memory.get_total_bytes() as usize / READ_AHEAD_DIVISOR;
-        let mut window_end = 0;
-        for (index, &(chunk, _)) in chunks.iter().enumerate() {
-            // The chunks are assembled in turn, so the extents of several are first cached at once.
-            if index == window_end {
-                let mut window_bytes = 0;
-                let window = chunks[index..].iter().take_while(|(_, size_bytes)| {
-                    window_bytes += size_bytes;
-                    window_bytes <= max_window_bytes
-                });
-                window_end += window.count().max(1);
-                if let window @ [_, _, ..] = &chunks[index..window_end] {
-                    let rows = window
-                        .iter()
-                        .flat_map(|it| it.0)
-                        .map(|&it| references[it].clone())
-                        .collect();
-                    buffer.wait_for_load(self.cache_rows(source, rows, options, unit)).await?;
+            // Each batch queues once behind other misses, so it has as many chunks as its memory allows.
+            let max_bytes = expansion_factor
+                .map_or(0.0, |it: f64| buffer.get_target_record_bytes() as f64 / it);
+            let (mut row_count, mut size_bytes, mut chunk_count) = (0, 0, 0);
+            while row_count < positions.len() {
+                let (chunk_row_count, chunk_bytes) =
+                    measure_chunk(positions[row_count..].iter().map(|&it| &references[it]));
+                if chunk_count > 0 && (size_bytes + chunk_bytes) as f64 >= max_bytes {
+                    break;
                 }
+                row_count += chunk_row_count;
+                size_bytes += chunk_bytes;
+                chunk_count += 1;
             }
-            let rows = source.group_rows(chunk.iter().map(|&it| (it, &references[it])));
-            let mut loads = Vec::new();
-            for GroupedRows { groups, .. } in &rows {
-                let load_group = |group| self.load_group(group, options, unit);
-                loads.push(try_join_all(groups.iter().map(load_group).collect::<Vec<_>>()));
+            let rows =
+                source.group_rows(positions[..row_count].iter().map(|&it| (it, &references[it])));
+            let result = self.collect_records(&rows, size_bytes, buffer, options, unit).await;
+            let (mut records, record_bytes) = buffer.finish_records();
+            match result {
+                Err(error) if error.kind == ErrorKind::LimitExceeded && chunk_count > 1 => {
+                    expansion_factor = Some(f64::INFINITY);
+                    continue;
+                }
+                result => result?,
             }
-            for (rows, groups) in rows.iter().zip(buffer.wait_for_load(try_join_all(loads)).await?)
-            {
-                for (index, &position) in rows.indexes.iter().enumerate() {
-                    let records: Vec<_> =
-                        groups.iter().map(|group| group.0[index].clone()).collect();
-                    buffer.store_row(position, &rows.assembly.assemble_row(&records)?)?;
+            let ratio = record_bytes as f64 / size_bytes.max(1) as f64;
+            expansion_factor = Some(ratio.max(expansion_factor.unwrap_or(1.0)));
+            positions = &positions[row_count..];
+            let mut records = &mut records[..];
+            for GroupedRows { assembly, indexes, groups } in &rows {
+                let group_records = records.split_off_mut(..groups.len() * indexes.len());
+                let group_records = group_records.expect("each group has a record of each row");
+                for (index, &position) in indexes.iter().enumerate() {
+                    let row_records = group_records[index..].iter_mut().step_by(indexes.len());
+                    let row = assembly
+                        .assemble_row(&row_records.map(std::mem::take).collect::<Vec<_>>())?;
+                    buffer.store_row(position, &row)?;
                 }
             }
         }
@@ -137,20 +125,32 @@ impl PageStore {
         .boxed()
     }
 
-    /// Returns each of `records`, and their memory.
-    fn load_group<'a>(
-        self: &'a Arc<Self>,
-        (source, records): &'a (RowSource, Vec<RowReference>),
+    /// Stores the records of each group of `rows` in turn, which take about `size_bytes` in their files.
+    /// Call [`RowBuffer::finish_records`] afterwards, also after an error.
+    async fn collect_records(
+        self: &Arc<Self>,
+        rows: &[GroupedRows],
+        size_bytes: usize,
+        buffer: &mut RowBuffer,
         options: LoadOptions,
         unit: LoadUnit,
-    ) -> BoxFuture<'a, Result<(Vec<Bytes>, Reservation)>> {
-        let load = async move {
-            let mut buffer = RowBuffer::new(&self.runtime.memory, records.len(), None);
-            buffer.change_class(MemoryClass::Miss);
-            self.copy_cached_rows(records, &mut buffer, options.admission).await?;
-            self.load_missing_rows(source, records, &mut buffer, options, unit).await?;
-            Ok(buffer.finish())
-        };
-        load.boxed()
+    ) -> Result<()> {
+        let (mut sources, mut references) = (Vec::new(), Vec::new());
+        for (source, records) in rows.iter().flat_map(|rows| &rows.groups) {
+            references.extend_from_slice(records);
+            sources.resize(references.len(), source);
+        }
+        buffer.start_records(&self.runtime.memory, references.len());
+        // The disk's buffers and the copies of a chunk.
+        let added_bytes = 2 * measure_chunk(&references).1;
+        buffer.reserve_chunk(0, size_bytes + added_bytes).await?;
+        // It repeats at most once.
+        loop {
+            self.copy_cached_rows(&references, buffer, options.admission).await?;
+            self.load_missing_records(&sources, &references, buffer, options, unit).await?;
+            if buffer.finish_loads(added_bytes).await? {
+                return Ok(());
+            }
+        }
     }
 }

@@ -10,7 +10,9 @@
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use pennon_cache::{Admission, Extent};
-use pennon_core::{Fragment, NodeId, Result, TableDefinition, TableId, TableState, ensure};
+use pennon_core::{
+    ErrorKind, Fragment, NodeId, Result, TableDefinition, TableId, TableState, ensure,
+};
 use pennon_lance::{FileSource, WHOLE_FILE_BYTES, read_fragment_prefix};
 use pennon_rows::measure_rows;
 use pennon_store::Priority;
@@ -284,9 +286,15 @@ impl ExtentLoad {
                 let offsets = extent.offsets.clone();
                 read_fragment_prefix(schema, &pages.fragment, offsets, None, max_bytes, files)
             };
-            let batch = page_store
-                .read_within_memory(files.clone(), &mut memory, (class, priority), read)
-                .await?;
+            let batch =
+                page_store.read_within_memory(files.clone(), &mut memory, (class, priority), read);
+            let batch = match batch.await {
+                // A row that exceeds the node must leave the others readable.
+                Err(error) if error.kind == ErrorKind::LimitExceeded && row_count > 1 => {
+                    return Ok(build_split_marker());
+                }
+                batch => batch?,
+            };
             if batch.num_rows() == row_count {
                 let rows = source.schemas.codec.encode_batch(&batch)?;
                 memory.shrink_to(rows.data.len());

@@ -7,12 +7,12 @@ use arrow::array::RecordBatch;
 use pennon_cache::{Admission, Extent};
 use pennon_core::{Fragment, Result, error};
 use pennon_index::{KeyDigest, KeyRun, Records};
-use pennon_lance::{FileSource, read_fragment};
+use pennon_lance::{FileSource, read_fragment_prefix};
 use pennon_rows::encode_valid_keys;
 use pennon_store::Priority;
 
 use super::{FragmentPages, LoadOptions, PageStore, RowSource, UNCOMMITTED_ROW, signal_miss};
-use crate::runtime::MemoryClass;
+use crate::runtime::{MemoryClass, Reservation};
 
 /// The rows of one read of the cache.
 const CHUNK_ROW_COUNT: usize = 1024;
@@ -22,6 +22,8 @@ const MIN_COLUMN_READ_BYTES: u64 = 1 << 20;
 const MIN_FREE_LOAD_SHARE: f32 = 0.25;
 /// The memory of one key while its run is built: the column, the encoded key and two entries.
 const BUILD_BYTES_PER_ROW: usize = 160;
+/// The keys that one read of a key column decodes.
+const MAX_DECODED_BYTES: usize = 8 << 20;
 /// The runs of a larger fragment stay cached while its keys are resident, for old versions and
 /// restarts. A smaller one's would take more space on the disk than they save time.
 pub const MIN_CACHED_RUN_ROW_COUNT: u32 = 1024;
@@ -170,10 +172,9 @@ impl PageStore {
         {
             return Ok(encode_run(keys));
         }
-        let _reservation = reserve_memory().await?;
-        let (offsets, columns) = (run.offsets.clone(), Some(source.get_key_column()?));
-        let batch = self.read_from_store(source, &run.fragment, offsets, columns, priority).await?;
-        Ok(encode_run(digest_keys(&batch, run.offsets.clone())?))
+        let memory = reserve_memory().await?;
+        let files = self.open_range_reader(source, &run.fragment, &run.offsets, priority).await?;
+        self.read_run_keys(source, run, files, memory, Priority::Demand).await.map(encode_run)
     }
 
     /// Builds a run from the key column in `files`.
@@ -184,11 +185,39 @@ impl PageStore {
         files: Arc<dyn FileSource>,
     ) -> Result<Extent> {
         let size_bytes = run.get_row_count() as usize * BUILD_BYTES_PER_ROW;
-        let _memory = self.reserve_load(MemoryClass::Load, size_bytes, Priority::Prefetch).await?;
-        let (offsets, columns) = (run.offsets.clone(), Some(source.get_key_column()?));
-        let batch = read_fragment(&source.schemas.lance, &run.fragment, offsets, columns, files);
-        let keys = digest_keys(&batch.await?, run.offsets.clone())?;
+        let memory = self.reserve_load(MemoryClass::Load, size_bytes, Priority::Prefetch).await?;
+        let keys = self.read_run_keys(source, run, files, memory, Priority::Prefetch).await?;
         Ok(convert_to_extent(run.encode_keys(keys.into_iter())))
+    }
+
+    /// If `memory` is too small for the key column, it waits for more with `priority`.
+    async fn read_run_keys(
+        &self,
+        source: &RowSource,
+        run: &KeyRun,
+        files: Arc<dyn FileSource>,
+        mut memory: Reservation,
+        priority: Priority,
+    ) -> Result<KeyEntries> {
+        let (schema, columns) = (&source.schemas.lance, Some(source.get_key_column()?));
+        let (mut offsets, mut keys) = (run.offsets.clone(), Vec::new());
+        while !offsets.is_empty() {
+            let read = |files| {
+                read_fragment_prefix(
+                    schema,
+                    &run.fragment,
+                    offsets.clone(),
+                    columns,
+                    MAX_DECODED_BYTES,
+                    files,
+                )
+            };
+            let pool = (MemoryClass::Load, priority);
+            let batch = self.read_within_memory(files.clone(), &mut memory, pool, read).await?;
+            keys.extend(digest_keys(&batch, offsets.clone())?);
+            offsets.start += batch.num_rows() as u32;
+        }
+        Ok(keys)
     }
 
     /// Caches the run's rows and returns their keys, unless the rows decode to far more than their

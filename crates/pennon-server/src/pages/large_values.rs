@@ -3,40 +3,56 @@
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
+use futures::FutureExt;
 use pennon_core::Result;
-use pennon_lance::{FileSource, LimitedSource};
+use pennon_lance::{FileSource, LimitedSource, ValueLimit};
 use pennon_store::Priority;
 
 use super::PageStore;
-use crate::runtime::{MemoryClass, Reservation};
+use crate::runtime::{MemoryBudget, MemoryClass, Reservation};
 
 /// A value is held decoded and as a row.
 const VALUE_COPY_COUNT: usize = 2;
 /// The dictionaries that one read decodes whole take at most this share of the budget, as a divisor.
 const WHOLE_DICTIONARY_DIVISOR: u64 = 16;
 
+/// It refuses a read that all of `budget` cannot hold.
+pub fn create_value_limit(budget: &MemoryBudget) -> ValueLimit {
+    let max_dictionary_bytes = budget.get_total_bytes() / WHOLE_DICTIONARY_DIVISOR;
+    ValueLimit::new(budget.get_usable_bytes() / VALUE_COPY_COUNT, max_dictionary_bytes as usize)
+}
+
 impl PageStore {
-    /// Calls `read` with `files`. If it meets a value that `memory` was not estimated for, `memory`
+    /// Calls `read` with `source`. If it meets a value that `memory` was not estimated for, `memory`
     /// is released, reserved again with room for the value, and `read` is repeated.
-    pub(crate) async fn read_within_memory<F: Future<Output = Result<RecordBatch>>>(
+    pub(crate) async fn read_within_memory<F: Future<Output = Result<RecordBatch>> + Send>(
         &self,
-        files: Arc<dyn FileSource>,
+        source: Arc<dyn FileSource>,
         memory: &mut Reservation,
         (class, priority): (MemoryClass, Priority),
         read: impl Fn(Arc<dyn FileSource>) -> F,
     ) -> Result<RecordBatch> {
-        let max_dictionary_bytes = self.runtime.memory.get_total_bytes() / WHOLE_DICTIONARY_DIVISOR;
-        let files = LimitedSource::with_dictionary_limit(files, max_dictionary_bytes as usize);
+        let files =
+            LimitedSource::with_limit(source.clone(), create_value_limit(&self.runtime.memory));
         let initial_bytes = memory.get_size_bytes();
         // What exceeds the whole pool is still taken from the cache.
-        let mut _excess_memory = None;
+        let mut excess_memory = None;
         loop {
-            let result = read(files.clone()).await;
+            let result = read(files.clone()).boxed().await;
             let Some(value_bytes) = files.limit.raise_limit().filter(|_| result.is_err()) else {
+                // The caller may queue again, and has not counted these bytes.
+                if excess_memory.is_some() {
+                    source.release_buffers();
+                }
                 return result;
             };
             memory.shrink_to(0);
-            let size_bytes = initial_bytes + VALUE_COPY_COUNT * value_bytes;
+            // Nothing bounds the bytes that waiters hold.
+            if self.runtime.memory.count_waiters(class) > 0 || priority != Priority::Demand {
+                source.release_buffers();
+            }
+            let size_bytes = (initial_bytes + VALUE_COPY_COUNT * value_bytes)
+                .min(self.runtime.memory.get_usable_bytes());
             *memory = match self.reserve_load(class, size_bytes, priority).await {
                 // Misses that never pause would otherwise postpone a merge for ever.
                 Err(_) if priority == Priority::Maintenance => {
@@ -44,7 +60,7 @@ impl PageStore {
                 }
                 result => result?,
             };
-            _excess_memory = Some(self.runtime.memory.track(size_bytes - memory.get_size_bytes()));
+            excess_memory = Some(self.runtime.memory.track(size_bytes - memory.get_size_bytes()));
         }
     }
 }

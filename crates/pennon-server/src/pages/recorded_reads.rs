@@ -26,6 +26,10 @@ impl FileSource for RecordedReads {
         self.source.get_table_id()
     }
 
+    fn release_buffers(&self) {
+        self.reads.lock().clear();
+    }
+
     async fn read_range(&self, file: &DataFile, range: Range<u64>) -> Result<Bytes> {
         let key = (file.id, range.clone());
         if let Some(data) = self.reads.lock().get(&key) {

@@ -15,6 +15,9 @@ const MARGIN_DIVISOR: usize = 8;
 const MAX_REFUSAL_DELAY: Duration = Duration::from_secs(1);
 /// A large buffer is released for another request after a load has taken this long.
 const STALL_TIMEOUT: Duration = Duration::from_millis(500);
+/// Records take this share of the most that a buffer may reserve, as a divisor.
+const RECORD_DIVISOR: usize = 6;
+const MAX_TARGET_RECORD_BYTES: usize = 32 << 20;
 
 pub struct RowBuffer {
     rows: Vec<Option<Bytes>>,
@@ -24,6 +27,10 @@ pub struct RowBuffer {
     max_bytes: usize,
     reservation: Reservation,
     mode: Mode,
+    /// While this buffer collects records, the one whose rows are assembled from them.
+    parent: Option<Box<RowBuffer>>,
+    /// The most memory that such records have taken.
+    max_record_bytes: usize,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -31,7 +38,7 @@ enum Mode {
     Storing,
     /// As `Storing`, but a lack of memory starts `Measuring` instead of failing.
     Loading,
-    /// Rows are counted and stored as empty, and no memory is reserved.
+    /// Rows are counted and stored as empty, and no memory is reserved for them.
     Measuring,
 }
 
@@ -48,12 +55,48 @@ impl RowBuffer {
         let reservation = memory.create_empty_reservation(MemoryClass::Reply);
         let max_bytes = MAX_FETCH_REPLY_BYTES.min(memory.get_max_bytes(MemoryClass::Reply));
         let rows = vec![None; row_count];
-        Self { rows, projection, size_bytes: 0, max_bytes, reservation, mode: Mode::Storing }
+        Self {
+            rows,
+            projection,
+            size_bytes: 0,
+            max_bytes,
+            reservation,
+            mode: Mode::Storing,
+            parent: None,
+            max_record_bytes: 0,
+        }
+    }
+
+    /// Until [`Self::finish_records`], the positions are those of `record_count` whole records. They
+    /// share the rows' reservation: a second one could queue behind a request that waits for the first.
+    pub fn start_records(&mut self, memory: &Arc<MemoryBudget>, record_count: usize) {
+        let mut parent = std::mem::replace(self, Self::new(memory, record_count, None));
+        std::mem::swap(&mut self.reservation, &mut parent.reservation);
+        if parent.mode != Mode::Storing {
+            self.start_loads();
+        }
+        self.parent = Some(parent.into());
+    }
+
+    /// Returns the records and their memory, which stays reserved for the rows that replace them.
+    pub fn finish_records(&mut self) -> (Vec<Bytes>, usize) {
+        let parent = self.parent.take().expect("start_records was called");
+        let records = std::mem::replace(self, *parent);
+        let size_bytes = records.get_used_bytes();
+        self.max_record_bytes = self.max_record_bytes.max(size_bytes);
+        self.reservation = records.reservation;
+        (records.rows.into_iter().flatten().collect(), size_bytes)
+    }
+
+    /// The memory that the records of one [`Self::start_records`] should take.
+    pub fn get_target_record_bytes(&self) -> usize {
+        let size_bytes = MAX_TARGET_RECORD_BYTES.min(self.max_bytes / RECORD_DIVISOR);
+        if self.mode == Mode::Storing { size_bytes.min(self.max_record_bytes) } else { size_bytes }
     }
 
     /// Waits until `added_bytes` more are reserved than the rows take.
     pub async fn reserve_bytes(&mut self, added_bytes: usize) -> Result<()> {
-        let size_bytes = self.get_used_bytes() + added_bytes;
+        let size_bytes = self.add_estimate(self.get_used_bytes(), added_bytes);
         if self.mode == Mode::Measuring || size_bytes <= self.reservation.get_size_bytes() {
             return Ok(());
         }
@@ -64,8 +107,8 @@ impl RowBuffer {
         }
     }
 
-    /// Call it before the first loads. A holder of their memory must not wait for that of rows, so the
-    /// buffer gives up its rows if it cannot grow, or if a load stalls while others wait.
+    /// Call it before the first row. A holder of a load's or the cache's memory must not wait for that
+    /// of rows, so the buffer gives up its rows if it cannot grow, or if a load stalls while others wait.
     pub fn start_loads(&mut self) {
         self.mode = Mode::Loading;
     }
@@ -78,8 +121,13 @@ impl RowBuffer {
         }
         let required_bytes = self.get_used_bytes();
         self.drop_rows();
-        let size_bytes = (required_bytes + added_bytes).min(self.max_bytes).max(required_bytes);
+        let size_bytes = self.add_estimate(required_bytes, self.max_record_bytes + added_bytes);
         self.reservation.resize(size_bytes).await.map(|()| false)
+    }
+
+    /// An estimate alone never exceeds the limit: the mean row of a file can be far larger than these.
+    fn add_estimate(&self, required_bytes: usize, estimated_bytes: usize) -> usize {
+        (required_bytes + estimated_bytes).min(self.max_bytes).max(required_bytes)
     }
 
     fn handle_growth(&mut self, result: Result<()>) -> Result<()> {
@@ -95,6 +143,16 @@ impl RowBuffer {
     fn start_measuring(&mut self) {
         self.mode = Mode::Measuring;
         self.rows.iter_mut().flatten().for_each(|row| *row = Bytes::new());
+        self.release_memory();
+    }
+
+    fn release_memory(&mut self) {
+        match &mut self.parent {
+            // Its rows are being collected for the last time.
+            Some(parent) if parent.mode == Mode::Storing => return,
+            Some(parent) => parent.start_measuring(),
+            None => {}
+        }
         self.reservation.shrink_to(0);
     }
 
@@ -102,15 +160,17 @@ impl RowBuffer {
     /// memory, it reserves for all the remaining rows, because two growing buffers cannot both wait.
     /// Returns false if it had to drop the rows to wait.
     pub async fn reserve_chunk(&mut self, read_count: usize, added_bytes: usize) -> Result<bool> {
-        let required_bytes = self.get_used_bytes() + added_bytes;
+        let required_bytes = self.add_estimate(self.get_held_bytes(), added_bytes);
         if required_bytes <= self.reservation.get_size_bytes() {
             return Ok(true);
         }
+        if self.mode == Mode::Measuring {
+            self.release_memory();
+            return self.reservation.resize(required_bytes).await.map(|()| true);
+        }
         let remaining_bytes = self.size_bytes * (self.rows.len() - read_count) / read_count.max(1);
         let margin_bytes = (self.size_bytes + remaining_bytes) / MARGIN_DIVISOR;
-        let size_bytes = (required_bytes + remaining_bytes + margin_bytes)
-            .min(self.max_bytes)
-            .max(required_bytes);
+        let size_bytes = self.add_estimate(required_bytes, remaining_bytes + margin_bytes);
         let started_at = Instant::now();
         match self.reservation.resize(size_bytes).await {
             Err(error)
@@ -127,7 +187,10 @@ impl RowBuffer {
     /// Awaits `load`. If it stalls while other requests wait for the memory of the rows, drops them.
     pub async fn wait_for_load<T>(&mut self, load: impl Future<Output = T>) -> T {
         let mut load = pin!(load);
-        while self.mode == Mode::Loading && self.reservation.is_large() {
+        // Once the rows are given up, the records of each chunk must not queue again.
+        while self.parent.as_deref().unwrap_or(self).mode == Mode::Loading
+            && self.reservation.is_large()
+        {
             match timeout(STALL_TIMEOUT, &mut load).await {
                 Ok(result) => return result,
                 Err(_) if self.reservation.is_contended() => self.start_measuring(),
@@ -140,11 +203,14 @@ impl RowBuffer {
     fn drop_rows(&mut self) {
         self.rows.fill(None);
         self.size_bytes = 0;
-        self.reservation.shrink_to(0);
+        self.release_memory();
     }
 
     /// Moves the rows to the memory of `class`, or drops them if it has no room.
     pub fn change_class(&mut self, class: MemoryClass) {
+        if self.reservation.get_class() == class {
+            return;
+        }
         self.reservation.shrink_to(self.get_used_bytes());
         if !self.reservation.try_change_class(class) {
             self.drop_rows();
@@ -204,6 +270,11 @@ impl RowBuffer {
     }
 
     fn get_used_bytes(&self) -> usize {
-        self.size_bytes + self.rows.len() * Self::ROW_OVERHEAD_BYTES
+        let parent_bytes = self.parent.as_ref().map_or(0, |parent| parent.get_held_bytes());
+        parent_bytes + self.size_bytes + self.rows.len() * Self::ROW_OVERHEAD_BYTES
+    }
+
+    fn get_held_bytes(&self) -> usize {
+        if self.mode == Mode::Measuring { 0 } else { self.get_used_bytes() }
     }
 }

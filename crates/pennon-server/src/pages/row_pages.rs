@@ -16,7 +16,7 @@ use super::{
     row_extent::{RowExtent, estimate_row_bytes},
 };
 
-/// The extents that one call loads at a time.
+/// The extents of one source that one call loads at a time.
 const LOAD_CONCURRENCY: usize = 32;
 /// The whole rows that one call reads from the cache at a time, by their size in the files.
 const CHUNK_BYTES: usize = 2 << 20;
@@ -241,6 +241,28 @@ impl PageStore {
         if references.iter().any(|row| row.records.is_some()) {
             self.load_assembled_rows(source, references, buffer, options, unit).await?;
         }
+        self.load_missing_records(
+            &vec![source; references.len()],
+            references,
+            buffer,
+            options,
+            unit,
+        )
+        .await
+    }
+
+    /// As [`Self::load_missing_rows`], if no missing row is assembled. `sources` has that of each
+    /// of `references`.
+    pub(super) async fn load_missing_records(
+        self: &Arc<Self>,
+        sources: &[&RowSource],
+        references: &[RowReference],
+        buffer: &mut RowBuffer,
+        options: LoadOptions,
+        unit: LoadUnit,
+    ) -> Result<()> {
+        let concurrency = LOAD_CONCURRENCY
+            * sources.chunk_by(|left, right| std::ptr::eq(*left, *right)).count().max(1);
         let mut positions_by_key = BTreeMap::<ExtentKey, Vec<usize>>::new();
         let mut missing_bytes = 0;
         for position in buffer.list_missing_positions() {
@@ -253,31 +275,33 @@ impl PageStore {
             .await?;
         let (single_positions, extent_positions): (Vec<_>, Vec<_>) =
             positions_by_key.into_values().partition(|positions| {
-                self.should_load_singly(source, &references[positions[0]], positions.len(), unit)
+                let (source, row) = (sources[positions[0]], &references[positions[0]]);
+                self.should_load_singly(source, row, positions.len(), unit)
             });
         let load_row = |position: usize| {
-            let (pages, source, row) = (self.clone(), source.clone(), references[position].clone());
+            let (pages, source, row) =
+                (self.clone(), sources[position].clone(), references[position].clone());
             let load = async move { Ok((position, pages.load_row(&source, &row, options).await?)) };
             self.runtime.load_threads.run_until_dropped(load)
         };
-        let mut rows = stream::iter(single_positions.concat())
-            .map(load_row)
-            .buffer_unordered(LOAD_CONCURRENCY);
+        let mut rows =
+            stream::iter(single_positions.concat()).map(load_row).buffer_unordered(concurrency);
         while let Some((position, row)) = buffer.wait_for_load(rows.next()).await.transpose()? {
             buffer.store_row(position, &row)?;
         }
         let describe_rows = |positions: Vec<usize>| {
             let first = &references[positions[0]];
-            let pages = source.get_pages(&first.fragment);
+            let pages = sources[positions[0]].get_pages(&first.fragment);
             let extent = RowExtent::from_index(&pages, pages.layout.get_extent_index(first.offset));
             MissingRows { pages, extent, positions }
         };
         let mut queue: Vec<_> = extent_positions.into_iter().map(describe_rows).collect();
         let mut loads = FuturesUnordered::new();
         loop {
-            while loads.len() < LOAD_CONCURRENCY
+            while loads.len() < concurrency
                 && let Some(rows) = queue.pop()
             {
+                let source = sources[rows.positions[0]];
                 loads.push(async move {
                     let load = self.load_extent(source, &rows.pages, rows.extent.clone(), options);
                     load.await.map(|extent| (rows, extent))

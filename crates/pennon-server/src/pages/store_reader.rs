@@ -2,12 +2,11 @@
 
 use std::{ops::Range, sync::Arc};
 
-use arrow::array::RecordBatch;
 use async_trait::async_trait;
 use bytes::Bytes;
 use pennon_cache::{Admission, Extent};
-use pennon_core::{DataFile, Fragment, Result, TableId, TableInfo, ensure};
-use pennon_lance::{FileSource, read_fragment};
+use pennon_core::{DataFile, Fragment, Result, TableId, TableInfo};
+use pennon_lance::FileSource;
 use pennon_store::Priority;
 
 use super::{PageStore, RowSource, StoredFile};
@@ -16,27 +15,6 @@ use super::{PageStore, RowSource, StoredFile};
 const MAX_CACHED_READ_BYTES: u64 = 64 << 10;
 
 impl PageStore {
-    pub(crate) async fn read_from_store(
-        self: &Arc<Self>,
-        source: &RowSource,
-        fragment: &Fragment,
-        offsets: Range<u32>,
-        columns: Option<&[String]>,
-        priority: Priority,
-    ) -> Result<RecordBatch> {
-        let files = self.open_range_reader(source, fragment, &offsets, priority).await?;
-        let batch =
-            read_fragment(&source.schemas.lance, fragment, offsets.clone(), columns, files).await?;
-        ensure!(
-            batch.num_rows() == offsets.len(),
-            Internal,
-            "fragment {} has {} rows at offsets {offsets:?}",
-            fragment.id,
-            batch.num_rows()
-        );
-        Ok(batch)
-    }
-
     /// For one read of the rows at `offsets`.
     pub(crate) async fn open_range_reader(
         self: &Arc<Self>,

@@ -88,13 +88,10 @@ async fn filled_rows_that_are_split_need_no_store_read() {
     let texts = generate_compressible_texts();
     let (source_node, node) = (TestNode::start(&texts).await, TestNode::start(&texts).await);
     let fragment = &source_node.fragment_pages.fragment;
-    let read = source_node.pages.read_from_store(
-        &source_node.source,
-        fragment,
-        0..256,
-        None,
-        Priority::Demand,
-    );
+    let source = &source_node.source;
+    let files = source_node.pages.open_store_reader(source.table_id, false, Priority::Demand).await;
+    let read =
+        pennon_lance::read_fragment(&source.schemas.lance, fragment, 0..256, None, files.unwrap());
     let rows = node.source.schemas.codec.encode_batch(&read.await.unwrap()).unwrap();
     let (layout_hash, files) =
         (node.source.schemas.lance.get_layout_hash(), &node.fragment_pages.fragment.files);

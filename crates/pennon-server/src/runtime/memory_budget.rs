@@ -222,6 +222,11 @@ impl MemoryBudget {
         self.total_bytes
     }
 
+    /// What the pools and the cache share.
+    pub fn get_usable_bytes(&self) -> usize {
+        self.total_bytes.saturating_sub(BASE_BYTES) as usize
+    }
+
     /// The size of which histories and resident keys take their shares, together under half. It is
     /// the budget, unless the base would leave too little of that.
     pub fn get_table_budget_bytes(&self) -> usize {
@@ -507,6 +512,10 @@ pub struct Reservation {
 impl Reservation {
     pub fn get_size_bytes(&self) -> usize {
         self.size_bytes
+    }
+
+    pub fn get_class(&self) -> MemoryClass {
+        self.class
     }
 
     /// An empty reservation waits behind earlier callers. One that holds memory goes first, and

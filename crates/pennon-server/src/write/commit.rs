@@ -430,8 +430,14 @@ impl<'a> Write<'a> {
 
     async fn read_keys(&self, column: &str, rows: &[DeletedRow], is_bulk: bool) -> Result<KeyList> {
         if is_bulk
-            && let Some(keys) =
-                read_key_column(&self.writer.pages, &self.table, column, rows).await?
+            && let Some(keys) = read_key_column(
+                &self.writer.pages,
+                &self.writer.runtime.memory,
+                &self.table,
+                column,
+                rows,
+            )
+            .await?
         {
             return Ok(keys);
         }

@@ -5,11 +5,13 @@ use std::sync::Arc;
 
 use arrow::{array::UInt32Array, compute::take};
 use pennon_core::{DeletedRow, KeyList, Result, error};
+use pennon_lance::read_fragment;
 use pennon_rows::encode_keys;
 use pennon_store::Priority;
 
 use crate::{
     pages::{PageStore, RowSource},
+    runtime::{MemoryBudget, MemoryClass},
     tables::Table,
 };
 
@@ -18,9 +20,10 @@ const MAX_FRAGMENT_COUNT: usize = 4;
 /// The column is read only if at least this share of the range is needed, as a divisor.
 const DENSITY_DIVISOR: usize = 8;
 
-/// `None` if the rows are scattered, or no longer at their addresses in the table's head.
+/// `None` if the rows are scattered, too large for one read, or no longer at their addresses in the head.
 pub async fn read_key_column(
     pages: &Arc<PageStore>,
+    budget: &Arc<MemoryBudget>,
     table: &Table,
     column: &str,
     rows: &[DeletedRow],
@@ -45,9 +48,16 @@ pub async fn read_key_column(
         RowSource { table_id: head.table_id, schemas: table.get_schema(&head.definition)? };
     let (mut keys, columns) = (KeyList::default(), [column.to_owned()]);
     for (fragment, range, indices) in reads {
-        let batch = pages
-            .read_from_store(&source, fragment, range, Some(&columns), Priority::Demand)
-            .await?;
+        let pool @ (class, priority) = (MemoryClass::Load, Priority::Demand);
+        let files = pages.open_range_reader(&source, fragment, &range, priority).await?;
+        let read = |files| {
+            read_fragment(&source.schemas.lance, fragment, range.clone(), Some(&columns), files)
+        };
+        let mut memory = budget.create_empty_reservation(class);
+        let batch = pages.read_within_memory(files, &mut memory, pool, read).await?;
+        if batch.num_rows() < range.len() {
+            return Ok(None);
+        }
         let values = take(batch.column(0), &indices, None)
             .map_err(|cause| error!(Internal, "cannot select the keys: {cause}"))?;
         keys.append_keys(&encode_keys(&values)?);

@@ -26,6 +26,7 @@ use tokio::{sync::watch, time::timeout};
 use super::Prefetcher;
 use crate::{
     pages::{FragmentPages, LoadOptions, RowSource, Schemas, StoredFile},
+    runtime::MemoryClass,
     tables::Table,
 };
 
@@ -288,7 +289,14 @@ impl Planner {
         let resolve_read = async |(fragment, offset): (Arc<Fragment>, Option<u32>)| {
             let (schema, columns) = (&self.schemas.lance, plan.columns.as_deref());
             if let Some(offset) = offset {
-                return read_fragment(schema, &fragment, offset..offset + 1, columns, self.clone())
+                let read =
+                    |files| read_fragment(schema, &fragment, offset..offset + 1, columns, files);
+                // Its reads of byte pages wait for `Load` memory.
+                let pool @ (class, _) = (MemoryClass::Scan, Priority::Demand);
+                let mut memory = prefetcher.runtime.memory.create_empty_reservation(class);
+                return prefetcher
+                    .pages
+                    .read_within_memory(self.clone(), &mut memory, pool, read)
                     .await
                     .map(drop);
             }
