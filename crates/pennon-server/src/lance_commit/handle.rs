@@ -131,8 +131,9 @@ struct HandleState {
     /// Since the last commit.
     failed_attempt_count: u32,
     uncommitted_keys: HashSet<String>,
-    /// The hash of each recent completion of a multipart upload, and its ETag.
-    completed_uploads: VecDeque<(blake3::Hash, String)>,
+    /// The hash of each recent completion of a multipart upload, and its ETag. That is `None` from the
+    /// store's completion until the gateway has succeeded too.
+    completed_uploads: VecDeque<(blake3::Hash, Option<String>)>,
     known_version: Option<Version>,
     /// Whether the handle has begun a commit since its last commit lock ended.
     has_begun_commit: bool,
@@ -228,13 +229,14 @@ impl Handle {
         });
     }
 
-    pub fn record_completed_upload(&self, completion_id: blake3::Hash, e_tag: String) {
+    pub fn record_completed_upload(&self, completion_id: blake3::Hash, e_tag: Option<String>) {
         let uploads = &mut self.state.lock().completed_uploads;
+        uploads.retain(|(id, _)| *id != completion_id);
         uploads.truncate(MAX_COMPLETED_UPLOAD_COUNT - 1);
         uploads.push_front((completion_id, e_tag));
     }
 
-    pub fn find_completed_upload(&self, completion_id: blake3::Hash) -> Option<String> {
+    pub fn find_completed_upload(&self, completion_id: blake3::Hash) -> Option<Option<String>> {
         let uploads = &self.state.lock().completed_uploads;
         uploads.iter().find(|(id, _)| *id == completion_id).map(|(_, e_tag)| e_tag.clone())
     }

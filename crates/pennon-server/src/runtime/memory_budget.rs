@@ -433,7 +433,14 @@ impl MemoryBudget {
         if size_bytes <= max_small_bytes { pool_id } else { PoolId::Large }
     }
 
-    fn try_acquire(&self, pool_id: PoolId, class: MemoryClass, size_bytes: usize) -> bool {
+    /// Acquires `size_bytes` for a reservation that already has `held_bytes` of the pool.
+    fn try_acquire(
+        &self,
+        pool_id: PoolId,
+        class: MemoryClass,
+        held_bytes: usize,
+        size_bytes: usize,
+    ) -> bool {
         let pool = self.get_pool(pool_id);
         if pool_id != PoolId::Large {
             return pool.try_acquire(size_bytes, pool.max_bytes);
@@ -444,8 +451,8 @@ impl MemoryBudget {
         // Tracked memory may stay for ever, so one write that needs most of the remainder borrows
         // what the small pools do not use. Otherwise it could never run.
         if class == MemoryClass::Request
-            && size_bytes > max_bytes.saturating_sub(excess_bytes) / 2
-            && pool.used_bytes.load(SeqCst) < max_bytes / SMALL_DIVISOR
+            && held_bytes + size_bytes > max_bytes.saturating_sub(excess_bytes) / 2
+            && pool.used_bytes.load(SeqCst) < held_bytes + max_bytes / SMALL_DIVISOR
         {
             let small_pools = self.pools[..PoolId::Large as usize].iter();
             max_bytes +=
@@ -459,11 +466,11 @@ impl MemoryBudget {
         &self,
         pool_id: PoolId,
         class: MemoryClass,
+        held_bytes: usize,
         size_bytes: usize,
-        is_growth: bool,
     ) {
         let queue = &self.get_pool(pool_id).queue;
-        let (sequence_number, granted) = queue.add_waiter(class, size_bytes, is_growth);
+        let (sequence_number, granted) = queue.add_waiter(class, held_bytes, size_bytes);
         let cancellation_guard = scopeguard::guard((), |()| {
             let is_granted = !queue.remove_waiter(sequence_number);
             self.release_bytes(pool_id, if is_granted { size_bytes } else { 0 });
@@ -477,7 +484,9 @@ impl MemoryBudget {
     fn release_bytes(&self, pool_id: PoolId, size_bytes: usize) {
         let pool = self.get_pool(pool_id);
         pool.used_bytes.fetch_sub(size_bytes, SeqCst);
-        pool.queue.grant_waiters(|class, size_bytes| self.try_acquire(pool_id, class, size_bytes));
+        pool.queue.grant_waiters(|class, held_bytes, size_bytes| {
+            self.try_acquire(pool_id, class, held_bytes, size_bytes)
+        });
         pool.wake_background_waiters();
     }
 
@@ -533,7 +542,7 @@ impl Reservation {
             let growth_guard = is_growth.then(|| pool.growth_lock.try_lock());
             let _growth_guard = growth_guard.transpose().map_err(|_| refuse())?;
             let acquire =
-                budget.acquire_in_order(pool_id, class, size_bytes - held_bytes, is_growth);
+                budget.acquire_in_order(pool_id, class, held_bytes, size_bytes - held_bytes);
             Box::pin(timeout(RESERVATION_TIMEOUT, acquire)).await.map_err(|_| refuse())?;
         }
         self.finish_growth(pool_id, held_bytes, size_bytes);
@@ -591,7 +600,7 @@ impl Reservation {
 
     fn try_acquire(&self, pool_id: PoolId, held_bytes: usize, size_bytes: usize) -> bool {
         (held_bytes > 0 || self.budget.get_pool(pool_id).queue.count_waiters() == 0)
-            && self.budget.try_acquire(pool_id, self.class, size_bytes - held_bytes)
+            && self.budget.try_acquire(pool_id, self.class, held_bytes, size_bytes - held_bytes)
     }
 
     /// Releases the bytes in the previous pool, if the reservation has moved.
@@ -807,6 +816,20 @@ mod tests {
         let _write_memory = budget.try_reserve(Request, max_bytes).unwrap();
         assert!(BASE_BYTES + budget.count_used_bytes() <= TOTAL_BYTES);
         assert!(budget.try_reserve(Request, max_bytes / 4).is_err());
+    }
+
+    #[tokio::test]
+    async fn one_large_write_grows_although_tracked_memory_takes_part_of_its_pool() {
+        let budget = MemoryBudget::open_for_test(TOTAL_BYTES).await;
+        let max_bytes = budget.get_max_bytes(Request);
+        let mut write_memory = budget.try_reserve(Request, max_bytes / 2).unwrap();
+        let other_memory = budget.try_reserve(Request, max_bytes / 3).unwrap();
+        let _index_memory = budget.track(TOTAL_BYTES as usize / 4);
+        let mut growth = pin!(write_memory.resize(max_bytes));
+        assert!(futures::poll!(&mut growth).is_pending());
+        drop(other_memory);
+        growth.await.unwrap();
+        assert!(BASE_BYTES + budget.count_used_bytes() <= TOTAL_BYTES);
     }
 
     #[tokio::test]

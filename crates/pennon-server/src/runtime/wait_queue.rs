@@ -19,6 +19,8 @@ const GROWTH_SEQUENCE_NUMBER: u64 = 0;
 
 struct Waiter {
     class: MemoryClass,
+    /// What the reservation already holds in this pool.
+    held_bytes: usize,
     size_bytes: usize,
     queued_at: Instant,
     /// Dropping it wakes the waiter.
@@ -49,17 +51,18 @@ impl WaitQueue {
     }
 
     /// Returns the waiter's sequence number, and a channel that closes once it has its memory. At
-    /// most one waiter may have `is_growth`. Call [`Self::grant_waiters`] afterwards.
+    /// most one waiter may have `held_bytes` above 0. Call [`Self::grant_waiters`] afterwards.
     pub fn add_waiter(
         &self,
         class: MemoryClass,
+        held_bytes: usize,
         size_bytes: usize,
-        is_growth: bool,
     ) -> (u64, oneshot::Receiver<()>) {
         let (mut state, (_grant, granted)) = (self.state.lock(), oneshot::channel());
         state.last_sequence_number += 1;
-        let number = if is_growth { GROWTH_SEQUENCE_NUMBER } else { state.last_sequence_number };
-        let waiter = Waiter { class, size_bytes, queued_at: Instant::now(), _grant };
+        let number =
+            if held_bytes > 0 { GROWTH_SEQUENCE_NUMBER } else { state.last_sequence_number };
+        let waiter = Waiter { class, held_bytes, size_bytes, queued_at: Instant::now(), _grant };
         state.waiters.insert(number, waiter);
         self.waiter_count.store(state.waiters.len(), SeqCst);
         (number, granted)
@@ -74,14 +77,14 @@ impl WaitQueue {
     }
 
     /// Wakes the waiters, up to the first for which `try_acquire` fails.
-    pub fn grant_waiters(&self, try_acquire: impl Fn(MemoryClass, usize) -> bool) {
+    pub fn grant_waiters(&self, try_acquire: impl Fn(MemoryClass, usize, usize) -> bool) {
         if self.count_waiters() == 0 {
             return;
         }
         let (mut state, mut min_number) = (self.state.lock(), GROWTH_SEQUENCE_NUMBER);
         let mut granted_waiters = Vec::new();
         while let Some((&number, waiter)) = state.waiters.range(min_number..).next() {
-            if try_acquire(waiter.class, waiter.size_bytes) {
+            if try_acquire(waiter.class, waiter.held_bytes, waiter.size_bytes) {
                 granted_waiters.extend(state.waiters.remove(&number));
             } else if number != GROWTH_SEQUENCE_NUMBER {
                 break;

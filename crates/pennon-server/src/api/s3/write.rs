@@ -1,9 +1,11 @@
 //! PUT, multipart uploads and DELETE: each goes to the catalog, creates a new object, or is refused.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use pennon_core::{DataFile, Error, ErrorKind, Result, Version, ensure, error};
 use pennon_proto::catalog::Command;
-use pennon_store::Priority;
+use pennon_store::{Priority, Store};
 
 use super::{caller::Caller, read::compute_e_tag};
 use crate::{
@@ -18,6 +20,8 @@ pub(super) const MAX_UPLOAD_BYTES: usize = 128 << 20;
 /// Lance copies a transaction of up to this size into its manifest, so nothing reads its file.
 const MAX_INLINE_TRANSACTION_BYTES: usize = 20 << 20;
 const MAX_TAG_FILE_BYTES: usize = 4 << 10;
+/// How long the store keeps a multipart manifest for a repeat of its completion. Lance retries for 180 s.
+const STORED_MANIFEST_LIFETIME: Duration = Duration::from_secs(300);
 
 /// Returns the ETag. `is_create_only` is `If-None-Match: *`.
 pub(super) async fn put_object(
@@ -163,12 +167,34 @@ pub(super) async fn complete_upload(
     // As on S3, a client that lost the reply may repeat the completion.
     let completion_id = blake3::hash(format!("{key:?} {upload_id:?} {part_e_tags:?}").as_bytes());
     let handle = caller.get_writer()?;
-    if let Some(e_tag) = handle.find_completed_upload(completion_id) {
-        return Ok(e_tag);
+    let name_part =
+        |(index, id): (_, &String)| UploadPart::new(caller.info.id, key, upload_id, index, id);
+    let parts = UploadContents::Parts(part_e_tags.iter().enumerate().map(name_part).collect());
+    match handle.find_completed_upload(completion_id) {
+        Some(Some(e_tag)) => return Ok(e_tag),
+        Some(None) => {}
+        None => {
+            create_from_parts(caller, key, upload_id, part_e_tags).await?;
+            handle.record_completed_upload(completion_id, None);
+        }
     }
-    let e_tag = create_from_parts(caller, key, upload_id, part_e_tags).await?;
-    handle.record_completed_upload(completion_id, e_tag.clone());
-    Ok(e_tag)
+    let is_manifest = matches!(caller.parse_path(key)?, ObjectPath::StagedManifest(_));
+    let result = match is_manifest {
+        true => stage_stored_manifest(caller, key).await,
+        false => record_stored_file(caller, key, parts).await,
+    };
+    // A concurrent repeat may have staged and deleted the manifest.
+    let result =
+        result.or_else(|error| handle.find_completed_upload(completion_id).flatten().ok_or(error));
+    match &result {
+        Ok(e_tag) => handle.record_completed_upload(completion_id, Some(e_tag.clone())),
+        Err(error) if error.kind.is_transient() => return result,
+        Err(_) => {}
+    }
+    if is_manifest {
+        delete_stored_manifest(&caller.services.store, key).await;
+    }
+    result
 }
 
 async fn create_from_parts(
@@ -176,10 +202,9 @@ async fn create_from_parts(
     key: &str,
     upload_id: &str,
     part_e_tags: Vec<String>,
-) -> Result<String> {
-    let (services, store) = (&caller.services, &caller.services.store);
-    let is_transaction = matches!(caller.parse_path(key)?, ObjectPath::Transaction);
-    if is_transaction {
+) -> Result<()> {
+    let (store, path) = (&caller.services.store, caller.parse_path(key)?);
+    if matches!(path, ObjectPath::Transaction) {
         delete_uncommitted_transaction(caller, key).await?;
     }
     // The completion is conditional, but some stores ignore its condition.
@@ -188,34 +213,49 @@ async fn create_from_parts(
         Err(error) => return Err(error),
         Ok(_) => return Err(build_overwrite_error(key)),
     }
-    let name_part =
-        |(index, id): (_, &String)| UploadPart::new(caller.info.id, key, upload_id, index, id);
-    let parts = UploadContents::Parts(part_e_tags.iter().enumerate().map(name_part).collect());
     let completion = store.complete_multipart(key, upload_id, part_e_tags, Priority::Demand);
     completion.await.map_err(|error| convert_creation_error(key, error))?;
-    let size_bytes = match is_transaction {
-        true => services.pages.read_object_info(key).await?.size_bytes,
-        false => services.pages.get_object_size(caller.info.id, key).await?,
-    };
-    if !matches!(caller.parse_path(key)?, ObjectPath::StagedManifest(_)) {
-        caller.get_writer()?.record_upload(&services.committer, key, size_bytes);
-        fill_rows(caller, key, size_bytes, parts).await;
-        return Ok(compute_e_tag(caller, key, size_bytes));
+    // The client may never repeat a completion that fails or is cancelled.
+    if matches!(path, ObjectPath::StagedManifest(_)) {
+        let (store, key) = (store.clone(), key.to_owned());
+        tokio::spawn(async move {
+            tokio::time::sleep(STORED_MANIFEST_LIFETIME).await;
+            Box::pin(delete_stored_manifest(&store, &key)).await;
+        });
     }
-    let manifest = async {
-        ensure!(
-            size_bytes <= MAX_UPLOAD_BYTES as u64,
-            LimitExceeded,
-            "the manifest has {size_bytes} bytes, and the limit is {MAX_UPLOAD_BYTES}"
-        );
-        let reservation =
-            services.runtime.memory.reserve(MemoryClass::Request, size_bytes as usize).await?;
-        Ok((store.get(key, Priority::Demand).await?, reservation))
+    Ok(())
+}
+
+/// Returns the ETag.
+async fn record_stored_file(caller: &Caller, key: &str, parts: UploadContents) -> Result<String> {
+    let services = &caller.services;
+    let size_bytes = match caller.parse_path(key)? {
+        ObjectPath::Transaction => services.pages.read_object_info(key).await?.size_bytes,
+        _ => services.pages.get_object_size(caller.info.id, key).await?,
     };
-    let manifest = manifest.await;
-    store.delete_many(&[key.to_owned()], Priority::Demand).await?;
-    let (manifest, _reservation) = manifest?;
-    put_object(caller, key, manifest, false).await
+    caller.get_writer()?.record_upload(&services.committer, key, size_bytes);
+    fill_rows(caller, key, size_bytes, parts).await;
+    Ok(compute_e_tag(caller, key, size_bytes))
+}
+
+/// Returns the ETag.
+async fn stage_stored_manifest(caller: &Caller, key: &str) -> Result<String> {
+    let services = &caller.services;
+    let size_bytes = services.pages.read_object_info(key).await?.size_bytes;
+    ensure!(
+        size_bytes <= MAX_UPLOAD_BYTES as u64,
+        LimitExceeded,
+        "the manifest has {size_bytes} bytes, and the limit is {MAX_UPLOAD_BYTES}"
+    );
+    let _reservation =
+        services.runtime.memory.reserve(MemoryClass::Request, size_bytes as usize).await?;
+    put_object(caller, key, services.store.get(key, Priority::Demand).await?, false).await
+}
+
+async fn delete_stored_manifest(store: &Store, key: &str) {
+    if let Err(error) = store.delete_many(&[key.to_owned()], Priority::Demand).await {
+        tracing::warn!(key, %error, "cannot delete a staged manifest");
+    }
 }
 
 /// Deletes only tags. A client also removes the files of its failed commit: those requests
