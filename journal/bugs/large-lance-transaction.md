@@ -16,4 +16,7 @@ Lance 14 and older are still refused, because the check for their barrier reads 
 
 **Tests:** The case `large_lance_transaction_is_refused`.
 
-**Cost:** Such a commit adds up to 128 MiB to the catalog's log, and to the generated manifest of its version.
+**Cost:** Such a commit adds up to 100 MiB (at first 128 MiB) to the catalog's log, and to the generated manifest of its version.
+With five of 124 MiB, a model testing the fix measured a peak of 1.7 GB on the voters, and another table waited for 2.1 s.
+Six took a single voter to 1.7 and 1.9 GB in two runs. That fits the 32 GB of docs/sizing.md, of which three billion rows take 6 to 19 GB.
+That page assumes no such commits in its rates and latencies. The fix also caused [a reader to exceed its memory](large-transaction-reader-memory.md).

@@ -18,8 +18,8 @@ use pennon_core::{
     error,
 };
 use pennon_proto::catalog::{
-    BUCKET_TOKEN_TIMEOUT, BucketTokenReply, CatalogStatus, Clock, Command, CommandOptions,
-    CommandResult, CommitOperation, LandedCommit, LoadReport, MAX_ARCHIVE_WAIT,
+    BUCKET_TOKEN_TIMEOUT, BoundedDelta, BucketTokenReply, CatalogStatus, Clock, Command,
+    CommandOptions, CommandResult, CommitOperation, LandedCommit, LoadReport, MAX_ARCHIVE_WAIT,
     MIN_THROTTLED_COMMIT_BYTES, Query, QueryResult, RoundLane, SharedRounds, TableStatus,
     VersionInfo, VersionRange, build_system_clock, method, needs_admission,
 };
@@ -390,8 +390,18 @@ impl CatalogClient {
 
     /// The oldest version of a registered table has no delta, which is reported as `NotFound`.
     pub async fn get_delta(&self, table_id: TableId, version: Version) -> Result<Arc<Delta>> {
+        self.get_bounded_delta(table_id, version, usize::MAX).await?.into_delta()
+    }
+
+    /// As [`Self::get_delta`], but returns only the size of a delta that exceeds `max_bytes`.
+    pub async fn get_bounded_delta(
+        &self,
+        table_id: TableId,
+        version: Version,
+        max_bytes: usize,
+    ) -> Result<BoundedDelta> {
         let _permit = self.shared.acquire_version_read_permit(table_id.0).await?;
-        send_query!(self, Delta { table_id, version })
+        send_query!(self, Delta { table_id, version, max_bytes })
     }
 
     /// As [`pennon_core::TableHistory::check_conflicts`], on the catalog's whole conflict window.

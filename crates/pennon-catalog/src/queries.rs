@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, sync::Arc};
 use pennon_core::{
     ErrorKind, Result, TableId, TableInfo, TableState, TransactionId, Version, ensure, error,
 };
-use pennon_proto::catalog::{Query, QueryResult, VersionInfo, VersionRange};
+use pennon_proto::catalog::{BoundedDelta, Query, QueryResult, VersionInfo, VersionRange};
 
 use crate::{
     archive::ArchiveReader,
@@ -95,13 +95,17 @@ pub(crate) async fn answer_query(context: &Context, query: Query) -> Result<Quer
         Query::BaseState { table_id, version } => QueryResult::BaseState(
             TableView::new(context, table_id)?.load_base_state(version).await?,
         ),
-        Query::Delta { table_id, version } => {
+        Query::Delta { table_id, version, max_bytes } => {
             let view = TableView::new(context, table_id)?;
             view.check_retained(version).await?;
             let delta = view.reader.load_delta(&view.table, version).await?;
-            QueryResult::Delta(delta.ok_or_else(|| {
+            let delta = delta.ok_or_else(|| {
                 error!(NotFound, "version {version} was registered with no delta")
-            })?)
+            })?;
+            QueryResult::Delta(match delta.get_size_bytes() {
+                size_bytes if size_bytes > max_bytes => BoundedDelta::Oversized { size_bytes },
+                _ => BoundedDelta::Loaded(delta),
+            })
         }
     })
 }

@@ -166,6 +166,11 @@ fn encode_manifest_file(
     let transaction = transaction.as_deref().or(state.registered_transaction.as_deref());
     // A registered version may have no transaction.
     if let Some(transaction) = transaction.filter(|bytes| !bytes.is_empty()) {
+        /// The footer, two length prefixes and the field `transaction_section`.
+        const FRAMING_BYTES: usize = 64;
+        // A reallocation would copy the transaction.
+        let message_bytes = state.definition.lance_manifest.len() + message.encoded_len();
+        file.reserve_exact(transaction.len() + message_bytes + FRAMING_BYTES);
         message.transaction_section = Some(append_section(&mut file, &[transaction])?);
     }
     // Protobuf merges concatenated messages, and the later value of a scalar wins.

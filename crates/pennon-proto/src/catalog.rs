@@ -140,6 +140,7 @@ pub enum Query {
     Delta {
         table_id: TableId,
         version: Version,
+        max_bytes: usize,
     },
     Versions {
         table_id: TableId,
@@ -191,7 +192,7 @@ pub enum QueryResult {
     DroppedIndices(Vec<(TableId, String)>),
     RecentHistory(Box<TableHistory>),
     TableState(TableState),
-    Delta(Arc<Delta>),
+    Delta(BoundedDelta),
     Versions(Vec<VersionInfo>),
     TableStatus(TableStatus),
     Conflicts(()),
@@ -202,6 +203,25 @@ pub enum QueryResult {
     Backfills(()),
     BaseState(TableState),
     TransactionsAtKey(Vec<TransactionId>),
+}
+
+/// The answer to a read of a delta of at most `max_bytes`, by [`Delta::get_size_bytes`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum BoundedDelta {
+    Loaded(Arc<Delta>),
+    Oversized { size_bytes: usize },
+}
+
+impl BoundedDelta {
+    pub fn into_delta(self) -> pennon_core::Result<Arc<Delta>> {
+        match self {
+            Self::Loaded(delta) => Ok(delta),
+            Self::Oversized { size_bytes } => Err(pennon_core::error!(
+                LimitExceeded,
+                "a delta of {size_bytes} bytes exceeds max_bytes"
+            )),
+        }
+    }
 }
 
 /// The table of a rejection whose request found none. Every request with its id gets that rejection.

@@ -24,7 +24,7 @@ use crate::{
 };
 
 /// A delta holds the whole transaction, because Lance compares it to recognize its own commit.
-const MAX_TRANSACTION_BYTES: usize = 128 << 20;
+const MAX_TRANSACTION_BYTES: usize = 100 << 20;
 
 /// The version that a manifest is compared with.
 #[derive(Clone, Copy, Default)]

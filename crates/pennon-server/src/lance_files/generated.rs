@@ -24,6 +24,9 @@ use crate::{
     tables::{Table, TableRegistry},
 };
 
+/// A larger manifest keeps its reservation until the requests that generated it have been answered.
+pub const MAX_UNRESERVED_MANIFEST_BYTES: usize = 16 << 20;
+
 pub struct GeneratedFiles {
     pub cluster: Arc<ClusterView>,
     pub runtime: Arc<NodeRuntime>,
@@ -43,16 +46,23 @@ pub async fn get_manifest(
     let generate = |files: Arc<GeneratedFiles>| async move {
         let table = files.tables.open_table(table_id).await?;
         let state = files.tables.get_table_state(&table, version).await?;
-        let delta = files.tables.get_delta(table_id, version).await?;
+        let delta = files.tables.open_delta(table_id, version).await?;
         let namer = files.cluster.create_file_namer(table_id);
         let (memory, class) = (&files.runtime.memory, MemoryClass::Request);
         // A manifest that exceeds the pool is still served, one at a time.
-        let size_bytes = estimate_generation_memory_bytes(&state, delta.as_deref())
-            .min(memory.get_max_bytes(class));
-        let reservation = memory.reserve(class, size_bytes).await?;
+        let size_bytes = estimate_generation_memory_bytes(&state, delta.find_loaded_delta())
+            + delta.estimate_load_bytes();
+        let mut reservation =
+            memory.reserve(class, size_bytes.min(memory.get_max_bytes(class))).await?;
+        let delta = delta.load_delta().await?;
         let generate = async move {
-            let _reservation = reservation;
-            generate_gateway_manifest(&state, delta.as_deref(), &namer)
+            let file = generate_gateway_manifest(&state, delta.as_deref(), &namer)?;
+            drop((state, delta));
+            if file.len() <= MAX_UNRESERVED_MANIFEST_BYTES {
+                return Ok(file);
+            }
+            reservation.shrink_to(file.len());
+            Ok(reservation.attach(file))
         };
         files.runtime.background.run(generate).await
     };

@@ -88,11 +88,14 @@ async fn collect_files(
             .collect();
         let tables = &files.tables;
         let read_delta = |version| async move {
-            Result::Ok((version, tables.get_delta(table_id, version).await?))
+            Result::Ok((version, tables.open_delta(table_id, version).await?))
         };
         let mut deltas = stream::iter(versions).map(read_delta).buffered(DELTA_CONCURRENCY);
         while let Some((version, delta)) = deltas.try_next().await? {
-            match (&mut state, delta) {
+            let size_bytes = reservation.get_size_bytes() + delta.estimate_load_bytes();
+            let max_bytes = files.runtime.memory.get_max_bytes(MemoryClass::Request);
+            reservation.resize(size_bytes.min(max_bytes)).await?;
+            match (&mut state, delta.load_delta().await?) {
                 (Some(state), Some(delta)) if state.is_parent_of(&delta) => {
                     state.apply_delta(&delta)?;
                     collector.add_changed_fragments(state, &delta);

@@ -9,7 +9,10 @@ use std::{
 use parking_lot::Mutex;
 use pennon_core::{ErrorKind, KeyList, Result, RowId, TableId, TableState, Version, ensure};
 use pennon_index::RowIndex;
-use pennon_proto::service::{TableDescription, VersionSelector};
+use pennon_proto::{
+    catalog::BoundedDelta,
+    service::{TableDescription, VersionSelector},
+};
 use tokio::sync::OnceCell;
 
 use super::{SharedRowIndex, Table, TableRegistry};
@@ -17,6 +20,8 @@ use crate::cluster::confirm_drop;
 
 /// A session read needs a read barrier that was sent this recently.
 const MAX_SESSION_STALENESS: Duration = Duration::from_millis(50);
+/// A larger delta is loaded from the catalog only after its memory is reserved.
+const MAX_UNRESERVED_DELTA_BYTES: usize = 1 << 20;
 
 type StateQuery = OnceCell<Result<TableState>>;
 
@@ -33,6 +38,38 @@ impl StateQueries {
             queries.insert(version, Arc::downgrade(&query));
             query
         })
+    }
+}
+
+/// The result of [`TableRegistry::open_delta`].
+pub struct LazyDelta<'a> {
+    registry: &'a TableRegistry,
+    table_id: TableId,
+    version: Version,
+    delta: Option<BoundedDelta>,
+}
+
+impl LazyDelta<'_> {
+    pub fn find_loaded_delta(&self) -> Option<&pennon_core::Delta> {
+        if let Some(BoundedDelta::Loaded(delta)) = &self.delta { Some(delta) } else { None }
+    }
+
+    /// The memory to reserve before [`Self::load_delta`]: the catalog's reply and the decoded delta.
+    pub fn estimate_load_bytes(&self) -> usize {
+        if let Some(BoundedDelta::Oversized { size_bytes }) = self.delta {
+            2 * size_bytes
+        } else {
+            0
+        }
+    }
+
+    pub async fn load_delta(self) -> Result<Option<Arc<pennon_core::Delta>>> {
+        match self.delta {
+            Some(BoundedDelta::Oversized { .. }) => {
+                self.registry.get_delta(self.table_id, self.version).await
+            }
+            delta => delta.map(BoundedDelta::into_delta).transpose(),
+        }
     }
 }
 
@@ -120,11 +157,28 @@ impl TableRegistry {
         table_id: TableId,
         version: Version,
     ) -> Result<Option<Arc<pennon_core::Delta>>> {
+        let delta = self.get_bounded_delta(table_id, version, usize::MAX).await?;
+        delta.map(BoundedDelta::into_delta).transpose()
+    }
+
+    /// As [`Self::get_delta`], for a caller that reads many versions concurrently. It defers the load
+    /// of a large delta that this node does not hold.
+    pub async fn open_delta(&self, table_id: TableId, version: Version) -> Result<LazyDelta<'_>> {
+        let delta = self.get_bounded_delta(table_id, version, MAX_UNRESERVED_DELTA_BYTES).await?;
+        Ok(LazyDelta { registry: self, table_id, version, delta })
+    }
+
+    async fn get_bounded_delta(
+        &self,
+        table_id: TableId,
+        version: Version,
+        max_bytes: usize,
+    ) -> Result<Option<BoundedDelta>> {
         let table = self.open_table(table_id).await?;
         if let Some(delta) = table.read_history(|history| history.get_delta(version)) {
-            return Ok(Some(delta));
+            return Ok(Some(BoundedDelta::Loaded(delta)));
         }
-        match self.cluster.catalog.get_delta(table_id, version).await {
+        match self.cluster.catalog.get_bounded_delta(table_id, version, max_bytes).await {
             Err(error)
                 if matches!(error.kind, ErrorKind::VersionNotFound | ErrorKind::NotFound) =>
             {

@@ -20,6 +20,7 @@ use tokio::{
 
 use super::read::Object;
 use crate::{
+    lance_files::MAX_UNRESERVED_MANIFEST_BYTES,
     pages::BYTE_EXTENT_BYTES,
     runtime::{MemoryBudget, MemoryClass, Reservation},
 };
@@ -59,8 +60,18 @@ pub(super) async fn start_download(
     let size_bytes = (range.end - range.start) as usize;
     if size_bytes <= PIECE_BYTES || object.is_in_memory() {
         let reserved_bytes = size_bytes.min(memory.get_max_bytes(MemoryClass::Reply));
-        let reservation = memory.reserve(MemoryClass::Reply, reserved_bytes).await?;
-        return Ok(stream::iter([Ok(reservation.attach(object.read_range(range).await?))]).boxed());
+        // A large manifest may hold the memory that its reply would wait for. It is then sent in pieces.
+        let can_wait =
+            size_bytes <= PIECE_BYTES || object.size_bytes <= MAX_UNRESERVED_MANIFEST_BYTES as u64;
+        let reservation = match can_wait {
+            true => Some(memory.reserve(MemoryClass::Reply, reserved_bytes).await?),
+            false => memory.try_reserve(MemoryClass::Reply, reserved_bytes).ok(),
+        };
+        if let Some(reservation) = reservation {
+            return Ok(
+                stream::iter([Ok(reservation.attach(object.read_range(range).await?))]).boxed()
+            );
+        }
     }
     let mut download = Download {
         object,
