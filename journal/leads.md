@@ -38,3 +38,7 @@ A model checked each suspicion against the journal, the code or real processes.
 | The repeat window at an offset under half a lifetime | [Fixed](bugs/small-clock-offset-shortens-repeats.md) |
 | The barrier of a Lance 14 edit gives an index the wrong coverage | Not reproduced in 24 index builds across one |
 | The planner counts deleted rows in a table's size | By reading, it breaks no promise. The manual defines the size as that of the head's files, and placement is a hint. Compaction rewrites a fragment at 70% deleted rows, or 10% once idle, so a nearly full cluster may omit second copies that would fit |
+| Sliced Arrow data from other producers stores wrong values | Not reproduced with nested structs, lists and vectors from pyarrow readers, Polars, DuckDB, nanoarrow and arro3 (which itself fails to slice two of the five types). A stream whose top-level struct array is sliced, as nanoarrow can give, is refused by pyarrow with `InvalidInput` |
+| pyarrow 15 or NumPy 1 changes values | Not reproduced. With NumPy 1.26 and pandas 2.2, 176 tests of inputs and conversion pass on pyarrow 19. On 15.0.0, 202 of a similar set pass, and 28 fail: their errors point to types and casts that it lacks, or a missing package |
+| The repeat of a landed write gets `Unavailable` | [Fixed](bugs/unavailable-repeat-denies-landed-write.md) |
+| Writes stall if the leader's only reachable cache node lacks the store | Reproduced, and left. With the leader cut off from two cache nodes and the third from the store, the leader kept its role and an append got `OutcomeUnknown` after 60 s. A cached read worked, and the next write landed 0.1 s after the partition ended. No promise covers it: the bound of 2 s is for a leader that loses all cache nodes. Voters count contacts, not which cache nodes can write |
