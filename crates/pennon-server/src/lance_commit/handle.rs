@@ -34,6 +34,7 @@ use super::{
 const MAX_HANDLE_COUNT: usize = 16_384;
 const MAX_UNCOMMITTED_KEY_COUNT: usize = 4096;
 const MAX_COMPLETED_UPLOAD_COUNT: usize = 16;
+const MAX_TRANSACTION_KEY_COUNT: usize = 64;
 /// After this long in the queue a writer proceeds without a commit lock.
 const LOCK_WAIT_TIMEOUT: Duration = Duration::from_secs(120);
 /// Doubles with each failed attempt, as does the time limit, so that a slow writer lands too.
@@ -131,6 +132,8 @@ struct HandleState {
     /// Since the last commit.
     failed_attempt_count: u32,
     uncommitted_keys: HashSet<String>,
+    /// The hashes of the keys of the last transaction files that the handle has stored.
+    transaction_keys: VecDeque<blake3::Hash>,
     /// The hash of each recent completion of a multipart upload, and its ETag. That is `None` from the
     /// store's completion until the gateway has succeeded too.
     completed_uploads: VecDeque<(blake3::Hash, Option<String>)>,
@@ -218,6 +221,12 @@ impl Handle {
         let mut state = self.state.lock();
         state.needs_lock = true;
         state.has_uploaded_deletions |= key.rsplit('/').nth(1) == Some("_deletions");
+        if key.rsplit('/').nth(1) == Some("_transactions") {
+            let hash = blake3::hash(key.as_bytes());
+            state.transaction_keys.retain(|other_hash| *other_hash != hash);
+            state.transaction_keys.truncate(MAX_TRANSACTION_KEY_COUNT - 1);
+            state.transaction_keys.push_front(hash);
+        }
         if state.uncommitted_keys.len() < MAX_UNCOMMITTED_KEY_COUNT {
             state.uncommitted_keys.insert(key.to_owned());
         }
@@ -239,6 +248,10 @@ impl Handle {
     pub fn find_completed_upload(&self, completion_id: blake3::Hash) -> Option<Option<String>> {
         let uploads = &self.state.lock().completed_uploads;
         uploads.iter().find(|(id, _)| *id == completion_id).map(|(_, e_tag)| e_tag.clone())
+    }
+
+    pub fn has_uploaded_transaction(&self, key: &str) -> bool {
+        self.state.lock().transaction_keys.contains(&blake3::hash(key.as_bytes()))
     }
 
     pub fn has_uncommitted_upload(&self, key: &str) -> bool {

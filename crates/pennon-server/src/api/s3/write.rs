@@ -67,7 +67,7 @@ pub(super) async fn put_object(
         }
         ObjectPath::Transaction if data.len() <= MAX_INLINE_TRANSACTION_BYTES => {}
         ObjectPath::Transaction => {
-            delete_uncommitted_transaction(caller, key).await?;
+            delete_own_transaction(caller, key).await?;
             create_object(caller, key, &data).await?;
         }
         ObjectPath::ClientFile => {
@@ -89,8 +89,8 @@ async fn create_object(caller: &Caller, key: &str, data: &Bytes) -> Result<()> {
 }
 
 /// Each attempt of a Lance commit uploads its transaction at the same `key`, and a rebase changes it.
-async fn delete_uncommitted_transaction(caller: &Caller, key: &str) -> Result<()> {
-    if caller.get_writer()?.has_uncommitted_upload(key) {
+async fn delete_own_transaction(caller: &Caller, key: &str) -> Result<()> {
+    if caller.get_writer()?.has_uploaded_transaction(key) {
         caller.services.store.delete_many(&[key.to_owned()], Priority::Demand).await?;
     }
     Ok(())
@@ -205,7 +205,7 @@ async fn create_from_parts(
 ) -> Result<()> {
     let (store, path) = (&caller.services.store, caller.parse_path(key)?);
     if matches!(path, ObjectPath::Transaction) {
-        delete_uncommitted_transaction(caller, key).await?;
+        delete_own_transaction(caller, key).await?;
     }
     // The completion is conditional, but some stores ignore its condition.
     match store.head(key, Priority::Demand).await {
