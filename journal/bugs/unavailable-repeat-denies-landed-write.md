@@ -8,7 +8,10 @@ a second native client while the cache node was down. That error means that no a
 **Fix.** Neither can know of the others in an outage or an overload. So a REST request with a `transaction_id`, and a native write with an id that its
 client did not create, get `OutcomeUnknown` instead of `Unavailable` or `Overloaded`.
 
-**Test.** The case `unavailable_repeat_denies_landed_write`.
+A model testing that fix got a definite `Unauthenticated` and `LimitExceeded` through a second native client. That client now treats
+an id that it did not create exactly as a repeat of its own.
+
+**Test.** The cases `unavailable_repeat_denies_landed_write` and `second_client_repeat_gets_definite_error`.
 
 **Cost.** First attempts with such an id get 504 too, and the cause only in the message. A native client records each id that it creates. Unmeasured.
 

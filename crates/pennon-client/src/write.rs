@@ -159,11 +159,7 @@ impl Table {
             Err(error) => sent_writes.lock().record_failure(transaction_id, is_repeat, error),
         };
         // Another client may have committed under an id that this one has not created.
-        let error = if !is_own_id && error.kind.is_transient() {
-            qualify_retry_error(error)
-        } else {
-            error
-        };
+        let error = if is_own_id { error } else { qualify_retry_error(error) };
         match &error.conflict {
             Some(conflict) => self.record_version(conflict.winning_version),
             // A rejection such as `DuplicateKey` shows a version without naming it.
