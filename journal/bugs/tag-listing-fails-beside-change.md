@@ -6,7 +6,8 @@
 did not restart on the name's next table.
 
 **Fix.** It restarts as other reads by name do. If a version is gone, it reads that tag again, and omits or follows it.
+A model testing the fix found the same in the gateway's listing, which now shares that code.
 
-**Test.** The case `tag_listing_fails_beside_tag_delete`.
+**Test.** The cases `tag_listing_fails_beside_tag_delete` and `gateway_tag_listing_fails_beside_tag_delete`.
 
 **Cost.** A read barrier for each such tag.

@@ -215,14 +215,34 @@ pub struct TagFile {
     pub metadata: serde_json::Map<String, serde_json::Value>,
 }
 
-pub async fn get_tag_file(
+impl TagFile {
+    pub fn encode_json(&self) -> Bytes {
+        serde_json::to_vec(self).expect("a tag must encode as JSON").into()
+    }
+}
+
+/// The version of `tag` in `info` may expire once the tag is moved, or deleted, which gives `None`.
+pub async fn find_tag_file(
     files: &Arc<GeneratedFiles>,
     info: &TableInfo,
     tag: &str,
-) -> Result<Bytes> {
-    let version =
-        *info.tags.get(tag).ok_or_else(|| error!(NotFound, "tag {tag:?} does not exist"))?;
-    let manifest_size = get_manifest(files, info.id, version).await?.len();
-    let file = TagFile { branch: None, version, manifest_size, metadata: Default::default() };
-    Ok(serde_json::to_vec(&file).expect("a tag must encode as JSON").into())
+) -> Result<Option<TagFile>> {
+    const MAX_READ_COUNT: usize = 4;
+    let Some(mut version) = info.tags.get(tag).copied() else { return Ok(None) };
+    for _ in 0..MAX_READ_COUNT {
+        let error = match get_manifest(files, info.id, version).await {
+            Err(error) if error.kind == ErrorKind::VersionNotFound => error,
+            manifest => {
+                let (manifest_size, metadata) = (manifest?.len(), Default::default());
+                return Ok(Some(TagFile { branch: None, version, manifest_size, metadata }));
+            }
+        };
+        files.cluster.catalog.pass_read_barrier().await?;
+        match files.cluster.get_table_info(info.id).await?.tags.get(tag) {
+            None => return Ok(None),
+            Some(new_version) if *new_version == version => return Err(error),
+            Some(new_version) => version = *new_version,
+        }
+    }
+    Err(error!(Unavailable, "tag {tag:?} moved {MAX_READ_COUNT} times while it was read"))
 }

@@ -6,8 +6,8 @@ mod path;
 mod virtual_files;
 
 pub use generated::{
-    GeneratedFiles, MAX_UNRESERVED_MANIFEST_BYTES, TagFile, get_deletion_file, get_manifest,
-    get_manifest_key, get_tag_file,
+    GeneratedFiles, MAX_UNRESERVED_MANIFEST_BYTES, TagFile, find_tag_file, get_deletion_file,
+    get_manifest, get_manifest_key,
 };
 pub use path::{
     ObjectPath, REFS_DIRECTORY, TAG_SUFFIX, TAGS_DIRECTORY, VERSIONS_DIRECTORY,

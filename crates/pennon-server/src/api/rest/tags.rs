@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use axum::Json;
-use pennon_core::{ErrorKind, LeaseId, Permission, Result, TableId, TableInfo, Version, error};
+use pennon_core::{LeaseId, Permission, Result, TableId, TableInfo, Version, error};
 use pennon_lance::namespace_models::{
     CreateTableTagRequest, DeleteTableTagRequest, GetTableTagVersionRequest,
     GetTableTagVersionResponse, ListTableTagsResponse, TagContents, UpdateTableTagRequest,
@@ -17,10 +17,7 @@ use super::{
     error::{ApiError, ApiResult},
     json::{EmptyRequest, JsonCall},
 };
-use crate::lance_files::get_manifest;
-
-/// How often a listing reads a tag that moves while its version expires.
-const MAX_TAG_READ_COUNT: usize = 4;
+use crate::lance_files::find_tag_file;
 
 pub(super) fn find_tag(info: &TableInfo, tag: &str) -> Result<Version> {
     info.tags
@@ -81,31 +78,12 @@ async fn list_table_tags(call: &Call, info: Arc<TableInfo>) -> Result<ListTableT
     let (tags, page_token) = call.paginate_names(info.tags.keys().cloned())?;
     let mut response = ListTableTagsResponse { page_token, ..Default::default() };
     for tag in tags {
-        if let Some(contents) = describe_tag(call, &info, &tag).await? {
+        if let Some(file) = find_tag_file(&call.services.files, &info, &tag).await? {
+            let contents = TagContents::new(file.version.0 as i64, file.manifest_size as i64);
             response.tags.insert(tag, contents);
         }
     }
     Ok(response)
-}
-
-/// The version of `tag` in `info` may expire once the tag is moved, or deleted, which gives `None`.
-async fn describe_tag(call: &Call, info: &TableInfo, tag: &str) -> Result<Option<TagContents>> {
-    let (cluster, mut version) = (&call.services.cluster, find_tag(info, tag)?);
-    for _ in 0..MAX_TAG_READ_COUNT {
-        let error = match get_manifest(&call.services.files, info.id, version).await {
-            Err(error) if error.kind == ErrorKind::VersionNotFound => error,
-            manifest => {
-                return Ok(Some(TagContents::new(version.0 as i64, manifest?.len() as i64)));
-            }
-        };
-        cluster.catalog.pass_read_barrier().await?;
-        match cluster.get_table_info(info.id).await?.tags.get(tag) {
-            None => return Ok(None),
-            Some(new_version) if *new_version == version => return Err(error),
-            Some(new_version) => version = *new_version,
-        }
-    }
-    Err(error!(Unavailable, "tag {tag:?} moved {MAX_TAG_READ_COUNT} times during the listing"))
 }
 
 #[derive(Deserialize)]

@@ -12,7 +12,7 @@ use super::{caller::Caller, read::compute_e_tag};
 use crate::lance_commit::{Abridgement, GaplessListing};
 use crate::lance_files::{
     ListingSnapshot, REFS_DIRECTORY, TAG_SUFFIX, TAGS_DIRECTORY, VERSIONS_DIRECTORY,
-    VIRTUAL_FILE_DIRECTORIES, VirtualFiles, get_manifest, get_manifest_key, get_tag_file,
+    VIRTUAL_FILE_DIRECTORIES, VirtualFiles, find_tag_file, get_manifest, get_manifest_key,
     strip_location,
 };
 use crate::runtime::MemoryClass;
@@ -250,15 +250,15 @@ async fn list_stored_objects(
 async fn list_tags(caller: &Caller, max_version: Option<Version>) -> Result<Page> {
     let info = caller.read_current_info().await?;
     let mut objects = Vec::new();
-    for (tag, &version) in
-        info.tags.iter().filter(|(_, version)| max_version.is_none_or(|max| **version <= max))
-    {
-        objects.push(ListedObject {
+    let is_listed = |version| max_version.is_none_or(|max| version <= max);
+    for (tag, _) in info.tags.iter().filter(|(_, version)| is_listed(**version)) {
+        let file = find_tag_file(&caller.services.files, &info, tag).await?;
+        objects.extend(file.filter(|file| is_listed(file.version)).map(|file| ListedObject {
             key: format!("{}/{TAGS_DIRECTORY}{tag}{TAG_SUFFIX}", info.location),
-            size_bytes: get_tag_file(&caller.services.files, &info, tag).await?.len() as u64,
+            size_bytes: file.encode_json().len() as u64,
             modified_at_ms: 0,
-            tagged_version: Some(version),
-        });
+            tagged_version: Some(file.version),
+        }));
     }
     Ok(Page { objects, last_key: None })
 }

@@ -9,7 +9,7 @@ use pennon_store::Priority;
 use super::caller::Caller;
 use crate::{
     api::Services,
-    lance_files::{ObjectPath, get_deletion_file, get_manifest, get_tag_file},
+    lance_files::{ObjectPath, find_tag_file, get_deletion_file, get_manifest},
     pages::{LoadOptions, StoredFile},
 };
 
@@ -55,8 +55,10 @@ impl Object {
             }
             ObjectPath::Tag(tag) => {
                 let info = caller.read_current_info().await?;
-                tagged_version = info.tags.get(tag).copied();
-                from_bytes(get_tag_file(&services.files, &info, tag).await?)
+                let file = find_tag_file(&services.files, &info, tag).await?;
+                let file = file.ok_or_else(|| error!(NotFound, "tag {tag:?} does not exist"))?;
+                tagged_version = Some(file.version);
+                from_bytes(file.encode_json())
             }
             ObjectPath::StagedManifest(_) | ObjectPath::Reserved => {
                 return Err(error!(NotFound, "{key:?} does not exist"));
