@@ -20,6 +20,6 @@ nodes reach whenever one had a majority.
 
 **Left:**
 
-- A transfer through a relay takes about 2.6 s, as each of two leaders first waits 0.9 s for the cache nodes.
+- A transfer through a relay takes about 2.6 s, as each of two leaders first waits 0.9 s for the cache nodes (`indirect_transfer_exceeds_bound`).
 - No relay is used for the store, since the relay could hand the role back. Such a leader commits under a borrowed lease, without the archive.
 - Raft elects nobody while the only voter with a majority has a shorter log than a voter that it needs (`link-partitions --seed 550`).
