@@ -111,3 +111,7 @@ match. 5ee49d2 restored the limit of 819 but left the test, which would have pas
 | ea15256: the simulation's leak check; a51322e: `block_decodes_in_chunks_of_any_size` | a model | Stricter |
 | 111097f, 31cd647, eaa6d1a, 5ffe269, bdc876a, af7fec1 | a model | Additions only, and one new argument in the arbiter's tests |
 | 985c1a2: the cases `force_admit_leaves_stale_cache_node` and `lance_handle_outlives_forced_admission` | a model | Unchanged but weaker: their tables got new ids, so no node exited and no handle depended on the recovery epoch. Both now lose a commit of a table that keeps its id, and the first requires the exits |
+| e01c78a: `renumbering_confuses_old_lance_session` | a model | No longer an expected failure. Its assertion is weaker, as a refusal now passes: that refusal is the fix, and no manual promised Lance 10 there |
+| c54da7a to e01c78a: other changed cases, and two expiry tests with a cluster of their own | a model | As strict or stricter |
+| 15096a9: `restore_leaves_deregistered_table_fenced` | its author | A stale byte pattern had disabled the trigger, which the case now asserts |
+| e0a68fe to 1145dce | a model | As strict or stricter. By reading, `reused_generated_name_reads_old_file` no longer reaches the catalog's check of epochs, as the node refuses first |
