@@ -15,4 +15,5 @@ an id that it did not create exactly as a repeat of its own.
 
 **Cost.** First attempts with such an id get 504 too, and the cause only in the message. A native client records each id that it creates. Unmeasured.
 
-**Limit.** A client that created an id does not know that another client has sent it.
+**Open.** A client that created an id does not know that another client has sent it (`creator_of_id_denies_other_clients_write`).
+Not yet tried: treating every id that a caller passes as a repeat.
