@@ -16,8 +16,9 @@ A repack does not name what it read. In a bucket with a restore marker, the serv
 registered or restored table instead.
 
 **Still open:** That comparison stops after 128 reads of up to 4 MiB, oldest fragments first, to end within the client's timeout.
+The case `large_repack_plan_reverts_update_after_restore` shows the loss in the 129th fragment, and is expected to fail.
 
 **Tests:** The cases `compaction_plan_revives_row_after_restore` and `repack_plan_reverts_update_after_restore`,
 `test_rewrite_of_other_fragment_contents_is_refused` and `test_compaction_lands_after_columns_were_dropped`.
 
-**Cost:** Such a repack makes those reads, and reserves 32 MiB. Not measured.
+**Cost:** Such a repack makes those reads, and reserves up to 32 MiB. Not measured.

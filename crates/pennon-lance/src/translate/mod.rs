@@ -63,6 +63,10 @@ pub trait TableSource: FileSource {
     async fn retain_table_state(&self, version: Version) -> Result<TableState>;
     /// Called before an allocation that grows with the commit, and lasts as long as this source.
     async fn reserve_memory(&self, size_bytes: u64) -> Result<()>;
+    /// Returns `size_bytes` of [`Self::reserve_memory`] early, after their allocation has been freed.
+    async fn release_memory(&self, _size_bytes: u64) -> Result<()> {
+        Ok(())
+    }
     /// The store's time of the last restore of the catalog that may have lost versions of the table, or 0.
     async fn get_restore_time_ms(&self) -> Result<u64> {
         Ok(0)

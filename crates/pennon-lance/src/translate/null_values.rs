@@ -23,7 +23,8 @@ use crate::{
 
 pub(super) const READ_BYTES: usize = 4 << 20;
 /// A read is fetched, decoded and joined.
-pub(super) const READ_COPY_COUNT: usize = 4;
+const READ_COPY_COUNT: usize = 4;
+pub(super) const READ_MEMORY_BYTES: u64 = (READ_BYTES * READ_COPY_COUNT) as u64;
 pub(super) const FIRST_READ_ROW_COUNT: u32 = 512;
 /// Each later read asks for this multiple of the rows that the previous one returned.
 pub(super) const READ_GROWTH_FACTOR: u32 = 4;
@@ -47,15 +48,16 @@ pub(super) async fn check_null_values(
         .collect();
     let columns: Vec<_> =
         stream::iter(searches).buffered(FRAGMENT_CONCURRENCY).try_collect().await?;
-    if columns.iter().any(|names| !names.is_empty()) {
-        source.reserve_memory((READ_BYTES * READ_COPY_COUNT) as u64).await?;
+    if columns.iter().all(BTreeSet::is_empty) {
+        return Ok(());
     }
+    source.reserve_memory(READ_MEMORY_BYTES).await?;
     for ((fragment, _), names) in new_files.into_iter().zip(columns) {
         for name in names {
             check_column(schema, fragment, name, source).await?;
         }
     }
-    Ok(())
+    source.release_memory(READ_MEMORY_BYTES).await
 }
 
 /// Checks the columns with a field that is nullable in `base` and not in `state`. Lance's
@@ -82,7 +84,7 @@ pub(super) async fn check_tightened_columns(
     if names.is_empty() {
         return Ok(());
     }
-    source.reserve_memory((READ_BYTES * READ_COPY_COUNT) as u64).await?;
+    source.reserve_memory(READ_MEMORY_BYTES).await?;
     let mut checked_bytes = 0;
     for fragment in state.fragments.values().rev().take(MAX_CHECKED_FRAGMENT_COUNT) {
         let Some(file) = fragment.fragment.files.first() else { continue };
@@ -97,7 +99,7 @@ pub(super) async fn check_tightened_columns(
         }
         checked_bytes += fragment.fragment.get_size_bytes();
     }
-    Ok(())
+    source.release_memory(READ_MEMORY_BYTES).await
 }
 
 /// The top-level columns with a non-nullable field that is not declared so in `file`.

@@ -6,12 +6,12 @@ use std::{
     sync::Arc,
 };
 
-use pennon_core::{FragmentState, Result, TableState};
+use pennon_core::{ErrorKind, FragmentState, Result, TableState};
 
 use super::{
     TableSource,
     file_fields::iter_ancestors,
-    null_values::{FIRST_READ_ROW_COUNT, READ_BYTES, READ_COPY_COUNT, READ_GROWTH_FACTOR},
+    null_values::{FIRST_READ_ROW_COUNT, READ_BYTES, READ_GROWTH_FACTOR, READ_MEMORY_BYTES},
 };
 use crate::{
     TableSchema, definition::decode_definition, fragment::decode_file_message, read_fragment_prefix,
@@ -19,6 +19,9 @@ use crate::{
 
 /// More comparisons, of up to [`READ_BYTES`] each, could outlast the client's timeout.
 const MAX_COMPARISON_COUNT: usize = 128;
+const CONCURRENT_READ_BYTES: u64 = 2 * READ_MEMORY_BYTES;
+/// One read and the result of the other, which fit on a node with the minimum `memory_bytes`.
+const SEQUENTIAL_READ_BYTES: u64 = READ_MEMORY_BYTES + READ_BYTES as u64;
 
 /// The id of the first fragment whose new files in `state` have other values than it has in `base`.
 pub(super) async fn find_changed_values(
@@ -27,7 +30,25 @@ pub(super) async fn find_changed_values(
     schema: &TableSchema,
     source: &Arc<dyn TableSource>,
 ) -> Result<Option<u64>> {
-    source.reserve_memory((2 * READ_BYTES * READ_COPY_COUNT) as u64).await?;
+    let (is_concurrent, reserved_bytes) = match source.reserve_memory(CONCURRENT_READ_BYTES).await {
+        Err(error) if error.kind == ErrorKind::LimitExceeded => {
+            source.reserve_memory(SEQUENTIAL_READ_BYTES).await?;
+            (false, SEQUENTIAL_READ_BYTES)
+        }
+        result => result.map(|()| (true, CONCURRENT_READ_BYTES))?,
+    };
+    let changed_id = compare_fragments(base, state, schema, source, is_concurrent).await?;
+    source.release_memory(reserved_bytes).await?;
+    Ok(changed_id)
+}
+
+async fn compare_fragments(
+    base: &TableState,
+    state: &TableState,
+    schema: &TableSchema,
+    source: &Arc<dyn TableSource>,
+    is_concurrent: bool,
+) -> Result<Option<u64>> {
     let fields = decode_definition(&state.definition)?.fields;
     let fields_by_id: HashMap<_, _> = fields.iter().map(|field| (field.id, field)).collect();
     let find_column_name = |id| Some(iter_ancestors(&fields_by_id, id).last()?.name.clone());
@@ -57,7 +78,10 @@ pub(super) async fn find_changed_values(
                     source.clone(),
                 )
             });
-            let (old_rows, new_rows) = futures::try_join!(old_rows, new_rows)?;
+            let (old_rows, new_rows) = match is_concurrent {
+                true => futures::try_join!(old_rows, new_rows)?,
+                false => (old_rows.await?, new_rows.await?),
+            };
             let common_count = old_rows.num_rows().min(new_rows.num_rows());
             if old_rows.slice(0, common_count).columns()
                 != new_rows.slice(0, common_count).columns()

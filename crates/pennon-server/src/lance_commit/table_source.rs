@@ -190,6 +190,10 @@ impl TableSource for CommitSource {
         self.memory.grow(size_bytes).await
     }
 
+    async fn release_memory(&self, size_bytes: u64) -> Result<()> {
+        self.memory.shrink(size_bytes).await
+    }
+
     async fn get_restore_time_ms(&self) -> Result<u64> {
         if has_default_location(&self.info) {
             return Ok(0);

@@ -7,7 +7,7 @@ use tokio::sync::Mutex;
 
 use super::{MemoryBudget, MemoryClass, Reservation};
 
-/// Holds all its bytes until it is dropped.
+/// Holds its bytes until it shrinks or is dropped.
 pub struct GrowingReservation(Mutex<Reservation>);
 
 impl GrowingReservation {
@@ -18,6 +18,12 @@ impl GrowingReservation {
     pub async fn grow(&self, added_bytes: u64) -> Result<()> {
         let mut reservation = self.0.lock().await;
         let size_bytes = reservation.get_size_bytes().saturating_add(added_bytes as usize);
+        reservation.resize(size_bytes).await
+    }
+
+    pub async fn shrink(&self, removed_bytes: u64) -> Result<()> {
+        let mut reservation = self.0.lock().await;
+        let size_bytes = reservation.get_size_bytes().saturating_sub(removed_bytes as usize);
         reservation.resize(size_bytes).await
     }
 }
