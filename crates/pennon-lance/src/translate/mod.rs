@@ -67,6 +67,11 @@ pub trait TableSource: FileSource {
     async fn release_memory(&self, _size_bytes: u64) -> Result<()> {
         Ok(())
     }
+    /// Whether an earlier attempt of the commit called [`Self::record_verified_repack`].
+    fn is_repack_verified(&self, _repack_hash: u128) -> bool {
+        false
+    }
+    fn record_verified_repack(&self, _repack_hash: u128) {}
     /// The store's time of the last restore of the catalog that may have lost versions of the table, or 0.
     async fn get_restore_time_ms(&self) -> Result<u64> {
         Ok(0)

@@ -7,6 +7,7 @@ use std::{
 };
 
 use pennon_core::{ErrorKind, FragmentState, Result, TableState};
+use xxhash_rust::xxh3::Xxh3;
 
 use super::{
     TableSource,
@@ -14,7 +15,8 @@ use super::{
     null_values::{FIRST_READ_ROW_COUNT, READ_BYTES, READ_GROWTH_FACTOR, READ_MEMORY_BYTES},
 };
 use crate::{
-    TableSchema, definition::decode_definition, fragment::decode_file_message, read_fragment_prefix,
+    TableSchema, definition::decode_definition, error::Context, fragment::decode_file_message,
+    read_fragment_prefix,
 };
 
 /// More comparisons, of up to [`READ_BYTES`] each, could outlast the client's timeout.
@@ -30,6 +32,11 @@ pub(super) async fn find_changed_values(
     schema: &TableSchema,
     source: &Arc<dyn TableSource>,
 ) -> Result<Option<u64>> {
+    // A retry that repeated the comparison would lose its version to another writer again.
+    let repack_hash = compute_repack_hash(base, state)?;
+    if source.is_repack_verified(repack_hash) {
+        return Ok(None);
+    }
     let (is_concurrent, reserved_bytes) = match source.reserve_memory(CONCURRENT_READ_BYTES).await {
         Err(error) if error.kind == ErrorKind::LimitExceeded => {
             source.reserve_memory(SEQUENTIAL_READ_BYTES).await?;
@@ -39,7 +46,23 @@ pub(super) async fn find_changed_values(
     };
     let changed_id = compare_fragments(base, state, schema, source, is_concurrent).await?;
     source.release_memory(reserved_bytes).await?;
+    if changed_id.is_none() {
+        source.record_verified_repack(repack_hash);
+    }
     Ok(changed_id)
+}
+
+/// Hashes the inputs of the comparison: the schema, and the old and new files of each changed fragment.
+fn compute_repack_hash(base: &TableState, state: &TableState) -> Result<u128> {
+    let mut hasher = Xxh3::with_seed(state.definition.schema_hash);
+    for (id, FragmentState { fragment: new, .. }) in &state.fragments {
+        let Some(FragmentState { fragment: old, .. }) = base.fragments.get(id) else { continue };
+        if old.files != new.files {
+            let inputs = (new.physical_row_count, &old.files, &new.files);
+            hasher.update(&serde_json::to_vec(&inputs).or_internal("cannot encode data files")?);
+        }
+    }
+    Ok(hasher.digest128())
 }
 
 async fn compare_fragments(

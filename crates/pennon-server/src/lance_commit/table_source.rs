@@ -26,6 +26,7 @@ use crate::{
 pub(super) const UPLOAD_CONFIRMATION_LIFETIME_MS: u64 = 20_000;
 const MAX_RECENT_UPLOAD_COUNT: usize = 16_384;
 const MAX_RESTORE_TIME_COUNT: usize = 4096;
+const MAX_VERIFIED_REPACK_COUNT: usize = 1024;
 /// Longer than a commit can take from its check to the catalog's log.
 const RESTORE_LEASE_DURATION_S: u64 = 900;
 
@@ -56,6 +57,15 @@ pub(super) struct RestoreTimes(quick_cache::sync::Cache<TableId, u64>);
 impl Default for RestoreTimes {
     fn default() -> Self {
         Self(quick_cache::sync::Cache::new(MAX_RESTORE_TIME_COUNT))
+    }
+}
+
+/// The hashes of the repacks of columns whose values have passed the comparison.
+pub(super) struct VerifiedRepacks(quick_cache::sync::Cache<(TableId, u128), ()>);
+
+impl Default for VerifiedRepacks {
+    fn default() -> Self {
+        Self(quick_cache::sync::Cache::new(MAX_VERIFIED_REPACK_COUNT))
     }
 }
 
@@ -192,6 +202,14 @@ impl TableSource for CommitSource {
 
     async fn release_memory(&self, size_bytes: u64) -> Result<()> {
         self.memory.shrink(size_bytes).await
+    }
+
+    fn is_repack_verified(&self, repack_hash: u128) -> bool {
+        self.committer.verified_repacks.0.get(&(self.info.id, repack_hash)).is_some()
+    }
+
+    fn record_verified_repack(&self, repack_hash: u128) {
+        self.committer.verified_repacks.0.insert((self.info.id, repack_hash), ());
     }
 
     async fn get_restore_time_ms(&self) -> Result<u64> {
