@@ -115,3 +115,5 @@ match. 5ee49d2 restored the limit of 819 but left the test, which would have pas
 | c54da7a to e01c78a: other changed cases, and two expiry tests with a cluster of their own | a model | As strict or stricter |
 | 15096a9: `restore_leaves_deregistered_table_fenced` | its author | A stale byte pattern had disabled the trigger, which the case now asserts |
 | e0a68fe to 1145dce | a model | As strict or stricter. By reading, `reused_generated_name_reads_old_file` no longer reaches the catalog's check of epochs, as the node refuses first |
+| 5bb6b78: `write_passes_update_short_of_memory` | a model | Weaker: a heavier load, but the bulk results go unchecked. The earlier version is back as `write_passes_native_bulk_updates`. It passed 3 of 3 runs, and is marked as a race while the bug is open |
+| 21869d2, 09414c2, c084405, dab9385 | a model | As strict |
