@@ -42,3 +42,4 @@ A model checked each suspicion against the journal, the code or real processes.
 | pyarrow 15 or NumPy 1 changes values | Not reproduced. With NumPy 1.26 and pandas 2.2, 176 tests of inputs and conversion pass on pyarrow 19. On 15.0.0, 202 of a similar set pass, and 28 fail: their errors point to types and casts that it lacks, or a missing package |
 | The repeat of a landed write gets `Unavailable` | [Fixed](bugs/unavailable-repeat-denies-landed-write.md) |
 | Writes stall if the leader's only reachable cache node lacks the store | Reproduced, and left. With the leader cut off from two cache nodes and the third from the store, the leader kept its role and an append got `OutcomeUnknown` after 60 s. A cached read worked, and the next write landed 0.1 s after the partition ended. No promise covers it: the bound of 2 s is for a leader that loses all cache nodes. Voters count contacts, not which cache nodes can write |
+| A `CompositeOperation` skips the checks of a compaction plan after a restore | Found by reading, and not tried |
