@@ -14,6 +14,8 @@ of 150 MiB took 328 to 518 MiB, and a Lance commit with a key of 300 MiB took 66
 
 A request can contain the compressed values of other rows. So a first refusal is checked by a read without gaps, and a size of over 4 MiB counts only before a whole zstd frame.
 
+[Most of these refusals were later removed](refusal-by-estimate.md).
+
 **Tests.** `row_larger_than_node` and `key_larger_than_node` in `cases/outages`. A model testing the dictionaries wrote two more:
 `format_2_0_dictionary_is_not_reserved` (at least 1.2 GiB before, 265 MiB after) and `streamed_dictionary_exceeds_memory` (164 to 340 MiB before, 86 MiB after).
 

@@ -21,7 +21,7 @@ use crate::{
     FileSource, TableSchema, ValueLimit,
     error::Context,
     partial_dictionaries::PartialDictionaries,
-    source::{FragmentStore, MAX_BLOCK_BYTES, MIN_BLOCK_BYTES, has_refused_read},
+    source::{FragmentStore, MAX_BLOCK_BYTES, MIN_BLOCK_BYTES, has_exceeded_capacity},
     split_lists::{merge_file_batches, split_projection},
     stored_dictionary::StoredDictionary,
     stored_types::{convert_from_stored_types, restore_nullability},
@@ -32,7 +32,7 @@ use crate::{
 const MIN_BATCH_ROW_COUNT: u32 = 8;
 const MAX_BATCH_COUNT: u32 = 64;
 /// A read that exceeds the node's capacity is repeated with this share of its rows, as a divisor.
-const REFUSED_READ_DIVISOR: u32 = 16;
+const OVERSIZED_READ_DIVISOR: u32 = 16;
 /// To decode all of an uncompressed file of this size costs less than to open Lance's reader.
 const MAX_WHOLE_TAKE_BYTES: usize = 256 << 10;
 /// The columns that count as narrow take at most this share of their file together, as a divisor.
@@ -94,11 +94,11 @@ pub async fn read_fragment_prefix(
         match read.await {
             Err(error)
                 if error.kind == ErrorKind::LimitExceeded
-                    && has_refused_read(&*source)
+                    && has_exceeded_capacity(&*source)
                     && read_row_count > 1
                     && max_bytes != usize::MAX =>
             {
-                row_count = read_row_count.div_ceil(REFUSED_READ_DIVISOR);
+                row_count = read_row_count.div_ceil(OVERSIZED_READ_DIVISOR);
             }
             Err(_) if get_row_counts(row_count) != row_counts => {}
             result => return result,
@@ -139,6 +139,7 @@ async fn read_batches(
     let selection = RowSelection {
         row_count: row_count as usize,
         batch_row_count: batch_row_count as usize,
+        accepts_prefix: max_bytes != usize::MAX,
         end_offset,
         max_whole_bytes,
         is_sparse: false,
@@ -167,6 +168,7 @@ pub async fn take_fragment_rows(
     let selection = RowSelection {
         row_count,
         batch_row_count: row_count,
+        accepts_prefix: false,
         end_offset,
         max_whole_bytes,
         is_sparse: false,
@@ -194,6 +196,7 @@ pub async fn read_fragment_row(
     let selection = RowSelection {
         row_count: 1,
         batch_row_count: 1,
+        accepts_prefix: false,
         end_offset,
         max_whole_bytes: 0,
         is_sparse: true,
@@ -215,6 +218,8 @@ struct RowSelection {
     row_count: usize,
     /// The rows that are decoded at a time.
     batch_row_count: usize,
+    /// Whether the caller can use fewer than `row_count` rows.
+    accepts_prefix: bool,
     end_offset: u32,
     /// An uncompressed file of up to this size may be returned whole.
     max_whole_bytes: usize,
@@ -222,7 +227,7 @@ struct RowSelection {
     is_sparse: bool,
 }
 
-/// The first refusal may be for values that only lie near the rows, so it is checked with exact requests.
+/// The first estimate over the capacity may be for values that only lie near the rows, so it is checked with exact requests.
 async fn read_with<F: Future<Output = lance_core::Result<Vec<RecordBatch>>>>(
     schema: &TableSchema,
     fragment: &Fragment,
@@ -232,13 +237,16 @@ async fn read_with<F: Future<Output = lance_core::Result<Vec<RecordBatch>>>>(
     read_rows: impl Fn(FragmentReader) -> F,
 ) -> Result<RecordBatch> {
     loop {
-        let is_exact = has_refused_read(&*source);
+        if let Some(limit) = source.get_value_limit() {
+            limit.start_read(selection.row_count, selection.accepts_prefix);
+        }
+        let is_exact = has_exceeded_capacity(&*source);
         match read_selection(schema, fragment, selection, columns, source.clone(), &read_rows).await
         {
             Err(error)
                 if error.kind == ErrorKind::LimitExceeded
                     && !is_exact
-                    && has_refused_read(&*source) => {}
+                    && has_exceeded_capacity(&*source) => {}
             result => return result,
         }
     }
@@ -247,7 +255,7 @@ async fn read_with<F: Future<Output = lance_core::Result<Vec<RecordBatch>>>>(
 async fn read_selection<F: Future<Output = lance_core::Result<Vec<RecordBatch>>>>(
     schema: &TableSchema,
     fragment: &Fragment,
-    RowSelection { row_count, batch_row_count, end_offset, max_whole_bytes, is_sparse }: RowSelection,
+    RowSelection { row_count, batch_row_count, end_offset, max_whole_bytes, is_sparse, .. }: RowSelection,
     columns: Option<&[String]>,
     source: Arc<dyn FileSource>,
     read_rows: impl Fn(FragmentReader) -> F,
@@ -418,7 +426,7 @@ impl LanceRead<'_> {
             self.read_stored_batches(self.create_store(), Some(Arc::new(dictionaries)), read_rows)
         };
         let dictionaries = PartialDictionaries::new(dictionaries);
-        limit.check_dictionary(dictionaries.estimate_overhead_bytes(), &0.into(), false)?;
+        limit.check_buffers(dictionaries.estimate_overhead_bytes(), "the dictionaries")?;
         let markers = read_batches(dictionaries.clone()).await?;
         let files = (&*self.source, &self.fragment.files[..]);
         let mut batches =

@@ -90,8 +90,8 @@ pub trait FileSource: Send + Sync + 'static {
     }
 }
 
-pub(crate) fn has_refused_read(source: &dyn FileSource) -> bool {
-    source.get_value_limit().is_some_and(ValueLimit::has_refused_read)
+pub(crate) fn has_exceeded_capacity(source: &dyn FileSource) -> bool {
+    source.get_value_limit().is_some_and(ValueLimit::has_exceeded_capacity)
 }
 
 /// The files of one fragment, for the duration of one read.
@@ -236,6 +236,17 @@ impl FragmentStore {
         let mut other_bytes = range.end - range.start;
         for dictionary in &dictionaries {
             let size_bytes = dictionary.range.end.min(range.end) - dictionary.range.start;
+            // A large dictionary that cannot be streamed has its decoded length checked first.
+            let stored_bytes = dictionary.get_stored_bytes() as usize;
+            if let Some(limit) = limit.filter(|it| it.exceeds_capacity(stored_bytes))
+                && dictionary.get_offset_bytes().is_none()
+            {
+                limit.check_lower_bound(stored_bytes.max(dictionary.get_unpacked_bytes()))?;
+                let start = dictionary.range.start;
+                let prefix_range = start..start + size_bytes.min(size_of::<u64>() as u64);
+                let prefix = self.source.read_range(file, prefix_range).await?;
+                limit.check_lower_bound(dictionary.parse_decompressed_bytes(&prefix))?;
+            }
             check_dictionary(size_bytes as usize)?;
             other_bytes = other_bytes.saturating_sub(size_bytes);
         }
@@ -303,7 +314,7 @@ fn build_table(schema: &TableSchema, store: Arc<FragmentStore>) -> Arc<Table> {
     let session =
         Arc::new(TableSession::with_caches(NO_CACHE.clone(), metadata_cache, Arc::default()));
     let column_count = schema.manifest.schema.fields_pre_order().count();
-    let block_bytes = match has_refused_read(&*store.source) {
+    let block_bytes = match has_exceeded_capacity(&*store.source) {
         true => EXACT_BLOCK_BYTES,
         false => (MAX_TOTAL_GAP_BYTES / column_count.max(1))
             .clamp(MIN_BLOCK_BYTES, store.max_block_bytes),
@@ -381,7 +392,17 @@ impl ObjectStore for FragmentStore {
         let file_index = file_index.ok_or_else(|| build_store_error(format!("no file {path}")))?;
         let size = self.files[file_index].size_bytes;
         let block = match (&self.partial_dictionaries, &options.range) {
-            (Some(dictionaries), Some(GetRange::Bounded(range))) => dictionaries.get_block(range),
+            (Some(dictionaries), Some(GetRange::Bounded(range))) => {
+                if let Some(limit) = self.source.get_value_limit()
+                    && range.start >= size
+                    && let Err(error) = limit.check_lower_bound((range.end - range.start) as usize)
+                {
+                    return Err(build_store_error(
+                        self.source_error.get_or_init(|| error).to_string(),
+                    ));
+                }
+                dictionaries.get_block(range)
+            }
             _ => None,
         };
         let range = match options.range {

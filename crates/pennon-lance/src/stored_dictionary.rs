@@ -87,6 +87,16 @@ impl StoredDictionary {
         u32::try_from(self.parse_prefix(data)).unwrap_or(0) as usize
     }
 
+    /// The bytes that bit-packed entries take once they are unpacked, and 0 for other encodings.
+    pub fn get_unpacked_bytes(&self) -> usize {
+        let bit_count = match &self.encoding.compression {
+            Some(Compression::InlineBitpacking(it)) => it.uncompressed_bits_per_value,
+            Some(Compression::OutOfLineBitpacking(it)) => it.uncompressed_bits_per_value,
+            _ => 0,
+        };
+        self.entry_count.saturating_mul(bit_count / 8) as usize
+    }
+
     fn parse_prefix(&self, data: &[u8]) -> u64 {
         let prefix = data.get(..self.codec.get_prefix_bytes()).unwrap_or_default();
         prefix.iter().rev().fold(0, |size, byte| size << 8 | u64::from(*byte))

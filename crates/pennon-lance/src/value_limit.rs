@@ -4,11 +4,13 @@
 //! with zstd as the decoded length, in 8 bytes, and a frame. So the bytes that it reads give the sizes.
 //! Other data with that pattern raises the estimate. Lance decodes a dictionary whole, and by
 //! default compresses it with LZ4. That has no magic number, so the file's metadata locates its length.
+//!
+//! An estimate only raises a reservation or lowers a row count. A refusal needs a lower bound.
 
 use std::{
     ops::Range,
     sync::{
-        Arc, LazyLock,
+        Arc, LazyLock, OnceLock,
         atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
 };
@@ -16,7 +18,7 @@ use std::{
 use async_trait::async_trait;
 use bytes::Bytes;
 use memchr::memmem::Finder;
-use pennon_core::{DataFile, Result, TableId, error};
+use pennon_core::{DataFile, Error, Result, TableId, error};
 use zstd::zstd_safe::find_frame_compressed_size;
 
 use crate::FileSource;
@@ -30,12 +32,20 @@ const MAX_UNCOUNTED_STORED_BYTES: usize = 8 << 20;
 /// Stored bytes are held beside their decoded copy.
 const STORED_COPY_COUNT: usize = 2;
 
-/// The decompressed bytes of one batch. The atomic sizes are powers of two.
+/// The decompressed bytes of one batch. The atomic sizes are powers of two. It serves one read at a time.
 pub struct ValueLimit {
     max_bytes: AtomicUsize,
-    /// A read that needs more is refused, whatever `max_bytes` is.
+    /// A read with a larger estimate is repeated with fewer rows, if `is_divisible`.
     capacity_bytes: usize,
-    has_refused_read: AtomicBool,
+    has_exceeded_capacity: AtomicBool,
+    /// A read with a larger lower bound is refused, if `is_single_row`.
+    max_row_bytes: usize,
+    refusal: OnceLock<Error>,
+    is_divisible: AtomicBool,
+    is_split_allowed: AtomicBool,
+    is_single_row: AtomicBool,
+    /// Whether the requests of the read span no gaps.
+    is_exact: AtomicBool,
     /// Covers the largest value for which a read was stopped.
     value_bytes: AtomicUsize,
     /// Covers the dictionaries or stored bytes for which a read was stopped.
@@ -48,11 +58,21 @@ pub struct ValueLimit {
 
 impl ValueLimit {
     /// A read whose dictionaries exceed `max_whole_dictionary_bytes` decodes only the entries that it uses.
-    pub fn new(capacity_bytes: usize, max_whole_dictionary_bytes: usize) -> Self {
+    pub fn new(
+        capacity_bytes: usize,
+        max_row_bytes: usize,
+        max_whole_dictionary_bytes: usize,
+    ) -> Self {
         Self {
             max_bytes: INITIAL_MAX_BYTES.into(),
             capacity_bytes,
-            has_refused_read: false.into(),
+            has_exceeded_capacity: false.into(),
+            max_row_bytes,
+            refusal: OnceLock::new(),
+            is_divisible: false.into(),
+            is_split_allowed: false.into(),
+            is_single_row: false.into(),
+            is_exact: false.into(),
             value_bytes: 1.into(),
             buffer_bytes: 1.into(),
             max_whole_dictionary_bytes,
@@ -61,26 +81,59 @@ impl ValueLimit {
         }
     }
 
-    /// For a caller that cannot repeat a read: only one that exceeds the capacity is stopped.
-    pub fn raise_to_capacity(self) -> Self {
-        Self { max_bytes: self.capacity_bytes.next_power_of_two().into(), ..self }
+    /// The caller splits its range on `LimitExceeded`, so even its first row may not exceed the capacity.
+    pub fn allow_split(&self) {
+        self.is_split_allowed.store(true, Relaxed);
+    }
+
+    /// Starts a read of `row_count` rows. With `accepts_prefix`, its caller can use fewer.
+    pub(crate) fn start_read(&self, row_count: usize, accepts_prefix: bool) {
+        let is_divisible = (accepts_prefix && row_count > 1) || self.is_split_allowed.load(Relaxed);
+        self.is_divisible.store(is_divisible, Relaxed);
+        self.is_single_row.store(row_count == 1, Relaxed);
+        self.is_exact.store(self.has_exceeded_capacity(), Relaxed);
+    }
+
+    pub(crate) fn exceeds_capacity(&self, size_bytes: usize) -> bool {
+        size_bytes > self.capacity_bytes
     }
 
     fn check_capacity(&self, size_bytes: usize, subject: &str) -> Result<()> {
-        if size_bytes <= self.capacity_bytes {
+        if !self.exceeds_capacity(size_bytes) || !self.is_divisible.load(Relaxed) {
             return Ok(());
         }
-        self.has_refused_read.store(true, Relaxed);
+        self.has_exceeded_capacity.store(true, Relaxed);
         Err(error!(
             LimitExceeded,
-            "{subject} would take {size_bytes} bytes to decode, and this node's limit is {}; raise its memory_bytes, or read the rows with a Lance client",
-            self.capacity_bytes
+            "{subject} may take {size_bytes} bytes, over the capacity of {}", self.capacity_bytes
         ))
     }
 
-    /// Whether a read has exceeded the capacity.
-    pub(crate) fn has_refused_read(&self) -> bool {
-        self.has_refused_read.load(Relaxed)
+    pub(crate) fn has_exceeded_capacity(&self) -> bool {
+        self.has_exceeded_capacity.load(Relaxed)
+    }
+
+    /// The only refusal. The read must be certain to allocate `size_bytes`.
+    pub(crate) fn check_lower_bound(&self, size_bytes: usize) -> Result<()> {
+        if size_bytes <= self.max_row_bytes || !self.is_single_row.load(Relaxed) {
+            return Ok(());
+        }
+        let refusal = error!(
+            LimitExceeded,
+            "a row takes at least {size_bytes} bytes to decode, and this node's limit is {}; raise its memory_bytes, or read the rows with a Lance client",
+            self.max_row_bytes
+        );
+        if !self.is_exact.load(Relaxed) {
+            // The read is repeated with exact requests.
+            self.has_exceeded_capacity.store(true, Relaxed);
+            return Err(refusal);
+        }
+        Err(self.refusal.get_or_init(|| refusal).clone())
+    }
+
+    /// The error of a row that exceeds the node. A concurrent request may have failed before it.
+    pub fn get_refusal(&self) -> Option<&Error> {
+        self.refusal.get()
     }
 
     /// Checks a request for `size_bytes` of a file. `total_bytes` sums the requests of one read,
@@ -92,13 +145,15 @@ impl ValueLimit {
         total_bytes: &AtomicUsize,
     ) -> Result<()> {
         let sum_bytes = total_bytes.fetch_add(size_bytes, Relaxed) + size_bytes;
+        self.check_lower_bound(sum_bytes)?;
         if sum_bytes <= expected_bytes.min(MAX_UNCOUNTED_STORED_BYTES) {
             return Ok(());
         }
-        self.check_buffers(STORED_COPY_COUNT * sum_bytes, "the stored values of a row")
+        self.check_buffers(STORED_COPY_COUNT * sum_bytes, "the stored values")
     }
 
-    fn check_buffers(&self, size_bytes: usize, subject: &str) -> Result<()> {
+    /// Checks an estimate of `size_bytes` that a smaller batch does not lower.
+    pub(crate) fn check_buffers(&self, size_bytes: usize, subject: &str) -> Result<()> {
         self.check_capacity(size_bytes, subject)?;
         let max_bytes = self.max_bytes.load(Relaxed);
         if size_bytes <= max_bytes {
@@ -127,14 +182,14 @@ impl ValueLimit {
     ) -> Result<()> {
         let (mut sum_bytes, mut value_bytes) = (0, 0);
         for (size_bytes, frame) in iter_values(data) {
-            // Other data with the magic number must not cause a refusal.
+            // Other data with the magic number should not cause a large reservation.
             if size_bytes > INITIAL_MAX_BYTES && find_frame_compressed_size(frame).is_err() {
                 continue;
             }
             (sum_bytes, value_bytes) = (sum_bytes + size_bytes, size_bytes.max(value_bytes));
         }
         let sum_bytes = total_bytes.fetch_add(sum_bytes, Relaxed) + sum_bytes;
-        self.check_capacity(sum_bytes, "the values of a row")?;
+        self.check_capacity(sum_bytes, "the values")?;
         let max_bytes = self.max_bytes.load(Relaxed);
         if sum_bytes.min(value_bytes.saturating_mul(row_count)) <= max_bytes {
             return Ok(());
@@ -148,7 +203,7 @@ impl ValueLimit {
 
     /// Checks that `row_count` rows may take `size_bytes`.
     pub(crate) fn check_rows(&self, size_bytes: usize, row_count: usize) -> Result<()> {
-        self.check_capacity(size_bytes, "the dictionary entries of a row")?;
+        self.check_capacity(size_bytes, "the dictionary entries")?;
         let max_bytes = self.max_bytes.load(Relaxed);
         if size_bytes <= max_bytes {
             return Ok(());
@@ -192,7 +247,9 @@ impl ValueLimit {
                 "dictionaries of {sum_bytes} bytes must be read partially"
             ));
         }
-        self.check_buffers(sum_bytes, "the dictionaries of a row")
+        // Not the sum: a stored dictionary may be freed once it is decompressed.
+        self.check_lower_bound(size_bytes)?;
+        self.check_buffers(sum_bytes, "the dictionaries")
     }
 
     /// Whether a read was stopped.
@@ -228,7 +285,7 @@ pub struct LimitedSource {
 
 impl LimitedSource {
     pub fn new(source: Arc<dyn FileSource>) -> Arc<Self> {
-        Self::with_limit(source, ValueLimit::new(usize::MAX, usize::MAX))
+        Self::with_limit(source, ValueLimit::new(usize::MAX, usize::MAX, usize::MAX))
     }
 
     pub fn with_limit(source: Arc<dyn FileSource>, limit: ValueLimit) -> Arc<Self> {

@@ -57,7 +57,8 @@ with Cluster(*SMALL_CLUSTER, "--memory-bytes", f"{MEMORY_MIB}MiB") as cluster:
     for name, (column, _, oversized_ids) in TABLES.items():
         empty_caches(cluster)
         table = cluster.connect().open_table(name)
-        for row_id in (0, 1):
+        # `compressed_row_larger_than_node` takes row 0 of such tables.
+        for row_id in (1,) if name in ("compressed_value", "compressed_list") else (0, 1):
             with PeakRss(cluster.caches, 4000) as peak:
                 result, _ = attempt(
                     lambda: table.take([row_id])["value"][0].as_py() == column[row_id].as_py()

@@ -13,7 +13,7 @@ use pennon_core::{
     names::{check_new_location, check_new_name},
 };
 use pennon_lance::{
-    DECODED_MANIFEST_FACTOR, FileSource, HistoryTranslator, TableSchema, TableSource, ValueLimit,
+    DECODED_MANIFEST_FACTOR, FileSource, HistoryTranslator, TableSchema, TableSource,
     check_unique_keys, find_outdated_metadata, generate_next_fence, is_read_only_manifest,
 };
 use pennon_proto::catalog::{Command, Registration};
@@ -22,7 +22,6 @@ use pennon_store::{ObjectInfo, Priority, Store};
 use super::export::{Directory, Exporter};
 use crate::{
     cluster::ClusterView,
-    pages::create_value_limit,
     runtime::{GrowingReservation, MemoryClass, NodeRuntime},
 };
 
@@ -63,7 +62,6 @@ pub async fn register_table(
     properties: BTreeMap<String, String>,
 ) -> Result<Arc<TableInfo>> {
     let source = Arc::new(BucketTable {
-        value_limit: create_value_limit(&registrar.runtime.memory).raise_to_capacity(),
         registrar: registrar.clone(),
         location: location.to_owned(),
         // Metadata is cached under the id, and the table has none yet.
@@ -276,7 +274,6 @@ fn select_manifests(
 
 /// A table that is not in the catalog. Its objects bypass the cache, since they may yet change.
 struct BucketTable {
-    value_limit: ValueLimit,
     registrar: Arc<Registrar>,
     location: String,
     table_id: TableId,
@@ -288,10 +285,6 @@ struct BucketTable {
 impl FileSource for BucketTable {
     fn get_table_id(&self) -> TableId {
         self.table_id
-    }
-
-    fn get_value_limit(&self) -> Option<&ValueLimit> {
-        Some(&self.value_limit)
     }
 
     async fn read_range(&self, file: &DataFile, range: Range<u64>) -> Result<Bytes> {

@@ -9,14 +9,13 @@ use pennon_core::{
     DataFile, ErrorKind, LeaseId, Result, TableId, TableInfo, TableState, Version, error,
     layout::{FileNamer, RESTORE_MARKER_KEY, has_default_location},
 };
-use pennon_lance::{FileSource, TableSource, ValueLimit, find_new_file};
+use pennon_lance::{FileSource, TableSource, find_new_file};
 use pennon_proto::catalog::{Command, LeaseKind};
 use pennon_store::Priority;
 
 use super::LanceCommitter;
 use crate::{
     lance_files::{ObjectPath, get_deletion_file},
-    pages::create_value_limit,
     runtime::{GrowingReservation, MemoryClass},
     tables::Table,
 };
@@ -72,7 +71,6 @@ impl Default for VerifiedRepacks {
 /// A table's files as its gateway serves them. Contents may come from the cache, but only the store
 /// says that a file exists, and only the catalog that a version is retained.
 pub(super) struct CommitSource {
-    value_limit: ValueLimit,
     pub committer: Arc<LanceCommitter>,
     pub table: Arc<Table>,
     info: Arc<TableInfo>,
@@ -92,7 +90,6 @@ impl CommitSource {
         accepts_recent_uploads: bool,
     ) -> Result<Arc<Self>> {
         Ok(Arc::new(Self {
-            value_limit: create_value_limit(&committer.runtime.memory).raise_to_capacity(),
             committer: committer.clone(),
             table: table.clone(),
             info: committer.cluster.get_table_info(table.get_id()).await?,
@@ -124,10 +121,6 @@ impl CommitSource {
 impl FileSource for CommitSource {
     fn get_table_id(&self) -> TableId {
         self.info.id
-    }
-
-    fn get_value_limit(&self) -> Option<&ValueLimit> {
-        Some(&self.value_limit)
     }
 
     async fn read_range(&self, file: &DataFile, range: Range<u64>) -> Result<Bytes> {

@@ -282,7 +282,10 @@ impl ExtentLoad {
         };
         let (schema, row_count) = (&source.schemas.lance, extent.offsets.len());
         loop {
-            let read = |files| {
+            let read = |files: Arc<dyn FileSource>| {
+                if let Some(limit) = files.get_value_limit().filter(|_| row_count > 1) {
+                    limit.allow_split();
+                }
                 let offsets = extent.offsets.clone();
                 read_fragment_prefix(schema, &pages.fragment, offsets, None, max_bytes, files)
             };

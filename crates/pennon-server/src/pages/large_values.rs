@@ -15,11 +15,18 @@ use crate::runtime::{MemoryBudget, MemoryClass, Reservation};
 const VALUE_COPY_COUNT: usize = 2;
 /// The dictionaries that one read decodes whole take at most this share of the budget, as a divisor.
 const WHOLE_DICTIONARY_DIVISOR: u64 = 16;
+/// A lower bound of the resident memory of an idle node.
+const MIN_PROCESS_BYTES: u64 = 8 << 20;
 
-/// It refuses a read that all of `budget` cannot hold.
-pub fn create_value_limit(budget: &MemoryBudget) -> ValueLimit {
+/// It refuses a row only if all of `budget` certainly cannot hold it.
+fn create_value_limit(budget: &MemoryBudget) -> ValueLimit {
     let max_dictionary_bytes = budget.get_total_bytes() / WHOLE_DICTIONARY_DIVISOR;
-    ValueLimit::new(budget.get_usable_bytes() / VALUE_COPY_COUNT, max_dictionary_bytes as usize)
+    let max_row_bytes = budget.get_total_bytes().saturating_sub(MIN_PROCESS_BYTES);
+    ValueLimit::new(
+        budget.get_usable_bytes() / VALUE_COPY_COUNT,
+        max_row_bytes as usize,
+        max_dictionary_bytes as usize,
+    )
 }
 
 impl PageStore {
@@ -39,6 +46,9 @@ impl PageStore {
         let mut excess_memory = None;
         loop {
             let result = read(files.clone()).boxed().await;
+            if let Some(refusal) = files.limit.get_refusal() {
+                return Err(refusal.clone());
+            }
             let Some(value_bytes) = files.limit.raise_limit().filter(|_| result.is_err()) else {
                 // The caller may queue again, and has not counted these bytes.
                 if excess_memory.is_some() {

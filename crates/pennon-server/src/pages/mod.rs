@@ -38,7 +38,6 @@ pub use self::{
     extent_load::LoadRowExtentRequest,
     fill::RowFill,
     key_pages::{MIN_CACHED_RUN_ROW_COUNT, convert_to_extent},
-    large_values::create_value_limit,
     miss_signal::{signal_miss, watch_for_miss},
     row_buffer::RowBuffer,
     row_extent::{RowExtent, UNCOMMITTED_ROW, estimate_row_bytes},
