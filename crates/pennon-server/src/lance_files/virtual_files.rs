@@ -4,7 +4,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::future::try_join_all;
 use pennon_core::{
     Delta, ErrorKind, FileLocation, FragmentState, Result, TableId, TableState, Version, error,
     layout::FileNamer,
@@ -90,28 +90,31 @@ async fn collect_files(
         let read_delta = |version| async move {
             Result::Ok((version, tables.open_delta(table_id, version).await?))
         };
-        let mut deltas = stream::iter(versions).map(read_delta).buffered(DELTA_CONCURRENCY);
-        while let Some((version, delta)) = deltas.try_next().await? {
-            let size_bytes = reservation.get_size_bytes() + delta.estimate_load_bytes();
-            let max_bytes = files.runtime.memory.get_max_bytes(MemoryClass::Request);
-            reservation.resize(size_bytes.min(max_bytes)).await?;
-            match (&mut state, delta.load_delta().await?) {
-                (Some(state), Some(delta)) if state.is_parent_of(&delta) => {
-                    state.apply_delta(&delta)?;
-                    collector.add_changed_fragments(state, &delta);
-                }
-                _ => match tables.get_table_state(&table, version).await {
-                    // It has expired since it was listed.
-                    Err(error) if error.kind == ErrorKind::VersionNotFound => {}
-                    result => {
-                        let state = state.insert(result?);
-                        state.fragments.values().for_each(|fragment| {
-                            collector.add_fragment(fragment, state.timestamp_ms)
-                        });
+        // No read is in flight while the loop's body waits, as it would hold a permit that the body needs.
+        for chunk in versions.chunks(DELTA_CONCURRENCY) {
+            let reads: Vec<_> = chunk.iter().copied().map(read_delta).collect();
+            for (version, delta) in try_join_all(reads).await? {
+                let size_bytes = reservation.get_size_bytes() + delta.estimate_load_bytes();
+                let max_bytes = files.runtime.memory.get_max_bytes(MemoryClass::Request);
+                reservation.resize(size_bytes.min(max_bytes)).await?;
+                match (&mut state, delta.load_delta().await?) {
+                    (Some(state), Some(delta)) if state.is_parent_of(&delta) => {
+                        state.apply_delta(&delta)?;
+                        collector.add_changed_fragments(state, &delta);
                     }
-                },
+                    _ => match tables.get_table_state(&table, version).await {
+                        // It has expired since it was listed.
+                        Err(error) if error.kind == ErrorKind::VersionNotFound => {}
+                        result => {
+                            let state = state.insert(result?);
+                            state.fragments.values().for_each(|fragment| {
+                                collector.add_fragment(fragment, state.timestamp_ms)
+                            });
+                        }
+                    },
+                }
+                reservation.resize(collector.entries.len() * ENTRY_BYTES).await?;
             }
-            reservation.resize(collector.entries.len() * ENTRY_BYTES).await?;
         }
     }
     collector.encode_entries()
