@@ -13,6 +13,19 @@ Three checkers that share no code with the project record requests for 240 s und
 | 938673f | Promises | 321 to 323 | No violation in 100,986 writes and 301,310 reads |
 | | Edits | 321 to 323 | No violation in 77,865 writes and 130,987 reads |
 | | History | 321 to 323 | No violation in 84,820 writes and 149,813 reads. One restart of all nodes took 66 s, [probably for its readiness](bugs/new-tables-delay-readiness.md) |
+| 0392df5 | Promises | 341 to 343 | No violation in 62,736 writes and 178,117 reads |
+| | Edits | 341 to 343 | No violation in 45,426 writes and 85,626 reads |
+| | History | 341, 343 | No violation in 41,723 writes and 76,048 reads |
+| | History | 342 | **Failed**, as described below |
+
+In that run, the checker's listings lacked 94 versions, and it reported 2,595 violations, among them 46 lost commits. The printed
+examples are all in the 130 tables that one thread lists in turn, and their missing versions are from the first seconds. The checker
+takes an unlisted version for an empty one, and versions expire after 50 s. So they probably expired before they were listed: the run began
+beside a build and 20 test workers, with five faults in its first minute. Two 90 s runs of the seed on a less busy machine had no violation,
+and removing 6 s of versions from one's listings gave seven of the same eight kinds of report. The failed run's record was not kept,
+so this cause is inferred, and a slow or incomplete listing is not ruled out.
+
+Runs with seed 331 on fd0cc67 were interrupted, and their results are unknown.
 
 | Commit | Other checks | Result |
 |---|---|---|
@@ -22,6 +35,11 @@ Three checkers that share no code with the project record requests for 240 s und
 | 0483164 | Five timed programs of the cache's promises, the demo, and the README's example from an installed wheel | Pass |
 | 938673f | 10,000 seeds of `random`, and the demo | Pass |
 | 938673f | The 71 programs of earlier faults | 70 pass. `key_index_thrash` showed [a regression](bugs/lock-hashes-refuse-bulk-write.md) |
+| 21869d2 | 10,000 seeds of `random`, and 20 or more of each other scenario | Pass |
+| 0392df5 | The 71 programs of earlier faults | Pass |
+| 03fb8ad | A model's own record: 75,000 commits, 309,000 reads and 654 table restores under 294 faults | No lost data or wrong row. It found seven other bugs |
+| 03fb8ad | 3,532 operations with 47 restores, 12 forced admissions and two upgrades | No mismatch. Directed tests found three bugs |
+| 03fb8ad | 1,262 random tables of pylance and about 5,400 native ones, in file formats 2.0 to 2.2 | Four tables lost rows to one bug of packed structs |
 
 The set-up of the case `shard_miss_refuses_hits` failed once, when the planner had not given its node one of two shards. It now
 waits for that placement, or starts another cluster, before it measures anything. Its check is unchanged.

@@ -117,3 +117,7 @@ match. 5ee49d2 restored the limit of 819 but left the test, which would have pas
 | e0a68fe to 1145dce | a model | As strict or stricter. By reading, `reused_generated_name_reads_old_file` no longer reaches the catalog's check of epochs, as the node refuses first |
 | 5bb6b78: `write_passes_update_short_of_memory` | a model | Weaker: a heavier load, but the bulk results go unchecked. The earlier version is back as `write_passes_native_bulk_updates`. It passed 3 of 3 runs, and is marked as a race while the bug is open |
 | 21869d2, 09414c2, c084405, dab9385 | a model | As strict |
+| 5145168: `force_admit_refuses_versions_by_name` | a model | Weaker: it passes `--trust-disks`. Without that flag such requests are refused again, which is the cost of the safe default |
+| 5145168: other cases, and ddc8e6c | a model | As strict or stricter. `lance_handle_outlives_forced_admission` uses a rolled-back disk in place of an emptied one |
+| ffa1349: `dictionary_of_many_entries_exceeds_node` | a model | No longer an expected failure. It accepts a refusal at 128 MiB, which is weaker, and requires the value at 1 GiB |
+| 5613db5: `key_larger_than_node`, `row_larger_than_node` | Not reviewed | The first, and two takes of the second, became expected failures when a refusal that hit valid rows was undone |
