@@ -29,6 +29,11 @@ stalls the loop. An immediate error with a one-line remedy, `reader.read_all()`,
 Reading only the first batch on the loop stalls it as well, and deadlocks a reader that waits for it. A second attempt on
 the loop's thread would take a failed generator for an empty one, and would skip the item on which a `map` failed.
 
+A later attempt looked for the source before it runs. `gc.get_referents(reader)` is empty, since C++ holds the iterator. A profile hook on
+the reading thread does get the generator's frame first, but too late to change threads: a read on the caller's thread raises "generator
+already executing", and an exception from the hook ends the generator, after which the reader gave 0 of 3 rows. Moving the loop to
+another thread instead would break the thread-bound objects of every other task.
+
 ## Tests
 
 Those cases, `test_retry_never_takes_the_next_page_of_a_stream` and `test_asyncio_reader_may_wait_for_the_default_executor`.

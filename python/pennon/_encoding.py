@@ -3,18 +3,17 @@
 from __future__ import annotations
 
 import asyncio
-import contextvars
 import sys
 import threading
 import weakref
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from typing import TypeAlias
 
 import pyarrow as pa
 
 from . import _native
+from ._dispatcher import run_on_new_thread
 from ._errors import InvalidInputError, find_transaction_id
 
 ArrowRows: TypeAlias = "pa.Table | Callable[[], pa.RecordBatchReader]"
@@ -149,14 +148,9 @@ class RowSource:
 
     async def encode_rows_async(self) -> _native.EncodedRows:
         data = self._data
-        if isinstance(data, pa.Table):
-            is_small = data.get_total_buffer_size() <= _MAX_INLINE_BYTES
-            return self.encode_rows() if is_small else await asyncio.to_thread(self.encode_rows)
-        # A reader may wait for the loop's default executor, so it must not occupy that.
-        executor = ThreadPoolExecutor(1, "pennon-reader")
-        future = executor.submit(contextvars.copy_context().run, self.encode_rows)
-        executor.shutdown(wait=False)
-        return await asyncio.wrap_future(future)
+        if isinstance(data, pa.Table) and data.get_total_buffer_size() <= _MAX_INLINE_BYTES:
+            return self.encode_rows()
+        return await run_on_new_thread(self.encode_rows)
 
     def _encode_stream(self, reader: pa.RecordBatchReader) -> _native.EncodedRows:
         def read_batches() -> Iterator[pa.RecordBatch]:
