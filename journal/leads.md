@@ -44,6 +44,6 @@ A model checked each suspicion against the journal, the code or real processes.
 | Writes stall if the leader's only reachable cache node lacks the store | Reproduced, and left. With the leader cut off from two cache nodes and the third from the store, the leader kept its role and an append got `OutcomeUnknown` after 60 s. A cached read worked, and the next write landed 0.1 s after the partition ended. No promise covers it: the bound of 2 s is for a leader that loses all cache nodes. Voters count contacts, not which cache nodes can write |
 | A `CompositeOperation` skips the checks of a compaction plan after a restore | Found by reading, and not tried |
 | `inspect_edit` reserves memory while it holds a reserved manifest; the feed, exports and checks of repeats load large deltas unreserved; other buffered streams hold permits while suspended | Not tried |
-| `create_table` or `version/create` is repeated in an outage or with another client's id; `Internal` or 413 answers a REST repeat | Not tried |
+| `create_table` or `version/create` is repeated in an outage or with another client's id; `Internal` or 413 answers a REST repeat | Reproduced for `version/create`, batches, 413 and 403, and [fixed](bugs/early-error-denies-rest-repeat.md). `Internal` was not provoked, and gets the same lookup. The native `create_table` takes no id |
 | After a restore, row addresses exceed 2^53 in JSON, or an index without listed files escapes the check of file times | Not tried |
 | After a forced admission, an undrop by the old table id fails, and nothing lists the new one | Seen by a model, and not traced |

@@ -14,5 +14,6 @@ answered starts another, so that it notices the end of the outage. A probe for e
 **Cost:** One more request in `describe()` and `to_lance()`. A node that has sent the store nothing since the cut is still
 chosen until one of its requests fails.
 
-**Open:** A model testing the fix found that such a node is also preferred to the warm replicas when all nodes lack the store
-(`to_lance_leaves_warm_node_in_store_outage`). No fix has been tried. The first fix stays, since one node's partition had stopped commits too.
+**Regression:** A model testing the fix found that such a node was also preferred to the warm replicas when all nodes lacked the store
+(`to_lance_leaves_warm_node_in_store_outage`). The client now leaves the best node only for one whose new read the store answers
+(`ProbeStoreLink`). That costs up to eight reads for each call during the best node's outage, and 2 s if an idle node lacks the store too.

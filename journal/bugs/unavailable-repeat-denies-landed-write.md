@@ -5,15 +5,16 @@ a second native client while the cache node was down. That error means that no a
 
 **Cause.** A node or a client considered only the attempts that it had made itself.
 
-**Fix.** Neither can know of the others in an outage or an overload. So a REST request with a `transaction_id`, and a native write with an id that its
-client did not create, get `OutcomeUnknown` instead of `Unavailable` or `Overloaded`.
+**Fix.** Neither can know of the others in an outage or an overload. So a request whose caller gives the `transaction_id` gets
+`OutcomeUnknown` instead of `Unavailable` or `Overloaded`.
 
-A model testing that fix got a definite `Unauthenticated` and `LimitExceeded` through a second native client. That client now treats
-an id that it did not create exactly as a repeat of its own.
+Models testing earlier versions of that fix got a definite `Unauthenticated` and `LimitExceeded` through a second native client, and
+`Unavailable` through the client that had created an id which another had sent. The record of created ids is gone.
+A dropped table or a missing permission would then stay unknown for ever, so the client has the catalog record such an error,
+and reports it if the id has no other outcome.
 
-**Test.** The cases `unavailable_repeat_denies_landed_write` and `second_client_repeat_gets_definite_error`.
+**Test.** The cases `unavailable_repeat_denies_landed_write`, `second_client_repeat_gets_definite_error`,
+`creator_of_id_denies_other_clients_write` and `refusal_with_own_id_stays_unknown`.
 
-**Cost.** First attempts with such an id get 504 too, and the cause only in the message. A native client records each id that it creates. Unmeasured.
-
-**Open.** A client that created an id does not know that another client has sent it (`creator_of_id_denies_other_clients_write`).
-Not yet tried: treating every id that a caller passes as a repeat.
+**Cost.** First attempts with an id get `OutcomeUnknown` too, and the cause only in the message. A refusal takes one more request,
+`RejectTransaction`. With a node that lacks it, the outcome stays unknown.

@@ -2,7 +2,7 @@
 
 use parking_lot::Mutex;
 use pennon_client::{FetchedRows, WriteOperation, run_as_task, run_computation};
-use pennon_core::{CommitResult, Result, TransactionId, Version, error};
+use pennon_core::{CommitResult, ErrorKind, Result, TransactionId, Version, error};
 use pennon_proto::{catalog::VersionRange, service::VersionSelector};
 use pyo3::prelude::*;
 use serde_json::json;
@@ -38,17 +38,13 @@ impl Table {
     fn prepare_write<F: Future<Output = Result<CommitResult>> + Send>(
         &self,
         transaction_id: Option<&str>,
-        write: impl FnOnce(pennon_client::Table, TransactionId) -> F + Send + 'static,
+        write: impl FnOnce(pennon_client::Table, Option<TransactionId>) -> F + Send + 'static,
     ) -> PyResult<Call> {
         let transaction_id = transaction_id.map(parse_transaction_id).transpose()?;
         let task_key = Python::attach(|python| {
             python.import("pennon._dispatcher")?.call_method0("get_task_key")?.extract()
         })?;
         self.0.prepare_call(|table| async move {
-            let transaction_id = match transaction_id {
-                Some(transaction_id) => transaction_id,
-                None => table.get_client().start_transaction().await,
-            };
             let result = run_as_task(task_key, write(table, transaction_id)).await?;
             Ok((result.version.0, result.row_ids.iter().map(|row_id| row_id.0).collect::<Vec<_>>()))
         })
@@ -111,7 +107,7 @@ impl Table {
             if let Some(id) = transaction_id {
                 match table.find_commit_schema(id).await {
                     Ok(Some(schema)) => return Ok(Some(ArrowSchema(schema))),
-                    Err(cause) if cause.kind.is_transient() => {
+                    Err(cause) if cause.kind.is_transient() || cause.kind == ErrorKind::Unauthenticated => {
                         return Err(error!(
                             OutcomeUnknown,
                             "cannot tell whether an earlier call has committed: {cause}; repeat the call with transaction_id=\"{id}\""

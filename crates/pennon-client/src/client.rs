@@ -89,10 +89,7 @@ impl Client {
 
     /// Stamped with the cluster's time, so the local clock may be wrong.
     pub fn create_transaction_id(&self) -> TransactionId {
-        let id = TransactionId::new(self.router.estimate_cluster_time_ms(), generate_id())
-            .mark_as_issued();
-        self.router.sent_writes.lock().record_creation(id);
-        id
+        TransactionId::new(self.router.estimate_cluster_time_ms(), generate_id()).mark_as_issued()
     }
 
     /// As [`Self::create_transaction_id`], and right even if the local clock was just set forward.

@@ -2,7 +2,11 @@
 
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::{
+    StreamExt,
+    future::{join_all, ready},
+    stream::FuturesOrdered,
+};
 use pennon_core::{NodeId, Result, error};
 use pennon_proto::{
     admin::{AdminRequest, JobFailure},
@@ -14,6 +18,8 @@ use serde::de::DeserializeOwned;
 use crate::{Client, node::Traffic, request::Request};
 
 const STORE_QUERY_TIMEOUT: Duration = Duration::from_secs(1);
+/// Longer than the node waits for its probe.
+const STORE_PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_FALLBACK_NODE_COUNT: usize = 8;
 
 impl Client {
@@ -27,19 +33,31 @@ impl Client {
         nodes.truncate(1 + MAX_FALLBACK_NODE_COUNT);
         let (best_node, fallback_nodes) =
             nodes.split_first().ok_or_else(|| error!(Unavailable, "no cache node is known"))?;
-        if fallback_nodes.is_empty() || self.query_store_link(best_node.id).await {
+        let check =
+            self.query_store_link(best_node.id, AdminRequest::CheckStoreLink, STORE_QUERY_TIMEOUT);
+        if fallback_nodes.is_empty() || check.await {
             return Ok(best_node.url.clone());
         }
-        let links = join_all(fallback_nodes.iter().map(|it| self.query_store_link(it.id))).await;
-        let index = links.iter().position(|reaches_store| *reaches_store);
-        Ok(index.map_or(best_node, |index| &fallback_nodes[index]).url.clone())
+        // An idle node may not have noticed the same outage, and lacks the table's cached files.
+        let probes = fallback_nodes.iter().map(|node| async {
+            let probe =
+                self.query_store_link(node.id, AdminRequest::ProbeStoreLink, STORE_PROBE_TIMEOUT);
+            probe.await.then(|| node.url.clone())
+        });
+        let mut urls = FuturesOrdered::from_iter(probes).filter_map(ready);
+        Ok(urls.next().await.unwrap_or_else(|| best_node.url.clone()))
     }
 
     /// Whether the node answers that it reaches the store.
-    async fn query_store_link(&self, node_id: NodeId) -> bool {
+    async fn query_store_link(
+        &self,
+        node_id: NodeId,
+        request: AdminRequest,
+        timeout: Duration,
+    ) -> bool {
         let node_ids = [node_id];
-        let query = self.query_nodes::<bool>(&node_ids, AdminRequest::CheckStoreLink);
-        let result = tokio::time::timeout(STORE_QUERY_TIMEOUT, query).await;
+        let query = self.query_nodes::<bool>(&node_ids, request);
+        let result = tokio::time::timeout(timeout, query).await;
         matches!(result, Ok(Ok(answers)) if answers == [Some(true)])
     }
 

@@ -4,7 +4,7 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 
 use arrow::{array::RecordBatch, datatypes::Schema};
 use bytes::Bytes;
-use pennon_core::{CommitResult, ErrorKind, Result, TransactionId, Version, ensure, error};
+use pennon_core::{CommitResult, Error, ErrorKind, Result, TransactionId, Version, ensure, error};
 use pennon_proto::service::{
     CommitTransactionRequest, RowSelector, UploadTarget, WriteOperation, WriteRequest, method,
 };
@@ -24,7 +24,7 @@ fn hash_parameters(parameters: impl Hash) -> u64 {
 impl Table {
     /// A column that the rows omit is null. Fails with `DuplicateKey` if one of the keys is live.
     pub async fn append(&self, schema: &Schema, batches: &[RecordBatch]) -> Result<CommitResult> {
-        self.write_once(None, WriteOperation::Append(encode_rows(schema, batches).await?)).await
+        self.write(None, None, WriteOperation::Append(encode_rows(schema, batches).await?)).await
     }
 
     /// A column that the rows omit keeps its stored value, and is null in a new row. With a
@@ -36,7 +36,7 @@ impl Table {
         base_version: Option<Version>,
     ) -> Result<CommitResult> {
         let operation = WriteOperation::Upsert(encode_rows(schema, batches).await?);
-        self.write_once(base_version, operation).await
+        self.write(None, base_version, operation).await
     }
 
     /// As [`Self::upsert`], but skips the rows whose keys are absent. The result has the row ids
@@ -48,7 +48,7 @@ impl Table {
         base_version: Option<Version>,
     ) -> Result<CommitResult> {
         let operation = WriteOperation::Update(encode_rows(schema, batches).await?);
-        self.write_once(base_version, operation).await
+        self.write(None, base_version, operation).await
     }
 
     /// With a `base_version`, fails with `Conflict` if a later commit wrote one of the rows.
@@ -57,46 +57,42 @@ impl Table {
         rows: RowSelector,
         base_version: Option<Version>,
     ) -> Result<CommitResult> {
-        self.write_once(base_version, WriteOperation::Delete(rows)).await
-    }
-
-    async fn write_once(
-        &self,
-        base_version: Option<Version>,
-        operation: WriteOperation,
-    ) -> Result<CommitResult> {
-        self.write(self.client.start_transaction().await, base_version, operation).await
+        self.write(None, base_version, WriteOperation::Delete(rows)).await
     }
 
     /// Commits at most once. After `OutcomeUnknown`, call it again with the same arguments.
+    ///
+    /// Another call or client may have sent `transaction_id`, so an error that does not exclude its
+    /// commit, such as `Unavailable`, becomes `OutcomeUnknown`. With `None`, the call creates an id.
     pub async fn write(
         &self,
-        transaction_id: TransactionId,
+        transaction_id: impl Into<Option<TransactionId>>,
         base_version: Option<Version>,
         operation: WriteOperation,
     ) -> Result<CommitResult> {
-        self.write_operation(transaction_id, base_version, operation, Spool::default()).await
+        self.write_operation(transaction_id.into(), base_version, operation, Spool::default()).await
     }
 
     /// As [`Self::write`]. `build_operation` is a variant such as [`WriteOperation::Append`].
     pub async fn write_encoded_rows(
         &self,
-        transaction_id: TransactionId,
+        transaction_id: impl Into<Option<TransactionId>>,
         base_version: Option<Version>,
         build_operation: fn(Bytes) -> WriteOperation,
         rows: EncodedRows,
     ) -> Result<CommitResult> {
         let operation = build_operation(rows.suffix);
-        self.write_operation(transaction_id, base_version, operation, rows.prefix).await
+        self.write_operation(transaction_id.into(), base_version, operation, rows.prefix).await
     }
 
     async fn write_operation(
         &self,
-        transaction_id: TransactionId,
+        transaction_id: Option<TransactionId>,
         base_version: Option<Version>,
         mut operation: WriteOperation,
         prefix: Spool,
     ) -> Result<CommitResult> {
+        let (transaction_id, may_be_repeat) = self.select_transaction_id(transaction_id).await;
         let writer = self.entry.writer_ids.start_write(self.client.writer_id);
         let (table_id, writer_id) = (self.get_id(), writer.writer_id);
         let parameters = (table_id, base_version, std::mem::discriminant(&operation));
@@ -109,7 +105,7 @@ impl Table {
         let message = WriteRequest { table_id, transaction_id, writer_id, base_version, operation };
         let request =
             Request::new_row_write(&self.client.router, UploadTarget::Write(message), prefix)?;
-        self.send_write(transaction_id, request, hash_request)
+        self.send_write(transaction_id, may_be_repeat, request, hash_request)
             .await
             .inspect(|_| writer.record_commit())
     }
@@ -118,9 +114,11 @@ impl Table {
     /// `transaction_json` is the `transaction` of the REST route `commit_transaction`.
     pub async fn commit_transaction(
         &self,
-        transaction_id: TransactionId,
+        transaction_id: impl Into<Option<TransactionId>>,
         transaction_json: Bytes,
     ) -> Result<CommitResult> {
+        let (transaction_id, may_be_repeat) =
+            self.select_transaction_id(transaction_id.into()).await;
         let message =
             CommitTransactionRequest { table_id: self.get_id(), transaction_id, transaction_json };
         let request =
@@ -128,18 +126,36 @@ impl Table {
         let request = Request { transaction_id: Some(transaction_id), ..request };
         let hash_request =
             move || Ok(hash_parameters((message.table_id, message.transaction_json)));
-        self.send_write(transaction_id, request, hash_request).await
+        self.send_write(transaction_id, may_be_repeat, request, hash_request).await
+    }
+
+    /// Also returns whether another call may have sent the id.
+    async fn select_transaction_id(&self, id: Option<TransactionId>) -> (TransactionId, bool) {
+        match id {
+            Some(id) => (id, true),
+            None => (self.client.start_transaction().await, false),
+        }
+    }
+
+    /// An `error` that can precede the lookup of `id` stays definite only if the catalog records it.
+    async fn qualify_repeat_error(&self, id: TransactionId, error: Error) -> Error {
+        let qualified_error = qualify_retry_error(error.clone());
+        let is_recordable = qualified_error.kind != error.kind && !error.kind.is_transient();
+        match is_recordable && self.reject_transaction(id, error.kind).await == Ok(true) {
+            true => error,
+            false => qualified_error,
+        }
     }
 
     /// An error is a definite failure only if no call with `transaction_id` can have committed.
     async fn send_write(
         &self,
         transaction_id: TransactionId,
+        may_be_repeat: bool,
         request: Request<'_>,
         hash_request: impl FnOnce() -> Result<u64> + Clone + Send + 'static,
     ) -> Result<CommitResult> {
         let sent_writes = &self.client.router.sent_writes;
-        // The catalog cannot compare a repeat with a request that never reached it.
         let expected_hash = sent_writes.lock().get_request_hash(transaction_id);
         if let Some(expected_hash) = expected_hash {
             ensure!(
@@ -148,7 +164,6 @@ impl Table {
                 "transaction id {transaction_id} was already used for another operation, target or set of rows, and that write may have committed; repeat it with its original arguments"
             );
         }
-        let is_own_id = sent_writes.lock().is_own_id(transaction_id);
         let is_repeat = sent_writes.lock().record_call(transaction_id);
         self.client.router.refresh_if_old();
         let error = match self.send_to_first_shard::<CommitResult>(request).await {
@@ -156,10 +171,15 @@ impl Table {
                 self.record_version(commit.version);
                 return Ok(commit);
             }
-            Err(error) => sent_writes.lock().record_failure(transaction_id, is_repeat, error),
+            Err(error) => error,
         };
-        // Another client may have committed under an id that this one has not created.
-        let error = if is_own_id { error } else { qualify_retry_error(error) };
+        if error.kind != ErrorKind::OutcomeUnknown {
+            sent_writes.lock().record_failure(transaction_id);
+        }
+        let error = match may_be_repeat {
+            true => Box::pin(self.qualify_repeat_error(transaction_id, error)).await,
+            false => error,
+        };
         match &error.conflict {
             Some(conflict) => self.record_version(conflict.winning_version),
             // A rejection such as `DuplicateKey` shows a version without naming it.

@@ -1,7 +1,7 @@
 //! The messages of [`crate::service::method::ADMINISTER`].
 
 use pennon_core::{
-    NamespacePath, NodeId, TableId, TableInfo, TableName, TablePlacement, TransactionId,
+    ErrorKind, NamespacePath, NodeId, TableId, TableInfo, TableName, TablePlacement, TransactionId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -45,6 +45,11 @@ pub enum AdminRequest {
     ForceTrustedAdmission(NodeId),
     /// `bool`: false if the answering node's requests to the store fail.
     CheckStoreLink,
+    /// `bool`: as `CheckStoreLink`, and also false unless the store answers a new read.
+    ProbeStoreLink,
+    /// Records a rejection of `kind` unless the transaction has an outcome. `bool`: true if its
+    /// outcome is then known to be such a rejection.
+    RejectTransaction { table_id: TableId, transaction_id: TransactionId, kind: ErrorKind },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A client creates a transaction id, and a second client lands a write with it. The first repeats the
 write while the cache node is down, and gets Unavailable, which means that no attempt can land.
 --control kills no node.

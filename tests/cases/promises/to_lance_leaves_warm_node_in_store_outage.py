@@ -1,4 +1,3 @@
-# expected-failure: race
 """Every node loses the store, and only the table's two replicas notice. A new `to_lance()` dataset then
 uses the third node, which lacks the cached files, so its scan waits. With --control no node notices.
 """

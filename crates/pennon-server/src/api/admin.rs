@@ -2,7 +2,7 @@
 
 use std::{sync::atomic::Ordering, time::Duration};
 
-use pennon_core::{ClusterMetadata, Permission, Result, TableInfo, error};
+use pennon_core::{ClusterMetadata, Error, Permission, Result, TableInfo, error};
 use pennon_proto::admin::{AdminRequest, DroppedIndex, JobFailure, TableSummary};
 use pennon_proto::catalog::CommandOptions;
 use pennon_store::{IDENTITY_KEY, Priority};
@@ -11,7 +11,7 @@ use pennon_transport::{Body, encode_message};
 use super::{
     Services,
     auth::{self, Principal},
-    repeats::authorize_repeat,
+    repeats::{authorize_repeat, confirm_refusal},
 };
 use crate::pages::Schemas;
 
@@ -101,6 +101,16 @@ pub(crate) async fn answer_request(
             encode_message(&services.authorizer.list_api_keys(principal).await?)
         }
         AdminRequest::CheckStoreLink => encode_message(&check_store_link(services)),
+        AdminRequest::ProbeStoreLink => {
+            let probe = services.store.get_if_present(IDENTITY_KEY, Priority::Maintenance);
+            let probe = tokio::time::timeout(STORE_PROBE_TIMEOUT, probe);
+            encode_message(&(check_store_link(services) && matches!(probe.await, Ok(Ok(_)))))
+        }
+        AdminRequest::RejectTransaction { table_id, transaction_id, kind } => {
+            let error =
+                Error::new(kind, format!("transaction {transaction_id} was refused with {kind:?}"));
+            encode_message(&confirm_refusal(services, transaction_id, Some(table_id), &error).await)
+        }
         AdminRequest::GetCatalogStatus => {
             check_cluster_admin()?;
             encode_message(&catalog.get_status().await?)

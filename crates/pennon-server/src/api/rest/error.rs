@@ -48,25 +48,6 @@ pub(super) fn add_retry_hint(error: Error, transaction_id: TransactionId) -> Err
     }
 }
 
-/// For a request with its client's transaction id. A node that is unavailable or overloaded cannot
-/// tell whether an earlier request with that id has landed, or is still running on another node.
-pub(super) fn qualify_repeat_response(response: Response) -> Response {
-    match response.extensions().get() {
-        Some(Error {
-            kind: kind @ (ErrorKind::Unavailable | ErrorKind::Overloaded),
-            message,
-            ..
-        }) => {
-            let error = error!(
-                OutcomeUnknown,
-                "this attempt failed with {kind:?}: {message}; an earlier one may have committed, so repeat the request with the same transaction_id after a delay"
-            );
-            ApiError::from(error).into_response()
-        }
-        _ => response,
-    }
-}
-
 impl From<Error> for ApiError {
     fn from(error: Error) -> Self {
         let error = error.attribute_to_service();

@@ -10,7 +10,9 @@ use serde::{
 };
 use serde_json::{Map, Value};
 
-use super::{Service, call::Call, error::ApiError, parameters::TABLE_ID};
+use super::{
+    Service, call::Call, error::ApiError, parameters::TABLE_ID, repeats::qualify_body_error,
+};
 
 const MAX_JSON_BYTES: usize = 8 << 20;
 /// Bounds on the memory of a parsed value in a list that has doubled, and of an object's first node.
@@ -42,8 +44,13 @@ impl<T: DeserializeOwned> FromRequest<Service> for JsonCall<T> {
     async fn from_request(request: Request, service: &Service) -> Result<Self, ApiError> {
         let (mut parts, body) = request.into_parts();
         let mut call = Call::parse_head(&mut parts, service).await?;
-        let mut body = call.read_body(body, MAX_JSON_BYTES).await?;
-        body.reserve_parsed_bytes(estimate_parsed_bytes(&body.bytes)).await?;
+        let mut body = match call.read_body(body, MAX_JSON_BYTES).await {
+            Ok(body) => body,
+            Err(error) => return Err(qualify_body_error(&call, &[], error).await.into()),
+        };
+        if let Err(error) = body.reserve_parsed_bytes(estimate_parsed_bytes(&body.bytes)).await {
+            return Err(qualify_body_error(&call, &body.bytes, error).await.into());
+        }
         let mut fields = parse_fields(&body.bytes)?;
         let id = serde_json::from_value(fields.remove("id").unwrap_or_default());
         call.check_identifier(

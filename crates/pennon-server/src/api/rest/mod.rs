@@ -8,6 +8,7 @@ mod error;
 mod json;
 mod namespaces;
 mod parameters;
+mod repeats;
 mod replacement;
 mod rows;
 mod tables;
@@ -21,7 +22,7 @@ use axum::{
     Extension, Router,
     body::{Body, HttpBody},
     extract::{OriginalUri, Request, State},
-    http::{Method, StatusCode, Uri, header::CONTENT_TYPE},
+    http::{Method, StatusCode, header::CONTENT_TYPE},
     middleware,
     response::{IntoResponse, Response},
     routing::{MethodRouter, any, delete, get, post},
@@ -33,7 +34,7 @@ use tokio_util::sync::CancellationToken;
 
 use self::{
     call::Authenticated,
-    error::{ApiError, qualify_repeat_response},
+    error::ApiError,
     parameters::{KnownParameters, TableRoute},
 };
 use super::{Services, listener, s3};
@@ -82,7 +83,7 @@ pub async fn serve(
 
     let gateway = s3::GatewayService::new(services.clone());
     let memory = services.runtime.memory.clone();
-    let router = build_router()
+    let router = build_router(services.clone())
         .layer(middleware::map_response_with_state(memory.clone(), reserve_reply_memory))
         .with_state(Service { services, gateway });
     listener::accept_connections(listener, tls.map(Into::into), router, memory, shutdown).await;
@@ -113,7 +114,8 @@ fn accept_parameters(
     route.route_layer(Extension(KnownParameters(groups.concat().into())))
 }
 
-fn build_router() -> Router<Service> {
+fn build_router(services: Arc<Services>) -> Router<Service> {
+    let manifest_layer = middleware::map_response(repeats::qualify_unidentified_response);
     let namespace_routes = Router::new()
         .route("/create", accept_parameters(post(namespaces::create_namespace), &[IDEMPOTENCY]))
         .route("/describe", post(namespaces::describe_namespace))
@@ -152,7 +154,10 @@ fn build_router() -> Router<Service> {
             accept_parameters(post(rows::commit_transaction), &[IDEMPOTENCY]),
         )
         .route("/take", post(rows::take_rows))
-        .route("/version/create", post(versions::create_version))
+        .route(
+            "/version/create",
+            post(versions::create_version).route_layer(manifest_layer.clone()),
+        )
         .route("/version/describe", post(versions::describe_version))
         .route(
             "/version/list",
@@ -188,11 +193,20 @@ fn build_router() -> Router<Service> {
             "/v1/table",
             accept_parameters(get(namespaces::list_all_tables), &[PAGING, &["include_declared"]]),
         )
-        .route("/v1/table/batch-commit", post(versions::commit_tables))
-        .route("/v1/table/version/batch-create", post(versions::create_versions))
+        .route(
+            "/v1/table/batch-commit",
+            post(versions::commit_tables).route_layer(manifest_layer.clone()),
+        )
+        .route(
+            "/v1/table/version/batch-create",
+            post(versions::create_versions).route_layer(manifest_layer),
+        )
         .nest("/v1/namespace/{id}", namespace_routes)
         .nest("/v1/table/{id}", table_routes.route_layer(Extension(TableRoute)))
-        .route_layer(middleware::map_response(qualify_possible_repeat))
+        .route_layer(middleware::map_response_with_state(
+            services,
+            repeats::qualify_possible_repeat,
+        ))
         .route("/v1/transaction/{*rest}", any(refuse_unsupported_route))
         .route("/v1/materialized_view/{*rest}", any(refuse_unsupported_route))
         .route(&format!("/{}", s3::BUCKET), any(call_gateway))
@@ -201,14 +215,6 @@ fn build_router() -> Router<Service> {
         .method_not_allowed_fallback(refuse_unknown_route)
         .fallback(refuse_unknown_route)
         .layer(middleware::from_fn(log_request))
-}
-
-async fn qualify_possible_repeat(uri: Uri, response: Response) -> Response {
-    let mut parameters = url::form_urlencoded::parse(uri.query().unwrap_or_default().as_bytes());
-    match parameters.any(|(name, _)| IDEMPOTENCY.contains(&&*name)) {
-        true => qualify_repeat_response(response),
-        false => response,
-    }
 }
 
 /// The query string is left out, since it can hold a signature.

@@ -26,9 +26,10 @@ use serde_json::{Value, json};
 use super::{
     arrow_reply::encode_batches,
     call::{Call, TableReply, build_table_reply, parse_mode},
-    error::{ApiResult, add_retry_hint, qualify_repeat_response},
+    error::{ApiResult, add_retry_hint},
     json::JsonCall,
     parameters::TABLE_ID_HEADER,
+    repeats::{qualify_repeat_response, qualify_unidentified_response},
     tables::{get_properties, vend_new_table_credentials},
     versions::{get_schemas, read_table_state},
     write_target::{WriteAttempt, resolve_and_parse_write, resolve_write_target},
@@ -345,11 +346,18 @@ pub(super) struct CommitTransactionRequest {
 }
 
 pub(super) async fn commit_transaction(
-    JsonCall(call, request): JsonCall<CommitTransactionRequest>,
+    call: ApiResult<JsonCall<CommitTransactionRequest>>,
 ) -> Response {
-    let has_transaction_id = request.transaction_id.is_some();
+    let JsonCall(call, request) = match call {
+        Ok(call) => call,
+        Err(error) => return qualify_unidentified_response(error.into_response()).await,
+    };
+    let (services, transaction_id) = (call.services.clone(), request.transaction_id);
     let response = commit_row_transaction(call, request).await.into_response();
-    if has_transaction_id { qualify_repeat_response(response) } else { response }
+    match transaction_id {
+        Some(id) => qualify_repeat_response(&services, id, response).await,
+        None => response,
+    }
 }
 
 async fn commit_row_transaction(

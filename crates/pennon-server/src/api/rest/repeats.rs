@@ -1,0 +1,91 @@
+//! The errors of a request that may repeat an earlier one, which may have landed.
+
+use std::sync::Arc;
+
+use axum::{
+    extract::State,
+    http::Uri,
+    response::{IntoResponse, Response},
+};
+use pennon_core::{Error, ErrorKind, TransactionId, error};
+use serde::Deserialize;
+
+use super::{IDEMPOTENCY, call::Call, error::ApiError};
+use crate::api::{Services, repeats::confirm_refusal};
+
+fn build_unknown_outcome_error(Error { kind, message, .. }: &Error) -> Error {
+    error!(
+        OutcomeUnknown,
+        "this attempt failed with {kind:?}: {message}; an earlier one may have committed, so repeat the request unchanged after a delay"
+    )
+}
+
+/// Applies [`qualify_repeat_response`] to a request with a `transaction_id` in its query.
+pub(super) async fn qualify_possible_repeat(
+    State(services): State<Arc<Services>>,
+    uri: Uri,
+    response: Response,
+) -> Response {
+    let mut parameters = url::form_urlencoded::parse(uri.query().unwrap_or_default().as_bytes());
+    let parameter = parameters.find(|(name, _)| IDEMPOTENCY.contains(&&**name));
+    match parameter.and_then(|(_, value)| value.parse().ok()) {
+        Some(id) => qualify_repeat_response(&services, TransactionId(id), response).await,
+        None => response,
+    }
+}
+
+/// Replaces an error that is not known to be the outcome of the client's `id`.
+pub(super) async fn qualify_repeat_response(
+    services: &Services,
+    id: TransactionId,
+    response: Response,
+) -> Response {
+    let Some(error) = response.extensions().get::<Error>().cloned() else { return response };
+    let catalog = &services.cluster.catalog;
+    let is_definite = match error.kind {
+        // An earlier request may still be running on another node.
+        ErrorKind::Unavailable | ErrorKind::Overloaded => false,
+        ErrorKind::Internal => {
+            let outcome = Box::pin(catalog.find_transaction(id)).await;
+            matches!(outcome, Ok(Some(outcome)) if outcome.rejection_kind.is_some())
+        }
+        // An earlier request may have had another API key, or a node with more memory.
+        ErrorKind::PermissionDenied | ErrorKind::LimitExceeded => {
+            matches!(Box::pin(catalog.find_commit(id)).await, Ok(None))
+        }
+        _ => true,
+    };
+    if is_definite {
+        response
+    } else {
+        ApiError::from(build_unknown_outcome_error(&error)).into_response()
+    }
+}
+
+/// For a possible repeat whose id is not known: it is in an unread body, or derives from the key of a
+/// staged manifest.
+pub(super) async fn qualify_unidentified_response(response: Response) -> Response {
+    use ErrorKind::{Internal, Overloaded, Unavailable};
+    match response.extensions().get::<Error>() {
+        Some(error) if matches!(error.kind, Unavailable | Overloaded | Internal) => {
+            ApiError::from(build_unknown_outcome_error(error)).into_response()
+        }
+        _ => response,
+    }
+}
+
+/// The error for a JSON `body` that this node cannot hold, although another node may have.
+pub(super) async fn qualify_body_error(call: &Call, body: &[u8], error: Error) -> Error {
+    #[derive(Deserialize)]
+    struct IdentifiedBody {
+        transaction_id: TransactionId,
+    }
+    let body_id = || serde_json::from_slice(body).ok().map(|it: IdentifiedBody| it.transaction_id);
+    let Some(id) = call.parse_transaction_id().ok().flatten().or_else(body_id) else {
+        return error;
+    };
+    if Box::pin(confirm_refusal(&call.services, id, call.expected_table_id, &error)).await {
+        return error;
+    }
+    build_unknown_outcome_error(&error)
+}

@@ -1,0 +1,18 @@
+# An error before the lookup of an outcome denied a landed REST write
+
+**Found by:** a model that read each route for errors that precede the lookup.
+
+**Symptom:** The repeat of a landed write got 413 from a node that was too small for its JSON body, and 403 with another API key.
+A repeated `version/create` or batch got 503 while the catalog was down. A request that got that 413 first landed later on a larger node.
+
+**Cause:** The errors described only the current attempt, and the catalog did not record them.
+
+**Fix:** `api/rest/repeats.rs` records the refusal of a body, and looks up the id before it answers 403, 413 or 500. The routes of staged
+manifests answer 504 instead of 429, 500 and 503.
+
+**Test:** The case `early_error_denies_rest_repeat`. It provokes no 500.
+
+**Cost:** One or two catalog requests for each such error. A first `version/create` in an outage gets 504 too.
+
+**Not covered:** A 403 is not recorded, and the lookup finds only commits. So a command such as `drop` that is repeated with
+another key, which lacks the permission, still gets 403.
