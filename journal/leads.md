@@ -42,8 +42,13 @@ A model checked each suspicion against the journal, the code or real processes.
 | pyarrow 15 or NumPy 1 changes values | Not reproduced. With NumPy 1.26 and pandas 2.2, 176 tests of inputs and conversion pass on pyarrow 19. On 15.0.0, 202 of a similar set pass, and 28 fail: their errors point to types and casts that it lacks, or a missing package |
 | The repeat of a landed write gets `Unavailable` | [Fixed](bugs/unavailable-repeat-denies-landed-write.md) |
 | Writes stall if the leader's only reachable cache node lacks the store | Reproduced, and left. With the leader cut off from two cache nodes and the third from the store, the leader kept its role and an append got `OutcomeUnknown` after 60 s. A cached read worked, and the next write landed 0.1 s after the partition ended. No promise covers it: the bound of 2 s is for a leader that loses all cache nodes. Voters count contacts, not which cache nodes can write |
-| A `CompositeOperation` skips the checks of a compaction plan after a restore | Found by reading, and not tried |
-| `inspect_edit` reserves memory while it holds a reserved manifest; the feed, exports and checks of repeats load large deltas unreserved; other buffered streams hold permits while suspended | Not tried |
+| A `CompositeOperation` skips the checks of a compaction plan after a restore | By its source, Lance 15 never builds one from a plan, and pylance cannot build one, so it was not run. The checks of repacked values and of new index segments now apply to it. Its `RemoveFragment` names only an id, so a compaction that a Rust caller builds has nothing to compare |
+| An index without listed files escapes the check of file times | [Fixed](bugs/unlisted-index-files-outlive-restore.md) |
+| `inspect_edit` reserves memory while it holds a reserved manifest | No deadlock, as the wait has a timeout, but a needless refusal: [fixed](bugs/old-lance-edit-after-large-transaction.md) |
+| A cancelled or failed multipart completion | [Fixed](bugs/interrupted-multipart-completion.md) |
+| The refusal of a transaction over 100 MiB has no test | It works: the case `oversized_lance_transaction` |
+| pylance's `update` of a table with a packed full-zip struct in format 2.2 | Lance's own bug. Of 14 tables with packed structs, the update failed on 11, with an error of its decoder or encoder. It fails on plain tables of the same 11 schemas. The other three had the right rows |
+| The feed, exports and checks of repeats load large deltas unreserved; other buffered streams hold permits while suspended | Not tried |
 | `create_table` or `version/create` is repeated in an outage or with another client's id; `Internal` or 413 answers a REST repeat | Reproduced for `version/create`, batches, 413 and 403, and [fixed](bugs/early-error-denies-rest-repeat.md). `Internal` was not provoked, and gets the same lookup. The native `create_table` takes no id |
-| After a restore, row addresses exceed 2^53 in JSON, or an index without listed files escapes the check of file times | Not tried |
+| After a restore, row addresses exceed 2^53 in JSON | Not tried |
 | After a forced admission, an undrop by the old table id fails, and nothing lists the new one | Seen by a model, and not traced |

@@ -13,12 +13,16 @@ is with the parent version, since only a Project may change such a fragment afte
 puts its fragments in the manifest, where a lost file is refused as older than the marker.
 
 A repack does not name what it read. In a bucket with a restore marker, the server compares the old and new values of a
-registered or restored table instead.
+registered or restored table instead. It does so for any file that is declared to change no value, also in a `CompositeOperation`.
 
-**Still open:** That comparison stops after 128 reads of up to 4 MiB, oldest fragments first, to end within the client's timeout.
-The case `large_repack_plan_reverts_update_after_restore` shows the loss in the 129th fragment, and is expected to fail.
+That comparison first stopped after 128 reads and accepted the rest, which lost an update in the 129th fragment. It now covers every row
+of each fragment that may precede the restore. The fragment ids that a restore skips show which those are, with no new record: all
+ids after a table's last gap of 2^20 are later ones. After 100 s the commit is refused. The node remembers each verified range of
+16 MiB, so a repeat with the same results continues.
 
-**Tests:** The cases `compaction_plan_revives_row_after_restore` and `repack_plan_reverts_update_after_restore`,
-`test_rewrite_of_other_fragment_contents_is_refused` and `test_compaction_lands_after_columns_were_dropped`.
+**Tests:** The cases `compaction_plan_revives_row_after_restore`, `repack_plan_reverts_update_after_restore` and
+`large_repack_plan_reverts_update_after_restore`, `test_rewrite_of_other_fragment_contents_is_refused` and
+`test_compaction_lands_after_columns_were_dropped`.
 
-**Cost:** Such a repack makes those reads, and reserves up to 32 MiB. Not measured.
+**Cost:** Such a repack reads its old and new files, in up to a third of the memory of requests, and one that takes over 100 s
+must be repeated or split. See [its effect on retries](repack-starves-after-restore.md).

@@ -33,7 +33,7 @@ const CLIENT_CLOCK_MARGIN_MS: u64 = 1000;
 const MAX_CONCURRENT_PIN_COUNT: usize = 8;
 /// A prepared transaction may name a lost fragment by its id alone. The count is random, because a
 /// second restore of the same version must also avoid the ids that followed the first.
-const SKIPPED_FRAGMENT_ID_COUNTS: Range<u32> = 1 << 20..1 << 24;
+const SKIPPED_FRAGMENT_ID_COUNTS: Range<u32> = pennon_core::MIN_SKIPPED_FRAGMENT_ID_COUNT..1 << 24;
 
 /// An archived catalog, with the tables that the state lacks.
 pub(crate) struct RestorePlan {

@@ -24,6 +24,9 @@ pub const RENUMBERING_FRAGMENT_ID: FragmentId = FragmentId(u32::MAX - (1 << 29))
 /// A renumbering fails a Lance client's index build, so a compaction lease defers it up to this id.
 pub const URGENT_RENUMBERING_FRAGMENT_ID: FragmentId = FragmentId(u32::MAX - (1 << 24));
 
+/// A restore of the catalog leaves at least this many fragment ids of each table unused.
+pub const MIN_SKIPPED_FRAGMENT_ID_COUNT: u32 = 1 << 20;
+
 /// Lance's record of the compactions whose index remap was deferred. Its files name fragment ids.
 const FRAGMENT_REUSE_INDEX_NAME: &str = "__lance_frag_reuse";
 /// The leader plans a renumbering id by id, and a small bitmap can hold billions. An index is dropped

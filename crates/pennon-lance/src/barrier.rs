@@ -6,12 +6,15 @@ use lance_table::format::pb::{
     self,
     transaction::{self, Operation},
 };
-use pennon_core::{FragmentId, Intent, Result, TableState, TransactionId, Version};
+use pennon_core::{
+    FragmentId, Intent, Result, TableState, TransactionId, Version, layout::FileNamer,
+};
 use prost::Message;
 
 use crate::{
     error::Context,
     fence::build_unchanged_version,
+    manifest::build_state_message,
     translate::{ParsedManifest, find_message},
 };
 
@@ -64,8 +67,12 @@ impl UncheckedEdit {
     ///
     /// Such a file names the version that was read, unless Lance has merged it with a later one of its
     /// fragment. It then names the version of that merge, which compared the rows but not the columns.
-    pub fn find_read_version(&self, parent_file: &Bytes) -> Result<Option<Version>> {
-        let parent = ParsedManifest::parse(parent_file)?.message;
+    pub fn find_read_version(
+        &self,
+        parent: &TableState,
+        namer: &FileNamer,
+    ) -> Result<Option<Version>> {
+        let parent = build_state_message(parent, namer)?;
         let mut read_version = parent.version;
         let mut has_unmerged_file = false;
         let mut only_deletes_rows = self.removed_fragment_ids.is_empty();

@@ -58,8 +58,8 @@ pub use lance_namespace::{
 pub use lineage::has_long_lineage;
 pub use manifest::{
     DECODED_MANIFEST_FACTOR, estimate_generation_memory_bytes, estimate_manifest_memory_bytes,
-    generate_gateway_manifest, generate_manifest, generate_read_only_manifest,
-    is_read_only_manifest,
+    estimate_translation_memory_bytes, generate_gateway_manifest, generate_manifest,
+    generate_read_only_manifest, is_read_only_manifest,
 };
 pub use metadata_cache::{get_metadata_cache_bytes, set_metadata_cache_capacity};
 pub use names::*;
@@ -70,6 +70,6 @@ pub use source::{FileSource, WHOLE_FILE_BYTES, disable_read_splitting};
 pub use translate::{
     HistoryTranslator, RowTransaction, TableSource, TranslatedCommit,
     build_registered_transaction_id, check_data_replacement, check_unique_keys, find_new_file,
-    translate_manifest, translate_row_transaction,
+    is_repack_manifest, translate_manifest, translate_row_transaction,
 };
 pub use value_limit::{LimitedSource, ValueLimit};

@@ -66,7 +66,7 @@ pub fn estimate_generation_memory_bytes(state: &TableState, delta: Option<&Delta
 
 /// The memory that checks a manifest file of `size_bytes`: its message, that of `parent` and the new
 /// state. The row ids of the fragments that it keeps are not decoded.
-pub(crate) fn estimate_translation_memory_bytes(parent: &TableState, size_bytes: usize) -> usize {
+pub fn estimate_translation_memory_bytes(parent: &TableState, size_bytes: usize) -> usize {
     let fragments = parent.fragments.values();
     let kept_bytes = fragments.map(|state| estimate_row_id_bytes(parent, &state.fragment)).sum();
     let new_bytes = 2 * DECODED_MANIFEST_FACTOR * size_bytes.saturating_sub(kept_bytes);

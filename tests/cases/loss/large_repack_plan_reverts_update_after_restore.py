@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A repack of 129 fragments is planned at a version that `pennon restore` loses. Its commit reverts a later
 update of the last fragment, because the server compares only the first 128 ranges of rows.
 With --control the update is in the 128th fragment, and the commit is refused.

@@ -1,4 +1,3 @@
-# expected-failure: race
 """Any time after `pennon restore`, a new repack of columns (500 MB) runs beside one client that appends a row every
 200 ms. Its commit loses every race and fails with "Too many concurrent writers", although no write conflicts
 with it. Timing decides whether it lands in the end.

@@ -10,6 +10,13 @@ from .harness import IS_CONTROL, MIB, PeakRss, attempt, finish, format_result
 from .lance_clients import build_table_options
 
 
+def append_with_properties(dataset, properties):
+    fragments = lance.fragment.write_fragments(pa.table({"id": [1]}), dataset)
+    operation = lance.LanceOperation.Append(fragments)
+    transaction = lance.Transaction(dataset.version, operation, transaction_properties=properties)
+    lance.LanceDataset.commit(dataset, transaction)
+
+
 def check_reader_memory(commit_count, transaction_mib, writer_memory_mib, reader_memory_mib):
     properties = {"note": "a" * (100 if IS_CONTROL else transaction_mib * MIB)}
 
@@ -26,13 +33,7 @@ def check_reader_memory(commit_count, transaction_mib, writer_memory_mib, reader
     with Deployment(1, 1, cache=config, latency_ms=(0, 0)) as cluster:
         cluster.connect().create_table("t", [{"id": 0}])
         for _ in range(commit_count):
-            dataset = open_dataset(cluster.caches[0])
-            fragments = lance.fragment.write_fragments(pa.table({"id": [1]}), dataset)
-            operation = lance.LanceOperation.Append(fragments)
-            transaction = lance.Transaction(
-                dataset.version, operation, transaction_properties=properties
-            )
-            lance.LanceDataset.commit(dataset, transaction)
+            append_with_properties(open_dataset(cluster.caches[0]), properties)
         reader = cluster.add_cache_node(102)
         reader.config["memory_bytes"] = reader_memory_mib * MIB
         cluster.update_peers(reader)

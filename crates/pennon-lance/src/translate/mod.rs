@@ -16,6 +16,7 @@ mod parse;
 mod permissions;
 mod rebase;
 mod repacked_columns;
+mod restored_fragments;
 mod rewritten_fragments;
 
 use std::sync::Arc;
@@ -33,6 +34,7 @@ use pennon_core::{
 };
 pub use permissions::check_data_replacement;
 pub use rebase::{RowTransaction, translate_row_transaction};
+pub use repacked_columns::is_repack_manifest;
 
 use self::{
     change::{check_distinct_files, check_row_ids, compute_change, is_backfill, list_deleted_rows},
@@ -67,6 +69,10 @@ pub trait TableSource: FileSource {
     async fn release_memory(&self, _size_bytes: u64) -> Result<()> {
         Ok(())
     }
+    /// The limit on the sum of [`Self::reserve_memory`].
+    fn get_max_memory_bytes(&self) -> u64 {
+        u64::MAX
+    }
     /// Whether an earlier attempt of the commit called [`Self::record_verified_repack`].
     fn is_repack_verified(&self, _repack_hash: u128) -> bool {
         false
@@ -75,6 +81,10 @@ pub trait TableSource: FileSource {
     /// The store's time of the last restore of the catalog that may have lost versions of the table, or 0.
     async fn get_restore_time_ms(&self) -> Result<u64> {
         Ok(0)
+    }
+    /// Whether the object at `path`, or one below it if it ends with a slash, is older than that time.
+    async fn precedes_restore(&self, _path: &str) -> Result<bool> {
+        Ok(false)
     }
 }
 
@@ -205,6 +215,7 @@ pub async fn translate_manifest(
     check_null_values(&state, &schema, new_files, &source).await?;
     if matches!(permissions.base, Base::Parent) {
         check_tightened_columns(&base, &state, &schema, &source).await?;
+        Box::pin(restored_fragments::check_new_segments(&base, &state, source.as_ref())).await?;
     }
     permissions.check_repacked_columns(&base, &state, &schema, &source).await?;
 

@@ -49,8 +49,8 @@ pub(super) struct Permissions {
     read_fragments: Vec<pb::DataFragment>,
     /// The fragments that a Rewrite replaces, as the writer read them.
     rewritten_fragments: Vec<pb::DataFragment>,
-    /// Whether it is a DataReplacement that declares that it changes no value.
-    is_repack: bool,
+    /// The new data files that are declared to change no value.
+    repacked_paths: HashSet<String>,
     index_uuids: HashSet<Vec<u8>>,
     can_add_fragments: bool,
     /// Compaction reserves the ids of its fragments in an earlier version.
@@ -151,9 +151,10 @@ impl Permissions {
                 "Project"
             }
             Operation::DataReplacement(replacement) => {
-                self.is_repack = replacement.data_change == Some(false);
                 let files = replacement.replacements.into_iter().flat_map(|group| group.new_file);
-                self.data_file_paths.extend(files.map(|file| file.path));
+                files.for_each(|file| {
+                    self.allow_data_file(file, replacement.data_change == Some(false))
+                });
                 self.can_replace_columns = true;
                 "DataReplacement"
             }
@@ -185,7 +186,7 @@ impl Permissions {
                 (self.can_add_fragments, self.can_use_reserved_fragment_ids) = (true, true);
             }
             Some(Action::AddDataFile(add)) => {
-                self.data_file_paths.extend(add.file.map(|file| file.path))
+                add.file.into_iter().for_each(|file| self.allow_data_file(file, add.data_unchanged))
             }
             Some(Action::SetDeletionFile(set)) => {
                 self.deletion_file_ids.extend(set.deletion_file.map(|file| file.id))
@@ -213,6 +214,13 @@ impl Permissions {
             Some(_) => {}
         }
         Ok(())
+    }
+
+    fn allow_data_file(&mut self, file: pb::DataFile, is_data_unchanged: bool) {
+        if is_data_unchanged {
+            self.repacked_paths.insert(file.path.clone());
+        }
+        self.data_file_paths.insert(file.path);
     }
 
     fn allow_edits(&mut self, updated_fragments: &[pb::DataFragment], removed_ids: &[u64]) {
@@ -261,6 +269,10 @@ impl Permissions {
             "the {} conflicts with a later write to fragment {fragment_id}, and has not landed; repeat it on the latest version",
             self.operation_name
         )
+    }
+
+    pub fn is_repack(&self) -> bool {
+        !self.repacked_paths.is_empty()
     }
 
     pub fn is_edit(&self) -> bool {
@@ -410,10 +422,12 @@ impl Permissions {
         schema: &TableSchema,
         source: &Arc<dyn TableSource>,
     ) -> Result<()> {
-        if !self.is_repack || source.get_restore_time_ms().await? == 0 {
+        if !self.is_repack() || source.get_restore_time_ms().await? == 0 {
             return Ok(());
         }
-        let changed_id = Box::pin(find_changed_values(base, state, schema, source)).await?;
+        let changed_id =
+            Box::pin(find_changed_values(base, state, schema, &self.repacked_paths, source))
+                .await?;
         changed_id.map_or(Ok(()), |id| Err(self.build_conflict_error(id)))
     }
 

@@ -3,12 +3,17 @@
 
 use bytes::Bytes;
 use pennon_core::{CommitRequest, ErrorKind, Result, TableId, Version, ensure, error};
-use pennon_lance::{BarrierScope, DECODED_MANIFEST_FACTOR, UncheckedEdit, build_barrier_commit};
+use pennon_lance::{
+    BarrierScope, DECODED_MANIFEST_FACTOR, UncheckedEdit, build_barrier_commit,
+    estimate_translation_memory_bytes,
+};
 
 use super::{
-    Handle, LanceCommitter, commit::retry_transient_errors, translate::check_retained_versions,
+    Handle, LanceCommitter,
+    commit::{load_table_state, retry_transient_errors},
+    translate::check_retained_versions,
 };
-use crate::{lance_files::get_manifest, runtime::MemoryClass};
+use crate::runtime::MemoryClass;
 
 /// Without the commit lock, a barrier can lose its race.
 const MAX_ATTEMPT_COUNT: usize = 8;
@@ -63,20 +68,22 @@ async fn inspect_edit(
     parent_version: Version,
     manifest: &Bytes,
 ) -> Result<Option<(BarrierScope, Option<Version>)>> {
-    let reserve_memory = |size_bytes| {
-        committer.runtime.memory.reserve(MemoryClass::Request, size_bytes * DECODED_MANIFEST_FACTOR)
-    };
-    let reservation = reserve_memory(manifest.len()).await?;
+    let (memory, manifest_bytes) =
+        (&committer.runtime.memory, manifest.len() * DECODED_MANIFEST_FACTOR);
+    let reservation = memory.reserve(MemoryClass::Request, manifest_bytes).await?;
     let Some(scope) = UncheckedEdit::parse(manifest)?.map(|edit| edit.barrier_scope) else {
         return Ok(None);
     };
-    // The generation of a manifest waits for the same pool.
+    // The next reservation waits for the same pool.
     drop(reservation);
-    let Ok(parent_file) = get_manifest(&committer.files, table_id, parent_version).await else {
+    let Ok(parent) = load_table_state(committer, table_id, parent_version).await else {
         return Ok(Some((scope, None)));
     };
-    let _reservation = reserve_memory(manifest.len() + parent_file.len()).await?;
-    let read_version = UncheckedEdit::parse(manifest)?.map(|it| it.find_read_version(&parent_file));
+    let size_bytes = estimate_translation_memory_bytes(&parent, manifest.len()).max(manifest_bytes);
+    let _reservation = memory.reserve(MemoryClass::Request, size_bytes).await?;
+    let namer = committer.cluster.create_file_namer(table_id);
+    let read_version =
+        UncheckedEdit::parse(manifest)?.map(|it| it.find_read_version(&parent, &namer));
     Ok(Some((scope, read_version.transpose()?.flatten())))
 }
 

@@ -18,7 +18,8 @@ use parking_lot::Mutex;
 use pennon_core::{TableId, Version};
 use pennon_transport::run_detached;
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
+use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::{
     Abridgement, LanceCommitter,
@@ -55,6 +56,15 @@ pub(super) enum CommitOutcome {
     Committed(Version),
     LostRace,
     Refused,
+}
+
+/// The progress of the completion of a multipart upload.
+#[derive(Default)]
+pub struct UploadCompletion {
+    /// Whether the store has created the object.
+    pub is_stored: bool,
+    /// Present once the gateway has succeeded too.
+    pub e_tag: Option<String>,
 }
 
 pub struct HandleRegistry {
@@ -134,9 +144,10 @@ struct HandleState {
     uncommitted_keys: HashSet<String>,
     /// The hashes of the keys of the last transaction files that the handle has stored.
     transaction_keys: VecDeque<blake3::Hash>,
-    /// The hash of each recent completion of a multipart upload, and its ETag. That is `None` from the
-    /// store's completion until the gateway has succeeded too.
-    completed_uploads: VecDeque<(blake3::Hash, Option<String>)>,
+    /// The recent completions of multipart uploads, by the hash of their requests.
+    upload_completions: VecDeque<(blake3::Hash, Arc<tokio::sync::Mutex<UploadCompletion>>)>,
+    /// Cancelled when the check of a commit that has lost its race ends.
+    background_check: Option<CancellationToken>,
     known_version: Option<Version>,
     /// Whether the handle has begun a commit since its last commit lock ended.
     has_begun_commit: bool,
@@ -238,16 +249,22 @@ impl Handle {
         });
     }
 
-    pub fn record_completed_upload(&self, completion_id: blake3::Hash, e_tag: Option<String>) {
-        let uploads = &mut self.state.lock().completed_uploads;
-        uploads.retain(|(id, _)| *id != completion_id);
-        uploads.truncate(MAX_COMPLETED_UPLOAD_COUNT - 1);
-        uploads.push_front((completion_id, e_tag));
+    pub fn get_upload_completion(
+        &self,
+        completion_id: blake3::Hash,
+    ) -> Arc<tokio::sync::Mutex<UploadCompletion>> {
+        let completions = &mut self.state.lock().upload_completions;
+        if let Some((_, completion)) = completions.iter().find(|(id, _)| *id == completion_id) {
+            return completion.clone();
+        }
+        completions.truncate(MAX_COMPLETED_UPLOAD_COUNT - 1);
+        completions.push_front((completion_id, Arc::default()));
+        completions[0].1.clone()
     }
 
-    pub fn find_completed_upload(&self, completion_id: blake3::Hash) -> Option<Option<String>> {
-        let uploads = &self.state.lock().completed_uploads;
-        uploads.iter().find(|(id, _)| *id == completion_id).map(|(_, e_tag)| e_tag.clone())
+    /// Until the guard is dropped, the listing of the handle's next commit waits.
+    pub(super) fn start_background_check(&self) -> DropGuard {
+        self.state.lock().background_check.insert(CancellationToken::new()).clone().drop_guard()
     }
 
     pub fn has_uploaded_transaction(&self, key: &str) -> bool {
@@ -265,6 +282,10 @@ impl Handle {
         committer: &Arc<LanceCommitter>,
     ) -> Option<Abridgement> {
         let is_commit = std::mem::take(&mut self.state.lock().needs_lock);
+        let background_check = self.state.lock().background_check.take_if(|_| is_commit);
+        if let Some(check) = background_check {
+            timeout(LOCK_WAIT_TIMEOUT, check.cancelled()).await.ok();
+        }
         if is_commit || committer.handles.is_retrying(self) {
             self.wait_for_commit_lock(committer).await;
         }

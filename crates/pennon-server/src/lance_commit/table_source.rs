@@ -25,7 +25,7 @@ use crate::{
 pub(super) const UPLOAD_CONFIRMATION_LIFETIME_MS: u64 = 20_000;
 const MAX_RECENT_UPLOAD_COUNT: usize = 16_384;
 const MAX_RESTORE_TIME_COUNT: usize = 4096;
-const MAX_VERIFIED_REPACK_COUNT: usize = 1024;
+const MAX_VERIFIED_REPACK_COUNT: usize = 32_768;
 /// Longer than a commit can take from its check to the catalog's log.
 const RESTORE_LEASE_DURATION_S: u64 = 900;
 
@@ -59,7 +59,7 @@ impl Default for RestoreTimes {
     }
 }
 
-/// The hashes of the repacks of columns whose values have passed the comparison.
+/// The hashes of the ranges of repacked rows whose values have passed the comparison.
 pub(super) struct VerifiedRepacks(quick_cache::sync::Cache<(TableId, u128), ()>);
 
 impl Default for VerifiedRepacks {
@@ -197,6 +197,10 @@ impl TableSource for CommitSource {
         self.memory.shrink(size_bytes).await
     }
 
+    fn get_max_memory_bytes(&self) -> u64 {
+        self.committer.runtime.memory.get_max_bytes(MemoryClass::Request) as u64
+    }
+
     fn is_repack_verified(&self, repack_hash: u128) -> bool {
         self.committer.verified_repacks.0.get(&(self.info.id, repack_hash)).is_some()
     }
@@ -216,6 +220,16 @@ impl TableSource for CommitSource {
             }
         };
         self.committer.restore_times.0.get_or_insert_async(&self.info.id, read_restore_time).await
+    }
+
+    async fn precedes_restore(&self, path: &str) -> Result<bool> {
+        let (pages, key) = (&self.committer.pages, format!("{}/{path}", self.info.location));
+        let objects = match path.ends_with('/') {
+            true => pages.list_first_objects(&key).await?,
+            false => vec![pages.read_object_info(&key).await?],
+        };
+        let restore_time_ms = self.get_restore_time_ms().await?;
+        Ok(objects.iter().any(|object| object.modified_at_ms < restore_time_ms))
     }
 }
 

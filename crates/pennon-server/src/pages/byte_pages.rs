@@ -155,6 +155,11 @@ impl PageStore {
         self.store.head(key, Priority::Demand).await.map_err(redact_store_error)
     }
 
+    /// The first page of the store's listing of `prefix`.
+    pub async fn list_first_objects(&self, prefix: &str) -> Result<Vec<ObjectInfo>> {
+        self.store.list_page(prefix, None, Priority::Demand).await.map_err(redact_store_error)
+    }
+
     /// Reads the first `size_bytes` of an object that can be replaced.
     pub async fn read_uncached_object(&self, key: &str, size_bytes: u64) -> Result<Bytes> {
         self.store.get_range(key, 0..size_bytes, Priority::Demand).await.map_err(redact_store_error)

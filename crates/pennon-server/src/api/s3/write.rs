@@ -1,11 +1,12 @@
 //! PUT, multipart uploads and DELETE: each goes to the catalog, creates a new object, or is refused.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use pennon_core::{DataFile, Error, ErrorKind, Result, Version, ensure, error};
 use pennon_proto::catalog::Command;
 use pennon_store::{Priority, Store};
+use pennon_transport::run_detached;
 
 use super::{caller::Caller, read::compute_e_tag};
 use crate::{
@@ -158,7 +159,7 @@ pub(super) fn check_multipart_key(caller: &Caller, key: &str) -> Result<()> {
 
 /// Returns the ETag.
 pub(super) async fn complete_upload(
-    caller: &Caller,
+    caller: &Arc<Caller>,
     key: &str,
     upload_id: &str,
     part_e_tags: Vec<String>,
@@ -170,24 +171,27 @@ pub(super) async fn complete_upload(
     let name_part =
         |(index, id): (_, &String)| UploadPart::new(caller.info.id, key, upload_id, index, id);
     let parts = UploadContents::Parts(part_e_tags.iter().enumerate().map(name_part).collect());
-    match handle.find_completed_upload(completion_id) {
-        Some(Some(e_tag)) => return Ok(e_tag),
-        Some(None) => {}
-        None => {
-            create_from_parts(caller, key, upload_id, part_e_tags).await?;
-            handle.record_completed_upload(completion_id, None);
-        }
+    let mut completion = handle.get_upload_completion(completion_id).lock_owned().await;
+    if let Some(e_tag) = &completion.e_tag {
+        return Ok(e_tag.clone());
+    }
+    if !completion.is_stored {
+        // A repeat could not tell the object of a cancelled request from that of another upload.
+        let (caller, key, upload_id) = (caller.clone(), key.to_owned(), upload_id.to_owned());
+        completion = run_detached(async move {
+            create_from_parts(&caller, &key, &upload_id, part_e_tags).await?;
+            completion.is_stored = true;
+            Ok(completion)
+        })
+        .await?;
     }
     let is_manifest = matches!(caller.parse_path(key)?, ObjectPath::StagedManifest(_));
     let result = match is_manifest {
         true => stage_stored_manifest(caller, key).await,
         false => record_stored_file(caller, key, parts).await,
     };
-    // A concurrent repeat may have staged and deleted the manifest.
-    let result =
-        result.or_else(|error| handle.find_completed_upload(completion_id).flatten().ok_or(error));
     match &result {
-        Ok(e_tag) => handle.record_completed_upload(completion_id, Some(e_tag.clone())),
+        Ok(e_tag) => completion.e_tag = Some(e_tag.clone()),
         Err(error) if error.kind.is_transient() => return result,
         Err(_) => {}
     }
@@ -214,16 +218,20 @@ async fn create_from_parts(
         Ok(_) => return Err(build_overwrite_error(key)),
     }
     let completion = store.complete_multipart(key, upload_id, part_e_tags, Priority::Demand);
-    completion.await.map_err(|error| convert_creation_error(key, error))?;
+    let result = completion.await.map_err(|error| convert_creation_error(key, error));
     // The client may never repeat a completion that fails or is cancelled.
     if matches!(path, ObjectPath::StagedManifest(_)) {
+        // The store may have applied an attempt whose reply was lost.
+        if result.is_err() {
+            delete_stored_manifest(store, key).await;
+        }
         let (store, key) = (store.clone(), key.to_owned());
         tokio::spawn(async move {
             tokio::time::sleep(STORED_MANIFEST_LIFETIME).await;
             Box::pin(delete_stored_manifest(&store, &key)).await;
         });
     }
-    Ok(())
+    result
 }
 
 /// Returns the ETag.
