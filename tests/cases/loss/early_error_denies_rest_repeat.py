@@ -42,6 +42,12 @@ with Cluster("--catalog-nodes", 1, *FAST_STORE) as cluster:
     other_key = None if IS_CONTROL else create_key(cluster, "other", "write")
     land_request("t/create", ROWS, primary_key="id", transaction_id=create_id())(other_key)
     land_request("t/insert", pa.table({"id": [1]}), transaction_id=create_id())(other_key)
+    land_request("declared/declare", {}, transaction_id=create_id())(other_key)
+    land_request("declared/drop", {}, transaction_id=create_id())(other_key)
+    if not IS_CONTROL:
+        for route in ["declared/declare", "t/drop"]:
+            outcome = send_request(route, {}, key=other_key, transaction_id=create_id())
+            assert outcome == "PermissionDenied", (route, outcome)
 
     transaction = {"read_version": 1, "removed_fragment_ids": [0]}
     commit = {"transaction": transaction, "transaction_id": create_id(), "context": KEYS}

@@ -18,12 +18,14 @@ use super::{
     Service,
     error::{ApiError, add_retry_hint},
     parameters::{TABLE_ID, TABLE_ID_HEADER, TableRoute, parse_parameters},
+    repeats::qualify_early_error,
     replacement::ResolvedName,
 };
 use crate::{
     api::{
         Services,
         auth::Principal,
+        authorize::is_refusal_recorded,
         body::{BufferedBody, read_body},
     },
     runtime::Reservation,
@@ -260,6 +262,9 @@ impl Call {
             {
                 (self.expected_table_id.unwrap_or(UNRESOLVED_TABLE_ID), Some(error))
             }
+            Err(error) if error.kind == ErrorKind::PermissionDenied => {
+                return Err(qualify_early_error(self, &[], error).await);
+            }
             info => (info?.id, None),
         };
         let request = build_command(self.expected_table_id.unwrap_or(UNRESOLVED_TABLE_ID));
@@ -357,11 +362,15 @@ impl Call {
         options: CommandOptions,
     ) -> Result<CommandResult> {
         let transaction_id = self.get_transaction_id()?;
-        self.services
-            .authorizer
-            .execute_command(&self.principal, transaction_id, command, options)
-            .await
-            .map_err(|error| add_retry_hint(error, transaction_id))
+        let Services { authorizer, cluster, .. } = &*self.services;
+        let is_recorded =
+            is_refusal_recorded(&cluster.catalog.get_metadata(), &self.principal, &command)?;
+        match authorizer.execute_command(&self.principal, transaction_id, command, options).await {
+            Err(error) if error.kind == ErrorKind::PermissionDenied && !is_recorded => {
+                Err(qualify_early_error(self, &[], error).await)
+            }
+            result => result.map_err(|error| add_retry_hint(error, transaction_id)),
+        }
     }
 }
 

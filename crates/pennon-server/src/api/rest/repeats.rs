@@ -74,8 +74,9 @@ pub(super) async fn qualify_unidentified_response(response: Response) -> Respons
     }
 }
 
-/// The error for a JSON `body` that this node cannot hold, although another node may have.
-pub(super) async fn qualify_body_error(call: &Call, body: &[u8], error: Error) -> Error {
+/// For an `error` that an attempt with more memory or another API key may not have had. The id may be
+/// in the unparsed JSON `body`.
+pub(super) async fn qualify_early_error(call: &Call, body: &[u8], error: Error) -> Error {
     #[derive(Deserialize)]
     struct IdentifiedBody {
         transaction_id: TransactionId,
