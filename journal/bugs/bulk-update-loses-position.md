@@ -27,3 +27,8 @@ All 40 land in about 30 s (`waiting_updates_starve_key_holder`), and a small upd
 
 **Open** (`write_passes_update_short_of_memory`): The same happens once the hashes fill the pool: a small update passed others among 40 on a node of 128 MiB, and
 34 of 90 timed out on one of 256 MiB. A strict order would make each small write wait for every older write whose keys are unread, so that a bulk load would delay unrelated keys.
+
+A later attempt gave each partial update its age on arrival, before it waits for memory. With 40 updates on 128 MiB, the small one then committed last in 2 of 3 runs
+instead of 0 of 3, after 7 to 13 s instead of 3 to 4 s. It still passes whenever no older update has read its keys, and 19 to 25 updates got `Overloaded`, against 18 to 27. It was not kept.
+Their hashes take 30 MB, more than that node's `large` pool, so an exact order needs them on disk. Waiting for all unread keys instead was not built: a newer upsert
+behind the small write could hold the memory that the older ones wait for. `write_passes_native_bulk_updates` passed 5 of 5 runs without the attempt.
