@@ -95,6 +95,10 @@ impl IntoResponse for ApiError {
         });
         if let Some(conflict) = conflict {
             body["conflict"] = json!(conflict);
+            // A row address exceeds 53 bits from fragment 2^21 on, which most restores reach.
+            if let Some(row_id) = conflict.row_id {
+                body["conflict"]["row_id_string"] = json!(row_id.to_string());
+            }
         }
         (self.status, Extension(self.error), Json(body)).into_response()
     }
