@@ -365,6 +365,9 @@ impl<'a> Request<'a> {
         if attempts.pending.iter().any(|attempt| attempt.call.node.is_healthy()) {
             return Ok(true);
         }
+        if error.is_transaction_forgotten() {
+            return Err(error.clone());
+        }
         let is_fetch = self.has_method(method::FETCH);
         if is_overloaded && is_fetch && !self.router.retry_state.retry_budget.try_spend_attempt() {
             return Err(error.clone());

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{RowId, Version};
+use crate::{RowId, TransactionId, Version};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -54,6 +54,9 @@ impl ErrorKind {
     }
 }
 
+/// Part of the protocol, because released clients cannot decode a new kind or field of an error.
+const FORGOTTEN_TRANSACTION_TEXT: &str = "is older than the transaction floor";
+
 /// The commit that won a conflict.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Conflict {
@@ -103,6 +106,17 @@ impl Error {
             true => Self { kind: ErrorKind::Internal, ..self },
             false => self,
         }
+    }
+
+    /// The answer to every request with `transaction_id`, once the catalog may have forgotten it.
+    pub fn from_forgotten_transaction(transaction_id: TransactionId) -> Self {
+        let message = format!("transaction {transaction_id} {FORGOTTEN_TRANSACTION_TEXT}");
+        Self::new(ErrorKind::OutcomeUnknown, message)
+    }
+
+    /// Whether no repeat can learn the outcome. See [`Self::from_forgotten_transaction`].
+    pub fn is_transaction_forgotten(&self) -> bool {
+        self.kind == ErrorKind::OutcomeUnknown && self.message.contains(FORGOTTEN_TRANSACTION_TEXT)
     }
 
     pub fn from_conflict(conflict: Conflict, message: impl Into<String>) -> Self {

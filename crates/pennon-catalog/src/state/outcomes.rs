@@ -3,7 +3,7 @@
 
 use imbl::OrdMap;
 use pennon_core::{
-    CommitResult, RequestDigest, Result, TableId, TransactionId, ensure,
+    CommitResult, Error, RequestDigest, Result, TableId, TransactionId, ensure,
     stored_format::{FormatVersion, added_in_version_2},
 };
 use pennon_proto::catalog::{LandedCommit, UNRESOLVED_TABLE_ID};
@@ -167,12 +167,11 @@ impl CatalogState {
             first_entry.filter(|(key, _)| key.0 == transaction_id)
         else {
             // It may have committed before it was forgotten, so this is not a rejection.
-            ensure!(
-                self.is_transaction_current(transaction_id),
-                OutcomeUnknown,
-                "transaction {transaction_id} is older than the transaction floor, Unix time {} ms",
-                floors.transaction_ms
-            );
+            if !self.is_transaction_current(transaction_id) {
+                let mut error = Error::from_forgotten_transaction(transaction_id);
+                error.message += &format!(", Unix time {} ms", floors.transaction_ms);
+                return Err(error);
+            }
             return Ok(None);
         };
         let table_id =

@@ -254,10 +254,7 @@ impl Transaction {
             Ok(()) => self.renewed_at_ms.store(now_ms, Relaxed),
             // It may have committed before the catalog forgot it.
             Err(error) if error.kind == ErrorKind::Expired => {
-                return Err(error!(
-                    OutcomeUnknown,
-                    "transaction {} is older than the transaction floor", self.id
-                ));
+                return Err(Error::from_forgotten_transaction(self.id));
             }
             // The next check repeats the renewal.
             Err(_) => {}
