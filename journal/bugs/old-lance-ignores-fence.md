@@ -47,6 +47,16 @@ deleted nothing, and each appended to the table after its deregistration.
 A fence without a fragment has no such guard. By the source of Lance 2 and 14, a false fragment or a malformed index would also break
 current readers, and no other field was removed. A fence that an earlier release wrote gets the guard with the next export.
 
+A guarded fragment was then added to the newest manifest of an empty table, in three forms. Each stopped the cleanup of pylance 2.0.1.
+
+| The fragment | pylance 15 |
+|---|---|
+| Has no file, or a missing one | Cannot count, scan or append |
+| Has a data file of no rows | Counts, scans and appends, and lists the fragment. With stable row ids, `validate()` reports a corrupt table |
+
+The last form was not built. A manifest cannot say that a fragment has no rows: 0 means an unknown count, and a registration refuses such
+outdated metadata. It would also leave a fragment in the user's table after a failed registration, and would not stop Lance 0.11.
+
 **Tests.** The `old_lance_*.py` in `tests/cases/loss`, `tests/test_cleanup_guard.py` and `tests/test_releases.py`.
 `old_lance_cleanup_deletes_history_of_empty_table.py` is an expected failure.
 

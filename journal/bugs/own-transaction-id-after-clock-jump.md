@@ -24,7 +24,7 @@ admitted in a lifetime, and such a write that omits columns conflicts with a bac
 
 | Considered, not built | Why not |
 |---|---|
-| A longer mark | Every id that Pennon can issue is also a valid id of a client's own, so some are always refused. Each further bit of the mark doubles the collisions of issued ids on every cluster |
+| A longer mark | Every id that Pennon can issue is also a valid id of a client's own, so some are always refused. Each further bit of the mark doubles the collisions of issued ids on every cluster, and the chance that a conflicting `version/create` is taken for a repeat and acknowledged |
 | Issuing version 8 UUIDs, with no mark | It is exact, but the docs of 16d2364 say that `POST /v1/transaction-id` returns version 7 |
 | Recording the forgotten issued ids too | They cover every timestamp since the jump, which the true time reaches one offset later |
 | A second floor that follows the wall clocks | They reach the times of ids that have landed and been forgotten, which would land twice |
