@@ -48,7 +48,12 @@ A model checked each suspicion against the journal, the code or real processes.
 | A cancelled or failed multipart completion | [Fixed](bugs/interrupted-multipart-completion.md) |
 | The refusal of a transaction over 100 MiB has no test | It works: the case `oversized_lance_transaction` |
 | pylance's `update` of a table with a packed full-zip struct in format 2.2 | Lance's own bug. Of 14 tables with packed structs, the update failed on 11, with an error of its decoder or encoder. It fails on plain tables of the same 11 schemas. The other three had the right rows |
-| The feed, exports and checks of repeats load large deltas unreserved; other buffered streams hold permits while suspended | Not tried |
+| Other buffered streams hold permits while suspended | Not tried |
 | `create_table` or `version/create` is repeated in an outage or with another client's id; `Internal` or 413 answers a REST repeat | Reproduced for `version/create`, batches, 413 and 403, and [fixed](bugs/early-error-denies-rest-repeat.md). `Internal` was not provoked, and gets the same lookup. The native `create_table` takes no id |
-| After a restore, row addresses exceed 2^53 in JSON | Not tried |
-| After a forced admission, an undrop by the old table id fails, and nothing lists the new one | Seen by a model, and not traced |
+| After a forced admission, an undrop by the old table id fails, and nothing lists the new one | [Fixed](bugs/undrop-by-id-after-restore.md) |
+| Row addresses exceed 2^53 in JSON | [Fixed](bugs/conflict-row-id-exceeds-json-number.md) |
+| Repeated restores exhaust the fragment ids | Refuted. A skip stops where a renumbering is due. Tables that were 1,000 ids below that limit and below 2^30 were restored three times, and `get` and filtered scans stayed right. The first was renumbered, which dropped its BTREE index as documented |
+| A repeated upsert omits its counts; writes wait for their timeout after a forced admission | Fixed: [counts](bugs/repeated-upsert-omits-counts.md), [the wait](bugs/forgotten-write-waits-for-timeout.md) |
+| The feed, exports and checks of repeats load large deltas unreserved | [Fixed](bugs/unreserved-deltas.md) for the last two. The feed counts a delta only after its arrival, because a wait for memory would delay every table's `latest` reads. With deletes of 72 MB of keys, two nodes of 1 GiB that started at up to 949 MiB reached 987 MiB. A much smaller node than the writer's has the open `lance_transaction_larger_than_pool` |
+| Tags, leases and scoped keys across a restore or a forced admission, with five voters | Not reproduced in five runs: a restore, one survivor behind the archive, two survivors, and three running voters with and without `--trust-disks`. Moved and deleted tags, the tagged rows after cleanup, six keys, two of them revoked, and the undrop from a dropped namespace were right. Leases ended unless the disks were trusted. Only the first two runs lost commits, which were not archived |
+| A delete of 3,000,000 keys of 36 bytes gets no memory on a node of 1 GiB | Seen once, after two deletes of 2,000,000: it asked for all of `large` until its timeout. Not traced |

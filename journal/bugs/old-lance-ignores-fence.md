@@ -54,8 +54,8 @@ A guarded fragment was then added to the newest manifest of an empty table, in t
 | Has no file, or a missing one | Cannot count, scan or append |
 | Has a data file of no rows | Counts, scans and appends, and lists the fragment. With stable row ids, `validate()` reports a corrupt table |
 
-The last form was not built. A manifest cannot say that a fragment has no rows: 0 means an unknown count, and a registration refuses such
-outdated metadata. It would also leave a fragment in the user's table after a failed registration, and would not stop Lance 0.11.
+The last form was not built. A manifest cannot say that a fragment has no rows, as 0 means an unknown count.
+It would also leave a fragment in the user's table after a failed registration, and would not stop Lance 0.11.
 
 **Tests.** The `old_lance_*.py` in `tests/cases/loss`, `tests/test_cleanup_guard.py` and `tests/test_releases.py`.
 `old_lance_cleanup_deletes_history_of_empty_table.py` is an expected failure.

@@ -404,6 +404,17 @@ impl CatalogClient {
         send_query!(self, Delta { table_id, version, max_bytes })
     }
 
+    /// See [`Query::DeletedRowCount`].
+    pub async fn count_deleted_rows(&self, table_id: TableId, version: Version) -> Result<usize> {
+        let _permit = self.shared.acquire_version_read_permit(table_id.0).await?;
+        send_query!(self, DeletedRowCount { table_id, version })
+    }
+
+    /// See [`Query::UnusedLocations`].
+    pub async fn list_unused_locations(&self) -> Result<Vec<String>> {
+        send_query!(self, UnusedLocations {})
+    }
+
     /// As [`pennon_core::TableHistory::check_conflicts`], on the catalog's whole conflict window.
     pub async fn check_conflicts(
         &self,
@@ -711,6 +722,7 @@ impl Shared {
             let started_at = Instant::now();
             let attempt = session.closed.run_until_cancelled(start_attempt(session.clone()));
             let error = match timeout_at(deadline + max_wait, attempt).await {
+                Ok(Some(Err(error))) if error.is_transaction_forgotten() => return Err(error),
                 Ok(Some(Err(error))) if error.kind.is_transient() => error,
                 Ok(Some(result)) => return result,
                 Ok(None) => error!(OutcomeUnknown, "the catalog leader changed"),

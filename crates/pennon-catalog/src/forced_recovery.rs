@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use pennon_core::{
     Result, error,
-    layout::{TABLE_PREFIX, get_default_table_location},
+    layout::{TABLE_PREFIX, get_default_table_location, parse_default_table_id},
 };
 use pennon_store::Priority;
 
@@ -92,8 +92,7 @@ async fn has_lost_table(context: &Context, state: &CatalogState) -> Result<bool>
     let (prefix, next_id) = (format!("{TABLE_PREFIX}/"), state.get_next_table_id());
     let start_key = get_default_table_location(next_id);
     let objects = context.store.list_page(&prefix, Some(&start_key), Priority::Demand).await?;
-    let parse_id = |key: &str| key.strip_prefix(&prefix)?.split_once(".lance/")?.0.parse().ok();
-    Ok(objects.iter().any(|object| parse_id(&object.key) >= Some(next_id.0)))
+    Ok(objects.iter().any(|object| parse_default_table_id(&object.key) >= Some(next_id)))
 }
 
 /// The newest archive object, if it holds a change that `state` lacks.

@@ -12,6 +12,7 @@ use crate::{
     cleanup::find_foreign_ref_of_table,
     context::Context,
     renumbering::list_dropped_indices,
+    restore::list_unused_locations,
     state::{Pin, TableRecord},
 };
 
@@ -82,6 +83,12 @@ pub(crate) async fn answer_query(context: &Context, query: Query) -> Result<Quer
         Query::TransactionsAtKey { key, version } => {
             QueryResult::TransactionsAtKey(list_transactions_at_key(context, &key, version).await?)
         }
+        Query::DeletedRowCount { table_id, version } => {
+            QueryResult::DeletedRowCount(count_deleted_rows(context, table_id, version).await?)
+        }
+        Query::UnusedLocations {} => {
+            QueryResult::UnusedLocations(list_unused_locations(context).await?)
+        }
         Query::Versions { table_id, range } => {
             QueryResult::Versions(TableView::new(context, table_id)?.list_versions(range).await?)
         }
@@ -107,6 +114,25 @@ pub(crate) async fn answer_query(context: &Context, query: Query) -> Result<Quer
                 _ => BoundedDelta::Loaded(delta),
             })
         }
+    })
+}
+
+async fn count_deleted_rows(
+    context: &Context,
+    table_id: TableId,
+    version: Version,
+) -> Result<usize> {
+    let table = {
+        let state = context.replica.state.lock();
+        let removed_table = state.removed_tables.get(&table_id).map(|removed| &removed.table);
+        state.tables.get(&table_id).or(removed_table).cloned()
+    };
+    let delta = match table.filter(|it| (Version::FIRST..=it.get_version()).contains(&version)) {
+        Some(table) => context.archive.load_delta(&table, version).await?,
+        None => None,
+    };
+    delta.map(|delta| delta.change.deleted_rows.len()).ok_or_else(|| {
+        error!(VersionNotFound, "the table with id {table_id} has no delta of version {version}")
     })
 }
 

@@ -9,7 +9,9 @@ use std::{collections::BTreeSet, ops::Range, time::Duration};
 use futures::{StreamExt, TryStreamExt, stream};
 use pennon_core::{
     ClusterMetadata, Result, TableInfo, TableName, TableState, Version, ensure, error,
-    layout::RESTORE_MARKER_KEY,
+    layout::{
+        RESTORE_MARKER_KEY, TABLE_PREFIX, get_default_table_location, parse_default_table_id,
+    },
 };
 use pennon_store::Priority;
 
@@ -71,6 +73,23 @@ pub(crate) async fn restore_catalog(leader: &LeaderHandle) -> Result<Vec<(TableN
     };
     plan.import_catalog(leader).await?;
     Ok(context.replica.clone_state().list_restored_tables().unwrap_or_default())
+}
+
+/// Includes the directories of the tables that a restore has lost. Each may hold the only copy of
+/// acknowledged rows, so only the operator deletes it.
+pub(crate) async fn list_unused_locations(context: &Context) -> Result<Vec<String>> {
+    let prefix = format!("{TABLE_PREFIX}/");
+    let locations = context.store.list_directories(&prefix, Priority::Demand).await?;
+    let mut ids = BTreeSet::from_iter(locations.iter().filter_map(|it| parse_default_table_id(it)));
+    // A table enters the state before its directory exists, so the state is read after the listing.
+    let state = context.replica.clone_state();
+    let dropped_tables = state.removed_tables.values().filter(|removed| removed.is_dropped);
+    let live_locations = state.metadata.tables.values().map(|info| &info.location);
+    let used_locations = live_locations.chain(dropped_tables.map(|removed| &removed.location));
+    for id in used_locations.filter_map(|location| parse_default_table_id(location)) {
+        ids.remove(&id);
+    }
+    Ok(ids.into_iter().map(get_default_table_location).collect())
 }
 
 /// Takes the bucket over, and reads the last archive object of the earlier cluster. A cluster that

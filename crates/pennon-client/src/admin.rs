@@ -166,6 +166,12 @@ impl Client {
         self.query(AdminRequest::ListDroppedIndices).await
     }
 
+    /// The directories `tables/<id>.lance` that no live or dropped table has, such as those of the
+    /// tables that a restore has lost. It needs admin permission on the root namespace.
+    pub async fn list_unused_locations(&self) -> Result<Vec<String>> {
+        self.query(AdminRequest::ListUnusedLocations).await
+    }
+
     pub async fn list_api_keys(&self) -> Result<Vec<ApiKeyInfo>> {
         self.query(AdminRequest::ListApiKeys).await
     }

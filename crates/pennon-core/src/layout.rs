@@ -25,6 +25,13 @@ pub fn get_default_table_location(table_id: TableId) -> String {
     format!("{TABLE_PREFIX}/{table_id}.lance")
 }
 
+/// The id whose default location is `key` or contains it.
+pub fn parse_default_table_id(key: &str) -> Option<TableId> {
+    let directory = key.strip_prefix(TABLE_PREFIX)?.strip_prefix('/')?.split('/').next()?;
+    let digits = directory.strip_suffix(".lance")?;
+    digits.parse().ok().map(TableId).filter(|id| id.to_string() == digits)
+}
+
 /// If so, the table was neither registered nor restored, and no other history has used its location.
 pub fn has_default_location(info: &TableInfo) -> bool {
     info.location == get_default_table_location(info.id)

@@ -50,6 +50,8 @@ pub enum AdminRequest {
     /// Records a rejection of `kind` unless the transaction has an outcome. `bool`: true if its
     /// outcome is then known to be such a rejection.
     RejectTransaction { table_id: TableId, transaction_id: TransactionId, kind: ErrorKind },
+    /// `Vec<String>`. See [`crate::catalog::Query::UnusedLocations`].
+    ListUnusedLocations,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

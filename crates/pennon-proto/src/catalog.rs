@@ -185,6 +185,13 @@ pub enum Query {
         key: String,
         version: Version,
     },
+    /// The rows that `version` deleted or replaced, also if it has expired or its table was dropped.
+    DeletedRowCount {
+        table_id: TableId,
+        version: Version,
+    },
+    /// The default table locations in the bucket that no live or dropped table has.
+    UnusedLocations {},
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -203,6 +210,8 @@ pub enum QueryResult {
     Backfills(()),
     BaseState(TableState),
     TransactionsAtKey(Vec<TransactionId>),
+    DeletedRowCount(usize),
+    UnusedLocations(Vec<String>),
 }
 
 /// The answer to a read of a delta of at most `max_bytes`, by [`Delta::get_size_bytes`].

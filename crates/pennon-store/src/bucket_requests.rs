@@ -34,6 +34,14 @@ pub(crate) struct Page<T> {
     pub continuation: Option<Query>,
 }
 
+impl<T> Page<T> {
+    fn from_token(entries: impl Iterator<Item = T>, continuation_token: Option<String>) -> Self {
+        let token = continuation_token.filter(|token| !token.is_empty());
+        let continuation = token.map(|token| vec![("continuation-token", token)]);
+        Self { entries: entries.collect(), continuation }
+    }
+}
+
 pub(crate) type Query = Vec<(&'static str, String)>;
 
 #[derive(Deserialize)]
@@ -41,8 +49,16 @@ pub(crate) type Query = Vec<(&'static str, String)>;
 struct ObjectListing {
     #[serde(default)]
     contents: Vec<ListedObject>,
+    #[serde(default)]
+    common_prefixes: Vec<ListedPrefix>,
     encoding_type: Option<String>,
     next_continuation_token: Option<String>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct ListedPrefix {
+    prefix: String,
 }
 
 #[derive(Deserialize)]
@@ -96,18 +112,26 @@ impl BucketClient {
     }
 
     pub async fn list_objects(&self, query: Query) -> object_store::Result<Page<ObjectInfo>> {
-        let ObjectListing { contents, encoding_type, next_continuation_token } =
+        let ObjectListing { contents, encoding_type, next_continuation_token, .. } =
             self.request_listing("list-type=2", query).await?;
         let describe_object = |object: ListedObject| ObjectInfo {
             key: decode_key(object.key, &encoding_type),
             size_bytes: object.size,
             modified_at_ms: object.last_modified.timestamp_millis().max(0) as u64,
         };
-        let token = next_continuation_token.filter(|token| !token.is_empty());
-        Ok(Page {
-            entries: contents.into_iter().map(describe_object).collect(),
-            continuation: token.map(|token| vec![("continuation-token", token)]),
-        })
+        Ok(Page::from_token(contents.into_iter().map(describe_object), next_continuation_token))
+    }
+
+    /// Each prefix ends with a slash.
+    pub async fn list_common_prefixes(
+        &self,
+        mut query: Query,
+    ) -> object_store::Result<Page<String>> {
+        query.push(("delimiter", "/".to_owned()));
+        let ObjectListing { common_prefixes, encoding_type, next_continuation_token, .. } =
+            self.request_listing("list-type=2", query).await?;
+        let prefixes = common_prefixes.into_iter().map(|it| decode_key(it.prefix, &encoding_type));
+        Ok(Page::from_token(prefixes, next_continuation_token))
     }
 
     pub async fn list_uploads(

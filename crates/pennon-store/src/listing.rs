@@ -38,6 +38,31 @@ impl Store {
         self.list_objects(prefix, start_after, 1, priority).await
     }
 
+    /// The directories straight below `prefix`, which ends with a slash. Their names do not.
+    pub async fn list_directories(&self, prefix: &str, priority: Priority) -> Result<Vec<String>> {
+        let keys = match &self.bucket_client {
+            Some(client) => {
+                let send = |mut query: Query| {
+                    let client = client.clone();
+                    query.push(("prefix", prefix.to_owned()));
+                    async move { client.list_common_prefixes(query).await }
+                };
+                self.collect_pages(("LIST", prefix), Vec::new(), usize::MAX, priority, send, |_| {
+                    true
+                })
+                .await?
+            }
+            None => self.list(prefix, priority).await?.into_iter().map(|it| it.key).collect(),
+        };
+        let get_directory = |key: &String| {
+            let (name, _) = key.strip_prefix(prefix)?.split_once('/')?;
+            Some(format!("{prefix}{name}"))
+        };
+        let mut directories = Vec::from_iter(keys.iter().filter_map(get_directory));
+        directories.dedup();
+        Ok(directories)
+    }
+
     /// The unfinished uploads whose key starts with `prefix`. MinIO lists none unless `prefix` is
     /// empty or a whole key, so this lists the bucket's.
     pub async fn list_multipart_uploads(

@@ -154,7 +154,7 @@ async fn only_valid_credentials_are_accepted() {
 async fn unknown_version_and_oversized_hello_are_refused_by_name() {
     let server = TestServer::start_default();
     let cases: [(&[u8], _); 4] = [
-        (b"PNON\x09\x00\x00\x00", "transport version 9 is unknown"),
+        (b"PNON\x0a\x00\x00\x00", "transport version 10 is unknown"),
         (b"PNON\x01\x00\x12\x00\x01\x07sixteen bytes...", "node 7 uses transport version 1"),
         (b"PNON\x01\x00\xff\xff", "exceeds the limit of 4096"),
         (b"GET / HT", "does not use the Pennon transport"),

@@ -17,6 +17,15 @@ def append_with_properties(dataset, properties):
     lance.LanceDataset.commit(dataset, transaction)
 
 
+def start_reader(cluster, memory_mib):
+    reader = cluster.add_cache_node(102)
+    reader.config["memory_bytes"] = memory_mib * MIB
+    cluster.update_peers(reader)
+    cluster.start(reader)
+    cluster.require_ready(reader)
+    return reader
+
+
 def check_reader_memory(commit_count, transaction_mib, writer_memory_mib, reader_memory_mib):
     properties = {"note": "a" * (100 if IS_CONTROL else transaction_mib * MIB)}
 
@@ -34,11 +43,7 @@ def check_reader_memory(commit_count, transaction_mib, writer_memory_mib, reader
         cluster.connect().create_table("t", [{"id": 0}])
         for _ in range(commit_count):
             append_with_properties(open_dataset(cluster.caches[0]), properties)
-        reader = cluster.add_cache_node(102)
-        reader.config["memory_bytes"] = reader_memory_mib * MIB
-        cluster.update_peers(reader)
-        cluster.start(reader)
-        cluster.require_ready(reader)
+        reader = start_reader(cluster, reader_memory_mib)
         with PeakRss([{"pid": reader.process.pid}]) as peak:
             transaction_count, _ = attempt(lambda: count_transactions(reader))
     finish(

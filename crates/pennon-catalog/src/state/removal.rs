@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use pennon_core::{
     Conflict, Error, LeaseId, Result, TableId, TableInfo, TableName, TableState, Version, ensure,
-    error,
+    error, layout::parse_default_table_id,
 };
 use pennon_proto::catalog::{FeedEvent, LeaseKind, MetadataChange};
 use serde::{Deserialize, Serialize};
@@ -14,6 +14,8 @@ use super::{CatalogState, Retention, TableRecord};
 /// How long after the end of a deregistration's lease one of its store requests may take effect.
 /// Its node closes their connections within 14 s of that end.
 const LATE_REQUEST_LIFETIME_MS: u64 = 40_000;
+/// Bounds the error of an undrop, which is stored as its outcome.
+const MAX_LISTED_TABLE_COUNT: usize = 20;
 
 /// The store requests that failed deregistrations of a table may still have in flight.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -67,6 +69,10 @@ pub(crate) struct DeregisteredTable {
 }
 
 impl DroppedTable {
+    fn is_kept_as(&self, name: &TableName, clock_ms: u64) -> bool {
+        self.info.name == *name && clock_ms < self.expires_at_ms
+    }
+
     fn get_drop_order(&self) -> (u64, u64) {
         (self.metadata_version, self.dropped_at_ms)
     }
@@ -224,16 +230,13 @@ impl CatalogState {
         is_cluster_admin: bool,
     ) -> Result<Arc<TableInfo>> {
         let dropped_tables = self.iter_dropped_tables().filter(|(dropped, _)| {
-            dropped.info.name == *name
-                && self.floors.clock_ms < dropped.expires_at_ms
+            dropped.is_kept_as(name, self.floors.clock_ms)
                 && table_id.is_none_or(|table_id| table_id == dropped.info.id)
         });
-        let (dropped, table) = dropped_tables
-            .max_by_key(|(dropped, _)| dropped.get_drop_order())
-            .ok_or_else(|| {
-            let id = table_id.map(|id| format!(" with id {id}")).unwrap_or_default();
-            error!(TableNotFound, "no table {name}{id} was dropped within its retention")
-        })?;
+        let (dropped, table) =
+            dropped_tables
+                .max_by_key(|(dropped, _)| dropped.get_drop_order())
+                .ok_or_else(|| self.build_undrop_error(name, table_id, is_cluster_admin))?;
         ensure!(
             is_cluster_admin || !dropped.is_namespace_dropped,
             PermissionDenied,
@@ -256,6 +259,38 @@ impl CatalogState {
         self.removed_tables.remove(&info.id);
         self.activate_table(info.clone(), table);
         Ok(info)
+    }
+
+    /// Lists the ids that an undrop of `name` accepts, because a restore replaces them. A location
+    /// keeps the first id of its table, so the table whose location has `table_id` comes first.
+    fn build_undrop_error(
+        &self,
+        name: &TableName,
+        table_id: Option<TableId>,
+        is_cluster_admin: bool,
+    ) -> Error {
+        let mut candidates = Vec::from_iter(
+            self.iter_dropped_tables().map(|(dropped, _)| dropped).filter(|dropped| {
+                dropped.is_kept_as(name, self.floors.clock_ms)
+                    && (is_cluster_admin || !dropped.is_namespace_dropped)
+            }),
+        );
+        candidates.sort_by_cached_key(|dropped| {
+            (parse_default_table_id(&dropped.info.location) == table_id, dropped.get_drop_order())
+        });
+        let infos =
+            candidates.iter().rev().take(MAX_LISTED_TABLE_COUNT).map(|dropped| &dropped.info);
+        let descriptions =
+            Vec::from_iter(infos.map(|info| format!("table_id {} at {}", info.id, info.location)));
+        let id = table_id.map(|id| format!(" with id {id}")).unwrap_or_default();
+        let hint = match descriptions.is_empty() {
+            true => String::new(),
+            false => format!(
+                "; a restore or a forced admission replaces ids, and these tables of that name can be undropped: {}",
+                descriptions.join(", ")
+            ),
+        };
+        error!(TableNotFound, "no table {name}{id} was dropped within its retention{hint}")
     }
 
     /// Drops the archived deltas that are older than the conflict window, as for a live table.

@@ -111,6 +111,10 @@ pub(crate) async fn answer_request(
                 Error::new(kind, format!("transaction {transaction_id} was refused with {kind:?}"));
             encode_message(&confirm_refusal(services, transaction_id, Some(table_id), &error).await)
         }
+        AdminRequest::ListUnusedLocations => {
+            check_cluster_admin()?;
+            encode_message(&catalog.list_unused_locations().await?)
+        }
         AdminRequest::GetCatalogStatus => {
             check_cluster_admin()?;
             encode_message(&catalog.get_status().await?)

@@ -63,12 +63,11 @@ pub(super) async fn check_repeat(
 }
 
 async fn has_landed(committer: &LanceCommitter, staged: &StagedManifest) -> Result<bool> {
-    let delta = match committer.tables.get_delta(staged.table_id, staged.version).await {
-        Err(error) if error.kind == ErrorKind::TableNotFound => {
-            return has_key_landed(committer, &staged.key, staged.version).await;
-        }
-        delta => delta?,
+    let delta = match committer.tables.open_delta(staged.table_id, staged.version).await {
+        Ok(delta) if delta.estimate_load_bytes() == 0 => delta,
+        Err(error) if error.kind != ErrorKind::TableNotFound => return Err(error),
+        _ => return has_key_landed(committer, &staged.key, staged.version).await,
     };
-    let id = delta.map(|delta| delta.transaction_id);
+    let id = delta.find_loaded_delta().map(|delta| delta.transaction_id);
     Ok(id.is_some_and(|id| is_derived_from_key(id, &staged.key)))
 }

@@ -21,3 +21,4 @@ pub(crate) use lookup::ReferencedRows;
 pub(crate) use registry::{FeedAttachment, FeedReceiver, TableRegistry};
 pub(crate) use shared_index::{SharedRowIndex, locate_rows};
 pub use table::Table;
+pub(crate) use versions::LazyDelta;

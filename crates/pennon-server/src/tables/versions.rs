@@ -7,6 +7,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
+use pennon_catalog_client::CatalogClient;
 use pennon_core::{ErrorKind, KeyList, Result, RowId, TableId, TableState, Version, ensure};
 use pennon_index::RowIndex;
 use pennon_proto::{
@@ -41,15 +42,37 @@ impl StateQueries {
     }
 }
 
-/// The result of [`TableRegistry::open_delta`].
+/// The commit that made a version. A large one is not loaded until its memory is reserved.
 pub struct LazyDelta<'a> {
-    registry: &'a TableRegistry,
+    catalog: &'a CatalogClient,
     table_id: TableId,
     version: Version,
     delta: Option<BoundedDelta>,
 }
 
-impl LazyDelta<'_> {
+impl<'a> LazyDelta<'a> {
+    /// As [`TableRegistry::open_delta`], but it does not open the table on this node.
+    pub async fn open_in_catalog(
+        catalog: &'a CatalogClient,
+        table_id: TableId,
+        version: Version,
+    ) -> Result<Self> {
+        let mut lazy_delta = Self { catalog, table_id, version, delta: None };
+        lazy_delta.delta = lazy_delta.query_delta(MAX_UNRESERVED_DELTA_BYTES).await?;
+        Ok(lazy_delta)
+    }
+
+    async fn query_delta(&self, max_bytes: usize) -> Result<Option<BoundedDelta>> {
+        match self.catalog.get_bounded_delta(self.table_id, self.version, max_bytes).await {
+            Err(error)
+                if matches!(error.kind, ErrorKind::VersionNotFound | ErrorKind::NotFound) =>
+            {
+                Ok(None)
+            }
+            delta => delta.map(Some),
+        }
+    }
+
     pub fn find_loaded_delta(&self) -> Option<&pennon_core::Delta> {
         if let Some(BoundedDelta::Loaded(delta)) = &self.delta { Some(delta) } else { None }
     }
@@ -63,13 +86,13 @@ impl LazyDelta<'_> {
         }
     }
 
+    /// `None` if the version has expired, or is the oldest of a registered table.
     pub async fn load_delta(self) -> Result<Option<Arc<pennon_core::Delta>>> {
-        match self.delta {
-            Some(BoundedDelta::Oversized { .. }) => {
-                self.registry.get_delta(self.table_id, self.version).await
-            }
-            delta => delta.map(BoundedDelta::into_delta).transpose(),
-        }
+        let delta = match self.delta {
+            Some(BoundedDelta::Oversized { .. }) => self.query_delta(usize::MAX).await?,
+            delta => delta,
+        };
+        delta.map(BoundedDelta::into_delta).transpose()
     }
 }
 
@@ -150,41 +173,21 @@ impl TableRegistry {
         }
     }
 
-    /// The commit that made `version`. `None` if the version has expired, or is the oldest of a
-    /// registered table.
-    pub async fn get_delta(
-        &self,
-        table_id: TableId,
-        version: Version,
-    ) -> Result<Option<Arc<pennon_core::Delta>>> {
-        let delta = self.get_bounded_delta(table_id, version, usize::MAX).await?;
-        delta.map(BoundedDelta::into_delta).transpose()
-    }
-
-    /// As [`Self::get_delta`], for a caller that reads many versions concurrently. It defers the load
-    /// of a large delta that this node does not hold.
+    /// Asks the catalog unless this node holds the delta of `version`.
     pub async fn open_delta(&self, table_id: TableId, version: Version) -> Result<LazyDelta<'_>> {
-        let delta = self.get_bounded_delta(table_id, version, MAX_UNRESERVED_DELTA_BYTES).await?;
-        Ok(LazyDelta { registry: self, table_id, version, delta })
+        let (table, catalog) = (self.open_table(table_id).await?, &self.cluster.catalog);
+        match table.read_history(|history| history.get_delta(version)).map(BoundedDelta::Loaded) {
+            None => LazyDelta::open_in_catalog(catalog, table_id, version).await,
+            delta => Ok(LazyDelta { catalog, table_id, version, delta }),
+        }
     }
 
-    async fn get_bounded_delta(
-        &self,
-        table_id: TableId,
-        version: Version,
-        max_bytes: usize,
-    ) -> Result<Option<BoundedDelta>> {
-        let table = self.open_table(table_id).await?;
-        if let Some(delta) = table.read_history(|history| history.get_delta(version)) {
-            return Ok(Some(BoundedDelta::Loaded(delta)));
-        }
-        match self.cluster.catalog.get_bounded_delta(table_id, version, max_bytes).await {
-            Err(error)
-                if matches!(error.kind, ErrorKind::VersionNotFound | ErrorKind::NotFound) =>
-            {
-                Ok(None)
-            }
-            delta => delta.map(Some),
+    /// The rows that `version` deleted or replaced, also if it has expired or its table was dropped.
+    pub async fn count_deleted_rows(&self, table_id: TableId, version: Version) -> Result<usize> {
+        let table = self.get_table(table_id);
+        match table.and_then(|table| table.read_history(|history| history.get_delta(version))) {
+            Some(delta) => Ok(delta.change.deleted_rows.len()),
+            None => self.cluster.catalog.count_deleted_rows(table_id, version).await,
         }
     }
 

@@ -48,6 +48,17 @@ async fn listing_omits_the_keys_that_the_client_cannot_address() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn directories_are_listed_across_pages() {
+    let (_directory, simulator, store) = start_store(Behavior::IDEAL, 60_000).await;
+    let directories: Vec<_> = (0..1001).map(|index| format!("t/d{index:04}")).collect();
+    let keys = directories.iter().map(|directory| format!("{directory}/a/b"));
+    for key in keys.chain(["t/d0000/c", "t/file", "u/d/a"].map(String::from)) {
+        put_foreign_object(&simulator, &key).await;
+    }
+    assert_eq!(store.list_directories("t/", Demand).await.unwrap(), directories);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn bulk_delete_reports_exactly_the_keys_that_failed() {
     let behavior = Behavior { delete_error_rate: 0.5, ..Behavior::IDEAL };
     let (_directory, _simulator, store) = start_store(behavior, 0).await;

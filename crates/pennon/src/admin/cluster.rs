@@ -179,6 +179,17 @@ pub async fn restore_catalog(target: &Target) -> Result<()> {
             );
         }
     }
+    match client.list_unused_locations().await {
+        Ok(locations) if locations.is_empty() => {}
+        Ok(locations) => eprintln!(
+            "No table has these directories, so Pennon never deletes them. Each is of a table that \
+             was created after the last archive, was deregistered, or is an earlier cluster's:\n  {}",
+            locations.join("\n  ")
+        ),
+        Err(error) => eprintln!(
+            "The catalog is restored. Repeat the command to list the directories of lost tables: {error}"
+        ),
+    }
     let rows = tables.into_iter().map(|(name, version)| [json!(name.to_string()), json!(version)]);
     print_rows(target, ["table", "restored_version"], rows)
 }

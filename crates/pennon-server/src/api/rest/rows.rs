@@ -198,9 +198,8 @@ pub(super) async fn merge_rows(
     .await?;
     let (attempt, result) = write_body(&call, table_id, mode, body).await?;
     // The commit has landed, so a failure to count its rows is not an error.
-    let delta =
-        call.services.tables.get_delta(attempt.table_id, result.version).await.ok().flatten();
-    let updated_row_count = delta.map(|delta| delta.change.deleted_rows.len() as i64);
+    let row_count = call.services.tables.count_deleted_rows(attempt.table_id, result.version).await;
+    let updated_row_count = row_count.ok().map(|count| count as i64);
     Ok(Json(MergeInsertIntoTableResponse {
         transaction_id: Some(attempt.transaction_id.to_string()),
         num_updated_rows: updated_row_count,

@@ -176,7 +176,7 @@ impl Deregistration {
                 deregistration_lease_id: Some(self.lease_id),
             };
             catalog.execute(protect).await?;
-            writer.write_manifest(&state, delta.as_deref(), role).await?;
+            writer.write_manifest(&state, Some(delta), role).await?;
             written_versions.insert(version);
         }
 

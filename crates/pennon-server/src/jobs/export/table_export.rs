@@ -3,8 +3,8 @@
 use std::{sync::Arc, time::Duration};
 
 use pennon_core::{
-    CommitRequest, Delta, ErrorKind, Result, TableId, TableInfo, TableState, Version, ensure,
-    error, manifest_fence::has_fence,
+    CommitRequest, ErrorKind, Result, TableId, TableInfo, TableState, Version, ensure, error,
+    manifest_fence::has_fence,
 };
 use pennon_lance::{
     build_empty_commit, build_registered_transaction_id, generate_placeholder_fence,
@@ -19,7 +19,7 @@ use super::{
     directory::ManifestKinds,
     writer::{CopyIds, ExportWriter, ManifestRole},
 };
-use crate::cluster::ClusterView;
+use crate::{cluster::ClusterView, tables::LazyDelta};
 
 /// It bounds the duration of one export.
 pub const LEASE_DURATION_S: u64 = 900;
@@ -302,7 +302,7 @@ impl<'a> TableExport<'a> {
                 self.writer.cached_rows = source.map(|source| (tables.pages.clone(), source));
                 let (state, object_keys) = self.writer.write_objects(state).await?;
                 protect_objects(object_keys).await?;
-                self.writer.write_manifest(&state, delta.as_deref(), ManifestRole::Export).await?;
+                self.writer.write_manifest(&state, Some(delta), ManifestRole::Export).await?;
             }
             self.writer.directory.delete_version_hint().await?;
             // A deregistration occupies the key of an export that is not recorded.
@@ -324,13 +324,9 @@ impl<'a> TableExport<'a> {
     }
 
     /// Returns the state and the delta for the manifest of `version`.
-    pub async fn read_version(&self, version: Version) -> Result<(TableState, Option<Arc<Delta>>)> {
-        let state = self.exporter.cluster.catalog.get_table_state(self.info.id, version).await?;
-        let delta = match self.exporter.cluster.catalog.get_delta(self.info.id, version).await {
-            // The oldest version of a registered table has none.
-            Err(error) if error.kind == ErrorKind::NotFound => None,
-            delta => Some(delta?),
-        };
-        Ok((state, delta))
+    pub async fn read_version(&self, version: Version) -> Result<(TableState, LazyDelta<'a>)> {
+        let (catalog, table_id) = (&self.exporter.cluster.catalog, self.info.id);
+        let state = catalog.get_table_state(table_id, version).await?;
+        Ok((state, LazyDelta::open_in_catalog(catalog, table_id, version).await?))
     }
 }

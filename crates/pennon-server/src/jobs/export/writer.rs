@@ -6,8 +6,8 @@ use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
 use futures::{StreamExt, TryStreamExt, stream};
 use pennon_core::{
-    DataFile, Deletions, Delta, FileId, FileLocation, Fragment, FragmentId, Result, TableState,
-    Version, ensure,
+    DataFile, Deletions, FileId, FileLocation, Fragment, FragmentId, Result, TableState, Version,
+    ensure,
     layout::{FileNamer, get_object_key},
     manifest_fence::read_timestamp_ms,
 };
@@ -20,6 +20,7 @@ use super::{Directory, directory::ManifestKind};
 use crate::{
     pages::{PageStore, RowSource},
     runtime::MemoryClass,
+    tables::LazyDelta,
 };
 
 const WRITE_CONCURRENCY: usize = 16;
@@ -153,18 +154,29 @@ impl ExportWriter {
     pub async fn write_manifest(
         &mut self,
         state: &TableState,
-        delta: Option<&Delta>,
+        delta: Option<LazyDelta<'_>>,
         role: ManifestRole,
     ) -> Result<()> {
         let directory = &mut self.directory;
         let key = directory.format_manifest_key(state.version);
         let stale_kind =
             directory.read_kind(state.version).await?.filter(|kind| kind.is_stale(state));
-        let memory_bytes = estimate_generation_memory_bytes(state, delta);
-        let _reservation = directory.memory.reserve(MemoryClass::Request, memory_bytes).await?;
+        let (memory, class) = (&directory.memory, MemoryClass::Request);
+        let loaded_delta = delta.as_ref().and_then(LazyDelta::find_loaded_delta);
+        let generation_bytes = estimate_generation_memory_bytes(state, loaded_delta);
+        // A delta that exceeds the pool is still exported, one at a time.
+        let load_bytes = (delta.as_ref().map_or(0, LazyDelta::estimate_load_bytes))
+            .min(memory.get_max_bytes(class).saturating_sub(generation_bytes));
+        let mut reservation = memory.reserve(class, generation_bytes + load_bytes).await?;
+        let delta = match delta {
+            Some(delta) => delta.load_delta().await?,
+            None => None,
+        };
         let is_read_only = role != ManifestRole::Writable;
         let generate = if is_read_only { generate_read_only_manifest } else { generate_manifest };
-        let manifest = generate(state, delta, &self.namer)?;
+        let manifest = generate(state, delta.as_deref(), &self.namer)?;
+        drop(delta);
+        reservation.shrink_to(generation_bytes.max(manifest.len()));
         let size_bytes = manifest.len() as u64;
         directory.request_count += 1;
         let Directory { store, priority, .. } = &*directory;
