@@ -15,7 +15,7 @@ from typing import TYPE_CHECKING, TypeVar
 import pyarrow as pa
 
 from . import _lance, _native
-from ._dispatcher import run_call
+from ._dispatcher import run_call, start_detached_call
 from ._errors import (
     InvalidInputError,
     PennonError,
@@ -121,7 +121,16 @@ class AsyncTable(TableBase):
         async def write_rows(schema: pa.Schema) -> CommitResult:
             source = self._open_rows(schema, data, mode, transaction_id)
             if transaction_id and has_python_values(data) and source.depends_on_schema(schema):
-                new_schema = await self._find_schema(transaction_id, schema)
+                try:
+                    new_schema = await self._find_schema(transaction_id, schema)
+                except asyncio.CancelledError:
+                    # The commit is not cancelled. The node refuses rows of an outdated schema.
+                    with suppress(PennonError):
+                        rows = source.encode_rows()
+                        start_detached_call(
+                            self._prepare_write(rows, mode, base_version, transaction_id)
+                        )
+                    raise
                 if not new_schema.equals(schema, check_metadata=True):
                     source = self._open_rows(new_schema, data, mode, transaction_id)
             with source:

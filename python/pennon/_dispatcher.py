@@ -47,9 +47,19 @@ def get_task_key() -> int:
     return hash((id(task), task.get_name()) if task else threading.get_ident()) % 2**64
 
 
+def _get_dispatcher(loop: asyncio.AbstractEventLoop) -> _Dispatcher:
+    return _dispatchers.get(loop) or _dispatchers.setdefault(loop, _Dispatcher(loop))
+
+
+def start_detached_call(call: _native.Call[T]) -> None:
+    """Discards the result."""
+    dispatcher = _get_dispatcher(asyncio.get_running_loop())
+    call.start(dispatcher.queue, next(dispatcher.call_ids))
+
+
 async def run_call(call: _native.Call[T]) -> T:
     loop = asyncio.get_running_loop()
-    dispatcher = _dispatchers.get(loop) or _dispatchers.setdefault(loop, _Dispatcher(loop))
+    dispatcher = _get_dispatcher(loop)
     call_id = next(dispatcher.call_ids)
     future: asyncio.Future[T] = loop.create_future()
     dispatcher.futures[call_id] = future

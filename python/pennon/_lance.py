@@ -19,6 +19,11 @@ if TYPE_CHECKING:
 _PROXY_VARIABLES = ("HTTP_PROXY", "HTTPS_PROXY", "ALL_PROXY")
 _LINEAGE_FIELDS = {"created_at_version_meta", "last_updated_at_version_meta"}
 _environment_lock = threading.Lock()
+os.register_at_fork(
+    before=_environment_lock.acquire,
+    after_in_parent=_environment_lock.release,
+    after_in_child=_environment_lock.release,
+)
 
 
 def _exclude_from_proxy(url: str) -> None:

@@ -7,7 +7,6 @@ import operator
 import os
 from collections.abc import Sequence
 from dataclasses import dataclass, field
-from functools import cached_property
 from numbers import Integral
 from typing import Generic, Literal, TypedDict, TypeVar
 
@@ -165,17 +164,25 @@ class SnapshotBase(Generic[TableType]):
         self._table = table._table
         self._credentials = table._credentials
         self._snapshot = snapshot
+        self._schema_and_key: tuple[pa.Schema, pa.Field | None] | None = None
 
     def __repr__(self) -> str:
         return f"{type(self).__name__}(version={self.version})"
 
-    @cached_property
+    @property
     def schema(self) -> pa.Schema:
-        return pa.schema(self._snapshot.get_schema())
+        return self._import_schema()[0]
 
-    @cached_property
+    @property
     def _key_field(self) -> pa.Field | None:
-        return find_key_field(self.schema)
+        return self._import_schema()[1]
+
+    def _import_schema(self) -> tuple[pa.Schema, pa.Field | None]:
+        # Up to Python 3.11, `cached_property` has a lock that a fork can copy while it is held.
+        if self._schema_and_key is None:
+            schema = pa.schema(self._snapshot.get_schema())
+            self._schema_and_key = schema, find_key_field(schema)
+        return self._schema_and_key
 
     def _prepare_prefetch(self, plan: PrefetchPlan, timeout_s: float) -> _native.Call[str]:
         row_ids = None if plan["row_ids"] is None else convert_row_ids(plan["row_ids"])

@@ -1,0 +1,13 @@
+# Cancelling an asyncio write with a struct cancelled its commit
+
+**Found by:** a model testing the clients.
+
+**Symptom:** A cancelled write of dicts with a struct and a `transaction_id` never landed. It did in 16d2364.
+
+**Cause:** It asks for the current schema before it is sent, and was cancelled there.
+
+**Fix:** It is then sent as converted with the cached schema. A shielded task would read the caller's rows after the call has ended, and count as another writer.
+
+**Test:** The case `cancelled_write_with_struct_never_commits`.
+
+**Cost:** Those rows are copied on the event loop's thread.
