@@ -4,6 +4,8 @@
 //! leader's first entry. A node answers nothing while it saves a vote, so with fixed timeouts
 //! each election would be interrupted by the next. A node that has seen one step take long therefore
 //! starts and supports no other campaign for as long as the remaining steps may take.
+//!
+//! A transfer of the leadership likewise gives its successor the time to save its vote.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,23 +17,40 @@ use tokio::time::Instant;
 const REMAINING_STEP_COUNT: u32 = 3;
 pub const MAX_ELECTION_DELAY: Duration = Duration::from_secs(15);
 
+#[derive(Default)]
+struct Deadlines {
+    election: Option<Instant>,
+    /// Heartbeats do not end it, because those of the old leader may still be in flight.
+    transfer: Option<Instant>,
+}
+
 #[derive(Clone, Default)]
-pub struct ElectionDelay(Arc<Mutex<Option<Instant>>>);
+pub struct ElectionDelay(Arc<Mutex<Deadlines>>);
+
+fn compute_deadline(step_duration: Duration) -> Instant {
+    Instant::now() + MAX_ELECTION_DELAY.min(step_duration * REMAINING_STEP_COUNT)
+}
 
 impl ElectionDelay {
     /// Follows a step of an election that included a sync.
     pub fn record_step(&self, started_at: Instant) {
-        let delay = MAX_ELECTION_DELAY.min(started_at.elapsed() * REMAINING_STEP_COUNT);
-        let mut deadline = self.0.lock();
-        *deadline = Some(Instant::now() + delay).max(*deadline);
+        let mut deadlines = self.0.lock();
+        let election = Some(compute_deadline(started_at.elapsed())).max(deadlines.election);
+        *deadlines = Deadlines { election, transfer: None };
+    }
+
+    /// The successor finishes its current sync, and then saves its vote. The next step ends this delay.
+    pub fn record_transfer(&self, sync_latency: Duration) {
+        self.0.lock().transfer = Some(compute_deadline(sync_latency));
     }
 
     pub fn finish_election(&self) {
-        *self.0.lock() = None;
+        self.0.lock().election = None;
     }
 
     pub fn check_elapsed(&self) -> Result<()> {
-        let has_elapsed = *self.0.lock() <= Some(Instant::now());
+        let Deadlines { election, transfer } = *self.0.lock();
+        let has_elapsed = election.max(transfer) <= Some(Instant::now());
         ensure!(has_elapsed, Unavailable, "an election is waiting for slow disks");
         Ok(())
     }

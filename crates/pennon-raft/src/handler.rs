@@ -38,6 +38,11 @@ pub async fn handle_request(node: &Arc<NodeState>, method: u8, body: &Bytes) -> 
                 node.issued_token.record_restart(peer.node_id, peer.process_id);
                 node.peer_addresses.record_announcement(peer.node_id, peer.own_address);
             }
+            if let Some(sync_latency) = probe.successor_sync_latency
+                && cluster_id == node.log.get_cluster_id()
+            {
+                node.log.election_delay.record_transfer(sync_latency);
+            }
             encode_message(&node.build_report())
         }
         method::APPEND => {
@@ -72,7 +77,12 @@ pub async fn handle_request(node: &Arc<NodeState>, method: u8, body: &Bytes) -> 
             encode_message(&task.await.map_err(convert_error)??)
         }
         method::PROBE_SUCCESSOR => {
-            probe_quorum(node).await?;
+            // The first voter to answer is chosen, which should be one with a fast disk.
+            let max_delay = node.config.get_heartbeat_interval() * 2;
+            let sync_latency = node.log.get_sync_timing().estimate_latency();
+            let delay = tokio::time::sleep(max_delay.min(sync_latency / 2));
+            probe_quorum(node, Probe::default()).await?;
+            delay.await;
             encode_message(&node.build_report())
         }
         method::TRANSFER_LEADER => {
@@ -109,12 +119,20 @@ async fn handle_append(node: &NodeState, append: Append) -> Result<AppendResult<
 
 async fn handle_transfer_leader(
     node: &Arc<NodeState>,
-    request: TransferLeaderRequest<Types>,
+    mut request: TransferLeaderRequest<Types>,
 ) -> Result<TransferLeaderResponse<Types>> {
     if *request.to_node_id() == node.get_id() {
         ensure!(node.admission.is_admitted(), Unavailable, "this node may not campaign yet");
+        // A sync in progress does not count, so that a hung disk delays no other candidate.
+        let successor_sync_latency = Some(node.log.get_sync_timing().last_duration);
         // This campaign has no pre-vote to collect vote tokens.
-        probe_quorum(node).await?;
+        probe_quorum(node, Probe { restarted_process: None, successor_sync_latency }).await?;
+        let wait = node.log.wait_until_contains(request.last_log_id().copied());
+        let timeout = node.config.get_election_timeout();
+        tokio::time::timeout(timeout, wait).await.map_err(convert_error)?;
+        // openraft would also wait for the sync of that entry, and time out on a slow disk. The sync of
+        // the vote covers it before any request of the campaign is sent.
+        request = TransferLeaderRequest::new(*request.from_leader(), node.get_id(), None);
     }
     node.get_raft()?.handle_transfer_leader(request).await.map_err(convert_error)
 }

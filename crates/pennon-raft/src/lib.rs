@@ -15,6 +15,7 @@ mod frame;
 mod handler;
 mod leadership;
 mod log;
+mod log_forwarding;
 mod maintenance;
 mod messages;
 mod network;

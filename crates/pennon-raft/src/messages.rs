@@ -5,6 +5,7 @@
 //! from answering in its name.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use bytes::Bytes;
 use openraft::raft::{AppendEntriesRequest, AppendError, ConflictHint, VoteRequest};
@@ -37,10 +38,12 @@ pub mod method {
 /// A larger request is encoded and decoded on a blocking thread, so that it delays no heartbeat.
 pub const MAX_INLINE_REQUEST_BYTES: u64 = 4 << 20;
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Probe {
     /// Set if the sender is not yet admitted.
     pub restarted_process: Option<RestartedProcess>,
+    /// Set if the sender is about to campaign in a transfer of the leadership.
+    pub successor_sync_latency: Option<Duration>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -57,8 +57,8 @@ pub async fn probe_peers(
 
 /// Collects vote tokens, and fails unless a quorum can vote for this node. Once one has answered,
 /// a silent member adds only half a heartbeat interval.
-pub async fn probe_quorum(node: &Arc<NodeState>) -> Result<()> {
-    let (membership, probe) = (node.get_membership(), Probe { restarted_process: None });
+pub async fn probe_quorum(node: &Arc<NodeState>, probe: Probe) -> Result<()> {
+    let membership = node.get_membership();
     let mut reports = start_probes(node, node.resolve_addresses(&membership), &probe);
     let mut voting_ids = BTreeSet::from([node.get_id()]);
     while !has_quorum(&membership, |node_id| voting_ids.contains(&node_id)) {
@@ -183,7 +183,7 @@ impl PeerClient {
         decode_message(&call.await?)
     }
 
-    async fn send_append(
+    pub async fn send_append(
         &self,
         request: AppendEntriesRequest<Types>,
         position: usize,

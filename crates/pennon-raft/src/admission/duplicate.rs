@@ -29,8 +29,7 @@ pub async fn check_own_addresses(
     addresses.extend(own_address.iter().chain(logged_address.filter(|_| !is_admitted)));
     let probe_address = |address: &String| {
         let peer = PeerClient::new(node, node_id, address.clone());
-        let (probe, timeout) =
-            (Probe { restarted_process: None }, node.config.get_election_timeout() / 2);
+        let (probe, timeout) = (Probe::default(), node.config.get_election_timeout() / 2);
         async move { peer.call::<Report>(method::PROBE, &probe, timeout).await.ok() }
     };
     let replies = join_all(Vec::from_iter(addresses.iter().copied().map(probe_address))).await;

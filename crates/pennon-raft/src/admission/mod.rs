@@ -132,7 +132,7 @@ pub async fn run_admission(node: Arc<NodeState>, applier: Applier) -> Result<Inf
 async fn watch_addresses(node: &Arc<NodeState>) -> Result<Infallible> {
     loop {
         tokio::time::sleep(node.config.get_election_timeout()).await;
-        let probe = Probe { restarted_process: None };
+        let probe = Probe::default();
         let reports = locate_peers(node, node.get_addresses(), &probe).await;
         check_own_addresses(node, &reports).await?;
     }
@@ -142,8 +142,10 @@ async fn watch_addresses(node: &Arc<NodeState>) -> Result<Infallible> {
 async fn wait_for_admission(node: &Arc<NodeState>, applier: Applier) -> Result<()> {
     let (node_id, process_id, own_address) =
         (node.get_id(), node.process_id, node.get_own_address());
-    let probe =
-        Probe { restarted_process: Some(RestartedProcess { node_id, process_id, own_address }) };
+    let probe = Probe {
+        restarted_process: Some(RestartedProcess { node_id, process_id, own_address }),
+        successor_sync_latency: None,
+    };
     let mut membership = node.get_membership();
     let (mut unstarted_applier, mut recovery_epoch) = (Some(applier), RecoveryEpoch::default());
     let (mut history, mut safe_requirement) = (ReportHistory::default(), Requirement::Unknown);

@@ -11,6 +11,7 @@ use std::fmt::Debug;
 use std::io;
 use std::ops::RangeBounds;
 use std::sync::Arc;
+use std::time::Duration;
 
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::type_config::TypeConfigExt;
@@ -26,10 +27,8 @@ use self::state::{Checkpoint, LogState, Record};
 use crate::FileSystem;
 use crate::election_delay::ElectionDelay;
 use crate::file_system::run_io;
-use crate::types::{Entry, LogId, StoredMembership, Types, Vote, get_entry_bytes};
+use crate::types::{Entry, LogId, StoredMembership, Types, Vote};
 
-/// The size of an append request, unless one entry is larger.
-const MAX_APPEND_BYTES: u64 = 1 << 20;
 const MAX_WRITES_PER_SYNC: usize = 1024;
 
 struct Write {
@@ -38,12 +37,27 @@ struct Write {
     callback: Option<IOFlushed<Types>>,
 }
 
+#[derive(Clone, Copy, Default)]
+pub struct SyncTiming {
+    pub last_duration: Duration,
+    /// Set while a sync is in progress.
+    started_at: Option<Instant>,
+}
+
+impl SyncTiming {
+    /// The duration of the last sync, or of the current one if that is longer.
+    pub fn estimate_latency(&self) -> Duration {
+        self.started_at.map_or(Duration::ZERO, |time| time.elapsed()).max(self.last_duration)
+    }
+}
+
 #[derive(Clone)]
 pub struct Log {
     state: Arc<Mutex<LogState>>,
     appended: Arc<Notify>,
     /// Its entries are also in `state`, so it is bounded by the log's size.
     writes: mpsc::UnboundedSender<Write>,
+    sync_timing: Arc<Mutex<SyncTiming>>,
     pub election_delay: ElectionDelay,
 }
 
@@ -57,17 +71,23 @@ impl Log {
             move |file_system: &dyn FileSystem| segments::recover_log(file_system, &options);
         let (state, writer) = run_io(&file_system, recover).await?;
         let (writes, receiver) = mpsc::unbounded_channel();
+        let sync_timing = Arc::<Mutex<SyncTiming>>::default();
         let log = Self {
             state: Arc::new(Mutex::new(state)),
             appended: Arc::default(),
             writes,
+            sync_timing: sync_timing.clone(),
             election_delay: ElectionDelay::default(),
         };
-        Ok((log, run_writer(file_system, writer, receiver)))
+        Ok((log, run_writer(file_system, writer, receiver, sync_timing)))
     }
 
     pub fn lock_state(&self) -> MutexGuard<'_, LogState> {
         self.state.lock()
+    }
+
+    pub fn get_sync_timing(&self) -> SyncTiming {
+        *self.sync_timing.lock()
     }
 
     /// The newest membership among the entries from `first_index` on.
@@ -128,6 +148,7 @@ async fn run_writer(
     file_system: Arc<dyn FileSystem>,
     mut writer: SegmentWriter,
     mut receiver: mpsc::UnboundedReceiver<Write>,
+    sync_timing: Arc<Mutex<SyncTiming>>,
 ) -> io::Result<()> {
     let sync_seconds = metrics::histogram!("pennon_raft_log_sync_seconds");
     let (mut writes, mut removals) = (Vec::new(), JoinSet::new());
@@ -136,6 +157,7 @@ async fn run_writer(
             continue;
         }
         let started_at = Instant::now();
+        sync_timing.lock().started_at = Some(started_at);
         let obsolete_names;
         (writer, writes, obsolete_names) = run_io(&file_system, move |file_system| {
             let records = writes.iter().flat_map(|write| &write.records);
@@ -144,6 +166,7 @@ async fn run_writer(
         })
         .await?;
         sync_seconds.record(started_at.elapsed());
+        *sync_timing.lock() = SyncTiming { last_duration: started_at.elapsed(), started_at: None };
         let callbacks = writes.drain(..).filter_map(|write| write.callback);
         callbacks.for_each(|callback| callback.io_completed(Ok(())));
         if !obsolete_names.is_empty() {
@@ -173,13 +196,7 @@ impl RaftLogReader<Types> for Log {
     }
 
     async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
-        let mut total_bytes = 0;
-        let fits = |entry: &&Entry| {
-            let is_first = total_bytes == 0;
-            total_bytes += get_entry_bytes(entry);
-            is_first || total_bytes <= MAX_APPEND_BYTES
-        };
-        Ok(self.lock_state().iter_entries(start..end).take_while(fits).cloned().collect())
+        Ok(self.lock_state().read_batch(start..end))
     }
 
     async fn read_vote(&mut self) -> io::Result<Option<Vote>> {

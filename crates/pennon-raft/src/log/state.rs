@@ -8,6 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::types::{Entry, LogId, Vote, get_entry_bytes};
 
+/// The size of an append request, unless one entry is larger.
+const MAX_APPEND_BYTES: u64 = 1 << 20;
+
 /// Everything in the log but its entries. Each segment starts with one.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Checkpoint {
@@ -86,6 +89,17 @@ impl LogState {
         indexes: impl RangeBounds<u64>,
     ) -> impl DoubleEndedIterator<Item = &Entry> {
         self.entries.range(self.get_positions(indexes)).map(|(entry, _)| entry)
+    }
+
+    /// The first of the entries at `indexes` that fit one append request.
+    pub fn read_batch(&self, indexes: Range<u64>) -> Vec<Entry> {
+        let mut total_bytes = 0;
+        let fits = |entry: &&Entry| {
+            let is_first = total_bytes == 0;
+            total_bytes += get_entry_bytes(entry);
+            is_first || total_bytes <= MAX_APPEND_BYTES
+        };
+        self.iter_entries(indexes).take_while(fits).cloned().collect()
     }
 
     pub fn count_bytes(&self, indexes: Range<u64>) -> u64 {

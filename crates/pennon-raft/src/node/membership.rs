@@ -25,7 +25,7 @@ async fn collect_reports(
     node: &Arc<NodeState>,
     addresses: BTreeMap<u64, String>,
 ) -> BTreeMap<u64, Report> {
-    let mut reports = probe_peers(node, addresses, &Probe { restarted_process: None }).await;
+    let mut reports = probe_peers(node, addresses, &Probe::default()).await;
     reports.insert(node.get_id(), node.build_report());
     reports
 }
@@ -180,8 +180,14 @@ pub async fn transfer_leadership(node: &Arc<NodeState>) {
     if get_leading_raft(node).is_ok()
         && let Some(successor) = find_successor(node, |_| ready(true)).await
     {
-        transfer_leadership_to(node, successor).await;
+        transfer_leadership_to(node, successor.node_id).await;
     }
+}
+
+pub struct Successor {
+    pub node_id: u64,
+    /// Whether it lacks an entry that this leader had applied before the search.
+    pub is_lagging: bool,
 }
 
 /// Another voter that is eligible, is admitted and reaches a quorum. The first that is also ready
@@ -190,7 +196,7 @@ pub async fn transfer_leadership(node: &Arc<NodeState>) {
 pub async fn find_successor<F: Future<Output = bool>>(
     node: &Arc<NodeState>,
     check_eligibility: impl Fn(NodeId) -> F,
-) -> Option<u64> {
+) -> Option<Successor> {
     let (voter_ids, applied_index) = (get_target_voters(node), *node.published_index.borrow());
     let mut addresses = node.get_addresses();
     addresses.retain(|node_id, _| *node_id != node.get_id() && voter_ids.contains(node_id));
@@ -213,7 +219,9 @@ pub async fn find_successor<F: Future<Output = bool>>(
             break;
         }
     }
-    best_rank.map(|(_, _, node_id)| node_id)
+    let (_, last_log_id, node_id) = best_rank?;
+    let is_lagging = last_log_id.index() < applied_index && get_leading_raft(node).is_ok();
+    Some(Successor { node_id, is_lagging })
 }
 
 pub async fn transfer_leadership_to(node: &NodeState, successor: u64) {

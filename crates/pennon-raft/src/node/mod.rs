@@ -27,7 +27,7 @@ use crate::snapshot::transfer::SnapshotReceiver;
 use crate::types::Raft;
 use crate::{
     FileSystem, Leadership, Network, RaftConfig, RaftStatus, StateMachine, Term, handler,
-    leadership, maintenance, read_index,
+    leadership, log_forwarding, maintenance, read_index,
 };
 
 /// Resolves once the command is applied on this node. `Unavailable` means that the command is in
@@ -182,7 +182,8 @@ impl<S: StateMachine> RaftNode<S> {
         &self,
         check_eligibility: impl Fn(NodeId) -> F,
     ) -> Option<NodeId> {
-        membership::find_successor(&self.state, check_eligibility).await.map(NodeId)
+        let successor = membership::find_successor(&self.state, check_eligibility).await?;
+        (!successor.is_lagging).then_some(NodeId(successor.node_id))
     }
 
     /// Does nothing unless this node leads. Gives up after a timeout.
@@ -289,7 +290,7 @@ async fn stop_node_after<T>(
 }
 
 /// Returns once openraft has stopped.
-async fn follow_raft(node: &NodeState, raft: &Raft) -> Result<()> {
+async fn follow_raft(node: &Arc<NodeState>, raft: &Raft) -> Result<()> {
     let mut published_index = node.published_index.clone();
     tokio::select! {
         biased;
@@ -297,6 +298,7 @@ async fn follow_raft(node: &NodeState, raft: &Raft) -> Result<()> {
         _ = published_index.wait_for(|_| false) => {}
         () = leadership::publish_leader(node, raft) => {}
         () = leadership::run_periods(node, raft) => {}
+        () = log_forwarding::forward_stalled_log(node, raft) => {}
         _ = maintenance::run_maintenance(node, raft) => {}
     }
     raft.with_raft_state(|_| ()).await.map_err(|cause| node.fail("continue", cause))
