@@ -18,15 +18,4 @@ nodes reach whenever one had a majority.
 
 **Cost:** One more round trip in a transfer, and two methods between voters.
 
-**Left:**
-
-- A transfer through a relay takes about 2.6 s, as each of two leaders first waits 0.9 s for the cache nodes (`indirect_transfer_exceeds_bound`).
-- No relay is used for the store, since the relay could hand the role back. Such a leader commits under a borrowed lease, without the archive.
-- Raft elects nobody while the only voter with a majority has a shorter log than a voter that it needs (`link-partitions --seed 550`).
-
-A model testing the fix found two more. No fix has been tried for either:
-
-- The check of a relay takes 200 ms and five round trips, under a timeout of 400 ms, so from a round trip of 40 ms on it never passes
-  (`relay_check_times_out_on_slow_links`). A longer timeout must not let a silent voter delay the next search for a direct successor.
-- A successor with 400 ms syncs loses its term to the old leader, who may choose it again: 2.5 to 4.3 s in 6 of 10 rounds, also before
-  this fix (`transfer_chooses_slow_disk`).
+It left bugs in [relays](slow-leadership-relay.md), with [slow disks](transfer-to-slow-disk.md) and in [elections](longer-log-blocks-election.md).

@@ -300,6 +300,10 @@ impl SessionManager {
     async fn contact_followers(&self, session: &Session) -> Infallible {
         loop {
             sleep(VOTER_CONTACT_INTERVAL).await;
+            // The leader counts no contact from such a node, so the followers must not either.
+            if self.load_report.lock().as_ref().is_some_and(|it| it.store_partition_s.is_some()) {
+                continue;
+            }
             let mut addresses = session.member_addresses.lock().clone();
             addresses.retain(|address| *address != session.leader_address);
             self.discovery.contact_voters(&addresses).await;

@@ -11,6 +11,7 @@ use pennon_proto::catalog::Clock;
 use pennon_raft::{FileSystem, Network, RaftNode};
 use pennon_store::Store;
 use pennon_transport::{decode_message, encode_message};
+use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
     archive::ArchiveReader,
@@ -18,11 +19,12 @@ use crate::{
     bucket_state::BucketState,
     clock::CatalogClock,
     config::CatalogConfig,
+    isolation::RelayPlan,
     machine::{Machine, Replica},
     threads::Threads,
 };
 
-const MEMBER_REQUEST_TIMEOUT: Duration = Duration::from_millis(400);
+pub(crate) const MEMBER_REQUEST_TIMEOUT: Duration = Duration::from_millis(400);
 
 /// What outlives a period of leadership.
 pub(crate) struct Context {
@@ -40,9 +42,11 @@ pub(crate) struct Context {
     pub raft: Arc<RaftNode<Machine>>,
     pub threads: Threads,
     /// The heartbeats, polls of the feed and searches for the leader that this node has received.
+    /// Of a cache node that is cut off from the store, only the searches count.
     pub contact_count: AtomicU64,
     /// How often this node has read its cluster's owner marker in the store.
     pub marker_read_count: AtomicU64,
+    pub relay_plan: RelayPlan,
 }
 
 impl Context {
@@ -99,8 +103,20 @@ impl Context {
         address: &str,
         method: u8,
     ) -> Result<u64> {
-        let request = encode_message(&(self.get_cluster_id()?, node_id))?.into_bytes();
-        decode_message(&self.network.call(address, method, request, MEMBER_REQUEST_TIMEOUT).await?)
+        self.call_member(node_id, address, method, (), MEMBER_REQUEST_TIMEOUT).await
+    }
+
+    /// Calls a `method` that takes the ids of the cluster and the node, and then `argument`.
+    pub async fn call_member<T: DeserializeOwned>(
+        &self,
+        node_id: NodeId,
+        address: &str,
+        method: u8,
+        argument: impl Serialize,
+        timeout: Duration,
+    ) -> Result<T> {
+        let request = encode_message(&(self.get_cluster_id()?, node_id, argument))?.into_bytes();
+        decode_message(&self.network.call(address, method, request, timeout).await?)
     }
 
     pub fn new_transaction_id(&self) -> TransactionId {

@@ -4,29 +4,51 @@
 //! cluster whose cache nodes are all down keeps its leader.
 //!
 //! The role passes only to a voter that reaches a quorum and has a higher rank, so it cannot return
-//! while the links stay as they are. If cache nodes reach only voters that the leader does not, it
-//! passes through a relay. Two majorities share a voter, which reaches a majority of up to five.
+//! while the links stay as they are. If the leader has no link to such a voter, the role passes through
+//! a relay, which is told the successor. Two majorities share a voter, which reaches a majority of up to five.
 
 use std::{
     collections::BTreeSet,
     future::ready,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
-use futures::future::join_all;
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use parking_lot::Mutex;
 use pennon_core::NodeId;
 use pennon_proto::catalog::method;
-use tokio::time::sleep;
+use serde::{Serialize, de::DeserializeOwned};
+use tokio::time::{Instant, sleep};
 
-use crate::{config::DEFAULT_OWNERSHIP_LEASE_MS, context::Context};
+use crate::{
+    config::DEFAULT_OWNERSHIP_LEASE_MS,
+    context::{Context, MEMBER_REQUEST_TIMEOUT},
+};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(150);
 /// Intervals are counted, not timed, so that a pause of the process is not taken for a partition.
 const MAX_SILENT_INTERVAL_COUNT: u32 = 5;
+/// The time for a relay's own requests, in addition to the time for which it observes the voters.
+const RELAY_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
+const RELAY_PLAN_LIFETIME: Duration = Duration::from_secs(5);
+const CATCH_UP_CHECK_INTERVAL: Duration = Duration::from_millis(50);
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The voter to which this node passes the role as soon as it leads.
+#[derive(Default)]
+pub(crate) struct RelayPlan(Mutex<Option<(NodeId, Instant)>>);
+
+impl RelayPlan {
+    pub fn set_successor(&self, successor_id: NodeId) {
+        *self.0.lock() = Some((successor_id, Instant::now()));
+    }
+
+    fn take_successor(&self) -> Option<NodeId> {
+        let (successor_id, planned_at) = self.0.lock().take()?;
+        (planned_at.elapsed() < RELAY_PLAN_LIFETIME).then_some(successor_id)
+    }
+}
 
 /// The nodes, which may include the leader, that were seen to reach each peer.
 #[derive(Debug, Default)]
@@ -49,65 +71,156 @@ impl Reachability {
 
 pub(crate) async fn watch_for_isolation(context: Arc<Context>) {
     let context = &*context;
-    // Each voter reads the marker about four times in a lease.
-    let lease =
-        Duration::from_millis(context.config.ownership_lease_ms.max(DEFAULT_OWNERSHIP_LEASE_MS));
-    tokio::join!(
-        watch_link(context, "the cache nodes", &context.contact_count, CHECK_INTERVAL, || {
-            find_successor_or_relay(context)
-        }),
-        watch_link(context, "the store", &context.marker_read_count, lease / 8, || {
-            find_successor_by_rank(context, lease)
-        })
-    );
+    relay_leadership(context).await;
+    tokio::join!(watch_link(context, Link::CacheNodes), watch_link(context, Link::Store));
 }
 
-/// `counter` rises while this voter reaches `peer_name`.
-async fn watch_link<F: Future<Output = Option<NodeId>>>(
-    context: &Context,
-    peer_name: &str,
-    counter: &AtomicU64,
-    check_interval: Duration,
-    find_successor: impl Fn() -> F,
-) {
-    let (mut silent_interval_count, mut own_count) = (0, counter.load(Relaxed));
+/// The successor had no link to the previous leader, so it must first catch up.
+async fn relay_leadership(context: &Context) {
+    let Some(planned_id) = context.relay_plan.take_successor() else { return };
+    let find_successor = || context.raft.find_successor(move |id| ready(id == planned_id));
+    let search = repeat_search(CATCH_UP_CHECK_INTERVAL, find_successor);
+    if let Ok(successor_id) = tokio::time::timeout(CATCH_UP_TIMEOUT, search).await {
+        tracing::info!(%successor_id, "relaying the leadership");
+        context.raft.transfer_leadership(successor_id).await;
+    }
+}
+
+/// What a leader must reach, besides a quorum.
+#[derive(Clone, Copy)]
+pub(crate) enum Link {
+    CacheNodes,
+    Store,
+}
+
+impl Link {
+    fn get_check_interval(self, context: &Context) -> Duration {
+        match self {
+            Self::CacheNodes => CHECK_INTERVAL,
+            // Each voter reads the marker about four times in a lease.
+            Self::Store => get_lease(context) / 8,
+        }
+    }
+
+    async fn find_successor_as_leader(self, context: &Context) -> Option<NodeId> {
+        let Self::Store = self else { return find_contacted_successor(context).await };
+        let successor_ids =
+            measure_reachability(context).await?.list_successors(context.config.node_id);
+        context.raft.find_successor(|id| ready(successor_ids.contains(&id))).await
+    }
+
+    pub async fn find_successor_as_relay(self, context: &Context) -> Option<NodeId> {
+        let Self::Store = self else { return find_contacted_successor(context).await };
+        let links = measure_reachability(context).await?;
+        context.raft.find_successor(|id| ready(links.get_rank(id) == (true, true))).await
+    }
+
+    /// Returns `relay_id` and its successor, if it has one and is electable itself.
+    async fn check_relay(self, context: &Context, relay_id: NodeId) -> Option<(NodeId, NodeId)> {
+        let (method, timeout) = match self {
+            Self::CacheNodes => (method::CHECK_RELAY, RELAY_CHECK_TIMEOUT),
+            Self::Store => (method::CHECK_STORE_RELAY, RELAY_CHECK_TIMEOUT + get_lease(context)),
+        };
+        let successor_id: Option<NodeId> =
+            call_voter(context, relay_id, method, (), timeout).await?;
+        let successor_id = successor_id.filter(|id| *id != context.config.node_id)?;
+        context.raft.find_successor(|id| ready(id == relay_id)).await?;
+        Some((relay_id, successor_id))
+    }
+}
+
+fn get_lease(context: &Context) -> Duration {
+    Duration::from_millis(context.config.ownership_lease_ms.max(DEFAULT_OWNERSHIP_LEASE_MS))
+}
+
+async fn watch_link(context: &Context, link: Link) {
+    let (peer_name, counter) = match link {
+        Link::CacheNodes => ("the cache nodes", &context.contact_count),
+        Link::Store => ("the store", &context.marker_read_count),
+    };
+    let check_interval = link.get_check_interval(context);
+    let mut silent_interval_count = 0;
     loop {
-        let needs_successor = silent_interval_count == MAX_SILENT_INTERVAL_COUNT;
-        let interval_end = sleep(check_interval);
-        let successor_id = if needs_successor { find_successor().await } else { None };
-        interval_end.await;
-        silent_interval_count = MAX_SILENT_INTERVAL_COUNT.min(silent_interval_count + 1);
-        let current_count = counter.load(Relaxed);
-        if std::mem::replace(&mut own_count, current_count) != current_count {
-            silent_interval_count = 0;
-        } else if let Some(successor_id) = successor_id {
+        let own_count = counter.load(Relaxed);
+        let is_silent = || counter.load(Relaxed) == own_count;
+        if silent_interval_count < MAX_SILENT_INTERVAL_COUNT {
+            sleep(check_interval).await;
+            silent_interval_count = if is_silent() { silent_interval_count + 1 } else { 0 };
+            continue;
+        }
+        let check_recovery = || ready((!is_silent()).then_some(()));
+        let find_successor = || link.find_successor_as_leader(context);
+        let route = tokio::select! {
+            biased;
+            () = repeat_search(check_interval, check_recovery) => None,
+            successor_id = repeat_search(check_interval, find_successor) => Some((successor_id, None)),
+            (relay_id, final_id) = wait_for_relay(context, link) => Some((relay_id, Some(final_id))),
+        };
+        if let Some((successor_id, final_id)) = route.filter(|_| is_silent()) {
+            if let Some(final_id) = final_id {
+                let call = call_voter::<()>(
+                    context,
+                    successor_id,
+                    method::PREPARE_RELAY,
+                    final_id,
+                    MEMBER_REQUEST_TIMEOUT,
+                );
+                if call.await.is_none() {
+                    continue;
+                }
+            }
             tracing::warn!(
                 %successor_id,
                 "only other voters reach {peer_name}; transferring the leadership"
             );
             context.raft.transfer_leadership(successor_id).await;
-            silent_interval_count = 0;
+        }
+        silent_interval_count = 0;
+    }
+}
+
+/// Starts `search` at most once in each `interval`, until it has a result.
+async fn repeat_search<T, F: Future<Output = Option<T>>>(
+    interval: Duration,
+    search: impl Fn() -> F,
+) -> T {
+    loop {
+        let interval_end = sleep(interval);
+        if let Some(result) = search().await {
+            return result;
+        }
+        interval_end.await;
+    }
+}
+
+/// Each voter is polled independently, so that a silent one delays no check of another.
+async fn wait_for_relay(context: &Context, link: Link) -> (NodeId, NodeId) {
+    let interval = link.get_check_interval(context);
+    // A direct successor is found first, if there is one.
+    sleep(interval).await;
+    let (mut polled_ids, mut polls) = (BTreeSet::new(), FuturesUnordered::new());
+    loop {
+        let new_ids = context.list_other_members().into_keys().filter(|id| polled_ids.insert(*id));
+        polls.extend(
+            new_ids.map(|id| repeat_search(interval, move || link.check_relay(context, id))),
+        );
+        tokio::select! {
+            biased;
+            Some(route) = polls.next() => return route,
+            () = sleep(interval) => {}
         }
     }
 }
 
 /// A voter that cache nodes contact while they search for a leader.
-pub(crate) async fn find_contacted_successor(context: &Context) -> Option<NodeId> {
+async fn find_contacted_successor(context: &Context) -> Option<NodeId> {
     let is_contacted = |id| has_count_risen(context, id, method::GET_CONTACT_COUNT, CHECK_INTERVAL);
     context.raft.find_successor(is_contacted).await
 }
 
-async fn find_successor_or_relay(context: &Context) -> Option<NodeId> {
-    let is_relay =
-        |id| async move { read_value(context, id, method::CHECK_RELAY).await == Some(1) };
-    match find_contacted_successor(context).await {
-        None => context.raft.find_successor(is_relay).await,
-        successor_id => successor_id,
-    }
-}
-
-/// For a leader that does not reach the store.
-async fn find_successor_by_rank(context: &Context, lease: Duration) -> Option<NodeId> {
+/// Takes up to a lease. Returns `None` early if no other voter reaches the store.
+async fn measure_reachability(context: &Context) -> Option<Reachability> {
+    let lease = get_lease(context);
     let store_link_ids = list_risen_counts(context, method::GET_MARKER_READ_COUNT, lease / 8).await;
     if store_link_ids.is_empty() {
         return None;
@@ -120,8 +233,7 @@ async fn find_successor_by_rank(context: &Context, lease: Duration) -> Option<No
         list_linked_ids(method::GET_MARKER_READ_COUNT)
     );
     cache_link_ids.extend((context.contact_count.load(Relaxed) > own_count).then_some(own_id));
-    let successor_ids = Reachability { cache_link_ids, store_link_ids }.list_successors(own_id);
-    context.raft.find_successor(|id| ready(successor_ids.contains(&id))).await
+    Some(Reachability { cache_link_ids, store_link_ids })
 }
 
 async fn list_risen_counts(context: &Context, method: u8, duration: Duration) -> Vec<NodeId> {
@@ -137,14 +249,21 @@ async fn has_count_risen(
     method: u8,
     duration: Duration,
 ) -> bool {
-    let Some(first_count) = read_value(context, node_id, method).await else { return false };
+    let read_count = || call_voter::<u64>(context, node_id, method, (), MEMBER_REQUEST_TIMEOUT);
+    let Some(first_count) = read_count().await else { return false };
     sleep(duration).await;
-    read_value(context, node_id, method).await > Some(first_count)
+    read_count().await > Some(first_count)
 }
 
-async fn read_value(context: &Context, node_id: NodeId, method: u8) -> Option<u64> {
+async fn call_voter<T: DeserializeOwned>(
+    context: &Context,
+    node_id: NodeId,
+    method: u8,
+    argument: impl Serialize,
+    timeout: Duration,
+) -> Option<T> {
     let address = context.list_other_members().remove(&node_id)?;
-    context.read_member_value(node_id, &address, method).await.ok()
+    context.call_member(node_id, &address, method, argument, timeout).await.ok()
 }
 
 #[cfg(test)]

@@ -30,6 +30,7 @@ use crate::{
     config::CatalogConfig,
     context::Context,
     forced_recovery::needs_recovery,
+    isolation::Link,
     leader::Leader,
     machine::{Machine, Replica},
     state::MARK_LIFETIME_MS,
@@ -58,6 +59,7 @@ pub struct ConnectionState {
     /// Its drop shows that the connection has closed.
     lifetime: Arc<()>,
     request_kinds: RequestKinds,
+    peer_id: Option<NodeId>,
 }
 
 /// What the node's tasks and its request handler share.
@@ -118,6 +120,12 @@ impl NodeState {
             }
             sleep(HOUSEKEEPING_INTERVAL).await;
         }
+        Ok(())
+    }
+
+    fn check_recipient(&self, (cluster_id, node_id): (u64, NodeId)) -> Result<()> {
+        self.check_cluster_id(cluster_id)?;
+        ensure!(node_id == self.context.config.node_id, Unavailable, "this is not node {node_id}");
         Ok(())
     }
 
@@ -316,6 +324,7 @@ impl CatalogNode {
             archived_conflicts: Default::default(),
             contact_count: Default::default(),
             marker_read_count: Default::default(),
+            relay_plan: Default::default(),
         });
         let (leader, failure) = Default::default();
         let state = Arc::new(NodeState { context: context.clone(), leader, failure });
@@ -353,7 +362,9 @@ impl Handler for CatalogNode {
 
     async fn authenticate(&self, peer: RemoteIdentity) -> Result<ConnectionState> {
         match peer {
-            RemoteIdentity::Node(_) => Ok(ConnectionState::default()),
+            RemoteIdentity::Node(node_id) => {
+                Ok(ConnectionState { peer_id: Some(node_id), ..Default::default() })
+            }
             RemoteIdentity::ApiKey(_) => {
                 Err(error!(Unauthenticated, "a catalog node accepts only the cluster secret"))
             }
@@ -370,7 +381,12 @@ impl Handler for CatalogNode {
         let is_contact = match method {
             // The body says whether the previous probe lacks its reply. Earlier releases send none.
             method::FIND_LEADER => body.is_empty() || !decode_message::<bool>(&body)?,
-            _ => matches!(method, method::HEARTBEAT | method::POLL_FEED),
+            method::HEARTBEAT | method::POLL_FEED => {
+                let leader = self.state.leader.load();
+                let sender = leader.as_ref().zip(connection.peer_id);
+                !sender.is_some_and(|(leader, node_id)| leader.nodes.is_cut_off_from_store(node_id))
+            }
+            _ => false,
         };
         if is_contact {
             context.contact_count.fetch_add(1, Relaxed);
@@ -388,26 +404,25 @@ impl Handler for CatalogNode {
                 self.state.check_cluster_id(decode_message(&body)?)?;
                 encode_message(&context.bucket.lend_lease()?)
             }
-            method::GET_WALL_TIME
-            | method::GET_CONTACT_COUNT
-            | method::GET_MARKER_READ_COUNT
-            | method::CHECK_RELAY => {
-                let (cluster_id, node_id): (u64, NodeId) = decode_message(&body)?;
-                self.state.check_cluster_id(cluster_id)?;
-                ensure!(
-                    node_id == context.config.node_id,
-                    Unavailable,
-                    "this is not node {node_id}"
-                );
+            method::GET_WALL_TIME | method::GET_CONTACT_COUNT | method::GET_MARKER_READ_COUNT => {
+                self.state.check_recipient(decode_message(&body)?)?;
                 encode_message(&match method {
                     method::GET_WALL_TIME => (context.clock)(),
                     method::GET_CONTACT_COUNT => context.contact_count.load(Relaxed),
-                    method::CHECK_RELAY => {
-                        let search = crate::isolation::find_contacted_successor(context);
-                        Box::pin(search).await.is_some().into()
-                    }
                     _ => context.marker_read_count.load(Relaxed),
                 })
+            }
+            method::CHECK_RELAY | method::CHECK_STORE_RELAY => {
+                self.state.check_recipient(decode_message(&body)?)?;
+                let link =
+                    if method == method::CHECK_RELAY { Link::CacheNodes } else { Link::Store };
+                encode_message(&Box::pin(link.find_successor_as_relay(context)).await)
+            }
+            method::PREPARE_RELAY => {
+                let (recipient, successor_id) = decode_message(&body)?;
+                self.state.check_recipient(recipient)?;
+                context.relay_plan.set_successor(successor_id);
+                encode_message(&())
             }
             method::FIND_BUCKET_TOKEN => {
                 let (cluster_id, token) = decode_message(&body)?;

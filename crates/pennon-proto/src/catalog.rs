@@ -61,8 +61,13 @@ pub mod method {
     pub const GET_MARKER_READ_COUNT: u8 = 162;
     /// As `FORCE_ADMISSION`, with the operator's assertion that no disk was rolled back.
     pub const FORCE_TRUSTED_ADMISSION: u8 = 139;
-    /// As `GET_WALL_TIME`, to 1 if the node reaches an electable voter that cache nodes reach, or 0.
+    /// As `GET_WALL_TIME`, to the id of an electable voter, if any, that the node and cache nodes reach.
     pub const CHECK_RELAY: u8 = 163;
+    /// As `CHECK_RELAY`, for a voter that also reaches the store.
+    pub const CHECK_STORE_RELAY: u8 = 164;
+    /// The request of `GET_WALL_TIME` and the id of a voter, to `()`. If the node is elected next, it
+    /// passes the role to that voter.
+    pub const PREPARE_RELAY: u8 = 165;
 }
 
 /// Returns the Unix time in milliseconds. The simulation injects its own.
@@ -329,6 +334,8 @@ pub struct LoadReport {
     pub tables: Vec<TableLoad>,
     /// The shards for which the node is in `warming_nodes` and that it has finished loading.
     pub warmed_shards: Vec<(TableId, u32)>,
+    /// For how long the node has been cut off from a store that other cache nodes reach.
+    pub store_partition_s: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

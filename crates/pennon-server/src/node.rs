@@ -209,6 +209,7 @@ impl Node {
             pages: pages.clone(),
             tables: tables.clone(),
             is_warm: Default::default(),
+            store_partition_duration: Default::default(),
         });
         let prefetcher = Prefetcher::new(
             cluster.clone(),
@@ -278,6 +279,12 @@ impl Node {
             background,
             Box::new(move || placement::run(placer.clone()).boxed()),
         );
+        let (placer, services) = (self.placer.clone(), self.services.clone());
+        let watch_store_link = move || {
+            let (store, writer) = (services.store.clone(), services.writer.clone());
+            placement::watch_store_link(placer.clone(), store, writer).boxed()
+        };
+        start_job("store link", background, Box::new(watch_store_link));
         start_job("export", background, Box::new(move || export::run(exporter.clone()).boxed()));
     }
 }

@@ -1,4 +1,3 @@
-# expected-failure: race
 """As `leader_misses_indirect_successor`, with a delay of 35 ms on each link between voters: the cache
 nodes reach only a follower that has a majority but no link to the leader. The leader never starts a
 transfer, and commits stop until the partition ends.

@@ -1,4 +1,3 @@
-# expected-failure: race
 """As `leader_misses_indirect_successor`. Commits must resume within 2 s, but each of two leaders
 first waits for the cache nodes.
 """

@@ -122,6 +122,10 @@ impl NodeMonitor {
         Ok(())
     }
 
+    pub fn is_cut_off_from_store(&self, node_id: NodeId) -> bool {
+        self.reports.lock().get(&node_id).is_some_and(|it| it.load.store_partition_s.is_some())
+    }
+
     pub fn list_usage(&self) -> Vec<CacheNodeUsage> {
         let build_usage = |report: &NodeReport| CacheNodeUsage {
             id: report.info.id,
@@ -258,6 +262,7 @@ impl Controller {
             let build_node = |info: &CacheNodeInfo| {
                 let report = reports.get(&info.id);
                 let silence = report.map_or(self.started_at, |report| report.received_at).elapsed();
+                let store_partition_s = report.and_then(|report| report.load.store_partition_s);
                 let state = match metadata.unreachable_nodes.contains(&info.id) {
                     true if info.is_draining
                         || silence.as_secs() >= context.config.replication_delay_s =>
@@ -266,7 +271,14 @@ impl Controller {
                     }
                     true => NodeState::Unreachable,
                     false if info.is_draining => NodeState::Draining,
-                    false => NodeState::Serving,
+                    // Its copies are kept for as long as those of a silent node.
+                    false => match store_partition_s {
+                        Some(duration_s) if duration_s >= context.config.replication_delay_s => {
+                            NodeState::Draining
+                        }
+                        Some(_) => NodeState::Unreachable,
+                        None => NodeState::Serving,
+                    },
                 };
                 NodeInput {
                     id: info.id,

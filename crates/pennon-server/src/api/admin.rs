@@ -1,11 +1,10 @@
 //! Answers the listings and catalog commands that native clients send.
 
-use std::{sync::atomic::Ordering, time::Duration};
+use std::sync::atomic::Ordering;
 
 use pennon_core::{ClusterMetadata, Error, Permission, Result, TableInfo, error};
 use pennon_proto::admin::{AdminRequest, DroppedIndex, JobFailure, TableSummary};
 use pennon_proto::catalog::CommandOptions;
-use pennon_store::{IDENTITY_KEY, Priority};
 use pennon_transport::{Body, encode_message};
 
 use super::{
@@ -13,21 +12,10 @@ use super::{
     auth::{self, Principal},
     repeats::{authorize_repeat, confirm_refusal},
 };
-use crate::pages::Schemas;
+use crate::{jobs::placement::probe_store, pages::Schemas};
 
-const STORE_PROBE_TIMEOUT: Duration = Duration::from_secs(2);
-
-/// Starts a read if the last one was not answered. A node that clients avoid may send no other.
 fn check_store_link(services: &Services) -> bool {
-    if !services.store.is_unresponsive() {
-        return services.writer.find_store_outage().is_none();
-    }
-    let store = services.store.clone();
-    services.runtime.background.spawn(async move {
-        let probe = store.get_if_present(IDENTITY_KEY, Priority::Maintenance);
-        let _ = tokio::time::timeout(STORE_PROBE_TIMEOUT, probe).await;
-    });
-    false
+    !services.store.is_unresponsive() && services.writer.find_store_outage().is_none()
 }
 
 pub(crate) async fn answer_request(
@@ -102,9 +90,7 @@ pub(crate) async fn answer_request(
         }
         AdminRequest::CheckStoreLink => encode_message(&check_store_link(services)),
         AdminRequest::ProbeStoreLink => {
-            let probe = services.store.get_if_present(IDENTITY_KEY, Priority::Maintenance);
-            let probe = tokio::time::timeout(STORE_PROBE_TIMEOUT, probe);
-            encode_message(&(check_store_link(services) && matches!(probe.await, Ok(Ok(_)))))
+            encode_message(&(check_store_link(services) && probe_store(&services.store).await))
         }
         AdminRequest::RejectTransaction { table_id, transaction_id, kind } => {
             let error =

@@ -10,6 +10,7 @@ use pennon_transport::{Body, decode_message, encode_message};
 use super::Services;
 use crate::{
     cluster::peers::{self, encode_extents},
+    jobs::placement::probe_store,
     lance_commit,
     pages::LoadRowExtentRequest,
 };
@@ -47,6 +48,16 @@ pub async fn handle_peer_method(services: &Arc<Services>, method: u8, body: Byte
             encode_message(&keys.map(|key| services.pages.cache.contains(key)).collect::<Vec<_>>())
         }
         GET_LOAD_REPORT => encode_message(&*services.cluster.catalog.get_load_report()),
+        PROBE_STORE => {
+            let store = services.store.clone();
+            encode_message(
+                &services
+                    .runtime
+                    .background
+                    .run(async move { Ok(probe_store(&store).await) })
+                    .await?,
+            )
+        }
         CLAIM_KEYS => {
             encode_message(&services.writer.serve_claim_request(decode_message(&body)?).await?)
         }

@@ -34,6 +34,8 @@ pub mod method {
     pub const HAS_EXTENTS: u8 = 76;
     /// An empty body to the node's last `LoadReport`.
     pub const GET_LOAD_REPORT: u8 = 77;
+    /// An empty body to whether the store answers a new read of the node.
+    pub const PROBE_STORE: u8 = 78;
     /// A `WriteRequest` and the arguments of its `Caller`, to its `CommitResult`.
     pub const FORWARD_WRITE: u8 = 80;
     /// Served by `Writer::serve_claim_request`.

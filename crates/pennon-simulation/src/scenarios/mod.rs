@@ -57,6 +57,8 @@ pub enum Scenario {
     /// The leader loses the cache nodes while a follower is paused or reaches no other follower.
     /// Commits must resume within 2 s.
     LeaderTransfer,
+    /// The cache nodes reach only a voter that the leader does not. Commits must resume within 2 s.
+    LeaderRelay,
     /// Links of voters to each other, to the cache nodes and to the store are cut. Seeds below 512
     /// enumerate those of three voters, and the others sample those of five.
     LinkPartitions,
@@ -113,6 +115,7 @@ pub fn run_scenario(scenario: Scenario, seed: u64) -> Result<()> {
         }
         Scenario::StorePartition => failover::cut_voters_off_from_store(cluster),
         Scenario::LeaderTransfer => transfers::cut_leader_beside_faulty_follower(cluster),
+        Scenario::LeaderRelay => transfers::cut_leader_off_from_successor(cluster),
         Scenario::LinkPartitions => transfers::cut_links(cluster, seed),
         Scenario::CorruptMajority => directories::corrupt_majority(cluster),
         Scenario::Lifecycle | Scenario::LifecycleFaults => unreachable!("it has its own cluster"),

@@ -30,6 +30,15 @@ pub fn cut_leader_beside_faulty_follower(cluster: &mut Cluster) -> Result<()> {
     measure_failover(cluster, fault_name)
 }
 
+pub fn cut_leader_off_from_successor(cluster: &mut Cluster) -> Result<()> {
+    let voter_ids = cluster.list_voters_from_leader()?;
+    let (other_ids, successor_ids) = voter_ids.split_at(voter_ids.len() - 1);
+    NETWORK.lock().partition(&voter_ids[..1], successor_ids);
+    cluster.run_for(random_range(0..3000))?;
+    NETWORK.lock().partition(other_ids, &CACHE_IDS);
+    measure_failover(cluster, "relay")
+}
+
 /// Blocks one direction or both.
 fn cut_link(left_ids: &[HostId], right_ids: &[HostId]) {
     match random_range(0..3) {
@@ -78,12 +87,16 @@ pub fn cut_links(cluster: &mut Cluster, seed: u64) -> Result<()> {
     ensure!(new_leader == leader, "liveness: leader {new_leader:?} replaced {leader:?}");
     if !voter_ids.iter().any(can_serve) {
         count_event("unservable_partitions");
-    } else if leader.is_none() && voter_ids.len() > 3 && !has_quorum(voter_ids[0]) {
-        // Raft elects no voter whose only quorum includes a longer log.
-        count_event("leaderless_partitions");
     } else {
         count_event("servable_partitions");
         cluster.wait_for_commit()?;
+        let can_archive =
+            |voter_id: &HostId| can_serve(voter_id) && !storeless_ids.contains(voter_id);
+        ensure!(
+            leader.is_some_and(|(leader_id, _)| can_archive(&leader_id))
+                || !voter_ids.iter().any(can_archive),
+            "liveness: leader {leader:?} cannot archive, although another voter could"
+        );
         let history = HISTORY.lock();
         let mut outcomes =
             history.outcomes.iter().filter(|it| !earlier_ids.contains(&it.transaction_id));

@@ -185,6 +185,11 @@ fn faulty_follower_delays_no_leadership_transfer() {
 }
 
 #[test]
+fn transfer_through_a_relay_meets_the_failover_bound() {
+    assert_seeds_pass("leader-relay", 20);
+}
+
+#[test]
 fn leadership_settles_on_a_voter_that_can_serve() {
     let counters = assert_seeds_pass("link-partitions --first-seed=496", 64);
     assert!(counters["servable_partitions"] > 10, "{counters:?}");

@@ -9,6 +9,7 @@ mod extents;
 mod membership;
 mod pacing;
 mod repair;
+mod store_link;
 #[cfg(test)]
 mod tests;
 mod warming;
@@ -22,6 +23,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use parking_lot::Mutex;
 use pennon_core::{ClusterMetadata, NodeId, Result, TableId, TablePlacement};
 use pennon_proto::catalog::{LoadReport, TableLoad};
 use tokio::{
@@ -30,10 +32,13 @@ use tokio::{
     time::{MissedTickBehavior, interval, sleep_until},
 };
 
-pub use self::membership::{drain_tables, join_cluster, wait_until_warm};
 use self::{
     extents::{iter_shard_extents, list_retained_pages, remove_other_shards, select_admission},
     warming::{WarmingPermits, measure_priorities},
+};
+pub use self::{
+    membership::{drain_tables, join_cluster, wait_until_warm},
+    store_link::{probe_store, watch_store_link},
 };
 use crate::{cluster::ClusterView, pages::PageStore, runtime::NodeRuntime, tables::TableRegistry};
 
@@ -58,6 +63,8 @@ pub struct Placer {
     pub tables: Arc<TableRegistry>,
     /// Set once, when the node first holds all that its disk and its peers can give it.
     pub is_warm: watch::Sender<bool>,
+    /// For how long this node has been cut off from a store that its peers reach.
+    pub store_partition_duration: Mutex<Option<Duration>>,
 }
 
 impl Placer {
@@ -389,6 +396,7 @@ impl PlacementFollower {
             has_disk_tier: placer.pages.cache.get_statistics().disk_capacity_bytes > 0,
             tables: self.table_loads.clone(),
             warmed_shards,
+            store_partition_s: placer.store_partition_duration.lock().map(|it| it.as_secs()),
         });
     }
 }

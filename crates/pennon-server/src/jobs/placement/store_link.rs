@@ -1,0 +1,72 @@
+//! Detects that this node is cut off from a store that other cache nodes reach.
+//!
+//! The catalog then gives its tables other primaries. An outage of the whole store must move nothing,
+//! because no node could load the rows again, so a peer has to confirm that the store answers.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use futures::future::join_all;
+use pennon_store::{IDENTITY_KEY, Priority, Store};
+use pennon_transport::decode_message;
+use rand::seq::SliceRandom;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::Placer;
+use crate::{
+    cluster::{ClusterView, peers::method},
+    write::Writer,
+};
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+/// Bounds the probes of a large cluster during an outage of the store.
+const PROBED_PEER_COUNT: usize = 3;
+/// A node may recover from an outage of the store this much later than its peers.
+const MIN_PARTITION_DURATION: Duration = Duration::from_secs(4);
+/// A partition counts as an outage again once no peer has reached the store for this long.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// Maintains [`Placer::store_partition_duration`]. Sends no request while the store answers.
+pub async fn watch_store_link(placer: Arc<Placer>, store: Arc<Store>, writer: Arc<Writer>) {
+    // The first and the latest time in this failure at which a peer reached the store.
+    let mut confirmation_times: Option<(Instant, Instant)> = None;
+    loop {
+        sleep(CHECK_INTERVAL).await;
+        let has_failed = store.is_unresponsive() || writer.find_store_outage().is_some();
+        let is_linked = !has_failed || probe_store(&store).await;
+        confirmation_times
+            .take_if(|(_, latest)| is_linked || latest.elapsed() > CONFIRMATION_TIMEOUT);
+        let duration = confirmation_times.map(|(first, _)| first.elapsed());
+        let duration = duration.filter(|duration| *duration >= MIN_PARTITION_DURATION);
+        let previous = std::mem::replace(&mut *placer.store_partition_duration.lock(), duration);
+        if previous.is_none() && duration.is_some() {
+            tracing::warn!("only other cache nodes reach the store; giving up the primary role");
+        }
+        if !is_linked && probe_store_from_peers(&placer.cluster).await {
+            let now = Instant::now();
+            confirmation_times.get_or_insert((now, now)).1 = now;
+        }
+    }
+}
+
+/// Whether the store answers this read, or another one meanwhile. Throttling is an answer.
+pub async fn probe_store(store: &Store) -> bool {
+    let probe = store.get_if_present(IDENTITY_KEY, Priority::Maintenance);
+    match timeout(PROBE_TIMEOUT, probe).await {
+        Ok(result) => result.is_ok(),
+        Err(_) => !store.is_unresponsive(),
+    }
+}
+
+async fn probe_store_from_peers(cluster: &ClusterView) -> bool {
+    // A peer that the leader does not reach counts too.
+    let mut peer_ids = Vec::from_iter(cluster.catalog.get_metadata().cache_nodes.keys().copied());
+    peer_ids.retain(|node_id| *node_id != cluster.info.id);
+    peer_ids.shuffle(&mut rand::rng());
+    let probes = peer_ids.into_iter().take(PROBED_PEER_COUNT).map(|peer_id| {
+        cluster.peers.call(peer_id, method::PROBE_STORE, Bytes::new(), 2 * PROBE_TIMEOUT)
+    });
+    let mut replies = join_all(probes).await.into_iter().flatten();
+    replies.any(|reply| decode_message(&reply).unwrap_or(false))
+}
