@@ -22,8 +22,12 @@ In that run, the checker's listings lacked 94 versions, and it reported 2,595 vi
 examples are all in the 130 tables that one thread lists in turn, and their missing versions are from the first seconds. The checker
 takes an unlisted version for an empty one, and versions expire after 50 s. So they probably expired before they were listed: the run began
 beside a build and 20 test workers, with five faults in its first minute. Two 90 s runs of the seed on a less busy machine had no violation,
-and removing 6 s of versions from one's listings gave seven of the same eight kinds of report. The failed run's record was not kept,
-so this cause is inferred, and a slow or incomplete listing is not ruled out.
+and removing 6 s of versions from one's listings gave seven of the same eight kinds of report. The failed run's record was not kept.
+
+The seed then **failed again** on 504b1b1, at a load average of up to 150, with six violations that follow from two unlisted versions.
+That record shows the cause. The checker did not list those two tables for 66 and 67 s, and each version's retention had ended 5 and 8 s
+before the next listing. The write that it called lost was acknowledged with one of those versions, and the four keys that it deleted are the
+four that later reads lacked. So that run lost nothing, and the check needs a machine that is not overloaded.
 
 Runs with seed 331 on fd0cc67 were interrupted, and their results are unknown.
 

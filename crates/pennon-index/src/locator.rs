@@ -31,7 +31,7 @@ pub type LocatedRows = SmallVec<[Option<(RowId, Location)>; 16]>;
 pub const FRAGMENT_BYTES: usize = 512;
 
 /// A fragment is prunable once this share of its rows has expired, as a divisor.
-const PRUNING_DIVISOR: u32 = 6;
+const PRUNING_DIVISOR: u32 = 12;
 /// Compaction soon replaces a smaller fragment.
 const MIN_PRUNED_FRAGMENT_BYTES: u64 = 64 << 10;
 

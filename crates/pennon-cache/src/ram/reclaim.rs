@@ -23,7 +23,12 @@ const MAX_FUTILE_EVACUATION_COUNT: usize = 8;
 
 pub(super) fn run_reclaims(tier: Weak<RamTier>, signals: mpsc::Receiver<()>) {
     while let (Ok(()), Some(tier)) = (signals.recv(), tier.upgrade()) {
-        let mut reclaim = Reclaim { tier: &tier, max_progress: None, futile_evacuation_count: 0 };
+        let mut reclaim = Reclaim {
+            tier: &tier,
+            max_progress: None,
+            futile_evacuation_count: 0,
+            last_futile_eviction: None,
+        };
         while reclaim.run_step() {
             tier.room_changed.notify_waiters();
         }
@@ -38,6 +43,8 @@ struct Reclaim<'a> {
     /// The bytes admitted, and the least room missing since then, before any evacuation.
     max_progress: Option<(u64, Reverse<usize>)>,
     futile_evacuation_count: usize,
+    /// When an eviction for room last freed mostly ranges of segments that still had readers.
+    last_futile_eviction: Option<Instant>,
 }
 
 impl Reclaim<'_> {
@@ -79,8 +86,9 @@ impl Reclaim<'_> {
         if is_worth_draining {
             space.start_draining();
         }
-        let is_draining = is_worth_draining
-            && space.get_last_drain_start().is_some_and(|time| time.elapsed() < DRAIN_TIMEOUT);
+        let wait_start = space.get_last_drain_start().max(self.last_futile_eviction);
+        let is_draining =
+            is_worth_draining && wait_start.is_some_and(|time| time.elapsed() < DRAIN_TIMEOUT);
         let is_pinned = space.draining_bytes > space.limit_bytes / MAX_DRAINING_DIVISOR;
         if is_draining && space.release_drained_ranges() {
             return true;
@@ -98,8 +106,25 @@ impl Reclaim<'_> {
         } else {
             !is_pinned
                 && (self.evacuate_segment(deficit_bytes, overrun_bytes > 0)
-                    || self.evict_entries(segment_bytes as u64 / 2))
+                    || self.evict_for_room())
         }
+    }
+
+    /// Evicts below the capacity. While readers hold every segment that gains nothing, so the next
+    /// step waits for them: without that wait, the whole tier would be evicted.
+    fn evict_for_room(&mut self) -> bool {
+        let tier = self.tier;
+        let measure_blocked_bytes = || {
+            let mut space = tier.space.lock();
+            space.start_draining();
+            space.freed_bytes
+        };
+        let blocked_bytes = measure_blocked_bytes();
+        let has_evicted = self.evict_entries(tier.segment_bytes as u64 / 2);
+        if measure_blocked_bytes() >= blocked_bytes + tier.segment_bytes / 4 {
+            self.last_futile_eviction = Some(Instant::now());
+        }
+        has_evicted
     }
 
     /// The pages are touched here, so that no insert waits for the kernel to zero them.

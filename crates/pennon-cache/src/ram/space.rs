@@ -183,7 +183,14 @@ impl Space {
     pub fn publish_entry(&mut self, entry: &Entry, queue: Queue) -> bool {
         let position = self.queues.create_position(queue, entry.get_size_bytes() as u64);
         let replaced = self.index.insert_entry(entry);
-        replaced.iter().for_each(|replaced| self.account_removal(replaced));
+        if let Some(replaced) = &replaced {
+            self.account_removal(replaced);
+            // A pruned extent is as popular as before, unless it has moved to a lower queue.
+            if queue == Queue::Main && replaced.get_id() == entry.get_id() {
+                let hit_count = replaced.get_header().hit_count.load(Relaxed);
+                entry.get_header().hit_count.fetch_max(hit_count, Relaxed);
+            }
+        }
         self.account_insertion(entry, position);
         replaced.is_some_and(|replaced| replaced.get_id() != entry.get_id())
     }

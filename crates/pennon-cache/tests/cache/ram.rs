@@ -125,6 +125,37 @@ async fn reservation_shrinks_the_cache_and_held_records_stay_valid() {
 }
 
 #[tokio::test]
+async fn readers_of_all_segments_do_not_make_a_small_reservation_empty_the_cache() {
+    let cache = open_cache(64 * MIB).await;
+    for number in 0..15_000 {
+        cache.insert_with_backpressure(get_key(number), generate_extent(number, 1), Normal).await;
+    }
+    let held_records: Vec<_> = (0..15_000).map(|it| cache.get_record(get_key(it), 0)).collect();
+    // As after merges, each segment has a freed range.
+    (0..15_000).step_by(25).for_each(|number| cache.remove(get_key(number)));
+    let live_bytes = cache.get_statistics().memory_live_bytes;
+    cache.set_reserved_bytes(4 * MIB);
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    drop(held_records);
+    wait_until(|| {
+        cache.set_reserved_bytes(4 * MIB);
+        cache.is_within_memory_limit()
+    })
+    .await;
+    let statistics = cache.get_statistics();
+    assert!(statistics.memory_live_bytes > live_bytes / 2, "{statistics:?} of {live_bytes}");
+}
+
+#[tokio::test]
+async fn replaced_extent_keeps_its_hits() {
+    let cache = open_cache(64 * MIB).await;
+    insert_extents(&cache, 0..1, Admission::Protected).await;
+    assert!(is_in_ram(&cache, 0, 0));
+    insert_extents(&cache, 0..2000, Admission::Protected).await;
+    assert_eq!([0, 1].map(|number| is_in_ram(&cache, number, 0)), [true, false]);
+}
+
+#[tokio::test]
 async fn concurrent_churn_returns_only_correct_records_within_the_budget() {
     let cache = open_cache(8 * MIB).await;
     let run_operations = || {

@@ -4,7 +4,7 @@ mod cache;
 mod model;
 mod simulation;
 
-use pennon_core::{FragmentId, Version};
+use pennon_core::{DataFile, FileId, FileLocation, FragmentId, Version};
 use pennon_index::{IndexGap, MAX_RUN_ROW_COUNT, RowIndex};
 
 use crate::{model::encode_keys, simulation::Simulation};
@@ -40,6 +40,23 @@ fn truncation_releases_exactly_the_fragments_that_left_the_head() {
         assert!(is_in_head || !simulation.index.is_paged(fragment_id), "{fragment_id}");
     }
     assert_eq!(locator.get_live_row_count(), head.count_live_rows());
+}
+
+#[test]
+fn fragment_is_prunable_once_a_twelfth_of_its_rows_have_expired() {
+    let mut simulation = Simulation::new(1, true);
+    simulation.table.written_files.push(DataFile {
+        id: FileId(Default::default()),
+        location: FileLocation::External { path: "rows.lance".into() },
+        size_bytes: 1 << 20,
+        lance_metadata: Default::default(),
+    });
+    for (keys, is_prunable) in [(0..120, false), (0..9, false), (9..10, true)] {
+        let delta = simulation.table.write_rows(&Vec::from_iter(keys), &[], true);
+        simulation.apply_delta(&delta);
+        simulation.index.truncate_before(delta.version);
+        assert_eq!(simulation.index.get_locator().has_prunable_fragment(), is_prunable);
+    }
 }
 
 #[test]

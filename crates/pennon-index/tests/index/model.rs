@@ -16,6 +16,8 @@ pub struct ModelTable {
     pub rows_by_version: BTreeMap<Version, Rows>,
     /// What the store holds: the key and value of each row of each fragment.
     pub stored_rows: BTreeMap<FragmentId, Vec<(i64, Version)>>,
+    /// The data files that each fragment of `write_rows` names.
+    pub written_files: Vec<DataFile>,
     /// A compaction that has read its sources, with its rows.
     started_compaction: Option<(CompactionIntent, Vec<(i64, Version)>)>,
 }
@@ -52,6 +54,7 @@ impl ModelTable {
             history: TableHistory::new(state),
             rows_by_version: BTreeMap::from([(Version::FIRST, Rows::new())]),
             stored_rows: BTreeMap::new(),
+            written_files: Vec::new(),
             started_compaction: None,
         }
     }
@@ -76,7 +79,8 @@ impl ModelTable {
             Some(DeletedRow { row_id, address: head_addresses[&row_id] })
         };
         let listed_keys = deleted_keys.iter().filter(|_| lists_deleted_keys);
-        let fragment = NewFragment { files: Vec::new(), row_count: keys.len() as u32 };
+        let fragment =
+            NewFragment { files: self.written_files.clone(), row_count: keys.len() as u32 };
         let delta = self.resolve_intent(Intent::Write(WriteIntent {
             base_version: version,
             resolved_version: version,

@@ -16,7 +16,7 @@ use crate::pages::FragmentPages;
 const SCAN_ROW_COUNT: u32 = 256;
 /// An extent is rewritten only if that frees this share of its bytes, as a divisor. A rewrite
 /// on the disk costs more.
-const MIN_FREED_DIVISOR: usize = 8;
+const MIN_FREED_DIVISOR: usize = 16;
 const MIN_DISK_FREED_DIVISOR: usize = 4;
 
 impl TableRegistry {
