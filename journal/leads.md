@@ -57,4 +57,4 @@ A model checked each suspicion against the journal, the code or real processes.
 | A repeated upsert omits its counts; writes wait for their timeout after a forced admission | Fixed: [counts](bugs/repeated-upsert-omits-counts.md), [the wait](bugs/forgotten-write-waits-for-timeout.md) |
 | The feed, exports and checks of repeats load large deltas unreserved | [Fixed](bugs/unreserved-deltas.md) for the last two. The feed counts a delta only after its arrival, because a wait for memory would delay every table's `latest` reads. With deletes of 72 MB of keys, two nodes of 1 GiB that started at up to 949 MiB reached 987 MiB. A much smaller node than the writer's has the open `lance_transaction_larger_than_pool` |
 | Tags, leases and scoped keys across a restore or a forced admission, with five voters | Not reproduced in five runs: a restore, one survivor behind the archive, two survivors, and three running voters with and without `--trust-disks`. Moved and deleted tags, the tagged rows after cleanup, six keys, two of them revoked, and the undrop from a dropped namespace were right. Leases ended unless the disks were trusted. Only the first two runs lost commits, which were not archived |
-| A delete of 3,000,000 keys of 36 bytes gets no memory on a node of 1 GiB | Seen once, after two deletes of 2,000,000: it asked for all of `large` until its timeout. Not traced |
+| A delete of 3,000,000 keys of 36 bytes gets no memory on a node of 1 GiB | [Fixed](bugs/delete-waits-for-own-message.md) |

@@ -40,6 +40,8 @@ const FETCH_RETRY_TIMEOUT: Duration = Duration::from_secs(10);
 pub const KEY_WAIT_TIMEOUT: Duration = Duration::from_secs(120);
 /// The size of an integer key, until the keys of the rows to delete have been read.
 const ESTIMATED_KEY_BYTES: usize = 4;
+/// Exceeds the fields of a request to delete, other than its rows and their schema.
+const MAX_REQUEST_HEADER_BYTES: usize = 1024;
 
 /// What a write does to the live rows that it names.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -110,8 +112,11 @@ impl<'a> Write<'a> {
                 KeyListSize { key_count, encoded_bytes: ESTIMATED_KEY_BYTES * key_count }
             }
         };
-        let mut memory =
-            self.writer.create_memory(key_size.estimate_commit_bytes(key_size.key_count));
+        let message_bytes = MAX_REQUEST_HEADER_BYTES
+            + postcard::experimental::serialized_size(&(&rows, &key_schema)).unwrap_or_default();
+        let mut memory = (self.writer)
+            .create_memory(key_size.estimate_commit_bytes(key_size.key_count))
+            .with_reserved_message(message_bytes);
         run_step!(memory, async {
             memory.require_commit(key_size.estimate_commit_bytes(0))?;
             let claim = match &mut rows {

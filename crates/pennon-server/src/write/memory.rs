@@ -38,6 +38,8 @@ pub struct WorkingMemory {
     reservations: Vec<Reservation>,
     /// What [`Self::acquire`] reserves.
     initial_bytes: usize,
+    /// The most that the reservations hold together.
+    max_reserved_bytes: usize,
     has_shortage: bool,
     has_restarted: bool,
     retry_timeout: Duration,
@@ -49,10 +51,12 @@ pub struct WorkingMemory {
 
 impl WorkingMemory {
     pub fn new(budget: &Arc<MemoryBudget>, estimated_bytes: usize) -> Self {
+        let max_reserved_bytes = budget.get_max_bytes(MemoryClass::Request);
         Self {
             budget: budget.clone(),
             reservations: Vec::new(),
-            initial_bytes: estimated_bytes.min(budget.get_max_bytes(MemoryClass::Request)),
+            initial_bytes: estimated_bytes.min(max_reserved_bytes),
+            max_reserved_bytes,
             has_shortage: false,
             has_restarted: false,
             retry_timeout: Duration::ZERO,
@@ -66,6 +70,17 @@ impl WorkingMemory {
     /// For a step whose failure would make the client repeat a long upload.
     pub fn with_long_timeout(self) -> Self {
         Self { retry_timeout: UPLOAD_RESERVATION_TIMEOUT, ..self }
+    }
+
+    /// For a step whose requirements include the contents of its request. The transport holds
+    /// `message_bytes` of the same pool for them until the reply, so the step cannot wait for those.
+    pub fn with_reserved_message(self, message_bytes: usize) -> Self {
+        let max_reserved_bytes = self.max_reserved_bytes.saturating_sub(message_bytes);
+        Self {
+            initial_bytes: self.initial_bytes.min(max_reserved_bytes),
+            max_reserved_bytes,
+            ..self
+        }
     }
 
     pub async fn acquire(&mut self) -> Result<()> {
@@ -165,6 +180,7 @@ impl WorkingMemory {
                 self.budget.get_total_bytes()
             ));
         }
+        let max_bytes = self.max_reserved_bytes;
         // A tree is only an estimate, so one that exceeds the pool takes all of it and is not refused.
         let required_bytes = max_bytes.min(required_bytes + self.json_tree_bytes);
         if required_bytes <= held_bytes {
