@@ -1,10 +1,11 @@
 //! Presents the files of one fragment to the Lance reader as an object store.
 
 use std::{
+    collections::HashMap,
     fmt,
     ops::Range,
     panic::AssertUnwindSafe,
-    sync::{Arc, LazyLock, OnceLock, atomic::AtomicUsize},
+    sync::{Arc, LazyLock, OnceLock, atomic::{AtomicUsize, Ordering::Relaxed}},
 };
 
 use async_trait::async_trait;
@@ -26,7 +27,8 @@ use object_store::{
     CopyOptions, GetOptions, GetRange, GetResult, GetResultPayload, ListResult, MultipartUpload,
     ObjectMeta, ObjectStore, PutMultipartOptions, PutOptions, PutPayload, PutResult, path::Path,
 };
-use pennon_core::{DataFile, Error, Result, TableId, error};
+use parking_lot::Mutex;
+use pennon_core::{DataFile, Error, ErrorKind, Result, TableId, error};
 use url::Url;
 
 use crate::{
@@ -104,6 +106,9 @@ pub(crate) struct FragmentStore {
     metadata: Option<Arc<FragmentMetadata>>,
     /// Lance flattens errors to text, so the first one of `source` is kept here.
     source_error: OnceLock<Error>,
+    /// The requests that exceeded the limit of `source`, by file index and range. Lance repeats a failed
+    /// request three times, which must not count its bytes again.
+    stopped_requests: Mutex<HashMap<(usize, Range<u64>), Error>>,
     pub max_block_bytes: usize,
     /// The rows that Lance decodes at a time. With 0, the limit of `source` does not apply.
     pub batch_row_count: usize,
@@ -130,6 +135,7 @@ impl FragmentStore {
             contents,
             metadata,
             source_error,
+            stopped_requests: Mutex::default(),
             max_block_bytes: MAX_BLOCK_BYTES,
             batch_row_count: 0,
             expected_bytes: 0,
@@ -223,6 +229,18 @@ impl FragmentStore {
     }
 
     async fn read_range(&self, file_index: usize, range: Range<u64>) -> Result<Bytes> {
+        let key = (file_index, range.clone());
+        if let Some(error) = self.stopped_requests.lock().get(&key) {
+            return Err(error.clone());
+        }
+        self.read_within_limit(file_index, range).await.inspect_err(|error| {
+            if error.kind == ErrorKind::LimitExceeded {
+                self.stopped_requests.lock().insert(key, error.clone());
+            }
+        })
+    }
+
+    async fn read_within_limit(&self, file_index: usize, range: Range<u64>) -> Result<Bytes> {
         let file = &self.files[file_index];
         let limit = self.source.get_value_limit().filter(|_| self.batch_row_count > 0);
         let dictionaries = self.dictionaries.get().into_iter().flat_map(|it| &it[file_index]);
@@ -262,7 +280,12 @@ impl FragmentStore {
                         &self.stored_bytes,
                     )?;
                 }
-                self.read_source_range(file_index, range.clone()).await?
+                let result = self.read_source_range(file_index, range.clone()).await;
+                if result.is_err() && limit.is_some() {
+                    // The sum must stay a lower bound when Lance repeats the request.
+                    self.stored_bytes.fetch_sub(other_bytes as usize, Relaxed);
+                }
+                result?
             }
         };
         pennon_core::ensure!(

@@ -57,6 +57,7 @@ impl PageStore {
                 return result;
             };
             memory.shrink_to(0);
+            drop(excess_memory);
             // Nothing bounds the bytes that waiters hold.
             if self.runtime.memory.count_waiters(class) > 0 || priority != Priority::Demand {
                 source.release_buffers();
