@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use pennon_core::{
     DataFile, Delta, Error, ErrorKind, Operation, Result, TableId, TableInfo, TableName,
     TableState, Version, error,
@@ -173,7 +173,9 @@ async fn read_registration(
         let store = store.clone();
         async move { store.get(&key, Priority::Demand).await.map(|file| (version, file)) }
     });
-    let mut files = stream::iter(reads.collect::<Vec<_>>()).buffered(concurrency as usize);
+    // No read is in flight while the loop's body waits, as it would hold a store permit that the body needs.
+    let chunks = stream::iter(reads.collect::<Vec<_>>()).chunks(concurrency as usize);
+    let mut files = chunks.then(join_all).flat_map(stream::iter).boxed();
     let mut translator = HistoryTranslator::new(source.clone());
     let (mut states, mut head_file) = (Vec::new(), Bytes::new());
     while let Some((version, file)) = files.try_next().await? {

@@ -11,7 +11,7 @@ use bytes::{Buf, Bytes};
 use futures::{StreamExt, TryStreamExt, stream};
 use pennon_cache::{Admission, Extent, ExtentKey};
 use pennon_core::{
-    DataFile, Error, ErrorKind, FileLocation, NodeId, Result, TableId, TableInfo, ensure,
+    DataFile, Error, ErrorKind, FileLocation, NodeId, Result, TableId, TableInfo, ensure, error,
     layout::{get_file_name_epoch, get_object_key},
 };
 use pennon_index::compute_extent_key;
@@ -254,8 +254,20 @@ impl PageStore {
                 return Ok(parts);
             }
         }
-        let extent = self.load_byte_extent(file, extent_index, options).await?;
-        Ok(vec![extent.get_data().slice(start as usize..end as usize)])
+        let part_range = start as usize..end as usize;
+        if self.cache.contains(key) {
+            let extent = self.load_byte_extent(file, extent_index, options).await?;
+            return Ok(vec![extent.get_data().slice(part_range)]);
+        }
+        // A loaded extent holds the memory of its load. A task copies the part at once, because the
+        // caller may first wait for an earlier extent that needs this memory, or may not poll at all.
+        let (page_store, file) = (self.clone(), file.clone());
+        let copy = tokio::spawn(async move {
+            let extent = page_store.load_byte_extent(&file, extent_index, options).await?;
+            Ok(vec![Bytes::copy_from_slice(&extent.get_data()[part_range])])
+        });
+        copy.await
+            .map_err(|cause| error!(Unavailable, "the read of an extent has ended: {cause}"))?
     }
 
     pub(crate) async fn load_byte_extent(

@@ -139,6 +139,27 @@ async fn file_range_spans_extents_and_a_missing_file_names_no_key() {
 }
 
 #[tokio::test]
+async fn suspended_read_of_a_file_holds_no_memory_of_loads() {
+    let node = TestNode::start(&generate_texts(1, 1)).await;
+    let data: Vec<u8> = rand::random_iter().take(3 * BYTE_EXTENT_BYTES as usize).collect();
+    node.store.put("file", data.clone().into(), Priority::Demand).await.unwrap();
+    let range = 0..data.len() as u64;
+    let file = node.pages.resolve_object(TABLE_ID, "file", range.end);
+    let mut read = Box::pin(node.pages.read_stored_file(&file, range.clone(), Priority::Demand));
+    assert!(futures::poll!(&mut read).is_pending());
+    let wait_until_cached = async {
+        while !node.pages.has_byte_pages(&file, &range) {
+            tokio::task::yield_now().await;
+        }
+    };
+    tokio::time::timeout(std::time::Duration::from_secs(60), wait_until_cached).await.unwrap();
+    node.pages.cache.flush().await;
+    let memory = &node.runtime.memory;
+    drop(memory.reserve(MemoryClass::Load, memory.get_max_bytes(MemoryClass::Load)).await.unwrap());
+    assert!(read.await.unwrap() == data);
+}
+
+#[tokio::test]
 async fn small_file_is_read_once_and_only_its_rows_are_cached() {
     let texts = generate_texts(800, 4000);
     let node = TestNode::start(&texts).await;
