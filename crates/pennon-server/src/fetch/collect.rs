@@ -39,6 +39,17 @@ const MIN_OVERLOAD_WAITER_COUNT: usize = 128;
 /// the client does not read it, so that it does not keep the cache's memory from reuse.
 const MAX_UNCOPIED_BYTES: usize = pennon_transport::FRAME_PAYLOAD_BYTES / 16 * 15;
 
+impl Fetcher {
+    pub(super) fn can_admit_loads(&self, missing_row_count: usize) -> bool {
+        let memory = &self.runtime.memory;
+        let divisor = match memory.count_waiters(MemoryClass::Load) {
+            ..MIN_OVERLOAD_WAITER_COUNT => 1,
+            _ => MAX_DELAY_DIVISOR.min(1 + missing_row_count) as u32,
+        };
+        memory.get_queueing_delay(MemoryClass::Load) <= MAX_LOAD_QUEUEING_DELAY / divisor
+    }
+}
+
 pub async fn collect_reply(
     fetcher: &Fetcher,
     table: &Table,
@@ -48,7 +59,7 @@ pub async fn collect_reply(
     ReferencedRows { source, row_ids, references }: ReferencedRows,
     permit: &FetchPermit<'_>,
 ) -> Result<Body> {
-    let Fetcher { cluster, pages, runtime, limits, .. } = fetcher;
+    let Fetcher { cluster, pages, runtime, .. } = fetcher;
     let schemas =
         ReplySchemas::new(request, &source.schemas, source.schemas.definition.schema_hash);
     let projection = request.columns.as_ref().map(|columns| source.schemas.get_projection(columns));
@@ -65,13 +76,8 @@ pub async fn collect_reply(
             return Ok(unit);
         }
         metrics::counter!("pennon_fetch_misses_total").increment(1);
-        let divisor = match runtime.memory.count_waiters(MemoryClass::Load) {
-            ..MIN_OVERLOAD_WAITER_COUNT => 1,
-            _ => MAX_DELAY_DIVISOR.min(1 + missing_row_count) as u32,
-        };
-        if runtime.memory.get_queueing_delay(MemoryClass::Load) > MAX_LOAD_QUEUEING_DELAY / divisor
-        {
-            return Err(limits.refuse_fetch("too many loads are waiting for the object store"));
+        if !permit.is_admitted && !fetcher.can_admit_loads(missing_row_count) {
+            return Err(permit.refuse_miss("too many loads are waiting for the object store"));
         }
         permit.record_miss().map(|()| unit)
     };

@@ -49,7 +49,7 @@ pub async fn answer_fetch(
     origin: FetchOrigin,
     has_passed_barrier: bool,
 ) -> Result<Body> {
-    match route_and_read(fetcher, request, origin, has_passed_barrier).await {
+    match admit_and_read(fetcher, request, origin, has_passed_barrier).await {
         Err(error) => {
             Err(crate::cluster::confirm_drop(&fetcher.cluster.catalog, request.table_id, error)
                 .await)
@@ -58,14 +58,34 @@ pub async fn answer_fetch(
     }
 }
 
-async fn route_and_read(
+/// A large miss that is not admitted releases everything, queues and starts again.
+async fn admit_and_read(
     fetcher: &Arc<Fetcher>,
     request: &FetchRequest,
     origin: FetchOrigin,
     has_passed_barrier: bool,
 ) -> Result<Body> {
+    let (limits, row_count) = (&fetcher.limits, count_rows(&request.rows));
+    let mut permit = limits.acquire_either_permit(row_count, origin == FetchOrigin::Client).await?;
+    // It repeats at most once.
+    loop {
+        match route_and_read(fetcher, request, origin, has_passed_barrier, &permit).await {
+            Err(_) if permit.must_queue() => drop(permit),
+            result => return result,
+        }
+        let can_load = || fetcher.can_admit_loads(row_count);
+        permit = Box::pin(limits.wait_for_miss_permit(row_count, can_load)).await?;
+    }
+}
+
+async fn route_and_read(
+    fetcher: &Arc<Fetcher>,
+    request: &FetchRequest,
+    origin: FetchOrigin,
+    has_passed_barrier: bool,
+    permit: &FetchPermit<'_>,
+) -> Result<Body> {
     let (table_id, row_count) = (request.table_id, count_rows(&request.rows));
-    let permit = &fetcher.limits.acquire_either_permit(row_count)?;
     if fetcher.tables.read_table(table_id, |table| table.is_warm.load(Ordering::Relaxed))
         != Some(true)
     {
