@@ -56,4 +56,10 @@ and counting the wait for key runs in admission.
 and every commit. With the warm-up, 1,199 misses were refused although the store throttled nothing, and 951 fetches timed out. The failures came in bursts, with 35 s between two of them.
 No fetch had the refusal of a hit, and the disks filled to 1,560 of 1,577 MB.
 
+**Two causes of those refusals are [fixed](optional-extents-refuse-misses.md).** A node still refuses below the store's rate limit once the loads of single rows fill `loads`,
+and fetches still time out when its threads lack CPU time.
+
+**A fourth attempt at the timeouts failed.** Admission scaled the first load's wait by the growth of the queue behind it. Scaled-down `bulk-edits.toml` had 8,190 timeouts with it and 8,017 without,
+at a load average of 140. A single node that only memory limited had one late answer either way. It was removed.
+
 **Leads.** A fetch can join a replica's prefetch that waits for memory on the primary: read, but not reproduced. Two others are [fixed](waits-for-memory.md).

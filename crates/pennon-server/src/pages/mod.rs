@@ -62,6 +62,9 @@ pub struct PageStore {
     extent_credit: Mutex<row_load::ExtentCredit>,
     /// For small tables, which would otherwise leave no credit for the extents of a large one.
     table_credit: Mutex<row_load::ExtentCredit>,
+    paid_load_limit: row_load::PaidLoadLimit,
+    /// When a miss last found the cache full.
+    cache_full_at: Mutex<Option<Instant>>,
 }
 
 impl PageStore {
@@ -74,6 +77,8 @@ impl PageStore {
         let prefetch_tasks = Arc::new(Semaphore::new(read_ahead::MAX_TASK_COUNT));
         let (fill_groups, loading_table_ids, small_fragments) = Default::default();
         Arc::new(Self {
+            paid_load_limit: row_load::PaidLoadLimit::new(&runtime.memory),
+            cache_full_at: Mutex::default(),
             cluster,
             runtime,
             store,

@@ -6,17 +6,21 @@
 //! extents soon miss, because a load then only exchanges one extent in use for another.
 //! See journal/row-loads.md.
 
-use std::{sync::Arc, time::Instant};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use bytes::Bytes;
 use pennon_cache::Extent;
 use pennon_core::{Result, TableState};
 use pennon_lance::{LimitedSource, WHOLE_FILE_BYTES, read_fragment_row, take_fragment_rows};
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::{
     LoadOptions, PageStore, RowReference, RowSource, estimate_row_bytes, read_ahead::is_small_table,
 };
-use crate::runtime::MemoryClass;
+use crate::runtime::{MemoryBudget, MemoryClass};
 
 /// These two apply while the cache evicts only extents that are not in use.
 const CREDIT_BYTES_PER_MISSING_ROW: usize = 32 << 10;
@@ -35,6 +39,39 @@ const TAKE_CREDIT_DIVISOR: isize = 4;
 const REQUEST_COST_BYTES: usize = 64 << 10;
 /// The state of the Lance reader, and the pages around the row's values.
 const READER_BYTES: usize = 48 << 10;
+/// The loads that credit has paid for take at most this share of the memory for loads, as a divisor.
+/// Rows would otherwise queue behind them.
+const PAID_LOAD_DIVISOR: usize = 2;
+/// A compaction frees space for a moment. For this long after it was full, a cache still counts as
+/// full whenever loads take more than the share above.
+const FULL_CACHE_HYSTERESIS: Duration = Duration::from_secs(5);
+
+/// Bounds the memory of the queued and running loads that credit has paid for.
+pub(super) struct PaidLoadLimit {
+    /// One permit is a byte.
+    semaphore: Semaphore,
+    max_bytes: usize,
+}
+
+impl PaidLoadLimit {
+    pub fn new(memory: &MemoryBudget) -> Self {
+        let max_bytes = memory.get_max_bytes(MemoryClass::Load) / PAID_LOAD_DIVISOR;
+        Self { semaphore: Semaphore::new(max_bytes), max_bytes }
+    }
+
+    /// A load that exceeds the limit runs alone.
+    fn try_acquire(&self, size_bytes: usize) -> Option<SemaphorePermit<'_>> {
+        let permit_count = u32::try_from(size_bytes.min(self.max_bytes)).unwrap_or(u32::MAX);
+        self.semaphore.try_acquire_many(permit_count).ok()
+    }
+}
+
+/// How the missing rows of one extent are loaded.
+pub(super) enum LoadPlan<'a> {
+    Rows,
+    /// Hold the permit until the load has ended.
+    Extent(Option<SemaphorePermit<'a>>),
+}
 
 /// The bytes of extents that misses may load into a full cache.
 pub(super) struct ExtentCredit {
@@ -95,7 +132,7 @@ impl PageStore {
         missing_row_count: usize,
         is_scan: bool,
     ) -> LoadUnit {
-        let (is_small, is_full) = (is_small_table(&head), self.cache.is_full());
+        let (is_small, is_full) = (is_small_table(&head), self.is_cache_full());
         let has_credit = !is_full || {
             let (mut credit, row_count, credit_share) = match is_small {
                 true => (self.table_credit.lock(), 0, MIN_CREDIT_SHARE),
@@ -116,6 +153,17 @@ impl PageStore {
             true => LoadUnit::SmallTableRows,
             false => LoadUnit::RowOrExtent,
         }
+    }
+
+    fn is_cache_full(&self) -> bool {
+        let (is_full, mut full_at) = (self.cache.is_full(), self.cache_full_at.lock());
+        if is_full {
+            *full_at = Some(Instant::now());
+        }
+        let used_share = 1.0 - self.runtime.memory.get_free_share(MemoryClass::Load);
+        is_full
+            || used_share > 1.0 / PAID_LOAD_DIVISOR as f32
+                && full_at.is_some_and(|time| time.elapsed() < FULL_CACHE_HYSTERESIS)
     }
 
     /// Reads the files of one fragment whole, and caches only `rows`, in RAM.
@@ -150,15 +198,14 @@ impl PageStore {
         Ok(())
     }
 
-    /// Whether to load `row_count` rows of the extent of `row` singly. Otherwise it has paid for the
-    /// extent, if necessary.
-    pub(super) fn should_load_singly(
+    /// For `row_count` rows of the extent of `row`. It pays for the extent, if necessary.
+    pub(super) fn plan_load(
         &self,
         source: &RowSource,
         row: &RowReference,
         row_count: usize,
         unit: LoadUnit,
-    ) -> bool {
+    ) -> LoadPlan<'_> {
         let key = row.address.0;
         self.cache.record_miss(key);
         if unit == LoadUnit::Extent
@@ -166,18 +213,25 @@ impl PageStore {
             || self.cache.is_loading(key)
             || self.cache.contains(key)
         {
-            return false;
+            return LoadPlan::Extent(None);
         }
         let (pages, row_bytes) =
             (source.get_pages(&row.fragment), estimate_row_bytes(&row.fragment));
         let extent_bytes =
             pages.get_extent_offsets(pages.layout.get_extent_index(row.offset)).len() * row_bytes;
-        let load_bytes = match row.fragment.get_size_bytes() {
-            size_bytes @ ..=WHOLE_FILE_BYTES => size_bytes as usize,
-            _ => extent_bytes,
+        let (load_bytes, copy_count) = match row.fragment.get_size_bytes() {
+            size_bytes @ ..=WHOLE_FILE_BYTES => (size_bytes as usize, 1),
+            _ => (extent_bytes, 2),
         };
-        load_bytes > MAX_FREE_LOAD_BYTES.max(2 * row_count * row_bytes)
-            && !self.extent_credit.lock().try_spend_credit(load_bytes)
+        if load_bytes <= MAX_FREE_LOAD_BYTES.max(2 * row_count * row_bytes) {
+            return LoadPlan::Extent(None);
+        }
+        match self.paid_load_limit.try_acquire(copy_count * load_bytes) {
+            permit @ Some(_) if self.extent_credit.lock().try_spend_credit(load_bytes) => {
+                LoadPlan::Extent(permit)
+            }
+            _ => LoadPlan::Rows,
+        }
     }
 
     /// Reads one row from the store, and caches it in RAM. Concurrent calls share one load. Call it
@@ -324,6 +378,45 @@ mod tests {
             check_fetch(&node, &texts, vec![row_id]).await.unwrap();
         }
         assert_eq!(count_cached_extents(&node), 0);
+    }
+
+    #[tokio::test]
+    async fn credit_pays_for_no_more_extents_than_half_of_the_memory_for_loads() {
+        let (node, texts) = start_full_node(6000).await;
+        node.pages.extent_credit.lock().balance_bytes = MAX_CREDIT_BYTES as isize;
+        let (memory, class, pages) =
+            (&node.runtime.memory, MemoryClass::Load, &node.fragment_pages);
+        let pool = memory.reserve(class, memory.get_max_bytes(class)).await.unwrap();
+        let get_first_row_id = |index| u64::from(pages.get_extent_offsets(index).start);
+        let row_ids: Vec<_> = (0..20).map(get_first_row_id).collect();
+        let release_pool = async {
+            while memory.count_waiters(class) < row_ids.len() {
+                tokio::time::sleep(Duration::from_millis(1)).await;
+            }
+            drop(pool);
+            Ok(())
+        };
+        tokio::try_join!(check_fetch(&node, &texts, row_ids.clone()), release_pool).unwrap();
+        let extent_bytes = pages.get_extent_offsets(0).len() * estimate_row_bytes(&pages.fragment);
+        let reserved_bytes = 2 * extent_bytes * count_cached_extents(&node);
+        assert!(
+            (1..=memory.get_max_bytes(class) / 2).contains(&reserved_bytes),
+            "{reserved_bytes}"
+        );
+    }
+
+    #[tokio::test]
+    async fn cache_that_was_just_full_loads_rows_while_loads_are_busy() {
+        let (node, _) = start_full_node(6000).await;
+        let table = node.tables.get_table(TABLE_ID).unwrap();
+        let select_unit = || node.pages.select_load_unit(&node.source, table.get_head(), 1, false);
+        let (memory, class) = (&node.runtime.memory, MemoryClass::Load);
+        let pool = memory.reserve(class, memory.get_max_bytes(class)).await.unwrap();
+        assert!(select_unit() == LoadUnit::RowOrExtent);
+        (0..500).for_each(|key| node.pages.cache.remove(ExtentKey(key)));
+        assert!(select_unit() == LoadUnit::RowOrExtent);
+        drop(pool);
+        assert!(select_unit() == LoadUnit::Extent);
     }
 
     #[test]

@@ -14,6 +14,7 @@ use super::{
     FragmentPages, LoadUnit, PageStore, RecordAddress, RowBuffer, Schemas,
     assembly::RowAssembly,
     row_extent::{RowExtent, estimate_row_bytes},
+    row_load::LoadPlan,
 };
 
 /// The extents of one source that one call loads at a time.
@@ -206,11 +207,12 @@ impl PageStore {
                 continue;
             }
             for rows in rows.chunk_by(|left, right| left.address.0 == right.address.0) {
-                if self.should_load_singly(source, &rows[0], rows.len(), unit) {
+                let LoadPlan::Extent(permit) = self.plan_load(source, &rows[0], rows.len(), unit)
+                else {
                     let load_row = |row| self.load_row(source, row, options).map_ok(drop).boxed();
                     loads.extend(rows.iter().map(load_row));
                     continue;
-                }
+                };
                 let pages = source.get_pages(&rows[0].fragment);
                 let index = pages.layout.get_extent_index(rows[0].offset);
                 // In probation, it would be evicted by the next loads and not by idle extents.
@@ -221,6 +223,7 @@ impl PageStore {
                     _ => options,
                 };
                 loads.push(Box::pin(async move {
+                    let _permit = permit;
                     self.load_row_extent(source, &pages, index, options).await.map(drop)
                 }));
             }
@@ -273,10 +276,14 @@ impl PageStore {
         buffer
             .reserve_bytes(if buffer.has_projection() { 0 } else { missing_bytes.min(CHUNK_BYTES) })
             .await?;
+        let mut permits = Vec::new();
         let (single_positions, extent_positions): (Vec<_>, Vec<_>) =
             positions_by_key.into_values().partition(|positions| {
                 let (source, row) = (sources[positions[0]], &references[positions[0]]);
-                self.should_load_singly(source, row, positions.len(), unit)
+                let plan = self.plan_load(source, row, positions.len(), unit);
+                let LoadPlan::Extent(permit) = plan else { return true };
+                permits.extend(permit);
+                false
             });
         let load_row = |position: usize| {
             let (pages, source, row) =
