@@ -1,6 +1,7 @@
 //! Loads that concurrent misses share.
 
 use std::collections::hash_map;
+use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -150,14 +151,15 @@ impl PageCache {
             let (registration, future) =
                 (LoadRegistration { cache: self.clone(), id }, start_load());
             tokio::spawn(async move {
-                let result = future.await;
+                let result = (AssertUnwindSafe(future).catch_unwind().await)
+                    .unwrap_or_else(|_| Err(error!(Internal, "the loader of an extent panicked")));
                 drop(registration);
                 let _ = sender.send(result);
             });
         } else {
             drop(start_load);
         }
-        load.await
-            .map_err(|_| error!(Internal, "the loader of an extent panicked or was stopped"))?
+        // The task ends with the runtime of the first caller, which may stop before that of this one.
+        load.await.map_err(|_| error!(Unavailable, "the loader of an extent was stopped"))?
     }
 }

@@ -232,3 +232,16 @@ async fn failed_or_panicked_load_is_not_cached() {
     assert_eq!(panicked.unwrap_err().kind, ErrorKind::Internal);
     assert!(cache.get_or_load(key, Normal, || async { Ok(generate_extent(1, 1)) }).await.is_ok());
 }
+
+#[tokio::test]
+async fn load_whose_runtime_stops_is_unavailable() {
+    let (cache, key) = (open_cache(64 * MIB).await, get_key(1));
+    let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+    let mut load = Box::pin(cache.get_or_load(key, Normal, std::future::pending));
+    {
+        let _runtime_guard = runtime.enter();
+        assert!(futures::FutureExt::now_or_never(&mut load).is_none());
+    }
+    runtime.shutdown_background();
+    assert_eq!(load.await.unwrap_err().kind, ErrorKind::Unavailable);
+}
