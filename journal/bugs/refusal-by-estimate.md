@@ -18,5 +18,5 @@ An estimate only raises a reservation, lowers a row count or splits an extent. T
 
 **Tests.** `loss/stored_zstd_file_makes_row_unreadable` and `promises/scattered_lance_delete_exceeds_value_limit` in `cases`.
 
-**Cost.** `compressed_row_larger_than_node` (355 MiB on a node of 128 MiB) and `key_larger_than_node` (661 MiB) in `cases/outages` are open again.
-To refuse them, the node would have to locate Lance's own frames from the page layout, which was not tried. A row of over a quarter of the budget can exceed it again.
+**Cost.** `compressed_row_larger_than_node` (355 MiB on a node of 128 MiB) and `key_larger_than_node` (661 MiB) in `cases/outages` were open again,
+until the node [located Lance's own frames](compressed-row-larger-than-node.md). A row of over a quarter of the budget can exceed it again.

@@ -23,5 +23,6 @@ A request can contain the compressed values of other rows. So a first refusal is
 A stopped load may read its first bytes twice. Not measured.
 
 **Open.** `run_length_list_exceeds_node` in `cases/outages`: no stored length gives the decoded size of a list with run-length encoding. The page's
-metadata has only the element count of all its rows, and nothing was tried. By reading: a list of many zstd values is refused beyond the
+metadata has only the element count of all its rows, which bounds a row only if it is alone in its page. A true bound needs a second parser of Lance's
+repetition index, and an error in it would make valid rows unreadable, so it was not built. By reading: a list of many zstd values is refused beyond the
 limit, but below it only its largest value is reserved. The checks of commits reserve nothing more below the limit either.

@@ -37,6 +37,7 @@ mod transaction;
 mod translate;
 mod utf8_stream;
 mod value_limit;
+mod zstd_values;
 
 pub use barrier::{BarrierScope, UncheckedEdit, build_barrier_commit};
 pub use column_groups::{ColumnGroups, group_columns};

@@ -26,6 +26,7 @@ use crate::{
     stored_dictionary::StoredDictionary,
     stored_types::{convert_from_stored_types, restore_nullability},
     value_limit::MIN_CHECKED_FILE_BYTES,
+    zstd_values::find_value_buffer,
 };
 
 /// A bounded read decodes this many rows at a time, or more if that makes too many batches.
@@ -345,6 +346,8 @@ impl LanceRead<'_> {
         let (projection, has_limit) = (&self.projection, self.source.get_value_limit().is_some());
         let (shared_buffers, dictionaries) =
             (store.shared_buffers.clone(), store.dictionaries.clone());
+        let (zstd_buffers, is_exact) =
+            (store.zstd_buffers.clone(), has_exceeded_capacity(&*self.source));
         let relocation =
             partial_dictionaries.map(|it| (store.relocate_dictionaries(it.clone()), it));
         let operation = |fragment: FileFragment| async move {
@@ -356,6 +359,10 @@ impl LanceRead<'_> {
                     .iter()
                     .map(|file| list_dictionaries(&fragment, &scheduler, file, &field_ids));
                 dictionaries.set(try_join_all(lists).await?).ok();
+            }
+            if is_exact {
+                let lists = files.iter().map(|file| list_zstd_buffers(&fragment, &scheduler, file));
+                zstd_buffers.set(try_join_all(lists).await?).ok();
             }
             if let Some((cache, partial_dictionaries)) = &relocation {
                 let lists = dictionaries.get().map_or(&[][..], Vec::as_slice);
@@ -540,6 +547,19 @@ async fn list_dictionaries(
     let metadata = read_file_metadata(fragment, scheduler, file).await?;
     let pages = metadata.column_infos.iter().flat_map(|column| column.page_infos.iter());
     Ok(pages.filter_map(StoredDictionary::from_page).collect())
+}
+
+async fn list_zstd_buffers(
+    fragment: &FileFragment,
+    scheduler: &Arc<ScanScheduler>,
+    file: &LanceDataFile,
+) -> lance_core::Result<Vec<Range<u64>>> {
+    if file.file_version()? == ConcreteFileVersion::V1 {
+        return Ok(Vec::new());
+    }
+    let metadata = read_file_metadata(fragment, scheduler, file).await?;
+    let pages = metadata.column_infos.iter().flat_map(|column| column.page_infos.iter());
+    Ok(pages.filter_map(find_value_buffer).collect())
 }
 
 /// The buffers of the smallest columns of `file`.

@@ -5,7 +5,10 @@ use std::{
     fmt,
     ops::Range,
     panic::AssertUnwindSafe,
-    sync::{Arc, LazyLock, OnceLock, atomic::{AtomicUsize, Ordering::Relaxed}},
+    sync::{
+        Arc, LazyLock, OnceLock,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
 };
 
 use async_trait::async_trait;
@@ -117,6 +120,8 @@ pub(crate) struct FragmentStore {
     stored_bytes: AtomicUsize,
     decompressed_bytes: AtomicUsize,
     dictionary_bytes: AtomicUsize,
+    /// For each file, the buffers of values that Lance compressed with zstd. Only an exact read sets it.
+    pub zstd_buffers: Arc<OnceLock<Vec<Vec<Range<u64>>>>>,
     /// For each file, the dictionaries that count against the limit of `source`.
     pub dictionaries: Arc<OnceLock<Vec<Vec<StoredDictionary>>>>,
     partial_dictionaries: Option<Arc<PartialDictionaries>>,
@@ -142,6 +147,7 @@ impl FragmentStore {
             stored_bytes: 0.into(),
             decompressed_bytes: 0.into(),
             dictionary_bytes: 0.into(),
+            zstd_buffers: Arc::default(),
             dictionaries: Arc::default(),
             partial_dictionaries: None,
             shared_buffers,
@@ -300,7 +306,14 @@ impl FragmentStore {
             check_dictionary(dictionary.parse_decompressed_bytes(data))?;
         }
         if let Some(limit) = limit {
-            limit.check_values(&bytes, self.batch_row_count, &self.decompressed_bytes)?;
+            let mut buffers = self.zstd_buffers.get().into_iter().flat_map(|it| &it[file_index]);
+            let is_value_buffer = buffers.any(|it| it.start <= range.start && range.end <= it.end);
+            limit.check_values(
+                &bytes,
+                is_value_buffer,
+                self.batch_row_count,
+                &self.decompressed_bytes,
+            )?;
         }
         Ok(self
             .metadata

@@ -10,20 +10,21 @@
 use std::{
     ops::Range,
     sync::{
-        Arc, LazyLock, OnceLock,
+        Arc, OnceLock,
         atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
 };
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use memchr::memmem::Finder;
 use pennon_core::{DataFile, Error, Result, TableId, error};
 use zstd::zstd_safe::find_frame_compressed_size;
 
-use crate::FileSource;
+use crate::{
+    FileSource,
+    zstd_values::{iter_values, list_exact_sizes},
+};
 
-const ZSTD_MAGIC_NUMBER: [u8; 4] = [0x28, 0xB5, 0x2F, 0xFD];
 const INITIAL_MAX_BYTES: usize = 4 << 20;
 /// LZ4 expands at most 255 times, so the dictionaries of a smaller file are within any limit.
 pub(crate) const MIN_CHECKED_FILE_BYTES: u64 = INITIAL_MAX_BYTES as u64 / 255;
@@ -38,7 +39,7 @@ pub struct ValueLimit {
     /// A read with a larger estimate is repeated with fewer rows, if `is_divisible`.
     capacity_bytes: usize,
     has_exceeded_capacity: AtomicBool,
-    /// A read with a larger lower bound is refused, if `is_single_row`.
+    /// A row with a larger lower bound is refused.
     max_row_bytes: usize,
     refusal: OnceLock<Error>,
     is_divisible: AtomicBool,
@@ -81,6 +82,11 @@ impl ValueLimit {
         }
     }
 
+    /// Stops only a read of a row that exceeds `max_row_bytes`.
+    pub fn for_max_row_bytes(max_row_bytes: usize) -> Self {
+        Self { max_bytes: usize::MAX.into(), ..Self::new(usize::MAX, max_row_bytes, usize::MAX) }
+    }
+
     /// The caller splits its range on `LimitExceeded`, so even its first row may not exceed the capacity.
     pub fn allow_split(&self) {
         self.is_split_allowed.store(true, Relaxed);
@@ -113,9 +119,14 @@ impl ValueLimit {
         self.has_exceeded_capacity.load(Relaxed)
     }
 
-    /// The only refusal. The read must be certain to allocate `size_bytes`.
+    /// The read must be certain to allocate `size_bytes`.
     pub(crate) fn check_lower_bound(&self, size_bytes: usize) -> Result<()> {
-        if size_bytes <= self.max_row_bytes || !self.is_single_row.load(Relaxed) {
+        self.check_row_bytes(if self.is_single_row.load(Relaxed) { size_bytes } else { 0 })
+    }
+
+    /// The only refusal. In an exact read, one row must be certain to take `size_bytes`.
+    fn check_row_bytes(&self, size_bytes: usize) -> Result<()> {
+        if size_bytes <= self.max_row_bytes {
             return Ok(());
         }
         let refusal = error!(
@@ -173,10 +184,12 @@ impl ValueLimit {
     }
 
     /// Checks `data`, which a read in batches of `row_count` rows has requested. `total_bytes` sums
-    /// the values of all its requests, which one row with lists may hold.
+    /// the values of all its requests, which one row with lists may hold. With `is_value_buffer`,
+    /// Lance has compressed each value of the page of `data` with zstd.
     pub(crate) fn check_values(
         &self,
         data: &[u8],
+        is_value_buffer: bool,
         row_count: usize,
         total_bytes: &AtomicUsize,
     ) -> Result<()> {
@@ -187,6 +200,16 @@ impl ValueLimit {
                 continue;
             }
             (sum_bytes, value_bytes) = (sum_bytes + size_bytes, size_bytes.max(value_bytes));
+        }
+        if !self.is_exact.load(Relaxed) {
+            // An estimate over the limit only causes an exact read.
+            self.check_row_bytes(value_bytes)?;
+            self.check_lower_bound(sum_bytes)?;
+        } else if is_value_buffer && let Some(sizes) = list_exact_sizes(data) {
+            if !self.is_divisible.load(Relaxed) {
+                self.check_row_bytes(sizes.iter().copied().max().unwrap_or(0))?;
+            }
+            self.check_lower_bound(sizes.iter().sum())?;
         }
         let sum_bytes = total_bytes.fetch_add(sum_bytes, Relaxed) + sum_bytes;
         self.check_capacity(sum_bytes, "the values")?;
@@ -266,15 +289,6 @@ impl ValueLimit {
     fn get_required_bytes(&self) -> usize {
         self.value_bytes.load(Relaxed).max(self.buffer_bytes.load(Relaxed))
     }
-}
-
-/// The decoded size of each value, and the bytes from the start of its frame.
-fn iter_values(data: &[u8]) -> impl Iterator<Item = (usize, &[u8])> {
-    static FINDER: LazyLock<Finder> = LazyLock::new(|| Finder::new(&ZSTD_MAGIC_NUMBER));
-    FINDER.find_iter(data).filter_map(|offset| {
-        let size_bytes = u32::try_from(u64::from_le_bytes(*data[..offset].last_chunk()?)).ok()?;
-        Some((size_bytes as usize, &data[offset..]))
-    })
 }
 
 /// A source whose reads of rows fail if a batch would exceed `limit`.

@@ -1,7 +1,6 @@
-# expected-failure: strict
 """A Lance client stores 150 MiB in one value or list that zstd compresses. A cold take of that row
-exceeds the budget of a node of 128 MiB, which cannot distinguish Lance's zstd frames from those inside
-a value, and so cannot refuse it. With --control the rows have 150 KiB.
+exceeds the budget of a node of 128 MiB, which does not distinguish Lance's zstd frames from those inside
+a value, and so does not refuse it. With --control the rows have 150 KiB.
 """
 
 import lance

@@ -24,7 +24,9 @@ use super::{
     fragments::{FRAGMENT_CONCURRENCY, name_fragment},
 };
 use crate::key_column::{find_key_column, get_key_field_id};
-use crate::{TableSchema, error::Context, read_fragment, take_fragment_rows};
+use crate::{
+    LimitedSource, TableSchema, ValueLimit, error::Context, read_fragment, take_fragment_rows,
+};
 
 /// The rows of one read of a key column.
 const READ_ROW_COUNT: u32 = 1 << 17;
@@ -87,6 +89,12 @@ pub(super) async fn read_written_keys(
         fragment_ids: fragments.iter().map(|state| state.fragment.id).collect(),
         keys,
     })
+}
+
+/// The source of one read.
+fn limit_source(source: &Arc<dyn TableSource>) -> Arc<LimitedSource> {
+    let limit = ValueLimit::for_max_row_bytes(source.get_max_row_bytes());
+    LimitedSource::with_limit(source.clone(), limit)
 }
 
 fn get_key_column(schema: &TableSchema) -> Option<[String; 1]> {
@@ -155,7 +163,7 @@ async fn stream_live_keys<'a>(
         let columns = get_key_column(schema);
         let columns = columns.as_ref().map(|columns| &columns[..]);
         let batch =
-            read_fragment(schema, &state.fragment, offsets.clone(), columns, source.clone());
+            read_fragment(schema, &state.fragment, offsets.clone(), columns, limit_source(source));
         let batch =
             batch.await.map_err(|error| name_fragment(state.fragment.id.0.into(), error))?;
         let is_live: BooleanArray = offsets.map(|offset| Some(!state.is_deleted(offset))).collect();
@@ -203,7 +211,7 @@ async fn estimate_key_bytes(
                 &state.fragment,
                 &offsets,
                 Some(columns),
-                source.clone(),
+                limit_source(source),
             );
             let keys =
                 keys.await.map_err(|error| name_fragment(state.fragment.id.0.into(), error))?;
@@ -225,7 +233,8 @@ async fn read_row_keys(
     let read_keys = async |rows: &[DeletedRow]| {
         let fragment = &state.fragments[&rows[0].address.fragment_id].fragment;
         let offsets: Vec<_> = rows.iter().map(|row| row.address.offset).collect();
-        let batch = take_fragment_rows(schema, fragment, &offsets, Some(columns), source.clone());
+        let batch =
+            take_fragment_rows(schema, fragment, &offsets, Some(columns), limit_source(source));
         encode_keys(batch.await?.column(0))
     };
     let groups =

@@ -73,6 +73,10 @@ pub trait TableSource: FileSource {
     fn get_max_memory_bytes(&self) -> u64 {
         u64::MAX
     }
+    /// A read of keys fails if one of them certainly exceeds this.
+    fn get_max_row_bytes(&self) -> usize {
+        usize::MAX
+    }
     /// Whether an earlier attempt of the commit called [`Self::record_verified_repack`].
     fn is_repack_verified(&self, _repack_hash: u128) -> bool {
         false

@@ -321,6 +321,10 @@ impl TableSource for BucketTable {
         Err(error!(VersionNotFound, "version {version} is not in the catalog"))
     }
 
+    fn get_max_row_bytes(&self) -> usize {
+        self.registrar.runtime.memory.get_max_row_bytes()
+    }
+
     async fn reserve_memory(&self, size_bytes: u64) -> Result<()> {
         self.memory.grow(size_bytes).await
     }

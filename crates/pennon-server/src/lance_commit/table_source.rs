@@ -189,6 +189,10 @@ impl TableSource for CommitSource {
         self.committer.tables.get_table_state(&self.table, version).await
     }
 
+    fn get_max_row_bytes(&self) -> usize {
+        self.committer.runtime.memory.get_max_row_bytes()
+    }
+
     async fn reserve_memory(&self, size_bytes: u64) -> Result<()> {
         self.memory.grow(size_bytes).await
     }

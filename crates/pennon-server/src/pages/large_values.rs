@@ -15,16 +15,13 @@ use crate::runtime::{MemoryBudget, MemoryClass, Reservation};
 const VALUE_COPY_COUNT: usize = 2;
 /// The dictionaries that one read decodes whole take at most this share of the budget, as a divisor.
 const WHOLE_DICTIONARY_DIVISOR: u64 = 16;
-/// A lower bound of the resident memory of an idle node.
-const MIN_PROCESS_BYTES: u64 = 8 << 20;
 
 /// It refuses a row only if all of `budget` certainly cannot hold it.
 fn create_value_limit(budget: &MemoryBudget) -> ValueLimit {
     let max_dictionary_bytes = budget.get_total_bytes() / WHOLE_DICTIONARY_DIVISOR;
-    let max_row_bytes = budget.get_total_bytes().saturating_sub(MIN_PROCESS_BYTES);
     ValueLimit::new(
         budget.get_usable_bytes() / VALUE_COPY_COUNT,
-        max_row_bytes as usize,
+        budget.get_max_row_bytes(),
         max_dictionary_bytes as usize,
     )
 }

@@ -34,6 +34,8 @@ use super::wait_queue::WaitQueue;
 const BASE_BYTES: u64 = 64 << 20;
 /// The same under bulk writes, with their reservations and what the allocator keeps.
 const BUSY_BASE_BYTES: u64 = 112 << 20;
+/// A lower bound of the resident memory of an idle node.
+const MIN_PROCESS_BYTES: u64 = 8 << 20;
 /// The parsed footers and page tables of Lance files take at most this share, as a divisor.
 const FILE_METADATA_DIVISOR: u64 = 64;
 /// A reservation is small if it takes at most this share of its class's pool, as a divisor.
@@ -225,6 +227,11 @@ impl MemoryBudget {
     /// What the pools and the cache share.
     pub fn get_usable_bytes(&self) -> usize {
         self.total_bytes.saturating_sub(BASE_BYTES) as usize
+    }
+
+    /// The node certainly cannot hold a larger row.
+    pub fn get_max_row_bytes(&self) -> usize {
+        self.total_bytes.saturating_sub(MIN_PROCESS_BYTES) as usize
     }
 
     /// The size of which histories and resident keys take their shares, together under half. It is
