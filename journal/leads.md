@@ -48,7 +48,7 @@ A model checked each suspicion against the journal, the code or real processes.
 | A cancelled or failed multipart completion | [Fixed](bugs/interrupted-multipart-completion.md) |
 | The refusal of a transaction over 100 MiB has no test | It works: the case `oversized_lance_transaction` |
 | pylance's `update` of a table with a packed full-zip struct in format 2.2 | Lance's own bug. Of 14 tables with packed structs, the update failed on 11, with an error of its decoder or encoder. It fails on plain tables of the same 11 schemas. The other three had the right rows |
-| Other buffered streams hold permits while suspended | Not tried |
+| Other buffered streams hold permits while suspended | [Fixed](bugs/suspended-reads-hold-resources.md) in registrations and in reads of files |
 | `create_table` or `version/create` is repeated in an outage or with another client's id; `Internal` or 413 answers a REST repeat | Reproduced for `version/create`, batches, 413 and 403, and [fixed](bugs/early-error-denies-rest-repeat.md). `Internal` was not provoked, and gets the same lookup. The native `create_table` takes no id |
 | A fork copies a held lock of Python's import of `lance`, or of `parking_lot`'s global table | Not tried |
 | After a forced admission, an undrop by the old table id fails, and nothing lists the new one | [Fixed](bugs/undrop-by-id-after-restore.md) |

@@ -11,3 +11,4 @@ Such a stream does not run while its consumer waits, and an ordered one also kee
 **Cost:** One more copy of a file's bytes on a miss, and a registration no longer overlaps reads with translation. Neither is measured.
 
 **The others** are collected whole, have a consumer that does not wait, or join loads that run in their own tasks.
+A suspended read of a file can still hold two of the disk's 1,024 permits, and a registration's key check can hold store permits while it waits up to 10 s for memory. Both were only read, and left.

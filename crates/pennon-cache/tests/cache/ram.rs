@@ -240,7 +240,7 @@ async fn load_whose_runtime_stops_is_unavailable() {
     let mut load = Box::pin(cache.get_or_load(key, Normal, std::future::pending));
     {
         let _runtime_guard = runtime.enter();
-        assert!(futures::FutureExt::now_or_never(&mut load).is_none());
+        assert!((&mut load).now_or_never().is_none());
     }
     runtime.shutdown_background();
     assert_eq!(load.await.unwrap_err().kind, ErrorKind::Unavailable);
