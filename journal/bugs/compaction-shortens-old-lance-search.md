@@ -17,3 +17,5 @@ that an earlier release or a Lance client compacted stays affected until it is b
 A lead of wrong results from pylance 14's JSON, text and label indexes was not reproduced. JSON, inverted, n-gram and label-list queries of
 pylance 14.0.3 and 15 matched a model of 400 to 450 rows after upserts, deletes, index optimization and compaction: in plain Lance, through the
 gateway and with native writes, with and without stable row ids. Lance 14 refuses a JSON index with stable row ids. No run had a renumbering.
+A model testing the clients later found the probable cause: after upserts and `optimize_indices(num_indices_to_merge=0)`, pylance 14.0.3 answers bitmap, label and
+full-text queries wrongly on local files too.
