@@ -16,13 +16,17 @@ use std::{
 
 use foldhash::{HashMap, HashSet};
 use futures::{FutureExt, future};
-use pennon_core::{Error, FragmentId, FragmentState, Result, TableId, TableState, Version};
+use pennon_core::{
+    Error, ErrorKind, FragmentId, FragmentState, Result, TableId, TableState, Version,
+};
 use pennon_store::Store;
 use tokio::{task::JoinSet, time::Instant};
 
 use self::{
     cold_queue::{ColdQueue, Urgency, get_urgency},
-    planner::{CompactionPlan, MIN_SOURCE_COUNT, PlanLimits, Planner, create_planner},
+    planner::{
+        CompactionPlan, MAX_SOURCE_COUNT, MIN_SOURCE_COUNT, PlanLimits, Planner, create_planner,
+    },
 };
 use crate::{
     cluster::ClusterView,
@@ -63,6 +67,8 @@ const MAX_MERGE_COUNT: usize = 48;
 const MAX_TABLE_MERGE_COUNT: usize = 8;
 /// While Lance clients write to a table, a merge waits for this many sources.
 const MIN_DELAYED_SOURCE_COUNT: usize = 128;
+/// After a merge has outlasted the conflict window, the next ones have this share of its sources.
+const EXPIRED_SOURCE_DIVISOR: usize = 4;
 /// A source counts as cached if this many evenly spaced extents are.
 const SAMPLED_EXTENT_COUNT: u32 = 8;
 
@@ -90,6 +96,8 @@ struct TableSchedule {
     cold_since: Option<Instant>,
     is_queued: bool,
     merge_count: usize,
+    /// Lowered by a merge that expires, until the table has nothing left to merge.
+    max_source_count: usize,
     retry_at: Instant,
     retry_delay: Duration,
 }
@@ -104,6 +112,7 @@ impl TableSchedule {
             cold_since: None,
             is_queued: false,
             merge_count: 0,
+            max_source_count: MAX_SOURCE_COUNT,
             retry_at: now,
             retry_delay: RETRY_DELAY,
         }
@@ -304,6 +313,9 @@ impl Scheduler {
                 let schedule = self.get_schedule(table_id);
                 schedule.planned_at = Some((state.version, now));
                 schedule.cold_since = schedule.cold_since.filter(|_| has_cold_merge);
+                if !has_cold_merge && schedule.merge_count == 0 {
+                    schedule.max_source_count = MAX_SOURCE_COUNT;
+                }
                 return;
             };
             if has_cold_merge || plan.sources.iter().all(is_cached) {
@@ -358,9 +370,13 @@ impl Scheduler {
                 .clamp(MIN_OUTPUT_LIMIT_BYTES, MAX_OUTPUT_LIMIT_BYTES),
             false => LARGE_MERGE_BYTES,
         };
-        let min_source_count = self.get_min_source_count();
+        let limits = PlanLimits {
+            min_source_count: self.get_min_source_count(),
+            max_source_count: self.schedules[&state.table_id].max_source_count,
+            max_output_bytes,
+        };
         // A large source that must wait does not hold up the small ones behind it.
-        std::iter::from_fn(|| planner.take_plan(PlanLimits { min_source_count, max_output_bytes }))
+        std::iter::from_fn(|| planner.take_plan(limits))
             .find(|plan| admits_large_merge || plan.estimated_bytes <= LARGE_MERGE_BYTES)
             .filter(|plan| {
                 plan.sources.len() >= MIN_DELAYED_SOURCE_COUNT
@@ -423,7 +439,13 @@ impl Scheduler {
                     schedule.full_fragments.insert(source.fragment.id, source.get_live_row_count());
                 }
             }
-            Err(error) => schedule.record_failure(&error),
+            Err(error) => {
+                if error.kind == ErrorKind::Expired {
+                    // A small fragment would otherwise be rewritten alone without end.
+                    schedule.max_source_count = (source_ids.len() / EXPIRED_SOURCE_DIVISOR).max(2);
+                }
+                schedule.record_failure(&error);
+            }
         }
     }
 }

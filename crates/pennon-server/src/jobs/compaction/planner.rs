@@ -13,7 +13,7 @@ const GROWTH_FACTOR: u64 = 12;
 /// the output reaches `MIN_OUTPUT_BYTES`.
 pub const MIN_SOURCE_COUNT: usize = 32;
 const MIN_OUTPUT_BYTES: u64 = 4 << 20;
-const MAX_SOURCE_COUNT: usize = 4096;
+pub const MAX_SOURCE_COUNT: usize = 4096;
 const MAX_OUTPUT_ROW_COUNT: u64 = 1 << 20;
 /// A fragment below this size joins any merge: rewriting it costs less than keeping it.
 const TINY_FRAGMENT_BYTES: u64 = 64 << 10;
@@ -48,6 +48,7 @@ pub struct CompactionPlan {
 #[derive(Clone, Copy)]
 pub struct PlanLimits {
     pub min_source_count: usize,
+    pub max_source_count: usize,
     pub max_output_bytes: u64,
 }
 
@@ -167,19 +168,19 @@ fn select_by_hash(range: Range<f64>, id: u64) -> f64 {
 
 fn take_group_plan(
     candidates: &mut Vec<Candidate>,
-    PlanLimits { min_source_count, max_output_bytes }: PlanLimits,
+    PlanLimits { min_source_count, max_source_count, max_output_bytes }: PlanLimits,
 ) -> Option<CompactionPlan> {
     // The longest prefix that fits the output and is worth writing.
     let mut best_prefix = None;
     let (mut total_bytes, mut total_row_count) = (0, 0);
-    for (index, candidate) in candidates.iter().enumerate().take(MAX_SOURCE_COUNT) {
+    for (index, candidate) in candidates.iter().enumerate().take(max_source_count) {
         total_bytes += candidate.live_bytes;
         total_row_count += u64::from(candidate.state.get_live_row_count());
         if index > 0 && (total_bytes > max_output_bytes || total_row_count > MAX_OUTPUT_ROW_COUNT) {
             break;
         }
         let is_due = candidates[0].is_forced
-            || index + 1 >= min_source_count
+            || index + 1 >= min_source_count.min(max_source_count)
             || total_bytes >= MIN_OUTPUT_BYTES;
         if is_due
             && (candidate.is_required() || candidate.size_bytes * GROWTH_FACTOR <= total_bytes)
@@ -243,7 +244,11 @@ mod tests {
     }
 
     fn plan_source_ids(table: &TableState, now_ms: u64) -> Vec<u32> {
-        let limits = PlanLimits { min_source_count: MIN_SOURCE_COUNT, max_output_bytes: 128 << 20 };
+        let limits = PlanLimits {
+            min_source_count: MIN_SOURCE_COUNT,
+            max_source_count: MAX_SOURCE_COUNT,
+            max_output_bytes: 128 << 20,
+        };
         let plan =
             create_planner(table, |_| false, |_| Vec::new(), now_ms, false).take_plan(limits);
         plan.iter().flat_map(|plan| &plan.sources).map(|state| state.fragment.id.0).collect()
@@ -305,7 +310,11 @@ mod tests {
         (0..100).for_each(|_| add_fragment(&mut table, 4000, false, 0));
         let mut count_due_fragments = |deleted_percent: u32| {
             (0..100).for_each(|id| delete_rows(&mut table, id, 40 * deleted_percent));
-            let limits = PlanLimits { min_source_count: 32, max_output_bytes: 128 << 20 };
+            let limits = PlanLimits {
+                min_source_count: 32,
+                max_source_count: MAX_SOURCE_COUNT,
+                max_output_bytes: 128 << 20,
+            };
             let mut planner = create_planner(&table, |_| false, |_| Vec::new(), 0, false);
             std::iter::from_fn(|| planner.take_plan(limits)).flat_map(|plan| plan.sources).count()
         };

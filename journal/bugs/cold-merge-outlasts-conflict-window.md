@@ -1,0 +1,15 @@
+# A cold merge that outlasted the conflict window was repeated for ever
+
+**Found by:** a model testing the system.
+
+**Symptom:** Thousands of small upserts were never compacted after a node's restart, and the node kept reading them from the store.
+
+**Cause:** A merge reads rows in the order of their ids, so it reads a source again for each row once its buffer is full. The leader
+refused the late output as `Expired`, and the planner chose the same sources again.
+
+**Fix:** After that refusal, the table's merges take at most a quarter as many sources, and at least two, until it has nothing left to merge.
+That also covers other causes of a slow merge, and a smaller merge is more likely to fit its buffer.
+
+**Test:** The case `cold_merge_outlasts_conflict_window`.
+
+**Cost:** The first attempt is still wasted, and the smaller outputs may be merged once more.
