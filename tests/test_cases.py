@@ -69,6 +69,8 @@ def test_case(path, request):
     if "# needs: cluster\n" in path.read_text():
         cluster = request.getfixturevalue("private_cluster")
         variables = {"PENNON_URL": cluster.url, "PENNON_API_KEY": cluster.api_key}
+    if "# needs: minio\n" in path.read_text() and "PENNON_TEST_MINIO" not in os.environ:
+        pytest.skip("PENNON_TEST_MINIO is not set")
     exit_status, output = run_case(path, variables)
     print(output)
     if exit_status == FAILURE_EXIT_STATUS:

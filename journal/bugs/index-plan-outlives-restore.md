@@ -1,4 +1,4 @@
-# An index optimization that was planned on a lost version indexed old values
+# An index optimization that was planned on a lost version indexes old values (open)
 
 **Found by:** a model testing the fix in `compaction-plan-outlives-restore.md`.
 
@@ -12,23 +12,19 @@ than the restore marker, and Lance sees no commit after the plan's version.
 They differ only in UUIDs and creation times, and both new indices are newer than the restore. The read version, `dataset_version`, fragment
 bitmaps, file sizes and removed indices match. So a check of that metadata refuses both or neither.
 
-**Fix:** The server refuses both, but only if nothing shows that the plan is new or harmless. It accepts a segment if any of these holds:
+**Failed attempt:** 7cd3a79 refused both, but only if the segment replaced ones from before the restore, covered no later fragment, and
+newly covered one whose indexed column was in a client's file from after the restore. That stopped this case, also for vector, text and
+bitmap indexes. A model testing it showed that it was both too wide and too narrow, so it was removed:
 
-| Condition | Why it is safe |
-|---|---|
-| It replaces no segment, or one that was written after the restore | Lance requires that the table has the segments which a plan replaces |
-| It covers a fragment that was added after the restore | The restore skipped the fragment ids of lost versions |
-| It is a vector segment with a later `dataset_version` than those it replaces | A merge inherits the oldest, so this is a rebuild. A merged BTREE gets the plan's version |
-| No fragment that it newly covers has the indexed column in a client's file from after the restore | The values have not changed |
+- With no old plan, it refused LanceDB's `optimize()` after a `merge_insert` of some columns, and `optimize_indices()` after a repack.
+- It accepted a plan whose tasks had run at the lost version, since the merge copies their results into new files.
+- It accepted a plan that followed a lost rollback, where no column file is new, and one that outlived two restores.
 
 Rejected by Lance's source: committing the segment without the doubtful fragment. The client caches the coverage that it sent,
-also if it reloads the manifest, and its next commit would restore it.
+also if it reloads the manifest, and its next commit would restore it. A marker in `dataset_version` fails too, as a merged BTREE
+gets the plan's version. Never reusing a version number [breaks another promise](prepared-transaction-outlives-restore.md).
 
-**Still open:** A new plan that meets none of the conditions is refused too, as is a scalar index built with `replace=True`. The
-error names two ways to go on. Only the last restore's time is known, so an update between two restores is not noticed. By reading,
-neither is one whose fragment a compaction with a deferred remap has since replaced.
+**Not tried:** Comparing the contents of each type of index with the column.
 
-**Tests:** The cases `index_plan_answers_wrongly_after_restore` and `index_plans_of_each_type_outlive_restore`.
-`index_merge_refused_after_restore` is an expected failure.
-
-**Cost:** That refusal, and up to one store request for each replaced segment and each newly covered file of a client.
+**Tests:** The cases `index_plan_answers_wrongly_after_restore`, `index_task_results_outlive_restore` and `index_plan_of_lost_rollback_lands`
+are expected to fail. `index_upkeep_refused_after_restore` fails with the removed check.

@@ -141,6 +141,10 @@ impl Store {
         self.read_metadata(key, priority).await.map(Into::into)
     }
 
+    pub async fn read_e_tag(&self, key: &str, priority: Priority) -> Result<Option<String>> {
+        self.read_metadata(key, priority).await.map(|object| object.e_tag)
+    }
+
     /// Sends a GET of the first byte: the 404 of a HEAD has no body, so it cannot be told from that
     /// of a proxy.
     async fn read_metadata(&self, key: &str, priority: Priority) -> Result<ObjectMeta> {

@@ -8,7 +8,7 @@ use pennon_core::{ErrorKind, FragmentState, Result, TableState, ensure, error, l
 use super::TableSource;
 use crate::{export::format_deletion_path, fragment::build_deletion_message, list_index_files};
 
-pub(super) const CHECK_CONCURRENCY: usize = 32;
+const CHECK_CONCURRENCY: usize = 32;
 
 /// Returns the size of the object at `path`. A `recorded_bytes` of 0 is an unknown size.
 pub(super) async fn check_new_file(

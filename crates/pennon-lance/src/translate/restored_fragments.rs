@@ -1,21 +1,13 @@
 //! Which fragments a plan can name if a restore of the catalog has lost its version, and the check
-//! that a new index does not derive from such a plan.
+//! that a new index was not built before the restore.
 
-use std::collections::HashMap;
-
-use futures::future::try_join_all;
-use lance_table::format::pb;
 use pennon_core::{
-    FIRST_RECYCLED_FRAGMENT_ID, FileLocation, FragmentId, FragmentState, Index,
-    MIN_SKIPPED_FRAGMENT_ID_COUNT, Result, TableState, ensure,
+    FIRST_RECYCLED_FRAGMENT_ID, FragmentId, Index, MIN_SKIPPED_FRAGMENT_ID_COUNT, Result,
+    TableState, ensure,
 };
 
-use super::{TableSource, file_fields::iter_ancestors, files::CHECK_CONCURRENCY};
-use crate::{
-    definition::decode_definition,
-    fragment::decode_file_message,
-    index::{build_index_message, decode_index_message},
-};
+use super::TableSource;
+use crate::index::decode_index_message;
 
 /// An id from which on every fragment of `state` was added after the last restore. A restore skips
 /// ids, so this is the end of the last gap of that size. `None` if there is no such gap.
@@ -49,89 +41,8 @@ pub(super) async fn check_new_segments(
             "index {:?} has a file from before the catalog was restored, and has not landed; build it again",
             index.name
         );
-        check_merged_coverage(base, state, index, &message, source).await?;
     }
     Ok(())
-}
-
-/// A plan holds the coverage that its source segments had at its version. If a column was updated
-/// after a restore, a plan of a lost version merges the old values, and covers that fragment again.
-async fn check_merged_coverage(
-    base: &TableState,
-    state: &TableState,
-    index: &Index,
-    message: &pb::IndexMetadata,
-    source: &dyn TableSource,
-) -> Result<()> {
-    let (Some(first_id), Some(covered_ids)) =
-        (find_first_id_after_restore(base), &index.fragment_ids)
-    else {
-        return Ok(());
-    };
-    let replaced_segments: Vec<_> = (base.indices.iter())
-        .filter(|old| old.name == index.name && !has_segment(state, old))
-        .collect();
-    if replaced_segments.is_empty()
-        || covered_ids.range_cardinality(first_id.0..state.next_fragment_id.0) > 0
-    {
-        return Ok(());
-    }
-    // A merged vector segment has the version of its oldest source, so a later one is a rebuild.
-    if message.index_details.as_ref().is_some_and(|it| it.type_url.ends_with("VectorIndexDetails"))
-    {
-        let sources = replaced_segments.iter().map(|old| build_index_message(base, old));
-        let sources = sources.collect::<Result<Vec<_>>>()?;
-        if sources.iter().all(|old| old.dataset_version < message.dataset_version) {
-            return Ok(());
-        }
-    }
-    let was_covered = |id: u32| {
-        let mut bitmaps = replaced_segments.iter().map(|old| old.fragment_ids.as_ref());
-        bitmaps.any(|ids| ids.is_none_or(|ids| ids.contains(id)))
-    };
-    let fields = decode_definition(&state.definition)?.fields;
-    let fields_by_id: HashMap<_, _> = fields.iter().map(|field| (field.id, field)).collect();
-    let is_indexed = |id: &i32| {
-        iter_ancestors(&fields_by_id, *id)
-            .any(|it| message.fields.contains(&it.id) || message.covering_fields.contains(&it.id))
-    };
-    let mut column_paths = Vec::new();
-    for (id, FragmentState { fragment, .. }) in &base.fragments {
-        if !covered_ids.contains(id.0) || was_covered(id.0) {
-            continue;
-        }
-        for file in &fragment.files {
-            // Only Lance clients replace the columns of a fragment.
-            if matches!(file.location, FileLocation::External { .. })
-                && decode_file_message(&file.lance_metadata)?.fields.iter().any(is_indexed)
-            {
-                column_paths
-                    .push(format!("data/{}", source.get_file_namer().format_file_name(file)));
-            }
-        }
-    }
-    // Lance requires that the table has the segments which a plan replaces.
-    let directories: Vec<_> = replaced_segments.into_iter().map(format_directory).collect();
-    if column_paths.is_empty() || !do_all_precede_restore(&directories, source).await? {
-        return Ok(());
-    }
-    ensure!(
-        do_all_precede_restore(&column_paths, source).await?,
-        InvalidInput,
-        "a column of index {:?} was updated after the catalog was restored, so the new segment may hold old values, and has not landed; call optimize_indices(num_indices_to_merge=0) first, or drop the index and build it again",
-        index.name
-    );
-    Ok(())
-}
-
-async fn do_all_precede_restore(paths: &[String], source: &dyn TableSource) -> Result<bool> {
-    for paths in paths.chunks(CHECK_CONCURRENCY) {
-        let checks: Vec<_> = paths.iter().map(|path| source.precedes_restore(path)).collect();
-        if try_join_all(checks).await?.contains(&false) {
-            return Ok(false);
-        }
-    }
-    Ok(true)
 }
 
 fn has_segment(state: &TableState, index: &Index) -> bool {

@@ -73,3 +73,12 @@ pub(super) fn build_payload_hash_error() -> S3Error {
     error.set_status_code(axum::http::StatusCode::BAD_REQUEST);
     error
 }
+
+/// The ETag that S3 and MinIO give an unencrypted object of these parts.
+pub(super) fn compute_multipart_e_tag(part_e_tags: &[String]) -> Option<String> {
+    let mut hasher = Md5::new();
+    for e_tag in part_e_tags {
+        hasher.update(&hex::decode(e_tag.trim_matches('"')).ok()?);
+    }
+    Some(format!("{}-{}", hex::encode(hasher.finalize()), part_e_tags.len()))
+}

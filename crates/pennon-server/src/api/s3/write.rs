@@ -8,7 +8,7 @@ use pennon_proto::catalog::Command;
 use pennon_store::{Priority, Store};
 use pennon_transport::run_detached;
 
-use super::{caller::Caller, read::compute_e_tag};
+use super::{caller::Caller, digests::compute_multipart_e_tag, read::compute_e_tag};
 use crate::{
     lance_commit::{StagedManifest, commit_staged_manifests, stage_manifest},
     lance_files::{ObjectPath, TagFile, format_staging_e_tag},
@@ -217,8 +217,16 @@ async fn create_from_parts(
         Err(error) => return Err(error),
         Ok(_) => return Err(build_overwrite_error(key)),
     }
+    let expected_e_tag = compute_multipart_e_tag(&part_e_tags);
     let completion = store.complete_multipart(key, upload_id, part_e_tags, Priority::Demand);
-    let result = completion.await.map_err(|error| convert_creation_error(key, error));
+    let mut result = completion.await.map_err(|error| convert_creation_error(key, error));
+    // MinIO refuses the retry of a completion whose reply was lost.
+    if result.is_err()
+        && let Ok(Some(e_tag)) = store.read_e_tag(key, Priority::Demand).await
+        && expected_e_tag.as_deref() == Some(e_tag.trim_matches('"'))
+    {
+        result = Ok(());
+    }
     // The client may never repeat a completion that fails or is cancelled.
     if matches!(path, ObjectPath::StagedManifest(_)) {
         // The store may have applied an attempt whose reply was lost.

@@ -1,0 +1,14 @@
+# A lost reply to a multipart completion failed a pylance write
+
+**Found by:** a model testing the system on MinIO.
+
+**Symptom:** The store applied a completion, and the connection closed before its reply. The client got 412.
+
+**Cause:** MinIO refuses the node's conditional retry, and the gateway passed that on.
+
+**Fix:** After a failed completion, the gateway compares the object's ETag with the one that its parts give. The object's existence would
+not do, as it may be that of a concurrent upload. A store with other ETags that refuses the retry still fails the write.
+
+**Test:** The case `lost_completion_reply_fails_lance_write`.
+
+**Cost:** One store request after a failed completion.
