@@ -9,6 +9,6 @@ rows, and could not wait to grow. The take also queued for its loads once for ev
 32 MiB, sized by the records so far, which replaces the read-ahead through the cache. The rule now also covers cached rows that
 exceed their estimate, and rows from other shards. Both got `Overloaded` whenever another request waited.
 
-**Tests.** `cold_take_of_added_column_starves` in `cases/outages`, and `hit_that_exceeds_its_estimate_waits_for_memory`. None covers the wait for another shard's rows.
+**Tests.** `cold_take_of_added_column_starves` in `cases/outages`, and `hit_that_exceeds_its_estimate_waits_for_memory`. The latter at first passed without the fix, because its extent was split and so read as a miss. None covers the wait for another shard's rows.
 
 **Cost.** A take of few columns holds more whole records at a time. A fetch that gives up its rows asks other shards twice. Neither is measured.

@@ -132,10 +132,13 @@ async fn miss_that_outgrows_its_memory_waits_for_more() {
 
 #[tokio::test]
 async fn hit_that_exceeds_its_estimate_waits_for_memory() {
-    let texts = vec!["x".repeat(100_000); 100];
+    // More rows would split their extent, whose parts are read as misses are.
+    let texts = vec!["x".repeat(100_000); 20];
+    let keys = (0..100).map(|index| index % 20);
     let node = TestNode::start(&texts).await;
     let (memory, class) = (&node.runtime.memory, MemoryClass::Request);
-    let request = build_request(select_row_ids(0..100));
+    let request =
+        build_request(RowSelector::RowIds(keys.clone().map(|key| RowId(key as u64)).collect()));
     node.fetcher.fetch(&request).await.unwrap();
     let large_pool = memory.reserve(class, memory.get_max_bytes(class)).await.unwrap();
     let mut fetch = Box::pin(node.fetcher.fetch(&request));
@@ -143,7 +146,7 @@ async fn hit_that_exceeds_its_estimate_waits_for_memory() {
         () = wait_for_waiter(&node, class) => drop(large_pool),
         result = &mut fetch => panic!("the fetch did not wait: {:?}", result.err()),
     }
-    check_rows(&fetch.await.unwrap().to_record_batch().unwrap(), &texts, 0..100);
+    check_rows(&fetch.await.unwrap().to_record_batch().unwrap(), &texts, keys);
 }
 
 #[tokio::test]
