@@ -87,6 +87,14 @@ impl ValueLimit {
         Self { max_bytes: usize::MAX.into(), ..Self::new(usize::MAX, max_row_bytes, usize::MAX) }
     }
 
+    /// Only shortens a read of several rows that may exceed `capacity_bytes`.
+    pub(crate) fn for_capacity(capacity_bytes: usize) -> Self {
+        Self {
+            max_bytes: usize::MAX.into(),
+            ..Self::new(capacity_bytes, usize::MAX, capacity_bytes)
+        }
+    }
+
     /// The caller splits its range on `LimitExceeded`, so even its first row may not exceed the capacity.
     pub fn allow_split(&self) {
         self.is_split_allowed.store(true, Relaxed);

@@ -23,8 +23,8 @@ use super::{
     restored_fragments::find_first_id_after_restore,
 };
 use crate::{
-    TableSchema, definition::decode_definition, error::Context, fragment::decode_file_message,
-    read_fragment_prefix,
+    LimitedSource, TableSchema, ValueLimit, definition::decode_definition, error::Context,
+    fragment::decode_file_message, read_fragment_prefix,
 };
 
 /// Less than the timeouts of a Lance client's request and of a peer's.
@@ -150,7 +150,9 @@ async fn compare_range(
         let end = range.offsets.end.min(start.saturating_add(row_count));
         let [old_rows, new_rows] = [range.old, range.new].map(|fragment| {
             let names = Some(&*range.column_names);
-            read_fragment_prefix(schema, fragment, start..end, names, READ_BYTES, source.clone())
+            let limit = ValueLimit::for_capacity(READ_MEMORY_BYTES as usize);
+            let files = LimitedSource::with_limit(source.clone(), limit);
+            read_fragment_prefix(schema, fragment, start..end, names, READ_BYTES, files)
         });
         let (old_rows, new_rows) = match is_concurrent {
             true => futures::try_join!(old_rows, new_rows)?,
