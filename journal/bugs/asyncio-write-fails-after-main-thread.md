@@ -6,8 +6,13 @@
 
 **Cause:** The rows were copied on a `ThreadPoolExecutor`, which refuses work from then on.
 
-**Fix:** A plain thread copies them. If none can start, the event loop's thread does.
+**Fix:** Non-daemon threads copy them: one for each reader, and four for all tables. If none can start, the event loop's thread does.
 
 **Test:** The case `asyncio_write_fails_after_main_thread`.
 
-**Cost:** Each write of a table over 16 MiB starts a thread.
+**Cost:** An idle thread delays the exit by up to 0.1 s.
+
+**Regressions:** A model testing the fix found that a daemon loop's thread was not joined, so the process aborted at its exit
+(`daemon_loop_write_aborts_process_at_exit`), and that a thread for each write made 5,000 concurrent appends take 9 to 14 s instead of 2.
+With the pool they took 2.7 s in one run. `to_lance()` and `commit()` still deadlocked on a full default executor
+(`asyncio_write_deadlocks_default_executor`), and now share 32 such threads.

@@ -11,3 +11,7 @@
 **Test:** The case `cancelled_write_with_struct_never_commits`.
 
 **Cost:** Those rows are copied on the event loop's thread.
+
+**Regression:** A model testing the fix cancelled a write of a newly added map column. Its dicts were sent as structs, and that rejection became
+the id's outcome (`cancelled_write_with_new_map_column_is_lost`). Values with an unknown column are now copied, and converted once the schema arrives.
+That needs the loop to keep running. The cached schema still applies if the lookup fails, if `pickle` cannot copy the values, or if only a known column has changed.

@@ -8,6 +8,7 @@ from __future__ import annotations
 import asyncio
 import json
 import os
+import pickle
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from contextlib import AbstractAsyncContextManager, asynccontextmanager, suppress
 from typing import TYPE_CHECKING, TypeVar
@@ -45,6 +46,7 @@ from ._requests import (
     split_namespace,
 )
 from ._results import CommitResult, PrefetchReport, TableDescription, VersionInfo
+from ._threads import LANCE_POOL
 
 if TYPE_CHECKING:
     import lance
@@ -118,18 +120,37 @@ class AsyncTable(TableBase):
     async def _write_rows(
         self, data: Rows, mode: WriteMode, base_version: int | None, transaction_id: str | None
     ) -> CommitResult:
+        def start_write(values: Rows, schema: pa.Schema) -> None:
+            with suppress(PennonError):
+                rows = self._open_rows(schema, values, mode, transaction_id).encode_rows()
+                start_detached_call(self._prepare_write(rows, mode, base_version, transaction_id))
+
+        def defer_write(lookup: asyncio.Task[pa.Schema], cached_schema: pa.Schema) -> bool:
+            """Starts the write once `lookup` ends. Returns false if `data` cannot be copied."""
+            try:
+                # `deepcopy` does not copy the objects in a pandas frame.
+                values = pickle.loads(pickle.dumps(data))
+            except Exception:
+                return False
+
+            def resume_write(_: object) -> None:
+                has_failed = lookup.cancelled() or lookup.exception()
+                start_write(values, cached_schema if has_failed else lookup.result())
+
+            lookup.add_done_callback(resume_write)
+            return True
+
         async def write_rows(schema: pa.Schema) -> CommitResult:
             source = self._open_rows(schema, data, mode, transaction_id)
             if transaction_id and has_python_values(data) and source.depends_on_schema(schema):
+                lookup = asyncio.create_task(self._find_schema(transaction_id, schema))
                 try:
-                    new_schema = await self._find_schema(transaction_id, schema)
+                    new_schema = await asyncio.shield(lookup)
                 except asyncio.CancelledError:
-                    # The commit is not cancelled. The node refuses rows of an outdated schema.
-                    with suppress(PennonError):
-                        rows = source.encode_rows()
-                        start_detached_call(
-                            self._prepare_write(rows, mode, base_version, transaction_id)
-                        )
+                    # The commit is not cancelled.
+                    if not (source.has_unknown_column(schema) and defer_write(lookup, schema)):
+                        lookup.cancel()
+                        start_write(data, schema)
                     raise
                 if not new_schema.equals(schema, check_metadata=True):
                     source = self._open_rows(new_schema, data, mode, transaction_id)
@@ -183,8 +204,10 @@ class AsyncTable(TableBase):
         if call := _lance.prepare_rebased_commit(self._table, transaction, transaction_id):
             return (await run_call(call))[0]
         description = await self.describe()
-        return await asyncio.to_thread(
-            _lance.commit_transaction, self._table, description, self._credentials, transaction
+        return await LANCE_POOL.run_function(
+            lambda: _lance.commit_transaction(
+                self._table, description, self._credentials, transaction
+            )
         )
 
     async def snapshot(self, version: int | None = None) -> AsyncSnapshot:
@@ -270,8 +293,9 @@ class AsyncSnapshot(SnapshotBase[AsyncTable]):
         return TableDescription(**json.loads(await run_call(self._table.describe(self.version))))
 
     async def to_lance(self) -> lance.LanceDataset:
-        return await asyncio.to_thread(
-            _lance.open_dataset, self._table, await self.describe(), self._credentials
+        description = await self.describe()
+        return await LANCE_POOL.run_function(
+            lambda: _lance.open_dataset(self._table, description, self._credentials)
         )
 
     def retain_version(self) -> AbstractAsyncContextManager[None]:

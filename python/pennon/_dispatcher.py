@@ -1,13 +1,10 @@
-"""Delivers the results of native calls and of threads to an asyncio event loop."""
+"""Delivers the results of native calls to an asyncio event loop."""
 
 from __future__ import annotations
 
 import asyncio
-import contextvars
 import itertools
 import threading
-from collections.abc import Callable
-from concurrent.futures import Future
 from typing import Any, TypeVar
 from weakref import WeakKeyDictionary
 
@@ -68,24 +65,3 @@ async def run_call(call: _native.Call[T]) -> T:
         return await future
     finally:
         del dispatcher.futures[call_id]
-
-
-async def run_on_new_thread(function: Callable[[], T]) -> T:
-    """Uses no executor: `function` may wait for the loop's, and each one refuses work once the
-    main thread has returned."""
-    future: Future[T] = Future()
-    context = contextvars.copy_context()
-
-    def run_function() -> None:
-        if future.set_running_or_notify_cancel():
-            try:
-                future.set_result(context.run(function))
-            except BaseException as error:
-                future.set_exception(error)
-
-    try:
-        threading.Thread(target=run_function, name="pennon-reader").start()
-    except RuntimeError:
-        # Python 3.12 starts no thread during its shutdown.
-        run_function()
-    return await asyncio.wrap_future(future)

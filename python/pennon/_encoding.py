@@ -13,8 +13,8 @@ from typing import TypeAlias
 import pyarrow as pa
 
 from . import _native
-from ._dispatcher import run_on_new_thread
 from ._errors import InvalidInputError, find_transaction_id
+from ._threads import ENCODING_POOL, ThreadPool
 
 ArrowRows: TypeAlias = "pa.Table | Callable[[], pa.RecordBatchReader]"
 """A stream is opened only if it must be read, because opening one may consume its rows."""
@@ -112,9 +112,14 @@ class RowSource:
             children = (data_type.field(index).type for index in range(data_type.num_fields))
             return pa.types.is_struct(data_type) or any(map(has_struct, children))
 
-        names = set(schema.names)
-        fields = self._data.schema if isinstance(self._data, pa.Table) else []
-        return any(it.name not in names or has_struct(it.type) for it in fields)
+        has_struct_column = any(has_struct(it.type) for it in self._list_fields())
+        return has_struct_column or self.has_unknown_column(schema)
+
+    def has_unknown_column(self, schema: pa.Schema) -> bool:
+        return not {it.name for it in self._list_fields()} <= set(schema.names)
+
+    def _list_fields(self) -> list[pa.Field]:
+        return list(self._data.schema) if isinstance(self._data, pa.Table) else []
 
     def encode_rows(self) -> _native.EncodedRows:
         data = self._data
@@ -148,9 +153,12 @@ class RowSource:
 
     async def encode_rows_async(self) -> _native.EncodedRows:
         data = self._data
-        if isinstance(data, pa.Table) and data.get_total_buffer_size() <= _MAX_INLINE_BYTES:
+        if not isinstance(data, pa.Table):
+            # A reader may wait for another one, so they share no threads.
+            return await ThreadPool(1, idle_timeout_s=0).run_function(self.encode_rows)
+        if data.get_total_buffer_size() <= _MAX_INLINE_BYTES:
             return self.encode_rows()
-        return await run_on_new_thread(self.encode_rows)
+        return await ENCODING_POOL.run_function(self.encode_rows)
 
     def _encode_stream(self, reader: pa.RecordBatchReader) -> _native.EncodedRows:
         def read_batches() -> Iterator[pa.RecordBatch]:

@@ -1,0 +1,79 @@
+"""Runs blocking functions for an asyncio event loop.
+
+No executor will do: the threads of the loop's own may all be waiting for the caller, and each one
+refuses work once the main thread has returned.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import contextvars
+import os
+import threading
+from collections import deque
+from collections.abc import Callable
+from concurrent.futures import Future
+from typing import TypeVar
+
+T = TypeVar("T")
+
+
+class ThreadPool:
+    """The interpreter joins its threads, since an exit during a native call would abort."""
+
+    def __init__(self, max_thread_count: int, idle_timeout_s: float = 0.1) -> None:
+        self._max_thread_count = max_thread_count
+        self._idle_timeout_s = idle_timeout_s
+        self.reset_state()
+
+    def reset_state(self) -> None:
+        self._condition = threading.Condition()
+        self._jobs: deque[Callable[[], None]] = deque()
+        self._thread_count = self._idle_count = 0
+
+    async def run_function(self, function: Callable[[], T]) -> T:
+        future: Future[T] = Future()
+        context = contextvars.copy_context()
+
+        def run_job() -> None:
+            if future.set_running_or_notify_cancel():
+                try:
+                    future.set_result(context.run(function))
+                except BaseException as error:
+                    future.set_exception(error)
+
+        try:
+            self._submit_job(run_job)
+        except RuntimeError:
+            # Python 3.12 starts no thread during its shutdown.
+            run_job()
+        return await asyncio.wrap_future(future)
+
+    def _submit_job(self, job: Callable[[], None]) -> None:
+        with self._condition:
+            if len(self._jobs) >= self._idle_count and self._thread_count < self._max_thread_count:
+                threading.Thread(target=self._run_jobs, name="pennon", daemon=False).start()
+                self._thread_count += 1
+            self._jobs.append(job)
+            self._condition.notify()
+
+    def _run_jobs(self) -> None:
+        while job := self._wait_for_job():
+            job()
+            del job
+
+    def _wait_for_job(self) -> Callable[[], None] | None:
+        with self._condition:
+            self._idle_count += 1
+            self._condition.wait_for(lambda: self._jobs, self._idle_timeout_s)
+            self._idle_count -= 1
+            if self._jobs:
+                return self._jobs.popleft()
+            self._thread_count -= 1
+            return None
+
+
+# Separate, so that calls of Lance that wait for the store delay no write.
+ENCODING_POOL, LANCE_POOL = ThreadPool(4), ThreadPool(32)
+os.register_at_fork(after_in_child=ENCODING_POOL.reset_state)
+os.register_at_fork(after_in_child=LANCE_POOL.reset_state)
