@@ -16,4 +16,6 @@ chosen until one of its requests fails.
 
 **Regression:** A model testing the fix found that such a node was also preferred to the warm replicas when all nodes lacked the store
 (`to_lance_leaves_warm_node_in_store_outage`). The client now leaves the best node only for one whose new read the store answers
-(`ProbeStoreLink`). That costs up to eight reads for each call during the best node's outage, and 2 s if an idle node lacks the store too.
+(`ProbeStoreLink`). That costs up to eight reads for each call during the best node's outage, and up to 10 s
+in the first 10 s of unanswered reads of another node. A limit of 2 s took a slow store for an outage (`to_lance_picks_cut_node_when_store_is_slow`).
+Each probe was also cancelled at that limit, so an idle node never saw the slow answer. The read now continues.

@@ -365,6 +365,14 @@ impl CatalogClient {
         send_query!(self, LandedCommit { transaction_id })
     }
 
+    /// See [`Query::RejectionKind`].
+    pub async fn find_rejection_kind(
+        &self,
+        transaction_id: TransactionId,
+    ) -> Result<Option<pennon_core::ErrorKind>> {
+        send_query!(self, RejectionKind { transaction_id })
+    }
+
     /// See [`Query::TransactionsAtKey`].
     pub async fn list_transactions_at_key(
         &self,

@@ -217,14 +217,13 @@ impl Table {
         ipc_stream.map(|ipc_stream| Ok(read_ipc_stream(ipc_stream)?.0)).transpose()
     }
 
-    /// See [`AdminRequest::RejectTransaction`].
-    pub(crate) async fn reject_transaction(
+    /// See [`AdminRequest::CheckRejection`].
+    pub(crate) async fn check_rejection(
         &self,
         transaction_id: TransactionId,
         kind: ErrorKind,
     ) -> Result<bool> {
-        let table_id = self.get_id();
-        self.client.query(AdminRequest::RejectTransaction { table_id, transaction_id, kind }).await
+        self.client.query(AdminRequest::CheckRejection { transaction_id, kind }).await
     }
 
     pub async fn get_status(&self) -> Result<TableStatus> {

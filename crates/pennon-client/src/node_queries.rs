@@ -19,7 +19,7 @@ use crate::{Client, node::Traffic, request::Request};
 
 const STORE_QUERY_TIMEOUT: Duration = Duration::from_secs(1);
 /// Longer than the node waits for its probe.
-const STORE_PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+const STORE_PROBE_TIMEOUT: Duration = Duration::from_secs(11);
 const MAX_FALLBACK_NODE_COUNT: usize = 8;
 
 impl Client {

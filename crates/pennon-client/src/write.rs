@@ -137,11 +137,11 @@ impl Table {
         }
     }
 
-    /// An `error` that can precede the lookup of `id` stays definite only if the catalog records it.
+    /// An `error` that can precede the lookup of `id` stays definite only if it is the recorded outcome.
     async fn qualify_repeat_error(&self, id: TransactionId, error: Error) -> Error {
         let qualified_error = qualify_retry_error(error.clone());
-        let is_recordable = qualified_error.kind != error.kind && !error.kind.is_transient();
-        match is_recordable && self.reject_transaction(id, error.kind).await == Ok(true) {
+        let may_be_outcome = qualified_error.kind != error.kind && !error.kind.is_transient();
+        match may_be_outcome && self.check_rejection(id, error.kind).await == Ok(true) {
             true => error,
             false => qualified_error,
         }

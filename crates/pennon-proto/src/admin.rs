@@ -45,11 +45,10 @@ pub enum AdminRequest {
     ForceTrustedAdmission(NodeId),
     /// `bool`: false if the answering node's requests to the store fail.
     CheckStoreLink,
-    /// `bool`: as `CheckStoreLink`, and also false unless the store answers a new read.
+    /// `bool`: true if the store answers a new read, and the answering node's writes do not fail.
     ProbeStoreLink,
-    /// Records a rejection of `kind` unless the transaction has an outcome. `bool`: true if its
-    /// outcome is then known to be such a rejection.
-    RejectTransaction { table_id: TableId, transaction_id: TransactionId, kind: ErrorKind },
+    /// `bool`: true if the recorded outcome of the transaction is a rejection of `kind`.
+    CheckRejection { transaction_id: TransactionId, kind: ErrorKind },
     /// `Vec<String>`. See [`crate::catalog::Query::UnusedLocations`].
     ListUnusedLocations,
 }

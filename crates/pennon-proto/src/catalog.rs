@@ -197,6 +197,10 @@ pub enum Query {
     },
     /// The default table locations in the bucket that no live or dropped table has.
     UnusedLocations {},
+    /// The kind of the error that is the recorded outcome of a write or a command.
+    RejectionKind {
+        transaction_id: TransactionId,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -217,6 +221,7 @@ pub enum QueryResult {
     TransactionsAtKey(Vec<TransactionId>),
     DeletedRowCount(usize),
     UnusedLocations(Vec<String>),
+    RejectionKind(Option<pennon_core::ErrorKind>),
 }
 
 /// The answer to a read of a delta of at most `max_bytes`, by [`Delta::get_size_bytes`].

@@ -118,7 +118,11 @@ impl Limiter {
     }
 
     pub fn is_store_unresponsive(&self) -> bool {
-        self.state.lock().unanswered_since.is_some_and(|time| time.elapsed() > UNRESPONSIVE_TIMEOUT)
+        self.get_unanswered_duration() > UNRESPONSIVE_TIMEOUT
+    }
+
+    pub fn get_unanswered_duration(&self) -> Duration {
+        self.state.lock().unanswered_since.map_or(Duration::ZERO, |time| time.elapsed())
     }
 
     fn issue_permit(self: &Arc<Self>, state: &mut State, level: usize) -> Permit {

@@ -228,6 +228,11 @@ impl Store {
         self.reads.limiter.is_store_unresponsive()
     }
 
+    /// The time since the first read after the store's last answer was sent, or else zero.
+    pub fn get_unanswered_duration(&self) -> std::time::Duration {
+        self.reads.limiter.get_unanswered_duration()
+    }
+
     pub fn get_statistics(&self) -> StoreStatistics {
         StoreStatistics {
             read_count: self.reads.get_request_count(),

@@ -1,5 +1,6 @@
-"""A native write has a transaction id from another client, and its table is dropped or its key may
-only read. It gets OutcomeUnknown however often it is repeated. --control passes no id.
+"""A native write has a transaction id from another client, and its table is dropped. It gets
+OutcomeUnknown however often it is repeated. The refusal of a read key, in contrast, must not decide the
+outcome of an id. --control passes no id.
 """
 
 from support.harness import IS_CONTROL, SMALL_CLUSTER, Cluster, attempt, create_key, finish
@@ -21,6 +22,8 @@ with Cluster(*SMALL_CLUSTER) as cluster:
     outcomes.append(append_rows(table, ids[1]))
     database.undrop_table("tenant$t")
     outcomes += [append_rows(table, transaction_id) for transaction_id in ids]
-refusals = ["PermissionDenied", "TableNotFound"]
-expected_outcomes = refusals + (["landed"] * 2 if IS_CONTROL else refusals)
+if IS_CONTROL:
+    expected_outcomes = ["PermissionDenied", "TableNotFound", "landed", "landed"]
+else:
+    expected_outcomes = ["OutcomeUnknown", "TableNotFound", "landed", "TableNotFound"]
 finish(outcomes == expected_outcomes, expected_outcomes, outcomes)

@@ -153,6 +153,19 @@ impl CatalogState {
         Some(LandedCommit { table_id, table, rejection_kind })
     }
 
+    /// Unlike [`Self::find_commit`], it covers commands, and writes that found no table.
+    pub fn find_rejection_kind(
+        &self,
+        transaction_id: TransactionId,
+    ) -> Option<pennon_core::ErrorKind> {
+        match self.outcomes.0.get_next(&(transaction_id, TableId(0)))? {
+            (key, Outcome::Other(result, _)) if key.0 == transaction_id => {
+                Some(result.as_ref().as_ref().err()?.kind)
+            }
+            _ => None,
+        }
+    }
+
     /// The recorded outcome of a transaction, or `None` if it may still be decided. `is_in_request`
     /// tells whether the request uses the same transaction id for another table as well.
     pub(super) fn find_outcome(

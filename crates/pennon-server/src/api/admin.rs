@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering;
 
-use pennon_core::{ClusterMetadata, Error, Permission, Result, TableInfo, error};
+use pennon_core::{ClusterMetadata, Permission, Result, TableInfo, error};
 use pennon_proto::admin::{AdminRequest, DroppedIndex, JobFailure, TableSummary};
 use pennon_proto::catalog::CommandOptions;
 use pennon_transport::{Body, encode_message};
@@ -10,9 +10,12 @@ use pennon_transport::{Body, encode_message};
 use super::{
     Services,
     auth::{self, Principal},
-    repeats::{authorize_repeat, confirm_refusal},
+    repeats::authorize_repeat,
 };
-use crate::{jobs::placement::probe_store, pages::Schemas};
+use crate::{
+    jobs::placement::{MAX_STORE_LATENCY, probe_store},
+    pages::Schemas,
+};
 
 fn check_store_link(services: &Services) -> bool {
     !services.store.is_unresponsive() && services.writer.find_store_outage().is_none()
@@ -90,12 +93,13 @@ pub(crate) async fn answer_request(
         }
         AdminRequest::CheckStoreLink => encode_message(&check_store_link(services)),
         AdminRequest::ProbeStoreLink => {
-            encode_message(&(check_store_link(services) && probe_store(&services.store).await))
+            let Services { store, writer, .. } = services;
+            let timeout = MAX_STORE_LATENCY.saturating_sub(store.get_unanswered_duration());
+            let has_outage = timeout.is_zero() || writer.find_store_outage().is_some();
+            encode_message(&(!has_outage && probe_store(store, timeout).await))
         }
-        AdminRequest::RejectTransaction { table_id, transaction_id, kind } => {
-            let error =
-                Error::new(kind, format!("transaction {transaction_id} was refused with {kind:?}"));
-            encode_message(&confirm_refusal(services, transaction_id, Some(table_id), &error).await)
+        AdminRequest::CheckRejection { transaction_id, kind } => {
+            encode_message(&(catalog.find_rejection_kind(transaction_id).await? == Some(kind)))
         }
         AdminRequest::ListUnusedLocations => {
             check_cluster_admin()?;

@@ -128,12 +128,18 @@ impl Authorizer {
         let metadata = catalog.get_metadata();
         let mut is_table_denied = false;
         if let Err(error) = authorize_command(&metadata, principal, &command) {
-            if !is_refusal_recorded(&metadata, principal, &command)? {
+            // The table or the key may have left since an earlier attempt, or may come back.
+            let is_admin = principal.get_grant(&metadata)?.permission == Permission::Admin;
+            let is_revocation = is_admin && matches!(command, Command::RevokeApiKey { .. });
+            if !is_table_command(&command) && !is_revocation {
                 return Err(error);
             }
-            is_table_denied =
-                is_table_command(&command) && error.kind == ErrorKind::PermissionDenied;
+            is_table_denied = !is_revocation && error.kind == ErrorKind::PermissionDenied;
             options.refusal.get_or_insert(error);
+        }
+        // A key that may only read must not decide the outcome of an id.
+        if let Some(error) = options.refusal.take_if(|_| !self.has_write_grant(principal)) {
+            return Err(error);
         }
         options.api_key_hash = principal.get_catalog_key_hash();
         let result = catalog.execute_with_options(transaction_id, command, options).await?;
@@ -182,17 +188,6 @@ fn check_table<'a>(
         "the API key lacks the {permission:?} permission on table {table_id}"
     );
     Ok(info)
-}
-
-/// Whether [`Authorizer::execute_command`] sends the catalog a `command` that `principal` may not run.
-/// Its table or key may have left since an earlier attempt, or may come back.
-pub fn is_refusal_recorded(
-    metadata: &ClusterMetadata,
-    principal: &Principal,
-    command: &Command,
-) -> Result<bool> {
-    let is_admin = principal.get_grant(metadata)?.permission == Permission::Admin;
-    Ok(is_table_command(command) || (is_admin && matches!(command, Command::RevokeApiKey { .. })))
 }
 
 /// Whether the permission for `command` depends on where a table is at the time.

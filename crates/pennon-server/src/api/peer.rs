@@ -10,7 +10,7 @@ use pennon_transport::{Body, decode_message, encode_message};
 use super::Services;
 use crate::{
     cluster::peers::{self, encode_extents},
-    jobs::placement::probe_store,
+    jobs::placement::{PROBE_TIMEOUT, probe_store},
     lance_commit,
     pages::LoadRowExtentRequest,
 };
@@ -54,7 +54,7 @@ pub async fn handle_peer_method(services: &Arc<Services>, method: u8, body: Byte
                 &services
                     .runtime
                     .background
-                    .run(async move { Ok(probe_store(&store).await) })
+                    .run(async move { Ok(probe_store(&store, PROBE_TIMEOUT).await) })
                     .await?,
             )
         }

@@ -29,22 +29,6 @@ pub async fn record_refusal(
     }
 }
 
-/// Calls [`record_refusal`] for an `error` that arose before the lookup of `transaction_id`. Returns
-/// whether the transaction's outcome is a rejection of that kind.
-pub async fn confirm_refusal(
-    services: &Services,
-    transaction_id: TransactionId,
-    table_id: Option<TableId>,
-    error: &Error,
-) -> bool {
-    // `InvalidInput` is also the answer if the id has landed on another table.
-    if error.kind.is_transient() || error.kind == ErrorKind::InvalidInput {
-        return false;
-    }
-    let outcome = record_refusal(services, transaction_id, table_id, error).await;
-    matches!(outcome, Ok(Some(rejection)) if rejection.kind == error.kind)
-}
-
 /// Checks the permission of a write that names its table by id.
 pub async fn authorize_write(
     services: &Services,

@@ -18,14 +18,13 @@ use super::{
     Service,
     error::{ApiError, add_retry_hint},
     parameters::{TABLE_ID, TABLE_ID_HEADER, TableRoute, parse_parameters},
-    repeats::qualify_early_error,
+    repeats::build_unknown_outcome_error,
     replacement::ResolvedName,
 };
 use crate::{
     api::{
         Services,
         auth::Principal,
-        authorize::is_refusal_recorded,
         body::{BufferedBody, read_body},
     },
     runtime::Reservation,
@@ -260,10 +259,10 @@ impl Call {
                 if error.kind == ErrorKind::TableNotFound
                     && self.parse_transaction_id()?.is_some() =>
             {
+                if !self.services.authorizer.has_write_grant(&self.principal) {
+                    return Err(build_unknown_outcome_error(&error));
+                }
                 (self.expected_table_id.unwrap_or(UNRESOLVED_TABLE_ID), Some(error))
-            }
-            Err(error) if error.kind == ErrorKind::PermissionDenied => {
-                return Err(qualify_early_error(self, &[], error).await);
             }
             info => (info?.id, None),
         };
@@ -362,15 +361,11 @@ impl Call {
         options: CommandOptions,
     ) -> Result<CommandResult> {
         let transaction_id = self.get_transaction_id()?;
-        let Services { authorizer, cluster, .. } = &*self.services;
-        let is_recorded =
-            is_refusal_recorded(&cluster.catalog.get_metadata(), &self.principal, &command)?;
-        match authorizer.execute_command(&self.principal, transaction_id, command, options).await {
-            Err(error) if error.kind == ErrorKind::PermissionDenied && !is_recorded => {
-                Err(qualify_early_error(self, &[], error).await)
-            }
-            result => result.map_err(|error| add_retry_hint(error, transaction_id)),
-        }
+        self.services
+            .authorizer
+            .execute_command(&self.principal, transaction_id, command, options)
+            .await
+            .map_err(|error| add_retry_hint(error, transaction_id))
     }
 }
 

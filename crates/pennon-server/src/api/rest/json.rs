@@ -11,7 +11,7 @@ use serde::{
 use serde_json::{Map, Value};
 
 use super::{
-    Service, call::Call, error::ApiError, parameters::TABLE_ID, repeats::qualify_early_error,
+    Service, call::Call, error::ApiError, parameters::TABLE_ID, repeats::qualify_body_error,
 };
 
 const MAX_JSON_BYTES: usize = 8 << 20;
@@ -44,12 +44,9 @@ impl<T: DeserializeOwned> FromRequest<Service> for JsonCall<T> {
     async fn from_request(request: Request, service: &Service) -> Result<Self, ApiError> {
         let (mut parts, body) = request.into_parts();
         let mut call = Call::parse_head(&mut parts, service).await?;
-        let mut body = match call.read_body(body, MAX_JSON_BYTES).await {
-            Ok(body) => body,
-            Err(error) => return Err(qualify_early_error(&call, &[], error).await.into()),
-        };
+        let mut body = call.read_body(body, MAX_JSON_BYTES).await?;
         if let Err(error) = body.reserve_parsed_bytes(estimate_parsed_bytes(&body.bytes)).await {
-            return Err(qualify_early_error(&call, &body.bytes, error).await.into());
+            return Err(qualify_body_error(&body.bytes, error).into());
         }
         let mut fields = parse_fields(&body.bytes)?;
         let id = serde_json::from_value(fields.remove("id").unwrap_or_default());

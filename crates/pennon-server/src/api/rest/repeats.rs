@@ -10,13 +10,13 @@ use axum::{
 use pennon_core::{Error, ErrorKind, TransactionId, error};
 use serde::Deserialize;
 
-use super::{IDEMPOTENCY, call::Call, error::ApiError};
-use crate::api::{Services, repeats::confirm_refusal};
+use super::{IDEMPOTENCY, error::ApiError};
+use crate::api::Services;
 
-fn build_unknown_outcome_error(Error { kind, message, .. }: &Error) -> Error {
+pub(super) fn build_unknown_outcome_error(Error { kind, message, .. }: &Error) -> Error {
     error!(
         OutcomeUnknown,
-        "this attempt failed with {kind:?}: {message}; an earlier one may have committed, so repeat the request unchanged after a delay"
+        "this attempt failed with {kind:?}: {message}; an earlier one may have committed, so repeat the request unchanged once that cause is gone"
     )
 }
 
@@ -51,7 +51,9 @@ pub(super) async fn qualify_repeat_response(
         }
         // An earlier request may have had another API key, or a node with more memory.
         ErrorKind::PermissionDenied | ErrorKind::LimitExceeded => {
-            matches!(Box::pin(catalog.find_commit(id)).await, Ok(None))
+            let expected = Ok(Some(error.kind));
+            Box::pin(catalog.find_rejection_kind(id)).await == expected
+                || Box::pin(catalog.find_rejection_kind(id.get_staging_id())).await == expected
         }
         _ => true,
     };
@@ -74,19 +76,15 @@ pub(super) async fn qualify_unidentified_response(response: Response) -> Respons
     }
 }
 
-/// For an `error` that an attempt with more memory or another API key may not have had. The id may be
-/// in the unparsed JSON `body`.
-pub(super) async fn qualify_early_error(call: &Call, body: &[u8], error: Error) -> Error {
+/// For a JSON `body` that this node cannot parse, although one with more memory may have. It may hold
+/// a `transaction_id`.
+pub(super) fn qualify_body_error(body: &[u8], error: Error) -> Error {
     #[derive(Deserialize)]
     struct IdentifiedBody {
-        transaction_id: TransactionId,
+        transaction_id: Option<TransactionId>,
     }
-    let body_id = || serde_json::from_slice(body).ok().map(|it: IdentifiedBody| it.transaction_id);
-    let Some(id) = call.parse_transaction_id().ok().flatten().or_else(body_id) else {
-        return error;
-    };
-    if Box::pin(confirm_refusal(&call.services, id, call.expected_table_id, &error)).await {
-        return error;
+    match serde_json::from_slice(body) {
+        Ok(IdentifiedBody { transaction_id: Some(_) }) => build_unknown_outcome_error(&error),
+        _ => error,
     }
-    build_unknown_outcome_error(&error)
 }

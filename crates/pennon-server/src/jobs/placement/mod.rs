@@ -38,7 +38,7 @@ use self::{
 };
 pub use self::{
     membership::{drain_tables, join_cluster, wait_until_warm},
-    store_link::{probe_store, watch_store_link},
+    store_link::{MAX_STORE_LATENCY, PROBE_TIMEOUT, probe_store, watch_store_link},
 };
 use crate::{cluster::ClusterView, pages::PageStore, runtime::NodeRuntime, tables::TableRegistry};
 

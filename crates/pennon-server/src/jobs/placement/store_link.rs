@@ -19,7 +19,9 @@ use crate::{
 };
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
-const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+pub const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A store that answers no read for this long counts as unreachable, not as slow.
+pub const MAX_STORE_LATENCY: Duration = Duration::from_secs(10);
 /// Bounds the probes of a large cluster during an outage of the store.
 const PROBED_PEER_COUNT: usize = 3;
 /// A node may recover from an outage of the store this much later than its peers.
@@ -34,7 +36,7 @@ pub async fn watch_store_link(placer: Arc<Placer>, store: Arc<Store>, writer: Ar
     loop {
         sleep(CHECK_INTERVAL).await;
         let has_failed = store.is_unresponsive() || writer.find_store_outage().is_some();
-        let is_linked = !has_failed || probe_store(&store).await;
+        let is_linked = !has_failed || probe_store(&store, PROBE_TIMEOUT).await;
         confirmation_times
             .take_if(|(_, latest)| is_linked || latest.elapsed() > CONFIRMATION_TIMEOUT);
         let duration = confirmation_times.map(|(first, _)| first.elapsed());
@@ -51,10 +53,12 @@ pub async fn watch_store_link(placer: Arc<Placer>, store: Arc<Store>, writer: Ar
 }
 
 /// Whether the store answers this read, or another one meanwhile. Throttling is an answer.
-pub async fn probe_store(store: &Store) -> bool {
-    let probe = store.get_if_present(IDENTITY_KEY, Priority::Maintenance);
-    match timeout(PROBE_TIMEOUT, probe).await {
-        Ok(result) => result.is_ok(),
+pub async fn probe_store(store: &Arc<Store>, probe_timeout: Duration) -> bool {
+    let reader = store.clone();
+    let read = async move { reader.get_if_present(IDENTITY_KEY, Priority::Maintenance).await };
+    // The read outlasts `probe_timeout`, or else a slow store would stay unresponsive.
+    match timeout(probe_timeout, tokio::spawn(timeout(MAX_STORE_LATENCY, read))).await {
+        Ok(result) => matches!(result, Ok(Ok(Ok(_)))),
         Err(_) => !store.is_unresponsive(),
     }
 }

@@ -1,0 +1,17 @@
+# A read key's refusal became the outcome of a transaction id
+
+**Found by:** a model testing the fix of [early errors](early-error-denies-rest-repeat.md).
+
+**Symptom:** A read key made another namespace's write fail by sending its id, and 2,000 refused drops grew a voter by 119 MiB.
+An insert also landed after its repeat had got a definite 403.
+
+**Cause:** To make an early error definite, a node recorded it for any key. Where it did not, it took the absence of a commit as a rejection.
+
+**Fix:** Early errors are not recorded, nor is any command that a node refuses to a key without a write grant. With the caller's id they
+become `OutcomeUnknown`, unless the catalog already holds that rejection (`Query::RejectionKind`).
+
+**Test:** The cases `read_key_rejects_other_tenants_write`, `refused_commands_fill_catalog` and `rest_write_lands_after_403`.
+
+**Cost:** Such a request stays `OutcomeUnknown` until it is repeated with a key or on a node that admits it.
+
+**Not covered:** A read key still takes reader leases under ids of its choice, and the catalog admits those ids.
