@@ -42,6 +42,7 @@ A model checked each suspicion against the journal, the code or real processes.
 | pyarrow 15 or NumPy 1 changes values | Not reproduced. With NumPy 1.26 and pandas 2.2, 176 tests of inputs and conversion pass on pyarrow 19. On 15.0.0, 202 of a similar set pass, and 28 fail: their errors point to types and casts that it lacks, or a missing package |
 | The repeat of a landed write gets `Unavailable` | [Fixed](bugs/unavailable-repeat-denies-landed-write.md) |
 | Writes stall if the leader's only reachable cache node lacks the store | Reproduced, and [fixed](bugs/primary-without-store-stalls-jobs.md) |
+| Two cache nodes without the store that reach different voters make the leadership alternate | Reproduced, and [open](bugs/primary-without-store-stalls-jobs.md) |
 | A `CompositeOperation` skips the checks of a compaction plan after a restore | By its source, Lance 15 never builds one from a plan, and pylance cannot build one, so it was not run. The checks of repacked values and of new index segments now apply to it. Its `RemoveFragment` names only an id, so a compaction that a Rust caller builds has nothing to compare |
 | An index without listed files escapes the check of file times | [Fixed](bugs/unlisted-index-files-outlive-restore.md) |
 | `inspect_edit` reserves memory while it holds a reserved manifest | No deadlock, as the wait has a timeout, but a needless refusal: [fixed](bugs/old-lance-edit-after-large-transaction.md) |

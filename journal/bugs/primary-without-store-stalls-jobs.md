@@ -9,12 +9,19 @@ failing compaction. Both resume after the cut, the export after a backoff of up 
 
 Voters also counted such a node's heartbeats as contact, so a leader that reached no other cache node kept its role, and no write landed.
 
-**Fix:** A node whose store requests go unanswered probes the store, and asks three peers to. If only a peer succeeds for 4 s, its load
-report says so. Placement then treats it as unreachable, and the leader does not count its heartbeats. The peer's success tells this from
-an outage of the store, in which moving tables would lose cached rows that nothing can reload. Draining the node at once was rejected:
-a short cut would move all its data.
+**Fix of the writes:** A node whose store requests go unanswered probes the store, and asks three peers to. If only peers succeed for 4 s,
+its load report says so, and the leader does not count its heartbeats.
 
-**Tests:** The cases `primary_without_store_stalls_export` and `leader_reaches_only_node_without_store`.
+**Test:** The case `leader_reaches_only_node_without_store`.
 
 **Cost:** A field in the load report, a method between cache nodes, and a few reads a second from each node during an outage.
-The probe is a read, so a node that can read the store but not write it stays primary.
+
+**Open**, each with an expected failure:
+
+- The jobs still stall (`primary_without_store_stalls_export`). Giving the tables other primaries fixed that, but
+  [lost cached rows](store-partition-moves-cached-tables.md) and was undone. Reordering warm replicas cannot help a table with one copy.
+  The jobs need an owner apart from the placement, in the replicated metadata, which was not tried.
+- A model testing the fix suspected that the leadership can alternate, and another reproduced it: 18 transfers in 20 s
+  (`nodes_without_store_alternate_leader`). A follower counts the searches of such a node, though a leader ignores its heartbeats. It needs two
+  such nodes at different voters, and no node with the store at either, so no write could land anyway. Ignoring the searches too
+  was rejected: a leader that no node reaches would keep its role, and `latest` reads would stop. Voters need a second count of contacts, which was not tried.

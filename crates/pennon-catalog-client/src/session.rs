@@ -301,7 +301,7 @@ impl SessionManager {
         loop {
             sleep(VOTER_CONTACT_INTERVAL).await;
             // The leader counts no contact from such a node, so the followers must not either.
-            if self.load_report.lock().as_ref().is_some_and(|it| it.store_partition_s.is_some()) {
+            if self.load_report.lock().as_ref().is_some_and(|it| it.is_cut_off_from_store) {
                 continue;
             }
             let mut addresses = session.member_addresses.lock().clone();

@@ -339,8 +339,8 @@ pub struct LoadReport {
     pub tables: Vec<TableLoad>,
     /// The shards for which the node is in `warming_nodes` and that it has finished loading.
     pub warmed_shards: Vec<(TableId, u32)>,
-    /// For how long the node has been cut off from a store that other cache nodes reach.
-    pub store_partition_s: Option<u64>,
+    /// Whether the node is cut off from a store that other cache nodes reach.
+    pub is_cut_off_from_store: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

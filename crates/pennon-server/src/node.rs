@@ -209,7 +209,7 @@ impl Node {
             pages: pages.clone(),
             tables: tables.clone(),
             is_warm: Default::default(),
-            store_partition_duration: Default::default(),
+            is_cut_off_from_store: Default::default(),
         });
         let prefetcher = Prefetcher::new(
             cluster.clone(),

@@ -123,7 +123,7 @@ impl NodeMonitor {
     }
 
     pub fn is_cut_off_from_store(&self, node_id: NodeId) -> bool {
-        self.reports.lock().get(&node_id).is_some_and(|it| it.load.store_partition_s.is_some())
+        self.reports.lock().get(&node_id).is_some_and(|it| it.load.is_cut_off_from_store)
     }
 
     pub fn list_usage(&self) -> Vec<CacheNodeUsage> {
@@ -262,7 +262,6 @@ impl Controller {
             let build_node = |info: &CacheNodeInfo| {
                 let report = reports.get(&info.id);
                 let silence = report.map_or(self.started_at, |report| report.received_at).elapsed();
-                let store_partition_s = report.and_then(|report| report.load.store_partition_s);
                 let state = match metadata.unreachable_nodes.contains(&info.id) {
                     true if info.is_draining
                         || silence.as_secs() >= context.config.replication_delay_s =>
@@ -271,14 +270,7 @@ impl Controller {
                     }
                     true => NodeState::Unreachable,
                     false if info.is_draining => NodeState::Draining,
-                    // Its copies are kept for as long as those of a silent node.
-                    false => match store_partition_s {
-                        Some(duration_s) if duration_s >= context.config.replication_delay_s => {
-                            NodeState::Draining
-                        }
-                        Some(_) => NodeState::Unreachable,
-                        None => NodeState::Serving,
-                    },
+                    false => NodeState::Serving,
                 };
                 NodeInput {
                     id: info.id,

@@ -69,7 +69,7 @@ const ROLE_SWAP_MARGIN: f64 = 0.25;
 pub(super) enum NodeState {
     Serving,
     Draining,
-    /// Silent or cut off from the store, and expected to return, so it still counts as a copy.
+    /// Expected to return, so it still counts as a copy.
     Unreachable,
     Lost,
 }

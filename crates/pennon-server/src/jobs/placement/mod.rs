@@ -63,8 +63,8 @@ pub struct Placer {
     pub tables: Arc<TableRegistry>,
     /// Set once, when the node first holds all that its disk and its peers can give it.
     pub is_warm: watch::Sender<bool>,
-    /// For how long this node has been cut off from a store that its peers reach.
-    pub store_partition_duration: Mutex<Option<Duration>>,
+    /// Whether this node is cut off from a store that its peers reach.
+    pub is_cut_off_from_store: Mutex<bool>,
 }
 
 impl Placer {
@@ -396,7 +396,7 @@ impl PlacementFollower {
             has_disk_tier: placer.pages.cache.get_statistics().disk_capacity_bytes > 0,
             tables: self.table_loads.clone(),
             warmed_shards,
-            store_partition_s: placer.store_partition_duration.lock().map(|it| it.as_secs()),
+            is_cut_off_from_store: *placer.is_cut_off_from_store.lock(),
         });
     }
 }

@@ -1,7 +1,7 @@
 //! Detects that this node is cut off from a store that other cache nodes reach.
 //!
-//! The catalog then gives its tables other primaries. An outage of the whole store must move nothing,
-//! because no node could load the rows again, so a peer has to confirm that the store answers.
+//! The leader then counts no contact from it, since it cannot write. In an outage of the whole store
+//! no node can, so a peer has to confirm that the store answers. Placement ignores the result.
 
 use std::{sync::Arc, time::Duration};
 
@@ -29,7 +29,7 @@ const MIN_PARTITION_DURATION: Duration = Duration::from_secs(4);
 /// A partition counts as an outage again once no peer has reached the store for this long.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(15);
 
-/// Maintains [`Placer::store_partition_duration`]. Sends no request while the store answers.
+/// Maintains [`Placer::is_cut_off_from_store`]. Sends no request while the store answers.
 pub async fn watch_store_link(placer: Arc<Placer>, store: Arc<Store>, writer: Arc<Writer>) {
     // The first and the latest time in this failure at which a peer reached the store.
     let mut confirmation_times: Option<(Instant, Instant)> = None;
@@ -39,11 +39,11 @@ pub async fn watch_store_link(placer: Arc<Placer>, store: Arc<Store>, writer: Ar
         let is_linked = !has_failed || probe_store(&store, PROBE_TIMEOUT).await;
         confirmation_times
             .take_if(|(_, latest)| is_linked || latest.elapsed() > CONFIRMATION_TIMEOUT);
-        let duration = confirmation_times.map(|(first, _)| first.elapsed());
-        let duration = duration.filter(|duration| *duration >= MIN_PARTITION_DURATION);
-        let previous = std::mem::replace(&mut *placer.store_partition_duration.lock(), duration);
-        if previous.is_none() && duration.is_some() {
-            tracing::warn!("only other cache nodes reach the store; giving up the primary role");
+        let is_cut_off = confirmation_times
+            .is_some_and(|(first, latest)| latest - first >= MIN_PARTITION_DURATION);
+        let was_cut_off = std::mem::replace(&mut *placer.is_cut_off_from_store.lock(), is_cut_off);
+        if is_cut_off && !was_cut_off {
+            tracing::warn!("only other cache nodes reach the store");
         }
         if !is_linked && probe_store_from_peers(&placer.cluster).await {
             let now = Instant::now();

@@ -27,7 +27,7 @@ async fn table_is_warm_while_it_is_placed_and_its_pages_go_when_it_moves() {
         pages: pages.clone(),
         tables: tables.clone(),
         is_warm: Default::default(),
-        store_partition_duration: Default::default(),
+        is_cut_off_from_store: Default::default(),
     };
     let (table, key) =
         (tables.get_table(TABLE_ID).unwrap(), fragment_pages.layout.get_extent_key(0));
