@@ -11,6 +11,8 @@ had to sync its log and then its vote.
 **Fix:** A voter delays its answer to the search by half its sync latency, so a faster one is chosen. The successor announces that latency,
 and the others campaign only after three times as long. It no longer waits for the sync of its log, which that of its vote covers.
 
-**Tests:** The cases `transfer_chooses_slow_disk` and `leader_outvotes_slow_successor`.
+A model testing that fix killed a successor with 2 s syncs, and the others waited 6 s. An announcement now lasts at most a second, and the successor repeats it.
+
+**Tests:** The cases `transfer_chooses_slow_disk`, `killed_successor_delays_election` and `leader_outvotes_slow_successor`.
 
 **Cost:** A field in Raft's probe. The search takes half a sync longer, at most 200 ms.

@@ -16,6 +16,9 @@ use tokio::time::Instant;
 
 const REMAINING_STEP_COUNT: u32 = 3;
 pub const MAX_ELECTION_DELAY: Duration = Duration::from_secs(15);
+/// A successor repeats its announcement at this interval, so that the delay ends soon after its failure.
+pub const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(250);
+pub const ANNOUNCEMENT_LIFETIME: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 struct Deadlines {
@@ -27,7 +30,7 @@ struct Deadlines {
 #[derive(Clone, Default)]
 pub struct ElectionDelay(Arc<Mutex<Deadlines>>);
 
-fn compute_deadline(step_duration: Duration) -> Instant {
+pub fn compute_deadline(step_duration: Duration) -> Instant {
     Instant::now() + MAX_ELECTION_DELAY.min(step_duration * REMAINING_STEP_COUNT)
 }
 
@@ -41,7 +44,8 @@ impl ElectionDelay {
 
     /// The successor finishes its current sync, and then saves its vote. The next step ends this delay.
     pub fn record_transfer(&self, sync_latency: Duration) {
-        self.0.lock().transfer = Some(compute_deadline(sync_latency));
+        let max_deadline = Instant::now() + ANNOUNCEMENT_LIFETIME;
+        self.0.lock().transfer = Some(compute_deadline(sync_latency).min(max_deadline));
     }
 
     pub fn finish_election(&self) {

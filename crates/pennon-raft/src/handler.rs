@@ -1,7 +1,8 @@
 //! The receiving side of the requests between Raft nodes.
 
 use std::fmt::Display;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -9,6 +10,7 @@ use openraft::raft::{AppendResult, TransferLeaderRequest, TransferLeaderResponse
 use pennon_core::{Error, Result, ensure, error};
 use pennon_transport::{Body, decode_message, encode_message};
 
+use crate::election_delay::{ANNOUNCEMENT_INTERVAL, ANNOUNCEMENT_LIFETIME, compute_deadline};
 use crate::messages::{Append, AppendKind, AppendRejection, Ballot, Probe, method};
 use crate::node::NodeState;
 use crate::peers::probe_quorum;
@@ -94,6 +96,9 @@ pub async fn handle_request(node: &Arc<NodeState>, method: u8, body: &Bytes) -> 
 
 async fn handle_append(node: &NodeState, append: Append) -> Result<AppendResult<Types>> {
     let Append { kind, request, leader_address } = append;
+    // With its own committed vote, a node would lead without an election.
+    let is_own_vote = request.vote.leader_id.node_id == node.get_id();
+    ensure!(!is_own_vote, Unavailable, "this node takes no append with its own vote");
     if let Some(address) = leader_address {
         node.admission.record_leader(request.vote.leader_id.node_id, address);
     }
@@ -117,6 +122,21 @@ async fn handle_append(node: &NodeState, append: Append) -> Result<AppendResult<
     raft.append_entries(request).await.map_err(convert_error)
 }
 
+async fn announce_transfer(node: &Arc<NodeState>, sync_latency: Duration) -> Result<()> {
+    let probe = Probe { restarted_process: None, successor_sync_latency: Some(sync_latency) };
+    probe_quorum(node, probe).await
+}
+
+/// Extends the other voters' delay until this node has had the time to save its vote.
+async fn repeat_announcement(node: Weak<NodeState>, sync_latency: Duration) -> Option<()> {
+    let deadline = compute_deadline(sync_latency);
+    while tokio::time::Instant::now() + ANNOUNCEMENT_LIFETIME < deadline {
+        tokio::time::sleep(ANNOUNCEMENT_INTERVAL).await;
+        announce_transfer(&node.upgrade()?, sync_latency).await.ok()?;
+    }
+    Some(())
+}
+
 async fn handle_transfer_leader(
     node: &Arc<NodeState>,
     mut request: TransferLeaderRequest<Types>,
@@ -124,9 +144,10 @@ async fn handle_transfer_leader(
     if *request.to_node_id() == node.get_id() {
         ensure!(node.admission.is_admitted(), Unavailable, "this node may not campaign yet");
         // A sync in progress does not count, so that a hung disk delays no other candidate.
-        let successor_sync_latency = Some(node.log.get_sync_timing().last_duration);
+        let sync_latency = node.log.get_sync_timing().last_duration;
         // This campaign has no pre-vote to collect vote tokens.
-        probe_quorum(node, Probe { restarted_process: None, successor_sync_latency }).await?;
+        announce_transfer(node, sync_latency).await?;
+        tokio::spawn(repeat_announcement(Arc::downgrade(node), sync_latency));
         let wait = node.log.wait_until_contains(request.last_log_id().copied());
         let timeout = node.config.get_election_timeout();
         tokio::time::timeout(timeout, wait).await.map_err(convert_error)?;
