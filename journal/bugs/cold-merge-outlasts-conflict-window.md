@@ -10,6 +10,9 @@ refused the late output as `Expired`, and the planner chose the same sources aga
 **Fix:** After that refusal, the table's merges take at most a quarter as many sources, and at least two, until it has nothing left to merge.
 That also covers other causes of a slow merge, and a smaller merge is more likely to fit its buffer.
 
-**Test:** The case `cold_merge_outlasts_conflict_window`.
+A model testing that fix paused a node during a merge of one source. The limit fell to two, and a table with 185 commits a second had
+8,833 fragments a minute later. Each success now doubles the limit, up to 128.
+
+**Tests:** The cases `cold_merge_outlasts_conflict_window` and `expired_merge_throttles_compaction`.
 
 **Cost:** The first attempt is still wasted, and the smaller outputs may be merged once more.

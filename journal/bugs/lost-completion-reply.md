@@ -12,3 +12,6 @@ not do, as it may be that of a concurrent upload. A store with other ETags that 
 **Test:** The case `lost_completion_reply_fails_lance_write`.
 
 **Cost:** One store request after a failed completion.
+
+**Open:** A model testing the fix made the store unreachable right after the completion. The client's repeat then finds the object, and gets 412
+(`applied_completion_refused_after_outage`). Comparing the ETag there too was not built. It must not let an upload of equal bytes adopt an older file that cleanup is deleting.

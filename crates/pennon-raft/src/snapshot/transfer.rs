@@ -28,10 +28,11 @@ pub async fn send_snapshot(
     vote: Vote,
     file: SnapshotFile,
 ) -> io::Result<Result<Response>> {
-    let open =
-        run_io(&store.file_system, move |file_system| FileReader::open(file_system, &file.name));
+    let name = file.name.clone();
+    let open = run_io(&store.file_system, move |file_system| FileReader::open(file_system, &name));
+    let is_replaced = || store.get_current().is_none_or(|it| it.snapshot.name != file.name);
     let mut reader = match open.await {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => {
+        Err(error) if error.kind() == io::ErrorKind::NotFound && is_replaced() => {
             return Ok(Err(error!(Unavailable, "a newer snapshot has replaced this one")));
         }
         result => result?,

@@ -435,6 +435,9 @@ impl Scheduler {
         match result {
             Ok(full_sources) => {
                 schedule.retry_delay = RETRY_DELAY;
+                // Merges of few sources cannot catch up with a busy table.
+                let raised_count = (2 * schedule.max_source_count).min(MIN_DELAYED_SOURCE_COUNT);
+                schedule.max_source_count = schedule.max_source_count.max(raised_count);
                 for source in full_sources {
                     schedule.full_fragments.insert(source.fragment.id, source.get_live_row_count());
                 }
