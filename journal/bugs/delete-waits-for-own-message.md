@@ -11,6 +11,6 @@ only by the whole pool. A write borrows from other pools only while less than a 
 
 **Test.** The case `delete_waits_for_own_message`.
 
-**Cost.** One pass over the lengths of the keys.
+**Cost.** None.
 
-By reading, such a delete still cannot borrow, so it waits while `tracked` exceeds its own share. That was not run.
+Concurrent deletes still [waited for each other's messages](deletes-wait-for-each-other.md).

@@ -265,7 +265,8 @@ impl RpcHandler {
             cluster.catalog.pass_read_barrier().await?;
         }
         encode_message(
-            &write::write_rows(writer, request, write::Destination::ThisNode, caller).await?,
+            &write::write_rows(writer, request, body.len(), write::Destination::ThisNode, caller)
+                .await?,
         )
     }
 
@@ -344,6 +345,7 @@ impl RpcHandler {
             }
             method::WRITE => {
                 let request: WriteRequest = decode_request_within(&body, MAX_WRITE_INTEGER_BYTES)?;
+                let message_bytes = body.len();
                 // It may be a slice of a much larger read buffer.
                 drop(body);
                 let (_write, caller) = client.register_write(request.transaction_id);
@@ -351,7 +353,14 @@ impl RpcHandler {
                     .await?;
                 let destination = write::Destination::ThisNode;
                 encode_message(
-                    &write::write_rows(&services.writer, request, destination, caller).await?,
+                    &write::write_rows(
+                        &services.writer,
+                        request,
+                        message_bytes,
+                        destination,
+                        caller,
+                    )
+                    .await?,
                 )
             }
             method::CREATE_TABLE => {

@@ -28,7 +28,7 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use super::wait_queue::WaitQueue;
+use super::wait_queue::{QueuePosition, WaitQueue};
 
 /// The code, thread stacks, metadata and allocator state of an idle process.
 const BASE_BYTES: u64 = 64 << 20;
@@ -122,6 +122,8 @@ struct Pool {
     background_queues: [tokio::sync::Mutex<()>; 2],
     /// Held by the one reservation that waits to grow. Two could wait for each other.
     growth_lock: tokio::sync::Mutex<()>,
+    /// The same for the one waiter whose message is in this pool.
+    message_holder_lock: tokio::sync::Mutex<()>,
     /// Wakes the first of each background queue.
     released: Notify,
     refused_at: Mutex<Option<Instant>>,
@@ -139,6 +141,7 @@ impl Pool {
             background_waiter_counts,
             background_queues,
             growth_lock,
+            message_holder_lock: Default::default(),
             released,
             refused_at,
         }
@@ -273,6 +276,37 @@ impl MemoryBudget {
     ) -> Result<Reservation> {
         let mut reservation = self.create_empty_reservation(class);
         reservation.resize(size_bytes).await.map(|()| reservation)
+    }
+
+    /// Whether the transport holds a message of `message_bytes` in the pool of large writes.
+    pub fn is_large_message(&self, message_bytes: usize) -> bool {
+        self.select_pool(MemoryClass::Message, message_bytes) == PoolId::Large
+    }
+
+    /// As [`Self::reserve`], for a request of which the transport holds `message_bytes` until the
+    /// reply. If both are large, the other waiters may need the message's memory. The caller then
+    /// precedes them, and fails with `Overloaded` at once if another such caller is waiting.
+    pub async fn reserve_with_message(
+        self: &Arc<Self>,
+        class: MemoryClass,
+        size_bytes: usize,
+        message_bytes: usize,
+    ) -> Result<Reservation> {
+        let pool_id = self.find_pool(class, size_bytes)?;
+        if pool_id != PoolId::Large || !self.is_large_message(message_bytes) {
+            return self.reserve(class, size_bytes).await;
+        }
+        if !self.try_acquire(pool_id, class, 0, size_bytes) {
+            let refuse = || self.refuse_reservation(class, size_bytes);
+            let _guard =
+                self.get_pool(pool_id).message_holder_lock.try_lock().map_err(|_| refuse())?;
+            let position = QueuePosition::MessageHolder;
+            let acquire =
+                self.acquire_in_order(pool_id, position, class, message_bytes, size_bytes);
+            Box::pin(timeout(RESERVATION_TIMEOUT, acquire)).await.map_err(|_| refuse())?;
+        }
+        let reservation = Reservation { budget: self.clone(), class, pool_id, size_bytes };
+        reservation.wait_until_freed().await.map(|()| reservation)
     }
 
     /// As [`Self::reserve`]. Priorities below `Demand` yield to it, and leave it half of the pool.
@@ -472,12 +506,13 @@ impl MemoryBudget {
     async fn acquire_in_order(
         &self,
         pool_id: PoolId,
+        position: QueuePosition,
         class: MemoryClass,
         held_bytes: usize,
         size_bytes: usize,
     ) {
         let queue = &self.get_pool(pool_id).queue;
-        let (sequence_number, granted) = queue.add_waiter(class, held_bytes, size_bytes);
+        let (sequence_number, granted) = queue.add_waiter(position, class, held_bytes, size_bytes);
         let cancellation_guard = scopeguard::guard((), |()| {
             let is_granted = !queue.remove_waiter(sequence_number);
             self.release_bytes(pool_id, if is_granted { size_bytes } else { 0 });
@@ -548,8 +583,14 @@ impl Reservation {
             let (pool, is_growth) = (budget.get_pool(pool_id), held_bytes > 0);
             let growth_guard = is_growth.then(|| pool.growth_lock.try_lock());
             let _growth_guard = growth_guard.transpose().map_err(|_| refuse())?;
-            let acquire =
-                budget.acquire_in_order(pool_id, class, held_bytes, size_bytes - held_bytes);
+            let position = if is_growth { QueuePosition::Growth } else { QueuePosition::Last };
+            let acquire = budget.acquire_in_order(
+                pool_id,
+                position,
+                class,
+                held_bytes,
+                size_bytes - held_bytes,
+            );
             Box::pin(timeout(RESERVATION_TIMEOUT, acquire)).await.map_err(|_| refuse())?;
         }
         self.finish_growth(pool_id, held_bytes, size_bytes);

@@ -16,10 +16,20 @@ use super::MemoryClass;
 
 /// That of the one reservation that waits to grow. It goes first, and blocks no other.
 const GROWTH_SEQUENCE_NUMBER: u64 = 0;
+/// That of the one waiter whose message is in the pool. It goes next, and blocks the later ones.
+const MESSAGE_HOLDER_SEQUENCE_NUMBER: u64 = 1;
+
+/// At most one waiter may have each position other than `Last`.
+#[derive(Clone, Copy)]
+pub(super) enum QueuePosition {
+    Growth,
+    MessageHolder,
+    Last,
+}
 
 struct Waiter {
     class: MemoryClass,
-    /// What the reservation already holds in this pool.
+    /// What the reservation or its message already holds in this pool.
     held_bytes: usize,
     size_bytes: usize,
     queued_at: Instant,
@@ -50,18 +60,22 @@ impl WaitQueue {
         state.waiters.values().next().map_or(Duration::ZERO, |waiter| waiter.queued_at.elapsed())
     }
 
-    /// Returns the waiter's sequence number, and a channel that closes once it has its memory. At
-    /// most one waiter may have `held_bytes` above 0. Call [`Self::grant_waiters`] afterwards.
+    /// Returns the waiter's sequence number, and a channel that closes once it has its memory.
+    /// Call [`Self::grant_waiters`] afterwards.
     pub fn add_waiter(
         &self,
+        position: QueuePosition,
         class: MemoryClass,
         held_bytes: usize,
         size_bytes: usize,
     ) -> (u64, oneshot::Receiver<()>) {
         let (mut state, (_grant, granted)) = (self.state.lock(), oneshot::channel());
         state.last_sequence_number += 1;
-        let number =
-            if held_bytes > 0 { GROWTH_SEQUENCE_NUMBER } else { state.last_sequence_number };
+        let number = match position {
+            QueuePosition::Growth => GROWTH_SEQUENCE_NUMBER,
+            QueuePosition::MessageHolder => MESSAGE_HOLDER_SEQUENCE_NUMBER,
+            QueuePosition::Last => MESSAGE_HOLDER_SEQUENCE_NUMBER + state.last_sequence_number,
+        };
         let waiter = Waiter { class, held_bytes, size_bytes, queued_at: Instant::now(), _grant };
         state.waiters.insert(number, waiter);
         self.waiter_count.store(state.waiters.len(), SeqCst);

@@ -40,8 +40,6 @@ const FETCH_RETRY_TIMEOUT: Duration = Duration::from_secs(10);
 pub const KEY_WAIT_TIMEOUT: Duration = Duration::from_secs(120);
 /// The size of an integer key, until the keys of the rows to delete have been read.
 const ESTIMATED_KEY_BYTES: usize = 4;
-/// Exceeds the fields of a request to delete, other than its rows and their schema.
-const MAX_REQUEST_HEADER_BYTES: usize = 1024;
 
 /// What a write does to the live rows that it names.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -90,6 +88,7 @@ impl<'a> Write<'a> {
         &self,
         mut rows: RowSelector,
         mut key_schema: Option<Bytes>,
+        message_bytes: usize,
     ) -> Result<CommitResult> {
         // A row that a lagging node does not know yet would otherwise count as absent.
         self.pass_read_barrier().await?;
@@ -112,8 +111,6 @@ impl<'a> Write<'a> {
                 KeyListSize { key_count, encoded_bytes: ESTIMATED_KEY_BYTES * key_count }
             }
         };
-        let message_bytes = MAX_REQUEST_HEADER_BYTES
-            + postcard::experimental::serialized_size(&(&rows, &key_schema)).unwrap_or_default();
         let mut memory = (self.writer)
             .create_memory(key_size.estimate_commit_bytes(key_size.key_count))
             .with_reserved_message(message_bytes);

@@ -80,7 +80,10 @@ impl Write<'_> {
             }
         }
         if let Some(segment) = input.get_only_segment() {
-            let mut memory = self.writer.create_memory(stager.estimate_memory_bytes(segment));
+            let mut memory = self
+                .writer
+                .create_memory(stager.estimate_memory_bytes(segment))
+                .with_message(segment.get_message_bytes());
             return run_step!(memory, self.insert_segment(effect, stager, segment, &mut memory));
         }
         let (staged, mut memory) =

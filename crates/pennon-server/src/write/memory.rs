@@ -3,6 +3,7 @@
 //! A step waits for memory only at its start, when it holds no memory and no key lock, so writes
 //! cannot deadlock. If it then needs more than is free, it releases everything and starts again
 //! with a larger reservation. Only [`WorkingMemory::try_reacquire`] waits under a key lock, and briefly.
+//! The message of its request stays reserved: see [`MemoryBudget::reserve_with_message`].
 
 use std::{sync::Arc, time::Duration};
 
@@ -40,6 +41,8 @@ pub struct WorkingMemory {
     initial_bytes: usize,
     /// The most that the reservations hold together.
     max_reserved_bytes: usize,
+    /// What the transport holds for the step's request until the reply.
+    message_bytes: usize,
     has_shortage: bool,
     has_restarted: bool,
     retry_timeout: Duration,
@@ -57,6 +60,7 @@ impl WorkingMemory {
             reservations: Vec::new(),
             initial_bytes: estimated_bytes.min(max_reserved_bytes),
             max_reserved_bytes,
+            message_bytes: 0,
             has_shortage: false,
             has_restarted: false,
             retry_timeout: Duration::ZERO,
@@ -72,6 +76,11 @@ impl WorkingMemory {
         Self { retry_timeout: UPLOAD_RESERVATION_TIMEOUT, ..self }
     }
 
+    /// For a step of a request of which the transport holds `message_bytes` until the reply.
+    pub fn with_message(self, message_bytes: usize) -> Self {
+        Self { message_bytes, ..self }
+    }
+
     /// For a step whose requirements include the contents of its request. The transport holds
     /// `message_bytes` of the same pool for them until the reply, so the step cannot wait for those.
     pub fn with_reserved_message(self, message_bytes: usize) -> Self {
@@ -79,6 +88,7 @@ impl WorkingMemory {
         Self {
             initial_bytes: self.initial_bytes.min(max_reserved_bytes),
             max_reserved_bytes,
+            message_bytes,
             ..self
         }
     }
@@ -87,9 +97,15 @@ impl WorkingMemory {
         self.reservations.clear();
         (self.has_shortage, self.input_bytes, self.row_bytes, self.key_bytes) = Default::default();
         let deadline = Instant::now() + self.retry_timeout;
+        let Self { ref budget, initial_bytes, message_bytes, .. } = *self;
+        // Only the reply releases a large message, for which other steps may wait.
+        let may_retry = || !budget.is_large_message(message_bytes) && Instant::now() < deadline;
         loop {
-            match self.budget.reserve(MemoryClass::Request, self.initial_bytes).await {
-                Err(error) if error.kind == ErrorKind::Overloaded && Instant::now() < deadline => {}
+            match budget
+                .reserve_with_message(MemoryClass::Request, initial_bytes, message_bytes)
+                .await
+            {
+                Err(error) if error.kind == ErrorKind::Overloaded && may_retry() => {}
                 reservation => return reservation.map(|it| self.reservations.push(it)),
             }
         }
@@ -239,6 +255,26 @@ mod tests {
 
         memory.require_rows(max_bytes).unwrap_err();
         assert!(!memory.try_reacquire(1024).await && memory.has_shortage());
+    }
+
+    #[tokio::test]
+    async fn first_step_with_a_large_message_precedes_the_queue_and_the_second_is_refused() {
+        let budget = MemoryBudget::open_for_test(128 << 20).await;
+        let max_bytes = budget.get_max_bytes(MemoryClass::Request);
+        let run_step = async |message: Reservation| {
+            let memory = WorkingMemory::new(&budget, max_bytes / 2).with_long_timeout();
+            memory.with_message(message.get_size_bytes()).acquire().await
+        };
+        let [mut first, second] = [(); 2].map(|()| {
+            Box::pin(run_step(budget.try_reserve(MemoryClass::Message, max_bytes / 3).unwrap()))
+        });
+        let mut bulk_load = Box::pin(budget.reserve(MemoryClass::Request, max_bytes));
+        assert!(futures::poll!(&mut bulk_load).is_pending());
+        assert!(futures::poll!(&mut first).is_pending());
+        let refusal = futures::FutureExt::now_or_never(second).unwrap().unwrap_err();
+        assert_eq!(refusal.kind, ErrorKind::Overloaded);
+        first.await.unwrap();
+        drop(bulk_load.await.unwrap());
     }
 
     #[tokio::test]

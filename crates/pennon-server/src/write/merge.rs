@@ -74,7 +74,10 @@ impl Write<'_> {
         // A row that a lagging node does not know yet would otherwise count as new.
         self.pass_read_barrier().await?;
         let estimates = segments.iter().map(|segment| stager.estimate_memory_bytes(segment));
-        let mut memory = self.writer.create_memory(estimates.fold(MAX_INLINE_BYTES, usize::max));
+        let mut memory = self
+            .writer
+            .create_memory(estimates.fold(MAX_INLINE_BYTES, usize::max))
+            .with_message(segments.iter().map(Segment::get_message_bytes).sum());
         if segments.len() > 1 {
             memory = memory.with_long_timeout();
         }

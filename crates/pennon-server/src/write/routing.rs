@@ -36,10 +36,11 @@ pub enum Destination {
 }
 
 /// Runs the write on its own task. Dropping the returned future cancels the write, unless it has
-/// already been submitted.
+/// already been submitted. The transport holds `message_bytes` for `request` until the reply.
 pub async fn write_rows(
     writer: &Arc<Writer>,
     request: WriteRequest,
+    message_bytes: usize,
     destination: Destination,
     caller: Caller,
 ) -> Result<CommitResult> {
@@ -90,7 +91,7 @@ pub async fn write_rows(
                     let seed = hash_options(options) ^ key_schema.as_deref().map_or(0, xxh3_64);
                     transaction.set_content(hash_selector(&rows, seed));
                     let write = Write::start(&writer, &transaction, options).await?;
-                    write.delete_rows(rows, key_schema).boxed().await
+                    write.delete_rows(rows, key_schema, message_bytes).boxed().await
                 }
             }
         };

@@ -134,6 +134,7 @@ impl<'a> FileStager<'a> {
         replaces_rows: bool,
     ) -> Result<(StagedRows, WorkingMemory)> {
         let (mut staged, mut key_spools) = (StagedRows::default(), Vec::new());
+        let message_bytes = input.get_only_segment().map_or(0, Segment::get_message_bytes);
         let segments = input.take_segments().map_ok(|segment| self.stage_and_spool_keys(segment));
         let mut segments = pin!(segments.try_buffered(SEGMENT_CONCURRENCY));
         while let Some((fragments, key_size, key_spool)) = segments.try_next().await? {
@@ -144,7 +145,8 @@ impl<'a> FileStager<'a> {
         // The input is gone, so the commit cannot restart, and reserves for replacing every row.
         let replaced_row_count = if replaces_rows { staged.key_size.key_count } else { 0 };
         let commit_bytes = staged.key_size.estimate_commit_bytes(replaced_row_count);
-        let mut memory = self.writer.create_memory(commit_bytes).with_long_timeout();
+        let mut memory =
+            self.writer.create_memory(commit_bytes).with_message(message_bytes).with_long_timeout();
         memory.acquire().await?;
         memory.require_commit(staged.key_size.estimate_commit_bytes(0))?;
         staged.keys = KeyList::with_capacity(staged.key_size.key_count);
@@ -160,7 +162,7 @@ impl<'a> FileStager<'a> {
         segment: Segment,
     ) -> Result<(Vec<NewFragment>, KeyListSize, Option<Spool>)> {
         let memory = self.writer.create_memory(self.estimate_memory_bytes(&segment));
-        let mut memory = memory.with_long_timeout();
+        let mut memory = memory.with_message(segment.get_message_bytes()).with_long_timeout();
         let staged = run_step!(memory, async {
             self.convert_segment(&segment, &mut memory).await?.finish_segment(&mut memory).await
         })?;

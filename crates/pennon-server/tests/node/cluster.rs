@@ -172,6 +172,7 @@ impl Cluster {
         write::write_rows(
             &node.writer,
             request,
+            0,
             write::Destination::ThisNode,
             write::Caller::default(),
         )

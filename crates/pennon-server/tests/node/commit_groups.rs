@@ -22,8 +22,14 @@ async fn send_write(
 ) -> Result<CommitResult> {
     let transaction_id = node.cluster.catalog.new_transaction_id();
     let request = WriteRequest { table_id, transaction_id, writer_id: 1, base_version, operation };
-    write::write_rows(&node.writer, request, write::Destination::ThisNode, write::Caller::default())
-        .await
+    write::write_rows(
+        &node.writer,
+        request,
+        0,
+        write::Destination::ThisNode,
+        write::Caller::default(),
+    )
+    .await
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -332,7 +332,8 @@ pub(super) async fn delete_rows(
     let (writer, transaction_id) = (call.services.writer.clone(), call.get_transaction_id()?);
     let request = options.build_request(transaction_id, operation);
     let result =
-        write::write_rows(&writer, request, Destination::Primary, call.create_write_caller()).await;
+        write::write_rows(&writer, request, 0, Destination::Primary, call.create_write_caller())
+            .await;
     let result = WriteAttempt::new(transaction_id, table_id).resolve_outcome(&call, result).await?;
     Ok(Json(json!({"version": result.version, "transaction_id": transaction_id})))
 }

@@ -23,7 +23,10 @@ pub struct InputHasher {
 
 impl InputHasher {
     pub async fn add_segment(&mut self, segment: &Segment, is_only_segment: bool) -> Result<()> {
-        let mut memory = self.writer.create_memory(segment.get_load_bytes());
+        let mut memory = self
+            .writer
+            .create_memory(segment.get_load_bytes())
+            .with_message(segment.get_message_bytes());
         if !is_only_segment {
             memory = memory.with_long_timeout();
         }

@@ -32,6 +32,9 @@ pub use self::{
 use super::{Transaction, Writer};
 use crate::runtime::MemoryBudget;
 
+/// An upper estimate of the fields of a write request other than its rows.
+const MAX_REQUEST_HEADER_BYTES: usize = 1024;
+
 /// A complete Arrow IPC stream.
 pub enum Segment {
     /// The caller has reserved the memory of the stream. A small one is decoded only once.
@@ -50,6 +53,11 @@ impl Segment {
     /// The memory that [`Self::load`] allocates.
     pub fn get_load_bytes(&self) -> usize {
         if matches!(self, Self::Buffered(..)) { 0 } else { self.get_size_bytes() }
+    }
+
+    /// The memory that the transport holds for the segment's request.
+    pub fn get_message_bytes(&self) -> usize {
+        if let Self::Buffered(data, _) = self { MAX_REQUEST_HEADER_BYTES + data.len() } else { 0 }
     }
 
     /// `None` unless the stream is buffered and small.

@@ -85,7 +85,7 @@ impl Client {
         let write = |node: Arc<Services>| {
             let request = request.clone();
             async move {
-                write::write_rows(&node.writer, request, destination, write::Caller::default())
+                write::write_rows(&node.writer, request, 0, destination, write::Caller::default())
                     .await
             }
         };
