@@ -8,10 +8,14 @@ use std::{
 
 use parking_lot::Mutex;
 use pennon_core::{Error, ErrorKind, Result};
+use pennon_proto::service::RowSelector;
 use tokio::{
     sync::{Semaphore, SemaphorePermit},
     time::{sleep, timeout},
 };
+
+use super::count_rows;
+use crate::runtime::MemoryBudget;
 
 /// One row may wait for the disk or another node for this much of the node's memory.
 const BYTES_PER_WAITING_ROW: u64 = 64 << 10;
@@ -27,6 +31,8 @@ const MAX_SMALL_ROW_COUNT: usize = 128;
 const RESERVE_DIVISOR: usize = 4;
 /// The large fetches that may wait in one [`AdmissionQueue`].
 const MAX_QUEUED_FETCH_COUNT: usize = 64;
+/// The share of the node's memory for the row ids and keys in one queue, as a divisor.
+const QUEUE_MEMORY_DIVISOR: usize = 64;
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(10);
 const ADMISSION_POLL_INTERVAL: Duration = Duration::from_millis(1);
 const FETCH_REFUSAL: &str = "too many fetches are waiting for data";
@@ -48,9 +54,26 @@ impl AdmissionQueue {
         self.slots.available_permits() == MAX_QUEUED_FETCH_COUNT
     }
 
-    /// `None` if the queue is full, or after `ADMISSION_TIMEOUT`.
-    async fn wait_for_permit<T>(&self, try_acquire: impl Fn() -> Option<T>) -> Option<T> {
-        let _slot = self.slots.try_acquire().ok()?;
+    /// `None` if the queue is full, if `memory` has no headroom for other requests, or after
+    /// `ADMISSION_TIMEOUT`.
+    async fn wait_for_permit<T>(
+        &self,
+        memory: &MemoryBudget,
+        rows: &RowSelector,
+        try_acquire: impl Fn() -> Option<T>,
+    ) -> Option<T> {
+        // A queued fetch keeps the reservation of its request.
+        if !memory.has_request_headroom() {
+            return None;
+        }
+        // `answer_large_fetch` holds a second copy.
+        let size_bytes = 2 * match rows {
+            RowSelector::RowIds(row_ids) => size_of_val(row_ids.as_slice()),
+            RowSelector::Keys(keys) => keys.get_size_bytes(),
+        };
+        let queue_bytes = memory.get_total_bytes() as usize / QUEUE_MEMORY_DIVISOR;
+        let slot_count = 1 + size_bytes * MAX_QUEUED_FETCH_COUNT / queue_bytes;
+        let _slots = self.slots.try_acquire_many(slot_count as u32).ok()?;
         let acquire = async {
             let _head_guard = self.head_lock.lock().await;
             loop {
@@ -133,9 +156,11 @@ impl FetchLimits {
     /// can also use the larger limit of misses. With `may_queue`, it waits for either.
     pub async fn acquire_either_permit(
         &self,
-        row_count: usize,
+        memory: &MemoryBudget,
+        rows: &RowSelector,
         may_queue: bool,
     ) -> Result<FetchPermit<'_>> {
+        let row_count = count_rows(rows);
         if row_count <= MAX_SMALL_ROW_COUNT {
             return self.acquire_permit(row_count);
         }
@@ -147,22 +172,25 @@ impl FetchLimits {
             })
         };
         let permit = match self.fetch_queue.is_empty().then(try_acquire).flatten() {
-            None if may_queue => Box::pin(self.fetch_queue.wait_for_permit(try_acquire)).await,
+            None if may_queue => {
+                Box::pin(self.fetch_queue.wait_for_permit(memory, rows, try_acquire)).await
+            }
             permit => permit,
         };
         permit.ok_or_else(|| self.refuse_fetch(FETCH_REFUSAL))
     }
 
-    /// Waits until a miss of `row_count` rows is within the limit and `can_load` returns true.
+    /// Waits until a miss of `rows` is within the limit and `can_load` returns true.
     pub async fn wait_for_miss_permit(
         &self,
-        row_count: usize,
+        memory: &MemoryBudget,
+        rows: &RowSelector,
         can_load: impl Fn() -> bool,
     ) -> Result<FetchPermit<'_>> {
-        let try_acquire = || can_load().then(|| self.missing_rows.try_acquire(row_count))?;
-        let permit = self.miss_queue.wait_for_permit(try_acquire).await;
+        let try_acquire = || can_load().then(|| self.missing_rows.try_acquire(count_rows(rows)))?;
+        let permit = self.miss_queue.wait_for_permit(memory, rows, try_acquire).await;
         let permit = permit.ok_or_else(|| self.refuse_fetch(MISS_REFUSAL))?;
-        let permit = self.build_permit(row_count, permit);
+        let permit = self.build_permit(count_rows(rows), permit);
         Ok(FetchPermit { has_miss_permit: true, is_admitted: true, ..permit })
     }
 

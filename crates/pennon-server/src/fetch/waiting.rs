@@ -65,16 +65,17 @@ async fn admit_and_read(
     origin: FetchOrigin,
     has_passed_barrier: bool,
 ) -> Result<Body> {
-    let (limits, row_count) = (&fetcher.limits, count_rows(&request.rows));
-    let mut permit = limits.acquire_either_permit(row_count, origin == FetchOrigin::Client).await?;
+    let (limits, memory, rows) = (&fetcher.limits, &fetcher.runtime.memory, &request.rows);
+    let mut permit =
+        limits.acquire_either_permit(memory, rows, origin == FetchOrigin::Client).await?;
     // It repeats at most once.
     loop {
         match route_and_read(fetcher, request, origin, has_passed_barrier, &permit).await {
             Err(_) if permit.must_queue() => drop(permit),
             result => return result,
         }
-        let can_load = || fetcher.can_admit_loads(row_count);
-        permit = Box::pin(limits.wait_for_miss_permit(row_count, can_load)).await?;
+        let can_load = || fetcher.can_admit_loads(count_rows(rows));
+        permit = Box::pin(limits.wait_for_miss_permit(memory, rows, can_load)).await?;
     }
 }
 

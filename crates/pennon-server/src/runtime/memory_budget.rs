@@ -356,6 +356,16 @@ impl MemoryBudget {
             || pool.refused_at.lock().is_some_and(|time| time.elapsed() < CONTENTION_DURATION)
     }
 
+    /// Whether each pool that holds requests has no waiter and is at least one third free, which is
+    /// more than the largest small reservation.
+    pub fn has_request_headroom(&self) -> bool {
+        [PoolId::Messages, PoolId::Requests, PoolId::Large].into_iter().all(|pool_id| {
+            let pool = self.get_pool(pool_id);
+            pool.used_bytes.load(SeqCst) <= pool.max_bytes / 3 * 2
+                && pool.queue.count_waiters() == 0
+        })
+    }
+
     /// A budget over a cache with no disk tier.
     #[cfg(test)]
     pub async fn open_for_test(memory_bytes: u64) -> Arc<Self> {
