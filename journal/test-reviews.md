@@ -120,4 +120,8 @@ match. 5ee49d2 restored the limit of 819 but left the test, which would have pas
 | 5145168: `force_admit_refuses_versions_by_name` | a model | Weaker: it passes `--trust-disks`. Without that flag such requests are refused again, which is the cost of the safe default |
 | 5145168: other cases, and ddc8e6c | a model | As strict or stricter. `lance_handle_outlives_forced_admission` uses a rolled-back disk in place of an emptied one |
 | ffa1349: `dictionary_of_many_entries_exceeds_node` | a model | No longer an expected failure. It accepts a refusal at 128 MiB, which is weaker, and requires the value at 1 GiB |
-| 5613db5: `key_larger_than_node`, `row_larger_than_node` | Not reviewed | The first, and two takes of the second, became expected failures when a refusal that hit valid rows was undone |
+| 5613db5: `key_larger_than_node`, `row_larger_than_node` | two models | Weaker: the first, and two takes of the second, became expected failures when a refusal that hit valid rows was undone. They pass since 950b308 |
+| 13a5406, 17824d0: four cases and the simulation's `link-partitions` | a model | Stricter. `indirect_transfer_exceeds_bound` takes 1.4 s of its 2 s |
+| 95e4a1f: `routing/main.rs` | two models | Weaker: a first `PermissionDenied` with the caller's id is no longer definite, which is the fix |
+| a10e85c, 28c8c94, 63aea0d, 950b308, a56d86f | two models | As strict or stricter |
+| c446992 | a model | Weaker: it undid a fix, so `index_plan_answers_wrongly_after_restore` is an expected failure again, and that fix's case for other index types is gone. `index_merge_refused_after_restore` is back, and passes |

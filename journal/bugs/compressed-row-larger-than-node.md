@@ -13,3 +13,6 @@ and if it is a chain of whole frames from its start to its end. Frames inside a 
 
 **Cost:** A row that a node answered by exceeding `memory_bytes` is refused, as an uncompressed one of that size already was. A larger node and Lance clients read it.
 A row with misleading frames is read twice.
+
+A model testing the fix found that the refusal failed every merge of the row's table, since its tiny file joined each. A merge now
+leaves out a source that exceeds a limit, as it does one that cannot be encoded (`refused_row_stops_compaction`).

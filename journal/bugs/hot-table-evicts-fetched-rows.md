@@ -40,6 +40,22 @@ Its first form also passed without the fix, presumably because the key run that 
 
 None was measured: see [runs-after-fixes.md](../runs-after-fixes.md).
 
+## The margin
+
+504b1b1 failed a run on a nearly idle machine in the same way: 2.1% misses, all in the last 12 s. That run was not traced. In later traces
+the primary's capacity was 3.1 to 3.3 GB, as at 16d2364, and by calculation the extents that fetches read take up to 2.9 GB. Three
+things used up that margin:
+
+| Cause | Change | Test |
+|---|---|---|
+| Up to a sixth of a fragment, here 360 MB, was expired rows while live ones were evicted | It is pruned at a twelfth, which doubles the copying in RAM | `fragment_is_prunable_once_a_twelfth_of_its_rows_have_expired` |
+| A pruned extent lost its hits | It keeps them | `replaced_extent_keeps_its_hits` |
+| Stalled readers made the tier [evict far too much](held-records-empty-the-cache.md) | It waits for them | See there |
+
+With `memory_bytes` cut by 3%, four alternating runs on a busy machine had 0.106, 0.013, 0 and 0.012% misses before, and 0.040, 0, 0 and 0% after.
+None had the collapse, so they do not show that it is gone. One source of misses is left: extents that the preload read
+from the store enter as a scan's, and the first eviction moves them twice and drops them despite their hits (46 and 63 misses in two runs).
+
 ## Not changed
 
 The planner sizes a table by its files, deleted rows included, although the cache prunes those. About 40 s into the

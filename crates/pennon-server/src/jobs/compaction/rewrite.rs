@@ -53,7 +53,7 @@ pub async fn merge_fragments(
         }
         match result {
             Ok(fragment) => commit_merge(compactor, table, state, &plan, fragment).await?,
-            Err(error) if !is_encoding_error(&error) => return Err(error),
+            Err(error) if !is_source_error(&error) => return Err(error),
             Err(error) if plan.sources.len() == 1 => {
                 compactor.runtime.failures.record_failure(
                     "compaction",
@@ -74,6 +74,11 @@ pub async fn merge_fragments(
 
 fn is_encoding_error(error: &Error) -> bool {
     error.kind == ErrorKind::InvalidInput
+}
+
+/// Whether the rows of one source may have caused `error`, so that the others can merge without it.
+fn is_source_error(error: &Error) -> bool {
+    is_encoding_error(error) || error.kind == ErrorKind::LimitExceeded
 }
 
 /// Whether a rewrite of `source` alone gains anything.
@@ -97,8 +102,8 @@ async fn count_fitting_sources(
     rows.sort_by_key(|row| row.source_index);
     for mut source_rows in rows.chunk_by(|left, right| left.source_index == right.source_index) {
         let source_index = source_rows[0].source_index as usize;
-        while let Some(batch) = reader.read_chunk(&mut source_rows).await? {
-            if !budget.try_add_batch(&batch) {
+        while let Some(batch) = reader.read_chunk(&mut source_rows).await.transpose() {
+            if batch.as_ref().is_err_and(is_source_error) || !budget.try_add_batch(&batch?) {
                 return Ok(source_index);
             }
         }
