@@ -17,7 +17,7 @@ use crate::{
     archiver::archive_state,
     context::Context,
     leader_handle::LeaderHandle,
-    ownership::read_ownership,
+    ownership::{read_ownership, resume_takeover},
     restore::RestorePlan,
     state::{CatalogState, RecoveryStep},
 };
@@ -41,6 +41,10 @@ async fn recover_state(leader: &LeaderHandle) -> Result<()> {
     let (epoch, state) = (context.raft.get_recovery_epoch(), context.replica.clone_state());
     context.bucket.wait_until_shared().await?;
     let is_owner = read_ownership(context).await?.unwrap_or(state.has_claimed_bucket());
+    // A restore owns the bucket, and the log has none of its imports. It may lack `StartRestore` too.
+    let has_pending_restore = is_owner
+        && !state.has_claimed_bucket()
+        && (resume_takeover(context).await? || state.check_not_restoring().is_err());
     // Raft skips an epoch unless the operator asserts that an intact majority was not rolled back.
     let may_lack_entries =
         epoch > state.recovery.epoch + 1 || has_lost_table(context, &state).await?;
@@ -50,8 +54,15 @@ async fn recover_state(leader: &LeaderHandle) -> Result<()> {
             "the archive is ahead of the log, so the catalog is restored from it"
         );
         replace_state(leader, object_id).await?;
+        // Lost entries may have imported the same object, and assigned the same table ids.
+        if has_pending_restore && may_lack_entries {
+            replace_table_ids(leader).await?;
+        }
     } else {
-        if let Some(object_id) = state.get_restored_object_id() {
+        let earlier_object_id =
+            state.recovery.earlier_object_id.filter(|id| has_pending_restore && *id > 0);
+        if let Some(object_id) = state.get_restored_object_id().or(earlier_object_id) {
+            leader.submit_recovery_step(RecoveryStep::StartRestore).await?;
             RestorePlan::load(context, object_id).await?.import_catalog(leader).await?;
         }
         if is_owner && may_lack_entries {

@@ -26,7 +26,7 @@ struct Marker {
     cluster_id: u64,
     /// The owner's longest lease.
     lease_ms: u64,
-    /// The longest lease of an earlier owner that may not have expired.
+    /// The longest lease of an earlier owner that may not have expired. 0 unless a restore wrote it.
     previous_lease_ms: u64,
 }
 
@@ -162,6 +162,21 @@ pub(crate) async fn take_over_bucket(leader: &LeaderHandle) -> Result<()> {
             marker
         }
     };
+    wait_for_previous_lease(context, marker).await
+}
+
+/// Whether a restore of this cluster wrote the marker. If so, it waits as `take_over_bucket` does.
+pub(crate) async fn resume_takeover(context: &Context) -> Result<bool> {
+    let cluster_id = context.get_cluster_id()?;
+    match read_marker(context).await? {
+        Some(marker) if marker.cluster_id == cluster_id && marker.previous_lease_ms > 0 => {
+            wait_for_previous_lease(context, marker).await.map(|()| true)
+        }
+        _ => Ok(false),
+    }
+}
+
+async fn wait_for_previous_lease(context: &Context, marker: Marker) -> Result<()> {
     // The margin covers the drift between clocks, and a PUT that is in flight.
     sleep(Duration::from_millis(marker.previous_lease_ms).mul_f64(1.25)).await;
     match read_ownership(context).await? {
