@@ -125,3 +125,5 @@ match. 5ee49d2 restored the limit of 819 but left the test, which would have pas
 | 95e4a1f: `routing/main.rs` | two models | Weaker: a first `PermissionDenied` with the caller's id is no longer definite, which is the fix |
 | a10e85c, 28c8c94, 63aea0d, 950b308, a56d86f | two models | As strict or stricter |
 | c446992 | a model | Weaker: it undid a fix, so `index_plan_answers_wrongly_after_restore` is an expected failure again, and that fix's case for other index types is gone. `index_merge_refused_after_restore` is back, and passes |
+| 17ad5e4, 20285c4 | a model | As strict as at 504b1b1. `primary_without_store_stalls_export` is an expected failure again, as its fix was undone |
+| efab358: two cases of early refusals | a model | Weaker: a refusal with the caller's id was no longer definite, which that model reported as a regression |

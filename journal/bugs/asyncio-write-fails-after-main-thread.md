@@ -16,3 +16,5 @@
 (`daemon_loop_write_aborts_process_at_exit`), and that a thread for each write made 5,000 concurrent appends take 9 to 14 s instead of 2.
 With the pool they took 2.7 s in one run. `to_lance()` and `commit()` still deadlocked on a full default executor
 (`asyncio_write_deadlocks_default_executor`), and now share 32 such threads.
+A busy daemon loop then kept the process from exiting (`daemon_loop_prevents_exit`). Once no other thread is left to join, a new job
+now waits for the pools' threads to end, and at least a second.

@@ -125,31 +125,39 @@ class AsyncTable(TableBase):
                 rows = self._open_rows(schema, values, mode, transaction_id).encode_rows()
                 start_detached_call(self._prepare_write(rows, mode, base_version, transaction_id))
 
-        def defer_write(lookup: asyncio.Task[pa.Schema], cached_schema: pa.Schema) -> bool:
-            """Starts the write once `lookup` ends. Returns false if `data` cannot be copied."""
+        def defer_write(write_id: str, cached_schema: pa.Schema) -> bool:
+            """Looks up the schema and starts the write on another thread, since this loop may stop.
+
+            Returns false if `data` cannot be copied, or no thread can be started.
+            """
             try:
                 # `deepcopy` does not copy the objects in a pandas frame.
                 values = pickle.loads(pickle.dumps(data))
             except Exception:
                 return False
 
-            def resume_write(_: object) -> None:
-                has_failed = lookup.cancelled() or lookup.exception()
-                start_write(values, cached_schema if has_failed else lookup.result())
+            async def resume_write() -> None:
+                schema = cached_schema
+                with suppress(PennonError):
+                    schema = await self._find_schema(write_id, cached_schema)
+                start_write(values, schema)
 
-            lookup.add_done_callback(resume_write)
+            try:
+                LANCE_POOL.submit_job(lambda: asyncio.run(resume_write()))
+            except RuntimeError:
+                return False
             return True
 
         async def write_rows(schema: pa.Schema) -> CommitResult:
             source = self._open_rows(schema, data, mode, transaction_id)
             if transaction_id and has_python_values(data) and source.depends_on_schema(schema):
-                lookup = asyncio.create_task(self._find_schema(transaction_id, schema))
                 try:
-                    new_schema = await asyncio.shield(lookup)
+                    new_schema = await self._find_schema(transaction_id, schema)
                 except asyncio.CancelledError:
                     # The commit is not cancelled.
-                    if not (source.has_unknown_column(schema) and defer_write(lookup, schema)):
-                        lookup.cancel()
+                    if not (
+                        source.has_unknown_column(schema) and defer_write(transaction_id, schema)
+                    ):
                         start_write(data, schema)
                     raise
                 if not new_schema.equals(schema, check_metadata=True):

@@ -17,6 +17,21 @@ from typing import TypeVar
 
 T = TypeVar("T")
 
+_THREAD_NAME = "pennon"
+_EXIT_DELAY_S = 1
+
+
+async def _yield_to_exit() -> None:
+    """Delays a daemon thread's job while only pools' threads keep the process from exiting."""
+
+    def list_thread_names() -> set[str]:
+        return {it.name for it in threading.enumerate() if it.is_alive() and not it.daemon}
+
+    if not threading.main_thread().is_alive() and list_thread_names() <= {_THREAD_NAME}:
+        await asyncio.sleep(_EXIT_DELAY_S)
+        while list_thread_names() == {_THREAD_NAME}:
+            await asyncio.sleep(_EXIT_DELAY_S)
+
 
 class ThreadPool:
     """The interpreter joins its threads, since an exit during a native call would abort."""
@@ -32,6 +47,7 @@ class ThreadPool:
         self._thread_count = self._idle_count = 0
 
     async def run_function(self, function: Callable[[], T]) -> T:
+        await _yield_to_exit()
         future: Future[T] = Future()
         context = contextvars.copy_context()
 
@@ -43,16 +59,16 @@ class ThreadPool:
                     future.set_exception(error)
 
         try:
-            self._submit_job(run_job)
+            self.submit_job(run_job)
         except RuntimeError:
             # Python 3.12 starts no thread during its shutdown.
             run_job()
         return await asyncio.wrap_future(future)
 
-    def _submit_job(self, job: Callable[[], None]) -> None:
+    def submit_job(self, job: Callable[[], None]) -> None:
         with self._condition:
             if len(self._jobs) >= self._idle_count and self._thread_count < self._max_thread_count:
-                threading.Thread(target=self._run_jobs, name="pennon", daemon=False).start()
+                threading.Thread(target=self._run_jobs, name=_THREAD_NAME, daemon=False).start()
                 self._thread_count += 1
             self._jobs.append(job)
             self._condition.notify()

@@ -75,6 +75,10 @@ async fn record_takes_one_read_with_io_uring_and_with_pread() {
                 .await;
         insert_extents(&cache, 0..300, Normal).await;
         assert_eq!(cache.get_record(get_key(0), 7), Lookup::OnDisk);
+        // RAM drops new extents while its reclaim thread lags, and then keeps some of these.
+        cache.set_reserved_bytes(u64::MAX);
+        wait_until(|| cache.get_statistics().memory_live_bytes < MIB).await;
+        cache.set_reserved_bytes(0);
         let records: Vec<_> =
             (0..200).flat_map(|number| [(number, 7), (number, RECORD_COUNT - 1)]).collect();
         assert_eq!(count_readable_records(&cache, &records).await, 400);
