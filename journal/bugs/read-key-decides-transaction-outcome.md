@@ -8,10 +8,10 @@ An insert also landed after its repeat had got a definite 403.
 **Cause:** To make an early error definite, a node recorded it for any key. Where it did not, it took the absence of a commit as a rejection.
 
 **Fix:** Early errors are not recorded, nor is any command that a node refuses to a key without a write grant. With the caller's id they
-become `OutcomeUnknown`, unless the catalog already holds that rejection (`Query::RejectionKind`).
+are definite [if the id has not landed](permanent-refusal-stays-unknown.md).
 
-**Test:** The cases `read_key_rejects_other_tenants_write`, `refused_commands_fill_catalog` and `rest_write_lands_after_403`.
+**Test:** The cases `read_key_rejects_other_tenants_write` and `refused_commands_fill_catalog`.
 
-**Cost:** Such a request stays `OutcomeUnknown` until it is repeated with a key or on a node that admits it.
+**Cost:** Another attempt [can still land after such a refusal](write-lands-after-early-refusal.md), as that insert did.
 
 **Not covered:** A read key still takes reader leases under ids of its choice, and the catalog admits those ids.

@@ -365,6 +365,11 @@ impl CatalogClient {
         send_query!(self, LandedCommit { transaction_id })
     }
 
+    /// See [`Query::MayHaveLanded`].
+    pub async fn may_have_landed(&self, transaction_id: TransactionId) -> Result<bool> {
+        send_query!(self, MayHaveLanded { transaction_id })
+    }
+
     /// See [`Query::RejectionKind`].
     pub async fn find_rejection_kind(
         &self,

@@ -80,6 +80,9 @@ pub(crate) async fn answer_query(context: &Context, query: Query) -> Result<Quer
         Query::LandedCommit { transaction_id } => {
             QueryResult::LandedCommit(context.replica.state.lock().find_commit(transaction_id))
         }
+        Query::MayHaveLanded { transaction_id } => {
+            QueryResult::MayHaveLanded(context.replica.state.lock().may_have_landed(transaction_id))
+        }
         Query::RejectionKind { transaction_id } => QueryResult::RejectionKind(
             context.replica.state.lock().find_rejection_kind(transaction_id),
         ),

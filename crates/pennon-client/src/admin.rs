@@ -217,6 +217,11 @@ impl Table {
         ipc_stream.map(|ipc_stream| Ok(read_ipc_stream(ipc_stream)?.0)).transpose()
     }
 
+    /// See [`AdminRequest::MayHaveLanded`].
+    pub(crate) async fn may_have_landed(&self, transaction_id: TransactionId) -> Result<bool> {
+        self.client.query(AdminRequest::MayHaveLanded(transaction_id)).await
+    }
+
     /// See [`AdminRequest::CheckRejection`].
     pub(crate) async fn check_rejection(
         &self,

@@ -43,6 +43,11 @@ impl SentWrites {
         write.call_count > 1 || Some(id) <= self.max_evicted_id
     }
 
+    /// Whether a call with `id` is in flight or may have committed.
+    pub fn may_commit(&self, id: TransactionId) -> bool {
+        self.writes.get(&id).is_some_and(|it| it.call_count > 0) || Some(id) <= self.max_evicted_id
+    }
+
     /// For a call whose own attempts cannot commit.
     pub fn record_failure(&mut self, id: TransactionId) {
         // The entry may have been evicted and inserted again during the call.

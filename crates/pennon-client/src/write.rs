@@ -137,8 +137,17 @@ impl Table {
         }
     }
 
-    /// An `error` that can precede the lookup of `id` stays definite only if it is the recorded outcome.
+    /// An `error` that can precede the lookup of `id` stays definite if it is the recorded outcome.
+    /// So does a refusal of the key or the size, unless `id` has landed or this client may commit it.
     async fn qualify_repeat_error(&self, id: TransactionId, error: Error) -> Error {
+        if matches!(error.kind, ErrorKind::PermissionDenied | ErrorKind::LimitExceeded)
+            && !self.client.router.sent_writes.lock().may_commit(id)
+        {
+            return match self.may_have_landed(id).await {
+                Ok(false) => error,
+                _ => qualify_retry_error(error),
+            };
+        }
         let qualified_error = qualify_retry_error(error.clone());
         let may_be_outcome = qualified_error.kind != error.kind && !error.kind.is_transient();
         match may_be_outcome && self.check_rejection(id, error.kind).await == Ok(true) {

@@ -51,6 +51,8 @@ pub enum AdminRequest {
     CheckRejection { transaction_id: TransactionId, kind: ErrorKind },
     /// `Vec<String>`. See [`crate::catalog::Query::UnusedLocations`].
     ListUnusedLocations,
+    /// `bool`. See [`crate::catalog::Query::MayHaveLanded`].
+    MayHaveLanded(TransactionId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

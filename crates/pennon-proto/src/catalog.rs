@@ -201,6 +201,10 @@ pub enum Query {
     RejectionKind {
         transaction_id: TransactionId,
     },
+    /// Whether a write or a command with the id has succeeded, or its outcome may have expired.
+    MayHaveLanded {
+        transaction_id: TransactionId,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -222,6 +226,7 @@ pub enum QueryResult {
     DeletedRowCount(usize),
     UnusedLocations(Vec<String>),
     RejectionKind(Option<pennon_core::ErrorKind>),
+    MayHaveLanded(bool),
 }
 
 /// The answer to a read of a delta of at most `max_bytes`, by [`Delta::get_size_bytes`].

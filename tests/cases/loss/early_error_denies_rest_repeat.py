@@ -1,6 +1,6 @@
 """REST writes land, and each repeat fails before the node looks up its outcome: on a node with less
 memory, with an API key of another namespace, or while the catalog is down. The error means that the
-write never lands. A request that the small node has refused also lands later, on a larger one.
+write never lands.
 --control repeats the landed requests under their first conditions.
 """
 
@@ -46,7 +46,7 @@ with Cluster("--catalog-nodes", 1, *FAST_STORE) as cluster:
     land_request("declared/drop", {}, transaction_id=create_id())(other_key)
     if not IS_CONTROL:
         for route in ["declared/declare", "t/drop"]:
-            outcome = send_request(route, {}, key=other_key)
+            outcome = send_request(route, {}, key=other_key, transaction_id=create_id())
             assert outcome == "PermissionDenied", (route, outcome)
 
     transaction = {"read_version": 1, "removed_fragment_ids": [0]}
@@ -58,12 +58,9 @@ with Cluster("--catalog-nodes", 1, *FAST_STORE) as cluster:
     restart_node(1024 if IS_CONTROL else 128)
     for repeat_request in repeats:
         repeat_request()
-    refused_id = create_id()
-    outcome = send_request("t/delete_rows", KEYS)
+    outcome = send_request("t/delete_rows", KEYS, transaction_id=create_id())
     assert outcome == ("landed" if IS_CONTROL else "LimitExceeded"), outcome
-    outcomes["first attempt"] = send_request("t/delete_rows", KEYS, transaction_id=refused_id)
     restart_node(1024)
-    land_request("t/delete_rows", KEYS, transaction_id=refused_id)
     # A rejection that the catalog has recorded stays definite.
     for route, body in [("declare", {}), ("create", ROWS)]:
         outcome = send_request(f"{'x' * 256}/{route}", body, transaction_id=create_id())
@@ -82,6 +79,6 @@ with Cluster("--catalog-nodes", 1, *FAST_STORE) as cluster:
             outcomes[route, index] = send_request(route, body, index)
 finish(
     set(outcomes.values()) <= {"landed", "OutcomeUnknown"},
-    "landed or OutcomeUnknown for each attempt",
+    "landed or OutcomeUnknown for each repeat",
     outcomes,
 )

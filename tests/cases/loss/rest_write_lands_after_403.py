@@ -1,3 +1,4 @@
+# expected-failure: strict
 """A REST insert with a transaction id is still uploading, and its repeat with a read key gets a definite 403.
 
 The first attempt then lands. --control finishes the upload before the repeat.

@@ -19,7 +19,7 @@ with Cluster(*SMALL_CLUSTER) as cluster, ThreadPoolExecutor(4) as executor:
     read_key = create_key(cluster, "tenant", "read")
     database, first_mib = cluster.connect(read_key), rss_mib(cluster.catalogs[0])
     statuses = set(executor.map(send_drop, range(REQUEST_COUNT)))
-    assert statuses <= {400, 403, 504}, statuses
+    assert statuses <= {400, 403}, statuses
     growth_mib = rss_mib(cluster.catalogs[0]) - first_mib
 finish(
     growth_mib < MAX_GROWTH_MIB,

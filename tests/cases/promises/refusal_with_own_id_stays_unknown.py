@@ -25,5 +25,5 @@ with Cluster(*SMALL_CLUSTER) as cluster:
 if IS_CONTROL:
     expected_outcomes = ["PermissionDenied", "TableNotFound", "landed", "landed"]
 else:
-    expected_outcomes = ["OutcomeUnknown", "TableNotFound", "landed", "TableNotFound"]
+    expected_outcomes = ["PermissionDenied", "TableNotFound", "landed", "TableNotFound"]
 finish(outcomes == expected_outcomes, expected_outcomes, outcomes)

@@ -166,6 +166,16 @@ impl CatalogState {
         }
     }
 
+    /// See [`pennon_proto::catalog::Query::MayHaveLanded`]. A staged table lands when it is published.
+    pub fn may_have_landed(&self, transaction_id: TransactionId) -> bool {
+        let ids = [transaction_id, transaction_id.get_publishing_id()];
+        let mut outcomes = ids
+            .into_iter()
+            .flat_map(|id| self.outcomes.0.range((id, TableId(0))..=(id, UNRESOLVED_TABLE_ID)));
+        !self.is_transaction_current(transaction_id)
+            || outcomes.any(|(_, it)| !matches!(it, Outcome::Other(result, _) if result.is_err()))
+    }
+
     /// The recorded outcome of a transaction, or `None` if it may still be decided. `is_in_request`
     /// tells whether the request uses the same transaction id for another table as well.
     pub(super) fn find_outcome(

@@ -15,6 +15,7 @@ use pennon_core::{
     TransactionId, Version,
 };
 use pennon_proto::{
+    admin::AdminRequest,
     catalog::{OperationKind, VersionInfo},
     service::*,
 };
@@ -175,7 +176,12 @@ impl FakeNode {
                     row_ids: RowIdSequence::default(),
                 })
             }
-            // The only administrative request of the tests lists versions.
+            method::ADMINISTER
+                if matches!(decode_message(body)?, AdminRequest::MayHaveLanded(_)) =>
+            {
+                encode_message(&false)
+            }
+            // The only other administrative request of the tests lists versions.
             method::ADMINISTER => encode_message(&vec![VersionInfo {
                 version: Version(200),
                 timestamp_ms: 0,

@@ -219,7 +219,7 @@ async fn repeat_of_an_unknown_outcome_is_not_reported_as_a_definite_failure() {
         cluster.open_table(|options| options.write_timeout = Duration::from_millis(300)).await;
     let transaction_id = table.get_client().create_transaction_id();
     for (kind, expected_kind) in [
-        (PermissionDenied, OutcomeUnknown),
+        (PermissionDenied, PermissionDenied),
         (OutcomeUnknown, OutcomeUnknown),
         (Unavailable, OutcomeUnknown),
         (PermissionDenied, OutcomeUnknown),

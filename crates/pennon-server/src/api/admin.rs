@@ -101,6 +101,7 @@ pub(crate) async fn answer_request(
         AdminRequest::CheckRejection { transaction_id, kind } => {
             encode_message(&(catalog.find_rejection_kind(transaction_id).await? == Some(kind)))
         }
+        AdminRequest::MayHaveLanded(id) => encode_message(&catalog.may_have_landed(id).await?),
         AdminRequest::ListUnusedLocations => {
             check_cluster_admin()?;
             encode_message(&catalog.list_unused_locations().await?)

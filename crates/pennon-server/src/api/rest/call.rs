@@ -18,7 +18,7 @@ use super::{
     Service,
     error::{ApiError, add_retry_hint},
     parameters::{TABLE_ID, TABLE_ID_HEADER, TableRoute, parse_parameters},
-    repeats::build_unknown_outcome_error,
+    repeats::qualify_refusal,
     replacement::ResolvedName,
 };
 use crate::{
@@ -260,7 +260,8 @@ impl Call {
                     && self.parse_transaction_id()?.is_some() =>
             {
                 if !self.services.authorizer.has_write_grant(&self.principal) {
-                    return Err(build_unknown_outcome_error(&error));
+                    let id = self.get_transaction_id()?;
+                    return Err(qualify_refusal(&self.services, id, error).await);
                 }
                 (self.expected_table_id.unwrap_or(UNRESOLVED_TABLE_ID), Some(error))
             }

@@ -13,7 +13,7 @@ use serde::Deserialize;
 use super::{IDEMPOTENCY, error::ApiError};
 use crate::api::Services;
 
-pub(super) fn build_unknown_outcome_error(Error { kind, message, .. }: &Error) -> Error {
+fn build_unknown_outcome_error(Error { kind, message, .. }: &Error) -> Error {
     error!(
         OutcomeUnknown,
         "this attempt failed with {kind:?}: {message}; an earlier one may have committed, so repeat the request unchanged once that cause is gone"
@@ -51,9 +51,7 @@ pub(super) async fn qualify_repeat_response(
         }
         // An earlier request may have had another API key, or a node with more memory.
         ErrorKind::PermissionDenied | ErrorKind::LimitExceeded => {
-            let expected = Ok(Some(error.kind));
-            Box::pin(catalog.find_rejection_kind(id)).await == expected
-                || Box::pin(catalog.find_rejection_kind(id.get_staging_id())).await == expected
+            Box::pin(catalog.may_have_landed(id)).await == Ok(false)
         }
         _ => true,
     };
@@ -76,15 +74,25 @@ pub(super) async fn qualify_unidentified_response(response: Response) -> Respons
     }
 }
 
+/// Returns `error` only if a lookup shows that `id` has not landed.
+pub(super) async fn qualify_refusal(services: &Services, id: TransactionId, error: Error) -> Error {
+    match Box::pin(services.cluster.catalog.may_have_landed(id)).await {
+        Ok(false) => error,
+        _ => build_unknown_outcome_error(&error),
+    }
+}
+
 /// For a JSON `body` that this node cannot parse, although one with more memory may have. It may hold
 /// a `transaction_id`.
-pub(super) fn qualify_body_error(body: &[u8], error: Error) -> Error {
+pub(super) async fn qualify_body_error(services: &Services, body: &[u8], error: Error) -> Error {
     #[derive(Deserialize)]
     struct IdentifiedBody {
         transaction_id: Option<TransactionId>,
     }
     match serde_json::from_slice(body) {
-        Ok(IdentifiedBody { transaction_id: Some(_) }) => build_unknown_outcome_error(&error),
+        Ok(IdentifiedBody { transaction_id: Some(id) }) => {
+            qualify_refusal(services, id, error).await
+        }
         _ => error,
     }
 }
