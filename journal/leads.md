@@ -61,3 +61,15 @@ A model checked each suspicion against the journal, the code or real processes.
 | A sole voter takes a last log segment that was truncated after its sync for a torn write | Reproduced in three runs, and not fixed. With the segment cut inside a record before ten acknowledged commits, the voter started and gave the next write version 2, not 12. The commits were older than `archive_interval_ms`, but the log is compared with the archive only after a forced admission, and `force-admit` of the already admitted voter changed nothing. No promise covers it: a catalog has 3 or 5 voters, commits survive the loss of a minority of disks, and this is a rollback of all. A sole voter's refusal is documented for a corrupt record, a corrupt snapshot and a gap. The file alone cannot show the fault, because a crash can leave the same bytes. A comparison with the archive at each start could, and was not tried |
 | A delete of 3,000,000 keys of 36 bytes gets no memory on a node of 1 GiB | [Fixed](bugs/delete-waits-for-own-message.md) |
 | With the snapshots of all three voters corrupt, `force-admit` exits with 0 and the voters keep waiting | Reproduced in one run, and not fixed. Each voter discards the log that followed its snapshot, so no membership is left to force. `pennon status` says that no node has a log, and the manual now sends the operator from that reason to `pennon restore`, which recovered the archived table |
+
+## Leads of 504b1b1 and its fixes
+
+| Lead | Result |
+|---|---|
+| A fault at each store request of the first start, upgrade, archive, restore, forced admission, registration, export, deregistration and purge | 722 trials with a kill, a refusal or a lost answer passed; in 17 the fault never fired. 437 more, with a second fault, showed [one outage](bugs/force-admit-blocks-interrupted-restore.md). Not run on MinIO |
+| A node of 256 MiB peaked at 261 and 268 MiB with large rows, against 255 in one run of 504b1b1. Six readers of 15 MiB rows get 25% refusals, against none at a quarter of the throughput | Seen by models, and not traced |
+| `describe()` waits once for 10 s in an outage of the whole store. 5,000 concurrent asyncio appends of slices took 5.2 s, against 0.65 s at 16d2364 | Seen by a model, and left |
+| Writes stall for 13 to 35 s if the leader reaches only two cache nodes without the store (over 50 s before) | Seen by a model, and not traced |
+| One merge failed with "the file does not exist" under faults | Seen once. Its table's export was right |
+| A node that can read the store but not write it stays primary; a stuck cold merge delays other tables'; cold scans get small misses refused | Not tried |
+| Lance commits over the binary transport wait for memory while they hold their message; null checks read without a limit on values; recorded refusals quote unbounded names | Not tried |

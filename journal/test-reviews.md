@@ -122,8 +122,9 @@ match. 5ee49d2 restored the limit of 819 but left the test, which would have pas
 | ffa1349: `dictionary_of_many_entries_exceeds_node` | a model | No longer an expected failure. It accepts a refusal at 128 MiB, which is weaker, and requires the value at 1 GiB |
 | 5613db5: `key_larger_than_node`, `row_larger_than_node` | two models | Weaker: the first, and two takes of the second, became expected failures when a refusal that hit valid rows was undone. They pass since 950b308 |
 | 13a5406, 17824d0: four cases and the simulation's `link-partitions` | a model | Stricter. `indirect_transfer_exceeds_bound` takes 1.4 s of its 2 s |
-| 95e4a1f: `routing/main.rs` | two models | Weaker: a first `PermissionDenied` with the caller's id is no longer definite, which is the fix |
+| 95e4a1f: `routing/main.rs` | two models | Weaker: a first `PermissionDenied` with the caller's id was no longer definite. 0b72d8d restored that |
 | a10e85c, 28c8c94, 63aea0d, 950b308, a56d86f | two models | As strict or stricter |
 | c446992 | a model | Weaker: it undid a fix, so `index_plan_answers_wrongly_after_restore` is an expected failure again, and that fix's case for other index types is gone. `index_merge_refused_after_restore` is back, and passes |
 | 17ad5e4, 20285c4 | a model | As strict as at 504b1b1. `primary_without_store_stalls_export` is an expected failure again, as its fix was undone |
 | efab358: two cases of early refusals | a model | Weaker: a refusal with the caller's id was no longer definite, which that model reported as a regression |
+| 0b72d8d: those cases | its author | Restored, except one assertion that became the expected failure `rest_write_lands_after_413`. `rest_write_lands_after_403` is one too |
