@@ -66,7 +66,7 @@ A model checked each suspicion against the journal, the code or real processes.
 
 | Lead | Result |
 |---|---|
-| A fault at each store request of the first start, upgrade, archive, restore, forced admission, registration, export, deregistration and purge | 722 trials with a kill, a refusal or a lost answer passed; in 17 the fault never fired. 437 more, with a second fault, showed [one outage](bugs/force-admit-blocks-interrupted-restore.md). Not run on MinIO |
+| A fault at each store request of the first start, upgrade, archive, restore, forced admission, registration, export, deregistration and purge | 722 trials with a kill, a refusal or a lost answer passed; in 17 the fault never fired. 437 more, with a second fault, showed [one outage](bugs/forced-admission-blocks-restore.md). Not run on MinIO |
 | A node of 256 MiB peaked at 261 and 268 MiB with large rows, against 255 in one run of 504b1b1. Six readers of 15 MiB rows get 25% refusals, against none at a quarter of the throughput | Seen by models, and not traced |
 | `describe()` waits once for 10 s in an outage of the whole store. 5,000 concurrent asyncio appends of slices took 5.2 s, against 0.65 s at 16d2364 | Seen by a model, and left |
 | Writes stall for 13 to 35 s if the leader reaches only two cache nodes without the store (over 50 s before) | Seen by a model, and not traced |
