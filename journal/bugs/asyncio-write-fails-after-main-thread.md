@@ -18,3 +18,5 @@ With the pool they took 2.7 s in one run. `to_lance()` and `commit()` still dead
 (`asyncio_write_deadlocks_default_executor`), and now share 32 such threads.
 A busy daemon loop then kept the process from exiting (`daemon_loop_prevents_exit`). Once no other thread is left to join, a new job
 now waits for the pools' threads to end, and at least a second.
+That wait first applied to the main thread too (`exit_handler_writes_are_delayed`). A job that started during a long exit handler aborted the process,
+as in 16d2364, so the package's own handler joins it (`daemon_loop_aborts_after_exit_handler`).

@@ -9,6 +9,7 @@ import asyncio
 import json
 import os
 import pickle
+import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from contextlib import AbstractAsyncContextManager, asynccontextmanager, suppress
 from typing import TYPE_CHECKING, TypeVar
@@ -52,6 +53,8 @@ if TYPE_CHECKING:
     import lance
 
 T = TypeVar("T")
+
+_DEFERRED_LOOKUP_TIMEOUT_S = 5
 
 
 @convert_input_errors
@@ -136,10 +139,14 @@ class AsyncTable(TableBase):
             except Exception:
                 return False
 
+            # One deadline bounds how long all the queued lookups can delay an exit.
+            deadline = time.monotonic() + _DEFERRED_LOOKUP_TIMEOUT_S
+
             async def resume_write() -> None:
                 schema = cached_schema
-                with suppress(PennonError):
-                    schema = await self._find_schema(write_id, cached_schema)
+                with suppress(PennonError, asyncio.TimeoutError):
+                    lookup = self._find_schema(write_id, cached_schema)
+                    schema = await asyncio.wait_for(lookup, deadline - time.monotonic())
                 start_write(values, schema)
 
             try:

@@ -7,6 +7,7 @@ refuses work once the main thread has returned.
 from __future__ import annotations
 
 import asyncio
+import atexit
 import contextvars
 import os
 import threading
@@ -17,7 +18,7 @@ from typing import TypeVar
 
 T = TypeVar("T")
 
-_THREAD_NAME = "pennon"
+_THREAD_NAME = "pennon-thread-pool"
 _EXIT_DELAY_S = 1
 
 
@@ -27,10 +28,20 @@ async def _yield_to_exit() -> None:
     def list_thread_names() -> set[str]:
         return {it.name for it in threading.enumerate() if it.is_alive() and not it.daemon}
 
-    if not threading.main_thread().is_alive() and list_thread_names() <= {_THREAD_NAME}:
+    if threading.main_thread().is_alive() or not threading.current_thread().daemon:
+        return
+    if list_thread_names() <= {_THREAD_NAME}:
         await asyncio.sleep(_EXIT_DELAY_S)
         while list_thread_names() == {_THREAD_NAME}:
             await asyncio.sleep(_EXIT_DELAY_S)
+
+
+@atexit.register
+def _join_threads() -> None:
+    """Joins the threads that started during the application's exit handlers."""
+    for thread in threading.enumerate():
+        if thread.name == _THREAD_NAME and thread.is_alive():
+            thread.join()
 
 
 class ThreadPool:
