@@ -11,3 +11,6 @@ node had room at 95%.
 **Tests.** `cases/outages/drain_never_returns.py`.
 
 **Cost.** Such a table has one copy after the drain.
+
+The case failed once on c446992, at a load average of 75, with the new copy 73% warm after 30 s. Warming pauses on a busy machine, which is the
+probable cause. Three later runs passed.
