@@ -18,7 +18,7 @@ use crate::{
     context::Context,
     leader_handle::LeaderHandle,
     ownership::{read_ownership, resume_takeover},
-    restore::RestorePlan,
+    restore::{RestorePlan, find_earlier_object_id},
     state::{CatalogState, RecoveryStep},
 };
 
@@ -48,7 +48,10 @@ async fn recover_state(leader: &LeaderHandle) -> Result<()> {
     // Raft skips an epoch unless the operator asserts that an intact majority was not rolled back.
     let may_lack_entries =
         epoch > state.recovery.epoch + 1 || has_lost_table(context, &state).await?;
-    if is_owner && let Some(object_id) = find_newer_object_id(context, &state).await? {
+    if is_owner
+        && let Some(object_id) = find_newer_object_id(context, &state).await?
+        && !(has_pending_restore && is_earlier_object(context, &state, object_id).await?)
+    {
         tracing::warn!(
             object_id,
             "the archive is ahead of the log, so the catalog is restored from it"
@@ -59,9 +62,11 @@ async fn recover_state(leader: &LeaderHandle) -> Result<()> {
             replace_table_ids(leader).await?;
         }
     } else {
-        let earlier_object_id =
-            state.recovery.earlier_object_id.filter(|id| has_pending_restore && *id > 0);
-        if let Some(object_id) = state.get_restored_object_id().or(earlier_object_id) {
+        let mut object_id = state.get_restored_object_id();
+        if object_id.is_none() && has_pending_restore && state.list_restored_tables().is_none() {
+            object_id = Some(find_earlier_object_id(context, &state).await?);
+        }
+        if let Some(object_id) = object_id {
             leader.submit_recovery_step(RecoveryStep::StartRestore).await?;
             RestorePlan::load(context, object_id).await?.import_catalog(leader).await?;
         }
@@ -104,6 +109,17 @@ async fn has_lost_table(context: &Context, state: &CatalogState) -> Result<bool>
     let start_key = get_default_table_location(next_id);
     let objects = context.store.list_page(&prefix, Some(&start_key), Priority::Demand).await?;
     Ok(objects.iter().any(|object| parse_default_table_id(&object.key) >= Some(next_id)))
+}
+
+/// Whether `object_id` is certainly another cluster's. `state` has assigned no table id, and no
+/// metadata version of a cluster is below its first table id.
+async fn is_earlier_object(
+    context: &Context,
+    state: &CatalogState,
+    object_id: u64,
+) -> Result<bool> {
+    let catalog = load_catalog(&context.store, object_id).await?;
+    Ok(catalog.metadata_version < state.get_next_table_id().0)
 }
 
 /// The newest archive object, if it holds a change that `state` lacks.

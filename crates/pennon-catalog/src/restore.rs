@@ -116,7 +116,7 @@ async fn fence_earlier_cluster(leader: &LeaderHandle, state: &CatalogState) -> R
     }
 }
 
-async fn find_earlier_object_id(context: &Context, state: &CatalogState) -> Result<u64> {
+pub(crate) async fn find_earlier_object_id(context: &Context, state: &CatalogState) -> Result<u64> {
     // A restore that started in format version 2 or 3 has recorded its choice in the bucket.
     let record_key = format!("_pennon/restores/{}", context.get_cluster_id()?);
     if let Some(record) = context.store.get_if_present(&record_key, Priority::Demand).await? {
