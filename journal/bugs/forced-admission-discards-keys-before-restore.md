@@ -13,8 +13,8 @@ cluster's, and is merged as by a repeated restore.
 
 **Still open.** Both numbers derive from a time in seconds. If the fenced cluster was created, restored or forced at
 about the new cluster's creation time or later, as under clocks that are ahead, its last object still replaces the
-state. This follows from the code, and has no case. An exact test needs the writer's cluster id in the object, which is
-a format change. Merging in doubt would bring revoked keys back.
+state. The case `force_admit_of_both_clusters_discards_keys` shows it. The writer's cluster id in the object would be
+exact, but is a format change, and was not tried. Merging in doubt would bring revoked keys back.
 
 **Test.** The case `force_admit_discards_keys_from_before_restore`.
 
