@@ -20,3 +20,4 @@ A busy daemon loop then kept the process from exiting (`daemon_loop_prevents_exi
 now waits for the pools' threads to end, and at least a second.
 That wait first applied to the main thread too (`exit_handler_writes_are_delayed`). A job that started during a long exit handler aborted the process,
 as in 16d2364, so the package's own handler joins it (`daemon_loop_aborts_after_exit_handler`).
+The wait of a second now applies only after that handler (`exit_handler_on_daemon_loop_is_delayed`).

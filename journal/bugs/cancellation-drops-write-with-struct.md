@@ -14,4 +14,5 @@
 
 **Regression:** A model testing the fix cancelled a write of a newly added map column. Its dicts were sent as structs, and that rejection became
 the id's outcome (`cancelled_write_with_new_map_column_is_lost`). Values with an unknown column are now copied, and converted once the schema arrives.
-Another thread does that: from a callback of a stopped loop, the write came late and replaced a newer one (`cancelled_write_waits_for_stopped_loop`). The cached schema still applies if the lookup fails or takes 5 s (`cancelled_writes_delay_exit`), if `pickle` cannot copy the values, or if only a known column has changed.
+Another thread does that: from a callback of a stopped loop, the write came late and replaced a newer one (`cancelled_write_waits_for_stopped_loop`). An exit waits up to 6 s for it (`cancelled_writes_delay_exit`), but a running process has no such limit (`cancelled_map_write_is_lost_after_pause`).
+The cached schema still applies if the lookup fails, if `pickle` cannot copy the values, or if only a known column has changed.

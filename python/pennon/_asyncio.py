@@ -9,6 +9,7 @@ import asyncio
 import json
 import os
 import pickle
+import threading
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from contextlib import AbstractAsyncContextManager, asynccontextmanager, suppress
@@ -144,9 +145,13 @@ class AsyncTable(TableBase):
 
             async def resume_write() -> None:
                 schema = cached_schema
-                with suppress(PennonError, asyncio.TimeoutError):
-                    lookup = self._find_schema(write_id, cached_schema)
-                    schema = await asyncio.wait_for(lookup, deadline - time.monotonic())
+                lookup = asyncio.create_task(self._find_schema(write_id, cached_schema))
+                while not lookup.done():
+                    if time.monotonic() > deadline and not threading.main_thread().is_alive():
+                        return
+                    await asyncio.wait([lookup], timeout=1)
+                with suppress(PennonError):
+                    schema = lookup.result()
                 start_write(values, schema)
 
             try:

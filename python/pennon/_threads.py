@@ -19,7 +19,9 @@ from typing import TypeVar
 T = TypeVar("T")
 
 _THREAD_NAME = "pennon-thread-pool"
+_POLL_INTERVAL_S = 0.02
 _EXIT_DELAY_S = 1
+_join_event = threading.Event()
 
 
 async def _yield_to_exit() -> None:
@@ -30,15 +32,17 @@ async def _yield_to_exit() -> None:
 
     if threading.main_thread().is_alive() or not threading.current_thread().daemon:
         return
-    if list_thread_names() <= {_THREAD_NAME}:
+    while list_thread_names() == {_THREAD_NAME}:
+        await asyncio.sleep(_POLL_INTERVAL_S)
+    # Nothing joins a later thread, so the process first gets the time to end.
+    if _join_event.is_set():
         await asyncio.sleep(_EXIT_DELAY_S)
-        while list_thread_names() == {_THREAD_NAME}:
-            await asyncio.sleep(_EXIT_DELAY_S)
 
 
 @atexit.register
 def _join_threads() -> None:
     """Joins the threads that started during the application's exit handlers."""
+    _join_event.set()
     for thread in threading.enumerate():
         if thread.name == _THREAD_NAME and thread.is_alive():
             thread.join()
