@@ -128,3 +128,4 @@ match. 5ee49d2 restored the limit of 819 but left the test, which would have pas
 | 17ad5e4, 20285c4 | a model | As strict as at 504b1b1. `primary_without_store_stalls_export` is an expected failure again, as its fix was undone |
 | efab358: two cases of early refusals | a model | Weaker: a refusal with the caller's id was no longer definite, which that model reported as a regression |
 | 0b72d8d: those cases | its author | Restored, except one assertion that became the expected failure `rest_write_lands_after_413`. `rest_write_lands_after_403` is one too |
+| fc2ca0b; 434dc0f: `record_takes_one_read_with_io_uring_and_with_pread` | a model | As strict. That test failed once on a busy machine with one extent still in RAM, so its set-up now empties RAM |
