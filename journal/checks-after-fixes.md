@@ -47,3 +47,17 @@ Runs with seed 331 on fd0cc67 were interrupted, and their results are unknown.
 
 The set-up of the case `shard_miss_refuses_hits` failed once, when the planner had not given its node one of two shards. It now
 waits for that placement, or starts another cluster, before it measures anything. Its check is unchanged.
+
+## After the changes to elections and eviction
+
+| Commit | Check | Result |
+|---|---|---|
+| 434dc0f | The independent cases of integrity, safety, memory and the cache | 74 of 76 pass. `noisy_tenant` and `bulk_load_evicts_tenant` missed their p99 at a load average of 75 |
+| c357c39 | The simulation's `leader-transfer`, `leader-relay` and `failover`, 300 seeds each, and `link-partitions`, 700 | All pass |
+| c357c39 | `random`, 10,000 seeds | **Two fail** |
+
+Neither failure has been traced, or shown on real processes. Their logs suggest these causes:
+
+- Seed 5161 could not read a version within its retention of 3 s. The monotonic clocks of two successive leaders had jumped by about 0.6 s each.
+- Seed 5457 never resumed. Every voter lost power two seconds after the replacement of one began, and all then waited for the replaced one,
+  which had been stopped. The manual's remedy is to start a node with its id.

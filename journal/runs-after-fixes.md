@@ -87,3 +87,8 @@ The medians of `hubline` are 8.10 ms and 18,332 fetches a CPU-second before, and
 
 No other commit ran on this host, so a regression since 54ef75d is not ruled out. Both bad runs of `hot-table-writers`
 missed the limit in their last 20 s, as 16d2364 did, and one of them had little stolen time.
+
+## 504b1b1, without LTO
+
+One run each, on a nearly idle 32-core machine that other work shared. `hubline` **failed** one 10 s window at 30.6 ms, because of a single second;
+its p99 was 6.97 ms, with 20,031 fetches a CPU-second. `hot-table-writers` **failed** with a p99 of 88.6 ms and [2.1% misses](bugs/hot-table-evicts-fetched-rows.md#the-margin).
