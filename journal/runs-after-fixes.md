@@ -92,3 +92,8 @@ missed the limit in their last 20 s, as 16d2364 did, and one of them had little 
 
 One run each, on a nearly idle 32-core machine that other work shared. `hubline` **failed** one 10 s window at 30.6 ms, because of a single second;
 its p99 was 6.97 ms, with 20,031 fetches a CPU-second. `hot-table-writers` **failed** with a p99 of 88.6 ms and [2.1% misses](bugs/hot-table-evicts-fetched-rows.md#the-margin).
+
+## cb5ff86, without LTO
+
+On the same machine, idle, `hubline` passed its one run at 6.24 ms. `hot-table-writers` passed twice, at 7.84 and 8.38 ms with 0.025 and 0% misses.
+Its third run was **disturbed**: 18.4 ms with no miss and 1.37 stolen cores.
