@@ -57,7 +57,7 @@ pub async fn run_cluster(arguments: DevArguments) -> Result<()> {
     };
     let cluster = cluster?;
     let ready = cluster.build_ready_file();
-    eprintln!(
+    print_diagnostic!(
         "The cluster is serving. Logs are in {}. Ctrl-C stops it.",
         arguments.data_dir.display()
     );
@@ -67,7 +67,7 @@ pub async fn run_cluster(arguments: DevArguments) -> Result<()> {
     }
     while shutdown.run_until_cancelled(tokio::time::sleep(REAP_INTERVAL)).await.is_some() {
         for (node, status) in cluster.reap_exited_nodes()? {
-            eprintln!(
+            print_diagnostic!(
                 "Node {} exited ({status}). To restart it, run: {}",
                 node.id,
                 node.command.join(" ")

@@ -1,5 +1,13 @@
 //! The `pennon` command.
 
+/// Like `eprintln!`, but drops the line instead of panicking if standard error is not writable.
+macro_rules! print_diagnostic {
+    ($($argument:tt)*) => {{
+        use std::io::Write;
+        writeln!(std::io::stderr(), $($argument)*).ok();
+    }};
+}
+
 mod admin;
 mod allocator;
 #[cfg(feature = "dev-tools")]
@@ -78,7 +86,7 @@ fn main() -> ExitCode {
     // SAFETY: no thread has been started.
     unsafe { pennon_server::disable_read_splitting() };
     run_command(parse_arguments().command).unwrap_or_else(|error| {
-        eprintln!("error: {error:#}");
+        print_diagnostic!("error: {error:#}");
         ExitCode::FAILURE
     })
 }

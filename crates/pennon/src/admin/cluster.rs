@@ -13,7 +13,7 @@ use serde_json::json;
 
 use super::{
     Target,
-    output::{print_json, print_rows},
+    output::{print_json, print_line, print_rows},
 };
 
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -84,11 +84,11 @@ pub async fn print_status(target: &Target) -> Result<()> {
     )?;
     for node in &status.catalog_nodes {
         if let Some(reason) = &node.waiting_reason {
-            println!("\nNode {} waits: {reason}", node.id);
+            print_line(&format!("\nNode {} waits: {reason}", node.id))?;
         }
     }
     if !failures.is_empty() {
-        println!();
+        print_line("")?;
         let rows = failures.into_iter().map(
             |JobFailure { node_id, job, table, failure_count, message }| {
                 [json!(node_id), json!(job), json!(table), json!(failure_count), json!(message)]
@@ -97,12 +97,12 @@ pub async fn print_status(target: &Target) -> Result<()> {
         print_rows(target, ["node", "failing_job", "table", "failures", "last_error"], rows)?;
     }
     if !dropped_indices.is_empty() {
-        println!();
+        print_line("")?;
         let rows = dropped_indices.iter().map(|index| [json!(index.table), json!(index.index)]);
         print_rows(target, ["table", "dropped_index"], rows)?;
     }
     if status.leader_id.is_none() {
-        eprintln!(
+        print_diagnostic!(
             "Node {} knows no catalog leader. The catalog nodes' logs say what they wait for.",
             status.node_id
         );
@@ -145,7 +145,7 @@ pub async fn set_draining(target: &Target, node_id: NodeId, is_draining: bool) -
         };
         let table_count = client.list_tables(Vec::new()).await?.iter().filter(is_on_node).count();
         if last_count.replace(table_count) != Some(table_count) {
-            eprintln!("Node {node_id} holds {table_count} tables.");
+            print_diagnostic!("Node {node_id} holds {table_count} tables.");
         }
         if table_count == 0 {
             return Ok(());
@@ -155,7 +155,7 @@ pub async fn set_draining(target: &Target, node_id: NodeId, is_draining: bool) -
             is_blocked = (status.cache_nodes.iter())
                 .all(|node| node.id == node_id || node.is_draining || !node.is_reachable);
             if is_blocked && !was_blocked {
-                eprintln!(
+                print_diagnostic!(
                     "No other cache node is reachable and not draining, so the tables cannot move. \
                      Start one, or run `pennon drain {node_id} --undo`."
                 );
@@ -173,7 +173,7 @@ pub async fn restore_catalog(target: &Target) -> Result<()> {
     };
     for key in client.list_api_keys().await? {
         if key.name.ends_with(RENAMED_KEY_SUFFIX) {
-            eprintln!(
+            print_diagnostic!(
                 "A restored API key is now named {:?}, because its name was in use.",
                 key.name
             );
@@ -181,12 +181,12 @@ pub async fn restore_catalog(target: &Target) -> Result<()> {
     }
     match client.list_unused_locations().await {
         Ok(locations) if locations.is_empty() => {}
-        Ok(locations) => eprintln!(
+        Ok(locations) => print_diagnostic!(
             "No table has these directories, so Pennon never deletes them. Each is of a table that \
              was created after the last archive, was deregistered, or is an earlier cluster's:\n  {}",
             locations.join("\n  ")
         ),
-        Err(error) => eprintln!(
+        Err(error) => print_diagnostic!(
             "The catalog is restored. Repeat the command to list the directories of lost tables: {error}"
         ),
     }

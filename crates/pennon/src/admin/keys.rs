@@ -1,6 +1,8 @@
 //! `pennon keys`.
 
-use anyhow::Result;
+use std::io::{Write, stdout};
+
+use anyhow::{Context, Result};
 use pennon_core::{ApiKeyInfo, Grant, Permission, TableName};
 use pennon_proto::catalog::Command;
 use pennon_server::{generate_api_key, hash_api_key};
@@ -46,8 +48,9 @@ pub async fn run_command(target: &Target, command: KeyCommand) -> Result<()> {
             if target.json {
                 return print_json(&json!({"api_key": api_key}));
             }
-            println!("{api_key}");
-            Ok(())
+            // A closed pipe is an error too, because the key cannot be printed again.
+            writeln!(stdout(), "{api_key}")
+                .context("the key was created but not printed, so revoke it")
         }
         KeyCommand::List => {
             let build_row = |ApiKeyInfo { name, grant }| {

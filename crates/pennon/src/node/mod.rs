@@ -166,7 +166,11 @@ pub fn run_node<R: Role>(arguments: NodeArguments<R>) -> Result<()> {
 
 fn initialize_logging(process: &ProcessConfig, aborts_on_panic: bool) -> Result<()> {
     let filter = EnvFilter::try_new(&process.log_filter).context("invalid log_filter")?;
-    let builder = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+    // The subscriber would report a failed write with `eprintln!`, which then panics.
+    let builder = tracing_subscriber::fmt()
+        .log_internal_errors(false)
+        .with_env_filter(filter)
+        .with_writer(std::io::stderr);
     match process.log_format {
         LogFormat::Text => builder.with_ansi(std::io::stderr().is_terminal()).init(),
         LogFormat::Json => builder.json().flatten_event(true).init(),

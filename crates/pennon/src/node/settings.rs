@@ -8,6 +8,7 @@
 
 use std::{
     fs,
+    io::{Write, stdout},
     marker::PhantomData,
     path::{Path, PathBuf},
 };
@@ -141,8 +142,7 @@ pub(super) fn print_config(process: &ProcessConfig, config: &impl Role) -> Resul
     let mut table = toml::Table::try_from(config)?;
     table.extend(toml::Table::try_from(process)?);
     hide_secrets(&mut table);
-    print!("{table}");
-    Ok(())
+    Ok(write!(stdout(), "{table}")?)
 }
 
 /// The contents of a key file, as PEM or in base64, have no dot.
