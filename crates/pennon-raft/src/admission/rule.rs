@@ -102,8 +102,12 @@ impl Evidence<'_> {
         }
         // The owner of a newer vote may lead under a joint membership that only its own log holds.
         let last_leader_id = best_report.last_log_id.map(|log_id| log_id.leader_id);
+        // A leader commits an entry of its term before it appends a membership. Another candidate of
+        // that term lacked the entry, so it cannot have won, and it may have been removed since.
+        let membership_term = best_report.membership.log_id().map(|log_id| log_id.leader_id.term);
         let candidate_ids = (self.reports.values().filter_map(|report| report.vote))
             .filter(|vote| Some(vote.leader_id) > last_leader_id)
+            .filter(|vote| Some(vote.leader_id.term) > membership_term)
             .map(|vote| vote.leader_id.node_id);
         let missing_ids =
             self.find_missing(best_report.membership.voter_ids().chain(candidate_ids));

@@ -133,6 +133,24 @@ fn all_known_voters_are_not_enough_while_one_has_voted_for_a_new_voter() {
 }
 
 #[test]
+fn removed_candidate_must_answer_only_if_its_term_is_after_that_of_the_membership() {
+    let term = get_vote().leader_id.term;
+    let decide_with = |vote_term, membership_term| {
+        let log_id = LogId::new(Vote::new(membership_term, LEADER_ID).leader_id, 0);
+        let mut report = create_restarted_report(3, 9);
+        report.membership =
+            StoredMembership::new(Some(log_id), report.membership.membership().clone());
+        let vote = Some(Vote::new(vote_term, 4));
+        decide(&[(2, report.clone()), (3, Report { vote, ..report })], false, false)
+    };
+    let (highest_vote, requirement) = (Some(Vote::new(term, 4)), Requirement::LogId(get_log_id(9)));
+    let expected = Decision::Follow { cluster_id: Some(1), highest_vote, requirement };
+    assert_eq!(decide_with(term, term), expected);
+    assert_waits(decide_with(term + 1, term), "voters {4} do not answer");
+    assert_waits(decide_with(term, term - 1), "voters {4} do not answer");
+}
+
+#[test]
 fn empty_node_does_not_choose_between_two_clusters() {
     let foreign = Report { cluster_id: Some(2), ..create_restarted_report(3, 99) };
     let peers = [(2, create_running_report(3, 9)), (3, foreign)];
