@@ -18,6 +18,8 @@ use crate::context::Context;
 /// The clock is read several times a second. A longer interval is a pause of the process or a jump
 /// of a local clock, and only other nodes can tell which.
 const MAX_STEP_MS: i64 = 1000;
+/// If the steps of the two local clocks differ by more, one has jumped, and the other may have too.
+const MAX_STEP_DIFFERENCE_MS: u64 = 50;
 /// How much less than the monotonic clock the wall clock may advance in one step, by rounding.
 const ROUNDING_MS: i64 = 2;
 /// Also the longest wait for the first sample of a node.
@@ -73,7 +75,7 @@ impl ClockState {
     fn advance_to(&mut self, monotonic_ms: i64, wall_ms: i64) {
         let (step_ms, wall_step_ms) = (monotonic_ms - self.monotonic_ms, wall_ms - self.wall_ms);
         (self.monotonic_ms, self.wall_ms) = (monotonic_ms, wall_ms);
-        if step_ms <= MAX_STEP_MS {
+        if step_ms <= MAX_STEP_MS && step_ms.abs_diff(wall_step_ms) <= MAX_STEP_DIFFERENCE_MS {
             self.elapsed_ms += step_ms.min(wall_step_ms.max(0) + ROUNDING_MS);
         }
         if wall_step_ms > MAX_STEP_MS {

@@ -1,6 +1,6 @@
-"""A proxied cluster whose nodes each have their own wall clock offset and fsync latency.
+"""A proxied cluster whose nodes each have their own clock offsets and fsync latency.
 
-A small preloaded library, compiled with `cc`, reads both values from a file for each node. The
+A small preloaded library, compiled with `cc`, reads these values from a file for each node. The
 binary is unchanged, and no other process is affected.
 """
 
@@ -24,15 +24,20 @@ LIBRARY_SOURCE = r"""
 #include <sys/syscall.h>
 #include <time.h>
 #include <unistd.h>
-static volatile struct { long clock_offset_s, sync_latency_ms; } *settings;
+static volatile struct { long clock_offset_s, sync_latency_ms, counter_offset_ms; } *settings;
 static int (*read_clock)(clockid_t, struct timespec *);
 __attribute__((constructor)) static void map_settings(void) {
     read_clock = dlsym(RTLD_NEXT, "clock_gettime");
-    settings = mmap(0, 16, PROT_READ, MAP_SHARED, open(getenv("FAULT_SETTINGS_FILE"), O_RDONLY), 0);
+    settings = mmap(0, 24, PROT_READ, MAP_SHARED, open(getenv("FAULT_SETTINGS_FILE"), O_RDONLY), 0);
 }
 int clock_gettime(clockid_t id, struct timespec *time) {
     int result = read_clock ? read_clock(id, time) : syscall(SYS_clock_gettime, id, time);
     if (settings && (id == CLOCK_REALTIME || id == CLOCK_REALTIME_COARSE)) time->tv_sec += settings->clock_offset_s;
+    if (settings && settings->counter_offset_ms) {
+        long ns = time->tv_nsec + settings->counter_offset_ms * 1000000;
+        time->tv_sec += ns / 1000000000;
+        time->tv_nsec = ns % 1000000000;
+    }
     return result;
 }
 static void delay_sync(void) { for (long ms = 0; ms < settings->sync_latency_ms; ms += 10) usleep(10000); }
@@ -49,8 +54,8 @@ class FaultCluster(NetworkCluster):
         subprocess.run(command, input=LIBRARY_SOURCE, text=True, check=True)
         for node in self.nodes:
             with open(directory / f"faults-{node.id}", "w+b", buffering=0) as file:
-                file.write(bytes(16))
-                self.settings[node.id] = mmap.mmap(file.fileno(), 16)
+                file.write(bytes(24))
+                self.settings[node.id] = mmap.mmap(file.fileno(), 24)
 
     def start(self, *nodes, **extra_config):
         for node in nodes:
@@ -64,6 +69,10 @@ class FaultCluster(NetworkCluster):
     def set_clock_offset(self, nodes, offset_s):
         for node in nodes:
             struct.pack_into("q", self.settings[node.id], 0, offset_s)
+
+    def set_counter_offset(self, node, offset_ms):
+        """Offsets the monotonic and the wall clock together, as the hardware counter does."""
+        self.settings[node.id][16:24] = struct.pack("q", offset_ms)
 
     def set_sync_latency(self, nodes, latency_ms):
         for node in nodes:

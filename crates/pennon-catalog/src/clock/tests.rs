@@ -96,3 +96,16 @@ async fn local_jump_counts_only_once_other_clocks_confirm_it() {
     assert_eq!((harness.clock.get_time_ms(), harness.is_confirmed()), (paused_at_ms, false));
     assert_eq!(harness.measure_error_s(&[(11, 0)]).await, 0);
 }
+
+#[test]
+fn wall_clock_step_does_not_confirm_a_monotonic_jump() {
+    let (interval_ms, monotonic_jump_ms) = (110, 640);
+    for wall_jump_ms in [-DAY_MS, 0, 300, 800, DAY_MS] {
+        let mut state = ClockState::default();
+        state.advance_to(interval_ms + monotonic_jump_ms, interval_ms + wall_jump_ms);
+        let elapsed_ms = state.elapsed_ms;
+        assert!(elapsed_ms <= interval_ms + ROUNDING_MS, "{elapsed_ms} ms for {wall_jump_ms} ms");
+        state.advance_to(state.monotonic_ms + interval_ms, state.wall_ms + interval_ms);
+        assert_eq!(state.elapsed_ms, elapsed_ms + interval_ms);
+    }
+}
