@@ -1,4 +1,4 @@
-# `force-admit` reports success although no voter has a membership (open)
+# `force-admit` reports success although no voter has a membership
 
 **Found by:** a model testing the operator's tools.
 
@@ -6,6 +6,8 @@
 
 **Cause:** Each voter discards its log too. `Evidence::decide` then waits for a creation before it reads the forced flag, and the request only sets that flag.
 
-**Tried:** Nothing yet. No disk has anything to recover, so the command should fail and name `pennon restore`, which works.
+**Fix:** After each probe, a waiting voter evaluates the restart rule as if it were forced. If it would still wait, the command fails with the reason, and names `pennon restore`.
 
-**Test:** The case `force_admit_without_membership`, an expected failure.
+**Test:** The case `force_admit_without_membership`.
+
+**Cost:** An empty voter can no longer be forced before a voter with a log has answered it. A command that precedes a voter's first probe is still accepted.

@@ -443,7 +443,7 @@ impl Handler for CatalogNode {
             }
             method::GET_STATUS => encode_message(&Box::pin(self.state.get_status()).await),
             method::FORCE_ADMISSION | method::FORCE_TRUSTED_ADMISSION => {
-                context.raft.force_admission(method == method::FORCE_TRUSTED_ADMISSION);
+                context.raft.force_admission(method == method::FORCE_TRUSTED_ADMISSION)?;
                 encode_message(&())
             }
             _ => self.state.handle_leader_request(&connection.lifetime, method, body).await,

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """`force-admit` exits with 0 and has no effect if no voter has a log.
 
 Trigger: every voter restarts with a truncated `snapshot-N`, and the operator forces each one.
@@ -41,7 +40,7 @@ with Deployment(3, 1, {"ownership_lease_ms": 3000}, latency_ms=(1, 3)) as cluste
     ]
     print("force-admit:", results)
     if not is_control and all(status == 1 for status, _ in results):
-        is_correct = True
+        is_correct = all("pennon restore" in output for _, output in results)
     else:
         is_correct = all(cluster.is_ready(voter, 30) for voter in cluster.voters) and poll_until(
             lambda: cluster.connect().list_tables() == ["t"]

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use super::rule::Evidence;
+use super::rule::{Decision, Evidence};
 use crate::messages::Report;
 use crate::types::Vote;
 
@@ -55,6 +55,15 @@ pub struct ReportHistory(BTreeMap<u64, (Instant, Report)>);
 impl ReportHistory {
     pub fn record_reports(&mut self, reports: &BTreeMap<u64, Report>) {
         self.0.extend(reports.iter().map(|(id, report)| (*id, (Instant::now(), report.clone()))));
+    }
+
+    /// The reason for which the node would still wait if it were forced now.
+    pub fn find_override_refusal(&self, evidence: &Evidence) -> Option<String> {
+        let reports = &self.list_surviving_reports(Instant::now());
+        match (Evidence { reports, is_forced: true, ..*evidence }).decide() {
+            Decision::Wait(reason) => Some(reason),
+            Decision::CreateCluster | Decision::Follow { .. } => None,
+        }
     }
 
     /// The reports of the nodes that were running at `forced_at`, or have run since.

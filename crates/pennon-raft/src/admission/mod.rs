@@ -23,7 +23,7 @@ use openraft::raft::VoteRequest;
 use openraft::storage::{RaftLogStorage, RaftLogStorageExt};
 use openraft::{BasicNode, EntryPayload};
 use parking_lot::Mutex;
-use pennon_core::{Result, ensure};
+use pennon_core::{Result, ensure, error};
 use tokio::time::Instant;
 
 use self::duplicate::check_own_addresses;
@@ -48,6 +48,8 @@ pub struct AdmissionState {
     status: Mutex<Admission>,
     requirement: Mutex<Requirement>,
     last_override: Mutex<Option<Override>>,
+    /// Why an override would have had no effect after the last probe.
+    override_refusal: Mutex<Option<String>>,
     is_ready: AtomicBool,
     is_damaged: AtomicBool,
     /// The id and address of the sender of the latest heartbeat. It is probed like any other peer,
@@ -62,6 +64,7 @@ impl AdmissionState {
             status: Mutex::new(Admission::Waiting("it has not probed its peers yet".into())),
             requirement: Mutex::new(Requirement::Unknown),
             last_override: Mutex::default(),
+            override_refusal: Mutex::default(),
             is_ready: AtomicBool::new(false),
             is_damaged: AtomicBool::new(is_damaged),
             last_leader: Mutex::default(),
@@ -84,8 +87,16 @@ impl AdmissionState {
         self.is_ready.load(Ordering::Relaxed)
     }
 
-    pub fn force(&self, trusts_disks: bool) {
+    pub fn force(&self, trusts_disks: bool) -> Result<()> {
+        if let Some(reason) = self.override_refusal.lock().as_ref() {
+            return Err(error!(
+                InvalidInput,
+                "this node has no log to follow: {reason}. Start a voter that has the log. If none \
+                 has it, create the cluster again on empty disks and run `pennon restore`"
+            ));
+        }
         *self.last_override.lock() = Some(Override { forced_at: Instant::now(), trusts_disks });
+        Ok(())
     }
 
     pub fn record_leader(&self, node_id: u64, address: String) {
@@ -169,6 +180,7 @@ async fn wait_for_admission(node: &Arc<NodeState>, applier: Applier) -> Result<(
             last_override.map(|it| history.list_surviving_reports(it.forced_at));
         let mut evidence =
             Evidence { node_id, reports: &reports, foreign_ids: &foreign_ids, is_forced: false };
+        *node.admission.override_refusal.lock() = history.find_override_refusal(&evidence);
         if let Some(reports) = &surviving_reports
             && !evidence.is_sufficient()
         {
@@ -294,6 +306,7 @@ async fn admit(node: &NodeState) -> Result<()> {
     node.log.flush().await.map_err(|cause| node.fail("write the log", cause))?;
     set_damage_marker(node, false).await?;
     node.admission.set_requirement(Requirement::LogId(None));
+    *node.admission.override_refusal.lock() = None;
     node.admission.set_status(Admission::Admitted);
     let raft = node.get_raft()?;
     raft.runtime_config().elect(true);

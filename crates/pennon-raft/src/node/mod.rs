@@ -166,10 +166,12 @@ impl<S: StateMachine> RaftNode<S> {
 
     /// The operator's override: this node trusts its disk and the peers that answer. It can lose
     /// acknowledged commits if its disk is older than it was when the node stopped.
-    /// `trusts_disks` asserts that no voter's disk was rolled back.
-    pub fn force_admission(&self, trusts_disks: bool) {
+    /// `trusts_disks` asserts that no voter's disk was rolled back. Fails if the node would still
+    /// have no log to follow.
+    pub fn force_admission(&self, trusts_disks: bool) -> Result<()> {
+        self.state.admission.force(trusts_disks)?;
         tracing::warn!(trusts_disks, "an operator has overridden the restart rule");
-        self.state.admission.force(trusts_disks);
+        Ok(())
     }
 
     /// Returns the error that stopped the node, such as a failed fsync. The process must exit.

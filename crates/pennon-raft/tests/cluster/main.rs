@@ -52,7 +52,7 @@ async fn restarted_voter_waits_for_a_missing_peer_until_the_operator_overrides()
     cluster.stop_node(2).await;
     cluster.start_node(2, false).await;
     cluster.wait_for_reason(2, "voters {3} do not answer").await;
-    cluster.nodes[&2].raft.force_admission(false);
+    cluster.nodes[&2].raft.force_admission(false).unwrap();
     cluster.commit_commands(10).await;
     cluster.check_commands().await;
 }
@@ -208,7 +208,7 @@ async fn corrupt_majority_waits_for_the_operator_across_restarts() {
         cluster.start_node(node_id, false).await;
         cluster.wait_for_reason(node_id, "corrupt or empty disks").await;
     }
-    cluster.nodes.values().for_each(|node| node.raft.force_admission(false));
+    cluster.nodes.values().for_each(|node| node.raft.force_admission(false).unwrap());
     cluster.wait_for_admission().await;
     cluster.check_commands().await;
     assert!(!cluster.directory.path().join("1/damaged").exists());
