@@ -11,11 +11,16 @@ the state instead of merging into it.
 **Fix.** No metadata version of a cluster is below its first table id. An object with a lower one is therefore another
 cluster's, and is merged as by a repeated restore.
 
-**Still open.** Both numbers derive from a time in seconds. If the fenced cluster was created, restored or forced at
-about the new cluster's creation time or later, as under clocks that are ahead, its last object still replaces the
-state. The case `force_admit_of_both_clusters_discards_keys` shows it. The writer's cluster id in the object would be
-exact, but is a format change, and was not tried. Merging in doubt would bring revoked keys back.
+Both numbers derive from a time in seconds, so that missed a fenced cluster that was forced later or whose clocks were
+ahead. The recovery now also follows `previous_object_id`, which never leads from one cluster's object to another's. A
+chain that reaches an object from before the new cluster's creation is another cluster's.
 
-**Test.** The case `force_admit_discards_keys_from_before_restore`.
+**Limit.** By the code, neither test recognizes such a cluster if it wrote its first object, or 64 objects, after
+the new one's creation. `pennon restore` refuses if it sees any of them, so all must follow its check. This was not
+reproduced. The writer's cluster id in the object would be exact, but is a format change. Merging in doubt would bring
+revoked keys back.
 
-**Cost.** One more read of the archived catalog in this recovery.
+**Tests.** The cases `force_admit_discards_keys_from_before_restore` and `force_admit_of_both_clusters_discards_keys`.
+One run with the fenced cluster's clocks 40 s ahead lost the key before the second fix, and one kept it afterwards.
+
+**Cost.** This recovery reads up to 64 more trailers.

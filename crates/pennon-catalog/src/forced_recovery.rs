@@ -7,13 +7,13 @@
 use std::time::Duration;
 
 use pennon_core::{
-    Result, error,
+    ErrorKind, Result, error,
     layout::{TABLE_PREFIX, get_default_table_location, parse_default_table_id},
 };
 use pennon_store::Priority;
 
 use crate::{
-    archive::{find_newest_object_id, load_catalog},
+    archive::{find_newest_object_id, load_catalog, read_trailer},
     archiver::archive_state,
     context::Context,
     leader_handle::LeaderHandle,
@@ -23,6 +23,8 @@ use crate::{
 };
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// Exceeds the number of objects that a cluster writes between the start of a restore and its exit.
+const MAX_FENCED_OBJECT_COUNT: usize = 64;
 
 pub(crate) fn needs_recovery(context: &Context) -> bool {
     context.raft.get_recovery_epoch() > context.replica.state.lock().recovery.epoch
@@ -74,11 +76,29 @@ async fn recover_state(leader: &LeaderHandle) -> Result<()> {
             replace_table_ids(leader).await?;
         }
     }
-    let (owner_time_ms, may_lack_names) =
-        (is_owner.then(|| context.get_unix_time_ms()), may_lack_entries);
-    leader
-        .submit_recovery_step(RecoveryStep::FinishEpoch { epoch, owner_time_ms, may_lack_names })
-        .await
+    finish_epoch(leader, epoch, is_owner, may_lack_entries).await
+}
+
+/// After a possible loss, archives the new table ids before any leader serves them. Another recovery
+/// from the same disks would otherwise derive the same ids from the same archive object.
+async fn finish_epoch(
+    leader: &LeaderHandle,
+    epoch: u64,
+    is_owner: bool,
+    may_lack_names: bool,
+) -> Result<()> {
+    let submit_step = |epoch, owner_time_ms| {
+        let step = RecoveryStep::FinishEpoch { epoch, owner_time_ms, may_lack_names };
+        leader.submit_recovery_step(step)
+    };
+    let state = leader.context.replica.clone_state();
+    let mut owner_time_ms = is_owner.then(|| leader.context.get_unix_time_ms());
+    if is_owner && (may_lack_names || state.has_unarchived_id_skip()) {
+        // With the previous epoch, the step skips the ids and leaves the recovery unfinished.
+        submit_step(state.recovery.epoch, owner_time_ms.take()).await?;
+        archive_state(leader).await?;
+    }
+    submit_step(epoch, owner_time_ms).await
 }
 
 async fn replace_state(leader: &LeaderHandle, object_id: u64) -> Result<()> {
@@ -111,15 +131,32 @@ async fn has_lost_table(context: &Context, state: &CatalogState) -> Result<bool>
     Ok(objects.iter().any(|object| parse_default_table_id(&object.key) >= Some(next_id)))
 }
 
-/// Whether `object_id` is certainly another cluster's. `state` has assigned no table id, and no
-/// metadata version of a cluster is below its first table id.
+/// Whether `object_id` is certainly another cluster's. `state` has assigned no table id.
+///
+/// No metadata version of a cluster is below its first table id. An object and its predecessor are of
+/// one cluster, because a restored cluster's first object has no predecessor.
 async fn is_earlier_object(
     context: &Context,
     state: &CatalogState,
-    object_id: u64,
+    mut object_id: u64,
 ) -> Result<bool> {
-    let catalog = load_catalog(&context.store, object_id).await?;
-    Ok(catalog.metadata_version < state.get_next_table_id().0)
+    for _ in 0..MAX_FENCED_OBJECT_COUNT {
+        if object_id <= state.get_max_earlier_object_id() {
+            return Ok(true);
+        }
+        let update = match read_trailer(&context.store, object_id).await {
+            Ok(trailer) => trailer.update,
+            // Cleanup deletes the objects that hold nothing retained.
+            Err(error) if error.kind == ErrorKind::NotFound => break,
+            Err(error) => return Err(error),
+        };
+        if update.metadata_version < state.get_next_table_id().0 {
+            return Ok(true);
+        }
+        let Some(previous_id) = update.previous_object_id else { break };
+        object_id = previous_id;
+    }
+    Ok(false)
 }
 
 /// The newest archive object, if it holds a change that `state` lacks.

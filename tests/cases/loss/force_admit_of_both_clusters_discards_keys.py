@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A forced admission loses the keys from before a restore, if the fenced cluster was forced too.
 
 Trigger: as in force_admit_discards_keys_from_before_restore, but the earlier cluster gets a forced

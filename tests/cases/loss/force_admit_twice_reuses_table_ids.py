@@ -1,4 +1,3 @@
-# expected-failure: race
 """A second forced admission from the same disk backup assigns the table ids of the first.
 
 Trigger: the voters are forced from a backup that is behind the archive. They acknowledge a commit,
@@ -24,7 +23,7 @@ def recover_from_backup(cluster, voter):
     cluster.recover_from_lost_majority(voter)
 
 
-with Deployment(3, 1, latency_ms=(1, 3)) as cluster:
+with Deployment(3, 1, {"archive_interval_ms": 600_000}, latency_ms=(1, 3)) as cluster:
     table = cluster.connect().create_table("t", [{"id": 1, "text": "a"}], primary_key="id")
     voter = cluster.stop_follower()
     cluster.back_up_disk(voter)

@@ -99,7 +99,7 @@ pub(crate) async fn load_catalog(store: &Store, object_id: u64) -> Result<Archiv
     Ok(catalog)
 }
 
-async fn read_trailer(store: &Store, object_id: u64) -> Result<Trailer> {
+pub(crate) async fn read_trailer(store: &Store, object_id: u64) -> Result<Trailer> {
     let key = format_object_key(object_id);
     let size_bytes = store.head(&key, Priority::Demand).await?.size_bytes;
     let footer_offset = size_bytes.saturating_sub(FOOTER_BYTES);

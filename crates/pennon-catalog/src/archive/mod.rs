@@ -15,7 +15,7 @@ use pennon_core::{Delta, TableState};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::{
-    catalog::{ArchivedCatalog, find_newest_object_id, load_catalog},
+    catalog::{ArchivedCatalog, find_newest_object_id, load_catalog, read_trailer},
     decoded_cache::DecodedCache,
     format::{
         ARCHIVE_PREFIX, Trailer, decode_block, encode_block, encode_versioned_block,

@@ -101,6 +101,11 @@ impl CatalogState {
         self.metadata_version = self.metadata_version.max(self.next_table_id);
     }
 
+    /// Whether a restore of the last archive object could assign a table id that this state has reached.
+    pub fn has_unarchived_id_skip(&self) -> bool {
+        self.next_table_id >= self.archive.metadata_version + (1 << ID_BITS_PER_SECOND)
+    }
+
     /// Forgets what a restore imports. It deletes no file.
     fn discard_archived_state(&mut self) {
         let metadata = self.metadata.clone();
