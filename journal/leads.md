@@ -58,9 +58,9 @@ A model checked each suspicion against the journal, the code or real processes.
 | A repeated upsert omits its counts; writes wait for their timeout after a forced admission | Fixed: [counts](bugs/repeated-upsert-omits-counts.md), [the wait](bugs/forgotten-write-waits-for-timeout.md) |
 | The feed, exports and checks of repeats load large deltas unreserved | [Fixed](bugs/unreserved-deltas.md) for the last two. The feed counts a delta only after its arrival, because a wait for memory would delay every table's `latest` reads. With deletes of 72 MB of keys, two nodes of 1 GiB that started at up to 949 MiB reached 987 MiB. A much smaller node than the writer's has the open `lance_transaction_larger_than_pool` |
 | Tags, leases and scoped keys across a restore or a forced admission, with five voters | Not reproduced in five runs: a restore, one survivor behind the archive, two survivors, and three running voters with and without `--trust-disks`. Moved and deleted tags, the tagged rows after cleanup, six keys, two of them revoked, and the undrop from a dropped namespace were right. Leases ended unless the disks were trusted. Only the first two runs lost commits, which were not archived |
-| A sole voter takes a last log segment that was truncated after its sync for a torn write | Reproduced in three runs, and not fixed. With the segment cut inside a record before ten acknowledged commits, the voter started and gave the next write version 2, not 12. The commits were older than `archive_interval_ms`, but the log is compared with the archive only after a forced admission, and `force-admit` of the already admitted voter changed nothing. No promise covers it: a catalog has 3 or 5 voters, commits survive the loss of a minority of disks, and this is a rollback of all. A sole voter's refusal is documented for a corrupt record, a corrupt snapshot and a gap. The file alone cannot show the fault, because a crash can leave the same bytes. A comparison with the archive at each start could, and was not tried |
+| A sole voter takes a last log segment that was truncated after its sync for a torn write | Reproduced in three runs, and not fixed. With the segment cut inside a record before ten acknowledged commits, the voter started and gave the next write version 2, not 12. The commits were older than `archive_interval_ms`, but the log is compared with the archive only after a forced admission, and `force-admit` of the already admitted voter changed nothing. No promise covers it: a catalog has 3 or 5 voters, commits survive the loss of a minority of disks, and this is a rollback of all. A sole voter's refusal is documented for a corrupt record, a corrupt snapshot and a gap. The file alone cannot show the fault, because a crash can leave the same bytes. A comparison with the archive at each start could, but [would block a restart without the store](bugs/sole-voter-with-truncated-log.md) |
 | A delete of 3,000,000 keys of 36 bytes gets no memory on a node of 1 GiB | [Fixed](bugs/delete-waits-for-own-message.md) |
-| With the snapshots of all three voters corrupt, `force-admit` exits with 0 and the voters keep waiting | Reproduced in one run, and not fixed. Each voter discards the log that followed its snapshot, so no membership is left to force. `pennon status` says that no node has a log, and the manual now sends the operator from that reason to `pennon restore`, which recovered the archived table |
+| With the snapshots of all three voters corrupt, `force-admit` exits with 0 and the voters keep waiting | [Fixed](bugs/forced-admission-without-membership.md): the command fails, and names `pennon restore` |
 
 ## Leads of 504b1b1 and its fixes
 
