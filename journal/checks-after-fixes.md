@@ -55,9 +55,9 @@ waits for that placement, or starts another cluster, before it measures anything
 | 434dc0f | The independent cases of integrity, safety, memory and the cache | 74 of 76 pass. `noisy_tenant` and `bulk_load_evicts_tenant` missed their p99 at a load average of 75 |
 | c357c39 | The simulation's `leader-transfer`, `leader-relay` and `failover`, 300 seeds each, and `link-partitions`, 700 | All pass |
 | c357c39 | `random`, 10,000 seeds | **Two fail** |
+| 7b5db64 with both fixes below | `random`, the same 10,000 seeds; the four scenarios above, as many seeds; 100 of each other scenario | All pass |
 
-Neither failure has been traced, or shown on real processes. Their logs suggest these causes:
+Both failures were bugs of the system, and both were reproduced on real processes. A narrower variant of each is still open.
 
-- Seed 5161 could not read a version within its retention of 3 s. The monotonic clocks of two successive leaders had jumped by about 0.6 s each.
-- Seed 5457 never resumed. Every voter lost power two seconds after the replacement of one began, and all then waited for the replaced one,
-  which had been stopped. The manual's remedy is to start a node with its id.
+- Seed 5161: [a step of the wall clock let a monotonic jump move catalog time](bugs/wall-clock-step-confirms-monotonic-jump.md).
+- Seed 5457: [after a restart of all voters, they waited for a removed one](bugs/restart-waits-for-removed-candidate.md).
