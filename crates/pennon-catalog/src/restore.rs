@@ -223,6 +223,10 @@ impl RestorePlan {
         let submit_import =
             |import| leader.sequencer.submit_record(Record::ImportTable(Box::new(import)));
         run_concurrently(imports.into_iter().map(submit_import).collect()).await?;
+        // The archiver and cleanup require the claim, which an archive with no table does not imply.
+        if !leader.context.has_claimed_bucket() {
+            leader.submit_recovery_step(RecoveryStep::RecordClaim).await?;
+        }
         leader.sequencer.submit_record(Record::FinishRestore { owned_since_ms }).await.map(drop)
     }
 }

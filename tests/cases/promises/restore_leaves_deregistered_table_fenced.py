@@ -5,6 +5,7 @@ cluster.
 """
 
 import threading
+import time
 
 import lance
 import pyarrow as pa
@@ -49,6 +50,8 @@ with cluster:
         cluster.stop(*cluster.voters)
         cluster.start(*cluster.voters)
     else:
+        # A cluster that is created sooner skips table ids in the restore, which claims the bucket.
+        time.sleep(2)
         cluster.recreate_cluster()
         cluster.require_command("restore")
     is_writable = wait_until(lambda: not isinstance(append_row(), Exception), 30)
