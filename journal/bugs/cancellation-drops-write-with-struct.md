@@ -16,3 +16,5 @@
 the id's outcome (`cancelled_write_with_new_map_column_is_lost`). Values with an unknown column are now copied, and converted once the schema arrives.
 Another thread does that: from a callback of a stopped loop, the write came late and replaced a newer one (`cancelled_write_waits_for_stopped_loop`). An exit waits up to 6 s for it (`cancelled_writes_delay_exit`), but a running process has no such limit (`cancelled_map_write_is_lost_after_pause`).
 The cached schema still applies if the lookup fails, if `pickle` cannot copy the values, or if only a known column has changed.
+A model testing that limit found that it also applied once the main thread had returned while other threads ran, so a running process dropped the write
+(`cancelled_write_is_dropped_after_main_thread`). It now applies only when no non-daemon thread of the application is left.

@@ -9,7 +9,6 @@ import asyncio
 import json
 import os
 import pickle
-import threading
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from contextlib import AbstractAsyncContextManager, asynccontextmanager, suppress
@@ -48,7 +47,7 @@ from ._requests import (
     split_namespace,
 )
 from ._results import CommitResult, PrefetchReport, TableDescription, VersionInfo
-from ._threads import LANCE_POOL
+from ._threads import LANCE_POOL, is_process_exiting
 
 if TYPE_CHECKING:
     import lance
@@ -147,7 +146,7 @@ class AsyncTable(TableBase):
                 schema = cached_schema
                 lookup = asyncio.create_task(self._find_schema(write_id, cached_schema))
                 while not lookup.done():
-                    if time.monotonic() > deadline and not threading.main_thread().is_alive():
+                    if time.monotonic() > deadline and is_process_exiting():
                         return
                     await asyncio.wait([lookup], timeout=1)
                 with suppress(PennonError):

@@ -24,15 +24,21 @@ _EXIT_DELAY_S = 1
 _join_event = threading.Event()
 
 
+def _list_thread_names() -> set[str]:
+    return {it.name for it in threading.enumerate() if it.is_alive() and not it.daemon}
+
+
+def is_process_exiting() -> bool:
+    """Whether every non-daemon thread of the application has returned."""
+    return _list_thread_names() <= {_THREAD_NAME}
+
+
 async def _yield_to_exit() -> None:
     """Delays a daemon thread's job while only pools' threads keep the process from exiting."""
 
-    def list_thread_names() -> set[str]:
-        return {it.name for it in threading.enumerate() if it.is_alive() and not it.daemon}
-
     if threading.main_thread().is_alive() or not threading.current_thread().daemon:
         return
-    while list_thread_names() == {_THREAD_NAME}:
+    while _list_thread_names() == {_THREAD_NAME}:
         await asyncio.sleep(_POLL_INTERVAL_S)
     # Nothing joins a later thread, so the process first gets the time to end.
     if _join_event.is_set():
