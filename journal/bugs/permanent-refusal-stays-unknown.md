@@ -8,7 +8,7 @@
 **Cause:** Both kinds were definite only as the recorded outcome of the id, and nothing recorded them.
 
 **Fix:** They are definite unless the id has landed or has expired (`Query::MayHaveLanded`), that lookup fails, or the same native client
-has an unresolved call with the id. The same holds for the `TableNotFound` of a read key's REST command. Nothing is recorded.
+has an unresolved call with the id. The same holds for the `TableNotFound` of a read key's REST command. A read key's refusal is not recorded.
 
 **Test:** The cases `permanent_refusal_is_repeated_until_timeout`, `early_error_denies_rest_repeat` and `refusal_with_own_id_stays_unknown`,
 and `repeat_of_an_unknown_outcome_is_not_reported_as_a_definite_failure`.

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A node with little memory refuses a REST delete with a definite 413, and the caller sends the same
 transaction id to a larger node, where it lands. --control restarts the node with the same memory.
 """

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A REST `create?mode=overwrite` with a write key and a transaction id gets 403. Its repeat with an admin
 key gets InvalidInput instead of landing or getting the first outcome. --control starts with a read key.
 """

@@ -23,8 +23,7 @@ impl Authorizer {
 
     pub async fn authenticate(&self, api_key: &str) -> Result<Principal> {
         ensure!(!api_key.is_empty(), Unauthenticated, "the request has no API key");
-        let (catalog, principal) =
-            (&self.cluster.catalog, Principal::new(api_key, &self.root_api_key));
+        let (catalog, principal) = (&self.cluster.catalog, self.create_principal(api_key));
         let check_key =
             || catalog.read_metadata(|metadata| principal.get_grant(metadata).map(drop));
         if check_key().is_err() && api_key.starts_with(API_KEY_PREFIX) {
@@ -33,6 +32,11 @@ impl Authorizer {
         }
         self.check_grant_age(&principal)?;
         check_key().map(|()| principal)
+    }
+
+    /// See [`Principal::new`].
+    pub fn create_principal(&self, api_key: &str) -> Principal {
+        Principal::new(api_key, &self.root_api_key)
     }
 
     /// Every request passes this check, so a node that is cut off from the catalog stops honoring

@@ -13,7 +13,7 @@ use pennon_proto::catalog::{LandedCommit, UNRESOLVED_TABLE_ID};
 
 use super::{Services, auth::Principal};
 
-/// Call it before a request is refused with `error` for the state of its table. Afterwards the
+/// Call it before a request is refused with `error` for its table, key or size. Afterwards the
 /// transaction has an outcome, which may be an earlier one, so no delayed copy of it can land.
 /// Returns the catalog's error, or `None` if the transaction has landed on `table_id`.
 pub async fn record_refusal(

@@ -9,7 +9,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use pennon_core::{Error, Permission, Result, TableId, TransactionId, ensure, error};
+use pennon_core::{Error, Permission, Result, TableId, TransactionId, error};
 use pennon_proto::service::{
     CommitTransactionRequest, CreateTableRequest, DescribeTableRequest, FetchRequest,
     PrefetchRequest, RoutingMap, RoutingMapRequest, TableSelector, UploadRequest, UploadTarget,
@@ -25,7 +25,7 @@ use super::{
     Services, admin,
     auth::Principal,
     peer::handle_peer_method,
-    repeats::authorize_write,
+    repeats::{authorize_write, record_refusal},
     request_decoding::{MAX_WRITE_INTEGER_BYTES, decode_request, decode_request_within},
     running_writes::{RunningWrite, RunningWrites},
     upload::{Uploads, write_upload},
@@ -282,12 +282,15 @@ impl RpcHandler {
             (&*self.services, transaction_json.len());
         let max_bytes =
             runtime.memory.get_max_bytes(MemoryClass::Request) / TRANSACTION_EXPANSION_FACTOR;
-        ensure!(
-            size_bytes <= max_bytes,
-            LimitExceeded,
-            "the transaction has {size_bytes} bytes of JSON, and a node with memory_bytes {} allows {max_bytes}",
-            runtime.memory.get_total_bytes()
-        );
+        if size_bytes > max_bytes {
+            let error = error!(
+                LimitExceeded,
+                "the transaction has {size_bytes} bytes of JSON, and a node with memory_bytes {} allows {max_bytes}",
+                runtime.memory.get_total_bytes()
+            );
+            record_refusal(&self.services, transaction_id, Some(table_id), &error).await?;
+            return Err(error);
+        }
         let memory = runtime
             .memory
             .reserve(MemoryClass::Request, TRANSACTION_EXPANSION_FACTOR * size_bytes)

@@ -9,10 +9,11 @@ use std::{fmt::Display, sync::Arc};
 use bytes::Bytes;
 use futures::{FutureExt, Stream};
 use pennon_core::{
-    CommitRequest, Error, ErrorKind, Intent, Result, TableId, TransactionId, WriteIntent, error,
+    CommitRequest, Error, ErrorKind, Intent, RequestDigest, Result, TableId, TransactionId,
+    WriteIntent, error,
 };
 use pennon_proto::{
-    catalog::Command,
+    catalog::{Command, CommandOptions},
     service::{CreateTableRequest, CreatedTable},
 };
 use pennon_rows::write_ipc_stream;
@@ -21,10 +22,12 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use super::{Caller, Transaction, Writer, input::Input, staging::FileStager};
 use crate::pages::Schemas;
 
-/// Permits a creation to replace the table that has its name.
+/// Asks a creation to replace the table that has its name.
 pub struct Overwrite {
     /// The new table keeps this key, unless it lacks the column or names another key.
     pub old_primary_key: Option<String>,
+    /// If false, the creation fails with `AlreadyExists` unless the name is free.
+    pub may_replace: bool,
 }
 
 pub async fn create_table(
@@ -65,7 +68,11 @@ async fn create_table_from_input(
     // An inherited key is not hashed, because the old table may have changed before a repeat.
     let key_hash = primary_key.as_ref().map_or(0, |key| xxh3_64(key.as_bytes()));
     let parameter_hash = xxh3_64_with_seed(&write_ipc_stream(schema, &[])?, key_hash);
-    let is_overwrite = overwrite.is_some();
+    let is_overwrite = overwrite.as_ref().is_some_and(|it| it.may_replace);
+    // `is_overwrite` depends on the API key, which may differ between the attempts of a request.
+    let alias = overwrite.is_some().then(|| {
+        RequestDigest::from_request(&("overwrite", &name, retention_s, expected_table_id))
+    });
     if let (None, Some(key)) = (&primary_key, overwrite.and_then(|it| it.old_primary_key)) {
         let declared_key = pennon_lance::build_definition(schema, None)?.primary_key;
         primary_key = declared_key.or(schema.index_of(&key).is_ok().then_some(key));
@@ -78,10 +85,13 @@ async fn create_table_from_input(
         // The namespace may have passed to another tenant, which revoked the caller's key.
         transaction.get_caller().refresh_grants(catalog).await?;
         transaction.check_caller()?;
-        let result = catalog.execute_once(step_id, command).await.map_err(|error| {
-            let message = error.message.replace(&step_id.to_string(), &transaction_id.to_string());
-            Error { message, ..error }
-        });
+        let options = CommandOptions { alias, ..CommandOptions::default() };
+        let result =
+            catalog.execute_with_options(step_id, command, options).await.map_err(|error| {
+                let message =
+                    error.message.replace(&step_id.to_string(), &transaction_id.to_string());
+                Error { message, ..error }
+            });
         result?.into_table()
     };
     let command =

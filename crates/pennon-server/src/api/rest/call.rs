@@ -6,7 +6,7 @@ use axum::{
     Json,
     body::{Body, HttpBody},
     extract::{FromRequestParts, OriginalUri, Path},
-    http::request::Parts,
+    http::{HeaderMap, request::Parts},
 };
 use pennon_core::{
     ErrorKind, NamespacePath, Permission, RequestDigest, Result, TableId, TableInfo, TableName,
@@ -56,11 +56,16 @@ impl FromRequestParts<Service> for Authenticated {
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, service: &Service) -> Result<Self, ApiError> {
-        let get_header = |name| parts.headers.get(name)?.to_str().ok();
-        let api_key = get_header("x-api-key")
-            .or_else(|| get_header("authorization")?.strip_prefix("Bearer "));
-        Ok(Self(service.services.authorizer.authenticate(api_key.unwrap_or_default()).await?))
+        Ok(Self(service.services.authorizer.authenticate(get_api_key(&parts.headers)).await?))
     }
+}
+
+/// Empty if `headers` has no API key.
+pub(super) fn get_api_key(headers: &HeaderMap) -> &str {
+    let get_header = |name| headers.get(name)?.to_str().ok();
+    get_header("x-api-key")
+        .or_else(|| get_header("authorization")?.strip_prefix("Bearer "))
+        .unwrap_or_default()
 }
 
 /// For a route whose body is not JSON.
@@ -261,7 +266,7 @@ impl Call {
             {
                 if !self.services.authorizer.has_write_grant(&self.principal) {
                     let id = self.get_transaction_id()?;
-                    return Err(qualify_refusal(&self.services, id, error).await);
+                    return Err(qualify_refusal(self, id, error).await);
                 }
                 (self.expected_table_id.unwrap_or(UNRESOLVED_TABLE_ID), Some(error))
             }

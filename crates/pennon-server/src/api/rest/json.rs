@@ -46,7 +46,7 @@ impl<T: DeserializeOwned> FromRequest<Service> for JsonCall<T> {
         let mut call = Call::parse_head(&mut parts, service).await?;
         let mut body = call.read_body(body, MAX_JSON_BYTES).await?;
         if let Err(error) = body.reserve_parsed_bytes(estimate_parsed_bytes(&body.bytes)).await {
-            return Err(qualify_body_error(&call.services, &body.bytes, error).await.into());
+            return Err(qualify_body_error(&call, &body.bytes, error).await.into());
         }
         let mut fields = parse_fields(&body.bytes)?;
         let id = serde_json::from_value(fields.remove("id").unwrap_or_default());

@@ -4,14 +4,18 @@ use std::sync::Arc;
 
 use axum::{
     extract::State,
-    http::Uri,
+    http::{HeaderMap, Uri},
     response::{IntoResponse, Response},
 };
 use pennon_core::{Error, ErrorKind, TransactionId, error};
 use serde::Deserialize;
 
-use super::{IDEMPOTENCY, error::ApiError};
-use crate::api::Services;
+use super::{
+    IDEMPOTENCY,
+    call::{Call, get_api_key},
+    error::ApiError,
+};
+use crate::api::{Services, auth::Principal, repeats::record_refusal};
 
 fn build_unknown_outcome_error(Error { kind, message, .. }: &Error) -> Error {
     error!(
@@ -24,19 +28,22 @@ fn build_unknown_outcome_error(Error { kind, message, .. }: &Error) -> Error {
 pub(super) async fn qualify_possible_repeat(
     State(services): State<Arc<Services>>,
     uri: Uri,
+    headers: HeaderMap,
     response: Response,
 ) -> Response {
     let mut parameters = url::form_urlencoded::parse(uri.query().unwrap_or_default().as_bytes());
     let parameter = parameters.find(|(name, _)| IDEMPOTENCY.contains(&&**name));
-    match parameter.and_then(|(_, value)| value.parse().ok()) {
-        Some(id) => qualify_repeat_response(&services, TransactionId(id), response).await,
-        None => response,
-    }
+    let id = parameter.and_then(|(_, value)| value.parse::<uuid::Uuid>().ok());
+    // No attempt with another version of UUID can land.
+    let Some(id) = id.filter(|id| id.get_version_num() == 7) else { return response };
+    let principal = services.authorizer.create_principal(get_api_key(&headers));
+    qualify_repeat_response(&services, &principal, TransactionId(id), response).await
 }
 
 /// Replaces an error that is not known to be the outcome of the client's `id`.
 pub(super) async fn qualify_repeat_response(
     services: &Services,
+    principal: &Principal,
     id: TransactionId,
     response: Response,
 ) -> Response {
@@ -51,7 +58,7 @@ pub(super) async fn qualify_repeat_response(
         }
         // An earlier request may have had another API key, or a node with more memory.
         ErrorKind::PermissionDenied | ErrorKind::LimitExceeded => {
-            Box::pin(catalog.may_have_landed(id)).await == Ok(false)
+            Box::pin(confirm_refusal(services, principal, id, &error)).await
         }
         _ => true,
     };
@@ -74,25 +81,40 @@ pub(super) async fn qualify_unidentified_response(response: Response) -> Respons
     }
 }
 
-/// Returns `error` only if a lookup shows that `id` has not landed.
-pub(super) async fn qualify_refusal(services: &Services, id: TransactionId, error: Error) -> Error {
-    match Box::pin(services.cluster.catalog.may_have_landed(id)).await {
-        Ok(false) => error,
-        _ => build_unknown_outcome_error(&error),
+/// Returns whether `id` is known not to have landed. If `principal` has a write grant, a permanent
+/// `error` is recorded first, so that no other attempt with `id` lands later.
+async fn confirm_refusal(
+    services: &Services,
+    principal: &Principal,
+    id: TransactionId,
+    error: &Error,
+) -> bool {
+    if !error.kind.is_transient()
+        && services.authorizer.has_write_grant(principal)
+        && record_refusal(services, id, None, error).await.is_err()
+    {
+        return false;
+    }
+    services.cluster.catalog.may_have_landed(id).await == Ok(false)
+}
+
+/// Returns `error` only if [`confirm_refusal`] confirms it.
+pub(super) async fn qualify_refusal(call: &Call, id: TransactionId, error: Error) -> Error {
+    match Box::pin(confirm_refusal(&call.services, &call.principal, id, &error)).await {
+        true => error,
+        false => build_unknown_outcome_error(&error),
     }
 }
 
 /// For a JSON `body` that this node cannot parse, although one with more memory may have. It may hold
 /// a `transaction_id`.
-pub(super) async fn qualify_body_error(services: &Services, body: &[u8], error: Error) -> Error {
+pub(super) async fn qualify_body_error(call: &Call, body: &[u8], error: Error) -> Error {
     #[derive(Deserialize)]
     struct IdentifiedBody {
         transaction_id: Option<TransactionId>,
     }
     match serde_json::from_slice(body) {
-        Ok(IdentifiedBody { transaction_id: Some(id) }) => {
-            qualify_refusal(services, id, error).await
-        }
+        Ok(IdentifiedBody { transaction_id: Some(id) }) => qualify_refusal(call, id, error).await,
         _ => error,
     }
 }

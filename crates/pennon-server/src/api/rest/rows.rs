@@ -157,10 +157,16 @@ async fn overwrite_table(
     let name = call.get_table_name();
     let refusal = call.check_permission(&name.namespace, Permission::Admin).err();
     let old_primary_key = old_head.and_then(|head| head.definition.primary_key.clone());
-    let overwrite = refusal.is_none().then_some(Overwrite { old_primary_key });
-    let result = write_new_table(call, name, overwrite, body).await;
-    result.map_err(|error| {
-        refusal.filter(|_| error.kind == ErrorKind::AlreadyExists).unwrap_or(error)
+    let overwrite = Overwrite { old_primary_key, may_replace: refusal.is_none() };
+    let result = write_new_table(call, name, Some(overwrite), body).await;
+    result.map_err(|error| match error.kind {
+        ErrorKind::AlreadyExists => refusal.unwrap_or_else(|| {
+            error!(
+                PermissionDenied,
+                "{error}, and the API key of an earlier attempt with this transaction_id lacked the Admin permission; use a new transaction_id"
+            )
+        }),
+        _ => error,
     })
 }
 
@@ -353,9 +359,10 @@ pub(super) async fn commit_transaction(
         Err(error) => return qualify_unidentified_response(error.into_response()).await,
     };
     let (services, transaction_id) = (call.services.clone(), request.transaction_id);
+    let principal = call.principal;
     let response = commit_row_transaction(call, request).await.into_response();
     match transaction_id {
-        Some(id) => qualify_repeat_response(&services, id, response).await,
+        Some(id) => qualify_repeat_response(&services, &principal, id, response).await,
         None => response,
     }
 }
