@@ -15,6 +15,8 @@ use super::{CatalogState, Output};
 pub(crate) const COMMAND_SCOPE: TableId = TableId(0);
 /// Each tick visits them. An admission adds four.
 const MAX_RENEWED_ID_COUNT: usize = 32_768;
+/// The message of a rejection can quote a name or a value of any length.
+const MAX_MESSAGE_BYTES: usize = 4096;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 enum Outcome {
@@ -49,9 +51,20 @@ impl Outcomes {
         digest: RequestDigest,
         result: Result<Output>,
     ) {
-        let outcome = Outcome::Other(Box::new(result), digest);
+        let outcome = Outcome::Other(Box::new(result.map_err(truncate_message)), digest);
         self.0.insert((key.transaction_id, key.table_id), outcome);
     }
+}
+
+/// Keeps both ends of a message over [`MAX_MESSAGE_BYTES`].
+fn truncate_message(error: Error) -> Error {
+    let message = &error.message;
+    if message.len() <= MAX_MESSAGE_BYTES {
+        return error;
+    }
+    let prefix = &message[..message.floor_char_boundary(MAX_MESSAGE_BYTES / 2)];
+    let suffix = &message[message.ceil_char_boundary(message.len() - MAX_MESSAGE_BYTES / 2)..];
+    Error { message: format!("{prefix}...{suffix}"), ..error }
 }
 
 impl CatalogState {
