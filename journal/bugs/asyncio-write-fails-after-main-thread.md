@@ -21,3 +21,6 @@ now waits for the pools' threads to end, and at least a second.
 That wait first applied to the main thread too (`exit_handler_writes_are_delayed`). A job that started during a long exit handler aborted the process,
 as in 16d2364, so the package's own handler joins it (`daemon_loop_aborts_after_exit_handler`).
 The wait of a second now applies only after that handler (`exit_handler_on_daemon_loop_is_delayed`).
+
+**Open:** A model testing that found that a handler of over 1 s, registered before `import pennon`, runs after the package's own, so a daemon loop's next job
+can still abort the exit (`daemon_loop_aborts_after_early_exit_handler`). No fix was tried: holding such jobs for good would hang a handler that waits for them.

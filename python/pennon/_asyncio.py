@@ -9,6 +9,7 @@ import asyncio
 import json
 import os
 import pickle
+import threading
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from contextlib import AbstractAsyncContextManager, asynccontextmanager, suppress
@@ -131,8 +132,11 @@ class AsyncTable(TableBase):
         def defer_write(write_id: str, cached_schema: pa.Schema) -> bool:
             """Looks up the schema and starts the write on another thread, since this loop may stop.
 
-            Returns false if `data` cannot be copied, or no thread can be started.
+            Returns false if `data` cannot be copied, or no thread may be started.
             """
+            # A daemon thread could extend the exit with one lookup after another.
+            if threading.current_thread().daemon and is_process_exiting():
+                return False
             try:
                 # `deepcopy` does not copy the objects in a pandas frame.
                 values = pickle.loads(pickle.dumps(data))
