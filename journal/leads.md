@@ -51,7 +51,7 @@ A model checked each suspicion against the journal, the code or real processes.
 | pylance's `update` of a table with a packed full-zip struct in format 2.2 | Lance's own bug. Of 14 tables with packed structs, the update failed on 11, with an error of its decoder or encoder. It fails on plain tables of the same 11 schemas. The other three had the right rows |
 | Other buffered streams hold permits while suspended | [Fixed](bugs/suspended-reads-hold-resources.md) in registrations and in reads of files |
 | `create_table` or `version/create` is repeated in an outage or with another client's id; `Internal` or 413 answers a REST repeat | Reproduced for `version/create`, batches, 413 and 403, and [fixed](bugs/early-error-denies-rest-repeat.md). `Internal` was not provoked, and gets the same lookup. The native `create_table` takes no id |
-| A fork copies a held lock of Python's import of `lance`, or of `parking_lot`'s global table | Not tried |
+| A fork copies a held lock of Python's import of `lance`, or of `parking_lot`'s global table | The first is reproduced, and [open](bugs/forked-child-hangs-in-lance-import.md). The second was not tried |
 | After a forced admission, an undrop by the old table id fails, and nothing lists the new one | [Fixed](bugs/undrop-by-id-after-restore.md) |
 | Row addresses exceed 2^53 in JSON | [Fixed](bugs/conflict-row-id-exceeds-json-number.md) |
 | Repeated restores exhaust the fragment ids | Refuted. A skip stops where a renumbering is due. Tables that were 1,000 ids below that limit and below 2^30 were restored three times, and `get` and filtered scans stayed right. The first was renumbered, which dropped its BTREE index as documented |
@@ -68,8 +68,10 @@ A model checked each suspicion against the journal, the code or real processes.
 |---|---|
 | A fault at each store request of the first start, upgrade, archive, restore, forced admission, registration, export, deregistration and purge | 722 trials with a kill, a refusal or a lost answer passed; in 17 the fault never fired. 437 more, with a second fault, showed [one outage](bugs/forced-admission-blocks-restore.md). Not run on MinIO |
 | A node of 256 MiB peaked at 261 and 268 MiB with large rows, against 255 in one run of 504b1b1. Six readers of 15 MiB rows get 25% refusals, against none at a quarter of the throughput | Seen by models, and not traced |
-| `describe()` waits once for 10 s in an outage of the whole store. 5,000 concurrent asyncio appends of slices took 5.2 s, against 0.65 s at 16d2364 | Seen by a model, and left |
+| `describe()` waits once for 10 s in an outage of the whole store | By reading, it breaks no promise. The manual gives that time, and [a shorter one](bugs/lance-dataset-on-node-without-store.md) took a slow store for an outage |
+| 5,000 concurrent asyncio appends of slices took 5.2 s, against 0.65 s at 16d2364 | It breaks no promise, and is left. A slice counts with its parent's buffers, so it is copied off the loop. In two runs on a busy machine, slices of 24 MB took 2.0 and 2.2 s, those of 40 KB 1.1 and 0.9 s, and every row landed |
+| Recorded refusals quote names of any length | Reproduced, and [fixed](bugs/recorded-refusals-quote-long-names.md) |
 | Writes stall for 13 to 35 s if the leader reaches only two cache nodes without the store (over 50 s before) | Seen by a model, and not traced |
 | One merge failed with "the file does not exist" under faults | Seen once. Its table's export was right |
 | A node that can read the store but not write it stays primary; a stuck cold merge delays other tables'; cold scans get small misses refused | Not tried |
-| Lance commits over the binary transport wait for memory while they hold their message; null checks read without a limit on values; recorded refusals quote unbounded names | Not tried |
+| Lance commits over the binary transport wait for memory while they hold their message; null checks read without a limit on values | Not tried |
