@@ -6,8 +6,8 @@
 
 **Cause:** Each read was sized by the rows before it, and had no value limit.
 
-**Fix:** A read whose values exceed its reservation is repeated with fewer rows. The same run then reached 228 MiB. A single row is
-still read whatever its size. By reading, the checks for nulls size their reads in the same way, which was not tried.
+**Fix:** A read whose values exceed its reservation is repeated with fewer rows. The same run then reached 228 MiB. The
+[checks for nulls](null-check-exceeds-memory.md) had the same bug.
 
 **Test:** The case `repack_comparison_exceeds_memory`.
 

@@ -87,11 +87,11 @@ impl ValueLimit {
         Self { max_bytes: usize::MAX.into(), ..Self::new(usize::MAX, max_row_bytes, usize::MAX) }
     }
 
-    /// Only shortens a read of several rows that may exceed `capacity_bytes`.
-    pub(crate) fn for_capacity(capacity_bytes: usize) -> Self {
+    /// As [`Self::for_max_row_bytes`], and shortens a read of several rows that may exceed `capacity_bytes`.
+    pub(crate) fn for_capacity(capacity_bytes: usize, max_row_bytes: usize) -> Self {
         Self {
             max_bytes: usize::MAX.into(),
-            ..Self::new(capacity_bytes, usize::MAX, capacity_bytes)
+            ..Self::new(capacity_bytes, max_row_bytes, capacity_bytes)
         }
     }
 

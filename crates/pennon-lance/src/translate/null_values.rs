@@ -16,9 +16,9 @@ use super::{
     fragments::FRAGMENT_CONCURRENCY,
 };
 use crate::{
-    TableSchema, definition::decode_definition, error::Context, file_schema::read_file_descriptor,
-    flags::parse_file_version, fragment::decode_file_message, read_fragment_prefix,
-    stored_types::restore_nullability,
+    LimitedSource, TableSchema, ValueLimit, definition::decode_definition, error::Context,
+    file_schema::read_file_descriptor, flags::parse_file_version, fragment::decode_file_message,
+    read_fragment_prefix, stored_types::restore_nullability,
 };
 
 pub(super) const READ_BYTES: usize = 4 << 20;
@@ -129,6 +129,12 @@ async fn list_unchecked_columns<'a>(
     Ok(required_fields.into_iter().filter(|it| !is_declared(it.0)).map(|it| it.1).collect())
 }
 
+/// The source of one read, which is shortened to fit in `READ_MEMORY_BYTES`.
+pub(super) fn create_limited_source(source: &Arc<dyn TableSource>) -> Arc<LimitedSource> {
+    let limit = ValueLimit::for_capacity(READ_MEMORY_BYTES as usize, source.get_max_row_bytes());
+    LimitedSource::with_limit(source.clone(), limit)
+}
+
 /// Also checks deleted rows, which Lance decodes.
 async fn check_column(
     schema: &TableSchema,
@@ -147,7 +153,7 @@ async fn check_column(
             offsets,
             columns,
             READ_BYTES,
-            source.clone(),
+            create_limited_source(source),
         );
         // The commit may map the field to a column of another type.
         let batch = batch.await.map_err(|cause| match cause.kind {

@@ -18,13 +18,16 @@ use xxhash_rust::xxh3::xxh3_128_with_seed;
 use super::{
     ParsedManifest, TableSource,
     file_fields::iter_ancestors,
-    null_values::{FIRST_READ_ROW_COUNT, READ_BYTES, READ_GROWTH_FACTOR, READ_MEMORY_BYTES},
+    null_values::{
+        FIRST_READ_ROW_COUNT, READ_BYTES, READ_GROWTH_FACTOR, READ_MEMORY_BYTES,
+        create_limited_source,
+    },
     permissions::Permissions,
     restored_fragments::find_first_id_after_restore,
 };
 use crate::{
-    LimitedSource, TableSchema, ValueLimit, definition::decode_definition, error::Context,
-    fragment::decode_file_message, read_fragment_prefix,
+    TableSchema, definition::decode_definition, error::Context, fragment::decode_file_message,
+    read_fragment_prefix,
 };
 
 /// Less than the timeouts of a Lance client's request and of a peer's.
@@ -150,8 +153,7 @@ async fn compare_range(
         let end = range.offsets.end.min(start.saturating_add(row_count));
         let [old_rows, new_rows] = [range.old, range.new].map(|fragment| {
             let names = Some(&*range.column_names);
-            let limit = ValueLimit::for_capacity(READ_MEMORY_BYTES as usize);
-            let files = LimitedSource::with_limit(source.clone(), limit);
+            let files = create_limited_source(source);
             read_fragment_prefix(schema, fragment, start..end, names, READ_BYTES, files)
         });
         let (old_rows, new_rows) = match is_concurrent {
