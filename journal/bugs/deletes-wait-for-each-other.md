@@ -17,4 +17,4 @@ Upserts have the same cause by reading, but 32 clients with messages of 2 MB did
 
 **Cost.** A refused client sends its message again, also where a wait would have succeeded.
 
-Not changed or tried: a Lance transaction that is committed over the binary transport waits with its message too, which is at most 1/16 of `large`.
+[Lance commits](lance-commits-wait-for-each-other.md) had the same bug.

@@ -274,6 +274,7 @@ impl RpcHandler {
         &self,
         client: &ClientState,
         request: CommitTransactionRequest,
+        message_bytes: usize,
     ) -> Result<Body> {
         let CommitTransactionRequest { table_id, transaction_id, transaction_json } = request;
         let (_write, caller) = client.register_write(transaction_id);
@@ -293,7 +294,11 @@ impl RpcHandler {
         }
         let memory = runtime
             .memory
-            .reserve(MemoryClass::Request, TRANSACTION_EXPANSION_FACTOR * size_bytes)
+            .reserve_with_message(
+                MemoryClass::Request,
+                TRANSACTION_EXPANSION_FACTOR * size_bytes,
+                message_bytes,
+            )
             .await?;
         let parse = async move {
             let _memory = memory;
@@ -375,7 +380,7 @@ impl RpcHandler {
                 encode_message(&self.run_detached(create).await?)
             }
             method::COMMIT_TRANSACTION => {
-                self.commit_transaction(client, decode_request(&body)?).await
+                self.commit_transaction(client, decode_request(&body)?, body.len()).await
             }
             peers::method::FORWARD_WRITE if client.principal.is_none() => {
                 self.run_forwarded_write(body).await
