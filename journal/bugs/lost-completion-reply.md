@@ -13,5 +13,15 @@ not do, as it may be that of a concurrent upload. A store with other ETags that 
 
 **Cost:** One store request after a failed completion.
 
-**Open:** A model testing the fix made the store unreachable right after the completion. The client's repeat then finds the object, and gets 412
-(`applied_completion_refused_after_outage`). Comparing the ETag there too was not built. It must not let an upload of equal bytes adopt an older file that cleanup is deleting.
+## After an outage
+
+A model testing the fix made the store unreachable right after the completion. The client's repeat then found the object, and got 412.
+Comparing the ETag there too failed on the simulator, whose ETags are not digests.
+
+The gateway now remembers for 300 s that it found the key absent and sent the completion. A repeat that finds an object aborts the upload, so that
+it can overwrite nothing, and completes it again. The store's success, or the ETag, then shows that the object is this upload's.
+It cannot be an older file that cleanup is deleting. A repeat on another node, or after a restart, still gets 412.
+
+**Test:** The case `applied_completion_refused_after_outage`.
+
+**Cost:** Two more store requests for such a repeat. If the object is another upload's, the repeat can get 404 instead of 412.

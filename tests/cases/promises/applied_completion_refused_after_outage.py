@@ -1,4 +1,3 @@
-# expected-failure: strict
 """The store applies a multipart completion, and is unreachable from before its reply for 25 s. The pylance write fails with 412.
 
 Broken promise: L2 over a store with errors. No data is lost.

@@ -61,6 +61,8 @@ pub(super) enum CommitOutcome {
 /// The progress of the completion of a multipart upload.
 #[derive(Default)]
 pub struct UploadCompletion {
+    /// When an attempt last found no object at the key, and sent the completion to the store.
+    pub sent_at: Option<Instant>,
     /// Whether the store has created the object.
     pub is_stored: bool,
     /// Present once the gateway has succeeded too.

@@ -7,6 +7,7 @@ use pennon_core::{DataFile, Error, ErrorKind, Result, Version, ensure, error};
 use pennon_proto::catalog::Command;
 use pennon_store::{Priority, Store};
 use pennon_transport::run_detached;
+use tokio::time::Instant;
 
 use super::{caller::Caller, digests::compute_multipart_e_tag, read::compute_e_tag};
 use crate::{
@@ -21,8 +22,8 @@ pub(super) const MAX_UPLOAD_BYTES: usize = 128 << 20;
 /// Lance copies a transaction of up to this size into its manifest, so nothing reads its file.
 const MAX_INLINE_TRANSACTION_BYTES: usize = 20 << 20;
 const MAX_TAG_FILE_BYTES: usize = 4 << 10;
-/// How long the store keeps a multipart manifest for a repeat of its completion. Lance retries for 180 s.
-const STORED_MANIFEST_LIFETIME: Duration = Duration::from_secs(300);
+/// How long a failed completion can be repeated, and the store keeps its manifest. Lance retries for 180 s.
+const COMPLETION_RETRY_WINDOW: Duration = Duration::from_secs(300);
 
 /// Returns the ETag. `is_create_only` is `If-None-Match: *`.
 pub(super) async fn put_object(
@@ -179,7 +180,8 @@ pub(super) async fn complete_upload(
         // A repeat could not tell the object of a cancelled request from that of another upload.
         let (caller, key, upload_id) = (caller.clone(), key.to_owned(), upload_id.to_owned());
         completion = run_detached(async move {
-            create_from_parts(&caller, &key, &upload_id, part_e_tags).await?;
+            create_from_parts(&caller, &key, &upload_id, part_e_tags, &mut completion.sent_at)
+                .await?;
             completion.is_stored = true;
             Ok(completion)
         })
@@ -206,15 +208,20 @@ async fn create_from_parts(
     key: &str,
     upload_id: &str,
     part_e_tags: Vec<String>,
+    sent_at: &mut Option<Instant>,
 ) -> Result<()> {
     let (store, path) = (&caller.services.store, caller.parse_path(key)?);
-    if matches!(path, ObjectPath::Transaction) {
+    let is_repeat = sent_at.is_some_and(|time| time.elapsed() < COMPLETION_RETRY_WINDOW);
+    if matches!(path, ObjectPath::Transaction) && !is_repeat {
         delete_own_transaction(caller, key).await?;
     }
     // The completion is conditional, but some stores ignore its condition.
     match store.head(key, Priority::Demand).await {
-        Err(error) if error.kind == ErrorKind::NotFound => {}
+        Err(error) if error.kind == ErrorKind::NotFound => *sent_at = Some(Instant::now()),
         Err(error) => return Err(error),
+        // The object is newer than `sent_at`, and may be that attempt's. After the abort, the
+        // completion cannot overwrite it, and succeeds only if it has already taken effect.
+        Ok(_) if is_repeat => store.abort_multipart(key, upload_id, Priority::Demand).await?,
         Ok(_) => return Err(build_overwrite_error(key)),
     }
     let expected_e_tag = compute_multipart_e_tag(&part_e_tags);
@@ -235,7 +242,7 @@ async fn create_from_parts(
         }
         let (store, key) = (store.clone(), key.to_owned());
         tokio::spawn(async move {
-            tokio::time::sleep(STORED_MANIFEST_LIFETIME).await;
+            tokio::time::sleep(COMPLETION_RETRY_WINDOW).await;
             Box::pin(delete_stored_manifest(&store, &key)).await;
         });
     }
