@@ -12,3 +12,12 @@
 **Test:** The case `repack_comparison_exceeds_memory`.
 
 **Cost:** Such a read is started more than once.
+
+## A large dictionary made it read one row at a time
+
+A model testing that fix repacked 30,000 rows with a dictionary of 30 MB in format 2.0. The dictionary alone exceeded the limit, so each read
+had one row, and each commit failed after 100 s. A fragment's later reads now add to their limit what a read of one row has taken.
+
+**Test:** The case `repack_of_dictionary_never_lands`.
+
+**Cost:** As for a single row, that memory is not reserved.

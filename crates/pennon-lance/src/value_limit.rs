@@ -39,6 +39,8 @@ pub struct ValueLimit {
     /// A read with a larger estimate is repeated with fewer rows, if `is_divisible`.
     capacity_bytes: usize,
     has_exceeded_capacity: AtomicBool,
+    /// The largest estimate for a read of one row.
+    single_row_bytes: AtomicUsize,
     /// A row with a larger lower bound is refused.
     max_row_bytes: usize,
     refusal: OnceLock<Error>,
@@ -68,6 +70,7 @@ impl ValueLimit {
             max_bytes: INITIAL_MAX_BYTES.into(),
             capacity_bytes,
             has_exceeded_capacity: false.into(),
+            single_row_bytes: 0.into(),
             max_row_bytes,
             refusal: OnceLock::new(),
             is_divisible: false.into(),
@@ -112,7 +115,14 @@ impl ValueLimit {
         size_bytes > self.capacity_bytes
     }
 
+    pub(crate) fn get_single_row_bytes(&self) -> usize {
+        self.single_row_bytes.load(Relaxed)
+    }
+
     fn check_capacity(&self, size_bytes: usize, subject: &str) -> Result<()> {
+        if self.is_single_row.load(Relaxed) {
+            self.single_row_bytes.fetch_max(size_bytes, Relaxed);
+        }
         if !self.exceeds_capacity(size_bytes) || !self.is_divisible.load(Relaxed) {
             return Ok(());
         }

@@ -3,12 +3,16 @@
 
 use std::{
     collections::{BTreeSet, HashMap, HashSet},
+    ops::Range,
     sync::Arc,
 };
 
+use arrow::array::RecordBatch;
 use futures::{StreamExt, TryStreamExt, stream};
 use lance_file::{format::pb::Field, version::ConcreteFileVersion};
-use pennon_core::{DataFile, Error, ErrorKind, FragmentState, Result, TableState, ensure};
+use pennon_core::{
+    DataFile, Error, ErrorKind, Fragment, FragmentState, Result, TableState, ensure,
+};
 
 use super::{
     TableSource,
@@ -129,10 +133,46 @@ async fn list_unchecked_columns<'a>(
     Ok(required_fields.into_iter().filter(|it| !is_declared(it.0)).map(|it| it.1).collect())
 }
 
-/// The source of one read, which is shortened to fit in `READ_MEMORY_BYTES`.
-pub(super) fn create_limited_source(source: &Arc<dyn TableSource>) -> Arc<LimitedSource> {
-    let limit = ValueLimit::for_capacity(READ_MEMORY_BYTES as usize, source.get_max_row_bytes());
-    LimitedSource::with_limit(source.clone(), limit)
+/// Reads consecutive rows of one fragment, and shortens each read to fit in `READ_MEMORY_BYTES`.
+pub(super) struct BoundedReader<'a> {
+    schema: &'a TableSchema,
+    fragment: &'a Fragment,
+    source: &'a Arc<dyn TableSource>,
+    /// The most that one row has taken, as for a dictionary. Fewer rows would not save it, so later reads may add it.
+    single_row_bytes: usize,
+}
+
+impl<'a> BoundedReader<'a> {
+    pub fn new(
+        schema: &'a TableSchema,
+        fragment: &'a Fragment,
+        source: &'a Arc<dyn TableSource>,
+    ) -> Self {
+        Self { schema, fragment, source, single_row_bytes: 0 }
+    }
+
+    /// Returns at least the first row of `offsets`.
+    pub async fn read_prefix(
+        &mut self,
+        offsets: Range<u32>,
+        columns: &[String],
+    ) -> Result<RecordBatch> {
+        let capacity_bytes = self.single_row_bytes.saturating_add(READ_MEMORY_BYTES as usize);
+        let limit = ValueLimit::for_capacity(capacity_bytes, self.source.get_max_row_bytes());
+        let files = LimitedSource::with_limit(self.source.clone(), limit);
+        let (schema, fragment) = (self.schema, self.fragment);
+        let batch = read_fragment_prefix(
+            schema,
+            fragment,
+            offsets,
+            Some(columns),
+            READ_BYTES,
+            files.clone(),
+        )
+        .await?;
+        self.single_row_bytes = self.single_row_bytes.max(files.limit.get_single_row_bytes());
+        Ok(batch)
+    }
 }
 
 /// Also checks deleted rows, which Lance decodes.
@@ -144,17 +184,10 @@ async fn check_column(
 ) -> Result<()> {
     let field = schema.get_arrow_schema().field_with_name(name).or_internal("no such column")?;
     let (mut start, mut row_count) = (0, FIRST_READ_ROW_COUNT);
+    let mut reader = BoundedReader::new(schema, &state.fragment, source);
     while start < state.fragment.physical_row_count {
         let offsets = start..state.fragment.physical_row_count.min(start.saturating_add(row_count));
-        let columns = Some(std::slice::from_ref(name));
-        let batch = read_fragment_prefix(
-            schema,
-            &state.fragment,
-            offsets,
-            columns,
-            READ_BYTES,
-            create_limited_source(source),
-        );
+        let batch = reader.read_prefix(offsets, std::slice::from_ref(name));
         // The commit may map the field to a column of another type.
         let batch = batch.await.map_err(|cause| match cause.kind {
             ErrorKind::Internal if !cause.is_from_store => {

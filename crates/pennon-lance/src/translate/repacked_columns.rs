@@ -19,15 +19,13 @@ use super::{
     ParsedManifest, TableSource,
     file_fields::iter_ancestors,
     null_values::{
-        FIRST_READ_ROW_COUNT, READ_BYTES, READ_GROWTH_FACTOR, READ_MEMORY_BYTES,
-        create_limited_source,
+        BoundedReader, FIRST_READ_ROW_COUNT, READ_BYTES, READ_GROWTH_FACTOR, READ_MEMORY_BYTES,
     },
     permissions::Permissions,
     restored_fragments::find_first_id_after_restore,
 };
 use crate::{
     TableSchema, definition::decode_definition, error::Context, fragment::decode_file_message,
-    read_fragment_prefix,
 };
 
 /// Less than the timeouts of a Lance client's request and of a peer's.
@@ -144,6 +142,7 @@ async fn compare_range(
     deadline: Instant,
 ) -> Result<Option<u64>> {
     let (mut start, mut row_count) = (range.offsets.start, FIRST_READ_ROW_COUNT);
+    let mut readers = [range.old, range.new].map(|it| BoundedReader::new(schema, it, source));
     while start < range.offsets.end {
         ensure!(
             Instant::now() < deadline,
@@ -151,11 +150,8 @@ async fn compare_range(
             "the values of a repack are compared after a restore of the catalog, which took over {COMPARISON_TIMEOUT:?}, so it has not landed; commit the same results again to continue, or repack fewer fragments at a time"
         );
         let end = range.offsets.end.min(start.saturating_add(row_count));
-        let [old_rows, new_rows] = [range.old, range.new].map(|fragment| {
-            let names = Some(&*range.column_names);
-            let files = create_limited_source(source);
-            read_fragment_prefix(schema, fragment, start..end, names, READ_BYTES, files)
-        });
+        let [old_rows, new_rows] =
+            readers.each_mut().map(|reader| reader.read_prefix(start..end, &range.column_names));
         let (old_rows, new_rows) = match is_concurrent {
             true => futures::try_join!(old_rows, new_rows)?,
             false => (old_rows.await?, new_rows.await?),
