@@ -24,7 +24,18 @@ Rejected by Lance's source: committing the segment without the doubtful fragment
 also if it reloads the manifest, and its next commit would restore it. A marker in `dataset_version` fails too, as a merged BTREE
 gets the plan's version. Never reusing a version number [breaks another promise](prepared-transaction-outlives-restore.md).
 
-**Not tried:** Comparing the contents of each type of index with the column.
+**Failed attempt:** A Python prototype compared the files of a new segment with the rows that it covers. It used only Lance's file reader
+on them, since a node links none of Lance's index code. For each of six types it got this case's plan, whose index missed the row, and a fresh plan.
+It accepted every fresh one.
+
+| Type | What the files allow it to compare | The old plan |
+|---|---|---|
+| BTREE, IVF_FLAT | Rows and values | Refused |
+| INVERTED, IVF_SQ | Only which rows are present | Refused |
+| NGRAM, BLOOMFILTER | Nothing: they hold only posting lists or hashes | Accepted |
+
+The values of the last four need Lance's tokenizers, quantizers and hashes, so the node would build each index again. No commit shows that its plan
+is old, so that would apply to every optimization of a restored table. The partial check was not ported to the node.
 
 **Tests:** The cases `index_plan_answers_wrongly_after_restore`, `index_task_results_outlive_restore` and `index_plan_of_lost_rollback_lands`
 are expected to fail. `index_upkeep_refused_after_restore` fails with the removed check.

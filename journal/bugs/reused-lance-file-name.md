@@ -25,6 +25,11 @@ Only a refusal of every deleted name would prevent that, and such a record has n
 | A tombstone in the store | Two requests and one permanent object for each file of every Lance client |
 | The current epoch in the keys of rows too | Fetches would miss at each new epoch |
 
+**Attempt for the open bug.** In a prototype, cleanup wrote a tombstone before it deleted a client's data file, and a commit looked for one for each new
+file. It refused the reused name, and the session's rows were right in a variant of the case without its staged commits. But that run left 33,001 tombstones, one for
+each deleted file, which must stay as long as the table. Each Lance commit also waited for the store while it held the commit lock, and names that were deleted
+before an upgrade have no tombstone. It was removed: it adds a stored format and unbounded growth to every table, for a name that Lance never reuses.
+
 A node takes the epoch from its feed, so a commit can have [a stale one](commit-spans-two-name-epochs.md).
 
 **Tests.** The case `reused_generated_name_reads_old_file`, and `forgotten_name_is_cached_under_another_epoch`.
