@@ -72,6 +72,7 @@ A model checked each suspicion against the journal, the code or real processes.
 | 5,000 concurrent asyncio appends of slices took 5.2 s, against 0.65 s at 16d2364 | It breaks no promise, and is left. A slice counts with its parent's buffers, so it is copied off the loop. In two runs on a busy machine, slices of 24 MB took 2.0 and 2.2 s, those of 40 KB 1.1 and 0.9 s, and every row landed |
 | Recorded refusals quote names of any length | Reproduced, and [fixed](bugs/recorded-refusals-quote-long-names.md) |
 | Writes stall for 13 to 35 s if the leader reaches only two cache nodes without the store (over 50 s before) | Seen by a model, and not traced |
-| One merge failed with "the file does not exist" under faults | Seen once. Its table's export was right |
-| A node that can read the store but not write it stays primary; a stuck cold merge delays other tables'; cold scans get small misses refused | Not tried |
-| Lance commits over the binary transport wait for memory while they hold their message; null checks read without a limit on values | Not tried |
+| One merge failed with "the file does not exist" under faults | A stale plan gives that error: with a retention of 1 s, an overwrite and cleanup removed the sources of a delayed merge, and the table stayed right. With 1 h there was no error. A merge holds no lease, and the leader would refuse its output. A reading of cleanup found no way to delete a file of a retained version. The first run itself was not traced |
+| A stuck cold merge delays other tables' | Reproduced, and [open](bugs/stalled-merge-delays-other-tables.md) |
+| Lance commits wait for memory while they hold their message; null checks read without a limit on values | Fixed: [commits](bugs/lance-commits-wait-for-each-other.md), [null checks](bugs/null-check-exceeds-memory.md) |
+| A node that can read the store but not write it stays primary; cold scans get small misses refused | Not tried |

@@ -20,4 +20,4 @@ had one row, and each commit failed after 100 s. A fragment's later reads now ad
 
 **Test:** The case `repack_of_dictionary_never_lands`.
 
-**Cost:** As for a single row, that memory is not reserved.
+**Cost:** As for a single row, that memory is not reserved. Each read still decodes the whole dictionary: the commit took 61 s at a load average of about 145.
