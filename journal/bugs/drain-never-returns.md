@@ -12,5 +12,4 @@ node had room at 95%.
 
 **Cost.** Such a table has one copy after the drain.
 
-The case failed once on c446992, at a load average of 75, with the new copy 73% warm after 30 s. Warming pauses on a busy machine, which is the
-probable cause. Three later runs passed.
+The case later timed out on a busy machine, for [another reason](warming-is-slow-on-busy-machine.md).

@@ -26,6 +26,8 @@ const BATCH_BYTES: u64 = Extent::TARGET_BYTES as u64 / 2;
 /// until the new copies serve, and each request then waits in their queue. See journal/scale.md.
 const HOT_BATCH_BYTES: u64 = 8 * BATCH_BYTES;
 const HOT_COPY_COUNT: usize = 4;
+/// A pause extends a batch to at most this duration. A slower batch has mostly waited, as for a core.
+const MAX_BATCH_INTERVAL: Duration = Duration::from_millis(40);
 /// The keys in one request that asks a peer which extents it has.
 const MAX_LOOKUP_KEY_COUNT: usize = 1024;
 pub const PEER_TIMEOUT: Duration = Duration::from_secs(2);
@@ -143,7 +145,8 @@ impl TableCopy<'_> {
                     placement.is_second_copy(shard_index as usize, cluster.info.id);
                 cache.insert_with_backpressure(key, extent, select_admission(is_second_copy)).await;
             }
-            let pause = measure_pause(started_at.elapsed());
+            let duration = started_at.elapsed();
+            let pause = measure_pause(duration).min(MAX_BATCH_INTERVAL.saturating_sub(duration));
             // The copies of a hot table are the remedy for the contention.
             if !is_hot && !pause.is_zero() {
                 tokio::time::sleep(pause).await;
