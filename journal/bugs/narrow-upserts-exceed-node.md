@@ -1,12 +1,26 @@
-# Concurrent upserts of many narrow rows exceed a small node's memory (open)
+# Concurrent upserts of many narrow rows exceeded a small node's memory
 
 **Found by:** a model testing large writes.
 
 **Symptom:** Ten clients that upsert 80,000 rows of two integers took a node of 256 MiB to 552 to 563 MiB (493 at 16d2364), and one of 512 MiB to 757.
 Thirty took a node of 1 GiB to 1,158 MiB.
 
-**Cause:** Not isolated. 270 to 550 MiB were unaccounted. A node of 255 MiB, which uses glibc and four cores, stayed at 243, so mimalloc probably keeps freed memory.
+**Cause:** Each upsert left a delta of 2 MB and undo entries of 7 MB. The entries were measured, and both were truncated, only once a second,
+so histories reached 124 MiB against a share of 43. Each write's key lookup also took up to 1/32 of the budget, twice the write's reservation.
 
-**Tried:** Nothing yet.
+**Fix:** Undo entries are counted before they are allocated. If the histories have no room, a bulk commit is applied without them, and its table's
+past versions leave memory at once. A bulk write looks up an eighth of its keys at a time.
 
-**Test:** The case `narrow_upserts_exceed_node`, an expected failure.
+| `memory_bytes`, clients | Peak RSS in MiB, at a load average of about 150 on 32 cores |
+|---|---|
+| 256 MiB, 10 | 436 and 439 before; 241, 243 and 245 after |
+| The same on two nodes, with readers | 468 before, 252 after |
+| 512 MiB, 10 | 417 after |
+| 1 GiB, 30 | 767 after |
+
+**What failed:** Running the truncation whenever the tables had grown by 1/32 left a peak of 398 MiB. Its one thread took 0.2 to 1 s to free what eight had allocated.
+
+**Tests:** The case `narrow_upserts_exceed_node`. The model test of `pennon-index` also runs with deltas that record no undo entries.
+
+**Cost:** Under such a load, pins are read through the catalog sooner: their p99 was 1.9 s against 1.0 s, in one run each. A bulk write to paged keys
+makes up to eight times the passes over the key directories, which is not measured alone.

@@ -59,6 +59,14 @@ impl Slot {
         FragmentPages { fragment: self.fragment.clone(), layout: self.layout }
     }
 
+    /// Counts a row that no version reads. Returns the fragment's id if it is prunable.
+    fn expire_row(&mut self) -> Option<FragmentId> {
+        self.expired_row_count += 1;
+        (self.expired_row_count >= self.fragment.physical_row_count / PRUNING_DIVISOR
+            && self.fragment.get_size_bytes() >= MIN_PRUNED_FRAGMENT_BYTES)
+            .then_some(self.fragment.id)
+    }
+
     fn is_freed_on_retirement(&self) -> bool {
         self.successor.is_some() && !self.has_replaced_rows
     }
@@ -102,7 +110,7 @@ impl RowLocator {
             prunable_fragment_ids: BTreeSet::new(),
             live_row_count: 0,
         };
-        state.fragments.values().for_each(|fragment| locator.add_fragment(fragment, 0));
+        state.fragments.values().for_each(|fragment| locator.add_fragment(fragment, 0, false));
         locator
     }
 
@@ -253,6 +261,12 @@ impl RowLocator {
     /// Advances to the next version. `delta` must describe its change row by row, and a
     /// compaction must preserve row ids.
     pub fn apply_delta(&mut self, delta: &Delta) {
+        self.advance_version(delta, true);
+    }
+
+    /// As [`Self::apply_delta`]. Without `records_undo`, the caller must truncate all earlier
+    /// versions before the next lookup.
+    pub(crate) fn advance_version(&mut self, delta: &Delta, records_undo: bool) {
         assert_eq!(delta.version, self.version.get_next(), "deltas must be applied in order");
         let row_id_limit = self.get_row_id_limit(self.version);
         self.row_id_limits.push_back(row_id_limit);
@@ -270,11 +284,11 @@ impl RowLocator {
             }
             return;
         }
-        change.deleted_rows.iter().for_each(|row| self.delete_row(row.row_id));
-        change.removed_fragment_ids.iter().for_each(|&id| self.remove_fragment(id));
+        change.deleted_rows.iter().for_each(|row| self.delete_row(row.row_id, records_undo));
+        change.removed_fragment_ids.iter().for_each(|&id| self.remove_fragment(id, records_undo));
         for state in &change.added_fragments {
             if !self.slots_by_fragment.contains_key(&state.fragment.id) {
-                self.add_fragment(state, row_id_limit);
+                self.add_fragment(state, row_id_limit, records_undo);
             }
         }
     }
@@ -366,12 +380,7 @@ impl RowLocator {
             let Some(slot) = location.and_then(|it| self.slots[it.slot as usize].as_mut()) else {
                 return;
             };
-            slot.expired_row_count += 1;
-            if slot.expired_row_count >= slot.fragment.physical_row_count / PRUNING_DIVISOR
-                && slot.fragment.get_size_bytes() >= MIN_PRUNED_FRAGMENT_BYTES
-            {
-                self.prunable_fragment_ids.insert(slot.fragment.id);
-            }
+            self.prunable_fragment_ids.extend(slot.expire_row());
         });
         let mut released_fragments = Vec::new();
         while let Some((_, index)) =
@@ -457,28 +466,38 @@ impl RowLocator {
         }
     }
 
-    fn delete_row(&mut self, row_id: RowId) {
+    fn delete_row(&mut self, row_id: RowId, records_undo: bool) {
         if let Some(location) = self.head_locations.remove_row(row_id) {
-            self.undo_log.record_change(row_id, self.version, Some(location));
+            if records_undo {
+                self.undo_log.record_change(row_id, self.version, Some(location));
+            } else {
+                let prunable_id = self.get_slot_mut(location.slot).expire_row();
+                self.prunable_fragment_ids.extend(prunable_id);
+            }
             self.get_slot_mut(location.slot).has_replaced_rows = true;
             self.remove_reference(location.slot);
             self.live_row_count -= 1;
         }
     }
 
-    fn remove_fragment(&mut self, fragment_id: FragmentId) {
+    fn remove_fragment(&mut self, fragment_id: FragmentId, records_undo: bool) {
         let Some(&slot) = self.slots_by_fragment.get(&fragment_id) else { return };
         let fragment = self.get_slot(slot).fragment.clone();
         for row_id in fragment.row_ids.iter() {
             let location = self.head_locations.get_location(row_id);
             if location.is_some_and(|location| self.find_final_slot(location.slot) == slot) {
-                self.delete_row(row_id);
+                self.delete_row(row_id, records_undo);
             }
         }
     }
 
     /// Row ids below `parent_row_id_limit` may have existed before, and get undo entries.
-    fn add_fragment(&mut self, state: &FragmentState, parent_row_id_limit: u64) {
+    fn add_fragment(
+        &mut self,
+        state: &FragmentState,
+        parent_row_id_limit: u64,
+        records_undo: bool,
+    ) {
         let row_count = state.get_live_row_count();
         let slot = self.allocate_slot(&state.fragment, row_count + 1);
         self.remove_reference(slot);
@@ -489,8 +508,10 @@ impl RowLocator {
         for row_ids in state.fragment.row_ids.iter_ranges() {
             let old_row_ids = row_ids.start..row_ids.end.min(parent_row_id_limit);
             for (row_id, _) in old_row_ids.zip(offset..).filter(|row| !state.is_deleted(row.1)) {
-                self.delete_row(RowId(row_id));
-                self.undo_log.record_change(RowId(row_id), self.version, None);
+                self.delete_row(RowId(row_id), records_undo);
+                if records_undo {
+                    self.undo_log.record_change(RowId(row_id), self.version, None);
+                }
             }
             let row_id_limit = self.row_id_limits.back_mut().expect("the head is retained");
             *row_id_limit = row_ids.end.max(*row_id_limit);

@@ -115,7 +115,18 @@ impl RowIndex {
 
     /// Advances to the next version. [`Self::can_apply`] must hold, and [`Self::reuses_fragment_id`] not.
     pub fn apply_delta(&mut self, delta: &Arc<Delta>) {
-        self.locator.apply_delta(delta);
+        self.advance_version(delta, true);
+    }
+
+    /// As [`Self::apply_delta`] and then [`Self::truncate_before`] the new version, but it allocates
+    /// no undo entries.
+    pub fn apply_delta_and_truncate(&mut self, delta: &Arc<Delta>) -> Vec<FragmentPages> {
+        self.advance_version(delta, false);
+        self.truncate_before(delta.version)
+    }
+
+    fn advance_version(&mut self, delta: &Arc<Delta>, records_undo: bool) {
+        self.locator.advance_version(delta, records_undo);
         if delta.operation == Operation::Compaction {
             self.pending_compactions.push_back(delta.clone());
         }

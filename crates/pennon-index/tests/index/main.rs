@@ -27,6 +27,16 @@ fn index_gives_the_rows_of_every_version_under_eviction_and_restarts() {
 }
 
 #[test]
+fn index_gives_the_rows_of_every_version_after_deltas_without_undo_entries() {
+    for seed in 0..12 {
+        println!("seed {seed}");
+        let mut simulation = Simulation::new(seed, seed % 4 != 0);
+        simulation.truncation_interval = 1 + seed % 5;
+        (0..300).for_each(|_| simulation.run_step());
+    }
+}
+
+#[test]
 fn truncation_releases_exactly_the_fragments_that_left_the_head() {
     let mut simulation = Simulation::new(1, true);
     (0..300).for_each(|_| simulation.run_step());

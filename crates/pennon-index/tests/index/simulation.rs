@@ -30,6 +30,8 @@ pub struct Simulation {
     maintenance: Maintenance,
     /// The lookups that probed runs more than once.
     pub repeated_probe_count: usize,
+    /// A version that is a multiple of this truncates the index. 0 matches none.
+    pub truncation_interval: u64,
 }
 
 impl Simulation {
@@ -42,6 +44,7 @@ impl Simulation {
             cache: Mutex::default(),
             maintenance: Maintenance::Idle,
             repeated_probe_count: 0,
+            truncation_interval: 0,
         }
     }
 
@@ -52,7 +55,10 @@ impl Simulation {
     /// Caches the runs of a bulk write from its keys, as a node does.
     pub fn apply_delta(&mut self, delta: &Arc<Delta>) {
         assert!(RowIndex::can_apply(self.index.get_definition(), delta));
-        self.index.apply_delta(delta);
+        match delta.version.0.is_multiple_of(self.truncation_interval) {
+            true => drop(self.index.apply_delta_and_truncate(delta)),
+            false => self.index.apply_delta(delta),
+        }
         let mut keys = delta.change.written_keys.iter().map(|key| KeyDigest::new(&key));
         for state in self.index.list_keyed_fragments(delta) {
             for run in

@@ -180,7 +180,8 @@ async fn submit_transaction(
 
 /// Looks up the new keys at the head, which may be later than the commit's parent or base.
 async fn check_new_keys(source: &CommitSource, commit: &TranslatedCommit) -> Result<()> {
-    let lookup_key_count = source.committer.tables.get_lookup_row_count(&source.table);
+    let lookup_key_count =
+        source.committer.tables.get_lookup_row_count(&source.table, commit.new_keys.len());
     let mut remaining_keys = commit.new_keys.iter();
     while remaining_keys.len() > 0 {
         let keys: KeyList = remaining_keys.by_ref().take(lookup_key_count).collect();

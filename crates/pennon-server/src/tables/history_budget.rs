@@ -12,6 +12,8 @@ use crate::runtime::{MemoryBudget, TrackedMemory};
 const NODE_MEMORY_DIVISOR: usize = 6;
 /// The same for the large commits of one table, which are mostly keys.
 const TABLE_MEMORY_DIVISOR: usize = 32;
+/// Beyond their share, histories grow by at most this share between two measurements, as a divisor.
+const GROWTH_DIVISOR: usize = 32;
 /// The limits are halved at most this many times, which leaves 2 s of the default `history_s`.
 const MAX_HALVING_COUNT: u32 = 6;
 
@@ -102,26 +104,72 @@ impl HistoryBudget {
 }
 
 /// The share of the node's [`MemoryBudget`] that all tables take.
-pub(super) struct TableMemory(Mutex<(usize, TrackedMemory)>);
+pub(super) struct TableMemory {
+    budget_bytes: usize,
+    estimate: Mutex<(UsageEstimate, TrackedMemory)>,
+}
+
+/// The last measurement, with the large changes since.
+#[derive(Default)]
+struct UsageEstimate {
+    usage: MemoryUsage,
+    /// The part of `usage.history_bytes` that was added since the measurement.
+    added_history_bytes: usize,
+}
+
+impl UsageEstimate {
+    fn add_history_bytes(&mut self, size_bytes: usize) {
+        self.usage += MemoryUsage { total_bytes: size_bytes, history_bytes: size_bytes };
+        self.added_history_bytes += size_bytes;
+    }
+}
 
 impl TableMemory {
     pub fn new(budget: &std::sync::Arc<MemoryBudget>) -> Self {
-        Self(Mutex::new((0, budget.track(0))))
+        let estimate = Mutex::new((UsageEstimate::default(), budget.track(0)));
+        Self { budget_bytes: budget.get_table_budget_bytes(), estimate }
     }
 
-    pub fn set_measured_bytes(&self, size_bytes: usize) {
-        self.update_size(|_| size_bytes);
+    pub fn set_measured_usage(&self, usage: MemoryUsage) {
+        self.update_estimate(|it| *it = UsageEstimate { usage, added_history_bytes: 0 });
     }
 
     /// Counts a large allocation until the next measurement includes it.
     pub fn add_bytes(&self, added_bytes: usize) {
-        self.update_size(|size_bytes| size_bytes + added_bytes);
+        self.update_estimate(|it| it.usage.total_bytes += added_bytes);
     }
 
-    fn update_size(&self, update: impl FnOnce(usize) -> usize) {
-        let (size_bytes, memory) = &mut *self.0.lock();
-        *size_bytes = update(*size_bytes);
-        memory.set_size_bytes(*size_bytes);
+    /// As [`Self::add_bytes`], for an allocation that only past versions need.
+    pub fn add_history_bytes(&self, added_bytes: usize) {
+        self.update_estimate(|it| it.add_history_bytes(added_bytes));
+    }
+
+    /// As [`Self::add_history_bytes`]. It adds nothing and returns false if the histories would
+    /// exceed their share, and grow too fast for [`HistoryBudget`] to bound them.
+    pub fn try_add_history_bytes(&self, added_bytes: usize) -> bool {
+        self.update_estimate(|it| {
+            let has_room = it.added_history_bytes + added_bytes
+                <= self.budget_bytes / GROWTH_DIVISOR
+                || it.usage.history_bytes + added_bytes <= self.budget_bytes / NODE_MEMORY_DIVISOR;
+            if has_room {
+                it.add_history_bytes(added_bytes);
+            }
+            has_room
+        })
+    }
+
+    /// Returns freed memory to the node. The histories regain room only with the next measurement.
+    pub fn remove_bytes(&self, freed_bytes: usize) {
+        self.update_estimate(|it| {
+            it.usage.total_bytes = it.usage.total_bytes.saturating_sub(freed_bytes);
+        });
+    }
+
+    fn update_estimate<T>(&self, update: impl FnOnce(&mut UsageEstimate) -> T) -> T {
+        let (estimate, memory) = &mut *self.estimate.lock();
+        let result = update(estimate);
+        memory.set_size_bytes(estimate.usage.total_bytes);
+        result
     }
 }
 

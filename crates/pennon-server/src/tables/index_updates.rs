@@ -14,6 +14,9 @@ use pennon_lance::find_key_column;
 
 use super::{SharedRowIndex, Table, TableRegistry, table::HistoryState};
 
+/// An estimate of the undo entry of a replaced or deleted row.
+const UNDO_BYTES_PER_ROW: usize = 96;
+
 impl Table {
     /// Replaces the history, at the start of a subscription or after the node fell behind.
     pub(super) fn install_history(
@@ -40,7 +43,9 @@ impl Table {
         self.publish_definition(&state.history);
         let is_small = count_written_rows(delta) <= MAX_INLINE_KEY_COUNT;
         if !is_small {
-            registry.table_memory.add_bytes(state.history.get_size_bytes() - previous_bytes);
+            registry
+                .table_memory
+                .add_history_bytes(state.history.get_size_bytes() - previous_bytes);
         }
         let apply_inline = |index: &Arc<SharedRowIndex>| {
             let is_applied = index.try_write(|index| try_apply_delta(index, delta)) == Some(true);
@@ -88,7 +93,8 @@ impl Table {
                 let index = self.build_index(&history, page_keys).await;
                 let index = SharedRowIndex::new(index, schemas);
                 if let Some(previous_index) = self.head_index.swap(Some(index.clone())) {
-                    self.add_old_index(previous_index);
+                    self.add_old_index(previous_index.clone());
+                    self.limit_old_indexes(&registry, &history, &previous_index).await;
                 }
                 self.changed.notify_waiters();
                 for delta in history.iter_deltas_after(Version(0)) {
@@ -104,6 +110,24 @@ impl Table {
         }
     }
 
+    /// Forgets all past versions if a bulk upsert or delete has replaced `old_index`, and the
+    /// histories have no room for it. The head's index must have reached the head of `history`.
+    async fn limit_old_indexes(
+        &self,
+        registry: &TableRegistry,
+        history: &TableHistory,
+        old_index: &SharedRowIndex,
+    ) {
+        let (memory, version) = (&registry.table_memory, history.get_head().version);
+        let is_bulk = |delta: Arc<Delta>| delta.change.deleted_rows.len() > MAX_INLINE_KEY_COUNT;
+        if history.get_delta(version).is_some_and(is_bulk)
+            && !memory.try_add_history_bytes(old_index.measure_memory().await.total_bytes)
+        {
+            self.clear_old_indexes();
+            memory.remove_bytes(self.truncate_deltas(version));
+        }
+    }
+
     /// Returns false if the index cannot reach the head of `history`.
     async fn advance_index(
         self: &Arc<Self>,
@@ -115,8 +139,18 @@ impl Table {
         while version < history.get_head().version {
             version = version.get_next();
             let Some(delta) = history.get_delta(version) else { return false };
-            if !index.write(|index| try_apply_delta(index, &delta)).await {
+            if !index.read(|index| can_apply_delta(index, &delta)).await {
                 return false;
+            }
+            let undo_bytes = UNDO_BYTES_PER_ROW * delta.change.deleted_rows.len();
+            if count_written_rows(&delta) <= MAX_INLINE_KEY_COUNT
+                || registry.table_memory.try_add_history_bytes(undo_bytes)
+            {
+                index.write(|index| index.apply_delta(&delta)).await;
+            } else {
+                let fragments = index.write(|index| index.apply_delta_and_truncate(&delta)).await;
+                registry.remove_released_pages(self, fragments);
+                registry.table_memory.remove_bytes(self.truncate_deltas(version));
             }
             self.schedule_compactions(registry, &index, &delta);
             self.index_bulk_keys(registry, &index, &delta).await;
@@ -229,10 +263,14 @@ fn check_index_size(registry: &TableRegistry, state: &TableState) -> Result<()> 
     Ok(())
 }
 
-fn try_apply_delta(index: &mut RowIndex, delta: &Arc<Delta>) -> bool {
-    let can_apply = RowIndex::can_apply(index.get_definition(), delta)
+fn can_apply_delta(index: &RowIndex, delta: &Delta) -> bool {
+    RowIndex::can_apply(index.get_definition(), delta)
         && !index.is_too_large(delta)
-        && !index.reuses_fragment_id(delta);
+        && !index.reuses_fragment_id(delta)
+}
+
+fn try_apply_delta(index: &mut RowIndex, delta: &Arc<Delta>) -> bool {
+    let can_apply = can_apply_delta(index, delta);
     if can_apply {
         index.apply_delta(delta);
     }

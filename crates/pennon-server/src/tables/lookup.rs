@@ -26,8 +26,11 @@ const MAX_AWAITED_ROW_COUNT: u64 = 65_536;
 const MAX_INLINE_KEY_COUNT: usize = 1024;
 const RESIDENT_LOOKUP_ROW_COUNT: usize = 8192;
 const MAX_LOOKUP_ROW_COUNT: usize = 1 << 19;
-/// A lookup of paged keys for a write takes this share of the node's memory, as a divisor.
+/// A lookup of paged keys for a write takes at most this share of the node's memory, as a divisor.
 const LOOKUP_MEMORY_DIVISOR: usize = 32;
+/// A bulk write makes up to this many lookups below that size. Each then takes less memory than the
+/// write has reserved, which bounds their sum over concurrent writes.
+const LOOKUPS_PER_WRITE: usize = 8;
 
 /// Where the rows of a fetch are.
 pub(crate) struct ReferencedRows {
@@ -41,14 +44,16 @@ pub(crate) struct ReferencedRows {
 impl TableRegistry {
     /// The rows to pass to one call of [`Self::resolve_rows`]. Resident keys are looked up under the
     /// index's lock, so a call should be short. Paged keys cost a pass over the directories for each
-    /// call, so there should be few calls.
-    pub fn get_lookup_row_count(&self, table: &Table) -> usize {
+    /// call, so there should be few calls for the `total_row_count` rows of a write.
+    pub fn get_lookup_row_count(&self, table: &Table, total_row_count: usize) -> usize {
         let has_paged_keys = (table.head_index.load().as_ref())
             .and_then(|index| index.try_read().map(|index| !index.has_all_keys_resident()));
         let memory_bytes = self.runtime.memory.get_total_bytes() as usize / LOOKUP_MEMORY_DIVISOR;
+        let max_row_count = memory_bytes / KeyLookup::BYTES_PER_KEY;
+        let row_count = total_row_count.max(max_row_count).div_ceil(LOOKUPS_PER_WRITE);
         match has_paged_keys {
             Some(false) => RESIDENT_LOOKUP_ROW_COUNT,
-            _ => (memory_bytes / KeyLookup::BYTES_PER_KEY).min(MAX_LOOKUP_ROW_COUNT),
+            _ => row_count.min(max_row_count).min(MAX_LOOKUP_ROW_COUNT),
         }
     }
 

@@ -78,7 +78,7 @@ impl TableRegistry {
             }
             self.enforce_key_budget(resident_keys);
             budget.update_limits(usage.history_bytes);
-            self.table_memory.set_measured_bytes(usage.total_bytes);
+            self.table_memory.set_measured_usage(usage);
             gauge!("pennon_open_tables").set(tables.len() as f64);
             gauge!("pennon_index_bytes").set(usage.total_bytes as f64);
             gauge!("pennon_history_bytes").set(usage.history_bytes as f64);

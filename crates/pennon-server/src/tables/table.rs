@@ -32,6 +32,8 @@ const GATEWAY_READER_LIFETIME: Duration = Duration::from_secs(600);
 const FETCH_ACTIVITY_LIFETIME: Duration = Duration::from_secs(30);
 const MAX_SCHEMA_COUNT: usize = 4;
 const MAX_OLD_INDEX_COUNT: usize = 16;
+/// Bounds how long the change feed and the fetches wait for a lock during a truncation.
+const MAX_STEP_VERSION_COUNT: u64 = 128;
 /// The nodes of the lists and maps of a table's states, however few entries they have.
 const STATE_BYTES: usize = 4096;
 
@@ -274,14 +276,17 @@ impl Table {
         old_indexes.truncate(MAX_OLD_INDEX_COUNT);
     }
 
+    pub(super) fn clear_old_indexes(&self) {
+        // They are freed outside the lock.
+        let _old_indexes = std::mem::take(&mut *self.old_indexes.lock());
+    }
+
     /// Forgets the past versions that exceed `limits` at `now_ms`.
     pub(super) async fn truncate_history(
         &self,
         now_ms: u64,
         limits: HistoryLimits,
     ) -> Vec<FragmentPages> {
-        /// Bounds how long the change feed and the fetches wait for a lock.
-        const MAX_STEP_VERSION_COUNT: u64 = 128;
         let HistoryLimits { retention, pin_retention, max_large_delta_bytes } = limits;
         self.old_indexes.lock().retain(|index| index.last_used_at.lock().elapsed() < retention);
         self.snapshots.remove_expired(retention);
@@ -317,10 +322,19 @@ impl Table {
         released_fragments
     }
 
-    fn truncate_deltas(&self, version: Version) {
-        let mut state = self.state.lock();
-        state.history.truncate_before(version);
-        parking_lot::MutexGuard::unlock_fair(state);
+    /// Forgets the deltas up to `end_version`, which the index must have applied. Returns their size.
+    pub(super) fn truncate_deltas(&self, end_version: Version) -> usize {
+        let (mut state, mut freed_bytes) = (self.state.lock(), 0);
+        while state.history.get_oldest_version() < end_version.min(state.history.get_head().version)
+        {
+            let history = &mut state.history;
+            let step_version = Version(history.get_oldest_version().0 + MAX_STEP_VERSION_COUNT);
+            let previous_bytes = history.get_size_bytes();
+            history.truncate_before(end_version.min(step_version));
+            freed_bytes += previous_bytes - history.get_size_bytes();
+            parking_lot::MutexGuard::bump(&mut state);
+        }
+        freed_bytes
     }
 
     /// An estimate.

@@ -352,14 +352,14 @@ impl<'a> Write<'a> {
         // Later lookups may see later versions. The leader checks and rebases from the first.
         let mut write =
             WriteIntent { resolved_version: self.table.get_version(), ..Default::default() };
-        let mut key_size = match rows {
-            RowSelector::Keys(keys) => KeyListSize::measure(keys),
-            RowSelector::RowIds(_) => {
+        let (mut key_size, row_count) = match rows {
+            RowSelector::Keys(keys) => (KeyListSize::measure(keys), keys.len()),
+            RowSelector::RowIds(row_ids) => {
                 write.resolved_next_row_id = self.table.get_head().next_row_id;
-                KeyListSize::default()
+                (KeyListSize::default(), row_ids.len())
             }
         };
-        let lookup_row_count = self.writer.tables.get_lookup_row_count(&self.table);
+        let lookup_row_count = self.writer.tables.get_lookup_row_count(&self.table, row_count);
         for (lookup_index, lookup) in split_rows(rows, lookup_row_count).enumerate() {
             let (version, live_rows) =
                 self.writer.tables.resolve_rows(&self.table, &lookup).await?;
