@@ -67,7 +67,8 @@ A model checked each suspicion against the journal, the code or real processes.
 | Lead | Result |
 |---|---|
 | A fault at each store request of the first start, upgrade, archive, restore, forced admission, registration, export, deregistration and purge | 722 trials with a kill, a refusal or a lost answer passed; in 17 the fault never fired. 437 more, with a second fault, showed [one outage](bugs/forced-admission-blocks-restore.md). Not run on MinIO |
-| A node of 256 MiB peaked at 261 and 268 MiB with large rows, against 255 in one run of 504b1b1. Six readers of 15 MiB rows get 25% refusals, against none at a quarter of the throughput | Seen by models, and not traced |
+| A node of 256 MiB peaked at 261 and 268 MiB with large rows, against 255 in one run of 504b1b1. Six readers of 15 MiB rows get 25% refusals, against none at a quarter of the throughput | Both reproduced, and open: [the peak](bugs/mixed-row-sizes-exceed-node.md), [the refusals](bugs/large-row-misses-are-refused.md) |
+| The case `indirect_transfer_exceeds_bound` may miss its 2 s on a busy machine | Not reproduced. 18 runs at a load average of 58 on 32 cores took 1.3 to 1.5 s. The limit is the documented one, and stays |
 | `describe()` waits once for 10 s in an outage of the whole store | By reading, it breaks no promise. The manual gives that time, and [a shorter one](bugs/lance-dataset-on-node-without-store.md) took a slow store for an outage |
 | 5,000 concurrent asyncio appends of slices took 5.2 s, against 0.65 s at 16d2364 | It breaks no promise, and is left. A slice counts with its parent's buffers, so it is copied off the loop. In two runs on a busy machine, slices of 24 MB took 2.0 and 2.2 s, those of 40 KB 1.1 and 0.9 s, and every row landed |
 | Recorded refusals quote names of any length | Reproduced, and [fixed](bugs/recorded-refusals-quote-long-names.md) |
