@@ -18,6 +18,8 @@ past versions leave memory at once. A bulk write looks up an eighth of its keys 
 | 512 MiB, 10 | 417 after |
 | 1 GiB, 30 | 767 after |
 
+At a load average of 45, the three sizes peaked at 242, 465 and 964 MiB. The smallest made 474 upserts in 20 s, against 301 and 511 MiB before, in one run each.
+
 **What failed:** Running the truncation whenever the tables had grown by 1/32 left a peak of 398 MiB. Its one thread took 0.2 to 1 s to free what eight had allocated.
 
 **Tests:** The case `narrow_upserts_exceed_node`. The model test of `pennon-index` also runs with deltas that record no undo entries.
