@@ -24,7 +24,7 @@ with Cluster(*FAST_STORE) as cluster:
         "url": cluster.url,
         "key": cluster.key,
         "data": rows[:600],
-        "new_rows": rows[600:],
+        "new_data": rows[600:],
         "q": vectors[0],
     }
     error, _ = attempt(lambda: exec(code, names))

@@ -32,7 +32,7 @@ use pennon_core::{
     DataFile, DeletedRow, FragmentId, Intent, KeyList, Result, TableState, Version, ensure, error,
     format_key, layout::FileNamer,
 };
-pub use permissions::check_data_replacement;
+pub use permissions::{check_data_replacement, check_overwrite_read_version};
 pub use rebase::{RowTransaction, translate_row_transaction};
 pub use repacked_columns::is_repack_manifest;
 

@@ -287,7 +287,11 @@ impl Permissions {
         is_writer_gap_aware: bool,
     ) -> Result<Option<Version>> {
         match self.operation_name {
-            "Append" | "Overwrite" | "Restore" | "ReserveFragments" | "UpdateConfig" => Ok(None),
+            "Append" | "Overwrite" | "Restore" | "ReserveFragments" => Ok(None),
+            // It names fields by id, and an overwrite assigns the ids again.
+            "UpdateConfig" if base.definition.schema_hash == state.definition.schema_hash => {
+                Ok(None)
+            }
             "CreateIndex" if is_writer_gap_aware => Ok(None),
             // See `UncheckedEdit`. `check_state` checks the deletion files of a Delete.
             "Delete" => Ok(None),
@@ -482,6 +486,19 @@ impl Permissions {
         }
         Ok(())
     }
+}
+
+/// Refuses an Overwrite that has read no version, which is how Lance commits a create.
+pub fn check_overwrite_read_version(intent: &Intent) -> Result<()> {
+    let Intent::Lance { transaction, .. } = intent else { return Ok(()) };
+    let pb::Transaction { read_version, operation, .. } =
+        pb::Transaction::decode(transaction.clone()).or_invalid("cannot decode the transaction")?;
+    ensure!(
+        read_version > 0 || !matches!(operation, Some(Operation::Overwrite(_))),
+        InvalidInput,
+        "the write found no version of the table, so it would replace all rows, and has not landed; repeat it. To overwrite the table, pass a read_version"
+    );
+    Ok(())
 }
 
 /// Refuses a DataReplacement whose client may not have seen a version below `end_version`. It conflicts

@@ -12,7 +12,10 @@ use pennon_core::{
     CommitRequest, Error, ErrorKind, Intent, NodeId, Result, TableId, TableState, Version, ensure,
     error,
 };
-use pennon_lance::{DECODED_MANIFEST_FACTOR, check_data_replacement, is_repack_manifest};
+use pennon_lance::{
+    DECODED_MANIFEST_FACTOR, check_data_replacement, check_overwrite_read_version,
+    is_repack_manifest,
+};
 use pennon_transport::run_detached;
 use tokio::time::{Instant, sleep};
 
@@ -70,6 +73,9 @@ pub async fn stage_manifest(
         // After a lost race the client lists only newer versions, so this must not wait for its retry.
         check_passed_gaps(committer, handle, table_id, parent_version, &manifest).await?;
         let commit = prepare_commit(committer, handle, staged, &manifest).await?;
+        if parent_version >= Version::FIRST && handle.may_have_found_no_version() {
+            check_overwrite_read_version(&commit.intent)?;
+        }
         let parent = load_table_state(committer, table_id, parent_version);
         let end_version = handle.get_abridgement_end_version(parent_version);
         check_data_replacement(&commit.intent, end_version, parent).await?;

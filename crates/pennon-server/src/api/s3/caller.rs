@@ -134,9 +134,12 @@ impl Caller {
         })?;
         let origin = user_agent.and_then(HandleOrigin::parse_user_agent);
         origin.as_ref().map_or(Ok(()), |origin| origin.check_history(services, &info))?;
-        let handle_id = origin.map_or(handle_id, |origin| origin.handle_id);
+        let handle_id = origin.as_ref().map_or(handle_id, |origin| origin.handle_id);
         let handle = (permission >= Permission::Write)
             .then(|| services.committer.handles.get_handle(handle_id, table_id));
+        if origin.is_some_and(|origin| origin.precedes_first_version(table_id)) {
+            handle.as_ref().inspect(|handle| handle.record_declared_origin());
+        }
         let _request_guard =
             handle.as_ref().map(|handle| handle.start_request(&services.committer));
         Ok(Self { services: services.clone(), info, handle, principal, _request_guard })

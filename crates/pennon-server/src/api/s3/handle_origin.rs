@@ -8,6 +8,7 @@ use crate::api::Services;
 
 /// The magic and the format version.
 const USER_AGENT_PREFIX: &str = "pennon-handle-2/";
+const DECLARED_SUFFIX: &str = "-declared";
 
 /// It is not signed, and grants nothing.
 #[derive(Serialize, Deserialize)]
@@ -15,6 +16,9 @@ pub(super) struct HandleOrigin {
     pub handle_id: u64,
     table_id: TableId,
     recovery_epoch: u64,
+    /// Whether the table had no version. It is encoded as `DECLARED_SUFFIX`.
+    #[serde(skip)]
+    is_only_declared: bool,
 }
 
 impl HandleOrigin {
@@ -23,16 +27,27 @@ impl HandleOrigin {
             handle_id,
             table_id: info.id,
             recovery_epoch: services.cluster.catalog.get_recovery_epoch(),
+            is_only_declared: !info.is_created,
         }
+    }
+
+    pub fn precedes_first_version(&self, table_id: TableId) -> bool {
+        self.is_only_declared && self.table_id == table_id
     }
 
     pub fn format_user_agent(&self) -> String {
         let bytes = postcard::to_stdvec(self).expect("fixed-size fields must encode");
-        format!("{USER_AGENT_PREFIX}{}", hex::encode(bytes))
+        let suffix = if self.is_only_declared { DECLARED_SUFFIX } else { "" };
+        format!("{USER_AGENT_PREFIX}{}{suffix}", hex::encode(bytes))
     }
 
     pub fn parse_user_agent(user_agent: &str) -> Option<Self> {
-        postcard::from_bytes(&hex::decode(user_agent.strip_prefix(USER_AGENT_PREFIX)?).ok()?).ok()
+        let text = user_agent.strip_prefix(USER_AGENT_PREFIX)?;
+        let bytes = hex::decode(text.trim_end_matches(DECLARED_SUFFIX)).ok()?;
+        Some(Self {
+            is_only_declared: text.ends_with(DECLARED_SUFFIX),
+            ..postcard::from_bytes(&bytes).ok()?
+        })
     }
 
     /// Fails if a version number of `info` may now mean other rows than the handle has read.
