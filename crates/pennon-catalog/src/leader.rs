@@ -66,6 +66,9 @@ pub(crate) struct Leader {
     archive_lock: tokio::sync::Mutex<()>,
     backlog: ArchiveBacklog,
     command_order: CommandOrder,
+    /// An overwrite holds it exclusively from its inheritance check until it is applied. Commands that
+    /// set a retention or give a table a name hold it shared.
+    inheritance_lock: tokio::sync::RwLock<()>,
     /// Lets concurrent declarations of the first tables share one claim of the bucket.
     first_claim: tokio::sync::OnceCell<()>,
     /// Set once the state is known not to be behind the archive.
@@ -101,6 +104,7 @@ impl Leader {
             archive_lock,
             backlog,
             command_order,
+            inheritance_lock: tokio::sync::RwLock::default(),
             first_claim,
             recovery,
         });
@@ -234,15 +238,54 @@ impl Leader {
         if let Some(alias) = options.alias {
             digest = digest.with_alias(alias);
         }
-        let record = match options.refusal {
-            Some(error) => {
-                Record::Reject { transaction_id, table_id: COMMAND_SCOPE, digest, error }
+        let build_rejection =
+            |error| Record::Reject { transaction_id, table_id: COMMAND_SCOPE, digest, error };
+        if let Some(error) = options.refusal {
+            return self.submit_command_record(transaction_id, build_rejection(error)).await;
+        }
+        let context = self.build_command_context(&command, &options).await?;
+        let _guards = match command {
+            Command::PublishTable { is_overwrite: true, .. } => {
+                (Some(self.inheritance_lock.write().await), None)
             }
-            None => {
-                let context = self.build_command_context(&command, &options).await?;
+            Command::PublishTable { .. }
+            | Command::SetRetention { .. }
+            | Command::DeclareTable { .. }
+            | Command::RegisterTable(_)
+            | Command::RenameTable { .. }
+            | Command::UndropTable { .. }
+            | Command::UndropTableById { .. } => (None, Some(self.inheritance_lock.read().await)),
+            _ => (None, None),
+        };
+        let inheritance =
+            self.context.replica.state.lock().check_inheritance(transaction_id, &command);
+        let record = match inheritance {
+            Err(error) => build_rejection(error),
+            Ok(retention_command) => {
+                if let Some(command) = retention_command {
+                    let record = Record::Command {
+                        transaction_id: self.context.new_transaction_id(),
+                        digest: RequestDigest::from_request(&command),
+                        command: Box::new(command),
+                        context: context.clone(),
+                    };
+                    // A final error, such as for a revoked key, fails `PublishTable` as well.
+                    match self.handle.sequencer.submit_record(record).await {
+                        Err(error) if error.kind.is_transient() => return Err(error),
+                        _ => {}
+                    }
+                }
                 Record::Command { transaction_id, digest, command: Box::new(command), context }
             }
         };
+        self.submit_command_record(transaction_id, record).await
+    }
+
+    async fn submit_command_record(
+        &self,
+        transaction_id: TransactionId,
+        record: Record,
+    ) -> Result<CommandResult> {
         match self.handle.sequencer.submit_record(record).await? {
             Output::Command(result) => Ok(result),
             _ => Err(error!(InvalidInput, "transaction {transaction_id} is not a command")),

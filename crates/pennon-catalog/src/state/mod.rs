@@ -16,6 +16,7 @@ mod forgotten_ids;
 mod former_heads;
 mod garbage;
 mod import;
+mod inheritance;
 mod initial_placement;
 mod leases;
 mod marking;

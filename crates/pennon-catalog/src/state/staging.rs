@@ -78,7 +78,7 @@ impl CatalogState {
     }
 
     /// The table that has `name`. Fails if it has a version and must not be overwritten.
-    fn find_replaced_table(
+    pub(super) fn find_replaced_table(
         &self,
         name: &TableName,
         is_overwrite: bool,

@@ -9,8 +9,8 @@ use std::{fmt::Display, sync::Arc};
 use bytes::Bytes;
 use futures::{FutureExt, Stream};
 use pennon_core::{
-    CommitRequest, Error, ErrorKind, Intent, RequestDigest, Result, TableId, TransactionId,
-    WriteIntent, error,
+    CommitRequest, Error, ErrorKind, Intent, RequestDigest, Result, TableId, TableName,
+    TransactionId, WriteIntent, ensure, error,
 };
 use pennon_proto::{
     catalog::{Command, CommandOptions},
@@ -55,6 +55,29 @@ pub async fn create_table_from_stream<E: Display>(
     create_table_from_input(writer, transaction, request, overwrite, expected_table_id, input).await
 }
 
+/// The primary key at the head of the table that has `name`, unless that is not `expected_table_id`.
+async fn find_primary_key(
+    writer: &Writer,
+    name: &TableName,
+    expected_table_id: Option<TableId>,
+) -> Result<Option<String>> {
+    let catalog = &writer.cluster.catalog;
+    catalog.pass_read_barrier().await?;
+    let table_id = catalog.read_metadata(|metadata| {
+        let info = metadata.tables.get(metadata.table_ids.get(name)?)?;
+        (info.is_created && expected_table_id.is_none_or(|id| id == info.id)).then_some(info.id)
+    });
+    let Some(table_id) = table_id else { return Ok(None) };
+    let read_head = async {
+        let table = writer.tables.open_table(table_id).await?;
+        writer.tables.get_table_state(&table, table.get_version()).await
+    };
+    match read_head.await {
+        Err(Error { kind: ErrorKind::TableNotFound | ErrorKind::VersionNotFound, .. }) => Ok(None),
+        head => Ok(head?.definition.primary_key.clone()),
+    }
+}
+
 async fn create_table_from_input(
     writer: &Arc<Writer>,
     transaction: &Transaction,
@@ -73,9 +96,11 @@ async fn create_table_from_input(
     let alias = overwrite.is_some().then(|| {
         RequestDigest::from_request(&("overwrite", &name, retention_s, expected_table_id))
     });
+    let mut inherited_key = None;
     if let (None, Some(key)) = (&primary_key, overwrite.and_then(|it| it.old_primary_key)) {
         let declared_key = pennon_lance::build_definition(schema, None)?.primary_key;
-        primary_key = declared_key.or(schema.index_of(&key).is_ok().then_some(key));
+        inherited_key = (declared_key.is_none() && schema.index_of(&key).is_ok()).then_some(key);
+        primary_key = declared_key.or(inherited_key.clone());
     }
     let definition = Arc::new(pennon_lance::build_definition(schema, primary_key.as_deref())?);
     let (schemas, schema_hash) = (Arc::new(Schemas::new(&definition)?), definition.schema_hash);
@@ -116,6 +141,16 @@ async fn create_table_from_input(
             is_append: true,
         };
         let (staged, _memory) = stager.stage_input(&mut input, false).await?;
+        // The catalog cannot tell an inherited key from a requested one. It checks keyless tables.
+        if let Some(inherited_key) = &inherited_key
+            && let Some(key) = find_primary_key(writer, &name, expected_table_id).await?
+        {
+            ensure!(
+                key == *inherited_key || schema.index_of(&key).is_err(),
+                Conflict,
+                "the primary key of table {name} changed from {inherited_key:?} to {key:?} during the overwrite; retry with a new transaction id"
+            );
+        }
         let (fragments, written_keys) = (staged.fragments, staged.keys);
         let write = WriteIntent { fragments, written_keys, ..WriteIntent::default() };
         let request = CommitRequest {
@@ -128,9 +163,18 @@ async fn create_table_from_input(
             _ => error,
         })
     };
-    transaction.run(table_id, transaction.supervise(commit.boxed())).await?;
+    let convert_not_found_error = |error: Error| match (error.kind, expected_table_id) {
+        (ErrorKind::TableNotFound, None) => error!(
+            Conflict,
+            "table {name} was not created, because its namespace was dropped or overwritten during the request, or its upload expired; retry with a new transaction id"
+        ),
+        _ => error,
+    };
+    let result = transaction.run(table_id, transaction.supervise(commit.boxed())).await;
+    result.map_err(convert_not_found_error)?;
     let command = Command::PublishTable { table_id, is_overwrite, expected_table_id };
-    let info = execute_step(transaction_id.get_publishing_id(), command).await?;
+    let result = execute_step(transaction_id.get_publishing_id(), command).await;
+    let info = result.map_err(convert_not_found_error)?;
     (writer.fence_new_table)(table_id).await;
     let placement = catalog.read_metadata(|metadata| metadata.placements.get(&table_id).cloned());
     Ok(CreatedTable {
