@@ -112,6 +112,11 @@ impl CatalogConfig {
                 peer.address
             );
         }
+        ensure!(
+            self.store.retry_timeout_ms > 0,
+            InvalidInput,
+            "store.retry_timeout_ms must be at least 1"
+        );
         for (name, value, min_value) in [
             ("transaction_lifetime_s", self.transaction_lifetime_s, MIN_TRANSACTION_LIFETIME_S),
             ("archive_interval_ms", self.archive_interval_ms, 1),

@@ -92,6 +92,14 @@ fn start_probes<'a>(
         } else if node.unauthenticated_peer_ids.lock().insert(target) {
             tracing::warn!(node_id = target, address, "a peer has another cluster_secret");
         }
+        match &result {
+            Err(error) if error.kind == ErrorKind::Unsupported => {
+                if node.incompatible_peer_ids.lock().insert(target) {
+                    tracing::warn!(node_id = target, address, %error, "a peer uses another protocol");
+                }
+            }
+            _ => drop(node.incompatible_peer_ids.lock().remove(&target)),
+        }
         let report = result.ok()?;
         if !node.is_foreign(&report) {
             node.peer_addresses.record_report(target, &address, &report);

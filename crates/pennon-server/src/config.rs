@@ -120,12 +120,20 @@ impl CacheConfig {
             InvalidInput,
             "data_dir must be set when disk_bytes is above 0"
         );
-        ensure!(
-            (1..=MAX_GRANT_AGE_S).contains(&self.max_grant_age_s),
-            InvalidInput,
-            "max_grant_age_s is {}, outside the range from 1 to {MAX_GRANT_AGE_S}",
-            self.max_grant_age_s
-        );
+        let max_permit_count = tokio::sync::Semaphore::MAX_PERMITS as u64;
+        for (key, value, max_value) in [
+            ("max_grant_age_s", self.max_grant_age_s, MAX_GRANT_AGE_S),
+            ("max_connection_count", self.max_connection_count as u64, max_permit_count),
+            ("gateway_credential_lifetime_s", self.gateway_credential_lifetime_s, u64::MAX),
+            ("store.retry_timeout_ms", self.store.retry_timeout_ms, u64::MAX),
+        ] {
+            ensure!(value > 0, InvalidInput, "{key} must be at least 1");
+            ensure!(
+                value <= max_value,
+                InvalidInput,
+                "{key} is {value}, above the maximum of {max_value}"
+            );
+        }
         for (key, address) in
             [("http_address", self.http_address), ("rpc_address", self.rpc_address)]
         {

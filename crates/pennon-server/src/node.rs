@@ -295,10 +295,11 @@ fn get_address(listener: &TcpListener) -> Result<SocketAddr> {
 
 fn build_node_info(config: &CacheConfig, http: SocketAddr, rpc: SocketAddr) -> CacheNodeInfo {
     let scheme = if config.tls.is_some() { "https" } else { "http" };
+    let url = config.advertised_url.as_deref().map(|url| url.trim_end_matches('/').to_owned());
     CacheNodeInfo {
         id: config.node_id,
         rpc_address: config.advertised_rpc_address.clone().unwrap_or_else(|| rpc.to_string()),
-        url: config.advertised_url.clone().unwrap_or_else(|| format!("{scheme}://{http}")),
+        url: url.unwrap_or_else(|| format!("{scheme}://{http}")),
         is_draining: false,
     }
 }

@@ -39,7 +39,8 @@ impl TlsConfig {
                 "a TLS listener needs tls.certificate_file and tls.private_key_file"
             ));
         };
-        let key = PrivateKeyDer::from_pem_file(key_file)
+        let key = read_pem_file(key_file)
+            .and_then(|text| PrivateKeyDer::from_pem_slice(&text))
             .map_err(|cause| convert_pem_error("tls.private_key_file", cause))?;
         let certificates = read_certificates("tls.certificate_file", certificate_file)?;
         ServerConfig::builder_with_provider(build_provider())
@@ -90,9 +91,19 @@ fn build_provider() -> Arc<CryptoProvider> {
     Arc::new(provider)
 }
 
+/// Removes a UTF-8 byte order mark from every line, since a chain may be concatenated files.
+fn read_pem_file(path: &Path) -> Result<Vec<u8>, pem::Error> {
+    let text = std::fs::read(path).map_err(pem::Error::Io)?;
+    let lines = text.split_inclusive(|&byte| byte == b'\n');
+    Ok(lines
+        .flat_map(|line| line.strip_prefix("\u{feff}".as_bytes()).unwrap_or(line))
+        .copied()
+        .collect())
+}
+
 fn read_certificates(key: &str, path: &Path) -> Result<Vec<CertificateDer<'static>>> {
-    let certificates: Vec<_> = CertificateDer::pem_file_iter(path)
-        .and_then(Iterator::collect)
+    let certificates: Vec<_> = read_pem_file(path)
+        .and_then(|text| CertificateDer::pem_slice_iter(&text).collect())
         .map_err(|cause| convert_pem_error(key, cause))?;
     ensure!(!certificates.is_empty(), InvalidInput, "{key} holds no PEM certificate");
     Ok(certificates)

@@ -167,6 +167,7 @@ async fn wait_for_admission(node: &Arc<NodeState>, applier: Applier) -> Result<(
         let targets: BTreeMap<_, _> =
             last_leader.into_iter().chain(configured).chain(addresses).collect();
         node.unauthenticated_peer_ids.lock().retain(|id| targets.contains_key(id));
+        node.incompatible_peer_ids.lock().retain(|id| targets.contains_key(id));
         let mut reports = locate_peers(node, targets, &probe).await;
         check_own_addresses(node, &reports).await?;
         let foreign_ids =
@@ -187,6 +188,7 @@ async fn wait_for_admission(node: &Arc<NodeState>, applier: Applier) -> Result<(
             evidence = Evidence { reports, is_forced: true, ..evidence };
         }
         let refusing_ids = node.unauthenticated_peer_ids.lock().clone();
+        let incompatible_ids = node.incompatible_peer_ids.lock().clone();
         membership = Arc::new(evidence.get_best_report().membership.clone());
         let reason = match evidence.decide() {
             Decision::Wait(_) if !foreign_ids.is_empty() => {
@@ -195,6 +197,11 @@ async fn wait_for_admission(node: &Arc<NodeState>, applier: Applier) -> Result<(
             Decision::Wait(reason) if !refusing_ids.is_empty() => {
                 format!(
                     "nodes {refusing_ids:?} have another cluster_secret; correct that first. Without them: {reason}"
+                )
+            }
+            Decision::Wait(reason) if !incompatible_ids.is_empty() => {
+                format!(
+                    "nodes {incompatible_ids:?} use another protocol; first run the same release and TLS settings on all nodes. Without them: {reason}"
                 )
             }
             Decision::Wait(reason) => reason,

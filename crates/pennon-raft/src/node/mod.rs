@@ -256,6 +256,7 @@ async fn start_node(
         received_tokens: Default::default(),
         peer_addresses: Default::default(),
         unauthenticated_peer_ids: Default::default(),
+        incompatible_peer_ids: Default::default(),
         membership_lock: Default::default(),
         is_leader_silent: Default::default(),
         raft: Default::default(),

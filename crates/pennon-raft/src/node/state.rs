@@ -36,6 +36,8 @@ pub struct NodeState {
     pub peer_addresses: PeerAddresses,
     /// The peers whose last probe failed because they have another `cluster_secret`.
     pub unauthenticated_peer_ids: parking_lot::Mutex<BTreeSet<u64>>,
+    /// The peers whose last probe failed with `Unsupported`, as it does for another release.
+    pub incompatible_peer_ids: parking_lot::Mutex<BTreeSet<u64>>,
     /// Held from the check of a membership change until it has committed.
     pub membership_lock: tokio::sync::Mutex<()>,
     /// Set while a leader without a quorum sends nothing, so that its followers campaign.

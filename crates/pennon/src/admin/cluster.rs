@@ -119,6 +119,10 @@ pub async fn change_membership(target: &Target, command: MembershipCommand) -> R
             Command::RemoveVoter { node_id: NodeId(node_id) }
         }
         MembershipCommand::RemoveCacheNode { node_id } => {
+            anyhow::ensure!(
+                !is_cache_node_running(target, NodeId(node_id)).await?,
+                "cache node {node_id} is running, and would rejoin without its drain; stop it first"
+            );
             Command::RemoveCacheNode { node_id: NodeId(node_id) }
         }
         MembershipCommand::ForceAdmit { node_id, trust_disks: true, .. } => {
@@ -129,6 +133,17 @@ pub async fn change_membership(target: &Target, command: MembershipCommand) -> R
         }
     };
     target.execute(command).await
+}
+
+/// Asks the node itself, because the catalog lists a stopped one as reachable for `node_timeout_ms`.
+async fn is_cache_node_running(target: &Target, node_id: NodeId) -> Result<bool> {
+    let options = target.build_options()?;
+    let nodes = fetch_cluster_status(&target.url, &options).await?.cache_nodes;
+    let Some(node) = nodes.iter().find(|node| node.id == node_id && node.is_reachable) else {
+        return Ok(false);
+    };
+    let status = fetch_cluster_status(std::slice::from_ref(&node.url), &options).await;
+    Ok(status.is_ok_and(|status| status.node_id == node_id))
 }
 
 pub async fn set_draining(target: &Target, node_id: NodeId, is_draining: bool) -> Result<()> {

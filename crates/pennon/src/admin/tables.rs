@@ -3,7 +3,7 @@
 use anyhow::Result;
 use chrono::{DateTime, SecondsFormat};
 use futures::{StreamExt, TryStreamExt, stream};
-use pennon_core::{NamespacePath, NodeId};
+use pennon_core::{ErrorKind, NamespacePath, NodeId, follow_table_name};
 use pennon_proto::{
     admin::TableSummary,
     catalog::{Command, VersionInfo, VersionRange},
@@ -40,7 +40,7 @@ pub async fn print_tables(target: &Target, namespace: NamespacePath) -> Result<(
     let client = &target.connect().await?;
     let build_row = |TableSummary { info, placement }| async move {
         let status = client.get_table(info.id).get_status().await?;
-        anyhow::Ok([
+        Ok([
             json!(info.name.to_string()),
             json!(info.id),
             json!(status.version),
@@ -50,12 +50,23 @@ pub async fn print_tables(target: &Target, namespace: NamespacePath) -> Result<(
             json!(placement.shards.concat()),
         ])
     };
+    let find_row = |table: TableSummary| async move {
+        use ErrorKind::{NamespaceNotFound, PermissionDenied, TableNotFound};
+        let identifier = table.info.name.to_string();
+        let resolve_name = || client.resolve_table(&identifier);
+        let row = follow_table_name(table, resolve_name, |table| table.info.id, build_row).await;
+        row.map(Some).or_else(|error| match error.kind {
+            // After the listing, the table was dropped or renamed out of the API key's namespace.
+            TableNotFound | NamespaceNotFound | PermissionDenied => Ok(None),
+            _ => Err(error),
+        })
+    };
     let tables = stream::iter(client.list_tables(namespace).await?);
-    let rows: Vec<_> = tables.map(build_row).buffered(STATUS_CONCURRENCY).try_collect().await?;
+    let rows: Vec<_> = tables.map(find_row).buffered(STATUS_CONCURRENCY).try_collect().await?;
     print_rows(
         target,
         ["name", "id", "version", "exported_version", "fragment_count", "size_bytes", "nodes"],
-        rows,
+        rows.into_iter().flatten(),
     )
 }
 
