@@ -292,6 +292,22 @@ impl Call {
         }
     }
 
+    /// As [`Self::read_table`]. The node's names may be stale, so only a call that pins both the
+    /// table's id and `version` is answered without a read barrier.
+    pub async fn read_table_version<T, F: Future<Output = Result<T>>>(
+        &self,
+        version: Option<Version>,
+        read: impl Fn(Arc<TableInfo>) -> F,
+    ) -> Result<T> {
+        if version.is_some()
+            && self.expected_table_id.is_some()
+            && let Ok(info) = self.find_table(&self.get_table_name(), Permission::Read)
+        {
+            return read(info).await;
+        }
+        self.read_table(read).await
+    }
+
     /// Reads the node's metadata with no barrier.
     pub fn find_table(&self, name: &TableName, permission: Permission) -> Result<Arc<TableInfo>> {
         let info = self.services.authorizer.find_table(&self.principal, name, permission);

@@ -400,15 +400,9 @@ pub(super) struct TakeRequest {
 pub(super) async fn take_rows(
     JsonCall(call, request): JsonCall<TakeRequest>,
 ) -> ApiResult<Response> {
-    // The node's names may be stale, so only a request that pins both the table's id and the
-    // version is answered without a read barrier.
-    if request.version.is_some()
-        && call.expected_table_id.is_some()
-        && let Ok(info) = call.find_table(&call.get_table_name(), Permission::Read)
-    {
-        return Ok(take_from_table(&call, &request, info).await?);
-    }
-    Ok(call.read_table(|info| take_from_table(&call, &request, info)).await?)
+    Ok(call
+        .read_table_version(request.version, |info| take_from_table(&call, &request, info))
+        .await?)
 }
 
 async fn take_from_table(

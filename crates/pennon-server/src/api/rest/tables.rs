@@ -176,9 +176,14 @@ pub(super) async fn count_rows(
         .into());
     }
     let version = request.version.map(parse_version).transpose()?;
-    let (info, state) = read_table_state(&call, version).await?;
-    call.check_pinned_version(&info, version)?;
-    Ok(Json(state.count_live_rows()))
+    let call = &call;
+    let count_live_rows = |info: Arc<TableInfo>| async move {
+        let state = get_table_state(call, &info, version).await?;
+        call.check_pinned_version(&info, version)?;
+        call.services.authorizer.confirm_read(&call.principal, info.id)?;
+        Ok(state.count_live_rows())
+    };
+    Ok(Json(call.read_table_version(version, count_live_rows).await?))
 }
 
 pub(super) async fn drop_table(
