@@ -77,3 +77,4 @@ A model checked each suspicion against the journal, the code or real processes.
 | A stuck cold merge delays other tables' | Reproduced, and [open](bugs/stalled-merge-delays-other-tables.md) |
 | Lance commits wait for memory while they hold their message; null checks read without a limit on values | Fixed: [commits](bugs/lance-commits-wait-for-each-other.md), [null checks](bugs/null-check-exceeds-memory.md) |
 | A node that can read the store but not write it stays primary; cold scans get small misses refused | Not tried |
+| A second restore under lagging clocks repeats the table ids of the first | Reproduced, and [fixed](bugs/second-restore-repeats-table-ids.md) |

@@ -46,7 +46,7 @@ impl CatalogState {
         if let Some(results) = self.find_commit_results(keys, digest)? {
             return Ok(CommitLookup::Repeat(results));
         }
-        self.check_not_restoring()?;
+        self.check_restore_archived()?;
         let mut tables = Vec::with_capacity(count);
         for (index, &CommitRequest { table_id, .. }) in requests.iter().enumerate() {
             let is_repeated = requests[..index].iter().any(|other| other.table_id == table_id);

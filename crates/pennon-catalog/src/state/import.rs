@@ -92,6 +92,19 @@ impl CatalogState {
         Ok(())
     }
 
+    /// Until the restored cluster's first archive object, another restore may assign the same table ids.
+    pub(super) fn check_restore_archived(&self) -> Result<()> {
+        if let RestoreStatus::Finished { end_table_id, .. } = self.restore_status {
+            ensure!(
+                self.archive.last_object_id.is_some()
+                    || end_table_id.0 <= self.get_first_table_id(),
+                Unavailable,
+                "the restored catalog is not archived yet"
+            );
+        }
+        self.check_not_restoring()
+    }
+
     /// A table from before the restore may have to give up its name.
     pub(super) fn check_allowed_during_restore(&self, command: &Command) -> Result<()> {
         let RestoreStatus::Running { first_table_id, .. } = self.restore_status else {
