@@ -6,13 +6,19 @@
 
 **Cause:** That release allowed changes during an unfinished restore, and did not record which tables it had imported. The repeat skips only the locations of live and dropped tables. Restores that a later release starts refuse such changes.
 
+**Tried:** The repeat of such a restore skipped a created table if its directory had no manifest, or if the newest one had no fence and was not below the archived head. The case passed, but a second program kept only 20 of 301 live tables, and all of them without the change:
+
+- By the code, `has_fence` does not recognize the fence of 16d2364. That could be corrected, which was not built. But that release's docs also name live tables with a writable head: those of earlier releases and of interrupted deregistrations.
+- One table was created while the store refused manifests. 16d2364 acknowledged and archived it, and it was skipped as purged. The archive does not record whether a table was exported.
+
+A wrong skip loses a table, so the change was dropped.
+
 **Considered, not built:**
 
 | Option | Why not |
 |---|---|
 | Skipping the locations of deregistered tables | The state forgets them after about four minutes, and purged ones at once |
 | Deducing the imports from their order | They ran concurrently, and the last imported table may be a removed one |
-| Skipping a directory that is empty or has no fence | It may work, but no time was left to show that no live table of an earlier release looks so. A wrong skip loses a table |
 | Refusing the repeat | The tables that were not imported would lose their unexported commits |
 
 **Test:** The case `repeated_restore_revives_removed_tables`, an expected failure. It needs the binary of 16d2364, so CI skips it.
