@@ -1,11 +1,15 @@
-# A sole voter with a truncated log reuses archived version numbers (open)
+# A sole voter with a truncated log reuses archived version numbers
 
 **Found by:** a model testing the operator's tools.
 
 **Symptom:** With its last log segment cut after its sync, the voter starts and gives the next write the number of an archived version. A snapshot of the lost version reads the later rows. No promise covers this, because every disk is rolled back.
 
-**Cause:** A crash can leave the same bytes, so the segment counts as a torn write. Only a forced admission compares the log with the archive.
+**Cause:** A crash can leave the same bytes, so the segment counts as a torn write. Only a forced admission compared the log with the archive.
 
-**Considered, not built:** That comparison at each start of a sole voter. It must precede the first answer, so it would block an ordinary restart during an outage of the store. Today such a restart serves reads: after 0.07 s in one run with the store paused. With a timeout it would miss the fault in an outage, and it never finds unarchived commits. A wrong result of it discards the state, as [happened once](forced-admission-discards-keys-before-restore.md).
+**Fix:** A sole voter compares its log with the newest archive object before its first ownership lease. Commits and the archiver need that lease, and reads do not. If an object of its own cluster is ahead, the node exits and names `pennon restore`. It discards nothing.
 
-**Test:** The case `sole_voter_with_truncated_log_reuses_versions`, an expected failure.
+**Limits:** It can answer reads from the old log until the store answers. Commits that were never archived leave no trace, so their numbers are still reused. An archive that fails with a permanent error is logged, and counts as not ahead.
+
+**Test:** The case `sole_voter_with_truncated_log_reuses_versions`.
+
+**Cost:** One LIST before a sole voter's first commit after a start, and a read of the archived catalog if its log has not recorded the newest object. With an `archive_interval_ms` of 100, which makes that likely, and a store latency of 20 to 60 ms, five restarts after a kill were ready in 0.4 to 6.0 s, against 0.5 to 0.7 s before. With the store paused, one restart served a read after 0.3 s.

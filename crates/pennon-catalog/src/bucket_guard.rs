@@ -125,10 +125,13 @@ async fn find_token_on_voters(
     Ok(true)
 }
 
-/// Returns once the cluster is known not to own the bucket.
+/// Returns once the cluster is known not to own the bucket, or the node has fenced itself.
 async fn renew_leases(context: &Context, get_leader: impl Fn() -> Option<Arc<Leader>>) -> Error {
     let max_delay = get_renewal_interval(context);
     loop {
+        if let Err(cause) = context.bucket.check_not_fenced() {
+            return cause;
+        }
         let mut delay = RETRY_DELAY.min(max_delay);
         // The claim precedes the first table, so a read that starts after it finds the marker.
         if context.has_claimed_bucket() {

@@ -47,6 +47,8 @@ pub(crate) struct Context {
     /// How often this node has read its cluster's owner marker in the store.
     pub marker_read_count: AtomicU64,
     pub relay_plan: RelayPlan,
+    /// Set once `check_sole_voter_log` has passed.
+    pub log_check: tokio::sync::OnceCell<()>,
 }
 
 impl Context {

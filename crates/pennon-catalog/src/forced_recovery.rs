@@ -176,10 +176,5 @@ async fn find_newer_object_id(context: &Context, state: &CatalogState) -> Result
     }
     // The object holds the state at some entry after its reservation.
     let catalog = load_catalog(&context.store, reserved_id).await?;
-    let is_newer = catalog.metadata_version > state.metadata_version
-        || state.tables.iter().any(|(table_id, table)| {
-            let archive = catalog.tables.get(table_id);
-            archive.is_some_and(|archive| archive.get_last_version() > table.get_version())
-        });
-    Ok(is_newer.then_some(reserved_id))
+    Ok(catalog.is_ahead_of(state).then_some(reserved_id))
 }

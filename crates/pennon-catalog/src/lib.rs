@@ -27,6 +27,7 @@ mod renumbering;
 mod request_queue;
 mod restore;
 mod sequencer;
+mod sole_voter;
 mod speculation;
 mod state;
 mod threads;

@@ -325,6 +325,7 @@ impl CatalogNode {
             contact_count: Default::default(),
             marker_read_count: Default::default(),
             relay_plan: Default::default(),
+            log_check: Default::default(),
         });
         let (leader, failure) = Default::default();
         let state = Arc::new(NodeState { context: context.clone(), leader, failure });

@@ -18,6 +18,7 @@ use crate::{
     config::DEFAULT_OWNERSHIP_LEASE_MS,
     context::Context,
     leader_handle::LeaderHandle,
+    sole_voter::check_sole_voter_log,
     state::RecoveryStep,
 };
 
@@ -83,6 +84,7 @@ async fn read_marker(context: &Context) -> Result<Option<Marker>> {
     };
     let marker = Marker::decode(&bytes)?;
     if marker.cluster_id == context.get_cluster_id()? {
+        context.log_check.get_or_try_init(|| Box::pin(check_sole_voter_log(context))).await?;
         let lease_ms = marker.lease_ms.min(context.config.ownership_lease_ms);
         context.bucket.set_owner_marker(bytes);
         context.marker_read_count.fetch_add(1, Relaxed);

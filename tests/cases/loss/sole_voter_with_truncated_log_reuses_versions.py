@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A sole voter whose log was truncated after its sync reuses version numbers that the archive holds.
 
 Trigger: the only voter stops, and its last log segment loses acknowledged, archived commits.

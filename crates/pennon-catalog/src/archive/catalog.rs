@@ -10,7 +10,7 @@ use super::{
     ARCHIVE_PREFIX, Trailer, decode_block, format::FOOTER_BYTES, format_object_key, parse_object_id,
 };
 use crate::state::{
-    DeregisteredTable, DroppedTable, FormerHeads, Retention, TableArchive, TagFiles,
+    CatalogState, DeregisteredTable, DroppedTable, FormerHeads, Retention, TableArchive, TagFiles,
     compute_table_id_range,
 };
 
@@ -31,6 +31,15 @@ pub(crate) struct ArchivedCatalog {
 }
 
 impl ArchivedCatalog {
+    /// Whether this holds a change that `state`, which is of the same cluster, lacks.
+    pub fn is_ahead_of(&self, state: &CatalogState) -> bool {
+        self.metadata_version > state.metadata_version
+            || state.tables.iter().any(|(table_id, table)| {
+                let archive = self.tables.get(table_id);
+                archive.is_some_and(|archive| archive.get_last_version() > table.get_version())
+            })
+    }
+
     pub fn build_former_heads(&self) -> FormerHeads {
         if let Some(former_heads) = &self.former_heads {
             return former_heads.clone();
