@@ -10,6 +10,6 @@ a leader then stopped its successor and all cache nodes. Commands exited with 10
 **Fix:** That report is off, so the line is dropped. The operator's commands drop their diagnostics too, and fail if they cannot
 print their result. `bench` and `demo`, and `dev` for its `export` line, still exit with 101.
 
-**Test:** The cases `failed_log_write_aborts_node` and `failed_output_panics_command`.
+**Test:** The cases `failed_log_write_aborts_node`, `failed_output_panics_command` and `json_key_is_lost_on_closed_pipe`.
 
 **Cost:** Nothing reports the lost lines.

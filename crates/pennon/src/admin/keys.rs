@@ -8,11 +8,7 @@ use pennon_proto::catalog::Command;
 use pennon_server::{generate_api_key, hash_api_key};
 use serde_json::json;
 
-use super::{
-    Target,
-    output::{print_json, print_rows},
-    parse_namespace,
-};
+use super::{Target, output::print_rows, parse_namespace};
 
 #[derive(clap::Subcommand)]
 pub enum KeyCommand {
@@ -45,11 +41,10 @@ pub async fn run_command(target: &Target, command: KeyCommand) -> Result<()> {
                 grant: Grant { namespace: parse_namespace(&namespace), permission },
             };
             target.execute(Command::CreateApiKey { hash: hash_api_key(&api_key), info }).await?;
-            if target.json {
-                return print_json(&json!({"api_key": api_key}));
-            }
+            let text =
+                if target.json { format!("{:#}", json!({"api_key": api_key})) } else { api_key };
             // A closed pipe is an error too, because the key cannot be printed again.
-            writeln!(stdout(), "{api_key}")
+            writeln!(stdout(), "{text}")
                 .context("the key was created but not printed, so revoke it")
         }
         KeyCommand::List => {

@@ -1,18 +1,18 @@
 //! Runs one node: its runtime, logging, metrics and shutdown.
 
+mod logging;
 mod monitoring;
 mod settings;
 
-use std::{io::IsTerminal, net::SocketAddr, time::Duration};
+use std::{net::SocketAddr, time::Duration};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use pennon_catalog::CatalogConfig;
 use pennon_server::CacheConfig;
 use pennon_transport::TlsConfig;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 pub use settings::NodeArguments;
 use tokio_util::sync::CancellationToken;
-use tracing_subscriber::EnvFilter;
 
 use crate::signals::watch_shutdown_signals;
 
@@ -143,7 +143,7 @@ pub fn run_node<R: Role>(arguments: NodeArguments<R>) -> Result<()> {
     if R::PREVENTS_ALLOCATOR_STALLS {
         crate::allocator::prevent_stalls()?;
     }
-    initialize_logging(&process, R::ABORTS_ON_PANIC)?;
+    logging::initialize_logging(&process, R::ABORTS_ON_PANIC)?;
     let core_count = pennon_server::count_usable_cores(config.get_memory_budget_bytes());
     let worker_count = match process.worker_threads {
         0 => core_count.min(R::MAX_DEFAULT_WORKER_COUNT),
@@ -161,25 +161,6 @@ pub fn run_node<R: Role>(arguments: NodeArguments<R>) -> Result<()> {
         }
     });
     runtime.shutdown_timeout(RUNTIME_SHUTDOWN_TIMEOUT);
+    logging::close_log();
     result
-}
-
-fn initialize_logging(process: &ProcessConfig, aborts_on_panic: bool) -> Result<()> {
-    let filter = EnvFilter::try_new(&process.log_filter).context("invalid log_filter")?;
-    // The subscriber would report a failed write with `eprintln!`, which then panics.
-    let builder = tracing_subscriber::fmt()
-        .log_internal_errors(false)
-        .with_env_filter(filter)
-        .with_writer(std::io::stderr);
-    match process.log_format {
-        LogFormat::Text => builder.with_ansi(std::io::stderr().is_terminal()).init(),
-        LogFormat::Json => builder.json().flatten_event(true).init(),
-    }
-    std::panic::set_hook(Box::new(move |panic| {
-        tracing::error!(backtrace = %std::backtrace::Backtrace::capture(), "{panic}");
-        if aborts_on_panic {
-            std::process::abort();
-        }
-    }));
-    Ok(())
 }
