@@ -2,9 +2,9 @@
 
 **Found by:** a model testing [the fix of failed writes](failed-log-write.md).
 
-**Symptom:** With the leader's log pipe full, one missed heartbeat stopped commits, and no voter took over in 30 s.
+**Symptom:** With the leader's log pipe full, one missed heartbeat stopped commits and latest reads for all 60 s of the test.
 
-**Cause:** The `raft` thread wrote its warning itself, and blocked.
+**Cause:** The `raft` thread wrote its warning itself, and blocked. Another voter was elected, but the old leader's other threads kept its sessions.
 
 **Fix:** One thread writes the log, from a queue of 4,096 lines. An exit or a voter's panic waits up to 1 s for it.
 

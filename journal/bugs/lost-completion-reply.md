@@ -25,3 +25,6 @@ It cannot be an older file that cleanup is deleting. A repeat on another node, o
 **Test:** The case `applied_completion_refused_after_outage`.
 
 **Cost:** Two more store requests for such a repeat. If the object is another upload's, the repeat can get 404 instead of 412.
+
+A model testing that fix found that it missed manifests over 5 MiB, which a failed completion deleted at once. After a transient
+error they now stay for the 5 minutes in which it can be repeated (`manifest_completion_refused_after_outage`).

@@ -1,12 +1,13 @@
-"""One leader whose write to standard error blocks stops all commits, and no voter replaces it.
+"""One leader whose write to standard error blocks stops all commits and `latest` reads.
 
 Trigger: the reader of the leader's log pipe stalls until the pipe is full, as a log collector or
 Docker's blocking log driver does. A follower then misses a heartbeat, in a pause of 1 s.
 With `--five-voters`, one follower of five crashes instead.
 Broken promise: A1 (commits and `latest` resume within 2 s of a leader's crash, pause or partition).
 Cause: `initialize_logging` in crates/pennon/src/node/mod.rs writes on the calling thread. openraft's
-"heartbeat failed" warning blocks the `raft` thread. The `barriers` thread still runs, which
-probably keeps the followers from electing another leader.
+"heartbeat failed" warning blocks the `raft` thread. Another voter is elected, but the
+old leader's other threads still answer as the leader, also 200 on `/ready`, and the cache nodes
+never leave their sessions with it, although their calls time out.
 `--control` keeps the reader running. `--pause-leader` also stops the whole leader, which passes.
 """
 

@@ -31,8 +31,9 @@ impl HandleOrigin {
         }
     }
 
+    /// A handle that a Lance session reuses for the next table of a name is older than that table.
     pub fn precedes_first_version(&self, table_id: TableId) -> bool {
-        self.is_only_declared && self.table_id == table_id
+        self.is_only_declared || self.table_id != table_id
     }
 
     pub fn format_user_agent(&self) -> String {

@@ -236,8 +236,8 @@ async fn create_from_parts(
     }
     // The client may never repeat a completion that fails or is cancelled.
     if matches!(path, ObjectPath::StagedManifest(_)) {
-        // The store may have applied an attempt whose reply was lost.
-        if result.is_err() {
+        // The store may have applied an attempt whose reply was lost. A repeat needs that object.
+        if result.as_ref().is_err_and(|error| !error.kind.is_transient()) {
             delete_stored_manifest(store, key).await;
         }
         let (store, key) = (store.clone(), key.to_owned());
