@@ -66,9 +66,6 @@ pub(crate) struct Leader {
     archive_lock: tokio::sync::Mutex<()>,
     backlog: ArchiveBacklog,
     command_order: CommandOrder,
-    /// An overwrite holds it exclusively from its inheritance check until it is applied. Commands that
-    /// set a retention or give a table a name hold it shared.
-    inheritance_lock: tokio::sync::RwLock<()>,
     /// Lets concurrent declarations of the first tables share one claim of the bucket.
     first_claim: tokio::sync::OnceCell<()>,
     /// Set once the state is known not to be behind the archive.
@@ -104,7 +101,6 @@ impl Leader {
             archive_lock,
             backlog,
             command_order,
-            inheritance_lock: tokio::sync::RwLock::default(),
             first_claim,
             recovery,
         });
@@ -244,19 +240,6 @@ impl Leader {
             return self.submit_command_record(transaction_id, build_rejection(error)).await;
         }
         let context = self.build_command_context(&command, &options).await?;
-        let _guards = match command {
-            Command::PublishTable { is_overwrite: true, .. } => {
-                (Some(self.inheritance_lock.write().await), None)
-            }
-            Command::PublishTable { .. }
-            | Command::SetRetention { .. }
-            | Command::DeclareTable { .. }
-            | Command::RegisterTable(_)
-            | Command::RenameTable { .. }
-            | Command::UndropTable { .. }
-            | Command::UndropTableById { .. } => (None, Some(self.inheritance_lock.read().await)),
-            _ => (None, None),
-        };
         let inheritance =
             self.context.replica.state.lock().check_inheritance(transaction_id, &command);
         let record = match inheritance {

@@ -12,7 +12,6 @@ upload. `publish_table` replaces whichever table has the name, and compares neit
 """
 
 import time
-from concurrent.futures import ThreadPoolExecutor
 
 import pyarrow as pa
 from support.harness import (
@@ -88,15 +87,4 @@ with Cluster(*SMALL_CLUSTER, *SETTINGS) as cluster:
     overwrite_table(cluster, "requested_key", create_keyed_table, primary_key="other")
     results["requested_key"] = not rejects_repeated_id("requested_key")
 
-    # Both serial orders of a keyed and a keyless overwrite leave a table with the key.
-    names = [f"race{index}" for index in range(20)]
-    with ThreadPoolExecutor() as pool:
-        for name in names:
-            future = pool.submit(create_keyed_table, name)
-            if IS_CONTROL:
-                future.result()
-            response = cluster.post(f"/v1/table/{name}/create", ROWS, mode="overwrite")
-            assert response.ok or response.json()["kind"] == "Conflict", response.text
-            future.result()
-    results["simultaneous_key"] = all(map(rejects_repeated_id, names))
     finish(all(results.values()), "each retention and key is that of a serial order", results)

@@ -60,6 +60,8 @@ impl ReportHistory {
     /// The reason for which the node would still wait if it were forced now.
     pub fn find_override_refusal(&self, evidence: &Evidence) -> Option<String> {
         let reports = &self.list_surviving_reports(Instant::now());
+        // A pause of the process can outdate the node's own report, which `decide` requires.
+        reports.get(&evidence.node_id)?;
         match (Evidence { reports, is_forced: true, ..*evidence }).decide() {
             Decision::Wait(reason) => Some(reason),
             Decision::CreateCluster | Decision::Follow { .. } => None,

@@ -302,6 +302,7 @@ impl Call {
         if version.is_some()
             && self.expected_table_id.is_some()
             && let Ok(info) = self.find_table(&self.get_table_name(), Permission::Read)
+            && info.is_created
         {
             return read(info).await;
         }
