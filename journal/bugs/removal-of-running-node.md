@@ -12,3 +12,6 @@ is still removed, and rejoins.
 **Tests.** The case `removal_ends_drain_of_running_node`.
 
 **Cost.** Two status requests.
+
+A model testing the fix removed a node that answered at its URL but was cut off from the voters. The command does not ask such a node, because it would send the
+root key to an address that may have a new owner. The manual now says so.

@@ -21,3 +21,6 @@ had one row, and each commit failed after 100 s. A fragment's later reads now ad
 **Test:** The case `repack_of_dictionary_never_lands`.
 
 **Cost:** As for a single row, that memory is not reserved. Each read still decodes the whole dictionary: the commit took 61 s at a load average of about 145.
+
+**Still open:** A model testing that fix found that a repack of three dictionaries of 30 MB in format 2.0 still exceeds 100 s, at a load average of
+60 to 146 on 32 cores (`repack_of_several_dictionaries_never_lands`). By reading, each read decodes every dictionary again. There was no time to try a fix.

@@ -181,10 +181,12 @@ impl CatalogState {
 
     /// See [`pennon_proto::catalog::Query::MayHaveLanded`]. A staged table lands when it is published.
     pub fn may_have_landed(&self, transaction_id: TransactionId) -> bool {
-        let ids = [transaction_id, transaction_id.get_publishing_id()];
-        let mut outcomes = ids
-            .into_iter()
-            .flat_map(|id| self.outcomes.0.range((id, TableId(0))..=(id, UNRESOLVED_TABLE_ID)));
+        let list_outcomes =
+            |id| self.outcomes.0.range((id, TableId(0))..=(id, UNRESOLVED_TABLE_ID));
+        let publishing_id = transaction_id.get_publishing_id();
+        let has_publication_outcome = list_outcomes(publishing_id).next().is_some();
+        let mut outcomes =
+            list_outcomes(if has_publication_outcome { publishing_id } else { transaction_id });
         !self.is_transaction_current(transaction_id)
             || outcomes.any(|(_, it)| !matches!(it, Outcome::Other(result, _) if result.is_err()))
     }
