@@ -26,3 +26,7 @@ At a load average of 45, the three sizes peaked at 242, 465 and 964 MiB. The sma
 
 **Cost:** Under such a load, pins are read through the catalog sooner: their p99 was 1.9 s against 1.0 s, in one run each. A bulk write to paged keys
 makes up to eight times the passes over the key directories, which is not measured alone.
+
+**Still open:** A model testing the fix added three readers of recent versions to three bulk writers. A node of 256 MiB peaked at 298 to 386 MiB in four runs, against 365
+before the fix and 242 with readers of the latest version (`pinned_reads_beside_bulk_writes_exceed_node`). The cause is not isolated, and there was no time to try a fix.
+`build_index` replays deltas without counting their undo entries first, which may be it.
