@@ -6,8 +6,8 @@
 
 **Cause:** Under such clocks both restores derive the ids from the archive's metadata version.
 
-**Fix:** The leader refuses commits with `Unavailable` until the restored cluster has an archive object. Reads and commands are still served, so a table that is declared in that interval can share its id with a later one. It has no version.
+**Fix:** The leader refuses commits with `Unavailable` until the restored cluster has an archive object. A model testing that fix registered a table in the interval, with the same result, so registrations and declarations are refused too.
 
-**Test:** The case `second_restore_reuses_table_ids`.
+**Test:** The cases `second_restore_reuses_table_ids` and `second_restore_reuses_registered_table_id`.
 
 **Cost:** Commits wait for that object, as `pennon restore` itself already did.

@@ -240,6 +240,10 @@ impl Leader {
             return self.submit_command_record(transaction_id, build_rejection(error)).await;
         }
         let context = self.build_command_context(&command, &options).await?;
+        // These give a client a new table id without a commit.
+        if matches!(command, Command::RegisterTable(_) | Command::DeclareTable { .. }) {
+            self.context.replica.state.lock().check_restore_archived()?;
+        }
         let inheritance =
             self.context.replica.state.lock().check_inheritance(transaction_id, &command);
         let record = match inheritance {

@@ -46,7 +46,12 @@ async fn is_archive_ahead(context: &Context) -> Result<bool> {
         return Ok(false);
     };
     let catalog = load_catalog(&context.store, object_id).await?;
-    let is_own_object = catalog.owned_since_ms == state.created_at_ms
+    // No metadata version of a cluster is below its first table id. The log may lack a whole restore.
+    let follows_own_restore = state.list_restored_tables().is_none()
+        && state.check_not_restoring().is_ok()
+        && catalog.metadata_version >= state.get_next_table_id().0;
+    let is_own_object = follows_own_restore
+        || catalog.owned_since_ms == state.created_at_ms
         || state.tables.keys().any(|table_id| catalog.tables.contains_key(table_id));
     Ok(is_own_object && catalog.is_ahead_of(&state))
 }

@@ -93,7 +93,7 @@ impl CatalogState {
     }
 
     /// Until the restored cluster's first archive object, another restore may assign the same table ids.
-    pub(super) fn check_restore_archived(&self) -> Result<()> {
+    pub fn check_restore_archived(&self) -> Result<()> {
         if let RestoreStatus::Finished { end_table_id, .. } = self.restore_status {
             ensure!(
                 self.archive.last_object_id.is_some()
