@@ -129,3 +129,6 @@ match. 5ee49d2 restored the limit of 819 but left the test, which would have pas
 | efab358: two cases of early refusals | a model | Weaker: a refusal with the caller's id was no longer definite, which that model reported as a regression |
 | 0b72d8d: those cases | its author | Restored, except one assertion that became the expected failure `rest_write_lands_after_413`. `rest_write_lands_after_403` is one too |
 | fc2ca0b; 434dc0f: `record_takes_one_read_with_io_uring_and_with_pread` | a model | As strict. That test failed once on a busy machine with one extent still in RAM, so its set-up now empties RAM |
+| 0b72d8d, again | a model | Weaker in those two expected failures, and otherwise as strict or stricter |
+| 7b5db64 to 18ffe13 | three models | None is weaker |
+| de5b445: `slow_overwrite_loses_retention_and_key` | a model | Weaker: its race is the expected failure `simultaneous_overwrite_drops_key`, as the lock that fixed it caused an outage |

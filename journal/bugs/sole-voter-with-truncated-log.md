@@ -10,6 +10,6 @@
 
 **Limits:** It can answer reads from the old log until the store answers. Commits that were never archived leave no trace, so their numbers are still reused. An archive that fails with a permanent error is logged, and counts as not ahead.
 
-**Test:** The case `sole_voter_with_truncated_log_reuses_versions`. A model testing the fix rolled the log back to before a restore, and the voter took its own archive for another cluster's (`restored_sole_voter_ignores_own_archive`). It now compares the archive's metadata version too.
+**Test:** The case `sole_voter_with_truncated_log_reuses_versions`. A model testing the fix rolled the log back to before a restore, and the voter took its own archive for another cluster's (`restored_sole_voter_ignores_own_archive`). It now compares the archive's metadata version too. With the store paused at the start, changes of placement raised the log's metadata version above the archive's, so an object whose id the log has not reserved now counts as ahead (`placement_changes_hide_sole_voter_rollback`, `sole_voter_rollback_revives_revoked_key`).
 
 **Cost:** One LIST before a sole voter's first commit after a start, and a read of the archived catalog if its log has not recorded the newest object. With an `archive_interval_ms` of 100, which makes that likely, and a store latency of 20 to 60 ms, five restarts after a kill were ready in 0.4 to 6.0 s, against 0.5 to 0.7 s before. With the store paused, one restart served a read after 0.3 s.

@@ -53,5 +53,8 @@ async fn is_archive_ahead(context: &Context) -> Result<bool> {
     let is_own_object = follows_own_restore
         || catalog.owned_since_ms == state.created_at_ms
         || state.tables.keys().any(|table_id| catalog.tables.contains_key(table_id));
-    Ok(is_own_object && catalog.is_ahead_of(&state))
+    // An object's reservation is logged before its upload. Placements advance `metadata_version`
+    // without a lease, so `is_ahead_of` alone can miss a lost change.
+    let is_unreserved = object_id > state.archive.reserved_object_id;
+    Ok(is_own_object && (is_unreserved || catalog.is_ahead_of(&state)))
 }
