@@ -97,3 +97,25 @@ its p99 was 6.97 ms, with 20,031 fetches a CPU-second. `hot-table-writers` **fai
 
 On the same machine, idle, `hubline` passed its one run at 6.24 ms. `hot-table-writers` passed twice, at 7.84 and 8.38 ms with 0.025 and 0% misses.
 Its third run was **disturbed**: 18.4 ms with no miss and 1.37 stolen cores.
+
+## 232be73, alternately with 16d2364
+
+| Workload | Build | Result | Fetch p99 | Worst 10 s | Misses, % | Commit p99 | Fetches a CPU-second | Stolen cores |
+|---|---|---|---|---|---|---|---|---|
+| `hubline` | 16d2364 | Pass | 8.51 | 11.1 | 0 | 116 | 17,684 | 0.06 |
+| `hubline` | 232be73 | Pass | 9.92 | 13.3 | 0 | 117 | 15,529 | 0.38 |
+| `hot-table-writers` | 232be73 | Pass | 8.10 | 8.5 | 0.005 | 146 | 3,572 | 0 |
+| `bulk-edits` | 232be73 | **Fail** | 8.45 | 15.3 | 0 | 191 | 2,055 | 0 |
+| `leader-pause` | 232be73 | Pass | 6.27 | 6.5 | 0 | 119 | 6,691 | 0.10 |
+| `hubline` | 16d2364 | **Fail**, with 27,053 failed fetches | 151.55 | Infinite | 0 | 2,261 | 13,822 | 1.27 |
+| `hubline` | 232be73 | Pass | 8.77 | 9.0 | 0 | 118 | 16,084 | 0.05 |
+| `hot-table-writers` | 232be73 | Pass | 8.57 | 9.6 | 0.004 | 148 | 3,149 | 0 |
+| `small-commits` | 232be73 | Pass | 6.56 | | 0 | 108 | 9,842 | 0.01 |
+| `hubline` | 16d2364 | Pass | 8.96 | 10.2 | 0 | 131 | 16,495 | 0.13 |
+| `hubline` | 232be73 | Pass | 9.09 | 10.6 | 0 | 120 | 15,828 | 0.05 |
+| `hot-table-writers` | 232be73 | Pass | 9.28 | 10.8 | 0 | 150 | 2,890 | 0 |
+| `cold-tables` | 232be73 | Pass | 7.23 | 7.7 | 0.676 | 119 | 6,376 | 0.01 |
+
+Against the two passing runs of 16d2364, the mean p99 of `hubline` is 0.5 ms higher, with 7% fewer fetches a CPU-second. Earlier runs of one
+commit differed by more, so these do not settle whether the fixes cost that. `bulk-edits` missed its limit in its second 10 s, with no stolen time.
+It was not traced. The later commits change only a sole voter's start and the time after a restore.
