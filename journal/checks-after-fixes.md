@@ -61,3 +61,29 @@ Both failures were bugs of the system, and both were reproduced on real processe
 
 - Seed 5161: [a step of the wall clock let a monotonic jump move catalog time](bugs/wall-clock-step-confirms-monotonic-jump.md).
 - Seed 5457: [after a restart of all voters, they waited for a removed one](bugs/restart-waits-for-removed-candidate.md).
+
+## The last checks
+
+535b5e0 has the last change to the code. All ran on a busy 32-core machine.
+
+| Commit | Check | Result |
+|---|---|---|
+| 232be73 | Promises, edits and history, seeds 351 to 353 | No violation |
+| | The 265 independent cases other than the cache's | 259 pass. Beside the five below, `versions_listing_slow` took 22 s of its 15 s |
+| | The demo on a fresh clone, and the README's example from a wheel | Pass |
+| | A model's own records, ten runs | Seven pass. One had false alarms of its new checker, and one an inexact top-k, as on plain Lance. In one, **a cache node ended** |
+| 535b5e0 | Promises, seeds 361 to 363 | No violation in 87,471 writes and 264,509 reads |
+| | Edits, the same seeds | No violation in 67,615 writes and 110,154 reads |
+| | History, 361 and 363 | No violation in 45,221 writes and 82,469 reads |
+| | History, 362 | **Failed**: it reported one lost commit, by an error of the checker |
+| | The same 265 cases | 260 pass. `dollar_name_drops_other_table`, `failed_create` and `lancedb_upsert_on_keyed_table` are known issues, and two set-ups are invalid, as on 0483164 |
+| | The simulation: 10,000 seeds of `random`, and 100 to 700 of each other scenario | Pass |
+| | An upgrade from 16d2364 by the changelog's steps, on MinIO: 10 tables, 474 versions, 19 tags, API keys and warm disks | Nothing is lost |
+| | Another model's records: four runs with 125,095 events under 194 kills, pauses, partitions and restarts, and three smaller ones | No violation. They do not check the promises on values, security, memory or timing |
+
+**Seed 362 lost nothing.** A pylance upsert read version 72, with columns `y` and `x`. Version 78 dropped `x`, and 79 renamed `y` to `x`. The recorded read of
+version 81 has all three upserted rows, with the value that was written for `y` in the renamed column. The checker renames the written values without removing
+those of a dropped column, so it expects the old `x`. The checker is unchanged, and the seed was not run again.
+
+**The cache node** ended 0.65 s into its SIGSTOP, with no log line and no message of the kernel. Its exit status was not recorded. A stopped process ends only by SIGKILL, so
+another test on the machine probably sent that to a reused process id. The sender is unknown. That seed, and 91 further pauses and partitions, passed on 535b5e0.

@@ -78,3 +78,15 @@ A model checked each suspicion against the journal, the code or real processes.
 | Lance commits wait for memory while they hold their message; null checks read without a limit on values | Fixed: [commits](bugs/lance-commits-wait-for-each-other.md), [null checks](bugs/null-check-exceeds-memory.md) |
 | A node that can read the store but not write it stays primary; cold scans get small misses refused | Not tried |
 | A second restore under lagging clocks repeats the table ids of the first | Reproduced, and [fixed](bugs/second-restore-repeats-table-ids.md) |
+
+## Leads of 7b5db64 and its fixes
+
+| Lead | Result |
+|---|---|
+| After an upgrade during an interrupted restore, a declaration succeeds and blocks the restore's repeat | Seen once each on 7b5db64 and 535b5e0, and not traced |
+| With one voter down and the leader's wall clock stepping ten times a second, commits wait for 20 s. One was backdated by 3.75 s | The wait was seen before and after the fixes, and the backdating once. Neither is traced |
+| Before its credentials' refresh, a Lance session that holds a dropped table gets 403 when it creates that name again | Seen by a model, and left |
+| A pylance append finds no version because of a rename or a drop that is then undone; a shared session's commit clears another thread's expired manifest | Not tried |
+| A gateway listing omits a head that has just expired; `retain_version` loses its lease in a long outage; an overwrite misses properties that are declared during its upload | Not tried |
+| Skewed key sizes, or concurrent ranges of a repack, exceed their reservation; the log's queue holds very long lines | Not tried |
+| A slow or failing LIST stops a sole voter, as during `add-voter` | Not tried |
