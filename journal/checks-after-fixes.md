@@ -64,7 +64,7 @@ Both failures were bugs of the system, and both were reproduced on real processe
 
 ## The last checks
 
-535b5e0 has the last change to the code. All ran on a busy 32-core machine.
+535b5e0 has the last change to the code. The 32-core machine was busy unless a row says otherwise.
 
 | Commit | Check | Result |
 |---|---|---|
@@ -77,6 +77,8 @@ Both failures were bugs of the system, and both were reproduced on real processe
 | | History, 361 and 363 | No violation in 45,221 writes and 82,469 reads |
 | | History, 362 | **Failed**: it reported one lost commit, by an error of the checker |
 | | The same 265 cases | 260 pass. `dollar_name_drops_other_table`, `failed_create` and `lancedb_upsert_on_keyed_table` are known issues, and two set-ups are invalid, as on 0483164 |
+| | The five cases of the cache, on an idle machine | Pass |
+| | [The overloaded `narrow-rows.toml`](bugs/overloaded-shard-causes-loads.md), idle, without LTO, with 1.7 cores stolen | **Fails**: 2,207 of 3,998 fetches a second. Every commit lands, at a p99 of 12 s, which is not traced |
 | | The simulation: 10,000 seeds of `random`, and 100 to 700 of each other scenario | Pass |
 | | An upgrade from 16d2364 by the changelog's steps, on MinIO: 10 tables, 474 versions, 19 tags, API keys and warm disks | Nothing is lost |
 | | Another model's records: four runs with 125,095 events under 194 kills, pauses, partitions and restarts, and three smaller ones | No violation. They do not check the promises on values, security, memory or timing |
