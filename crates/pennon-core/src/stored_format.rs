@@ -19,6 +19,7 @@ pub enum FormatVersion {
     V3 = 3,
     V4 = 4,
     V5 = 5,
+    V6 = 6,
 }
 
 thread_local! {
@@ -36,11 +37,11 @@ impl Drop for VersionGuard {
 }
 
 impl FormatVersion {
-    pub const CURRENT: Self = Self::V5;
+    pub const CURRENT: Self = Self::V6;
 
     /// `subject` names the versioned value in the error.
     pub fn parse_version(subject: &str, number: u8) -> Result<Self> {
-        [Self::V1, Self::V2, Self::V3, Self::V4, Self::V5]
+        [Self::V1, Self::V2, Self::V3, Self::V4, Self::V5, Self::V6]
             .into_iter()
             .find(|version| *version as u8 == number)
             .ok_or_else(|| {
@@ -94,6 +95,13 @@ pub fn added_in_version_5<'de, D: Deserializer<'de>, T: Deserialize<'de> + Defau
     deserializer: D,
 ) -> Result<T, D::Error> {
     deserialize_added_field(FormatVersion::V5, deserializer)
+}
+
+/// Deserializes a field that versions 1 to 5 lack. In their values it has its default.
+pub fn added_in_version_6<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
+    deserializer: D,
+) -> Result<T, D::Error> {
+    deserialize_added_field(FormatVersion::V6, deserializer)
 }
 
 fn deserialize_added_field<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(

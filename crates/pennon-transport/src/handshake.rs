@@ -19,7 +19,7 @@ const BASE_PROTOCOL_VERSION: u16 = 1;
 /// The version of a client's hello message. Clients and nodes take theirs from one sequence.
 const CLIENT_PROTOCOL_VERSION: u16 = 6;
 /// The version of a node's hello message, which stands for all messages between nodes.
-const NODE_PROTOCOL_VERSION: u16 = 9;
+const NODE_PROTOCOL_VERSION: u16 = 10;
 /// The magic, the protocol version and the size of the message.
 const PREFIX_BYTES: usize = 8;
 /// Bounds what a remote side can make the server allocate before it is authenticated.

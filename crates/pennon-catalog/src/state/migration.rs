@@ -75,6 +75,11 @@ impl CatalogState {
     pub fn is_replaying_version_4(&self) -> bool {
         self.log_format_version < FormatVersion::V5
     }
+
+    /// Whether the records being applied were logged in a format version up to 5.
+    pub fn is_replaying_version_5(&self) -> bool {
+        self.log_format_version < FormatVersion::V6
+    }
 }
 
 #[cfg(test)]
