@@ -47,6 +47,10 @@ impl CatalogState {
                 self.distrust_unrecorded_heads();
             }
         }
+        if previous_version < FormatVersion::V6 && !self.is_replaying_version_5() {
+            // The next archive object then holds the fields that version 6 added.
+            self.archive.needs_directory = true;
+        }
     }
 
     fn migrate_from_version_3(&mut self) {
