@@ -8,20 +8,16 @@ declared table before another client's commit, or had stalled until the version 
 **Cause:** Lance turns a write that finds no version into an Overwrite with `read_version` 0, and commits that on any head. It
 does so without Pennon too.
 
-**Fix:** Such an Overwrite of an existing version is refused if its handle may have found no version, and has not committed since. That
-is a handle that was issued before the first version, which its `user_agent` says, or one that got 404 for an expired manifest.
+**Fix:** Every Overwrite with `read_version` 0 is refused once the table has a version. The rule reads only the transaction and its
+version number, so no state of a handle or a node can change it.
 
-**Test:** The cases `append_to_declared_table_overwrites_commits` and `stalled_lance_append_overwrites_table`. The first fix missed
-a handle that a Lance session keeps from the name's earlier table (`session_create_overwrites_recreated_table`).
-`overwrite_without_read_version` checks the intended overwrite.
+**Cost:** `LanceDataset.commit` of an Overwrite needs a `read_version`, which pylance lets it omit. The error says so.
+`write_dataset(mode="overwrite")` and LanceDB send the version that they opened.
 
-**Cost:** An intended overwrite from such a handle needs a `read_version`. After its node's restart, so does one from the handle that created the table.
+**What failed:** The first fix refused it only from a handle that may have found no version: one that was issued before the first version,
+or had got 404 for an expired manifest, and had not committed since. It missed a handle that a Lance session keeps from the name's earlier table,
+two writers that share a handle, and a node's restart. A creator that overwrites its table on purpose sends the same requests as the second
+of those writers, so no record of handles can tell them apart.
 
-## Still open
-
-`LanceDataset.commit` of an Overwrite may omit `read_version`, and then sends the same transaction. So refusing them all would break
-a call that pylance documents, and these remain:
-
-- Two writers share one handle, through its options or a Lance session, and the first commit clears it for the second (`shared_handle_overwrites_first_commit`). A creator that
-  overwrites its table on purpose sends the same commits.
-- The node restarts, or evicts the handle, between the 404 and the commit. This was not run.
+**Test:** The cases `append_to_declared_table_overwrites_commits`, `stalled_lance_append_overwrites_table`, `session_create_overwrites_recreated_table`,
+`shared_handle_overwrites_first_commit` and `overwrite_without_read_version`.

@@ -1,8 +1,7 @@
-# expected-failure: strict
 """Two `write_dataset(mode="append")` calls share the `storage_options` of a declared table.
 
-Both find no version, so Lance commits each as an Overwrite, and the later one deletes the rows of
-the first. `--control` gives each call its own options, and the later one is refused.
+Both find no version, so Lance commits each as an Overwrite, and the later one must not delete the
+rows of the first. `--control` gives each call its own options.
 """
 
 from concurrent.futures import ThreadPoolExecutor

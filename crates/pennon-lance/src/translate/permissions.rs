@@ -496,7 +496,7 @@ pub fn check_overwrite_read_version(intent: &Intent) -> Result<()> {
     ensure!(
         read_version > 0 || !matches!(operation, Some(Operation::Overwrite(_))),
         InvalidInput,
-        "the write found no version of the table, so it would replace all rows, and has not landed; repeat it. To overwrite the table, pass a read_version"
+        "the table has a version, so an Overwrite with read_version 0 is refused, and has not landed. Lance sends one for a create or an append that found no version: repeat that write. To overwrite the table, use mode=\"overwrite\", or pass read_version=dataset.version to LanceDataset.commit"
     );
     Ok(())
 }

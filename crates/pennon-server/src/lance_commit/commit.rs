@@ -73,7 +73,7 @@ pub async fn stage_manifest(
         // After a lost race the client lists only newer versions, so this must not wait for its retry.
         check_passed_gaps(committer, handle, table_id, parent_version, &manifest).await?;
         let commit = prepare_commit(committer, handle, staged, &manifest).await?;
-        if parent_version >= Version::FIRST && handle.may_have_found_no_version() {
+        if parent_version >= Version::FIRST {
             check_overwrite_read_version(&commit.intent)?;
         }
         let parent = load_table_state(committer, table_id, parent_version);

@@ -70,7 +70,7 @@ pub struct UploadCompletion {
 }
 
 pub struct HandleRegistry {
-    /// Eviction costs a writer one lost race or one barrier, and forgets its expired manifests.
+    /// Eviction costs a writer one lost race or one barrier.
     handles: quick_cache::sync::Cache<(TableId, u64), Arc<Handle>>,
     retries: Mutex<HashMap<TableId, TableRetries>>,
 }
@@ -160,9 +160,6 @@ struct HandleState {
     manifest_read_count: u64,
     /// No listing has omitted this version or a later one.
     abridgement_end_version: Version,
-    has_committed: bool,
-    /// Since the last commit. Lance turns a write to a table without a version into an Overwrite.
-    may_have_found_no_version: bool,
 }
 
 impl HandleState {
@@ -363,28 +360,12 @@ impl Handle {
             CommitOutcome::Committed(version) => {
                 state.known_version = Some(version);
                 state.uncommitted_keys = HashSet::new();
-                (state.has_committed, state.may_have_found_no_version) = (true, false);
             }
             CommitOutcome::Refused => {}
         }
         (state.failed_attempt_count, state.has_begun_commit) = (0, false);
         (state.has_uploaded_deletions, state.data_read_times) = (false, None);
         state.lock.take().inspect(|lock| lock.end());
-    }
-
-    /// Records that the handle was issued before the table's first version.
-    pub fn record_declared_origin(&self) {
-        let mut state = self.state.lock();
-        state.may_have_found_no_version |= !state.has_committed;
-    }
-
-    /// Records a 404 for the manifest of an expired version.
-    pub fn record_expired_manifest(&self) {
-        self.state.lock().may_have_found_no_version = true;
-    }
-
-    pub(super) fn may_have_found_no_version(&self) -> bool {
-        self.state.lock().may_have_found_no_version
     }
 
     fn build_holder(&self) -> Holder {

@@ -137,9 +137,6 @@ impl Caller {
         let handle_id = origin.as_ref().map_or(handle_id, |origin| origin.handle_id);
         let handle = (permission >= Permission::Write)
             .then(|| services.committer.handles.get_handle(handle_id, table_id));
-        if origin.is_some_and(|origin| origin.precedes_first_version(table_id)) {
-            handle.as_ref().inspect(|handle| handle.record_declared_origin());
-        }
         let _request_guard =
             handle.as_ref().map(|handle| handle.start_request(&services.committer));
         Ok(Self { services: services.clone(), info, handle, principal, _request_guard })

@@ -8,7 +8,6 @@ use crate::api::Services;
 
 /// The magic and the format version.
 const USER_AGENT_PREFIX: &str = "pennon-handle-2/";
-const DECLARED_SUFFIX: &str = "-declared";
 
 /// It is not signed, and grants nothing.
 #[derive(Serialize, Deserialize)]
@@ -16,9 +15,6 @@ pub(super) struct HandleOrigin {
     pub handle_id: u64,
     table_id: TableId,
     recovery_epoch: u64,
-    /// Whether the table had no version. It is encoded as `DECLARED_SUFFIX`.
-    #[serde(skip)]
-    is_only_declared: bool,
 }
 
 impl HandleOrigin {
@@ -27,28 +23,18 @@ impl HandleOrigin {
             handle_id,
             table_id: info.id,
             recovery_epoch: services.cluster.catalog.get_recovery_epoch(),
-            is_only_declared: !info.is_created,
         }
-    }
-
-    /// A handle that a Lance session reuses for the next table of a name is older than that table.
-    pub fn precedes_first_version(&self, table_id: TableId) -> bool {
-        self.is_only_declared || self.table_id != table_id
     }
 
     pub fn format_user_agent(&self) -> String {
         let bytes = postcard::to_stdvec(self).expect("fixed-size fields must encode");
-        let suffix = if self.is_only_declared { DECLARED_SUFFIX } else { "" };
-        format!("{USER_AGENT_PREFIX}{}{suffix}", hex::encode(bytes))
+        format!("{USER_AGENT_PREFIX}{}", hex::encode(bytes))
     }
 
     pub fn parse_user_agent(user_agent: &str) -> Option<Self> {
         let text = user_agent.strip_prefix(USER_AGENT_PREFIX)?;
-        let bytes = hex::decode(text.trim_end_matches(DECLARED_SUFFIX)).ok()?;
-        Some(Self {
-            is_only_declared: text.ends_with(DECLARED_SUFFIX),
-            ..postcard::from_bytes(&bytes).ok()?
-        })
+        // Release 37f4610 appended a suffix after a hyphen.
+        postcard::from_bytes(&hex::decode(text.split('-').next()?).ok()?).ok()
     }
 
     /// Fails if a version number of `info` may now mean other rows than the handle has read.

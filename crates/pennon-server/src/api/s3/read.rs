@@ -47,14 +47,7 @@ impl Object {
         let mut tagged_version = None;
         let (size_bytes, contents) = match caller.parse_path(key)? {
             ObjectPath::Manifest(version) => {
-                let manifest = get_manifest(&services.files, info.id, version).await;
-                if let (Err(error), Some(handle)) = (&manifest, &caller.handle)
-                    && matches!(error.kind, ErrorKind::NotFound | ErrorKind::VersionNotFound)
-                    && version < services.tables.open_table(info.id).await?.get_version()
-                {
-                    handle.record_expired_manifest();
-                }
-                let manifest = manifest?;
+                let manifest = get_manifest(&services.files, info.id, version).await?;
                 services
                     .prefetcher
                     .record_gateway_reader(&services.tables.open_table(info.id).await?);
