@@ -12,7 +12,8 @@
 
 **Cost:** None.
 
-## Still open
+## A later key
 
-The repeat of a landed overwrite gets 400 if the name has since got a primary key, and the overwrite's column of that name has no key type
-(`repeated_overwrite_is_refused_for_later_key`). The inherited key is checked before the outcome is looked up. There was no time to try a fix.
+The repeat of a landed overwrite got 400 if the name had since got a primary key, and the overwrite's column of that name had no key type
+(`repeated_overwrite_is_refused_for_later_key`). The inherited key was checked before the outcome was looked up. Now only the request itself is
+checked that early. The inherited key is applied inside the commit step, whose errors go through the catalog, which returns the first outcome.

@@ -7,19 +7,18 @@ the name. The new table has neither: versions expire early, and a repeated key l
 
 **Cause:** Both were read before the upload, and `PublishTable` compared neither.
 
-**Fix:** The leader compares the two tables before it logs `PublishTable`.
-It logs a `SetRetention` first if the request named none, and a `Conflict` instead if a keyless table has the
-key's column. The state machine is unchanged, so earlier logs replay as before. The leader cannot tell an inherited key from a
-requested one, so the cache node checks an inherited key again after the upload.
+**Fix:** The log record of `PublishTable` says what the request left open (`Inheritance`). The state machine derives the retention and the
+properties from the table that it replaces, and refuses a staged table whose key is not the one that it would inherit. The field is
+beside the command, not in it, so a create has the same digest before and after the upgrade. Earlier records lack it, and replay as before.
 
-**Cost:** An overwrite that inherits a key passes one more read barrier.
+**Cost:** An overwrite that inherited a key gets `Conflict` if the keyed table is dropped during its upload.
 
 **What failed:** The first fix held one lock from that check until the command was applied. A model testing it let 300 jobs overwrite their own
 tables, with syncs of 20 ms: 108 succeeded and 878 timed out, against 6,608 and none before, and creates failed afterwards too. A lock for each name would
 queue the overwrites of one name in the same way, so the lock is removed (`concurrent_overwrites_stop_all_creates`).
 
-**Remains:** A change that is in flight during the leader's check is missed (`simultaneous_overwrite_drops_key`, `overwrite_misses_key_of_lance_commit`),
-and so is a change from one key column to another after the node's check (`simultaneous_overwrite_reverts_key`). Closing them takes a field in `PublishTable` and a check in the
-state machine, which changes the log format. A retention that is lowered, or a key that is removed, during the upload is still inherited.
+The second fix compared the tables in the leader, before it logged the command, and in the cache node after the upload. Both missed a change
+that was in flight, and neither looked at properties or at a lowered retention.
 
-**Test:** The case `slow_overwrite_loses_retention_and_key`.
+**Test:** The cases `slow_overwrite_loses_retention_and_key`, `simultaneous_overwrite_drops_key`, `simultaneous_overwrite_reverts_key`,
+`overwrite_misses_key_of_lance_commit` and `slow_create_misses_declaration`.

@@ -234,37 +234,17 @@ impl Leader {
         if let Some(alias) = options.alias {
             digest = digest.with_alias(alias);
         }
-        let build_rejection =
-            |error| Record::Reject { transaction_id, table_id: COMMAND_SCOPE, digest, error };
         if let Some(error) = options.refusal {
-            return self.submit_command_record(transaction_id, build_rejection(error)).await;
+            let record = Record::Reject { transaction_id, table_id: COMMAND_SCOPE, digest, error };
+            return self.submit_command_record(transaction_id, record).await;
         }
         let context = self.build_command_context(&command, &options).await?;
         // These give a client a new table id without a commit.
         if matches!(command, Command::RegisterTable(_) | Command::DeclareTable { .. }) {
             self.context.replica.state.lock().check_restore_archived()?;
         }
-        let inheritance =
-            self.context.replica.state.lock().check_inheritance(transaction_id, &command);
-        let record = match inheritance {
-            Err(error) => build_rejection(error),
-            Ok(retention_command) => {
-                if let Some(command) = retention_command {
-                    let record = Record::Command {
-                        transaction_id: self.context.new_transaction_id(),
-                        digest: RequestDigest::from_request(&command),
-                        command: Box::new(command),
-                        context: context.clone(),
-                    };
-                    // A final error, such as for a revoked key, fails `PublishTable` as well.
-                    match self.handle.sequencer.submit_record(record).await {
-                        Err(error) if error.kind.is_transient() => return Err(error),
-                        _ => {}
-                    }
-                }
-                Record::Command { transaction_id, digest, command: Box::new(command), context }
-            }
-        };
+        let record =
+            Record::Command { transaction_id, digest, command: Box::new(command), context };
         self.submit_command_record(transaction_id, record).await
     }
 
@@ -306,6 +286,7 @@ impl Leader {
             manifest_time_ms: 0,
             api_key_hash: options.api_key_hash,
             deadline_ms: options.deadline_ms,
+            inheritance: options.inheritance,
             named_table: options.named_table.clone().map(Box::new),
         };
         if let Command::RegisterTable(registration) = &command {

@@ -1,12 +1,9 @@
-# expected-failure: race
 """An overwrite drops the primary key that a simultaneous Lance commit has declared.
 
 Trigger: pylance's `update_field_metadata` declares the key while a keyless `create?mode=overwrite` runs, with voters
 whose fsync takes 20 ms. `--control` runs them one after the other.
 
 Broken: R6, and catalog.md (the overwrite gets `Conflict`). Both succeed, and the table accepts a repeated key.
-
-Cause: `check_inheritance` reads the applied state, which lacks a commit that is in flight.
 """
 
 import os

@@ -1,4 +1,3 @@
-# expected-failure: race
 """A keyed and a keyless overwrite of one name start together, and leave a table without the key.
 
 Both serial orders keep it. `--control` sends them one after the other.

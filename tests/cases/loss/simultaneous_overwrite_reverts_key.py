@@ -1,4 +1,3 @@
-# expected-failure: race
 """An overwrite that inherits its key reverts the key that a simultaneous overwrite has set.
 
 Trigger: a table has the key `other`. Two `create?mode=overwrite` start together, one with `primary_key=id` and
@@ -6,9 +5,6 @@ one without a key. There is no fault. `--control` sends them one after the other
 
 Broken: R6, and catalog.md (an overwrite gets `Conflict` if the name has meanwhile got a key that it would have to
 keep). Both serial orders leave the key `id`. Both get 200, the key is `other`, and a repeated `id` lands.
-
-Cause: `create_table_from_input` checks an inherited key before the staged commit and `PublishTable`, and
-`check_inheritance` ignores a staged table that has a key.
 """
 
 from concurrent.futures import ThreadPoolExecutor

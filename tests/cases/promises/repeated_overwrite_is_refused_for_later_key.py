@@ -1,10 +1,8 @@
-# expected-failure: strict
 """The repeat of an overwrite that has landed gets 400.
 
 Trigger: before the repeat, another overwrite gives the table a primary key on a column that has a type in the
 first request that no key can have. `--control` gives it no key.
 Broken: W11 (a repeat gets the first outcome, also after an overwrite) and W12.
-Cause: `create_table_from_input` builds the definition with the inherited key before it looks for an outcome.
 """
 
 import pyarrow as pa

@@ -6,7 +6,7 @@ use pennon_core::{
     ApiKeyHash, ApiKeyInfo, CacheNodeInfo, Error, LeaseId, NamespacePath, NodeId, Result, TableId,
     TableInfo, TableName, Version, ensure, error, get_api_key_hash_prefix, limits::MAX_NAME_BYTES,
 };
-use pennon_proto::catalog::{Command, CommandResult, LeaseKind, MetadataChange};
+use pennon_proto::catalog::{Command, CommandResult, Inheritance, LeaseKind, MetadataChange};
 use serde::{Deserialize, Serialize};
 
 use super::{CatalogState, Pin, table::Lease};
@@ -37,6 +37,8 @@ pub(crate) struct CommandContext {
     pub deadline_ms: Option<u64>,
     #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_4")]
     pub named_table: Option<Box<(TableName, TableId)>>,
+    #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_6")]
+    pub inheritance: Option<Inheritance>,
 }
 
 impl CommandContext {
@@ -90,7 +92,7 @@ impl CatalogState {
             }
             Command::PublishTable { table_id, is_overwrite, expected_table_id } => {
                 return self
-                    .publish_table(*table_id, *is_overwrite, *expected_table_id)
+                    .publish_table(*table_id, *is_overwrite, *expected_table_id, context)
                     .map(CommandResult::Table);
             }
             Command::DeclareTable { name, retention_s, properties } => {

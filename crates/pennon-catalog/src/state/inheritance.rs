@@ -1,11 +1,19 @@
-//! What a staged table lacks of the table that it is about to replace, which may have changed during
-//! the upload. The leader checks it before it logs `PublishTable`, so that logs replay unchanged.
+//! What a new table inherits from the table that it replaces. That table may change during the
+//! upload, so the publication derives it again.
 
-use pennon_core::{RequestDigest, Result, TableDefinition, TransactionId, ensure};
-use pennon_proto::catalog::Command;
+use std::collections::BTreeMap;
+
+use pennon_core::{Result, TableDefinition, TableId, TableInfo, TableName, ensure};
 use prost::Message;
 
-use super::{COMMAND_SCOPE, CatalogState, outcomes::OutcomeKey};
+use super::CatalogState;
+
+pub(super) struct TableSettings {
+    pub retention_s: u64,
+    /// If false, the retention follows the cluster's default.
+    pub is_retention_chosen: bool,
+    pub properties: BTreeMap<String, String>,
+}
 
 /// The part of Lance's `Manifest` message that names the fields.
 #[derive(Message)]
@@ -29,49 +37,47 @@ fn has_column(definition: &TableDefinition, name: &str) -> bool {
 }
 
 impl CatalogState {
-    /// For a `PublishTable` under `publishing_id`, returns the `SetRetention` that must precede it.
-    /// Fails if the staged table lacks a primary key that it must inherit: its rows were not checked.
-    pub fn check_inheritance(
+    /// `retention_s` is that of the request.
+    pub(super) fn derive_settings(
         &self,
-        publishing_id: TransactionId,
-        command: &Command,
-    ) -> Result<Option<Command>> {
-        let &Command::PublishTable { table_id, is_overwrite, expected_table_id } = command else {
-            return Ok(None);
-        };
-        // A command that will fail, or is a repeat, gets its result from the state machine.
-        let Ok(staged_info) = self.get_table_info(table_id) else { return Ok(None) };
-        let Some(name) = staged_info.name.parse_staged_name() else { return Ok(None) };
-        let replaced_info = self
-            .check_name_owner(&name, expected_table_id)
-            .and_then(|()| self.find_replaced_table(&name, is_overwrite));
-        let Ok(Some(replaced_info)) = replaced_info else { return Ok(None) };
+        replaced_info: Option<&TableInfo>,
+        retention_s: Option<u64>,
+        mut default_retention_s: u64,
+    ) -> TableSettings {
+        if let Some(info) = replaced_info.filter(|_| !self.is_replaying_version_3()) {
+            // An overwrite must not shorten the retention that was chosen for the name.
+            default_retention_s = default_retention_s.max(info.retention_s);
+        }
+        let chosen_retention_s = replaced_info
+            .filter(|info| !self.tables[&info.id].retention.follows_default(&[]))
+            .map(|info| info.retention_s);
+        let chosen_retention_s = retention_s.or(chosen_retention_s);
+        let declared_info = replaced_info.filter(|info| !info.is_created);
+        let retention_s = retention_s.or(declared_info.map(|info| info.retention_s));
+        let retention_s = retention_s.unwrap_or(default_retention_s);
+        TableSettings {
+            retention_s,
+            is_retention_chosen: chosen_retention_s == Some(retention_s),
+            properties: declared_info.iter().flat_map(|info| info.properties.clone()).collect(),
+        }
+    }
 
-        let definition = &self.get_table(table_id)?.history.get_head().definition;
-        let replaced_definition = &self.get_table(replaced_info.id)?.history.get_head().definition;
-        if let (None, Some(key)) = (&definition.primary_key, &replaced_definition.primary_key) {
-            ensure!(
-                !has_column(definition, key),
-                Conflict,
-                "table {name} got the primary key {key:?} during the overwrite; retry with a new transaction id"
-            );
-        }
-        if replaced_info.retention_s <= staged_info.retention_s {
-            return Ok(None);
-        }
-        // Only the digest of `StageTable` tells whether the request had a `retention_s`.
-        // `get_publishing_id` is its own inverse.
-        let transaction_id = publishing_id.get_publishing_id().get_staging_id();
-        // `is_overwrite` depends on the API key of the attempt that staged the table.
-        let is_inherited = [true, false].into_iter().any(|is_overwrite| {
-            let name = name.clone();
-            let command =
-                Command::StageTable { name, retention_s: None, is_overwrite, expected_table_id };
-            let key = OutcomeKey { transaction_id, table_id: COMMAND_SCOPE };
-            let outcome = self.find_outcome(key, RequestDigest::from_request(&command), |_| false);
-            matches!(outcome, Ok(Some(_)))
-        });
-        let command = Command::SetRetention { table_id, retention_s: replaced_info.retention_s };
-        Ok(is_inherited.then_some(command))
+    /// Fails unless the staged table has the key that it would inherit now. Its rows were checked
+    /// for no other.
+    pub(super) fn check_inherited_key(
+        &self,
+        name: &TableName,
+        staged_id: TableId,
+        replaced_id: Option<TableId>,
+    ) -> Result<()> {
+        let get_definition = |id| &self.tables[&id].history.get_head().definition;
+        let definition = get_definition(staged_id);
+        let key = replaced_id.and_then(|id| get_definition(id).primary_key.as_ref());
+        ensure!(
+            definition.primary_key.as_ref() == key.filter(|key| has_column(definition, key)),
+            Conflict,
+            "the primary key of table {name} changed during the overwrite; retry with a new transaction id"
+        );
+        Ok(())
     }
 }

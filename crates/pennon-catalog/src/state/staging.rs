@@ -5,34 +5,24 @@ use std::sync::Arc;
 
 use pennon_core::{Result, TableId, TableInfo, TableName, ensure, error};
 
-use super::{CatalogState, commands::check_name};
+use super::{CatalogState, CommandContext, Retention, commands::check_name};
 
 impl CatalogState {
     pub(super) fn stage_table(
         &mut self,
         name: &TableName,
         retention_s: Option<u64>,
-        mut default_retention_s: u64,
+        default_retention_s: u64,
         is_overwrite: bool,
     ) -> Result<Arc<TableInfo>> {
         check_name("table", &name.name)?;
         self.check_namespace_exists(&name.namespace)?;
-        let declared_info = self.find_replaced_table(name, is_overwrite)?;
-        if let Some(info) = declared_info.filter(|_| !self.is_replaying_version_3()) {
-            // An overwrite must not shorten the retention that was chosen for the name.
-            default_retention_s = default_retention_s.max(info.retention_s);
-        }
-        let chosen_retention_s = declared_info
-            .filter(|info| !self.tables[&info.id].retention.follows_default(&[]))
-            .map(|info| info.retention_s);
-        let chosen_retention_s = retention_s.or(chosen_retention_s);
-        let declared_info = declared_info.filter(|info| !info.is_created);
-        let retention_s = retention_s.or(declared_info.map(|info| info.retention_s));
-        let properties = declared_info.iter().flat_map(|info| info.properties.clone()).collect();
+        let replaced_info = self.find_replaced_table(name, is_overwrite)?;
+        let settings = self.derive_settings(replaced_info, retention_s, default_retention_s);
         let staged_name = name.build_staged_name(TableId(self.next_table_id));
-        let retention_s = retention_s.unwrap_or(default_retention_s);
-        let info = self.add_empty_table(&staged_name, retention_s, &properties)?;
-        if chosen_retention_s == Some(retention_s) {
+        let info =
+            self.add_empty_table(&staged_name, settings.retention_s, &settings.properties)?;
+        if settings.is_retention_chosen {
             self.record_chosen_retention(info.id)?;
         }
         Ok(info)
@@ -43,15 +33,33 @@ impl CatalogState {
         table_id: TableId,
         is_overwrite: bool,
         expected_table_id: Option<TableId>,
+        context: &CommandContext,
     ) -> Result<Arc<TableInfo>> {
         let info = self.get_table_info(table_id)?;
         if let Some(name) = info.name.parse_staged_name() {
             ensure!(info.is_created, InvalidInput, "table {table_id} has no version");
             self.check_name_owner(&name, expected_table_id)?;
-            if let Some(replaced_info) = self.find_replaced_table(&name, is_overwrite)? {
-                self.remove_table(replaced_info.id, true)?;
+            let replaced_info = self.find_replaced_table(&name, is_overwrite)?;
+            let replaced_id = replaced_info.map(|info| info.id);
+            if context.inheritance.is_some_and(|it| it.inherits_key) {
+                self.check_inherited_key(&name, table_id, replaced_id)?;
             }
-            self.update_table_info(table_id, |info| info.name = name);
+            let settings = context.inheritance.map(|it| {
+                self.derive_settings(replaced_info, it.retention_s, context.default_retention_s)
+            });
+            replaced_id.map_or(Ok(()), |id| self.remove_table(id, true))?;
+            if let Some(settings) = &settings {
+                let retention = &mut self.get_table_mut(table_id)?.retention;
+                *retention = Retention::new(settings.retention_s, 0);
+                retention.is_inherited = Some(!settings.is_retention_chosen);
+            }
+            self.update_table_info(table_id, |info| {
+                info.name = name;
+                if let Some(settings) = settings {
+                    info.retention_s = settings.retention_s;
+                    info.properties = settings.properties.into();
+                }
+            });
         }
         self.get_table_info(table_id).cloned()
     }
@@ -78,16 +86,16 @@ impl CatalogState {
     }
 
     /// The table that has `name`. Fails if it has a version and must not be overwritten.
-    pub(super) fn find_replaced_table(
+    fn find_replaced_table(
         &self,
         name: &TableName,
         is_overwrite: bool,
-    ) -> Result<Option<&Arc<TableInfo>>> {
+    ) -> Result<Option<&TableInfo>> {
         match self.metadata.table_ids.get(name).and_then(|id| self.metadata.tables.get(id)) {
             Some(info) if info.is_created && !is_overwrite => {
                 Err(error!(AlreadyExists, "table {name} already exists"))
             }
-            info => Ok(info),
+            info => Ok(info.map(AsRef::as_ref)),
         }
     }
 }

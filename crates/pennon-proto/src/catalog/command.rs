@@ -208,6 +208,18 @@ pub struct CommandOptions {
     pub api_key_hash: Option<ApiKeyHash>,
     /// The catalog time after which this copy of the command has no effect.
     pub deadline_ms: Option<u64>,
+    /// The preconditions of a `PublishTable`.
+    pub inheritance: Option<Inheritance>,
+}
+
+/// What a create has left to the table that it replaces. The state machine derives those settings
+/// from the table that has the name at the publication.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Inheritance {
+    /// Whether neither the request nor its schema names a primary key.
+    pub inherits_key: bool,
+    /// As in `StageTable`.
+    pub retention_s: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -9,11 +9,11 @@ use std::{fmt::Display, sync::Arc};
 use bytes::Bytes;
 use futures::{FutureExt, Stream};
 use pennon_core::{
-    CommitRequest, Error, ErrorKind, Intent, RequestDigest, Result, TableId, TableName,
-    TransactionId, WriteIntent, ensure, error,
+    CommitRequest, Error, ErrorKind, Intent, RequestDigest, Result, TableId, TransactionId,
+    WriteIntent, error,
 };
 use pennon_proto::{
-    catalog::{Command, CommandOptions},
+    catalog::{Command, CommandOptions, Inheritance},
     service::{CreateTableRequest, CreatedTable},
 };
 use pennon_rows::write_ipc_stream;
@@ -42,7 +42,8 @@ pub async fn create_table(
 }
 
 /// As [`create_table`], with the Arrow IPC stream `chunks` instead of `request.data`. Call it on the
-/// background threads. With `expected_table_id`, it replaces only that table.
+/// background threads. With `expected_table_id`, it replaces only that table. The schema of the result
+/// lacks an inherited key.
 pub async fn create_table_from_stream<E: Display>(
     writer: &Arc<Writer>,
     transaction: &Transaction,
@@ -55,29 +56,6 @@ pub async fn create_table_from_stream<E: Display>(
     create_table_from_input(writer, transaction, request, overwrite, expected_table_id, input).await
 }
 
-/// The primary key at the head of the table that has `name`, unless that is not `expected_table_id`.
-async fn find_primary_key(
-    writer: &Writer,
-    name: &TableName,
-    expected_table_id: Option<TableId>,
-) -> Result<Option<String>> {
-    let catalog = &writer.cluster.catalog;
-    catalog.pass_read_barrier().await?;
-    let table_id = catalog.read_metadata(|metadata| {
-        let info = metadata.tables.get(metadata.table_ids.get(name)?)?;
-        (info.is_created && expected_table_id.is_none_or(|id| id == info.id)).then_some(info.id)
-    });
-    let Some(table_id) = table_id else { return Ok(None) };
-    let read_head = async {
-        let table = writer.tables.open_table(table_id).await?;
-        writer.tables.get_table_state(&table, table.get_version()).await
-    };
-    match read_head.await {
-        Err(Error { kind: ErrorKind::TableNotFound | ErrorKind::VersionNotFound, .. }) => Ok(None),
-        head => Ok(head?.definition.primary_key.clone()),
-    }
-}
-
 async fn create_table_from_input(
     writer: &Arc<Writer>,
     transaction: &Transaction,
@@ -86,7 +64,7 @@ async fn create_table_from_input(
     expected_table_id: Option<TableId>,
     mut input: Input,
 ) -> Result<CreatedTable> {
-    let CreateTableRequest { name, transaction_id, mut primary_key, retention_s, .. } = request;
+    let CreateTableRequest { name, transaction_id, primary_key, retention_s, .. } = request;
     let schema = &*input.decode_schema()?;
     // An inherited key is not hashed, because the old table may have changed before a repeat.
     let key_hash = primary_key.as_ref().map_or(0, |key| xxh3_64(key.as_bytes()));
@@ -96,13 +74,10 @@ async fn create_table_from_input(
     let alias = overwrite.is_some().then(|| {
         RequestDigest::from_request(&("overwrite", &name, retention_s, expected_table_id))
     });
-    let mut inherited_key = None;
-    if let (None, Some(key)) = (&primary_key, overwrite.and_then(|it| it.old_primary_key)) {
-        let declared_key = pennon_lance::build_definition(schema, None)?.primary_key;
-        inherited_key = (declared_key.is_none() && schema.index_of(&key).is_ok()).then_some(key);
-        primary_key = declared_key.or(inherited_key.clone());
-    }
     let definition = Arc::new(pennon_lance::build_definition(schema, primary_key.as_deref())?);
+    let inherits_key = definition.primary_key.is_none();
+    let inherited_key = overwrite.and_then(|it| it.old_primary_key);
+    let inherited_key = inherited_key.filter(|key| inherits_key && schema.index_of(key).is_ok());
     let (schemas, schema_hash) = (Arc::new(Schemas::new(&definition)?), definition.schema_hash);
 
     let catalog = &writer.cluster.catalog;
@@ -110,7 +85,8 @@ async fn create_table_from_input(
         // The namespace may have passed to another tenant, which revoked the caller's key.
         transaction.get_caller().refresh_grants(catalog).await?;
         transaction.check_caller()?;
-        let options = CommandOptions { alias, ..CommandOptions::default() };
+        let inheritance = Some(Inheritance { inherits_key, retention_s });
+        let options = CommandOptions { alias, inheritance, ..CommandOptions::default() };
         let result =
             catalog.execute_with_options(step_id, command, options).await.map_err(|error| {
                 let message =
@@ -132,6 +108,14 @@ async fn create_table_from_input(
         if info.is_created {
             return Err(build_exists_error());
         }
+        // An error here is recorded, so a repeat gets its first outcome instead.
+        let (definition, schemas) = match &inherited_key {
+            Some(key) => {
+                let definition = Arc::new(pennon_lance::build_definition(schema, Some(key))?);
+                (definition.clone(), Arc::new(Schemas::new(&definition)?))
+            }
+            None => (definition, schemas.clone()),
+        };
         let is_single_segment = input.get_only_segment().is_some();
         let stager = FileStager {
             writer,
@@ -141,16 +125,6 @@ async fn create_table_from_input(
             is_append: true,
         };
         let (staged, _memory) = stager.stage_input(&mut input, false).await?;
-        // The catalog cannot tell an inherited key from a requested one. It checks keyless tables.
-        if let Some(inherited_key) = &inherited_key
-            && let Some(key) = find_primary_key(writer, &name, expected_table_id).await?
-        {
-            ensure!(
-                key == *inherited_key || schema.index_of(&key).is_err(),
-                Conflict,
-                "the primary key of table {name} changed from {inherited_key:?} to {key:?} during the overwrite; retry with a new transaction id"
-            );
-        }
         let (fragments, written_keys) = (staged.fragments, staged.keys);
         let write = WriteIntent { fragments, written_keys, ..WriteIntent::default() };
         let request = CommitRequest {
