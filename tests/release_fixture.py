@@ -56,7 +56,9 @@ def describe_version(table: RemoteTable, version: int) -> dict[str, Any]:
     dataset = table.open_lance(version)
     lineage_columns = LINEAGE_COLUMNS if dataset.has_stable_row_ids else ["_rowid"]
     rows = dataset.to_table(columns=dataset.schema.names + lineage_columns)
-    taken_rows = table.take(row_ids=rows["_rowid"].to_pylist(), version=version)
+    taken_rows = table.take(
+        row_ids=rows["_rowid"].to_pylist(), version=version, table_id=table.get_id()
+    )
     return {
         "columns": dataset.schema.names,
         "indexes": sorted(index.name for index in dataset.describe_indices()),

@@ -20,6 +20,11 @@ restore, and the upgrade of a catalog that 16d2364 restored (`upgrade_of_restore
 or whose record overflowed. On those clusters, a pinned read of any name that is taken afterwards needs `table_id`. Reading the older
 trailers would refuse less, but cleanup deletes them, and none shows a name that lasted less than one archive interval.
 
-**Still open** (`unrecorded_reuse_precedes_upgrade`). No state shows such a reuse if it was complete before the upgrade, and a
-catalog that 16d2364 upgraded has no trace of format 2. The stored state and the request are then those of a cluster on which the name was
-never reused. The only safe answer would refuse the pinned reads of existing tables, so the upgrade would stop working programs.
+**A reuse without a trace** (`unrecorded_reuse_precedes_upgrade`). No state shows a reuse that was complete before the upgrade, and a
+catalog that 16d2364 upgraded has no trace of format 2. So none of those guesses could be right. Since format 6 the record has one flag, `is_complete`,
+and without it every pinned read, and every write that depends on a read, needs `table_id`. Older snapshots and archives decode without the flag.
+The upgrade sets it only for a catalog that was created in format 5 and never restored, so those users' programs keep working. The range of forgotten
+transaction ids tells such a catalog: the upgrade to format 5 started it at time 0.
+
+The guesses from an old archive are deleted. Those of the upgrades to formats 3 to 5 no longer decide an answer, but still run in the replay of old
+entries: each change that they made advanced `metadata_version`, on which a voter with a later snapshot and the archive must agree.

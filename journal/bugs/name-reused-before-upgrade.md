@@ -11,5 +11,5 @@ because two renames leave none.
 
 **Cost.** On such a cluster every REST write with a base version or row ids needs `table_id`.
 
-**Still open.** A catalog that went from format 2 to 3 under release 16d2364 keeps no sign of that, so its names stay trusted.
-For reads, see [former-heads-after-restore.md](former-heads-after-restore.md).
+A catalog that went from format 2 to 3 under release 16d2364 keeps no sign of that, so the upgrade to format 6 treats every
+catalog that began before format 5 in this way. For reads, see [former-heads-after-restore.md](former-heads-after-restore.md).

@@ -12,6 +12,6 @@ are definite [if the id has not landed](permanent-refusal-stays-unknown.md).
 
 **Test:** The cases `read_key_rejects_other_tenants_write` and `refused_commands_fill_catalog`.
 
-**Cost:** Another attempt [can still land after such a refusal](write-lands-after-early-refusal.md), as that insert did.
+**Cost:** An attempt with another key [can still land after such a refusal](write-lands-after-early-refusal.md), as that insert did.
 
 **Not covered:** A read key still takes reader leases under ids of its choice, and the catalog admits those ids.

@@ -206,7 +206,7 @@ impl RestorePlan {
         let marker = object_id.to_string().into();
         leader.context.store.put(RESTORE_MARKER_KEY, marker, Priority::Demand).await?;
         let transaction_floor_ms = choose_transaction_floor(leader, &catalog).await?;
-        let former_heads = catalog.build_former_heads();
+        let former_heads = catalog.former_heads.clone().unwrap_or_default();
         let ArchivedCatalog {
             metadata, metadata_version, owned_since_ms, deregistered_tables, ..
         } = catalog;

@@ -217,9 +217,9 @@ impl Table {
         ipc_stream.map(|ipc_stream| Ok(read_ipc_stream(ipc_stream)?.0)).transpose()
     }
 
-    /// See [`AdminRequest::MayHaveLanded`].
-    pub(crate) async fn may_have_landed(&self, transaction_id: TransactionId) -> Result<bool> {
-        self.client.query(AdminRequest::MayHaveLanded(transaction_id)).await
+    /// Whether the write never lands. See [`AdminRequest::ConfirmRefusal`].
+    pub(crate) async fn confirm_refusal(&self, transaction_id: TransactionId) -> bool {
+        self.client.query(AdminRequest::ConfirmRefusal(transaction_id)).await == Ok(false)
     }
 
     /// See [`AdminRequest::CheckRejection`].

@@ -143,9 +143,9 @@ impl Table {
         if matches!(error.kind, ErrorKind::PermissionDenied | ErrorKind::LimitExceeded)
             && !self.client.router.sent_writes.lock().may_commit(id)
         {
-            return match self.may_have_landed(id).await {
-                Ok(false) => error,
-                _ => qualify_retry_error(error),
+            return match self.confirm_refusal(id).await {
+                true => error,
+                false => qualify_retry_error(error),
             };
         }
         let qualified_error = qualify_retry_error(error.clone());

@@ -51,8 +51,9 @@ pub enum AdminRequest {
     CheckRejection { transaction_id: TransactionId, kind: ErrorKind },
     /// `Vec<String>`. See [`crate::catalog::Query::UnusedLocations`].
     ListUnusedLocations,
-    /// `bool`. See [`crate::catalog::Query::MayHaveLanded`].
-    MayHaveLanded(TransactionId),
+    /// `bool`: whether a write that was refused for its key or its size may have landed. A node refuses
+    /// a large message by its header, without the id, so this makes that refusal the id's outcome.
+    ConfirmRefusal(TransactionId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,6 +1,5 @@
-# expected-failure: strict
 """A native delete exceeds the message limit of a small node, and gets a definite LimitExceeded. The same
-transaction id then lands on a larger node. --control restarts the node with the same memory.
+transaction id must not land on a larger node. --control restarts the node with the same memory.
 """
 
 from support.harness import IS_CONTROL, MIB, SMALL_CLUSTER, Cluster, attempt, finish

@@ -1,7 +1,6 @@
-# expected-failure: strict
 """A table was renamed, 16d2364 restored the catalog, and a new table took the name before the upgrade.
-No state shows that reuse, so a REST take with a version of the earlier table, and no `table_id`, returns
-the new table's row. `upgrade_of_restored_catalog_forgets_rename` reuses the name after the upgrade.
+No state shows that reuse, so a REST take with a version of the earlier table, and no `table_id`, must not
+return the new table's row. `upgrade_of_restored_catalog_forgets_rename` reuses the name after the upgrade.
 """
 
 from support.harness import FAST_STORE, Cluster

@@ -11,7 +11,6 @@ use super::{
 };
 use crate::state::{
     CatalogState, DeregisteredTable, DroppedTable, FormerHeads, Retention, TableArchive, TagFiles,
-    compute_table_id_range,
 };
 
 #[derive(Default)]
@@ -27,7 +26,7 @@ pub(crate) struct ArchivedCatalog {
     pub clock_ms: u64,
     pub max_transaction_ms: u64,
     /// `None` before format version 4.
-    former_heads: Option<FormerHeads>,
+    pub former_heads: Option<FormerHeads>,
 }
 
 impl ArchivedCatalog {
@@ -38,25 +37,6 @@ impl ArchivedCatalog {
                 let archive = self.tables.get(table_id);
                 archive.is_some_and(|archive| archive.get_last_version() > table.get_version())
             })
-    }
-
-    pub fn build_former_heads(&self) -> FormerHeads {
-        if let Some(former_heads) = &self.former_heads {
-            return former_heads.clone();
-        }
-        let dropped_tables = self.dropped_tables.iter().map(|DroppedTable { info, .. }| {
-            let span = self.tables.get(&info.id).and_then(|archive| archive.open_span.as_ref());
-            (&info.name, info.id, span.map(|span| span.get_last_version()))
-        });
-        // A cluster that was itself restored has later ids, and marks every name as reused.
-        let ClusterMetadata { tables, tables_with_reused_name, .. } = &self.metadata;
-        let table_ids = tables_with_reused_name.range(compute_table_id_range(self.owned_since_ms));
-        let reused_names = table_ids.filter_map(|table_id| Some(&tables.get(table_id)?.name));
-        let mut former_heads = FormerHeads::from_old_archive(dropped_tables, reused_names);
-        // The archive has no trace of a name that a rename or a purge has left vacant.
-        let dropped_infos = self.dropped_tables.iter().map(|dropped| &dropped.info);
-        former_heads.mark_incomplete(tables.values().chain(dropped_infos).map(AsRef::as_ref));
-        former_heads
     }
 }
 

@@ -1,11 +1,10 @@
 //! The versions that earlier tables had under a name.
 //!
-//! A read that gives a name and such a version may mean an earlier table. Unlike a write, it is
-//! refused only for a reuse that is on record, so a restore or an upgrade breaks no other read.
-//! Formats 1 and 2 have no record, so after them each name that a table takes counts as reused.
+//! A read that gives a name and such a version may mean an earlier table. The record is complete only
+//! for a catalog that has kept it since its creation. In any other, every name counts as reused.
 
 use imbl::{OrdMap, OrdSet};
-use pennon_core::{TableId, TableInfo, TableName, TableState, Version};
+use pennon_core::{TableId, TableInfo, TableState, Version};
 use pennon_proto::catalog::Registration;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -13,7 +12,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::name_history::{MAX_NAME_COUNT, hash_name};
 
 /// The bound for a table that is known to have had a name, but not up to which version.
-const UNKNOWN_VERSION: Version = Version(u64::MAX);
+pub(super) const UNKNOWN_VERSION: Version = Version(u64::MAX);
 
 /// The last table that left a name.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -33,14 +32,16 @@ pub(crate) struct FormerHeads {
     heads: OrdMap<u64, FormerHead>,
     /// The highest version of the evicted names. Any name without an entry may be one of them.
     evicted_version: Option<Version>,
-    /// If the history starts in format 1 or 2: the name hash and the id of each table at its end.
+    /// For the replay of format 5: the name hash and the id of each table at the end of format 1 or 2.
     #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_5")]
     initial_names: Option<OrdSet<(u64, TableId)>>,
+    #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_6")]
+    pub(super) is_complete: bool,
 }
 
 impl FormerHeads {
     /// From now on, a name has no bound unless its table is one of `tables` and had it already.
-    pub fn mark_incomplete<'a>(&mut self, tables: impl Iterator<Item = &'a TableInfo>) {
+    pub(super) fn mark_incomplete<'a>(&mut self, tables: impl Iterator<Item = &'a TableInfo>) {
         self.initial_names = Some(tables.map(|info| (hash_name(&info.name), info.id)).collect());
     }
 
@@ -52,20 +53,6 @@ impl FormerHeads {
     /// For a name that a format before version 4 shows as reused.
     pub(super) fn record_unknown_head(&mut self, name_hash: u64) {
         self.insert_head(name_hash, TableId::default(), UNKNOWN_VERSION, None);
-    }
-
-    /// What an archive of a format before version 4 shows: the last version of each dropped table,
-    /// and the names that some other table has had.
-    pub fn from_old_archive<'a>(
-        dropped_tables: impl Iterator<Item = (&'a TableName, TableId, Option<Version>)>,
-        reused_names: impl Iterator<Item = &'a TableName>,
-    ) -> Self {
-        let mut heads = Self::default();
-        for (name, table_id, version) in dropped_tables {
-            heads.insert_head(hash_name(name), table_id, version.unwrap_or(UNKNOWN_VERSION), None);
-        }
-        reused_names.for_each(|name| heads.record_unknown_head(hash_name(name)));
-        heads
     }
 
     fn insert_head(

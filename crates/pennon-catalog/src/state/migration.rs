@@ -50,6 +50,7 @@ impl CatalogState {
         if previous_version < FormatVersion::V6 && !self.is_replaying_version_5() {
             // The next archive object then holds the fields that version 6 added.
             self.archive.needs_directory = true;
+            self.distrust_earlier_names();
         }
     }
 

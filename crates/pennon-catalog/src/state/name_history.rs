@@ -5,11 +5,14 @@
 //! the history is incomplete, a name counts as reused. See `journal/table-identity.md`.
 
 use imbl::OrdMap;
-use pennon_core::{TableId, TableInfo, TableName, stored_format::FormatVersion};
+use pennon_core::{TableId, TableInfo, TableName, TransactionId, stored_format::FormatVersion};
 use pennon_proto::catalog::{MetadataChange, Registration};
 use serde::{Deserialize, Serialize};
 
-use super::{CatalogState, RestoreStatus, former_heads::FormerHeads};
+use super::{
+    CatalogState, RestoreStatus,
+    former_heads::{FormerHeads, UNKNOWN_VERSION},
+};
 
 pub(super) const MAX_NAME_COUNT: usize = 100_000;
 
@@ -85,7 +88,11 @@ impl CatalogState {
 
     fn update_former_head(&mut self, table_id: TableId, name: Option<&TableName>) {
         let former_heads = &self.name_history.former_heads;
-        let version = name.and_then(|name| former_heads.find_head(hash_name(name), table_id));
+        let version =
+            name.and_then(|name| match former_heads.is_complete || self.is_replaying_version_5() {
+                true => former_heads.find_head(hash_name(name), table_id),
+                false => Some(UNKNOWN_VERSION),
+            });
         if version != self.metadata.former_head_versions.get(&table_id).copied() {
             self.change_metadata(MetadataChange::FormerHead(table_id, version));
         }
@@ -115,6 +122,24 @@ impl CatalogState {
         let history = &mut self.name_history;
         history.former_heads.replace_table_ids(&std::mem::take(&mut history.imported_table_ids));
         self.update_all_former_heads();
+    }
+
+    /// The upgrade to format 6. A catalog that began before format 5, or was restored from one that
+    /// may have, can lack any trace of a reuse.
+    pub(super) fn distrust_earlier_names(&mut self) {
+        // Only the upgrade to format 5 has forgotten the ids from time 0 on.
+        let is_complete = !self.forgotten_ids.may_contain(TransactionId::new(0, 0))
+            && matches!(self.restore_status, RestoreStatus::NotStarted);
+        let mut former_heads = FormerHeads::default();
+        if is_complete {
+            former_heads = self.name_history.former_heads.clone();
+            former_heads.is_complete = true;
+        } else {
+            self.name_history.mark_incomplete();
+        }
+        self.import_former_heads(former_heads);
+        self.update_all_former_heads();
+        self.update_all_name_reuse();
     }
 
     /// Format 3 recorded which tables left a name. The head of one that is still held bounds the
@@ -296,6 +321,24 @@ mod tests {
 
             let bounds = [kept, renamed, new].map(|info| get_former_head(&state, &info));
             assert_eq!(bounds, [None, bound, bound]);
+        }
+    }
+
+    #[test]
+    fn upgrade_trusts_names_only_if_the_catalog_began_in_format_version_5() {
+        for (version, is_trusted) in [(FormatVersion::V3, false), (FormatVersion::V5, true)] {
+            let mut state = CatalogState::default();
+            state.start_entry(version);
+            state.floors.transaction_ms = 1000;
+            let old = create_table(&mut state, "old");
+            state.start_entry(FormatVersion::V5);
+
+            state.start_entry(FormatVersion::V6);
+
+            for info in [old, create_table(&mut state, "new")] {
+                assert_eq!(is_unambiguous(&state, &info), is_trusted);
+                assert_eq!(get_former_head(&state, &info), (!is_trusted).then_some(u64::MAX));
+            }
         }
     }
 

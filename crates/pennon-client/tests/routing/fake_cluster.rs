@@ -177,7 +177,7 @@ impl FakeNode {
                 })
             }
             method::ADMINISTER
-                if matches!(decode_message(body)?, AdminRequest::MayHaveLanded(_)) =>
+                if matches!(decode_message(body)?, AdminRequest::ConfirmRefusal(_)) =>
             {
                 encode_message(&false)
             }

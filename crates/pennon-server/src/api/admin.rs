@@ -10,7 +10,7 @@ use pennon_transport::{Body, encode_message};
 use super::{
     Services,
     auth::{self, Principal},
-    repeats::authorize_repeat,
+    repeats::{authorize_repeat, confirm_refusal},
 };
 use crate::{
     jobs::placement::{MAX_STORE_LATENCY, probe_store},
@@ -101,7 +101,14 @@ pub(crate) async fn answer_request(
         AdminRequest::CheckRejection { transaction_id, kind } => {
             encode_message(&(catalog.find_rejection_kind(transaction_id).await? == Some(kind)))
         }
-        AdminRequest::MayHaveLanded(id) => encode_message(&catalog.may_have_landed(id).await?),
+        AdminRequest::ConfirmRefusal(id) => {
+            // Any other refusal of a key with a write grant is already the outcome of `id`.
+            let error = error!(
+                LimitExceeded,
+                "an attempt of transaction {id} exceeded the size limit of a node; send the write with a new transaction id"
+            );
+            encode_message(&!confirm_refusal(services, principal, id, &error).await)
+        }
         AdminRequest::ListUnusedLocations => {
             check_cluster_admin()?;
             encode_message(&catalog.list_unused_locations().await?)

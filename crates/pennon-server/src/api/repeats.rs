@@ -29,6 +29,26 @@ pub async fn record_refusal(
     }
 }
 
+/// Returns whether `id` is known not to have landed. If `principal` has a write grant, a permanent
+/// `error` is recorded first, so that no attempt with `id` lands later, on any node.
+///
+/// A key that may only read decides nothing for other keys. Its own attempts are all refused, since
+/// a grant never changes.
+pub async fn confirm_refusal(
+    services: &Services,
+    principal: &Principal,
+    id: TransactionId,
+    error: &Error,
+) -> bool {
+    if !error.kind.is_transient()
+        && services.authorizer.has_write_grant(principal)
+        && record_refusal(services, id, None, error).await.is_err()
+    {
+        return false;
+    }
+    services.cluster.catalog.may_have_landed(id).await == Ok(false)
+}
+
 /// Checks the permission of a write that names its table by id.
 pub async fn authorize_write(
     services: &Services,

@@ -15,7 +15,7 @@ use super::{
     call::{Call, get_api_key},
     error::ApiError,
 };
-use crate::api::{Services, auth::Principal, repeats::record_refusal};
+use crate::api::{Services, auth::Principal, repeats::confirm_refusal};
 
 fn build_unknown_outcome_error(Error { kind, message, .. }: &Error) -> Error {
     error!(
@@ -79,23 +79,6 @@ pub(super) async fn qualify_unidentified_response(response: Response) -> Respons
         }
         _ => response,
     }
-}
-
-/// Returns whether `id` is known not to have landed. If `principal` has a write grant, a permanent
-/// `error` is recorded first, so that no other attempt with `id` lands later.
-async fn confirm_refusal(
-    services: &Services,
-    principal: &Principal,
-    id: TransactionId,
-    error: &Error,
-) -> bool {
-    if !error.kind.is_transient()
-        && services.authorizer.has_write_grant(principal)
-        && record_refusal(services, id, None, error).await.is_err()
-    {
-        return false;
-    }
-    services.cluster.catalog.may_have_landed(id).await == Ok(false)
 }
 
 /// Returns `error` only if [`confirm_refusal`] confirms it.
