@@ -60,19 +60,18 @@ def open_dataset(
     }
     if credentials.ca_file is not None:
         properties["tls.ssl_ca_cert"] = credentials.ca_file
+    table_path = description.name.split(DELIMITER)
 
-    def open_version(version: int | None, headers: dict[str, str]) -> lance.LanceDataset:
-        return lance.dataset(
-            namespace_client=lance_namespace.connect("rest", {**properties, **headers}),
-            table_id=description.name.split(DELIMITER),
-            version=version,
-        )
+    def open_with_commit_lock() -> lance.LanceDataset:
+        headers = {"header.x-pennon-commit-lock": "true"}
+        namespace = lance_namespace.connect("rest", {**properties, **headers})
+        return lance.dataset(namespace_client=namespace, table_id=table_path)
 
     try:
-        return extend_dataset(
-            open_version(description.version, {}),
-            lambda: open_version(None, {"header.x-pennon-commit-lock": "true"}),
-        )
+        dataset, claim = credentials.lance_session.open_dataset(description, table_path, properties)
+        return extend_dataset(dataset, claim, open_with_commit_lock)
+    except InvalidInputError:
+        raise
     except lance_namespace.TableNotFoundError as error:
         message = f"table {description.name} was dropped or renamed"
         raise build_error("TableNotFound", message) from error

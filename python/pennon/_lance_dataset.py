@@ -10,12 +10,21 @@ import lance
 import pyarrow as pa
 from lance.commit import CommitConflictError
 
+from ._lance_session import HandleClaim
+
 # The commit lock ends after 250 ms without a request, so a slow process can lose it.
 _MAX_LOCKED_ATTEMPT_COUNT = 5
 
 
 class LanceDataset(lance.LanceDataset):
     _open_with_commit_lock: Callable[[], lance.LanceDataset]
+    _claim: HandleClaim
+
+    def merge_insert(self, *args: Any, **kwargs: Any) -> Any:
+        builder: Any = super().merge_insert(*args, **kwargs)
+        # The builder does not reference this object, and usually outlives it.
+        builder._claim = self._claim
+        return builder
 
     def add_columns(self, transforms: Any, *args: Any, **kwargs: Any) -> None:
         """As in pylance, which refuses the commit after any write to a row.
@@ -49,11 +58,14 @@ class LanceDataset(lance.LanceDataset):
 
 
 def extend_dataset(
-    dataset: lance.LanceDataset, open_with_commit_lock: Callable[[], lance.LanceDataset]
+    dataset: lance.LanceDataset,
+    claim: HandleClaim,
+    open_with_commit_lock: Callable[[], lance.LanceDataset],
 ) -> LanceDataset:
     extended_dataset = LanceDataset.__new__(LanceDataset)
     extended_dataset.__dict__.update(dataset.__dict__)
     extended_dataset._open_with_commit_lock = open_with_commit_lock
+    extended_dataset._claim = claim
     return extended_dataset
 
 

@@ -16,6 +16,7 @@ from . import _native
 from ._encoding import RowSource
 from ._errors import InvalidInputError
 from ._inputs import Rows, Values, convert_keys, convert_row_ids, convert_rows, find_key_field
+from ._lance_session import SharedSession
 from ._results import VersionInfo
 
 DELIMITER = "$"
@@ -34,6 +35,7 @@ class PrefetchPlan(TypedDict):
 class Credentials:
     api_key: str = field(repr=False)
     ca_file: str | None
+    lance_session: SharedSession = field(default_factory=SharedSession, repr=False, compare=False)
 
 
 def prepare_connect(

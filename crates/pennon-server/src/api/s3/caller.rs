@@ -37,6 +37,9 @@ pub fn issue_storage_options(
     let endpoint = services.cluster.info.url.clone();
     let options = [
         ("allow_http", endpoint.starts_with("http:").to_string()),
+        // Reading them takes most of the CPU time of opening a dataset.
+        ("disable_system_certificates", endpoint.starts_with("http:").to_string()),
+        ("pennon_history_id", format_history_id(services, info.id)),
         ("aws_endpoint", endpoint),
         ("aws_region", "us-east-1".into()),
         ("aws_access_key_id", credentials.format_access_key_id()),
@@ -64,6 +67,15 @@ pub fn issue_storage_options(
         .chain([(USER_AGENT_OPTION, user_agent)])
         .map(|(name, value)| (name.to_owned(), value))
         .collect())
+}
+
+/// Changes whenever a version number or a file name of the table's location may get other contents,
+/// which invalidates a client's caches.
+fn format_history_id(services: &Services, table_id: TableId) -> String {
+    let catalog = &services.cluster.catalog;
+    let name_epoch = catalog.read_metadata(|it| it.name_epochs.get(&table_id).copied());
+    let name_epoch = name_epoch.unwrap_or_default().number;
+    format!("{table_id}-{}-{name_epoch}", catalog.get_recovery_epoch())
 }
 
 /// Waits until the handle of `options`, a result of [`issue_storage_options`], has the commit lock.
