@@ -20,4 +20,4 @@ two writers that share a handle, and a node's restart. A creator that overwrites
 of those writers, so no record of handles can tell them apart.
 
 **Test:** The cases `append_to_declared_table_overwrites_commits`, `stalled_lance_append_overwrites_table`, `session_create_overwrites_recreated_table`,
-`shared_handle_overwrites_first_commit` and `overwrite_without_read_version`.
+`shared_handle_overwrites_first_commit`, `session_commit_hides_expired_manifest` and `overwrite_without_read_version`.

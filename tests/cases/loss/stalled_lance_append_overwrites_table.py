@@ -17,7 +17,6 @@ accepts an Overwrite whatever version it has read. An intended `mode="overwrite"
 """
 
 import os
-import socket
 import sys
 import time
 import uuid
@@ -26,25 +25,13 @@ import lance
 import pyarrow as pa
 from support.harness import IS_CONTROL, SMALL_CLUSTER, Cluster, attempt, finish, format_result
 from support.lance_clients import build_table_options, open_dataset
-from support.tcp_proxies import TcpProxy
+from support.tcp_proxies import ReplyProxy
 
 HAS_DEFAULTS = "--defaults" in sys.argv
 IS_BULK = "--bulk" in sys.argv
 ROW_COUNT = 1_201_000 if IS_BULK else 1001
 RETENTION_S, STALL_S = (60, 135) if HAS_DEFAULTS else (1, 5)
 SETTINGS = [] if HAS_DEFAULTS or IS_BULK else ["--cache-set", "history_s=1"]
-
-
-class ReplyProxy(TcpProxy):
-    """Calls `before_reply(data)` before it forwards the node's bytes."""
-
-    def copy_bytes(self, source, destination, is_request):
-        if is_request:
-            return super().copy_bytes(source, destination, is_request)
-        while data := source.recv(1 << 20):
-            self.before_reply(data)
-            destination.sendall(data)
-        destination.shutdown(socket.SHUT_RDWR)
 
 
 def build_rows(row_count):

@@ -42,6 +42,18 @@ class TcpProxy:
             destination.shutdown(socket.SHUT_RDWR)
 
 
+class ReplyProxy(TcpProxy):
+    """Calls `before_reply(data)` before it forwards the node's bytes."""
+
+    def copy_bytes(self, source, destination, is_request):
+        if is_request:
+            return super().copy_bytes(source, destination, is_request)
+        while data := source.recv(1 << 20):
+            self.before_reply(data)
+            destination.sendall(data)
+        destination.shutdown(socket.SHUT_RDWR)
+
+
 class RpcProxy:
     """Forwards the binary transport of one cache node, which it restarts with the proxy's address as the advertised one."""
 
