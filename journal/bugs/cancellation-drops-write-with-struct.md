@@ -19,8 +19,8 @@ The cached schema still applies if the lookup fails, if `pickle` cannot copy the
 A model testing that limit found that it also applied once the main thread had returned while other threads ran, so a running process dropped the write
 (`cancelled_write_is_dropped_after_main_thread`). It now applies only when no non-daemon thread of the application is left.
 A daemon loop that kept cancelling writes in an outage prevented the exit, as each had a new deadline (`cancelled_writes_prevent_exit`).
-During an exit, its cancelled writes now use the cached schema.
+During an exit, its cancelled writes now [share one deadline](exit-handler-retry-of-map-write.md).
 
-**Open:** Without a transaction id, a write of a new map column is converted again only after the node's refusal, and a cancellation prevents that
-(`cancelled_map_write_without_id_is_lost`, found by the same model). The caller gets no acknowledgement, and no id is used up. Looking up the schema first, as with an id,
-was not tried: it would put more writes on the deferred path, which caused each regression above.
+**Without a transaction id,** a write of a new map column was converted again only after the node's refusal, and a cancellation prevented that
+(`cancelled_map_write_without_id_is_lost`, found by the same model). It now looks up the schema first, but only if an unknown column has dicts,
+so no other write takes the deferred path.

@@ -1,4 +1,4 @@
-# The retry of a map write in an exit handler is refused (open)
+# The retry of a map write in an exit handler was refused
 
 **Found by:** a model testing 1279876, which caused it.
 
@@ -6,6 +6,7 @@
 
 **Cause:** During the exit, such a cancelled write is sent with the cached schema, and the refusal becomes the id's outcome.
 
-**Left:** Without that rule a retrying loop prevents the exit, which is worse. One deadline for the whole exit might fix both, and was not tried.
+**Fix:** That rule kept a retrying loop from preventing the exit. Now a daemon thread's lookup shares the deadline of the previous one while only
+the pools' threads are alive, so their sequence ends. Where no lookup may start, dicts of an unknown column are not sent, and the id stays free.
 
-**Test:** The case `exit_handler_retry_of_map_write_is_refused`, an expected failure.
+**Tests:** The cases `exit_handler_retry_of_map_write_is_refused` and `cancelled_writes_prevent_exit`.

@@ -9,7 +9,6 @@ import asyncio
 import json
 import os
 import pickle
-import threading
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from contextlib import AbstractAsyncContextManager, asynccontextmanager, suppress
@@ -19,6 +18,7 @@ import pyarrow as pa
 
 from . import _lance, _native
 from ._dispatcher import run_call, start_detached_call
+from ._encoding import RowSource
 from ._errors import (
     InvalidInputError,
     PennonError,
@@ -48,14 +48,12 @@ from ._requests import (
     split_namespace,
 )
 from ._results import CommitResult, PrefetchReport, TableDescription, VersionInfo
-from ._threads import LANCE_POOL, is_process_exiting
+from ._threads import LANCE_POOL, compute_deferred_job_deadline, is_process_exiting
 
 if TYPE_CHECKING:
     import lance
 
 T = TypeVar("T")
-
-_DEFERRED_LOOKUP_TIMEOUT_S = 5
 
 
 @convert_input_errors
@@ -129,26 +127,24 @@ class AsyncTable(TableBase):
                 rows = self._open_rows(schema, values, mode, transaction_id).encode_rows()
                 start_detached_call(self._prepare_write(rows, mode, base_version, transaction_id))
 
-        def defer_write(write_id: str, cached_schema: pa.Schema) -> bool:
+        def defer_write(source: RowSource, cached_schema: pa.Schema) -> bool:
             """Looks up the schema and starts the write on another thread, since this loop may stop.
 
-            Returns false if `data` cannot be copied, or no thread may be started.
+            Returns false if the caller should send the rows as converted with `cached_schema`.
             """
-            # A daemon thread could extend the exit with one lookup after another.
-            if threading.current_thread().daemon and is_process_exiting():
-                return False
+            deadline = compute_deferred_job_deadline()
+            if deadline is None:
+                # The refusal of a map that was sent as a struct would be the outcome of each retry.
+                return source.has_unknown_struct(cached_schema)
             try:
                 # `deepcopy` does not copy the objects in a pandas frame.
                 values = pickle.loads(pickle.dumps(data))
             except Exception:
                 return False
 
-            # One deadline bounds how long all the queued lookups can delay an exit.
-            deadline = time.monotonic() + _DEFERRED_LOOKUP_TIMEOUT_S
-
             async def resume_write() -> None:
                 schema = cached_schema
-                lookup = asyncio.create_task(self._find_schema(write_id, cached_schema))
+                lookup = asyncio.create_task(self._find_schema(transaction_id, cached_schema))
                 while not lookup.done():
                     if time.monotonic() > deadline and is_process_exiting():
                         return
@@ -165,14 +161,14 @@ class AsyncTable(TableBase):
 
         async def write_rows(schema: pa.Schema) -> CommitResult:
             source = self._open_rows(schema, data, mode, transaction_id)
-            if transaction_id and has_python_values(data) and source.depends_on_schema(schema):
+            # Without an id, a refusal is followed by another attempt, but not once it is cancelled.
+            needs_lookup = source.depends_on_schema if transaction_id else source.has_unknown_struct
+            if has_python_values(data) and needs_lookup(schema):
                 try:
                     new_schema = await self._find_schema(transaction_id, schema)
                 except asyncio.CancelledError:
                     # The commit is not cancelled.
-                    if not (
-                        source.has_unknown_column(schema) and defer_write(transaction_id, schema)
-                    ):
+                    if not (source.has_unknown_column(schema) and defer_write(source, schema)):
                         start_write(data, schema)
                     raise
                 if not new_schema.equals(schema, check_metadata=True):

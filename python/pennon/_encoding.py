@@ -59,6 +59,11 @@ def _remove_unreferenced_states() -> None:
             _strong_states.pop(key, None)
 
 
+def _has_struct(data_type: pa.DataType) -> bool:
+    children = (data_type.field(index).type for index in range(data_type.num_fields))
+    return pa.types.is_struct(data_type) or any(map(_has_struct, children))
+
+
 class RowSource:
     """The rows of one call. Its `with` block must last until the write has succeeded.
 
@@ -107,16 +112,16 @@ class RowSource:
 
     def depends_on_schema(self, schema: pa.Schema) -> bool:
         """Whether Python values that were converted with `schema` may differ with another."""
-
-        def has_struct(data_type: pa.DataType) -> bool:
-            children = (data_type.field(index).type for index in range(data_type.num_fields))
-            return pa.types.is_struct(data_type) or any(map(has_struct, children))
-
-        has_struct_column = any(has_struct(it.type) for it in self._list_fields())
+        has_struct_column = any(_has_struct(it.type) for it in self._list_fields())
         return has_struct_column or self.has_unknown_column(schema)
 
     def has_unknown_column(self, schema: pa.Schema) -> bool:
         return not {it.name for it in self._list_fields()} <= set(schema.names)
+
+    def has_unknown_struct(self, schema: pa.Schema) -> bool:
+        """Whether dicts became structs only because `schema` lacks their column, which may be a map."""
+        fields = self._list_fields()
+        return any(_has_struct(it.type) and it.name not in schema.names for it in fields)
 
     def _list_fields(self) -> list[pa.Field]:
         return list(self._data.schema) if isinstance(self._data, pa.Table) else []

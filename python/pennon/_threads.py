@@ -11,6 +11,7 @@ import atexit
 import contextvars
 import os
 import threading
+import time
 from collections import deque
 from collections.abc import Callable
 from concurrent.futures import Future
@@ -21,7 +22,9 @@ T = TypeVar("T")
 _THREAD_NAME = "pennon-thread-pool"
 _POLL_INTERVAL_S = 0.02
 _EXIT_DELAY_S = 1
+_DEFERRED_JOB_TIMEOUT_S = 5
 _join_event = threading.Event()
+_deferred_job_deadline = 0.0
 
 
 def _list_thread_names() -> set[str]:
@@ -31,6 +34,24 @@ def _list_thread_names() -> set[str]:
 def is_process_exiting() -> bool:
     """Whether every non-daemon thread of the application has returned."""
     return _list_thread_names() <= {_THREAD_NAME}
+
+
+def compute_deferred_job_deadline() -> float | None:
+    """The monotonic time from which a job that nobody awaits must not delay an exit.
+
+    `None` if no such job may start. While only pools' threads keep the process from exiting, a
+    daemon thread's job gets the deadline of the previous one, so that they cannot prevent the exit.
+    """
+    global _deferred_job_deadline
+    now = time.monotonic()
+    if threading.current_thread().daemon:
+        # Nothing would join the job's thread.
+        if _join_event.is_set():
+            return None
+        if _list_thread_names() == {_THREAD_NAME}:
+            return _deferred_job_deadline if now < _deferred_job_deadline else None
+    _deferred_job_deadline = now + _DEFERRED_JOB_TIMEOUT_S
+    return _deferred_job_deadline
 
 
 async def _yield_to_exit() -> None:

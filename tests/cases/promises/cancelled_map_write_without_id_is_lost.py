@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A cancelled asyncio write of a newly added map column never lands if it has no `transaction_id`. No fault is needed.
 
 Broken promise: "Cancelling a write does not cancel its commit, unless its rows are still being copied" (clients.md).

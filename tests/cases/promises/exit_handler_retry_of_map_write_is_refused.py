@@ -1,4 +1,3 @@
-# expected-failure: race
 """An exit handler flushes a valid write through a daemon thread's loop. Its retry after a timeout gets InvalidInput.
 
 Trigger: the write has a transaction id and a map column that was added after the table was opened. The node pauses
