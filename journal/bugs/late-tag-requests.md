@@ -16,16 +16,21 @@ store's clock. A new tag is a multipart upload, whose id is void once it is comp
 replayed every tag request of a deregistration against MinIO 23 s later. Before, one tag was removed and one
 came back. Now the DELETE gets 403 and the completion 404.
 
-No client can cancel a DELETE that a store has authenticated, and then applies over 10 s later without its
-condition (`authenticated_delete_removes_tag`, an expected failure): the tag must be absent, only a DELETE does that, and
-Lance may create the key at any later time. A node whose clock is over 30 s ahead of the store's also cannot sign so short an expiry.
+No client can cancel a DELETE that a store has authenticated, and then applies without its condition
+(`authenticated_delete_removes_tag`). The node closed the connection after 5 s, and so discarded the only proof that the request
+was over. It now keeps the connection for up to an hour, and no deregistration on that node hands over the directory before the answer.
+The case's store used to apply the DELETE only after the call had returned, which no call that waits can pass. It now does so after 50 s, and answers.
+
+What remains needs a store that ignores the condition, and applies the request over 10 s after the connection or the node was lost. No server
+can fix that: a lost request and a held one look the same, the tag must be absent, only a DELETE does that, and Lance may create the key at any later
+time. The manual's page for the bucket states it. The purge of a dropped table, and a call on another node, also rely on that time alone. A node whose clock is over 30 s ahead of the store's also cannot sign so short an expiry.
 
 | Attempt | Result |
 |---|---|
 | Overwrite the file with an empty one, `{}` or `null` | pylance fails to list the tags, and refuses to create that one again |
 | Delete one version of the object | In a MinIO bucket without versioning, its id is `null` for every write |
 | `DeleteObjects` with an ETag | MinIO deleted the file although the ETag differed |
-| Keep the table frozen until the DELETE is answered | Not built. No answer comes once the connection or the node is lost, so the table could never leave |
+| Keep the table frozen until the DELETE is answered | Built only while the connection lasts. No answer comes once it or the node is lost, so the table could never leave |
 
 **Tests.** `late_delete_removes_tag.py` and `failed_deregistration_removes_tag_late.py` in `tests/cases/loss`.
 `test_late_delete_of_a_failed_deregistration_removes_no_tag` sent its DELETE after at most 25 s, and now sends

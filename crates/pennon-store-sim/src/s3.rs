@@ -8,6 +8,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
+use s3s::checksum::ChecksumHasher;
 use s3s::dto::*;
 use s3s::{S3, S3Error, S3Request, S3Response, S3Result, s3_error};
 
@@ -33,11 +34,16 @@ struct MultipartUpload {
     key: String,
     started_at: SystemTime,
     parts: BTreeMap<i32, Part>,
+    /// Whether it was created with CRC64NVME, the only checksum that the simulator verifies.
+    has_checksums: bool,
+    /// Whether the key's object was deleted meanwhile, which fails a conditional completion.
+    has_conflict: bool,
 }
 
 struct Part {
     id: u64,
     extents: Vec<Arc<Extent>>,
+    checksum: Option<String>,
 }
 
 /// Clones share the contents.
@@ -99,10 +105,18 @@ impl Bucket {
     }
 
     async fn delete_own_objects(&self, keys: Vec<String>) -> S3Result {
+        self.mark_upload_conflicts(&keys);
         self.run_blocking(move |objects| {
             Ok(keys.iter().try_for_each(|key| objects.delete_object(key))?)
         })
         .await
+    }
+
+    /// Precedes the deletion of `keys`.
+    fn mark_upload_conflicts(&self, keys: &[String]) {
+        for upload in self.uploads.lock().values_mut().filter(|it| keys.contains(&it.key)) {
+            upload.has_conflict |= self.objects.get_metadata(&upload.key).is_some();
+        }
     }
 
     fn check_name(&self, bucket: &str) -> S3Result {
@@ -135,19 +149,26 @@ impl Bucket {
         &self,
         body: Option<StreamingBlob>,
         behavior: Option<&Behavior>,
+        checksum: Option<&String>,
     ) -> S3Result<Vec<Arc<Extent>>> {
+        let crc64nvme = checksum.map(|_| Default::default());
+        let mut hasher = ChecksumHasher { crc64nvme, ..Default::default() };
         let may_wait = behavior.is_some_and(|it| it.latency_ms[0] >= MIN_DIRECT_WRITE_LATENCY_MS);
         let mut body = stream::iter(body).flatten();
         let (mut extents, mut chunks, mut buffered_bytes) = (Vec::new(), Vec::new(), 0);
         while let Some(chunk) =
             body.try_next().await.map_err(|cause| s3_error!(IncompleteBody, "{cause}"))?
         {
+            hasher.update(&chunk);
             buffered_bytes += chunk.len();
             chunks.push(chunk);
             if buffered_bytes >= CHUNK_BYTES {
                 extents.push(self.write_extent(std::mem::take(&mut chunks), may_wait).await?);
                 buffered_bytes = 0;
             }
+        }
+        if hasher.finalize().checksum_crc64nvme.as_ref() != checksum {
+            return Err(s3_error!(BadDigest, "x-amz-checksum-crc64nvme does not match the body"));
         }
         if buffered_bytes > 0 {
             extents.push(self.write_extent(chunks, may_wait).await?);
@@ -255,11 +276,14 @@ impl S3 for Bucket {
         &self,
         request: S3Request<PutObjectInput>,
     ) -> S3Result<S3Response<PutObjectOutput>> {
-        let PutObjectInput { bucket, key, body, if_match, if_none_match, .. } = request.input;
+        let PutObjectInput {
+            bucket, key, body, if_match, if_none_match, checksum_crc64nvme, ..
+        } = request.input;
         self.check_name(&bucket)?;
         let conditions =
             if self.ignores_put_conditions { (None, None) } else { (if_match, if_none_match) };
-        let extents = self.receive_body(body, request.extensions.get()).await?;
+        let extents =
+            self.receive_body(body, request.extensions.get(), checksum_crc64nvme.as_ref()).await?;
         let metadata = self.commit_object(key, self.objects.allocate_id(), extents, conditions);
         let e_tag = Some(format_etag(metadata.await?.id));
         Ok(S3Response::new(PutObjectOutput { e_tag, ..Default::default() }))
@@ -276,8 +300,12 @@ impl S3 for Bucket {
         self.check_name(&bucket).and(self.check_name(&source_bucket))?;
         let extents = if let Some(owner) = self.members.find_other_owner(source_key.as_bytes()) {
             let message = MemberRequest::ReadObject(source_key.into());
-            self.receive_body(Some(self.members.call_member(owner, &message).await?.into()), None)
-                .await?
+            self.receive_body(
+                Some(self.members.call_member(owner, &message).await?.into()),
+                None,
+                None,
+            )
+            .await?
         } else {
             self.objects
                 .get_object(&source_key)
@@ -309,6 +337,9 @@ impl S3 for Bucket {
             return Err(s3_error!(InternalError, "injected by the simulator"));
         }
         let check = move |current| check_write_conditions(current, &if_match, &None);
+        if check(self.objects.get_metadata(&key)).is_ok() {
+            self.mark_upload_conflicts(std::slice::from_ref(&key));
+        }
         self.run_blocking(move |objects| objects.delete_checked_object(&key, check)).await?;
         Ok(S3Response::new(Default::default()))
     }
@@ -396,7 +427,7 @@ impl S3 for Bucket {
         &self,
         request: S3Request<CreateMultipartUploadInput>,
     ) -> S3Result<S3Response<CreateMultipartUploadOutput>> {
-        let CreateMultipartUploadInput { bucket, key, .. } = request.input;
+        let CreateMultipartUploadInput { bucket, key, checksum_algorithm, .. } = request.input;
         self.check_name(&bucket)?;
         let upload_id = self.objects.allocate_id();
         self.uploads.lock().insert(
@@ -405,6 +436,9 @@ impl S3 for Bucket {
                 key: key.clone(),
                 started_at: SystemTime::now(),
                 parts: BTreeMap::new(),
+                has_checksums: checksum_algorithm
+                    .is_some_and(|it| it.as_str() == ChecksumAlgorithm::CRC64NVME),
+                has_conflict: false,
             },
         );
         Ok(S3Response::new(CreateMultipartUploadOutput {
@@ -455,7 +489,9 @@ impl S3 for Bucket {
         &self,
         request: S3Request<UploadPartInput>,
     ) -> S3Result<S3Response<UploadPartOutput>> {
-        let UploadPartInput { bucket, key, body, upload_id, part_number, .. } = request.input;
+        let UploadPartInput {
+            bucket, key, body, upload_id, part_number, checksum_crc64nvme, ..
+        } = request.input;
         self.check_name(&bucket)?;
         if !(1..=MAX_PART_NUMBER).contains(&part_number) {
             return Err(s3_error!(
@@ -463,11 +499,13 @@ impl S3 for Bucket {
                 "part number {part_number} is not from 1 to {MAX_PART_NUMBER}"
             ));
         }
-        let extents = self.receive_body(body, request.extensions.get()).await?;
-        let part = Part { id: self.objects.allocate_id(), extents };
+        let extents =
+            self.receive_body(body, request.extensions.get(), checksum_crc64nvme.as_ref()).await?;
+        let part =
+            Part { id: self.objects.allocate_id(), extents, checksum: checksum_crc64nvme.clone() };
         let e_tag = Some(format_etag(part.id));
         self.access_upload(&key, &upload_id, |upload| upload.parts.insert(part_number, part))?;
-        Ok(S3Response::new(UploadPartOutput { e_tag, ..Default::default() }))
+        Ok(S3Response::new(UploadPartOutput { e_tag, checksum_crc64nvme, ..Default::default() }))
     }
 
     async fn complete_multipart_upload(
@@ -487,6 +525,11 @@ impl S3 for Bucket {
         let object_id = parse_upload_id(&upload_id)?;
         // As on S3, repeating a completion that took effect succeeds.
         if self.objects.get_metadata(&key).is_none_or(|metadata| metadata.id != object_id) {
+            let has_conflict =
+                self.access_upload(&key, &upload_id, |upload| upload.has_conflict)?;
+            if has_conflict && if_none_match.is_some() {
+                return Err(s3_error!(ConditionalRequestConflict, "start the upload again"));
+            }
             let listed_parts = multipart_upload.and_then(|upload| upload.parts).unwrap_or_default();
             let extents = self
                 .access_upload(&key, &upload_id, |upload| select_parts(upload, &listed_parts))??;
@@ -526,7 +569,9 @@ fn select_parts(
     }
     let find_part = |listed: &CompletedPart| {
         let part = upload.parts.get(&listed.part_number?)?;
-        (listed.e_tag.as_ref()?.value() == format_etag(part.id).value()).then_some(part)
+        let has_checksum = !upload.has_checksums || listed.checksum_crc64nvme == part.checksum;
+        (has_checksum && listed.e_tag.as_ref()?.value() == format_etag(part.id).value())
+            .then_some(part)
     };
     let parts: Vec<_> = listed_parts
         .iter()

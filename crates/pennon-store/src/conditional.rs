@@ -47,7 +47,8 @@ impl Store {
     }
 
     /// Deletes the object only while it has contents that `is_expected` accepts. A store that
-    /// ignores `If-Match` on a DELETE, as MinIO does, accepts the request for 20 s after that check.
+    /// ignores `If-Match` on a DELETE, as MinIO does, accepts the request for 20 s after that check,
+    /// so call [`Self::wait_for_open_deletes`] before another writer may reuse the key.
     pub async fn delete_if_matching(
         &self,
         key: &str,
@@ -62,9 +63,9 @@ impl Store {
             return self.delete_many(&[key.to_owned()], priority).await;
         };
         let send = || {
-            let (client, key, e_tag) = (client.clone(), key.to_owned(), e_tag.clone());
-            let late_writes = self.late_writes.clone();
-            async move { late_writes.track_attempt(&key, client.delete_object(&key, &e_tag)).await }
+            let (client, path, e_tag) = (client.clone(), key.to_owned(), e_tag.clone());
+            let attempt = async move { client.delete_object(&path, &e_tag).await };
+            self.late_writes.clone().track_delete(key.into(), attempt)
         };
         let (description, body_size) = (("DELETE", key), BodySize::default());
         let request = Request { description, priority, body_size, is_hedgeable: false };

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, Checksum};
 use object_store::{ClientOptions, HeaderMap, RetryConfig};
 use pennon_core::{Result, ensure, error};
 use serde::{Deserialize, Serialize};
@@ -96,6 +96,7 @@ impl StoreConfig {
             .with_bucket_name(&self.bucket)
             .with_region(&self.region)
             .with_unsigned_payload(true)
+            .with_checksum_algorithm(Checksum::CRC64NVME)
             .with_retry(RetryConfig { max_retries: 0, ..Default::default() })
             .build()
             .map_err(|cause| {

@@ -12,7 +12,13 @@ const CALLER_ERROR_CODES: [&str; 4] =
 /// Any other 404 may come from a proxy that has no route to the store.
 const NOT_FOUND_ERROR_CODES: [&str; 2] = ["NoSuchKey", "NoSuchUpload"];
 /// The codes of a 400 after which the same request can succeed.
-const TRANSIENT_ERROR_CODES: [&str; 3] = ["RequestTimeout", "ExpiredToken", "IncompleteBody"];
+const TRANSIENT_ERROR_CODES: [&str; 5] = [
+    "RequestTimeout",
+    "ExpiredToken",
+    "IncompleteBody",
+    "BadDigest",
+    "XAmzContentChecksumMismatch",
+];
 
 const MAX_ERROR_CODE_BYTES: usize = 64;
 

@@ -23,4 +23,4 @@ pub use limiter::Priority;
 pub use listing::MultipartUploadInfo;
 pub use shared_upload::SharedUploader;
 pub use store::{ObjectInfo, Store, StoreStatistics};
-pub use upload::Upload;
+pub use upload::{Upload, parse_part_e_tag};

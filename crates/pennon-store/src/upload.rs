@@ -7,9 +7,12 @@ use bytes::Bytes;
 use object_store::multipart::{MultipartStore, PartId};
 use object_store::path::Path;
 use object_store::{PutMode, PutPayload};
-use pennon_core::{ErrorKind, Result, error};
+use pennon_core::{Error, ErrorKind, Result, error};
+use serde::Deserialize;
 use tokio_util::task::AbortOnDropHandle;
+use xxhash_rust::xxh3::Xxh3;
 
+use crate::error::find_reply;
 use crate::executor::{BodySize, Request};
 use crate::store::parse_key;
 use crate::{Priority, Store};
@@ -19,6 +22,16 @@ const PART_BYTES: usize = 8 << 20;
 const MAX_PARTS_IN_FLIGHT: usize = 4;
 /// Completion may copy the object. Its timeout is that of its parts, up to a body of this size.
 const MAX_COMPLETION_BODY_BYTES: u64 = 120 << 20;
+const MAX_CREATION_ATTEMPT_COUNT: usize = 3;
+
+/// The ETag in the result of [`Store::put_part`], which object_store encodes as XML with the checksum.
+pub fn parse_part_e_tag(part_id: &str) -> Option<String> {
+    #[derive(Deserialize)]
+    struct PartMetadata {
+        e_tag: String,
+    }
+    quick_xml::de::from_str::<PartMetadata>(part_id).ok().map(|part| part.e_tag)
+}
 
 impl Store {
     /// Starts a streaming upload in bounded memory. A small object takes one PUT.
@@ -32,7 +45,8 @@ impl Store {
             buffered_bytes: 0,
             size_bytes: 0,
             parts_in_flight: VecDeque::new(),
-            etags: Vec::new(),
+            part_ids: Vec::new(),
+            hasher: Box::default(),
         }
     }
 
@@ -44,10 +58,16 @@ impl Store {
         data: Bytes,
         priority: Priority,
     ) -> Result<()> {
-        let mut upload = self.start_upload(key, priority);
-        upload.upload_id = Some(self.create_multipart(key, priority).await?);
-        upload.write(data).await?;
-        upload.finish().await.map(drop)
+        for _ in 0..MAX_CREATION_ATTEMPT_COUNT {
+            let mut upload = self.start_upload(key, priority);
+            upload.upload_id = Some(self.create_multipart(key, priority).await?);
+            upload.write(data.clone()).await?;
+            match upload.store_object().await {
+                Err(error) if error.kind == ErrorKind::Conflict => {}
+                result => return result,
+            }
+        }
+        Err(error!(Conflict, "another writer keeps changing {key:?} in the object store"))
     }
 
     /// Aborts the unfinished multipart uploads of every client to keys under `prefix`.
@@ -66,7 +86,7 @@ impl Store {
         self.send_multipart_request(("CreateMultipartUpload", key), priority, 0, send).await
     }
 
-    /// Returns the part's ETag. `part_index` starts at 0.
+    /// Returns the part's id, which holds its ETag and checksum. `part_index` starts at 0.
     pub async fn put_part(
         &self,
         key: &str,
@@ -89,27 +109,35 @@ impl Store {
         .await
     }
 
-    /// `etags` are those of parts 0, 1 and so on. Fails with `AlreadyExists` if `key` has an object.
+    /// `part_ids` are those of parts 0, 1 and so on. Fails with `AlreadyExists` if `key` has an object,
+    /// and with `Conflict` if a concurrent change of `key` has voided the upload, which must start again.
     pub async fn complete_multipart(
         &self,
         key: &str,
         upload_id: &str,
-        etags: Vec<String>,
+        part_ids: Vec<String>,
         priority: Priority,
     ) -> Result<()> {
         let send = |backend: Arc<dyn MultipartStore>, path: Path| {
             let backend = self.conditional_backend.clone().unwrap_or(backend);
             let upload_id = upload_id.to_owned();
-            let parts = etags.iter().map(|etag| PartId { content_id: etag.clone() }).collect();
-            async move { backend.complete_multipart(&path, &upload_id, parts).await.map(drop) }
+            let parts = part_ids.iter().map(|id| PartId { content_id: id.clone() }).collect();
+            async move {
+                match backend.complete_multipart(&path, &upload_id, parts).await {
+                    // As an error, a 409 would be retried.
+                    Err(error) if matches!(find_reply(&error), Some((409, _))) => Ok(false),
+                    result => result.map(|_| true),
+                }
+            }
         };
-        self.send_multipart_request(
-            ("CompleteMultipartUpload", key),
-            priority,
-            MAX_COMPLETION_BODY_BYTES.min((etags.len() * PART_BYTES) as u64),
-            send,
-        )
-        .await
+        let description = ("CompleteMultipartUpload", key);
+        let body_bytes = MAX_COMPLETION_BODY_BYTES.min((part_ids.len() * PART_BYTES) as u64);
+        if self.send_multipart_request(description, priority, body_bytes, send).await? {
+            return Ok(());
+        }
+        let error =
+            error!(Conflict, "a concurrent change of {key:?} has voided its multipart upload");
+        Err(Error { is_from_store: true, ..error })
     }
 
     /// An unknown upload is not an error.
@@ -167,13 +195,16 @@ pub struct Upload {
     buffered_bytes: usize,
     size_bytes: u64,
     parts_in_flight: VecDeque<AbortOnDropHandle<Result<String>>>,
-    etags: Vec<String>,
+    part_ids: Vec<String>,
+    /// Of all written bytes.
+    hasher: Box<Xxh3>,
 }
 
 impl Upload {
     /// Waits while too many parts are in flight.
     pub async fn write(&mut self, mut data: Bytes) -> Result<()> {
         self.size_bytes += data.len() as u64;
+        self.hasher.update(&data);
         while !data.is_empty() {
             let part_bytes = match self.store.multipart_backend {
                 Some(_) => PART_BYTES * (1 + self.get_part_count() / 1000),
@@ -190,38 +221,54 @@ impl Upload {
         Ok(())
     }
 
-    /// Returns the size of the object, once the store has confirmed it.
+    /// Returns the size of the object, once the store has confirmed it. After `Unavailable`, the
+    /// caller must start another upload: this one has not kept its parts.
     pub async fn finish(mut self) -> Result<u64> {
+        match self.store_object().await {
+            Err(error) if error.kind == ErrorKind::Conflict => {
+                Err(Error { kind: ErrorKind::Unavailable, ..error })
+            }
+            result => result.map(|()| self.size_bytes),
+        }
+    }
+
+    async fn store_object(&mut self) -> Result<()> {
         let Some(upload_id) = self.upload_id.clone() else {
-            let payload = self.take_buffer();
-            self.store
-                .put_payload(&self.key, payload, PutMode::Overwrite, self.priority, None)
-                .await?;
-            return Ok(self.size_bytes);
+            let (payload, mode) = (self.take_buffer(), PutMode::Overwrite);
+            return self.store.put_payload(&self.key, payload, mode, self.priority, None).await;
         };
         self.start_part().await?;
         self.wait_for_parts(0).await?;
-        let etags = std::mem::take(&mut self.etags);
-        if let Err(error) =
-            self.store.complete_multipart(&self.key, &upload_id, etags, self.priority).await
-        {
-            // Some stores refuse the repeat of a completion that failed but took effect.
-            let is_complete = matches!(error.kind, ErrorKind::NotFound | ErrorKind::AlreadyExists)
-                && self
-                    .store
-                    .head(&self.key, self.priority)
-                    .await
-                    .is_ok_and(|object| object.size_bytes == self.size_bytes);
-            if !is_complete {
-                return Err(error);
-            }
+        let part_ids = std::mem::take(&mut self.part_ids);
+        match self.store.complete_multipart(&self.key, &upload_id, part_ids, self.priority).await {
+            Ok(()) => self.upload_id = None,
+            // Some stores refuse the repeat of a completion that failed but took effect. The upload
+            // is still aborted, since the equal object may be another's.
+            Err(error)
+                if matches!(error.kind, ErrorKind::NotFound | ErrorKind::AlreadyExists)
+                    && self.has_equal_object().await? => {}
+            Err(error) => return Err(error),
         }
-        self.upload_id = None;
-        Ok(self.size_bytes)
+        Ok(())
+    }
+
+    /// Reads the object, because an ETag is no digest of the contents under every encryption.
+    async fn has_equal_object(&self) -> Result<bool> {
+        match self.store.head(&self.key, self.priority).await {
+            Ok(object) if object.size_bytes == self.size_bytes => {}
+            Err(error) if error.kind != ErrorKind::NotFound => return Err(error),
+            _ => return Ok(false),
+        }
+        let mut hasher = Box::<Xxh3>::default();
+        for start in (0..self.size_bytes).step_by(PART_BYTES) {
+            let range = start..self.size_bytes.min(start + PART_BYTES as u64);
+            hasher.update(&self.store.get_range(&self.key, range, self.priority).await?);
+        }
+        Ok(hasher.digest128() == self.hasher.digest128())
     }
 
     fn get_part_count(&self) -> usize {
-        self.etags.len() + self.parts_in_flight.len()
+        self.part_ids.len() + self.parts_in_flight.len()
     }
 
     fn take_buffer(&mut self) -> PutPayload {
@@ -251,7 +298,7 @@ impl Upload {
         while self.parts_in_flight.len() > max_in_flight_count
             && let Some(task) = self.parts_in_flight.pop_front()
         {
-            self.etags.push(
+            self.part_ids.push(
                 task.await
                     .map_err(|cause| error!(Internal, "the upload of a part failed: {cause}"))??,
             );

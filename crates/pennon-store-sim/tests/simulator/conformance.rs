@@ -318,4 +318,11 @@ async fn check_listings_of_the_store_client(config: &StoreSimConfig) {
     store.abort_multipart(key, &uploads[0].upload_id, Demand).await.unwrap();
     assert_eq!(store.list_multipart_uploads("a+b c/", Demand).await.unwrap(), []);
     assert!(store.put_part(key, &upload_id, 0, "data", Demand).await.is_err());
+
+    // The parts have checksums. The repeat finds the object, and recognizes its contents.
+    let (store, data) = (std::sync::Arc::new(store), Bytes::from(vec![7; 9 << 20]));
+    for _ in 0..2 {
+        store.create_object_once(key, data.clone(), Demand).await.unwrap();
+    }
+    assert!(store.get(key, Demand).await.unwrap() == data);
 }

@@ -2,6 +2,7 @@
 
 mod faults;
 mod listings_and_deletes;
+mod uploads;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -75,10 +75,11 @@ pub(super) fn build_payload_hash_error() -> S3Error {
 }
 
 /// The ETag that S3 and MinIO give an unencrypted object of these parts.
-pub(super) fn compute_multipart_e_tag(part_e_tags: &[String]) -> Option<String> {
+pub(super) fn compute_multipart_e_tag(part_ids: &[String]) -> Option<String> {
     let mut hasher = Md5::new();
-    for e_tag in part_e_tags {
+    for part_id in part_ids {
+        let e_tag = pennon_store::parse_part_e_tag(part_id)?;
         hasher.update(&hex::decode(e_tag.trim_matches('"')).ok()?);
     }
-    Some(format!("{}-{}", hex::encode(hasher.finalize()), part_e_tags.len()))
+    Some(format!("{}-{}", hex::encode(hasher.finalize()), part_ids.len()))
 }

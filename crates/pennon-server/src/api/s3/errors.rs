@@ -13,6 +13,9 @@ pub(super) fn convert_multipart_error(error: Error) -> S3Error {
     match error.kind {
         ErrorKind::NotFound => S3Error::new(S3ErrorCode::NoSuchUpload),
         ErrorKind::InvalidInput => convert_kind(error),
+        ErrorKind::Conflict if error.is_from_store => {
+            S3Error::with_message(S3ErrorCode::ConditionalRequestConflict, error.message)
+        }
         _ => convert_error(error),
     }
 }

@@ -380,9 +380,8 @@ impl S3 for Gateway {
     ) -> S3Result<S3Response<dto::CompleteMultipartUploadOutput>> {
         let (caller, input) = split_request(request);
         let parts = input.multipart_upload.and_then(|upload| upload.parts).unwrap_or_default();
-        let part_e_tags = parse_completed_parts(parts)?;
-        let e_tag =
-            write::complete_upload(&caller, &input.key, &input.upload_id, part_e_tags).await;
+        let part_ids = parse_completed_parts(parts)?;
+        let e_tag = write::complete_upload(&caller, &input.key, &input.upload_id, part_ids).await;
         let e_tag = Some(ETag::Strong(e_tag.map_err(convert_multipart_error)?));
         Ok(S3Response::new(dto::CompleteMultipartUploadOutput { e_tag, ..Default::default() }))
     }

@@ -163,15 +163,15 @@ pub(super) async fn complete_upload(
     caller: &Arc<Caller>,
     key: &str,
     upload_id: &str,
-    part_e_tags: Vec<String>,
+    part_ids: Vec<String>,
 ) -> Result<String> {
     check_multipart_key(caller, key)?;
     // As on S3, a client that lost the reply may repeat the completion.
-    let completion_id = blake3::hash(format!("{key:?} {upload_id:?} {part_e_tags:?}").as_bytes());
+    let completion_id = blake3::hash(format!("{key:?} {upload_id:?} {part_ids:?}").as_bytes());
     let handle = caller.get_writer()?;
     let name_part =
         |(index, id): (_, &String)| UploadPart::new(caller.info.id, key, upload_id, index, id);
-    let parts = UploadContents::Parts(part_e_tags.iter().enumerate().map(name_part).collect());
+    let parts = UploadContents::Parts(part_ids.iter().enumerate().map(name_part).collect());
     let mut completion = handle.get_upload_completion(completion_id).lock_owned().await;
     if let Some(e_tag) = &completion.e_tag {
         return Ok(e_tag.clone());
@@ -180,8 +180,7 @@ pub(super) async fn complete_upload(
         // A repeat could not tell the object of a cancelled request from that of another upload.
         let (caller, key, upload_id) = (caller.clone(), key.to_owned(), upload_id.to_owned());
         completion = run_detached(async move {
-            create_from_parts(&caller, &key, &upload_id, part_e_tags, &mut completion.sent_at)
-                .await?;
+            create_from_parts(&caller, &key, &upload_id, part_ids, &mut completion.sent_at).await?;
             completion.is_stored = true;
             Ok(completion)
         })
@@ -207,7 +206,7 @@ async fn create_from_parts(
     caller: &Caller,
     key: &str,
     upload_id: &str,
-    part_e_tags: Vec<String>,
+    part_ids: Vec<String>,
     sent_at: &mut Option<Instant>,
 ) -> Result<()> {
     let (store, path) = (&caller.services.store, caller.parse_path(key)?);
@@ -224,8 +223,8 @@ async fn create_from_parts(
         Ok(_) if is_repeat => store.abort_multipart(key, upload_id, Priority::Demand).await?,
         Ok(_) => return Err(build_overwrite_error(key)),
     }
-    let expected_e_tag = compute_multipart_e_tag(&part_e_tags);
-    let completion = store.complete_multipart(key, upload_id, part_e_tags, Priority::Demand);
+    let expected_e_tag = compute_multipart_e_tag(&part_ids);
+    let completion = store.complete_multipart(key, upload_id, part_ids, Priority::Demand);
     let mut result = completion.await.map_err(|error| convert_creation_error(key, error));
     // MinIO refuses the retry of a completion whose reply was lost.
     if result.is_err()

@@ -10,7 +10,7 @@
 //!
 //! A store request may arrive late. Those for a key that Lance reuses are conditional. For the
 //! creation of a guard, and for a store that ignores the condition of a DELETE, the call also waits
-//! for its own unanswered requests, and the catalog delays an attempt that follows a change of tags.
+//! for the node's unanswered requests, and the catalog delays an attempt that follows a change of tags.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
@@ -188,6 +188,7 @@ impl Deregistration {
             directory.write_tag(tag, *version, written_versions.contains(version)).await?;
         }
         directory.delete_tags(self.table_id, |name| !tags.contains_key(name)).await?;
+        directory.store.wait_for_open_deletes(&format!("{}/", directory.location)).await?;
         let refs_prefix = format!("{}/{REFS_DIRECTORY}", directory.location);
         sleep(directory.store.get_late_write_duration(&refs_prefix)).await;
 
