@@ -57,6 +57,12 @@ A guarded fragment was then added to the newest manifest of an empty table, in t
 The last form was not built. A manifest cannot say that a fragment has no rows, as 0 means an unknown count.
 It would also leave a fragment in the user's table after a failed registration, and would not stop Lance 0.11.
 
+No server can close the rest. The cleanup talks only to the store, with its own credentials, so Pennon sees no request, and the deletion is final before
+a listing can show it. A server can only put an object there that the cleanup fails to read and current Lance accepts. Lance 0.11 reads manifests and no branch file, and
+decodes each field that was found above. For Lance 1 and 2 one such object is left: the fragment guard in a manifest from before the registration. It was not built, as it rewrites
+the user's history, changes the modification time by which registered files are recognized, and must be undone after every failure. The manual's page for the bucket
+names the releases, and the policy that stops them all.
+
 **Tests.** The `old_lance_*.py` in `tests/cases/loss`, `tests/test_cleanup_guard.py` and `tests/test_releases.py`.
 `old_lance_cleanup_deletes_history_of_empty_table.py` is an expected failure.
 

@@ -16,8 +16,10 @@ The first version counted epochs from 0, which a restore repeated while the ids 
 
 A file of equal size also kept its ETag in the gateway, so a client's cache could stay valid. The ETag of a client's
 file now includes the epoch. A client that caches by the path alone cannot be helped: a pylance session that had read
-the deleted file returned its rows again, while a new session on the same node did not (`lance_session_reads_deleted_file`, open).
-Only a refusal of every deleted name would prevent that, and such a record has no bound.
+the deleted file returned its rows again, while a new session on the same node did not (`lance_session_reads_deleted_file`).
+Only a refusal of the name prevents that. So 64 earlier generations are kept too, as sorted fingerprints of 5 bytes: 1,048,576 names in 5 MiB,
+with at most one false match in a million, which refuses one commit. A session would now have to outlive a million deletions. No bounded record can
+cover all names: a Bloom filter forgets none, but ends up refusing every commit. Names that were forgotten before format 6, or in a restore, stay forgotten.
 
 | Option | Why not |
 |---|---|
@@ -25,16 +27,16 @@ Only a refusal of every deleted name would prevent that, and such a record has n
 | A tombstone in the store | Two requests and one permanent object for each file of every Lance client |
 | The current epoch in the keys of rows too | Fetches would miss at each new epoch |
 
-**Attempt for the open bug.** In a prototype, cleanup wrote a tombstone before it deleted a client's data file, and a commit looked for one for each new
+**An earlier attempt.** In a prototype, cleanup wrote a tombstone before it deleted a client's data file, and a commit looked for one for each new
 file. It refused the reused name, and the session's rows were right in a variant of the case without its staged commits. But that run left 33,001 tombstones, one for
 each deleted file, which must stay as long as the table. Each Lance commit also waited for the store while it held the commit lock, and names that were deleted
 before an upgrade have no tombstone. It was removed: it adds a stored format and unbounded growth to every table, for a name that Lance never reuses.
 
 A node takes the epoch from its feed, so a commit can have [a stale one](commit-spans-two-name-epochs.md).
 
-**Tests.** The case `reused_generated_name_reads_old_file`, and `forgotten_name_is_cached_under_another_epoch`.
+**Tests.** The case `reused_generated_name_reads_old_file`, in which the fingerprints now refuse the name, and `each_generation_of_names_is_cached_under_another_epoch`.
 
-**Cost.** Up to 32,768 hashes for each table. Catalog format 5 and node protocol 7. After every 16,384 deletions of
+**Cost.** Up to 32,768 hashes and 5 MiB of fingerprints for each table. Catalog format 5 and node protocol 7. After every 16,384 deletions of
 clients' files, the gateway's pages of that table's client-written data and deletion files are cold. Pennon's own files
 stay cached, and so do indexes until the table has 65,536 chosen names. All byte pages are cold once after the upgrade.
 The ETags of the same files change at each epoch, so a read with `If-Match` that spans the change gets 412.

@@ -98,16 +98,6 @@ impl Context {
         self.raft.get_members().into_iter().filter(|(id, _)| *id != self.config.node_id).collect()
     }
 
-    /// Calls a `method` that takes the ids of the cluster and the node, and returns a number.
-    pub async fn read_member_value(
-        &self,
-        node_id: NodeId,
-        address: &str,
-        method: u8,
-    ) -> Result<u64> {
-        self.call_member(node_id, address, method, (), MEMBER_REQUEST_TIMEOUT).await
-    }
-
     /// Calls a `method` that takes the ids of the cluster and the node, and then `argument`.
     pub async fn call_member<T: DeserializeOwned>(
         &self,

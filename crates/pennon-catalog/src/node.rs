@@ -405,10 +405,14 @@ impl Handler for CatalogNode {
                 self.state.check_cluster_id(decode_message(&body)?)?;
                 encode_message(&context.bucket.lend_lease()?)
             }
-            method::GET_WALL_TIME | method::GET_CONTACT_COUNT | method::GET_MARKER_READ_COUNT => {
+            method::READ_CLOCKS => {
+                let (recipient, leader_estimate_ms) = decode_message(&body)?;
+                self.state.check_recipient(recipient)?;
+                encode_message(&context.catalog_clock.read_clocks(leader_estimate_ms))
+            }
+            method::GET_CONTACT_COUNT | method::GET_MARKER_READ_COUNT => {
                 self.state.check_recipient(decode_message(&body)?)?;
                 encode_message(&match method {
-                    method::GET_WALL_TIME => (context.clock)(),
                     method::GET_CONTACT_COUNT => context.contact_count.load(Relaxed),
                     _ => context.marker_read_count.load(Relaxed),
                 })

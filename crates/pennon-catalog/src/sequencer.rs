@@ -132,7 +132,7 @@ impl Pipeline {
         }
         let floors = state.floors;
         let now_ms = self.context.get_unix_time_ms().max(floors.clock_ms);
-        let tick = self.build_tick(&state, now_ms);
+        let tick = self.build_tick(&state);
         drop(state);
 
         if let Some(tick) = tick {
@@ -177,12 +177,12 @@ impl Pipeline {
         self.propose_open_batch();
     }
 
-    fn build_tick(&self, state: &CatalogState, now_ms: u64) -> Option<Tick> {
+    fn build_tick(&self, state: &CatalogState) -> Option<Tick> {
         let tick_age =
             self.ticked_at.map_or(IDLE_TICK_INTERVAL, |at| at.elapsed().min(IDLE_TICK_INTERVAL));
         let table_share = tick_age.div_duration_f64(TABLE_VISIT_PERIOD);
         (tick_age >= BUSY_TICK_INTERVAL).then(|| Tick {
-            now_ms,
+            now_ms: self.context.catalog_clock.get_confirmed_time_ms().max(state.floors.clock_ms),
             transaction_lifetime_ms: self.context.config.transaction_lifetime_s * 1000,
             orphan_age_ms: self.context.config.orphan_age_s * 1000,
             table_count: ((state.tables.len() + EXTRA_TABLE_VISIT_COUNT) as f64 * table_share)

@@ -51,21 +51,21 @@ pub mod method {
     pub const JOIN_CLUSTER: u8 = 150;
     /// Any node. A cluster id to the `Duration` that remains of the node's ownership lease.
     pub const GET_OWNERSHIP_LEASE: u8 = 151;
-    /// Any node. A cluster id and the node's id, to the Unix time of its wall clock.
-    pub const GET_WALL_TIME: u8 = 160;
+    /// Any node. A cluster id, the node's id and the leader's catalog time, to the node's clocks.
+    pub const READ_CLOCKS: u8 = 160;
     /// Any node. A cluster id and the `u128` token that the sender has written, to `BucketTokenReply`.
     pub const FIND_BUCKET_TOKEN: u8 = 152;
-    /// As `GET_WALL_TIME`, to a number that rises while cache nodes reach the node.
+    /// A cluster id and the node's id, to a number that rises while cache nodes reach the node.
     pub const GET_CONTACT_COUNT: u8 = 161;
-    /// As `GET_WALL_TIME`, to a number that rises while the node reaches the store.
+    /// As `GET_CONTACT_COUNT`, to a number that rises while the node reaches the store.
     pub const GET_MARKER_READ_COUNT: u8 = 162;
     /// As `FORCE_ADMISSION`, with the operator's assertion that no disk was rolled back.
     pub const FORCE_TRUSTED_ADMISSION: u8 = 139;
-    /// As `GET_WALL_TIME`, to the id of an electable voter, if any, that the node and cache nodes reach.
+    /// As `GET_CONTACT_COUNT`, to the id of an electable voter, if any, that the node and cache nodes reach.
     pub const CHECK_RELAY: u8 = 163;
     /// As `CHECK_RELAY`, for a voter that also reaches the store.
     pub const CHECK_STORE_RELAY: u8 = 164;
-    /// The request of `GET_WALL_TIME` and the id of a voter, to `()`. If the node is elected next, it
+    /// The request of `GET_CONTACT_COUNT` and the id of a voter, to `()`. If the node is elected next, it
     /// passes the role to that voter.
     pub const PREPARE_RELAY: u8 = 165;
 }

@@ -1,4 +1,3 @@
-# expected-failure: race
 """As `reused_generated_name_reads_old_file`, but one pylance session scans both files. It caches
 by the path, and returns the rows of the deleted file.
 """

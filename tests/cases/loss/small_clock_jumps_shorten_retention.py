@@ -1,4 +1,3 @@
-# expected-failure: race
 """The leader's monotonic and wall clock jump ahead together by 0.3 s, 150 times. Each jump counts
 as a pause of the process, so catalog time gains 45 s, and a version expires within its retention.
 With --control the wall clock jumps by a further 10 s each time, so the two clocks disagree.

@@ -109,3 +109,93 @@ fn wall_clock_step_does_not_confirm_a_monotonic_jump() {
         assert_eq!(state.elapsed_ms, elapsed_ms + interval_ms);
     }
 }
+
+/// Three voters, of which the first leads. Each has the same monotonic and wall clock.
+struct Voters {
+    clocks: [CatalogClock; 3],
+    started_at: Instant,
+    committed_error_ms: i64,
+}
+
+impl Voters {
+    fn start(committed_error_ms: i64) -> Self {
+        let clocks = [(); 3].map(|()| {
+            let clock = Harness::start(&[], 0, committed_error_ms).clock;
+            clock.stop_leading();
+            clock
+        });
+        let voters = Self { clocks, started_at: Instant::now(), committed_error_ms };
+        voters.elect_leader(0);
+        voters
+    }
+
+    fn elect_leader(&self, index: u64) {
+        self.clocks.iter().for_each(CatalogClock::stop_leading);
+        let other_ids = (0..3).filter(|id| *id != index).map(NodeId).collect();
+        self.clocks[index as usize].start_leading(other_ids, &ClusterMetadata::default());
+    }
+
+    /// Runs 50 rounds of samples and ticks, in each of which `jumping_index` gains 300 ms. Returns
+    /// the errors of the last tick and of the leader's time.
+    async fn run_rounds(&self, indexes: &[usize], jumping_index: usize) -> [i64; 2] {
+        let (leader, mut errors_ms) = (&self.clocks[indexes[0]], [0; 2]);
+        for _ in 0..50 {
+            sleep(VOTER_SAMPLE_INTERVAL).await;
+            self.clocks[jumping_index].lock_state().elapsed_ms += 300;
+            for &index in &indexes[1..] {
+                let request = async |time_ms| Ok(self.clocks[index].read_clocks(time_ms));
+                leader.sample_voter(NodeId(index as u64), request).await.unwrap();
+            }
+            let tick_ms = leader.get_confirmed_time_ms();
+            indexes.iter().for_each(|index| self.clocks[*index].observe_committed_time(tick_ms));
+            let elapsed_ms = self.started_at.elapsed().as_millis() as i64;
+            let true_time_ms = START_MS + self.committed_error_ms + elapsed_ms;
+            errors_ms = [tick_ms, leader.get_time_ms()].map(|it| it as i64 - true_time_ms);
+        }
+        errors_ms
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn jumps_of_one_voter_at_a_time_do_not_add_up() {
+    for committed_error_ms in [0, DAY_MS] {
+        let voters = Voters::start(committed_error_ms);
+        let [tick_error_ms, time_error_ms] = voters.run_rounds(&[0, 1, 2], 0).await;
+        assert_eq!((tick_error_ms, time_error_ms), (0, MAX_LEADER_GAIN_MS));
+        voters.run_rounds(&[0, 1, 2], 1).await;
+        voters.elect_leader(1);
+        let errors_ms = voters.run_rounds(&[1, 0, 2], 2).await;
+        assert!(errors_ms.iter().all(|it| (0..1000).contains(it)), "{errors_ms:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn jumps_of_the_leader_move_no_tick_while_one_voter_is_down() {
+    for committed_error_ms in [0, DAY_MS] {
+        assert_eq!(Voters::start(committed_error_ms).run_rounds(&[0, 1], 0).await[0], 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn stepping_wall_clock_neither_stops_the_time_nor_holds_commits() {
+    for step_ms in [-10_000, 10_000] {
+        // Voter 3 is down.
+        let harness = Harness::start(&[2, 3], 0, 0);
+        let step_clock = async {
+            for _ in 0..50 {
+                sleep(Duration::from_millis(100)).await;
+                harness.wall_error_ms.fetch_add(step_ms, Relaxed);
+                harness.clock.record_sample(NodeId(2), harness.get_true_time_ms() as u64);
+            }
+        };
+        let measure_wait = async {
+            sleep(Duration::from_millis(150)).await;
+            let started_at = Instant::now();
+            harness.clock.wait_for_confirmation().await;
+            started_at.elapsed()
+        };
+        let ((), wait_duration) = tokio::join!(step_clock, measure_wait);
+        assert!(wait_duration < Duration::from_secs(2), "{wait_duration:?}");
+        assert_eq!(harness.clock.get_time_ms() as i64, harness.get_true_time_ms());
+    }
+}

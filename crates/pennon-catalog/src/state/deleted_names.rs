@@ -3,7 +3,8 @@
 //! Every cache identifies a client's file by its table, its name and a [`NameEpoch`], and no deletion
 //! invalidates them. The gateway overwrites no object, so only cleanup can make a name available
 //! again. A name stays recorded in the epoch of its deletion and the next, so the file of a later
-//! commit shares no cache key with the deleted one.
+//! commit shares no cache key with the deleted one. A Lance session caches by the path alone, so a
+//! fingerprint of the name is kept for much longer.
 
 use std::{cell::LazyCell, collections::BTreeSet, sync::Arc};
 
@@ -12,14 +13,17 @@ use pennon_core::{
     Change, Delta, FileLocation, FragmentState, NameEpoch, Operation, Result, TableId, TableState,
     ensure,
     layout::get_file_name_epoch,
-    stored_format::{FormatVersion, added_in_version_4, added_in_version_5},
+    stored_format::{FormatVersion, added_in_version_4, added_in_version_5, added_in_version_6},
 };
 use pennon_proto::catalog::MetadataChange;
 use prost::Message;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{CatalogState, StoredObject, list_objects, stored_object::iter_added_objects};
+use super::{
+    CatalogState, StoredObject, list_objects, name_fingerprints::NameFingerprints,
+    stored_object::iter_added_objects,
+};
 
 /// For each table. From this count on, a new name must contain a UUID.
 const MAX_NAME_COUNT: usize = 65_536;
@@ -36,6 +40,9 @@ pub(crate) struct DeletedNames {
     random_names: [OrdSet<u64>; 2],
     #[serde(deserialize_with = "added_in_version_5")]
     epoch: Option<NameEpoch>,
+    /// The generations before `random_names`.
+    #[serde(deserialize_with = "added_in_version_6")]
+    earlier_names: NameFingerprints,
 }
 
 impl DeletedNames {
@@ -57,7 +64,11 @@ impl DeletedNames {
             || version >= FormatVersion::V5 && contains_uuid(path)
         {
             if self.random_names[0].len() == RANDOM_NAME_COUNT {
-                self.random_names[1] = std::mem::take(&mut self.random_names[0]);
+                self.random_names.swap(0, 1);
+                let hashes = std::mem::take(&mut self.random_names[0]);
+                if version >= FormatVersion::V6 {
+                    self.earlier_names.push_generation(hashes);
+                }
                 if version >= FormatVersion::V5 {
                     self.advance_epoch(table_id);
                 }
@@ -77,12 +88,11 @@ impl DeletedNames {
         for object in iter_added_objects(change) {
             let Some((path, is_chosen)) = classify_path(&object) else { continue };
             let hash = xxh3_64(path.as_bytes());
+            let mut recent_names = self.random_names.iter().chain([&self.chosen_names]);
             ensure!(
-                !self
-                    .random_names
-                    .iter()
-                    .chain([&self.chosen_names])
-                    .any(|names| names.contains(&hash)),
+                !recent_names.any(|names| names.contains(&hash))
+                    // A false match must not block every change of a fragment in the table.
+                    && (!self.earlier_names.contains_hash(hash) || head_objects.contains(&object)),
                 Expired,
                 "cleanup has deleted {path}, and a table cannot reuse a file name; write the file under a new name"
             );

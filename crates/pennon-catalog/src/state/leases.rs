@@ -5,7 +5,7 @@ use pennon_core::{
 };
 use pennon_proto::catalog::LeaseKind;
 
-use super::{CatalogState, table::Lease};
+use super::{CatalogState, Floors, table::Lease};
 
 const MAX_LEASE_COUNT: usize = 1000;
 /// A key may hold this many leases on a table whose limit others have reached. The root key and
@@ -13,8 +13,31 @@ const MAX_LEASE_COUNT: usize = 1000;
 const RESERVED_LEASE_COUNT: usize = 100;
 /// Beyond this only the root key and the nodes get their reserve: an administrator can create keys.
 const MAX_TOTAL_LEASE_COUNT: usize = 3000;
+/// A client's lease survives a shorter interval between two ticks by its own duration.
+const MIN_OUTAGE_MS: u64 = 20_000;
+/// Above the interval between a client's attempts to renew a lease.
+const LEASE_GRACE_MS: u64 = 60_000;
+
+impl Lease {
+    /// A deregistration gives up when a renewal fails, so its lease gets no grace.
+    pub fn is_expired(&self, floors: &Floors) -> bool {
+        let has_grace = self.kind != LeaseKind::Deregistration
+            && self.acquired_at_ms + LEASE_GRACE_MS < floors.lease_grace_end_ms
+            && floors.clock_ms < floors.lease_grace_end_ms;
+        self.expires_at_ms <= floors.clock_ms && !has_grace
+    }
+}
 
 impl CatalogState {
+    /// Precedes the tick of `now_ms`. No lease could be renewed since the previous one.
+    pub(super) fn grant_lease_grace(&mut self, now_ms: u64) {
+        let is_after_outage =
+            self.floors.clock_ms > 0 && now_ms > self.floors.clock_ms + MIN_OUTAGE_MS;
+        if is_after_outage && !self.is_replaying_version_5() {
+            self.floors.lease_grace_end_ms = now_ms + LEASE_GRACE_MS;
+        }
+    }
+
     pub(super) fn is_key_revoked(&self, api_key_hash: Option<ApiKeyHash>) -> bool {
         api_key_hash.is_some_and(|hash| {
             hash != UNKNOWN_API_KEY_HASH && !self.metadata.api_keys.contains_key(&hash)
@@ -106,7 +129,38 @@ mod tests {
     use pennon_proto::catalog::Command;
 
     use super::*;
-    use crate::state::CommandContext;
+    use crate::state::{CommandContext, Tick};
+
+    #[test]
+    fn lease_can_be_renewed_after_an_outage_and_expires_otherwise() {
+        let mut state = CatalogState::default();
+        state.start_entry(FormatVersion::CURRENT);
+        let apply_tick = |state: &mut CatalogState, now_s: u64| {
+            let (now_ms, table_count) = (now_s * 1000, 1);
+            state.apply_tick(&Tick {
+                now_ms,
+                transaction_lifetime_ms: 0,
+                orphan_age_ms: 0,
+                table_count,
+            });
+        };
+        apply_tick(&mut state, 1);
+        let name = TableName::parse_identifier("t", TableName::DELIMITER);
+        let table_id = state.declare_table(&name, 60, &[].into()).unwrap().id;
+        let (lease_id, duration_s) = (LeaseId(1), 120);
+        let acquire = Command::AcquireLease { table_id, kind: LeaseKind::Compaction, duration_s };
+        for lease_id in [lease_id, LeaseId(2)] {
+            let context = CommandContext { lease_id, ..Default::default() };
+            state.apply_command(&acquire, &context).unwrap();
+        }
+
+        apply_tick(&mut state, 3600);
+        let renew = Command::RenewLease { table_id, lease_id, duration_s };
+        state.apply_command(&renew, &CommandContext::default()).unwrap();
+
+        (3610..=3660).step_by(10).for_each(|now_s| apply_tick(&mut state, now_s));
+        assert!(state.tables[&table_id].leases.keys().eq([&lease_id]));
+    }
 
     #[test]
     fn many_keys_hold_a_bounded_number_of_leases() {

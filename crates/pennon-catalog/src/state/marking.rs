@@ -329,11 +329,11 @@ mod tests {
     }
 
     #[test]
-    fn recent_names_in_the_form_of_lance_are_refused_and_limit_no_new_name() {
+    fn names_in_the_form_of_lance_are_refused_and_limit_no_new_name() {
         let (mut state, table_id) = create_state();
         let names: Vec<_> = (0..70_001).map(|index| format!("{index:050x}.lance")).collect();
         delete_data_files(&mut state, table_id, &names[..70_000]);
-        for name in [&names[70_000 - 16_384], &names[69_999]] {
+        for name in [&names[0], &names[70_000 - 16_384], &names[69_999]] {
             let error = commit_name(&mut state, table_id, name).unwrap_err();
             assert!(error.message.contains("cannot reuse a file name"), "{error}");
         }
@@ -341,7 +341,7 @@ mod tests {
     }
 
     #[test]
-    fn forgotten_name_is_cached_under_another_epoch() {
+    fn each_generation_of_names_is_cached_under_another_epoch() {
         let (mut state, table_id) = create_state();
         let get_epochs = |state: &CatalogState| {
             let location = &state.metadata.tables[&table_id].location;
@@ -355,7 +355,6 @@ mod tests {
         delete_data_files(&mut state, table_id, &names[..16_384]);
         assert_eq!(get_epochs(&state), [0; 4]);
         delete_data_files(&mut state, table_id, &names[16_384..]);
-        commit_name(&mut state, table_id, &names[0]).unwrap();
         let number = state.metadata.name_epochs[&table_id].number;
         assert_ne!(number, 0);
         assert_eq!(get_epochs(&state), [number, number, 0, 0]);

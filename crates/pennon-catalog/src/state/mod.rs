@@ -21,6 +21,7 @@ mod initial_placement;
 mod leases;
 mod marking;
 mod migration;
+mod name_fingerprints;
 mod name_history;
 mod outcomes;
 mod parallel;
@@ -167,6 +168,9 @@ pub(crate) struct Floors {
     /// How long files outlive the last version that could be read. By then the transaction floor
     /// has passed every request that could have read that version, such as a Lance restore.
     pub cleanup_delay_ms: u64,
+    /// Until this time, after an outage, clients can renew the leases that they could not renew in it.
+    #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_6")]
+    pub lease_grace_end_ms: u64,
 }
 
 /// A clone takes constant time.
@@ -396,6 +400,7 @@ impl CatalogState {
             self.metadata_version = self.next_table_id;
             self.archive.metadata_version = self.metadata_version;
         }
+        self.grant_lease_grace(tick.now_ms);
         let floors = &mut self.floors;
         floors.clock_ms = floors.clock_ms.max(tick.now_ms);
         floors.cleanup_delay_ms = 2 * tick.transaction_lifetime_ms;

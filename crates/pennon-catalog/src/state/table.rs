@@ -161,7 +161,6 @@ pub(super) struct Lease {
     pub kind: LeaseKind,
     pub expires_at_ms: u64,
     #[serde(deserialize_with = "added_in_version_2")]
-    /// Only log entries of format version 2 use it.
     pub acquired_at_ms: u64,
     /// The key that acquired it. `None` for the root key or a node.
     #[serde(deserialize_with = "super::leases::deserialize_api_key_hash")]
@@ -338,7 +337,7 @@ impl TableRecord {
 
     pub(super) fn has_expiring_entries(&self, info: &TableInfo, floors: &Floors) -> bool {
         self.find_truncation_version(floors).is_some()
-            || self.leases.values().any(|lease| lease.expires_at_ms <= floors.clock_ms)
+            || self.leases.values().any(|lease| lease.is_expired(floors))
             || !self.list_unnamed_pins(info).is_empty()
             || self.garbage.has_orphan_marks()
             || self.garbage.marks.has_expired_marks(floors)
@@ -354,7 +353,7 @@ impl TableRecord {
             self.truncate_history(version);
         }
         for (lease_id, lease) in self.leases.clone() {
-            if lease.expires_at_ms <= floors.clock_ms {
+            if lease.is_expired(floors) {
                 self.leases.remove(&lease_id);
             }
         }

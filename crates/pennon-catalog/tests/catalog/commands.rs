@@ -166,15 +166,16 @@ async fn lease_suspends_compaction_until_it_expires() {
     let is_paused = || writer.client.get_metadata().tables[&table.id].is_compaction_paused;
 
     let command =
-        Command::AcquireLease { table_id: table.id, kind: LeaseKind::Compaction, duration_s: 90 };
+        Command::AcquireLease { table_id: table.id, kind: LeaseKind::Compaction, duration_s: 15 };
     let lease_id = writer.execute(command).await.unwrap().into_lease().unwrap();
     assert!(is_paused());
     assert_eq!(compact().await.unwrap_err().kind, ErrorKind::Conflict);
 
-    cluster.advance_clock(91);
+    // A step of over 20 s would count as an outage.
+    cluster.advance_clock(16);
     wait_until("the lease to expire", async || !is_paused()).await;
     assert_eq!(compact().await.unwrap().version, Version(3));
-    let renewal = Command::RenewLease { table_id: table.id, lease_id, duration_s: 90 };
+    let renewal = Command::RenewLease { table_id: table.id, lease_id, duration_s: 15 };
     assert_eq!(writer.execute(renewal).await.unwrap_err().kind, ErrorKind::NotFound);
 }
 

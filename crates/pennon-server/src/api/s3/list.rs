@@ -1,7 +1,7 @@
 //! LIST: the catalog's versions, tags and virtual files, merged with the store's other objects.
 
 use futures::{StreamExt, TryStreamExt, stream};
-use pennon_core::{ErrorKind, Result, Version, error};
+use pennon_core::{ErrorKind, Result, Version, ensure, error};
 use pennon_lance::{estimate_manifest_memory_bytes, format_manifest_name};
 use pennon_proto::catalog::{VersionInfo, VersionRange};
 use pennon_store::Priority;
@@ -350,6 +350,12 @@ async fn list_manifests(
         }
     });
     let objects: Vec<_> = objects.buffered(concurrency).try_collect().await?;
+    // Lance would take an older, tagged version for the latest, or find no table.
+    ensure!(
+        after.is_some() || objects.first() != Some(&None),
+        Unavailable,
+        "the newest version has been replaced and has expired during the listing"
+    );
     if let Some(handle) = handle.filter(|_| objects.contains(&None)) {
         gapless_listing.take().into_iter().for_each(|it| handle.record_passed_gap(it));
     }
