@@ -119,7 +119,7 @@ class RowSource:
         return not {it.name for it in self._list_fields()} <= set(schema.names)
 
     def has_unknown_struct(self, schema: pa.Schema) -> bool:
-        """Whether dicts became structs only because `schema` lacks their column, which may be a map."""
+        """Whether dicts became structs because `schema` lacks their column, which may be a map."""
         fields = self._list_fields()
         return any(_has_struct(it.type) and it.name not in schema.names for it in fields)
 
