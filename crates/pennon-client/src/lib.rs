@@ -28,6 +28,7 @@ mod options;
 mod request;
 mod router;
 mod sent_writes;
+mod sharded_fetch;
 mod snapshot;
 mod splitting;
 mod table;

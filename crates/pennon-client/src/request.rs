@@ -41,9 +41,6 @@ const MAX_WRITE_CHECK_DELAY: Duration = Duration::from_secs(2);
 const WRITE_CHECK_LATENCY_FACTOR: u64 = 3;
 /// After this long a read also goes to another node, even if that node must read the store for it.
 const UNCACHED_HEDGE_DELAY: Duration = Duration::from_millis(400);
-/// A read goes to a second copy on disk once the primary has this many requests in flight beyond
-/// twice those of the other node.
-const PRIMARY_QUEUE_MARGIN: usize = 64;
 const MAX_CONCURRENT_ATTEMPT_COUNT: usize = 3;
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(10);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(250);
@@ -72,12 +69,22 @@ impl RetryState {
     }
 }
 
+/// Which of the healthy replicas a read goes to.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum ReplicaChoice {
+    /// As `LeastBusy`, except that a second copy on disk is spared.
+    Default,
+    LeastBusy,
+    First,
+}
+
 pub(crate) struct Request<'a> {
     pub router: &'a Arc<Router>,
     pub traffic: Traffic,
     pub payload: Payload,
     /// The nodes that hold the data, the primary first. Empty if every node is as good.
     pub replicas: &'a [NodeId],
+    pub replica_choice: ReplicaChoice,
     /// Selects among the other nodes. It is the table id, so that when a table's replicas are
     /// down, all clients make the same node load it.
     pub affinity: u64,
@@ -116,6 +123,7 @@ impl<'a> Request<'a> {
             traffic: Traffic::Read,
             payload: Payload::Message { method, body },
             replicas: &[],
+            replica_choice: ReplicaChoice::Default,
             affinity,
             timeout,
             hedging: None,
@@ -274,24 +282,11 @@ impl<'a> Request<'a> {
     fn select_node(&self, excluded_ids: &[NodeId]) -> Option<Arc<Node>> {
         let nodes = self.router.nodes.load();
         let is_eligible = |node: &&Arc<Node>| !excluded_ids.contains(&node.id);
-        let replicas = self.replicas.iter().filter_map(|id| nodes.get(id));
-        let mut replicas = replicas.filter(is_eligible).filter(|node| node.is_healthy());
-        let replica = match self.traffic {
-            Traffic::Write => replicas.next(),
-            // Reading both replicas would keep each hot row in the RAM of two nodes. A hot table has
-            // more than two.
-            Traffic::Read
-                if self.replicas.len() == 2 && self.router.has_disk_tier.load(Relaxed) =>
-            {
-                replicas.reduce(|primary, second| {
-                    let max_count = 2 * second.get_in_flight_count() + PRIMARY_QUEUE_MARGIN;
-                    if primary.get_in_flight_count() > max_count { second } else { primary }
-                })
-            }
-            Traffic::Read => {
-                replicas.min_by_key(|node| (node.estimate_read_cost(), rand::random::<u32>()))
-            }
+        let choice = match self.traffic {
+            Traffic::Write => ReplicaChoice::First,
+            Traffic::Read => self.replica_choice,
         };
+        let replica = self.router.select_replica(&nodes, self.replicas, choice, excluded_ids);
         let get_rank = |node: &&Arc<Node>| {
             let hash =
                 xxhash_rust::xxh3::xxh3_64_with_seed(&node.id.0.to_le_bytes(), self.affinity);
@@ -309,7 +304,10 @@ impl<'a> Request<'a> {
         let Some(node) = node else { return false };
         let mut payload = self.payload.clone();
         if is_cached_hedge && let Payload::Message { method, .. } = &mut payload {
-            (*method, attempts.has_hedged) = (method::FETCH_CACHED, true);
+            attempts.has_hedged = true;
+            if *method == method::FETCH {
+                *method = method::FETCH_CACHED;
+            }
         }
         attempts.tried_node_ids.push(node.id);
         let (started_at, call) =
@@ -333,7 +331,7 @@ impl<'a> Request<'a> {
         let is_hedge = || {
             if self.traffic == Traffic::Write || !self.is_healthy_replica(&node) {
                 false
-            } else if self.has_method(method::FETCH) {
+            } else if self.hedging.is_some() {
                 (may_load || !attempts.has_hedged)
                     && self.get_enabled_hedging().is_some_and(|it| it.budget.try_spend_attempt())
             } else {

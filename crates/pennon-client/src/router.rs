@@ -31,7 +31,7 @@ use crate::{
     fetched_rows::TableSchema,
     node::Node,
     options::MAX_TIMEOUT,
-    request::{Request, RetryState},
+    request::{ReplicaChoice, Request, RetryState},
     sent_writes::SentWrites,
     writer_ids::WriterIds,
 };
@@ -49,6 +49,9 @@ const MAX_MAP_AGE: Duration = Duration::from_secs(1);
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(2);
 /// A smaller lead of the wall clock over the monotonic clock is ignored.
 const MIN_SUSPENSION_MS: u64 = 100;
+/// A read goes to a second copy on disk once the primary has this many requests in flight beyond
+/// twice those of the other node.
+const PRIMARY_QUEUE_MARGIN: usize = 64;
 
 pub(crate) type NodeMap = BTreeMap<NodeId, Arc<Node>>;
 
@@ -191,6 +194,36 @@ impl Router {
             table.placement.store(placement.clone());
         }
         Ok(placement.unwrap_or_default())
+    }
+
+    /// Whether reads go only to the primary of `replica_ids`. Reading both of two replicas would keep
+    /// each hot row in the RAM of two nodes. A hot shard has more than two.
+    pub fn is_second_copy_spared(&self, replica_ids: &[NodeId]) -> bool {
+        replica_ids.len() == 2 && self.has_disk_tier.load(Relaxed)
+    }
+
+    /// One of `replica_ids` that is healthy and not in `excluded_ids`.
+    pub fn select_replica<'a>(
+        &self,
+        nodes: &'a NodeMap,
+        replica_ids: &[NodeId],
+        choice: ReplicaChoice,
+        excluded_ids: &[NodeId],
+    ) -> Option<&'a Arc<Node>> {
+        let ids = replica_ids.iter().filter(|id| !excluded_ids.contains(id));
+        let mut replicas = ids.filter_map(|id| nodes.get(id)).filter(|node| node.is_healthy());
+        match choice {
+            ReplicaChoice::First => replicas.next(),
+            ReplicaChoice::Default if self.is_second_copy_spared(replica_ids) => {
+                replicas.reduce(|primary, second| {
+                    let max_count = 2 * second.get_in_flight_count() + PRIMARY_QUEUE_MARGIN;
+                    if primary.get_in_flight_count() > max_count { second } else { primary }
+                })
+            }
+            ReplicaChoice::Default | ReplicaChoice::LeastBusy => {
+                replicas.min_by_key(|node| (node.estimate_read_cost(), rand::random::<u32>()))
+            }
+        }
     }
 
     /// The monotonic clock stops while the host is suspended, so a lead of the wall clock counts.

@@ -6,15 +6,16 @@ use std::sync::{
 };
 
 use arrow::datatypes::SchemaRef;
-use futures::future::try_join_all;
-use pennon_core::{NodeId, Result, RowId, TableId, TablePlacement, Version, error};
+use pennon_core::{NodeId, Result, TableId, Version, error};
 use pennon_proto::service::{
-    DescribeTableRequest, FetchReply, FetchReplyEncoder, FetchRequest, RowSelector,
-    TableDescription, TableSelector, VersionSelector, method,
+    DescribeTableRequest, FetchReply, FetchRequest, RowSelector, TableDescription, TableSelector,
+    VersionSelector, method,
 };
 
 use crate::{
-    Client, Consistency, FetchedRows, Snapshot, fetched_rows::TableSchema, request::Request,
+    Client, Consistency, FetchedRows, Snapshot,
+    fetched_rows::TableSchema,
+    request::{ReplicaChoice, Request},
     router::TableEntry,
 };
 
@@ -42,7 +43,7 @@ impl Table {
     /// The URL of the healthy node that is best for this table's REST and gateway requests.
     pub async fn select_url(&self) -> Result<String> {
         let placement = self.client.router.get_placement(&self.entry).await?;
-        self.client.select_url(get_replicas(&placement, 0)).await
+        self.client.select_url(placement.get_replicas(0)).await
     }
 
     /// Selects the latest version under the client's [`Consistency`].
@@ -89,7 +90,7 @@ impl Table {
         request: Request<'_>,
     ) -> Result<T> {
         let placement = self.client.router.get_placement(&self.entry).await?;
-        let (replicas, affinity) = (get_replicas(&placement, 0), self.get_id().0);
+        let (replicas, affinity) = (placement.get_replicas(0), self.get_id().0);
         Request { replicas, affinity, ..request }.send_and_decode().await
     }
 
@@ -145,15 +146,11 @@ impl Table {
         let request =
             FetchRequest { table_id: self.get_id(), version, rows, columns, known_schema_hash };
         let placement = self.client.router.get_placement(&self.entry).await?;
-        let (reply, node_id) = match (&request.rows, placement.shards.len()) {
-            (RowSelector::RowIds(row_ids), 2..) if !row_ids.is_empty() => {
-                Box::pin(self.fetch_from_shards(&request, row_ids, &placement)).await?
-            }
-            // The shard of a key is not known before its row id is.
-            (_, shard_count) => {
-                let shard_index =
-                    if shard_count > 1 { rand::random_range(0..shard_count) } else { 0 };
-                self.fetch_from_shard(&request, get_replicas(&placement, shard_index)).await?
+        let (reply, node_id) = match placement.is_sharded() {
+            true => Box::pin(self.fetch_from_shards(&request, &placement)).await?,
+            false => {
+                let (replicas, choice) = (placement.get_replicas(0), ReplicaChoice::Default);
+                self.send_fetch(method::FETCH, &request, replicas, choice).await?
             }
         };
         let header = &reply.header;
@@ -173,76 +170,25 @@ impl Table {
         Ok(FetchedRows { reply, node_id, schema, columns: request.columns })
     }
 
-    async fn fetch_from_shard(
+    pub(crate) async fn send_fetch(
         &self,
+        method: u8,
         message: &FetchRequest,
         replicas: &[NodeId],
+        replica_choice: ReplicaChoice,
     ) -> Result<(FetchReply, NodeId)> {
         let router = &self.client.router;
-        let request = Request::new_read(router, method::FETCH, message)?;
+        let request = Request::new_read(router, method, message)?;
         let hedging = Some(match message.version {
             VersionSelector::Latest => &router.retry_state.latest_hedging,
             _ => &router.retry_state.pinned_hedging,
         });
         let (reply, node_id) =
-            Request { replicas, affinity: self.get_id().0, hedging, ..request }.send().await?;
+            Request { replicas, replica_choice, affinity: self.get_id().0, hedging, ..request }
+                .send()
+                .await?;
         let reply = FetchReply::decode(reply)?;
         router.observe_epoch(reply.header.placement_epoch);
         Ok((reply, node_id))
     }
-
-    /// Unless the request names a version, the first row's shard chooses it for the others.
-    async fn fetch_from_shards(
-        &self,
-        request: &FetchRequest,
-        row_ids: &[RowId],
-        placement: &TablePlacement,
-    ) -> Result<(FetchReply, NodeId)> {
-        let mut groups: Vec<(usize, Vec<RowId>)> = Vec::new();
-        let mut assign_group = |&row_id: &RowId| {
-            let shard_index = placement.get_shard_index(row_id);
-            let index =
-                groups.iter().position(|group| group.0 == shard_index).unwrap_or(groups.len());
-            groups.resize(groups.len().max(index + 1), (shard_index, Vec::new()));
-            groups[index].1.push(row_id);
-            index
-        };
-        let group_indices: Vec<usize> = row_ids.iter().map(&mut assign_group).collect();
-        let fetch_group = |(shard_index, row_ids), version| async move {
-            let (rows, columns) = (RowSelector::RowIds(row_ids), request.columns.clone());
-            let request = FetchRequest { version, rows, columns, ..*request };
-            self.fetch_from_shard(&request, get_replicas(placement, shard_index)).await
-        };
-        let (mut replies, mut version) = (Vec::new(), request.version);
-        if !matches!(version, VersionSelector::Pinned(_)) {
-            replies.push(fetch_group(groups.remove(0), version).await?);
-            version = VersionSelector::Pinned(replies[0].0.header.version);
-        }
-        replies.extend(
-            try_join_all(groups.into_iter().map(|group| fetch_group(group, version))).await?,
-        );
-        Ok((merge_replies(&replies, &group_indices)?, replies[0].1))
-    }
-}
-
-pub(crate) fn get_replicas(placement: &TablePlacement, shard_index: usize) -> &[NodeId] {
-    placement.shards.get(shard_index).map_or(&[], Vec::as_slice)
-}
-
-/// Takes each row of the result from the reply that `reply_indices` names.
-fn merge_replies(replies: &[(FetchReply, NodeId)], reply_indices: &[usize]) -> Result<FetchReply> {
-    let mut encoder = FetchReplyEncoder::new(&replies[0].0.header, reply_indices.len());
-    let mut rows: Vec<_> = replies.iter().map(|(reply, _)| reply.iter_rows()).collect();
-    for &index in reply_indices {
-        match rows[index]
-            .next()
-            .ok_or_else(|| error!(Internal, "a fetch reply has too few rows"))?
-        {
-            Some((row_id, row)) => encoder.push_row(row_id, replies[index].0.share_row(row)),
-            None => encoder.push_absent(),
-        }
-    }
-    let mut reply = FetchReply::decode(encoder.finish().into_bytes())?;
-    reply.is_miss = replies.iter().any(|(reply, _)| reply.is_miss);
-    Ok(reply)
 }

@@ -6,7 +6,7 @@ use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{NodeId, RowId, TableId, Version, layout::FILE_NAME_PREFIX};
+use crate::{NodeId, TableId, TablePlacement, Version, layout::FILE_NAME_PREFIX};
 
 /// The components of a namespace's name. The root namespace has none.
 pub type NamespacePath = Vec<String>;
@@ -80,42 +80,6 @@ pub struct CacheNodeInfo {
     /// The base URL of the REST API and the S3 gateway.
     pub url: String,
     pub is_draining: bool,
-}
-
-/// The cache nodes that hold a table. It is a performance hint: any node answers correctly.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct TablePlacement {
-    /// The replicas of each shard, its primary first. Most tables have one shard. The primary of
-    /// shard 0 takes the table's writes and compacts it.
-    pub shards: Vec<Vec<NodeId>>,
-    /// Nodes that are loading a shard before they take its traffic, with the shard's index.
-    pub warming_nodes: Vec<(u32, NodeId)>,
-}
-
-impl TablePlacement {
-    /// Row ids are assigned to shards in turn, in blocks of `1 << SHARD_BLOCK_BITS`.
-    pub const SHARD_BLOCK_BITS: u32 = 20;
-
-    pub fn get_shard_index(&self, row_id: RowId) -> usize {
-        // The fragment id of a row address takes part, so such tables spread as well.
-        ((row_id.0 >> Self::SHARD_BLOCK_BITS) + (row_id.0 >> 32)) as usize
-            % self.shards.len().max(1)
-    }
-
-    /// Whether the copy of a shard on `node_id` is only needed once its primary fails. The copies
-    /// of a shard with more than two replicas are needed for its load. A warming node may
-    /// replace the primary, so its copy must be whole until it is a replica.
-    pub fn is_second_copy(&self, shard_index: usize, node_id: NodeId) -> bool {
-        let is_warming = self.warming_nodes.contains(&(shard_index as u32, node_id));
-        self.shards.get(shard_index).is_some_and(|replicas| {
-            let is_primary = replicas.first().is_none_or(|primary| *primary == node_id);
-            replicas.len() <= 2 && !is_primary && !is_warming
-        })
-    }
-
-    pub fn get_primary(&self) -> Option<NodeId> {
-        self.shards.first()?.first().copied()
-    }
 }
 
 /// Each permission includes those before it.
@@ -246,19 +210,5 @@ impl ClusterMetadata {
     pub fn is_name_unambiguous(&self, name: &TableName, table_id: TableId) -> bool {
         self.table_ids.get(name) == Some(&table_id)
             && !self.tables_with_reused_name.contains(&table_id)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn warming_copy_is_no_second_copy() {
-        let mut placement = TablePlacement::default();
-        placement.shards.push([1, 2].into_iter().map(NodeId).collect());
-        placement.warming_nodes.extend([(0, NodeId(3))]);
-        let is_second_copy = [1, 2, 3, 4].map(|id| placement.is_second_copy(0, NodeId(id)));
-        assert_eq!(is_second_copy, [false, true, false, true]);
     }
 }

@@ -342,8 +342,12 @@ pub struct LoadReport {
     pub live_bytes: u64,
     pub has_disk_tier: bool,
     pub tables: Vec<TableLoad>,
-    /// The shards for which the node is in `warming_nodes` and that it has finished loading.
-    pub warmed_shards: Vec<(TableId, u32)>,
+    /// The shards for which the node is in `warming_nodes` and that it has finished loading,
+    /// each by its first row id.
+    pub warmed_shards: Vec<(TableId, pennon_core::RowId)>,
+    /// For each table with several shards, a row id of each of its last fetches. A lookup of keys
+    /// counts as row id 0.
+    pub fetch_samples: Vec<(TableId, Vec<pennon_core::RowId>)>,
     /// Whether the node is cut off from a store that other cache nodes reach.
     pub is_cut_off_from_store: bool,
 }

@@ -44,6 +44,9 @@ pub mod method {
     pub const CANCEL_WRITE: u8 = 12;
     /// [`super::CommitTransactionRequest`] to [`pennon_core::CommitResult`].
     pub const COMMIT_TRANSACTION: u8 = 13;
+    /// As [`FETCH`] with no columns, but it reads no row: it gives the version, and the row id of
+    /// each key. The client then takes those from the nodes of their shards.
+    pub const RESOLVE_KEYS: u8 = 14;
 }
 
 /// The version that a read pins.
@@ -132,6 +135,7 @@ pub struct CreateTableRequest {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CreatedTable {
     pub info: TableInfo,
+    #[serde(with = "pennon_core::client_placement")]
     pub placement: TablePlacement,
     /// As in [`TableDescription`].
     pub schema: Bytes,
@@ -165,6 +169,7 @@ pub struct UploadRequest {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TableDescription {
     pub info: TableInfo,
+    #[serde(with = "pennon_core::client_placement")]
     pub placement: TablePlacement,
     pub version: Version,
     /// An Arrow IPC stream with no rows.
@@ -243,6 +248,7 @@ pub struct RoutingMap {
     pub placement_epoch: u64,
     pub cache_nodes: Vec<CacheNodeStatus>,
     /// For those of the requested tables that exist and that the caller may read.
+    #[serde(with = "pennon_core::client_placement::list")]
     pub placements: Vec<(TableId, TablePlacement)>,
     /// The readable tables that have moved since `known_epoch`. `None` means that any may have.
     pub moved_table_ids: Option<Vec<TableId>>,

@@ -117,7 +117,7 @@ impl TestNode {
         };
         let mut metadata = ClusterMetadata::clone(&self.cluster.catalog.get_metadata());
         metadata.tables.insert(TABLE_ID, Arc::new(info));
-        let placement = TablePlacement { shards: vec![replicas], warming_nodes: Vec::new() };
+        let placement = TablePlacement::from_replicas(replicas);
         metadata.placements.insert(TABLE_ID, Arc::new(placement));
         metadata.placement_epoch += 1;
         self.cluster.catalog.replace_metadata(metadata);

@@ -12,7 +12,7 @@ import pyarrow as pa
 import requests
 from support.harness import FAST_STORE, IS_CONTROL, Cluster, finish
 
-BLOCK_ROW_COUNT, BATCH_ROW_COUNT, LARGE_TAKE_ROW_COUNT = 1 << 20, 1 << 17, 5000
+BATCH_ROW_COUNT, LARGE_TAKE_ROW_COUNT = 1 << 17, 5000
 generator = np.random.default_rng(0)
 
 
@@ -27,7 +27,7 @@ def build_rows(row_count, dimension):
 
 
 def count_outcomes(cluster):
-    """Returns None, before any large take, if no node holds `small` and one of two shards."""
+    """Returns None, before any large take, if no node holds `small` and only some shards."""
 
     def take_rows(node, name, row_ids):
         return cluster.post(f"/v1/table/{name}/take", {"row_ids": list(row_ids)}, url=node["url"])
@@ -50,8 +50,14 @@ def count_outcomes(cluster):
     time.sleep(10)
     # The planner decides when the table is split, and which node gets each shard.
     for node in cluster.caches * 10:
-        is_remote = [is_forwarded(node, "large", block * BLOCK_ROW_COUNT) for block in range(2)]
-        if sorted(is_remote) == [False, True] and not is_forwarded(node, "small", 0):
+        first_ids = collections.defaultdict(list)
+        for first_id in range(0, 17 * BATCH_ROW_COUNT, BATCH_ROW_COUNT // 2):
+            # The probes load only the extents next to those of the large take.
+            row_ids = first_id, first_id + 5 * LARGE_TAKE_ROW_COUNT
+            is_remote = {is_forwarded(node, "large", row_id) for row_id in row_ids}
+            first_ids[frozenset(is_remote)].append(first_id + 2 * LARGE_TAKE_ROW_COUNT)
+        own_ids, remote_ids = first_ids[frozenset([False])], first_ids[frozenset([True])]
+        if min(len(own_ids), len(remote_ids)) >= 4 and not is_forwarded(node, "small", 0):
             break
         time.sleep(1)
     else:
@@ -63,12 +69,10 @@ def count_outcomes(cluster):
         json={"latency_ms": [200, 200], "error_rate": 0.0},
         headers={"Authorization": f"Bearer {store['secret_access_key']}"},
     ).raise_for_status()
-    first_id = is_remote.index(not IS_CONTROL) * BLOCK_ROW_COUNT
     outcomes = collections.Counter()
     with ThreadPoolExecutor() as executor:
         misses = []
-        for index in range(1, 5):
-            start = first_id + index * BATCH_ROW_COUNT
+        for start in (own_ids if IS_CONTROL else remote_ids)[:4]:
             misses.append(
                 executor.submit(
                     take_rows, node, "large", range(start, start + LARGE_TAKE_ROW_COUNT)
@@ -90,5 +94,5 @@ for _ in range(4):
         outcomes = count_outcomes(cluster)
     if outcomes is not None:
         break
-assert outcomes is not None, "a node must hold one of two shards"
+assert outcomes is not None, "a node must hold only some shards"
 finish(set(outcomes) == {"answered"}, "every take of cached rows is answered", dict(outcomes))

@@ -186,7 +186,8 @@ impl PageCache {
         let is_scan = run.get_record_count() >= MIN_SCAN_RECORD_COUNT;
         let queue = if is_scan { Queue::Scan } else { Queue::Probation };
         for ((key, index), record) in run.iter_records() {
-            if self.admission_filter.count_read((key, index)) {
+            // An empty record is one that the extent lacks, and a later insert may add it.
+            if !record.is_empty() && self.admission_filter.count_read((key, index)) {
                 let (id, offsets) = (EntryId::for_record(key, index), [0, record.len() as u32]);
                 self.ram.insert_entry(id, &offsets, record, queue, true);
             }

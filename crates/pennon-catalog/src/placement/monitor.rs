@@ -7,7 +7,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use pennon_core::{CacheNodeInfo, NodeId, Result, TableId, ensure, error};
+use pennon_core::{CacheNodeInfo, NodeId, Result, RowId, TableId, ensure, error};
 use pennon_proto::catalog::{CacheNodeUsage, Heartbeat, LoadReport, MetadataChange};
 use tokio::{
     sync::Notify,
@@ -17,6 +17,7 @@ use tokio::{
 use super::{
     capacity::compute_table_capacity,
     planner::{Departures, NodeInput, NodeState, TableInput, plan_placements},
+    splitting::RowSamples,
 };
 use crate::{
     context::Context,
@@ -37,6 +38,8 @@ const LOAD_COLLECTION_DURATION: Duration = Duration::from_secs(2);
 const LOAD_SMOOTHING_WEIGHT: f64 = 0.2;
 /// A fetch rate that is this many times below the smoothed one is no fluctuation.
 const MAX_LOAD_DROP_FACTOR: f64 = 4.0;
+/// The load of a table's shards is estimated from this many of its last sampled fetches.
+const MAX_FETCH_SAMPLE_COUNT: usize = 16_384;
 /// The weight for a node's capacity, which dips with each burst of requests or merges.
 const CAPACITY_SMOOTHING_WEIGHT: f64 = 0.2;
 /// A process keeps its node id against another one until its connection closes, or until it has
@@ -147,6 +150,7 @@ impl NodeMonitor {
             listening_since: started_at + ELECTION_GRACE,
             planned_at: started_at,
             table_loads: BTreeMap::new(),
+            fetch_samples: BTreeMap::new(),
             node_capacities: BTreeMap::new(),
             departures: Departures::new(),
             known_node_ids: BTreeSet::new(),
@@ -182,6 +186,8 @@ struct Controller {
     planned_at: Instant,
     /// Smoothed fetches a second.
     table_loads: BTreeMap<TableId, f64>,
+    /// See [`TableInput::fetch_samples`]. The oldest come first.
+    fetch_samples: BTreeMap<TableId, Vec<(RowId, f32)>>,
     /// Smoothed table bytes.
     node_capacities: BTreeMap<NodeId, f64>,
     departures: Departures,
@@ -243,10 +249,11 @@ impl Controller {
 
         let is_periodic = self.planned_at.elapsed() >= PLAN_INTERVAL;
         let is_warmed = |report: &NodeReport| {
-            report.load.warmed_shards.iter().any(|(table_id, shard_index)| {
+            report.load.warmed_shards.iter().any(|(table_id, first_row_id)| {
                 let placement = metadata.placements.get(table_id);
                 placement.is_some_and(|placement| {
-                    placement.warming_nodes.contains(&(*shard_index, report.info.id))
+                    let shard_index = placement.get_shard_index(*first_row_id);
+                    placement.warming_nodes.contains(&(shard_index, report.info.id))
                 })
             })
         };
@@ -256,8 +263,12 @@ impl Controller {
             || fresh_reports().any(is_warmed)
         {
             changes.iter().for_each(|change| change.clone().apply_to(&mut metadata));
-            let tables =
-                self.describe_tables(&context.replica.clone_state(), fresh_reports(), is_periodic);
+            let state = context.replica.clone_state();
+            if is_periodic {
+                self.fetch_samples.retain(|table_id, _| state.tables.contains_key(table_id));
+                fresh_reports().for_each(|report| self.record_fetch_samples(&report.load));
+            }
+            let tables = self.describe_tables(&state, fresh_reports(), is_periodic);
             self.update_capacities(&reports, &tables, is_periodic);
             let build_node = |info: &CacheNodeInfo| {
                 let report = reports.get(&info.id);
@@ -277,6 +288,7 @@ impl Controller {
                     state,
                     capacity_bytes: self.node_capacities.get(&info.id).map_or(0, |it| *it as u64),
                     has_disk_tier: report.is_some_and(|report| report.load.has_disk_tier),
+                    zone_number: info.id.0 as usize,
                     has_restarted: restarted_nodes.contains(&info.id),
                     warmed_shards: report
                         .iter()
@@ -287,8 +299,13 @@ impl Controller {
             };
             let nodes: Vec<_> = metadata.cache_nodes.values().map(build_node).collect();
             let is_rebalancing = is_periodic && !self.is_collecting_load();
+            let sample_rows = |table: &TableInput| {
+                let head = state.tables[&table.id].history.get_head();
+                RowSamples::new(head, table.placement.shards.len())
+            };
             let placements =
-                plan_placements(&nodes, &tables, &mut self.departures, is_rebalancing).into_iter();
+                plan_placements(&nodes, &tables, sample_rows, &mut self.departures, is_rebalancing)
+                    .into_iter();
             changes.extend(
                 placements.map(|(id, placement)| {
                     MetadataChange::Placement(id, Some(Arc::new(placement)))
@@ -300,6 +317,16 @@ impl Controller {
         }
         (!changes.is_empty() || !incarnations.is_empty())
             .then_some(Record::Placement { changes, incarnations })
+    }
+
+    fn record_fetch_samples(&mut self, report: &LoadReport) {
+        for (table_id, row_ids) in &report.fetch_samples {
+            let load = report.tables.iter().find(|table| table.table_id == *table_id);
+            let weight = load.map_or(0.0, |load| load.fetches_per_s) / row_ids.len() as f32;
+            let samples = self.fetch_samples.entry(*table_id).or_default();
+            samples.extend(row_ids.iter().map(|row_id| (*row_id, weight)));
+            samples.drain(..samples.len().saturating_sub(MAX_FETCH_SAMPLE_COUNT));
+        }
     }
 
     fn is_collecting_load(&self) -> bool {
@@ -353,7 +380,7 @@ impl Controller {
                 id,
                 placement: state.metadata.placements.get(&id).cloned().unwrap_or_default(),
                 size_bytes: table.size_bytes.max(cached_bytes),
-                row_id_count: table.history.get_head().next_row_id,
+                fetch_samples: self.fetch_samples.get(&id).cloned().unwrap_or_default(),
                 fetches_per_s: if is_new_leader {
                     smoothed_load.max(current_load)
                 } else {

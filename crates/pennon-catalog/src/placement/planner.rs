@@ -3,15 +3,19 @@
 //! A copy is added by warming it, and a surplus replica is dropped from the costliest node once
 //! the new copy serves. A move is those two steps, so a shard never has fewer copies during it.
 
+mod copy_choice;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
 
-use pennon_core::{NodeId, TableId, TablePlacement};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use pennon_core::{NodeId, RowId, TableId, TablePlacement};
 
-use super::working_set::estimate_working_sets;
+use super::{
+    splitting::{RowSamples, ShardLimits, ShardRange, TableSplitter},
+    working_set::estimate_working_sets,
+};
 use crate::state::get_primary_rank;
 
 /// Further copies are added up to this share of the capacity, and kept up to the second share. The
@@ -50,15 +54,10 @@ const LOAD_TOLERANCE: f64 = 0.08;
 const BYTES_TOLERANCE: f64 = 0.25;
 /// What a shard costs a node besides its rows. It also spreads empty tables.
 const SHARD_OVERHEAD_BYTES: f64 = 16_384.0;
-/// A table is split once a shard takes this share of the smallest node.
-const SPLIT_CAPACITY_SHARE: f64 = 0.5;
 const MAX_WARMING_SHARDS_PER_NODE: usize = 256;
 const MAX_MOVES_PER_STEP: usize = 64;
 /// A move costs its bytes plus this share of the node's, which favors few moves over tiny ones.
 const MOVE_OVERHEAD_SHARE: f64 = 0.01;
-/// A new copy goes to a random one of the nodes whose cost is within about this share of the lowest.
-/// Always taking the lowest pairs the nodes up, and one node then gets all the load of a lost one.
-const COST_JITTER_SHARE: f64 = 0.05;
 const MIN_MOVE_GAIN: f64 = 1e-5;
 /// After a move, the source must exceed the target's earlier usage by this share of the shard's
 /// bytes. Reported sizes and capacities fluctuate, so equal usages never compare as equal.
@@ -82,7 +81,10 @@ pub(super) struct NodeInput {
     pub capacity_bytes: u64,
     pub has_disk_tier: bool,
     pub has_restarted: bool,
-    pub warmed_shards: BTreeSet<(TableId, u32)>,
+    /// Nodes with equal numbers are in one zone.
+    pub zone_number: usize,
+    /// Each by its first row id.
+    pub warmed_shards: BTreeSet<(TableId, RowId)>,
 }
 
 #[derive(Clone, Debug)]
@@ -90,20 +92,27 @@ pub(super) struct TableInput {
     pub id: TableId,
     pub placement: Arc<TablePlacement>,
     pub size_bytes: u64,
-    pub row_id_count: u64,
     pub fetches_per_s: f64,
     /// As `fetches_per_s`, but it falls at once when the fetches stop.
     pub ongoing_fetches_per_s: f64,
+    /// Row ids of recent fetches, each with the number of fetches that it stands for.
+    pub fetch_samples: Vec<(RowId, f32)>,
 }
 
-/// The replicas that leave a shard once its warming copies serve, with the shard's index. Without
+/// The replicas that leave a shard once its warming copies serve, with its first row id. Without
 /// it, the planner would take a move in progress for a further copy.
-pub(super) type Departures = BTreeSet<(TableId, u32, NodeId)>;
+pub(super) type Departures = BTreeSet<(TableId, RowId, NodeId)>;
 
 /// Nodes are indexes into the planner's lists.
 #[derive(Clone, Default)]
 struct Shard {
     table_id: TableId,
+    first_row_id: RowId,
+    /// Whether its table has other shards.
+    has_siblings: bool,
+    is_new_tail: bool,
+    /// Set only if `has_siblings`. The primary of any other shard is chosen by a hash.
+    preferred_primary: Option<usize>,
     bytes: f64,
     load: f64,
     ongoing_load: f64,
@@ -121,6 +130,19 @@ struct Shard {
 impl Shard {
     fn is_on_node(&self, node: usize) -> bool {
         self.replicas.contains(&node) || self.warming.contains(&node)
+    }
+
+    /// Whether its replicas hold the keys of other shards too, and take their writes.
+    fn is_home(&self) -> bool {
+        self.has_siblings && self.first_row_id == RowId(0)
+    }
+
+    fn is_moving(&self) -> bool {
+        !self.warming.is_empty() || !self.promoted.is_empty()
+    }
+
+    fn get_hash_seed(&self) -> TableId {
+        TableId(self.table_id.0 ^ self.first_row_id.0.rotate_left(24))
     }
 }
 
@@ -148,11 +170,13 @@ struct Planner<'a> {
     max_first_copy_utilization: f64,
 }
 
-/// Returns the placements that change. Copies are added, dropped and moved for balance only if
-/// `is_rebalancing`; failover and the promotion of warmed copies always happen.
+/// Returns the placements that change. Shards are split, and copies added, dropped and moved for
+/// balance, only if `is_rebalancing`; failover and the promotion of warmed copies always happen.
+/// `sample_rows` is called only for a table that has several shards, or needs them.
 pub(super) fn plan_placements(
     nodes: &[NodeInput],
     tables: &[TableInput],
+    sample_rows: impl Fn(&TableInput) -> RowSamples,
     departures: &mut Departures,
     is_rebalancing: bool,
 ) -> Vec<(TableId, TablePlacement)> {
@@ -162,10 +186,23 @@ pub(super) fn plan_placements(
     let mut planner = Planner::new(nodes);
     let node_indexes: BTreeMap<NodeId, usize> = nodes.iter().map(|node| node.id).zip(0..).collect();
     let (mut shards, mut shard_counts) = (Vec::new(), Vec::new());
+    let limits = planner.compute_shard_limits(tables).filter(|_| is_rebalancing);
     for table in tables {
-        let table_shards = planner.read_shards(table, &node_indexes, departures);
-        shard_counts.push(table_shards.len());
-        shards.extend(table_shards);
+        let (size_bytes, load) = (table.size_bytes as f64, table.fetches_per_s);
+        let ranges = if table.placement.is_sharded()
+            || limits.is_some_and(|limits| limits.needs_first_split(size_bytes, load))
+        {
+            let (placement, fetch_samples) = (&*table.placement, &table.fetch_samples);
+            let rows = &sample_rows(table);
+            TableSplitter { placement, size_bytes, load, rows, fetch_samples }.plan_ranges(limits)
+        } else {
+            vec![ShardRange { bytes: size_bytes, load_share: 1.0, ..ShardRange::default() }]
+        };
+        shard_counts.push(ranges.len());
+        for range in &ranges {
+            let has_siblings = ranges.len() > 1;
+            shards.push(planner.read_shard(table, range, has_siblings, &node_indexes, departures));
+        }
     }
     planner.choose_copy_counts(&mut shards, is_rebalancing);
     planner.plan_existing_copies(&mut shards);
@@ -174,8 +211,12 @@ pub(super) fn plan_placements(
         planner.add_copies(shard, is_rebalancing);
     }
     planner.drop_excess_copies(&mut shards);
+    if is_rebalancing {
+        shards.iter_mut().for_each(|shard| planner.improve_copies(shard));
+    }
     if is_rebalancing && planner.members.iter().all(|&node| nodes[node].state == NodeState::Serving)
     {
+        planner.balance_primaries(&mut shards);
         planner.transfer_first_copies(&mut shards, |shard| shard.bytes);
         planner.move_shards(&mut shards);
         planner.transfer_working_sets(&mut shards);
@@ -223,75 +264,76 @@ impl<'a> Planner<'a> {
         self.nodes[node].state == NodeState::Serving
     }
 
-    /// Applies losses, restarts and finished warming, and splits a table that is too large.
-    fn read_shards(
+    /// `None` if a split would gain nothing, because all shards would be on one node.
+    fn compute_shard_limits(&self, tables: &[TableInput]) -> Option<ShardLimits> {
+        let capacities = || self.members.iter().map(|node| self.accounts[*node].capacity);
+        let total_load: f64 = tables.iter().map(|table| table.fetches_per_s).sum();
+        let total_bytes: f64 = tables.iter().map(|table| table.size_bytes as f64).sum();
+        let node_load = (total_load / self.members.len() as f64).max(MIN_FETCHES_PER_S);
+        let capacity: f64 = capacities().sum();
+        (self.members.len() > 1).then(|| ShardLimits {
+            capacity_bytes: capacities().fold(f64::MAX, f64::min),
+            node_load,
+            max_shard_load: (PRIMARY_LOAD_SHARE * node_load).max(MIN_FETCHES_PER_S),
+            spare_bytes: (ADD_UTILIZATION * capacity - total_bytes)
+                .max(HOT_CAPACITY_SHARE * capacity),
+        })
+    }
+
+    /// Applies losses, restarts and finished warming.
+    fn read_shard(
         &self,
         table: &TableInput,
+        range: &ShardRange,
+        has_siblings: bool,
         node_indexes: &BTreeMap<NodeId, usize>,
         departures: &Departures,
-    ) -> Vec<Shard> {
-        let placement = &table.placement;
+    ) -> Shard {
+        let (placement, source_index) = (&table.placement, range.source_index);
+        let source_row_id = placement.get_first_row_id(source_index).unwrap_or_default();
         let find_node = |id: &NodeId| {
             node_indexes.get(id).copied().filter(|node| self.nodes[*node].state != NodeState::Lost)
         };
-        let read_shard = |shard_index: u32| {
-            let replica_ids = placement.shards.get(shard_index as usize).into_iter().flatten();
-            let mut shard =
-                Shard { replicas: replica_ids.filter_map(find_node).collect(), ..Shard::default() };
-            let warming_ids =
-                placement.warming_nodes.iter().filter(|(index, _)| *index == shard_index);
-            for node in warming_ids
-                .filter_map(|(_, id)| find_node(id))
-                .filter(|node| self.nodes[*node].state != NodeState::Draining)
-            {
-                let is_warmed = self.nodes[node].warmed_shards.contains(&(table.id, shard_index));
-                if is_warmed && self.is_serving(node) {
-                    shard.promoted.push(node)
-                } else {
-                    shard.warming.push(node)
-                }
-            }
-            shard.replicas.extend(&shard.promoted);
-            if shard
-                .replicas
-                .iter()
-                .any(|&node| self.is_reachable(node) && !self.nodes[node].has_restarted)
-            {
-                shard
-                    .warming
-                    .extend(shard.replicas.extract_if(.., |node| self.nodes[*node].has_restarted));
-            }
-            shard.table_id = table.id;
-            let is_moving = !shard.warming.is_empty() || !shard.promoted.is_empty();
-            let is_staying = |node: &usize| {
-                let NodeInput { id, state, .. } = self.nodes[*node];
-                state != NodeState::Draining
-                    && !(is_moving && departures.contains(&(table.id, shard_index, id)))
-            };
-            shard.planned =
-                shard.replicas.iter().chain(&shard.warming).copied().filter(is_staying).collect();
-            shard
+        let replicas: Vec<_> =
+            placement.get_replicas(source_index).iter().filter_map(find_node).collect();
+        let mut shard = Shard {
+            table_id: table.id,
+            first_row_id: range.first_row_id,
+            has_siblings,
+            is_new_tail: range.is_new_tail,
+            preferred_primary: replicas.first().copied().filter(|_| has_siblings),
+            bytes: range.bytes + SHARD_OVERHEAD_BYTES,
+            load: table.fetches_per_s * range.load_share,
+            ongoing_load: table.ongoing_fetches_per_s * range.load_share,
+            replicas,
+            ..Shard::default()
         };
-        let mut shards: Vec<Shard> =
-            (0..placement.shards.len().max(1) as u32).map(read_shard).collect();
-
-        let min_capacity =
-            self.members.iter().map(|node| self.accounts[*node].capacity).fold(f64::MAX, f64::min);
-        let block_count = table.row_id_count >> TablePlacement::SHARD_BLOCK_BITS;
-        // Doubling keeps each row on its nodes: shard i becomes shards i and i + count.
-        if table.size_bytes as f64 / shards.len() as f64 > SPLIT_CAPACITY_SHARE * min_capacity
-            && shards.len() < self.members.len()
-            && 2 * shards.len() as u64 <= block_count
+        let warming_ids = placement.warming_nodes.iter().filter(|entry| entry.0 == source_index);
+        for node in warming_ids
+            .filter_map(|(_, id)| find_node(id))
+            .filter(|node| self.nodes[*node].state != NodeState::Draining)
         {
-            shards.extend_from_within(..);
+            let is_warmed = self.nodes[node].warmed_shards.contains(&(table.id, source_row_id));
+            if is_warmed && self.is_serving(node) {
+                shard.promoted.push(node)
+            } else {
+                shard.warming.push(node)
+            }
         }
-        let shard_count = shards.len() as f64;
-        for shard in &mut shards {
-            shard.bytes = table.size_bytes as f64 / shard_count + SHARD_OVERHEAD_BYTES;
-            shard.load = table.fetches_per_s / shard_count;
-            shard.ongoing_load = table.ongoing_fetches_per_s / shard_count;
+        shard.replicas.extend(&shard.promoted);
+        let is_intact = |&node: &usize| self.is_reachable(node) && !self.nodes[node].has_restarted;
+        if shard.replicas.iter().any(is_intact) {
+            let restarted = shard.replicas.extract_if(.., |node| self.nodes[*node].has_restarted);
+            shard.warming.extend(restarted);
         }
-        shards
+        let is_staying = |node: &usize| {
+            let NodeInput { id, state, .. } = self.nodes[*node];
+            state != NodeState::Draining
+                && !(shard.is_moving() && departures.contains(&(table.id, source_row_id, id)))
+        };
+        shard.planned =
+            shard.replicas.iter().chain(&shard.warming).copied().filter(is_staying).collect();
+        shard
     }
 
     /// Every shard gets one copy. The remaining capacity goes to further copies, hottest first.
@@ -359,7 +401,13 @@ impl<'a> Planner<'a> {
                 let rank = |node: usize| {
                     let is_old = !shard.warming.contains(&node) && !shard.promoted.contains(&node);
                     // After a bulk load that overfilled the caches, only the primary's copy is whole.
-                    (is_old, shard.replicas.first() != Some(&node), self.get_cost(node))
+                    let is_second = shard.replicas.first() != Some(&node);
+                    (
+                        self.count_zone_peers(&shard.planned, node),
+                        is_old,
+                        is_second,
+                        self.get_cost(node),
+                    )
                 };
                 let compare = |left: &usize, right: &usize| {
                     rank(*left).partial_cmp(&rank(*right)).unwrap_or(std::cmp::Ordering::Equal)
@@ -393,11 +441,10 @@ impl<'a> Planner<'a> {
         }
         while is_rebalancing
             && shard.planned.len() < shard.desired_count
-            && let Some(node) = self.choose_node(shard, |node, account| {
+            && let Some(node) = self.choose_warming_node(shard, &shard.planned, |node, account| {
                 let nodes = shard.planned.iter().copied().chain([node]);
-                account.warming_count < MAX_WARMING_SHARDS_PER_NODE
-                    && (shard.planned.len() < shard.min_count
-                        || account.can_make_room_for(shard) && self.has_primary_room(shard, nodes))
+                shard.planned.len() < shard.min_count
+                    || account.can_make_room_for(shard) && self.has_primary_room(shard, nodes)
             })
         {
             self.start_warming(shard, node);
@@ -424,7 +471,17 @@ impl<'a> Planner<'a> {
         let has_spare_copy = shard.planned.len() > shard.min_count
             && shard.planned == shard.replicas
             && shard.replicas.iter().all(|node| self.is_serving(*node));
-        shard.replicas.iter().copied().skip(1).filter(move |_| has_spare_copy)
+        // The copies that stay must not be left in one zone.
+        let is_spare = move |node: &usize| {
+            has_spare_copy
+                && (shard.planned.len() <= 2
+                    || self.count_zone_peers(&shard.planned, *node) > 0
+                    || shard
+                        .planned
+                        .iter()
+                        .all(|it| self.count_zone_peers(&shard.planned, *it) == 0))
+        };
+        shard.replicas.iter().copied().skip(1).filter(is_spare)
     }
 
     fn measure_displaceable_bytes(&mut self, shards: &[Shard]) {
@@ -529,23 +586,26 @@ impl<'a> Planner<'a> {
     /// Moves shards from the nodes of highest cost to those of lowest, by their gain for each byte moved.
     fn move_shards(&mut self, shards: &mut [Shard]) {
         let mut movable_shards = vec![Vec::new(); self.nodes.len()];
-        for (index, shard) in shards
-            .iter()
-            .enumerate()
-            .filter(|(_, shard)| shard.warming.is_empty() && shard.promoted.is_empty())
+        for (index, shard) in
+            shards.iter().enumerate().filter(|(_, shard)| !shard.is_moving() && !shard.is_home())
         {
             shard.planned.iter().for_each(|node| movable_shards[*node].push(index));
         }
-        let mut sources = self.members.clone();
+        let (mut sources, mut targets) = (self.members.clone(), self.members.clone());
         for _ in 0..MAX_MOVES_PER_STEP {
             let compare = |left: &usize, right: &usize| {
                 self.get_cost(*left).total_cmp(&self.get_cost(*right))
             };
-            let (Some(source), Some(target)) = (
-                sources.iter().copied().max_by(compare),
-                self.members.iter().copied().min_by(compare),
-            ) else {
-                return;
+            let Some(target) = targets.iter().copied().min_by(compare) else { return };
+            let Some(source) = sources.iter().copied().max_by(compare) else {
+                // The zones of the other copies may rule out this target's zone, and no other.
+                let zone_number = self.nodes[target].zone_number;
+                targets.retain(|node| {
+                    self.nodes[*node].zone_number != zone_number
+                        && self.count_zone_peers(&self.members, *node) > 0
+                });
+                sources.clone_from(&self.members);
+                continue;
             };
             if self.members.iter().all(|node| self.is_balanced(*node))
                 || self.accounts[target].warming_count >= MAX_WARMING_SHARDS_PER_NODE
@@ -557,6 +617,7 @@ impl<'a> Planner<'a> {
                 let nodes = shard.planned.iter().copied().filter(|node| *node != source);
                 shard.warming.is_empty()
                     && !shard.is_on_node(target)
+                    && self.compare_zones(shard, source, target).is_le()
                     && self.has_primary_room(shard, nodes.chain([target]))
                     && self.accounts[target].has_room_for(shard)
                     && !self.is_role_swap(shard, source, target)
@@ -585,37 +646,21 @@ impl<'a> Planner<'a> {
     ) -> TablePlacement {
         let mut placement = TablePlacement::default();
         for (shard_index, mut shard) in (0..).zip(shards) {
-            shard.replicas.sort_by_key(|node| {
-                (self.nodes[*node].state, get_primary_rank(table_id, self.nodes[*node].id))
-            });
+            let (preferred_primary, seed) = (shard.preferred_primary, shard.get_hash_seed());
+            let rank_primary = |node| self.get_primary_rank(preferred_primary, seed, node);
+            shard.replicas.sort_by_key(|node| (self.nodes[*node].state, rank_primary(*node)));
             let departing_nodes =
                 shard.replicas.iter().filter(|node| !shard.planned.contains(node));
-            departures
-                .extend(departing_nodes.map(|node| (table_id, shard_index, self.nodes[*node].id)));
+            departures.extend(
+                departing_nodes.map(|node| (table_id, shard.first_row_id, self.nodes[*node].id)),
+            );
+            placement.split_row_ids.extend((shard_index > 0).then_some(shard.first_row_id));
             placement.shards.push(shard.replicas.iter().map(|node| self.nodes[*node].id).collect());
             placement
                 .warming_nodes
                 .extend(shard.warming.iter().map(|node| (shard_index, self.nodes[*node].id)));
         }
         placement
-    }
-
-    /// A serving node of low cost that lacks the shard.
-    fn choose_node(
-        &self,
-        shard: &Shard,
-        is_eligible: impl Fn(usize, &Account) -> bool,
-    ) -> Option<usize> {
-        let nodes = self.members.iter().copied().filter(|&node| {
-            self.is_serving(node)
-                && !shard.is_on_node(node)
-                && is_eligible(node, &self.accounts[node])
-        });
-        let get_cost = |node: usize| {
-            let hash = xxh3_64_with_seed(&self.nodes[node].id.0.to_le_bytes(), shard.table_id.0);
-            self.get_cost(node) * (1.0 + COST_JITTER_SHARE * hash as f64 / u64::MAX as f64)
-        };
-        nodes.min_by(|left, right| get_cost(*left).total_cmp(&get_cost(*right)))
     }
 
     fn start_warming(&mut self, shard: &mut Shard, node: usize) {
@@ -648,14 +693,24 @@ impl<'a> Planner<'a> {
 
     /// The fetches a second that `node` gets if `nodes` hold the shard.
     fn get_copy_load(&self, shard: &Shard, nodes: &[usize], node: usize) -> f64 {
-        if !self.has_disk_tier || shard.desired_count > 2 {
+        if !self.has_disk_tier || shard.desired_count > 2 || shard.is_home() {
             return shard.load / shard.desired_count as f64;
         }
         if self.find_primary(shard, nodes.iter().copied()) == Some(node) { shard.load } else { 0.0 }
     }
 
     fn find_primary(&self, shard: &Shard, nodes: impl Iterator<Item = usize>) -> Option<usize> {
-        nodes.min_by_key(|node| get_primary_rank(shard.table_id, self.nodes[*node].id))
+        let seed = shard.get_hash_seed();
+        nodes.min_by_key(|node| self.get_primary_rank(shard.preferred_primary, seed, *node))
+    }
+
+    fn get_primary_rank(
+        &self,
+        preferred: Option<usize>,
+        seed: TableId,
+        node: usize,
+    ) -> (bool, u64) {
+        (preferred != Some(node), get_primary_rank(seed, self.nodes[node].id))
     }
 
     /// Whether the primary among `nodes` is the shard's planned one, or has room for its first copy.

@@ -2,15 +2,44 @@
 
 use std::sync::Arc;
 
-use pennon_core::{NodeId, TableId, TablePlacement};
+use pennon_core::{NodeId, RowId, TableId, TablePlacement};
 
-use super::planner::{Departures, NodeInput, NodeState, TableInput, plan_placements};
+use super::{
+    planner::{Departures, NodeInput, NodeState, TableInput, plan_placements},
+    splitting::RowSamples,
+};
+
+mod shards;
+mod zones;
 
 const GIB: u64 = 1 << 30;
+const ROW_BYTES: u64 = 4096;
+
+/// The row ids of a table of the model are dense.
+fn sample_rows(table: &TableInput) -> RowSamples {
+    let row_count = table.size_bytes / ROW_BYTES;
+    let row_ids = (0..16_384).map(|index| RowId((2 * index + 1) * row_count / 32_768)).collect();
+    RowSamples { row_ids, next_row_id: RowId(row_count) }
+}
+
+/// The share of the table's bytes that is in a shard.
+fn get_shard_share(table: &TableInput, placement: &TablePlacement, shard_index: u32) -> f64 {
+    let row_count = (table.size_bytes / ROW_BYTES).max(1);
+    let get_start =
+        |index| placement.get_first_row_id(index).map_or(row_count, |id| id.0.min(row_count));
+    (get_start(shard_index + 1) - get_start(shard_index)) as f64 / row_count as f64
+}
+
+/// The share of the table's bytes in each shard, with its replicas.
+fn iter_shards(table: &TableInput) -> impl Iterator<Item = (f64, &Vec<NodeId>)> {
+    let shards = (0..).zip(&table.placement.shards);
+    shards.map(|(index, replicas)| (get_shard_share(table, &table.placement, index), replicas))
+}
 
 struct Model {
     nodes: Vec<NodeInput>,
     tables: Vec<TableInput>,
+    departures: Departures,
 }
 
 impl Model {
@@ -28,7 +57,7 @@ impl Model {
             id: TableId(id),
             placement: Arc::default(),
             size_bytes: bytes as u64,
-            row_id_count: bytes as u64 / 4300,
+            fetch_samples: Vec::new(),
             fetches_per_s,
             ongoing_fetches_per_s: fetches_per_s,
         });
@@ -39,47 +68,59 @@ impl Model {
             capacity_bytes,
             has_disk_tier: false,
             has_restarted: false,
+            zone_number: id as usize,
             warmed_shards: Default::default(),
         };
-        let mut model =
-            Self { nodes: (0..node_count).map(build_node).collect(), tables: tables.collect() };
+        let mut model = Self {
+            nodes: (0..node_count).map(build_node).collect(),
+            tables: tables.collect(),
+            departures: Departures::new(),
+        };
         model.converge();
         model
     }
 
     /// Returns the bytes that were copied.
     fn converge(&mut self) -> u64 {
-        let (mut copied_bytes, mut departures) = (0, Departures::new());
+        let mut copied_bytes = 0;
         for _ in 0..200 {
-            let changes = plan_placements(&self.nodes, &self.tables, &mut departures, true);
-            if changes.is_empty() {
-                return copied_bytes;
-            }
-            self.nodes.iter_mut().for_each(|node| node.warmed_shards.clear());
-            for (table_id, placement) in changes {
-                let table = &mut self.tables[table_id.0 as usize - 1];
-                assert!(placement.shards.iter().all(|replicas| {
-                    self.nodes[replicas[0].0 as usize].state <= NodeState::Draining
-                }));
-                for &(shard_index, node_id) in &placement.warming_nodes {
-                    self.nodes[node_id.0 as usize].warmed_shards.insert((table_id, shard_index));
-                    copied_bytes += table.size_bytes / placement.shards.len() as u64;
-                }
-                table.placement = Arc::new(placement);
-            }
+            let Some(step_bytes) = self.run_step() else { return copied_bytes };
+            copied_bytes += step_bytes;
         }
         panic!("the placement does not converge");
+    }
+
+    /// Returns the bytes that were copied, or `None` if nothing changed.
+    fn run_step(&mut self) -> Option<u64> {
+        let changes =
+            plan_placements(&self.nodes, &self.tables, sample_rows, &mut self.departures, true);
+        let mut copied_bytes = (!changes.is_empty()).then_some(0)?;
+        self.nodes.iter_mut().for_each(|node| node.warmed_shards.clear());
+        for (table_id, placement) in changes {
+            let table = &mut self.tables[table_id.0 as usize - 1];
+            assert!(placement.shards.iter().all(|replicas| {
+                self.nodes[replicas[0].0 as usize].state <= NodeState::Draining
+            }));
+            assert_eq!(placement.shards.len(), 1 + placement.split_row_ids.len());
+            assert!(placement.split_row_ids.is_sorted_by(|left, right| left < right));
+            for &(shard_index, node_id) in &placement.warming_nodes {
+                let first_row_id = placement.get_first_row_id(shard_index).unwrap();
+                self.nodes[node_id.0 as usize].warmed_shards.insert((table_id, first_row_id));
+                let share = get_shard_share(table, &placement, shard_index);
+                copied_bytes += (table.size_bytes as f64 * share) as u64;
+            }
+            table.placement = Arc::new(placement);
+        }
+        Some(copied_bytes)
     }
 
     /// The utilization and the load of each node.
     fn measure_nodes(&self) -> Vec<(f64, f64)> {
         let mut usage = vec![(0.0, 0.0); self.nodes.len()];
         for table in &self.tables {
-            let shard_count = table.placement.shards.len() as f64;
-            for replicas in &table.placement.shards {
+            for (shard_share, replicas) in iter_shards(table) {
                 for index in replicas.iter().map(|id| id.0 as usize) {
-                    usage[index].0 += table.size_bytes as f64
-                        / shard_count
+                    usage[index].0 += table.size_bytes as f64 * shard_share
                         / self.nodes[index].capacity_bytes as f64;
                     let share = match replicas[..] {
                         [primary, _] if self.nodes[index].has_disk_tier => {
@@ -87,7 +128,7 @@ impl Model {
                         }
                         _ => 1.0 / replicas.len() as f64,
                     };
-                    usage[index].1 += table.fetches_per_s / shard_count * share;
+                    usage[index].1 += table.fetches_per_s * shard_share * share;
                 }
             }
         }
@@ -129,8 +170,7 @@ fn only_hot_table_is_on_every_node_if_the_budget_allows() {
 fn similar_tables_do_not_move_between_nodes_that_differ_by_one_copy() {
     let mut model = Model::new(3, 8.0, 2, 0.0);
     for (index, table) in (0..).zip(&mut model.tables) {
-        let shards = vec![vec![NodeId(index), NodeId(2)]];
-        table.placement = Arc::new(TablePlacement { shards, warming_nodes: Vec::new() });
+        table.placement = Arc::new(TablePlacement::from_replicas(vec![NodeId(index), NodeId(2)]));
         table.size_bytes = (100 + index) * GIB;
     }
     model.nodes[2].capacity_bytes -= 100 * GIB;
@@ -151,7 +191,10 @@ fn copies_of_a_hot_table_are_dropped_only_while_rebalancing() {
     let mut model = Model::new(8, 16.0, 1, 50_000.0);
     assert_eq!(model.count_copies(), [8]);
     model.tables[0].fetches_per_s = 0.0;
-    assert_eq!(plan_placements(&model.nodes, &model.tables, &mut Departures::new(), false), []);
+    assert_eq!(
+        plan_placements(&model.nodes, &model.tables, sample_rows, &mut Departures::new(), false),
+        []
+    );
     model.converge();
     assert_eq!(model.count_copies(), [2]);
 }
@@ -251,9 +294,8 @@ fn first_copies_leave_a_node_that_they_overfill_although_second_copies_fill_the_
         let mut model = Model::new(3, 2.1, table_count, 1000.0);
         let measure_first_copies = |model: &Model, node: &NodeInput| {
             let measure_table = |table: &TableInput| {
-                let shards = &table.placement.shards;
-                let primary_count = shards.iter().filter(|ids| ids[0] == node.id).count();
-                table.size_bytes * primary_count as u64 / shards.len() as u64
+                let shards = iter_shards(table).filter(|(_, ids)| ids[0] == node.id);
+                (table.size_bytes as f64 * shards.map(|shard| shard.0).sum::<f64>()) as u64
             };
             model.tables.iter().map(measure_table).sum::<u64>()
         };
@@ -271,20 +313,24 @@ fn first_copies_leave_a_node_that_they_overfill_although_second_copies_fill_the_
 
 #[test]
 fn tables_in_use_are_spread_over_a_cluster_that_is_smaller_than_the_data() {
-    let mut model = Model::new(3, 0.55, 8, 0.0);
-    for (table, node_id) in model.tables.iter_mut().zip([0, 0, 0, 1, 1, 1, 2, 2]) {
-        let shards = vec![vec![NodeId(node_id)]; 2];
-        table.placement = Arc::new(TablePlacement { shards, ..Default::default() });
-        table.size_bytes = 125 * GIB;
+    let mut model = Model::new(3, 0.55, 16, 0.0);
+    for (tables, node_id) in model.tables.chunks_mut(2).zip([0, 0, 0, 1, 1, 1, 2, 2]) {
+        for table in tables {
+            table.placement = Arc::new(TablePlacement::from_replicas(vec![NodeId(node_id)]));
+            table.size_bytes = 125 * GIB / 2;
+        }
     }
     assert_eq!(model.converge(), 0);
-    for indexes in [[3, 4], [0, 1], [6, 7]] {
-        model.tables.iter_mut().for_each(|table| table.ongoing_fetches_per_s = 1.0);
-        indexes.iter().for_each(|&index| model.tables[index].ongoing_fetches_per_s = 10_000.0);
-        model.tables[indexes[1]].ongoing_fetches_per_s = 500_000.0;
-        let hottest_placement = model.tables[indexes[1]].placement.clone();
+    for indexes in [[6, 7, 8, 9], [0, 1, 2, 3], [12, 13, 14, 15]] {
+        model.tables.iter_mut().for_each(|table| table.ongoing_fetches_per_s = 0.5);
+        for (index, fetches_per_s) in indexes.into_iter().zip([5e3, 5e3, 250e3, 250e3]) {
+            model.tables[index].ongoing_fetches_per_s = fetches_per_s;
+        }
+        let list_hottest =
+            |model: &Model| [2, 3].map(|it| model.tables[indexes[it]].placement.clone());
+        let hottest_placements = list_hottest(&model);
         assert!(model.converge() <= 125 * GIB);
-        assert_eq!(model.tables[indexes[1]].placement, hottest_placement);
+        assert_eq!(list_hottest(&model), hottest_placements);
         let shards = indexes.iter().flat_map(|&index| &model.tables[index].placement.shards);
         let mut shard_counts = [0; 3];
         shards.flatten().for_each(|node_id| shard_counts[node_id.0 as usize] += 1);
@@ -350,7 +396,7 @@ fn unreachable_node_is_replaced_only_once_it_is_lost_and_only_within_the_budget(
 fn joining_or_draining_node_moves_about_its_own_share() {
     let mut model = Model::new(16, 4.0, 2400, 320_000.0);
     let share_bytes = 2 * 1000 * GIB / 16;
-    model.nodes.push(NodeInput { id: NodeId(16), ..model.nodes[0].clone() });
+    model.nodes.push(NodeInput { id: NodeId(16), zone_number: 16, ..model.nodes[0].clone() });
     let copied_bytes = model.converge();
     assert!(copied_bytes < 2 * share_bytes, "{copied_bytes} of {share_bytes}");
     assert!(model.measure_nodes()[16].1 > 10_000.0);

@@ -28,7 +28,7 @@ pub(super) fn build_initial_placement(
         replicas.dedup();
         replicas.sort_by_key(|node_id| get_primary_rank(table_id, *node_id));
     }
-    TablePlacement { shards: vec![replicas], warming_nodes: Vec::new() }
+    TablePlacement::from_replicas(replicas)
 }
 
 /// The serving replica of lowest rank is the primary. A hash spreads the primaries evenly, and

@@ -24,12 +24,16 @@ async fn restarted_node_is_warmed_before_it_serves_and_a_drained_node_is_replace
     let wait_for_placement = async |replicas: &[NodeId], warming_node: Option<NodeId>| {
         let expected = TablePlacement {
             shards: vec![replicas.to_vec()],
+            split_row_ids: Vec::new(),
             warming_nodes: warming_node.map(|id| (0, id)).into_iter().collect(),
         };
         wait_until(&format!("{expected:?}"), async || get_placement() == expected).await;
     };
     let report_warmed = |node: &CatalogClient| {
-        node.report_load(LoadReport { warmed_shards: vec![(table.id, 0)], ..LoadReport::default() })
+        node.report_load(LoadReport {
+            warmed_shards: vec![(table.id, pennon_core::RowId(0))],
+            ..LoadReport::default()
+        })
     };
     let [primary, secondary] = get_placement().shards[0][..] else {
         panic!("{:?}", get_placement())

@@ -103,9 +103,12 @@ impl FakeCluster {
     }
 
     pub fn place_table(&self, shards: &[&[u64]]) {
+        let split_row_ids =
+            (1..shards.len() as u64).map(|index| pennon_core::RowId(index << 20)).collect();
         let shards = shards.iter().map(|ids| ids.iter().copied().map(NodeId).collect()).collect();
         let map = &mut self.state.lock().map;
-        map.placements = vec![(TABLE_ID, TablePlacement { shards, warming_nodes: Vec::new() })];
+        map.placements =
+            vec![(TABLE_ID, TablePlacement { shards, warming_nodes: Vec::new(), split_row_ids })];
         map.placement_epoch += 1;
     }
 

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Instant};
 
 use bytes::Bytes;
-use pennon_cache::ExtentKey;
+use pennon_cache::{Admission, Extent, ExtentKey};
 use pennon_core::{Result, error};
 use pennon_transport::{Body, decode_message, encode_message};
 
@@ -25,6 +25,14 @@ pub async fn handle_peer_method(services: &Arc<Services>, method: u8, body: Byte
                     .extend(services.pages.cache.get_extent(key).await.map(|extent| (key, extent)));
             }
             encode_extents(&extents)
+        }
+        GET_RECORDS => {
+            let addresses = decode_message::<Vec<(u128, u32)>>(&body)?.into_iter();
+            let addresses: Vec<_> = addresses.map(|(key, index)| (ExtentKey(key), index)).collect();
+            let records = services.pages.cache.read_admitted_records(&addresses, Admission::Scan);
+            let records: Vec<_> =
+                records.await.into_iter().map(Option::unwrap_or_default).collect();
+            encode_extents(&[(ExtentKey::default(), Extent::from_records(&records))])
         }
         INSERT_EXTENTS => services.pages.serve_fill(body).await.map(|()| Body::default()),
         LOAD_ROW_EXTENT => {

@@ -175,6 +175,7 @@ impl Handler for RpcHandler {
         }
         let origin = match method {
             method::FETCH => FetchOrigin::Client,
+            method::RESOLVE_KEYS => FetchOrigin::KeyLookup,
             method::FETCH_CACHED => FetchOrigin::Hedge,
             peers::method::FETCH_FROM_REPLICA if client.principal.is_none() => FetchOrigin::Peer,
             peers::method::FETCH_FROM_SHARD if client.principal.is_none() => FetchOrigin::Shard,

@@ -36,6 +36,9 @@ pub mod method {
     pub const GET_LOAD_REPORT: u8 = 77;
     /// An empty body to whether the store answers a new read of the node.
     pub const PROBE_STORE: u8 = 78;
+    /// A list of extent keys with record indexes, to one extent of those records. A record that the
+    /// node lacks is empty. It never waits for a load.
+    pub const GET_RECORDS: u8 = 79;
     /// A `WriteRequest` and the arguments of its `Caller`, to its `CommitResult`.
     pub const FORWARD_WRITE: u8 = 80;
     /// Served by `Writer::serve_claim_request`.
@@ -50,6 +53,8 @@ pub(crate) fn is_fetch(method: u8) -> bool {
 
 /// A peer that has not sent a cached extent by then is slower than the store.
 const LOOKUP_TIMEOUT: Duration = Duration::from_millis(250);
+/// Scattered records take a disk read each, behind those of the peer's fetches.
+const RECORDS_TIMEOUT: Duration = Duration::from_secs(1);
 /// A load may queue behind many others. The wait ends sooner if the peer becomes unreachable.
 const LOAD_TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -109,6 +114,22 @@ impl Peers {
     ) -> Result<Vec<(ExtentKey, Extent)>> {
         let request = encode_message(&keys.iter().map(|key| key.0).collect::<Vec<_>>())?;
         decode_extents(self.call(node_id, method::GET_EXTENTS, request, timeout).await?)
+    }
+
+    /// One entry for each of `addresses`: `None` unless `node_id` has the record cached, and answers.
+    pub(crate) async fn get_records(
+        &self,
+        node_id: NodeId,
+        addresses: &[(ExtentKey, u32)],
+    ) -> Vec<Option<Bytes>> {
+        let request: Vec<_> = addresses.iter().map(|(key, index)| (key.0, *index)).collect();
+        let call = async {
+            let request = encode_message(&request)?;
+            decode_extents(self.call(node_id, method::GET_RECORDS, request, RECORDS_TIMEOUT).await?)
+        };
+        let extent = call.await.ok().and_then(|mut extents| extents.pop());
+        let get_record = |index| extent.as_ref()?.1.get_record(index).filter(|it| !it.is_empty());
+        (0..addresses.len() as u32).map(get_record).collect()
     }
 
     /// A cached copy from the first of the other nodes in `node_ids` that has one.

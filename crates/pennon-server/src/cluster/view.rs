@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use pennon_catalog_client::CatalogClient;
 use pennon_core::{
-    CacheNodeInfo, Error, FileId, NodeId, Result, RowId, TableId, TableInfo, TableName, error,
-    follow_table_name, layout::FileNamer,
+    CacheNodeInfo, Error, FileId, NodeId, Result, RowId, TableId, TableInfo, TableName,
+    TablePlacement, error, follow_table_name, layout::FileNamer,
 };
 
 use super::peers::Peers;
@@ -64,20 +64,26 @@ impl ClusterView {
         find_info().ok_or_else(|| build_not_found_error(table_id))
     }
 
+    /// The table's placement, if it has several shards.
+    pub fn find_shard_map(&self, table_id: TableId) -> Option<Arc<TablePlacement>> {
+        self.catalog.read_metadata(|metadata| {
+            metadata.placements.get(&table_id).filter(|placement| placement.is_sharded()).cloned()
+        })
+    }
+
     /// The reachable replicas of the shard of `row_id`, or of shard 0, the primary first, then the
     /// nodes that are warming the shard.
     pub fn list_replicas(&self, table_id: TableId, row_id: Option<RowId>) -> Vec<NodeId> {
         self.catalog.read_metadata(|metadata| {
             let Some(placement) = metadata.placements.get(&table_id) else { return Vec::new() };
             let shard_index = row_id.map_or(0, |row_id| placement.get_shard_index(row_id));
-            let replicas = placement.shards.get(shard_index).into_iter().flatten().copied();
-            let warming_nodes =
-                placement.warming_nodes.iter().filter(|entry| entry.0 as usize == shard_index);
-            replicas
-                .chain(warming_nodes.map(|entry| entry.1))
-                .filter(|node_id| !metadata.unreachable_nodes.contains(node_id))
-                .collect()
+            let holders = placement.iter_holders(shard_index);
+            holders.filter(|node_id| !metadata.unreachable_nodes.contains(node_id)).collect()
         })
+    }
+
+    pub fn is_reachable(&self, node_id: NodeId) -> bool {
+        self.catalog.read_metadata(|metadata| !metadata.unreachable_nodes.contains(&node_id))
     }
 
     /// Whether `node_id` holds the shard of `row_id`, or shard 0, only for a failure of its primary.

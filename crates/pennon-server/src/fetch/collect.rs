@@ -15,7 +15,9 @@ use pennon_proto::service::{FetchRequest, set_miss_flag};
 use pennon_transport::Body;
 
 use super::{
-    FetchOrigin, Fetcher, ReplySchemas, forward::fetch_from_other_shards, limits::FetchPermit,
+    FetchOrigin, Fetcher, ReplySchemas,
+    forward::{copy_own_rows, fetch_from_other_shards},
+    limits::FetchPermit,
     reply::ProjectedRows,
 };
 use crate::{
@@ -69,6 +71,7 @@ pub async fn collect_reply(
         ensure!(origin != FetchOrigin::Hedge, Overloaded, "a hedged fetch does not load rows");
         Ok(())
     };
+    let shard_map = cluster.find_shard_map(source.table_id);
     let is_admitted = AtomicBool::new(false);
     let admit_miss = |missing_row_count: usize| {
         let unit = pages.select_load_unit(&source, table.get_head(), missing_row_count, is_scan);
@@ -89,7 +92,8 @@ pub async fn collect_reply(
         let is_local = |row: &&RowReference| {
             let row_id = row.fragment.row_ids.get_row_id(row.offset);
             let replicas = cluster.list_replicas(source.table_id, row_id);
-            replicas.is_empty() || replicas.contains(&cluster.info.id)
+            (replicas.is_empty() || replicas.contains(&cluster.info.id))
+                && !shard_map.as_ref().is_some_and(|it| pages.needs_row_copy(it, &source, row))
         };
         if !missing_rows.is_empty() && missing_rows.iter().all(is_local) {
             let unit = check_origin().and_then(|()| admit_miss(missing_rows.len()))?;
@@ -131,7 +135,10 @@ pub async fn collect_reply(
     // It repeats at most once.
     loop {
         if !buffer.list_missing_positions().is_empty() && origin != FetchOrigin::Shard {
-            check_origin()?;
+            // A hedge has the rows of one node's shards, whose second copies are on several nodes.
+            if shard_map.is_none() {
+                check_origin()?;
+            }
             let row_ids: Vec<_> = row_ids.iter().flatten().copied().collect();
             is_miss |= Box::pin(fetch_from_other_shards(
                 fetcher,
@@ -140,11 +147,16 @@ pub async fn collect_reply(
                 &row_ids,
                 &mut buffer,
                 permit,
-                is_scan,
+                origin,
             ))
             .await?;
         }
+        if let Some(placement) = &shard_map {
+            let copy = copy_own_rows(fetcher, placement, &source, &references, &mut buffer, permit);
+            Box::pin(copy).await?;
+        }
         if let missing_row_count @ 1.. = buffer.list_missing_positions().len() {
+            check_origin()?;
             let unit = admit_miss(missing_row_count)?;
             is_miss = true;
             buffer.change_class(MemoryClass::Miss);

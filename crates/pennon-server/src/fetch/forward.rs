@@ -4,14 +4,18 @@ use std::{collections::BTreeMap, pin::pin, time::Duration};
 
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream};
-use pennon_core::{ErrorKind, NodeId, Result, RowId, Version};
+use pennon_cache::Admission;
+use pennon_core::{ErrorKind, NodeId, Result, RowId, TablePlacement, Version};
 use pennon_proto::service::{FetchReply, FetchRequest, RowSelector, VersionSelector};
 use pennon_transport::encode_message;
 
-use super::{Fetcher, limits::FetchPermit, waiting::MAX_FORWARDED_HIT_DURATION};
+use super::{
+    FetchOrigin, Fetcher, collect::MIN_SCAN_ROW_COUNT, limits::FetchPermit,
+    waiting::MAX_FORWARDED_HIT_DURATION,
+};
 use crate::{
     cluster::peers::method,
-    pages::{RowBuffer, RowSource},
+    pages::{RowBuffer, RowReference, RowSource, measure_chunk},
     runtime::MemoryClass,
 };
 
@@ -64,12 +68,17 @@ pub async fn fetch_from_other_shards(
     row_ids: &[RowId],
     buffer: &mut RowBuffer,
     permit: &FetchPermit<'_>,
-    is_scan: bool,
+    origin: FetchOrigin,
 ) -> Result<bool> {
+    let is_scan = row_ids.len() >= MIN_SCAN_ROW_COUNT;
     let mut positions_by_replicas = BTreeMap::<Vec<NodeId>, Vec<usize>>::new();
     for position in buffer.list_missing_positions() {
-        let replicas = fetcher.cluster.list_replicas(source.table_id, Some(row_ids[position]));
+        let mut replicas = fetcher.cluster.list_replicas(source.table_id, Some(row_ids[position]));
         if !replicas.contains(&fetcher.cluster.info.id) {
+            // The primary is the node that is slow.
+            if origin == FetchOrigin::Hedge && replicas.len() > 1 {
+                replicas.swap(0, 1);
+            }
             positions_by_replicas.entry(replicas).or_default().push(position);
         }
     }
@@ -117,4 +126,35 @@ pub async fn fetch_from_other_shards(
             row.map_or(Ok(()), |(_, row)| buffer.store_row(position, row))?;
         }
     }
+}
+
+/// Stores and caches the missing rows of this node's shards that a load would not find on a peer.
+pub async fn copy_own_rows(
+    fetcher: &Fetcher,
+    placement: &TablePlacement,
+    source: &RowSource,
+    references: &[RowReference],
+    buffer: &mut RowBuffer,
+    permit: &FetchPermit<'_>,
+) -> Result<()> {
+    let (pages, mut positions) = (&fetcher.pages, buffer.list_missing_positions());
+    positions.retain(|&position| pages.needs_row_copy(placement, source, &references[position]));
+    if positions.is_empty() {
+        return Ok(());
+    }
+    let rows: Vec<_> = positions.iter().map(|&position| references[position].clone()).collect();
+    let mut copy = pin!(pages.copy_missing_rows(placement, source, &rows));
+    if tokio::time::timeout(MAX_FORWARDED_HIT_DURATION, &mut copy).await.is_err() {
+        permit.record_miss()?;
+        buffer.change_class(MemoryClass::Miss);
+        buffer.wait_for_load(copy).await;
+    }
+    let (chunk_row_count, _) = measure_chunk(&rows);
+    for (rows, positions) in rows.chunks(chunk_row_count).zip(positions.chunks(chunk_row_count)) {
+        let values = pages.read_cached_rows(rows, Admission::Normal).await;
+        for (&position, value) in positions.iter().zip(values) {
+            value.map_or(Ok(()), |row| buffer.store_row(position, &row))?;
+        }
+    }
+    Ok(())
 }

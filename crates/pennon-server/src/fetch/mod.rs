@@ -22,7 +22,7 @@ use arrow::{
     datatypes::{DataType, Field, Schema},
 };
 use pennon_cache::RecordLookup;
-use pennon_core::{Result, Version, ensure, error, limits::MAX_FETCH_ROW_COUNT};
+use pennon_core::{Result, RowId, Version, ensure, error, limits::MAX_FETCH_ROW_COUNT};
 use pennon_index::{LocatedRows, RowLocator};
 use pennon_proto::service::{FetchReply, FetchRequest, RowSelector, VersionSelector};
 use pennon_rows::{RowCodec, read_ipc_stream};
@@ -34,7 +34,7 @@ pub use self::fairness::Tenant;
 use self::{
     disk_hit::{DiskHit, MAX_DISK_HIT_BYTES},
     limits::FetchLimits,
-    reply::ReplySchemas,
+    reply::{OmittedRows, ReplySchemas},
 };
 use crate::{
     cluster::ClusterView,
@@ -55,12 +55,20 @@ const MAX_COPIED_BYTES: usize = 192 << 10;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FetchOrigin {
     Client,
+    /// A client that needs only the version and the row ids.
+    KeyLookup,
     /// A client that has also sent the fetch to another node, which loads any missing rows.
     Hedge,
     /// A node that is not a warm replica of the table.
     Peer,
     /// A replica of another shard of the table.
     Shard,
+}
+
+impl FetchOrigin {
+    fn is_first_attempt(self) -> bool {
+        matches!(self, Self::Client | Self::KeyLookup)
+    }
 }
 
 type RecordAddresses = SmallVec<[RecordAddress; 16]>;
@@ -164,7 +172,7 @@ impl Fetcher {
         }
         let mut has_passed_barrier = false;
         loop {
-            match self.try_fetch(request, has_passed_barrier) {
+            match self.try_fetch(request, origin, has_passed_barrier) {
                 InlineFetch::Done(result) => return result,
                 InlineFetch::NeedsBarrier => {}
                 InlineFetch::NeedsDisk(hit) => {
@@ -199,7 +207,12 @@ impl Fetcher {
 
     /// With `has_passed_barrier`, a barrier has passed since the request arrived. Any open table
     /// then holds everything committed before the request, however recently it was subscribed.
-    fn try_fetch(&self, request: &FetchRequest, has_passed_barrier: bool) -> InlineFetch {
+    fn try_fetch(
+        &self,
+        request: &FetchRequest,
+        origin: FetchOrigin,
+        has_passed_barrier: bool,
+    ) -> InlineFetch {
         let fetch = |table: &Arc<Table>| {
             if !table.is_warm.load(Ordering::Relaxed) {
                 return InlineFetch::NeedsWait;
@@ -210,13 +223,18 @@ impl Fetcher {
                 return InlineFetch::NeedsBarrier;
             }
             table.prefetch_index();
-            self.try_fetch_rows(table, request).unwrap_or(InlineFetch::NeedsWait)
+            self.try_fetch_rows(table, request, origin).unwrap_or(InlineFetch::NeedsWait)
         };
         self.tables.read_table(request.table_id, fetch).unwrap_or(InlineFetch::NeedsWait)
     }
 
     #[inline]
-    fn try_fetch_rows(&self, table: &Table, request: &FetchRequest) -> Option<InlineFetch> {
+    fn try_fetch_rows(
+        &self,
+        table: &Table,
+        request: &FetchRequest,
+        origin: FetchOrigin,
+    ) -> Option<InlineFetch> {
         let version = table.select_version(request.version).ok()?;
         let shared_index = table.head_index.load();
         let shared_index = shared_index.as_ref()?;
@@ -238,6 +256,12 @@ impl Fetcher {
         let schemas = ReplySchemas::new(request, schemas, index.get_locator().get_schema_hash());
         // The pages are immutable, and a commit need not wait for the copy.
         drop(index);
+        if origin == FetchOrigin::KeyLookup {
+            table.record_fetch(|_| None);
+            let row_ids = located_rows.iter().map(|row| row.map(|row| row.0));
+            let reply = self.encode_reply(request, &schemas, version, row_ids, OmittedRows);
+            return Some(InlineFetch::Done(reply));
+        }
         let encode_reply = |rows: &[&[u8]]| {
             let row_ids = located_rows.iter().map(|row| row.map(|row| row.0));
             // A pruned row is an empty record.
@@ -258,7 +282,7 @@ impl Fetcher {
             }
             RecordLookup::OnDisk(_) | RecordLookup::Miss => return None,
         };
-        table.fetch_count.fetch_add(1, Ordering::Relaxed);
+        table.record_fetch(|number| select_row_id(&request.rows, number));
         Some(fetch)
     }
 }
@@ -291,6 +315,12 @@ pub(crate) fn count_rows(rows: &RowSelector) -> usize {
         RowSelector::RowIds(row_ids) => row_ids.len(),
         RowSelector::Keys(keys) => keys.len(),
     }
+}
+
+/// `None` for keys, whose lookup is the load of shard 0.
+fn select_row_id(rows: &RowSelector, number: usize) -> Option<RowId> {
+    let RowSelector::RowIds(row_ids) = rows else { return None };
+    Some(row_ids[number.checked_rem(row_ids.len())?])
 }
 
 /// A key that was found has the column's type, so keys are checked only if `has_absent_row`.

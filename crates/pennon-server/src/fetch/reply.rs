@@ -91,6 +91,21 @@ impl ReplyRows for ProjectedRows {
     }
 }
 
+/// For a reply that has only row ids.
+pub struct OmittedRows;
+
+impl ReplyRows for OmittedRows {
+    fn push_row(
+        &mut self,
+        encoder: &mut FetchReplyEncoder,
+        row_id: RowId,
+        _: Option<&Projection>,
+    ) -> Result<()> {
+        encoder.copy_row_parts(row_id, []);
+        Ok(())
+    }
+}
+
 pub struct ReplySchemas {
     hash: u64,
     /// `None` unless the request has a projection or lacks the schema, so that most fetches write

@@ -19,6 +19,8 @@ use super::{
     count_rows,
     forward::forward_fetch,
     limits::FetchPermit,
+    reply::{OmittedRows, ReplySchemas},
+    select_row_id,
 };
 use crate::{
     cluster::peers::method,
@@ -66,8 +68,7 @@ async fn admit_and_read(
     has_passed_barrier: bool,
 ) -> Result<Body> {
     let (limits, memory, rows) = (&fetcher.limits, &fetcher.runtime.memory, &request.rows);
-    let mut permit =
-        limits.acquire_either_permit(memory, rows, origin == FetchOrigin::Client).await?;
+    let mut permit = limits.acquire_either_permit(memory, rows, origin.is_first_attempt()).await?;
     // It repeats at most once.
     loop {
         match route_and_read(fetcher, request, origin, has_passed_barrier, &permit).await {
@@ -87,11 +88,19 @@ async fn route_and_read(
     permit: &FetchPermit<'_>,
 ) -> Result<Body> {
     let (table_id, row_count) = (request.table_id, count_rows(&request.rows));
-    if fetcher.tables.read_table(table_id, |table| table.is_warm.load(Ordering::Relaxed))
-        != Some(true)
+    let is_warm = |table: &Arc<Table>| table.is_warm.load(Ordering::Relaxed);
+    // Only the nodes of shard 0 hold the keys.
+    let lacks_keys = || {
+        let shard_map = fetcher.cluster.find_shard_map(table_id);
+        shard_map.is_some_and(|it| !it.get_replicas(0).contains(&fetcher.cluster.info.id))
+    };
+    if fetcher.tables.read_table(table_id, is_warm) != Some(true)
+        || origin != FetchOrigin::Peer
+            && matches!(request.rows, RowSelector::Keys(_))
+            && lacks_keys()
     {
         ensure!(
-            origin == FetchOrigin::Client,
+            origin.is_first_attempt(),
             Unavailable,
             "table {table_id} is not warm on this node"
         );
@@ -144,7 +153,7 @@ async fn route_and_read(
     };
     let read = pin!(read);
     let result = match origin {
-        FetchOrigin::Client | FetchOrigin::Hedge => read.await,
+        FetchOrigin::Client | FetchOrigin::KeyLookup | FetchOrigin::Hedge => read.await,
         FetchOrigin::Peer | FetchOrigin::Shard => {
             fetcher.pages.read_for_peer(read, || permit.is_miss()).await
         }
@@ -216,7 +225,13 @@ async fn read_rows(
     permit: &FetchPermit<'_>,
 ) -> Result<Body> {
     check_request(&rows.source.schemas, request, rows.references.len() < rows.row_ids.len())?;
-    let body = collect_reply(fetcher, table, request, origin, version, rows, permit).await?;
-    table.fetch_count.fetch_add(1, Ordering::Relaxed);
+    let body = if origin == FetchOrigin::KeyLookup {
+        let schemas = &rows.source.schemas;
+        let schemas = ReplySchemas::new(request, schemas, schemas.definition.schema_hash);
+        fetcher.encode_reply(request, &schemas, version, rows.row_ids.into_iter(), OmittedRows)?
+    } else {
+        collect_reply(fetcher, table, request, origin, version, rows, permit).await?
+    };
+    table.record_fetch(|number| select_row_id(&request.rows, number));
     Ok(body)
 }

@@ -20,7 +20,7 @@ use pennon_transport::{Body, encode_message};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    FragmentPages, LoadOptions, PageStore, RowSource, Schemas,
+    ExtentShards, FragmentPages, LoadOptions, PageStore, RowSource, Schemas,
     recorded_reads::RecordedReads,
     row_extent::{RowExtent, build_split_marker, estimate_row_bytes},
     small_fragment::SmallFragment,
@@ -113,13 +113,19 @@ impl PageStore {
         encode_extents(&[(extent.get_key(), self.read_for_peer(load, || true).await?)])
     }
 
-    /// The reachable nodes that should hold an extent, this one included, the primary first.
+    /// The reachable nodes that should hold an extent, this one included, the primary first. It is
+    /// empty for an extent of several shards, which no node holds whole.
     pub(crate) fn list_extent_replicas(
         &self,
         table_id: TableId,
         pages: &FragmentPages,
         extent_index: u32,
     ) -> Vec<NodeId> {
+        if let Some(placement) = self.cluster.find_shard_map(table_id)
+            && ExtentShards::from_index(&placement, pages, extent_index).has_several_shards()
+        {
+            return Vec::new();
+        }
         let first_row_id =
             pages.fragment.row_ids.get_row_id(pages.get_extent_offsets(extent_index).start);
         self.cluster.list_replicas(table_id, first_row_id)

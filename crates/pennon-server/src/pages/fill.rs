@@ -24,6 +24,8 @@ pub struct RowFill {
     table_id: TableId,
     extents: Vec<(ExtentKey, Extent)>,
     is_bulk: bool,
+    /// Whether the extents are all of a file that this node commits.
+    is_own_file: bool,
 }
 
 impl RowFill {
@@ -46,23 +48,36 @@ impl RowFill {
         };
         let parts = (0..layout.count_extents(row_count)).flat_map(list_parts);
         let extents = parts.map(build_extent).collect();
-        Self { table_id, extents, is_bulk: rows.data.len() >= MIN_BULK_BYTES }
+        Self { table_id, extents, is_bulk: rows.data.len() >= MIN_BULK_BYTES, is_own_file: true }
     }
 
     pub(super) fn from_extent(table_id: TableId, key: ExtentKey, extent: Extent) -> Self {
-        Self { table_id, extents: vec![(key, extent)], is_bulk: true }
+        Self { table_id, extents: vec![(key, extent)], is_bulk: true, is_own_file: false }
     }
 }
 
 impl PageStore {
     /// Caches `fill` on the table's replicas, or on this node if it has none, while `upload` runs.
-    /// It is best effort, and a paused replica delays it by at most `FILL_TIMEOUT`.
+    /// It is best effort, and a paused replica delays it by at most `FILL_TIMEOUT`. This node stages
+    /// its own file of a table with several shards: see [`Self::distribute_fragments`].
     pub async fn fill_row_pages<T>(
         self: &Arc<Self>,
-        RowFill { table_id, extents, is_bulk }: RowFill,
+        RowFill { table_id, extents, is_bulk, is_own_file }: RowFill,
         is_append: bool,
         upload: impl Future<Output = T>,
     ) -> T {
+        let first_copy_admission = match (is_bulk, is_append) {
+            (true, true) => Admission::Bulk,
+            (true, false) => Admission::Normal,
+            (false, _) => Admission::Unmerged,
+        };
+        if is_own_file
+            && self.cluster.find_shard_map(table_id).is_some()
+            && let Some((first_key, _)) = extents.first()
+        {
+            self.staged_files.add_file(*first_key, first_copy_admission);
+            return tokio::join!(upload, self.insert_extents(&extents, first_copy_admission)).0;
+        }
         let mut node_ids = self.cluster.list_replicas(table_id, None);
         if node_ids.is_empty() {
             node_ids.push(self.cluster.info.id);
@@ -70,9 +85,7 @@ impl PageStore {
         let destinations = node_ids.into_iter().map(|node_id| {
             let admission = match self.cluster.is_second_copy(table_id, None, node_id) {
                 true => Admission::SecondCopy,
-                false if is_bulk && is_append => Admission::Bulk,
-                false if is_bulk => Admission::Normal,
-                false => Admission::Unmerged,
+                false => first_copy_admission,
             };
             (node_id, admission)
         });
@@ -176,7 +189,7 @@ impl PageStore {
     }
 
     /// Returns whether the peer has answered.
-    async fn send_message(
+    pub(super) async fn send_message(
         &self,
         node_id: NodeId,
         extents: &[(ExtentKey, Extent)],

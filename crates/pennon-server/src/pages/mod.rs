@@ -4,12 +4,14 @@
 mod assembled_loads;
 mod assembly;
 mod byte_pages;
+mod distribution;
 mod extent_load;
 mod fill;
 mod fill_groups;
 mod key_pages;
 mod large_values;
 mod miss_signal;
+mod partial_extents;
 mod peer_reads;
 mod read_ahead;
 mod recorded_reads;
@@ -39,6 +41,7 @@ pub use self::{
     fill::RowFill,
     key_pages::{MIN_CACHED_RUN_ROW_COUNT, convert_to_extent},
     miss_signal::{signal_miss, watch_for_miss},
+    partial_extents::{ExtentShards, select_admission},
     row_buffer::RowBuffer,
     row_extent::{RowExtent, UNCOMMITTED_ROW, estimate_row_bytes},
     row_load::LoadUnit,
@@ -54,6 +57,10 @@ pub struct PageStore {
     pub(crate) store: Arc<Store>,
     pub cache: Arc<PageCache>,
     fill_groups: fill_groups::FillGroups,
+    staged_files: distribution::StagedFiles,
+    extent_locks: partial_extents::ExtentLocks,
+    /// The node's worker threads.
+    workers: tokio::runtime::Handle,
 
     prefetch_tasks: Arc<Semaphore>,
     /// The small tables that are being loaded whole.
@@ -84,6 +91,9 @@ impl PageStore {
             store,
             cache,
             fill_groups,
+            staged_files: Default::default(),
+            extent_locks: Default::default(),
+            workers: tokio::runtime::Handle::current(),
             prefetch_tasks,
             loading_table_ids,
             small_fragments,

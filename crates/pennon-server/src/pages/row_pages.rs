@@ -97,7 +97,7 @@ impl RowReference {
         Self { address, fragment: pages.fragment.clone(), offset, records: None }
     }
 
-    fn get_addresses(&self) -> &[RecordAddress] {
+    pub(super) fn get_addresses(&self) -> &[RecordAddress] {
         self.records.as_ref().map_or(std::slice::from_ref(&self.address), |records| &records.1)
     }
 }
@@ -120,6 +120,26 @@ pub fn measure_chunk<'a>(references: impl IntoIterator<Item = &'a RowReference>)
         row_count += 1;
     }
     (row_count, size_bytes)
+}
+
+/// `rows` has an entry for each address of each of `references`.
+pub(super) fn assemble_rows(
+    references: &[RowReference],
+    rows: Vec<Option<Bytes>>,
+) -> Vec<Option<Bytes>> {
+    if references.iter().all(|row| row.records.is_none()) {
+        return rows;
+    }
+    let mut records = rows.into_iter();
+    let read_row = |row: &RowReference| {
+        let Some((assembly, addresses)) = row.records.as_deref() else {
+            return records.next()?;
+        };
+        let row_records: Vec<_> = records.by_ref().take(addresses.len()).flatten().collect();
+        // The load of a row reports a record that is malformed.
+        (row_records.len() == addresses.len()).then(|| assembly.assemble_row(&row_records).ok())?
+    };
+    references.iter().map(read_row).collect()
 }
 
 impl PageStore {
@@ -156,20 +176,7 @@ impl PageStore {
         let mut rows = self.cache.read_admitted_records(&addresses, admission).await;
         // A pruned row is an empty record.
         rows.iter_mut().for_each(|row| drop(row.take_if(|row| row.is_empty())));
-        if references.iter().all(|row| row.records.is_none()) {
-            return rows;
-        }
-        let mut records = rows.into_iter();
-        let read_row = |row: &RowReference| {
-            let Some((assembly, addresses)) = row.records.as_deref() else {
-                return records.next()?;
-            };
-            let row_records: Vec<_> = records.by_ref().take(addresses.len()).flatten().collect();
-            // The load of a row reports a record that is malformed.
-            (row_records.len() == addresses.len())
-                .then(|| assembly.assemble_row(&row_records).ok())?
-        };
-        references.iter().map(read_row).collect()
+        assemble_rows(references, rows)
     }
 
     /// The rows that are in neither tier. It reads none.
@@ -316,6 +323,7 @@ impl PageStore {
             }
             let Some(load) = buffer.wait_for_load(loads.next()).await else { return Ok(()) };
             let (MissingRows { pages, extent, positions }, rows) = load?;
+            self.add_loaded_part(sources[positions[0]], &pages, &extent, &rows).await;
             let mut absent_positions = Vec::new();
             for position in positions {
                 match rows.get_record(references[position].offset - extent.offsets.start) {

@@ -18,7 +18,10 @@ use pennon_store::Priority;
 
 use super::{SharedRowIndex, Table, TableRegistry};
 use crate::{
-    pages::{FragmentPages, LoadOptions, MIN_CACHED_RUN_ROW_COUNT, RowSource, UNCOMMITTED_ROW},
+    pages::{
+        ExtentShards, FragmentPages, LoadOptions, MIN_CACHED_RUN_ROW_COUNT, RowSource,
+        UNCOMMITTED_ROW,
+    },
     runtime::MemoryClass,
 };
 
@@ -170,9 +173,12 @@ impl PageMover {
         is_read: bool,
     ) -> Admission {
         let cluster = &self.registry.cluster;
-        let row_id =
-            pages.fragment.row_ids.get_row_id(pages.get_extent_offsets(extent_index).start);
-        match cluster.is_second_copy(self.source.table_id, row_id, cluster.info.id) {
+        let is_second_copy = match cluster.find_shard_map(self.source.table_id) {
+            Some(placement) => ExtentShards::from_index(&placement, pages, extent_index)
+                .is_second_copy(&placement, cluster.info.id),
+            None => cluster.is_second_copy(self.source.table_id, None, cluster.info.id),
+        };
+        match is_second_copy {
             true => Admission::SecondCopy,
             false if is_read => Admission::Protected,
             false => Admission::Bulk,
@@ -181,6 +187,7 @@ impl PageMover {
 
     /// Caches one extent of the new fragment if all its rows are cached. If only some are, it loads
     /// the extent for a table that is being fetched, unless the fragment is large and misses queue.
+    /// Of a table with several shards, only the rows of this node's shards count.
     async fn build_extent(
         &self,
         state: &FragmentState,
@@ -189,11 +196,23 @@ impl PageMover {
         version: Version,
     ) {
         let page_store = &self.registry.pages;
-        if page_store.cache.contains(pages.layout.get_extent_key(extent_index)) {
+        let own_id = self.registry.cluster.info.id;
+        let shard_map = self.registry.cluster.find_shard_map(self.source.table_id);
+        let shards =
+            shard_map.as_ref().map(|it| (it, ExtentShards::from_index(it, pages, extent_index)));
+        let partial_extent =
+            shards.as_ref().filter(|it| it.1.has_several_shards()).map(|it| &it.1.extent);
+        let offsets: Vec<u32> = match &shards {
+            Some((placement, shards)) => {
+                shards.iter_offsets(|it| placement.is_holder(it, own_id)).collect()
+            }
+            None => pages.get_extent_offsets(extent_index).collect(),
+        };
+        let key = pages.layout.get_extent_key(extent_index);
+        if offsets.is_empty() || partial_extent.is_none() && page_store.cache.contains(key) {
             return;
         }
-        let offsets = pages.get_extent_offsets(extent_index);
-        let live_offsets = offsets.clone().filter(|&offset| !state.is_deleted(offset));
+        let live_offsets = offsets.iter().copied().filter(|&offset| !state.is_deleted(offset));
         let row_ids: Vec<_> =
             live_offsets.map(|offset| state.fragment.row_ids.get_row_id(offset)).collect();
         let locate_rows = |index: &RowIndex| {
@@ -207,20 +226,30 @@ impl PageMover {
             index.is_covering(version, false).then(|| row_ids.iter().map(locate_row).collect())?
         };
         let Some(references): Option<Vec<_>> = self.index.read(locate_rows).await else { return };
-        let rows = page_store.read_cached_rows(&references, Admission::Scan).await;
-        let rows: Vec<_> = rows.into_iter().flatten().collect();
+        let mut rows = page_store.read_cached_rows(&references, Admission::Scan).await;
+        // A cold fragment would cost requests for each of its extents.
+        if let Some(placement) = shard_map.as_ref().filter(|_| rows.iter().any(Option::is_some)) {
+            page_store.read_rows_from_peers(placement, &references, &mut rows).await;
+        }
+        let row_count = rows.iter().flatten().count();
         let is_fetched = self.table.fetch_count.load(Relaxed) > 0;
         let admission = self.select_admission(pages, extent_index, is_fetched);
-        if rows.len() == references.len() {
+        if row_count == references.len() || partial_extent.is_some() && row_count > 0 {
             let mut rows = rows.into_iter();
-            let get_record = |offset| match state.is_deleted(offset) {
+            let get_record = |&offset| match state.is_deleted(offset) {
                 true => Bytes::from_static(UNCOMMITTED_ROW),
-                false => rows.next().expect("each live offset has a row"),
+                false => rows.next().flatten().unwrap_or_default(),
             };
-            let records = offsets.map(get_record).collect();
-            page_store.insert_row_extent(pages, extent_index, records, admission).await;
+            let records: Vec<_> = offsets.iter().map(get_record).collect();
+            match partial_extent {
+                Some(extent) => {
+                    let rows = offsets.into_iter().zip(records).collect();
+                    page_store.add_records(extent, rows, admission).await
+                }
+                None => page_store.insert_row_extent(pages, extent_index, records, admission).await,
+            }
             metrics::counter!("pennon_rebuilt_extents_total").increment(1);
-        } else if !rows.is_empty()
+        } else if row_count > 0
             && self.table.is_warm.load(Relaxed)
             && self.table.is_recently_fetched()
         {

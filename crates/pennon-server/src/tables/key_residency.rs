@@ -133,6 +133,15 @@ impl TableRegistry {
         self.runtime.background.run(async move { registry.maintain_keys(&table).await }).await
     }
 
+    /// Frees the resident keys of a table whose lookups go to other nodes, and stops building its
+    /// key pages. The next lookup on this node undoes that.
+    pub(crate) fn release_keys(self: &Arc<Self>, table: &Arc<Table>) {
+        if table.keys.is_used.swap(false, Relaxed) {
+            table.keys.is_evicted.store(true, Relaxed);
+            self.schedule_key_maintenance(table);
+        }
+    }
+
     pub(super) fn schedule_key_maintenance(self: &Arc<Self>, table: &Arc<Table>) {
         if table.keys.is_scheduled.swap(true, Relaxed) {
             return;
@@ -214,6 +223,10 @@ impl TableRegistry {
     /// Caches the runs of the paged fragments that an applied `delta` added, from its keys.
     pub(super) async fn cache_written_keys(&self, index: &SharedRowIndex, delta: &Delta) {
         let Ok(source) = index.get_row_source(delta.table_id) else { return };
+        let shard_map = self.cluster.find_shard_map(delta.table_id);
+        if shard_map.is_some_and(|placement| !placement.is_holder(0, self.cluster.info.id)) {
+            return;
+        }
         let mut keys = delta.change.written_keys.iter();
         for state in index.read(|index| index.list_keyed_fragments(delta)).await {
             for run in source.list_key_runs(&state.fragment) {

@@ -98,6 +98,7 @@ impl PageMover {
             let admission = self.select_admission(pages, extent_index, is_live);
             let unread_count = offsets.len() - read_offsets.len();
             if unread_count * divisor >= offsets.len()
+                && let _guard = self.registry.pages.lock_extent(key).await
                 && let Some(extent) = cache.get_extent(key).await
                 && let Some(extent) = prune_extent(extent, offsets, &read_offsets, divisor)
             {

@@ -26,7 +26,7 @@ pub type CommitListener = Box<dyn Fn(&Arc<Table>, &Arc<Delta>) + Send + Sync>;
 pub struct TableRegistry {
     /// A copy-on-write map, so that a lookup writes no shared memory.
     shards: [ArcSwap<HashMap<TableId, Arc<Table>>>; SHARD_COUNT],
-    pub(super) cluster: Arc<ClusterView>,
+    pub(crate) cluster: Arc<ClusterView>,
     pub(crate) runtime: Arc<NodeRuntime>,
     pub(crate) pages: Arc<PageStore>,
     pub(super) key_budget: KeyBudget,

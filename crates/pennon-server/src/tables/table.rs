@@ -43,6 +43,8 @@ pub(super) struct HistoryState {
     pub is_index_updating: bool,
 }
 
+const FETCH_SAMPLE_COUNT: usize = 256;
+
 /// The fields that a fetch reads come first, in two cache lines.
 #[repr(C)]
 pub struct Table {
@@ -55,6 +57,8 @@ pub struct Table {
     pub(super) index_error: ArcSwapOption<Error>,
     /// Fetches that this node answered from its own cache.
     pub(crate) fetch_count: AtomicU64,
+    /// A ring with a row id of each of the last fetches, once the table has several shards.
+    fetch_samples: OnceLock<Box<[AtomicU64; FETCH_SAMPLE_COUNT]>>,
     /// Fetches refused for lack of CPU time since the last load report.
     pub(crate) refused_fetch_count: AtomicU64,
     /// The lowest version that a read has pinned since [`Self::take_pin_age`], below the head.
@@ -95,6 +99,7 @@ impl Table {
             head_index: ArcSwapOption::empty(),
             index_error: ArcSwapOption::empty(),
             fetch_count: AtomicU64::new(0),
+            fetch_samples: OnceLock::new(),
             refused_fetch_count: AtomicU64::new(0),
             lowest_pin: AtomicU64::new(u64::MAX),
             is_warm: AtomicBool::new(false),
@@ -134,6 +139,39 @@ impl Table {
                 .step_by(64)
                 .for_each(|offset| prefetch_line(start.wrapping_add(offset)));
         }
+    }
+
+    /// Counts a fetch that this node answers. `select_row_id` gets a counter, by which it should vary
+    /// its choice among the rows of the fetch.
+    #[inline]
+    pub(crate) fn record_fetch(
+        &self,
+        select_row_id: impl FnOnce(usize) -> Option<pennon_core::RowId>,
+    ) {
+        let fetch_count = self.fetch_count.fetch_add(1, Ordering::Relaxed) as usize;
+        if let Some(samples) = self.fetch_samples.get() {
+            let row_id = select_row_id(fetch_count).unwrap_or_default();
+            samples[fetch_count % FETCH_SAMPLE_COUNT].store(row_id.0, Ordering::Relaxed);
+        }
+    }
+
+    /// A row id of each of the last of `fetch_numbers`. The first call starts the sampling.
+    pub(crate) fn list_fetch_samples(
+        &self,
+        fetch_numbers: std::ops::Range<u64>,
+    ) -> Vec<pennon_core::RowId> {
+        let Some(samples) = self.fetch_samples.get() else {
+            self.fetch_samples.get_or_init(|| Box::new(std::array::from_fn(|_| 0.into())));
+            return Vec::new();
+        };
+        let get_sample =
+            |number| samples[number as usize % FETCH_SAMPLE_COUNT].load(Ordering::Relaxed);
+        fetch_numbers
+            .rev()
+            .take(FETCH_SAMPLE_COUNT)
+            .map(get_sample)
+            .map(pennon_core::RowId)
+            .collect()
     }
 
     pub fn has_gateway_readers(&self) -> bool {

@@ -118,17 +118,32 @@ pub async fn print_placement(target: &Target, identifier: &str) -> Result<()> {
     );
     let table = client.get_table(info.id);
     let shard_bytes = status.size_bytes / placement.shards.len().max(1) as u64;
+    let count_shards = |node_id| {
+        (0..placement.shards.len() as u32).filter(|it| placement.is_holder(*it, node_id)).count()
+    };
     let cached_sizes =
         table.get_cached_bytes(&copies.iter().map(|copy| copy.1).collect::<Vec<_>>()).await?;
     let build_row = |((shard_index, node_id, role), cached_bytes): (_, Option<u64>)| {
         // Cached rows are not compressed, so they can be larger than their files.
         let percent = cached_bytes
-            .and_then(|size| (100 * size).checked_div(shard_bytes))
+            .and_then(|size| (100 * size).checked_div(shard_bytes * count_shards(node_id) as u64))
             .map(|percent| percent.min(100));
-        [json!(shard_index), json!(node_id), json!(role), json!(cached_bytes), json!(percent)]
+        let first_row_id = json!(placement.get_first_row_id(shard_index));
+        [
+            json!(shard_index),
+            json!(node_id),
+            json!(role),
+            json!(cached_bytes),
+            json!(percent),
+            first_row_id,
+        ]
     };
     let rows = copies.into_iter().zip(cached_sizes).map(build_row);
-    print_rows(target, ["shard", "node_id", "role", "cached_bytes", "cached_percent"], rows)
+    print_rows(
+        target,
+        ["shard", "node_id", "role", "cached_bytes", "cached_percent", "first_row_id"],
+        rows,
+    )
 }
 
 pub async fn set_retention(target: &Target, identifier: &str, retention_s: u64) -> Result<()> {

@@ -5,4 +5,5 @@ mod configuration;
 mod failover;
 mod fixture;
 mod sessions;
+mod shards;
 mod uploads;

@@ -1,7 +1,7 @@
 //! Reads the rows of a merge in chunks of bounded decoded size. A file's size says little about that
 //! size, since rows may be compressed a thousandfold.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use arrow::array::RecordBatch;
 use bytes::Bytes;
@@ -31,6 +31,7 @@ const ROW_METADATA_BYTES: usize = 64;
 /// One merge holds at most this share of the pool, as a divisor, so that the large ones leave room
 /// for the merges of small commits.
 const POOL_DIVISOR: usize = 3;
+const PEER_BUILD_DELAY: Duration = Duration::from_millis(250);
 
 pub struct SourceRow {
     pub row_id: RowId,
@@ -52,6 +53,7 @@ pub struct ChunkReader<'a> {
     read_row_count: usize,
     estimated_bytes: usize,
     decoded_bytes: usize,
+    has_waited_for_peers: bool,
 }
 
 impl<'a> ChunkReader<'a> {
@@ -83,6 +85,7 @@ impl<'a> ChunkReader<'a> {
             read_row_count: FIRST_READ_ROW_COUNT,
             estimated_bytes,
             decoded_bytes: 0,
+            has_waited_for_peers: false,
         };
         let size_bytes = reader.compute_required_bytes(estimated_bytes.min(CHUNK_BYTES));
         reader.memory.resize(size_bytes).await?;
@@ -148,6 +151,14 @@ impl<'a> ChunkReader<'a> {
             self.tables.wait_for_compacted_pages(self.table).await;
             values = self.read_cached_rows(rows).await;
         }
+        let shard_map = self.tables.cluster.find_shard_map(self.source.table_id);
+        if values.contains(&None) && shard_map.is_some() && !self.has_waited_for_peers {
+            // Other nodes may build those pages later than this one.
+            self.has_waited_for_peers = true;
+            drop(values);
+            tokio::time::sleep(PEER_BUILD_DELAY).await;
+            values = self.read_cached_rows(rows).await;
+        }
         if values.contains(&None) && self.store_rows.is_wasteful() {
             drop(values);
             self.cache_missing_rows(rows).await;
@@ -173,7 +184,12 @@ impl<'a> ChunkReader<'a> {
     }
 
     async fn read_cached_rows(&self, rows: &[SourceRow]) -> Vec<Option<Bytes>> {
-        self.tables.pages.read_cached_rows(&self.reference_rows(rows), Admission::Scan).await
+        let (pages, references) = (&self.tables.pages, self.reference_rows(rows));
+        let mut values = pages.read_cached_rows(&references, Admission::Scan).await;
+        if let Some(placement) = self.tables.cluster.find_shard_map(self.source.table_id) {
+            pages.read_rows_from_peers(&placement, &references, &mut values).await;
+        }
+        values
     }
 
     fn reference_rows(&self, rows: &[SourceRow]) -> Vec<RowReference> {

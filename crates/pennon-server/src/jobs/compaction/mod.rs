@@ -1,4 +1,4 @@
-//! Continuous compaction of the tables whose primary this node is.
+//! Continuous compaction of the tables and shards whose primary this node is.
 //!
 //! Nothing here is needed for safety: the leader checks each compaction, and carries the deletes
 //! that landed meanwhile over to its output.
@@ -26,11 +26,12 @@ use self::{
     cold_queue::{ColdQueue, Urgency, get_urgency},
     planner::{
         CompactionPlan, MAX_SOURCE_COUNT, MIN_SOURCE_COUNT, PlanLimits, Planner, create_planner,
+        find_merging_shard,
     },
 };
 use crate::{
     cluster::ClusterView,
-    pages::{FragmentPages, PageStore},
+    pages::{ExtentShards, FragmentPages, PageStore},
     runtime::{MemoryClass, NodeRuntime, catch_panic},
     tables::Table,
     tables::TableRegistry,
@@ -118,12 +119,12 @@ impl TableSchedule {
         }
     }
 
-    /// Plans among the fragments of `state` that are neither busy nor full.
+    /// Plans among the fragments of `state` that this node merges, and that are neither busy nor full.
     fn create_planner<'a>(
         &mut self,
+        cluster: &ClusterView,
         table: &Table,
         state: &'a TableState,
-        now_ms: u64,
         is_cache_full: bool,
     ) -> Planner<'a> {
         let schema_hash = state.definition.schema_hash;
@@ -133,17 +134,25 @@ impl TableSchedule {
         self.full_fragments.retain(|id, live_row_count| {
             state.fragments.get(id).is_some_and(|it| it.get_live_row_count() == *live_row_count)
         });
-        let is_excluded = |state: &FragmentState| {
-            let fragment_id = &state.fragment.id;
-            self.busy_ids.contains(fragment_id) || self.full_fragments.contains_key(fragment_id)
+        let placement =
+            cluster.catalog.read_metadata(|it| it.placements.get(&state.table_id).cloned());
+        let placement = placement.unwrap_or_default();
+        let find_shard = |fragment: &_| find_merging_shard(&placement, fragment);
+        let is_excluded = |FragmentState { fragment, .. }: &FragmentState| {
+            let replicas = placement.get_replicas(find_shard(fragment).unwrap_or(0));
+            self.busy_ids.contains(&fragment.id)
+                || self.full_fragments.contains_key(&fragment.id)
+                || replicas.first() != Some(&cluster.info.id)
         };
         // The merge reports a schema that cannot be parsed.
         let schemas = table.get_schema(&state.definition).ok();
         let schemas = schemas.filter(|schemas| schemas.summary.has_omittable_fields);
-        let list_omitted_field_ids = |fragment: &_| {
-            schemas.as_ref().map_or(Vec::new(), |it| it.lance.list_omitted_field_ids(fragment))
+        let get_group = |fragment: &_| {
+            let omitted_field_ids =
+                schemas.as_ref().map(|it| it.lance.list_omitted_field_ids(fragment));
+            (find_shard(fragment), omitted_field_ids)
         };
-        create_planner(state, is_excluded, list_omitted_field_ids, now_ms, is_cache_full)
+        create_planner(state, is_excluded, get_group, cluster.catalog.get_time_ms(), is_cache_full)
     }
 
     fn record_failure(&mut self, error: &Error) {
@@ -196,16 +205,22 @@ pub async fn run(compactor: Arc<Compactor>) {
 impl Compactor {
     fn is_responsible(&self, table_id: TableId) -> bool {
         self.cluster.catalog.read_metadata(|metadata| {
-            let primary =
-                metadata.placements.get(&table_id).and_then(|placement| placement.get_primary());
-            primary == Some(self.cluster.info.id)
+            let shards = metadata.placements.get(&table_id).map_or(&[][..], |it| &it.shards);
+            shards.iter().any(|replicas| replicas.first() == Some(&self.cluster.info.id))
                 && metadata.tables.get(&table_id).is_some_and(|info| !info.is_compaction_paused)
         })
     }
 
     /// Whether a merge can read `source` without the store. The pages of a fragment that was just
-    /// compacted count before they are built.
+    /// compacted count before they are built, and those of other nodes' shards always do.
     fn is_cached(&self, table: &Table, state: &TableState, source: &FragmentState) -> bool {
+        let shard_map = self.cluster.find_shard_map(state.table_id);
+        let is_foreign = |pages: &FragmentPages, extent_index| {
+            shard_map.as_ref().is_some_and(|placement| {
+                let runs = ExtentShards::from_index(placement, pages, extent_index).runs;
+                !runs.iter().any(|run| placement.is_holder(run.0, self.cluster.info.id))
+            })
+        };
         let is_group_cached = |pages: FragmentPages| {
             let step = pages.count_extents().div_ceil(SAMPLED_EXTENT_COUNT).max(1);
             // Pruning removes an extent that has no live row.
@@ -214,6 +229,7 @@ impl Compactor {
                     || pages
                         .get_extent_offsets(extent_index)
                         .all(|offset| source.is_deleted(offset))
+                    || is_foreign(&pages, extent_index)
             };
             (0..pages.count_extents()).step_by(step as usize).all(is_readable)
         };
@@ -300,10 +316,10 @@ impl Scheduler {
     fn start_merges(&mut self, table: &Arc<Table>, mut is_dequeued: bool, now: Instant) {
         let (compactor, table_id, state) =
             (self.compactor.clone(), table.get_id(), table.get_head());
-        let now_ms = compactor.cluster.catalog.get_time_ms();
+        let cluster = &compactor.cluster;
         let is_cache_full = self.is_cache_full;
         let mut planner =
-            self.get_schedule(table_id).create_planner(table, &state, now_ms, is_cache_full);
+            self.get_schedule(table_id).create_planner(cluster, table, &state, is_cache_full);
         let is_cached = |source: &FragmentState| compactor.is_cached(table, &state, source);
         let mut has_cold_merge = false;
         while self.merges.len() < MAX_MERGE_COUNT
@@ -346,7 +362,7 @@ impl Scheduler {
                     }
                     // The cached fragments merge without the others.
                     has_cold_merge = true;
-                    planner = schedule.create_planner(table, &state, now_ms, is_cache_full);
+                    planner = schedule.create_planner(cluster, table, &state, is_cache_full);
                     planner.retain_fragments(is_cached);
                 }
             }

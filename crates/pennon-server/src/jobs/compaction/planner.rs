@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, ops::Range};
 
-use pennon_core::{FileLocation, Fragment, FragmentState, TableState};
+use pennon_core::{DataFile, FileLocation, Fragment, FragmentState, TablePlacement, TableState};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// A merge that nothing forces makes its largest source at least this many times larger, so a row
@@ -83,11 +83,11 @@ impl Planner<'_> {
 }
 
 /// Plans merges among the fragments that are not `is_excluded`. The sources of a merge have the same
-/// result of `list_omitted_field_ids`.
-pub fn create_planner(
+/// result of `get_group`.
+pub fn create_planner<G: Ord>(
     table: &TableState,
     is_excluded: impl Fn(&FragmentState) -> bool,
-    list_omitted_field_ids: impl Fn(&Fragment) -> Vec<i32>,
+    get_group: impl Fn(&Fragment) -> G,
     now_ms: u64,
     is_cache_full: bool,
 ) -> Planner<'_> {
@@ -134,16 +134,14 @@ pub fn create_planner(
         let size_bytes = fragment.get_size_bytes();
         let is_sparse =
             1.0 - live_share >= max_deleted_share || needs_sorting && is_unsorted(state);
-        groups.entry((row_id_indexes, list_omitted_field_ids(fragment))).or_default().push(
-            Candidate {
-                state,
-                size_bytes,
-                live_bytes: (size_bytes as f64 * live_share) as u64,
-                is_shared: shared_file.is_some(),
-                is_sparse,
-                is_forced: is_overdue || is_sparse,
-            },
-        );
+        groups.entry((row_id_indexes, get_group(fragment))).or_default().push(Candidate {
+            state,
+            size_bytes,
+            live_bytes: (size_bytes as f64 * live_share) as u64,
+            is_shared: shared_file.is_some(),
+            is_sparse,
+            is_forced: is_overdue || is_sparse,
+        });
     }
     for candidates in groups.values_mut() {
         // Small commits merge in their order, so that consecutive row ids stay together.
@@ -153,6 +151,14 @@ pub fn create_planner(
         });
     }
     Planner(groups.into_values().collect())
+}
+
+/// The shard whose primary merges `fragment`, with others of that shard alone. `None` for the
+/// fragments of small commits and those of several shards, which the table's primary merges.
+pub fn find_merging_shard(placement: &TablePlacement, fragment: &Fragment) -> Option<u32> {
+    let is_shared = |file: &DataFile| matches!(file.location, FileLocation::Shared { .. });
+    (placement.is_sharded() && !fragment.files.iter().any(is_shared))
+        .then(|| placement.find_only_shard(&fragment.row_ids))?
 }
 
 fn is_unsorted(FragmentState { fragment, .. }: &FragmentState) -> bool {
@@ -249,8 +255,7 @@ mod tests {
             max_source_count: MAX_SOURCE_COUNT,
             max_output_bytes: 128 << 20,
         };
-        let plan =
-            create_planner(table, |_| false, |_| Vec::new(), now_ms, false).take_plan(limits);
+        let plan = create_planner(table, |_| false, |_| (), now_ms, false).take_plan(limits);
         plan.iter().flat_map(|plan| &plan.sources).map(|state| state.fragment.id.0).collect()
     }
 
@@ -315,7 +320,7 @@ mod tests {
                 max_source_count: MAX_SOURCE_COUNT,
                 max_output_bytes: 128 << 20,
             };
-            let mut planner = create_planner(&table, |_| false, |_| Vec::new(), 0, false);
+            let mut planner = create_planner(&table, |_| false, |_| (), 0, false);
             std::iter::from_fn(|| planner.take_plan(limits)).flat_map(|plan| plan.sources).count()
         };
         assert_eq!([0, 10, 50, 71].map(&mut count_due_fragments), [0, 0, 0, 100]);

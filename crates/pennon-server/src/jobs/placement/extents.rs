@@ -3,15 +3,16 @@
 use std::ops::Range;
 
 use foldhash::HashSet;
-use pennon_cache::{Admission, ExtentKey, PageCache};
+use pennon_cache::{ExtentKey, PageCache};
 use pennon_core::TablePlacement;
 
 use super::ShardIndexes;
 use crate::{
-    pages::{FragmentPages, RowExtent},
+    pages::{ExtentShards, FragmentPages, PageStore, RowExtent},
     tables::Table,
 };
 
+/// An extent whose rows are all in one shard.
 pub struct ShardExtent {
     pub key: ExtentKey,
     pub shard_index: u32,
@@ -20,6 +21,12 @@ pub struct ShardExtent {
 }
 
 impl ShardExtent {
+    pub fn new(pages: &FragmentPages, ExtentShards { extent, runs }: ExtentShards) -> Self {
+        let estimated_bytes = pages.fragment.get_size_bytes() / u64::from(pages.count_extents());
+        let (key, shard_index) = (extent.get_key(), runs[0].0);
+        Self { key, shard_index, estimated_bytes, offsets: extent.offsets }
+    }
+
     /// The extent if it is not cached, or else the missing parts of a split one.
     pub fn list_missing_parts(self, cache: &PageCache) -> Vec<Self> {
         match cache.get_record_count(self.key) {
@@ -53,40 +60,46 @@ pub async fn list_retained_pages(table: &Table) -> Vec<FragmentPages> {
     fragments
 }
 
-/// The extents of `fragments` whose first or last row is in one of `shards`.
-pub fn iter_shard_extents(
-    fragments: &[FragmentPages],
-    placement: &TablePlacement,
-    shards: &ShardIndexes,
-) -> impl Iterator<Item = ShardExtent> {
-    fragments.iter().flat_map(move |pages| {
-        let fragment = &pages.fragment;
-        let estimated_bytes = fragment.get_size_bytes() / u64::from(pages.count_extents().max(1));
-        (0..).zip(pages.iter_extent_keys()).filter_map(move |(extent_index, key)| {
-            let offsets = pages.get_extent_offsets(extent_index);
-            let shard_index = [offsets.start, offsets.end - 1]
-                .into_iter()
-                .filter_map(|offset| fragment.row_ids.get_row_id(offset))
-                .map(|row_id| placement.get_shard_index(row_id) as u32)
-                .find(|shard_index| shards.contains(shard_index))?;
-            Some(ShardExtent { key, shard_index, estimated_bytes, offsets })
-        })
+/// Each extent of `fragments` that has a row in one of `shards`, with its fragment.
+pub fn iter_shard_extents<'a>(
+    fragments: &'a [FragmentPages],
+    placement: &'a TablePlacement,
+    shards: &'a ShardIndexes,
+) -> impl Iterator<Item = (&'a FragmentPages, ExtentShards)> {
+    let is_selected = |pages: &&FragmentPages| {
+        placement.find_only_shard(&pages.fragment.row_ids).is_none_or(|it| shards.contains(&it))
+    };
+    fragments.iter().filter(is_selected).flat_map(move |pages| {
+        let extents = (0..pages.count_extents())
+            .map(|index| ExtentShards::from_index(placement, pages, index));
+        let extents = extents.filter(|it| it.runs.iter().any(|run| shards.contains(&run.0)));
+        extents.map(move |extent| (pages, extent))
     })
 }
 
-/// Frees the row pages of `fragments` that are in none of `kept_shards`.
+/// Frees the row pages of `fragments` that have no row in `kept_shards`, unless they are staged.
 pub fn remove_other_shards(
-    cache: &PageCache,
+    page_store: &PageStore,
     fragments: &[FragmentPages],
     placement: &TablePlacement,
     kept_shards: &ShardIndexes,
 ) {
-    let kept_keys: HashSet<_> =
-        iter_shard_extents(fragments, placement, kept_shards).map(|extent| extent.key).collect();
-    let keys = fragments.iter().flat_map(FragmentPages::iter_extent_keys);
-    keys.filter(|key| !kept_keys.contains(key)).for_each(|key| cache.remove(key));
+    let kept_extents = iter_shard_extents(fragments, placement, kept_shards);
+    let kept_keys: HashSet<_> = kept_extents.map(|(_, it)| it.extent.get_key()).collect();
+    let fragments = fragments.iter().filter(|pages| !page_store.is_staged(pages));
+    let keys = fragments.flat_map(FragmentPages::iter_extent_keys);
+    keys.filter(|key| !kept_keys.contains(key)).for_each(|key| page_store.cache.remove(key));
 }
 
-pub fn select_admission(is_second_copy: bool) -> Admission {
-    if is_second_copy { Admission::SecondCopy } else { Admission::Normal }
+/// The shards of `new_placement` that start in one of `shards` of `placement`.
+pub fn remap_shards(
+    placement: &TablePlacement,
+    shards: &ShardIndexes,
+    new_placement: &TablePlacement,
+) -> ShardIndexes {
+    let starts_in_shards = |shard_index: &u32| {
+        let first_row_id = new_placement.get_first_row_id(*shard_index);
+        first_row_id.is_some_and(|row_id| shards.contains(&placement.get_shard_index(row_id)))
+    };
+    (0..new_placement.shards.len() as u32).filter(starts_in_shards).collect()
 }

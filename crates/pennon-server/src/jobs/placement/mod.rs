@@ -8,6 +8,7 @@ mod copying;
 mod extents;
 mod membership;
 mod pacing;
+mod placed_table;
 mod repair;
 mod store_link;
 #[cfg(test)]
@@ -16,15 +17,12 @@ mod warming;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering},
-    },
+    sync::{Arc, atomic::Ordering},
     time::{Duration, Instant},
 };
 
 use parking_lot::Mutex;
-use pennon_core::{ClusterMetadata, NodeId, Result, TableId, TablePlacement};
+use pennon_core::{ClusterMetadata, NodeId, Result, RowId, TableId, TablePlacement};
 use pennon_proto::catalog::{LoadReport, TableLoad};
 use tokio::{
     sync::{OwnedSemaphorePermit, watch},
@@ -33,7 +31,8 @@ use tokio::{
 };
 
 use self::{
-    extents::{iter_shard_extents, list_retained_pages, remove_other_shards, select_admission},
+    extents::{list_retained_pages, remap_shards, remove_other_shards},
+    placed_table::PlacedTable,
     warming::{WarmingPermits, measure_priorities},
 };
 pub use self::{
@@ -54,7 +53,12 @@ const ASSIGNMENT_DELAY: Duration = Duration::from_millis(2500);
 /// A table that is not placed here is unsubscribed after this long without use.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 
+/// A warming task takes this many shards of a table, so that each serves soon after it is copied.
+const MAX_WARMING_SHARD_COUNT: usize = 4;
+
 type ShardIndexes = BTreeSet<u32>;
+/// Some shards of a map, which may have been replaced since.
+type ShardSet = (Arc<TablePlacement>, ShardIndexes);
 
 pub struct Placer {
     pub cluster: Arc<ClusterView>,
@@ -82,30 +86,22 @@ impl Placer {
 }
 
 /// The shards that `node_id` serves or warms.
+fn list_placed_shards(placement: &TablePlacement, node_id: NodeId) -> ShardIndexes {
+    let shards = (0..).zip(&placement.shards).take(1 + placement.split_row_ids.len());
+    let served = shards.filter(|shard| shard.1.contains(&node_id)).map(|shard| shard.0);
+    let warming = placement.warming_nodes.iter().filter(|entry| entry.1 == node_id);
+    served.chain(warming.map(|entry| entry.0)).collect()
+}
+
 fn list_placed_tables(
     metadata: &ClusterMetadata,
     node_id: NodeId,
 ) -> BTreeMap<TableId, ShardIndexes> {
     let placed_tables = metadata.placements.iter().filter_map(|(&table_id, placement)| {
-        let served = (0..).zip(&placement.shards).filter(|shard| shard.1.contains(&node_id));
-        let warming = placement.warming_nodes.iter().filter(|entry| entry.1 == node_id);
-        let shards: ShardIndexes =
-            served.map(|shard| shard.0).chain(warming.map(|entry| entry.0)).collect();
+        let shards = list_placed_shards(placement, node_id);
         (!shards.is_empty()).then_some((table_id, shards))
     });
     placed_tables.collect()
-}
-
-#[derive(Default)]
-struct PlacedTable {
-    shards: ShardIndexes,
-    warmed_shards: ShardIndexes,
-    second_copy_shards: ShardIndexes,
-    /// Whether `second_copy_shards` has changed since the pages got their eviction class.
-    has_stale_classes: bool,
-    warming_task: Option<AbortHandle>,
-    /// See [`warming::warm_table`].
-    needs_store: Arc<AtomicBool>,
 }
 
 /// What the previous report saw of an open table.
@@ -119,10 +115,11 @@ struct PlacementFollower {
     placed_tables: BTreeMap<TableId, PlacedTable>,
     /// The tables that wait for a warming task, the next one last.
     warming_queue: Vec<TableId>,
-    warming_tasks: JoinSet<(TableId, Result<ShardIndexes>)>,
+    warming_tasks: JoinSet<(TableId, Result<ShardSet>)>,
     warming_permits: Arc<WarmingPermits>,
     usages: BTreeMap<TableId, TableUsage>,
     table_loads: Vec<TableLoad>,
+    fetch_samples: Vec<(TableId, Vec<RowId>)>,
     measured_at: Instant,
     reported_at: Instant,
     has_unreported_shards: bool,
@@ -154,6 +151,7 @@ async fn run_follower(placer: Arc<Placer>, warming_permits: Arc<WarmingPermits>)
         warming_permits,
         usages: BTreeMap::new(),
         table_loads: Vec::new(),
+        fetch_samples: Vec::new(),
         measured_at: Instant::now(),
         reported_at: Instant::now(),
         has_unreported_shards: false,
@@ -210,7 +208,7 @@ impl PlacementFollower {
                 table.is_warm.store(false, Ordering::Relaxed);
                 let (placement, shards) = Default::default();
                 let fragments = list_retained_pages(&table).await;
-                remove_other_shards(&placer.pages.cache, &fragments, &placement, &shards);
+                remove_other_shards(&placer.pages, &fragments, &placement, &shards);
             }
         }
         let mut new_table_ids = BTreeSet::new();
@@ -270,7 +268,15 @@ impl PlacementFollower {
         let Some(table_id) = self.warming_queue.pop() else { return };
         let Some(placed_table) = self.placed_tables.get_mut(&table_id) else { return };
         let (placer, permits) = (self.placer.clone(), self.warming_permits.clone());
-        let (shards, needs_store) = (placed_table.shards.clone(), placed_table.needs_store.clone());
+        let mut cold_shards = &placed_table.shards - &placed_table.warmed_shards;
+        // The table was subscribed again.
+        if cold_shards.is_empty() {
+            cold_shards.clone_from(&placed_table.shards);
+        }
+        // The last shards have the newest rows.
+        let shards = cold_shards.into_iter().rev().take(MAX_WARMING_SHARD_COUNT).collect();
+        let shards = (placed_table.placement.clone(), shards);
+        let needs_store = placed_table.needs_store.clone();
         placed_table.warming_task = Some(self.warming_tasks.spawn(async move {
             let warm =
                 warming::warm_table(&placer, table_id, &shards, permit, &permits, &needs_store);
@@ -279,10 +285,17 @@ impl PlacementFollower {
         }));
     }
 
-    fn finish_warming(&mut self, (table_id, result): (TableId, Result<ShardIndexes>)) {
+    fn finish_warming(&mut self, (table_id, result): (TableId, Result<ShardSet>)) {
         self.followed_epoch = None;
-        if let (Some(placed_table), Ok(shards)) = (self.placed_tables.get_mut(&table_id), result) {
-            (placed_table.warmed_shards, placed_table.warming_task) = (shards, None);
+        if let (Some(placed_table), Ok((placement, shards))) =
+            (self.placed_tables.get_mut(&table_id), result)
+        {
+            placed_table.warmed_shards.extend(remap_shards(
+                &placement,
+                &shards,
+                &placed_table.placement,
+            ));
+            placed_table.warming_task = None;
             self.has_unreported_shards = true;
         }
     }
@@ -323,6 +336,7 @@ impl PlacementFollower {
             (now - std::mem::replace(&mut self.measured_at, now)).as_secs_f32().max(0.001);
         let mut previous_usages = std::mem::take(&mut self.usages);
         self.table_loads.clear();
+        self.fetch_samples.clear();
         let fetch_counter = metrics::counter!("pennon_fetches_total");
         for table in self.placer.tables.list_open_tables() {
             let table_id = table.get_id();
@@ -336,7 +350,15 @@ impl PlacementFollower {
             // The registry and this loop hold two references.
             let is_used =
                 table.was_opened.swap(false, Ordering::Relaxed) || Arc::strong_count(&table) > 2;
-            let is_placed = self.placed_tables.contains_key(&table_id);
+            let placed_table = self.placed_tables.get(&table_id);
+            if let Some(placed_table) = placed_table.filter(|it| it.placement.is_sharded()) {
+                let row_ids = table.list_fetch_samples(total_count - fetch_count..total_count);
+                self.fetch_samples.extend((!row_ids.is_empty()).then_some((table_id, row_ids)));
+                if !placed_table.shards.contains(&0) {
+                    self.placer.tables.release_keys(&table);
+                }
+            }
+            let is_placed = placed_table.is_some();
             if is_placed && !table.is_warm.load(Ordering::Relaxed) {
                 self.followed_epoch = None;
             }
@@ -372,15 +394,13 @@ impl PlacementFollower {
         let placer = &self.placer;
         let mut warmed_shards = Vec::new();
         for (&table_id, placed_table) in &self.placed_tables {
-            let warming_nodes = metadata
-                .placements
-                .get(&table_id)
-                .into_iter()
-                .flat_map(|placement| &placement.warming_nodes);
+            let placement = &placed_table.placement;
             let is_warmed = |entry: &&(u32, NodeId)| {
                 entry.1 == placer.cluster.info.id && placed_table.warmed_shards.contains(&entry.0)
             };
-            warmed_shards.extend(warming_nodes.filter(is_warmed).map(|entry| (table_id, entry.0)));
+            let entries = placement.warming_nodes.iter().filter(is_warmed);
+            let first_row_ids = entries.filter_map(|entry| placement.get_first_row_id(entry.0));
+            warmed_shards.extend(first_row_ids.map(|row_id| (table_id, row_id)));
         }
         let failures = &placer.runtime.failures;
         if placer.pages.cache.is_disk_stalled() {
@@ -396,50 +416,8 @@ impl PlacementFollower {
             has_disk_tier: placer.pages.cache.get_statistics().disk_capacity_bytes > 0,
             tables: self.table_loads.clone(),
             warmed_shards,
+            fetch_samples: self.fetch_samples.clone(),
             is_cut_off_from_store: *placer.is_cut_off_from_store.lock(),
         });
-    }
-}
-
-impl PlacedTable {
-    /// Frees the pages of the shards that have left, and changes the eviction class of those whose
-    /// copy here has become, or has ceased to be, a second copy.
-    async fn update_role(
-        &mut self,
-        placer: &Placer,
-        table_id: TableId,
-        placement: &TablePlacement,
-        shards: ShardIndexes,
-    ) {
-        let is_second_copy =
-            |shard: &u32| placement.is_second_copy(*shard as usize, placer.cluster.info.id);
-        let has_lost_shard = !self.shards.is_subset(&shards);
-        self.warmed_shards.retain(|shard| shards.contains(shard));
-        let second_copy_shards = shards.iter().copied().filter(is_second_copy).collect();
-        self.has_stale_classes |= second_copy_shards != self.second_copy_shards;
-        // A second copy that is to become the primary may have lost pages to eviction.
-        let is_warming =
-            |shard: &u32| placement.warming_nodes.contains(&(*shard, placer.cluster.info.id));
-        let rewarmed_shards: ShardIndexes =
-            self.second_copy_shards.iter().copied().filter(is_warming).collect();
-        (self.shards, self.second_copy_shards) = (shards, second_copy_shards);
-        // A warming task inserts pages with the class that they had when its pass began.
-        let is_classifying = self.has_stale_classes && self.warmed_shards == self.shards;
-        self.warmed_shards.retain(|shard| !rewarmed_shards.contains(shard));
-        if !has_lost_shard && !is_classifying {
-            return;
-        }
-        let Some(table) = placer.tables.get_table(table_id) else { return };
-        let (cache, fragments) = (&placer.pages.cache, list_retained_pages(&table).await);
-        if has_lost_shard {
-            remove_other_shards(cache, &fragments, placement, &self.shards);
-        }
-        if is_classifying {
-            for extent in iter_shard_extents(&fragments, placement, &self.shards) {
-                let admission = select_admission(is_second_copy(&extent.shard_index));
-                cache.set_admission(extent.key, admission);
-            }
-            self.has_stale_classes = false;
-        }
     }
 }

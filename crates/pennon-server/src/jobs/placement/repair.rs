@@ -2,13 +2,20 @@
 //!
 //! A copy gets gaps when a burst of memory use evicts it, and when only the other replica loads rows
 //! from the store. A second copy may not be read until its primary fails, so no miss closes them.
+//! The same sweep frees the extents of other nodes' shards, which a Lance client's upload leaves.
 
-use std::{sync::atomic::Ordering, time::Duration};
+use std::{collections::BTreeMap, sync::atomic::Ordering, time::Duration};
 
 use pennon_cache::Extent;
+use pennon_core::{FragmentId, TableId};
 use tokio::{sync::Semaphore, time::sleep};
 
-use super::{Placer, copying::TableCopy, list_placed_tables};
+use super::{
+    Placer,
+    copying::TableCopy,
+    extents::{list_head_pages, remove_other_shards},
+    list_placed_shards, list_placed_tables,
+};
 
 const SWEEP_INTERVAL: Duration = Duration::from_secs(5);
 /// A sweep pauses for `PAUSE` after checking this many extents, which bounds it to about 1% of a core.
@@ -18,24 +25,45 @@ const PAUSE: Duration = Duration::from_millis(100);
 const MAX_UTILIZATION: f64 = 0.97;
 
 pub async fn run_repairs(placer: &Placer, permits: &Semaphore) {
+    let mut next_fragment_ids = BTreeMap::new();
     loop {
         sleep(SWEEP_INTERVAL).await;
-        repair_tables(placer, permits).await;
+        next_fragment_ids = repair_tables(placer, permits, &next_fragment_ids).await;
     }
 }
 
-async fn repair_tables(placer: &Placer, permits: &Semaphore) {
+/// Returns the next fragment id of each table with several shards. A fragment after those of the
+/// previous sweep, `previous_ids`, may not have reached its nodes yet.
+async fn repair_tables(
+    placer: &Placer,
+    permits: &Semaphore,
+    previous_ids: &BTreeMap<TableId, FragmentId>,
+) -> BTreeMap<TableId, FragmentId> {
     let (cluster, mut extent_count) = (&placer.cluster, 0);
-    for (table_id, shards) in list_placed_tables(&cluster.catalog.get_metadata(), cluster.info.id) {
+    let (metadata, mut next_fragment_ids) = (cluster.catalog.get_metadata(), BTreeMap::new());
+    for (table_id, shards) in list_placed_tables(&metadata, cluster.info.id) {
         let Some(table) = placer.tables.get_table(table_id) else { continue };
+        if let Some(placement) = cluster.find_shard_map(table_id) {
+            next_fragment_ids.insert(table_id, table.get_head().next_fragment_id);
+            let mut fragments = list_head_pages(&table);
+            extent_count += fragments.iter().map(|it| u64::from(it.count_extents())).sum::<u64>();
+            // The files of small commits stay for their merge.
+            fragments.retain(|pages| {
+                previous_ids.get(&table_id).is_some_and(|id| pages.fragment.id < *id)
+                    && pages.count_extents() > 1
+            });
+            let shards = list_placed_shards(&placement, cluster.info.id);
+            remove_other_shards(&placer.pages, &fragments, &placement, &shards);
+        }
         if !table.is_warm.load(Ordering::Relaxed) || !placer.has_room(MAX_UTILIZATION) {
             continue;
         }
         let copy = TableCopy {
             placer,
             table: &table,
+            placement: &metadata.placements[&table_id],
             shards: &shards,
-            includes_old_versions: false,
+            is_warming: false,
             max_utilization: MAX_UTILIZATION,
         };
         // The next sweep repeats a copy that fails.
@@ -49,4 +77,5 @@ async fn repair_tables(placer: &Placer, permits: &Semaphore) {
             extent_count = 0;
         }
     }
+    next_fragment_ids
 }

@@ -9,9 +9,13 @@ use crate::{pages::LoadOptions, test_node::*};
 fn placed_shards_include_those_being_warmed() {
     let mut metadata = ClusterMetadata::default();
     let (other, shards) = (NodeId(9), vec![vec![NODE_ID], vec![NodeId(9)], vec![NodeId(9)]]);
-    let placement = TablePlacement { shards, warming_nodes: vec![(2, NODE_ID)] };
+    let placement = TablePlacement {
+        shards,
+        warming_nodes: vec![(2, NODE_ID)],
+        split_row_ids: vec![RowId(10), RowId(20)],
+    };
     metadata.placements.insert(TABLE_ID, Arc::new(placement));
-    let placement = TablePlacement { shards: vec![vec![other]], warming_nodes: Vec::new() };
+    let placement = TablePlacement::from_replicas(vec![other]);
     metadata.placements.insert(TableId(8), Arc::new(placement));
     assert_eq!(list_placed_tables(&metadata, NODE_ID), [(TABLE_ID, [0, 2].into())].into());
 }

@@ -24,7 +24,7 @@ use tokio::{
 };
 
 use super::{
-    Placer, ShardIndexes,
+    Placer, ShardSet,
     copying::{PEER_TIMEOUT, TableCopy},
     pacing::measure_pause,
 };
@@ -74,7 +74,7 @@ pub async fn measure_priorities(
 pub async fn warm_table(
     placer: &Arc<Placer>,
     table_id: TableId,
-    shards: &ShardIndexes,
+    (placement, shards): &ShardSet,
     subscription_permit: OwnedSemaphorePermit,
     permits: &WarmingPermits,
     needs_store: &AtomicBool,
@@ -92,15 +92,16 @@ pub async fn warm_table(
         let copy = TableCopy {
             placer,
             table: &table,
+            placement,
             shards,
-            includes_old_versions: true,
+            is_warming: true,
             max_utilization: f64::INFINITY,
         };
         let is_complete = match copy.copy_missing_extents(&permits.copies).await {
             Ok(is_complete) => is_complete,
             Err(error) => return sleep(RETRY_DELAY).map(|()| Err(error)).await,
         };
-        if is_key_index_used(placer, &table).await {
+        if shards.contains(&0) && is_key_index_used(placer, &table).await {
             needs_store.store(!is_complete, Ordering::Relaxed);
             placer.tables.prepare_keys(&table).await?;
         }

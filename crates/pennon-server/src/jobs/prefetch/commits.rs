@@ -9,7 +9,7 @@ use pennon_store::Priority;
 
 use crate::{
     cluster::ClusterView,
-    pages::{FragmentPages, LoadOptions, PageStore, RowSource},
+    pages::{ExtentShards, FragmentPages, LoadOptions, PageStore, RowSource},
     tables::Table,
 };
 
@@ -17,6 +17,7 @@ const LOAD_CONCURRENCY: usize = 16;
 
 /// Loads the row pages of a commit that no fill has brought to this replica: from the nodes that
 /// were filled, or else from the store for a Lance client's commit to a table that is fetched.
+/// The rows of a native commit to a table with several shards are sent by the node that wrote them.
 pub fn warm_commit(
     cluster: &Arc<ClusterView>,
     page_store: &Arc<PageStore>,
@@ -25,11 +26,21 @@ pub fn warm_commit(
 ) {
     let is_native = match delta.operation {
         Operation::Create | Operation::Append | Operation::Upsert => true,
-        Operation::Lance { .. } if table.fetch_count.load(Ordering::Relaxed) > 0 => false,
+        Operation::Lance { .. } => false,
         _ => return,
     };
+    let is_fetched = table.fetch_count.load(Ordering::Relaxed) > 0;
+    let shard_map = cluster.find_shard_map(table.get_id());
+    if !is_native && !is_fetched && shard_map.is_none() {
+        return;
+    }
     let definition = table.get_head_definition().clone();
     let Ok(source) = table.get_row_source(&definition) else { return };
+    if is_native && let Some(placement) = shard_map {
+        let fragments = delta.change.added_fragments.iter();
+        let fragments = fragments.map(|state| source.get_pages(&state.fragment));
+        return page_store.distribute_fragments(placement, fragments);
+    }
     let is_missing = |(_, pages): &(RowSource, FragmentPages)| {
         pages.iter_extent_keys().any(|key| !page_store.cache.contains(key))
     };
@@ -46,6 +57,21 @@ pub fn warm_commit(
         for (source, pages) in missing_fragments {
             let warm_extent = async |extent_index| {
                 let key = pages.layout.get_extent_key(extent_index);
+                if let Some(placement) = &shard_map
+                    && let shards = ExtentShards::from_index(placement, &pages, extent_index)
+                    && shards.has_several_shards()
+                {
+                    let mut shard_indexes = shards.list_shards();
+                    shard_indexes.retain(|index| placement.is_holder(*index, cluster.info.id));
+                    for index in shard_indexes {
+                        let priority = Priority::Prefetch;
+                        page_store
+                            .copy_shard_rows(placement, &pages, &shards, index, priority)
+                            .await
+                            .ok();
+                    }
+                    return;
+                }
                 let mut holders = page_store.list_extent_replicas(table_id, &pages, extent_index);
                 if !holders.contains(&cluster.info.id) || page_store.cache.contains(key) {
                     return;
@@ -58,7 +84,7 @@ pub fn warm_commit(
                 );
                 if let Some(extent) = cluster.peers.find_extent(&holders, key).await {
                     page_store.cache.insert_with_backpressure(key, extent, Admission::Normal).await;
-                } else if !is_native {
+                } else if !is_native && is_fetched {
                     let options =
                         LoadOptions { priority: Priority::Prefetch, admission: Admission::Scan };
                     page_store.load_row_extent(&source, &pages, extent_index, options).await.ok();

@@ -1,0 +1,81 @@
+//! Copies in different zones.
+
+use std::collections::BTreeSet;
+
+use super::*;
+
+impl Model {
+    fn assign_zones(&mut self, zone_count: usize) {
+        (0..).zip(&mut self.nodes).for_each(|(index, node)| node.zone_number = index % zone_count);
+    }
+
+    /// The shards whose copies could be in more of `zone_count` zones.
+    fn count_violations(&self, zone_count: usize) -> usize {
+        let is_violation = |replicas: &&Vec<NodeId>| {
+            let zones = replicas.iter().map(|id| self.nodes[id.0 as usize].zone_number);
+            zones.collect::<BTreeSet<_>>().len() < replicas.len().min(zone_count)
+        };
+        self.tables.iter().flat_map(|table| &table.placement.shards).filter(is_violation).count()
+    }
+
+    /// Converges, and checks after each step that no shard has lost a copy or a zone.
+    fn converge_in_zones(&mut self, zone_count: usize) {
+        let mut violation_count = self.count_violations(zone_count);
+        for _ in 0..200 {
+            if self.run_step().is_none() {
+                return assert_eq!(violation_count, 0);
+            }
+            assert!(self.count_copies().iter().all(|count| *count >= 2));
+            assert!(self.count_violations(2) <= violation_count);
+            violation_count = self.count_violations(zone_count);
+        }
+        panic!("the placement does not converge");
+    }
+}
+
+#[test]
+fn copy_in_the_zone_of_another_serves_until_its_replacement_is_warm() {
+    for (zone_count, table_count) in [(2, 2400), (3, 2400), (3, 2)] {
+        let mut model = Model::new(6, 3.0, table_count, 60_000.0);
+        model.assign_zones(zone_count);
+        assert!(model.count_violations(zone_count) > 0);
+        model.converge_in_zones(zone_count);
+        model.assert_within_capacity();
+    }
+}
+
+#[test]
+fn copies_are_added_and_moved_only_into_different_zones() {
+    for (node_count, zone_count, table_count) in [(6, 2, 2400), (12, 3, 2400), (6, 3, 2)] {
+        let mut model = Model::new(node_count, 4.0, table_count, 20_000.0 * node_count as f64);
+        model.assign_zones(zone_count);
+        model.tables.iter_mut().for_each(|table| table.placement = Arc::default());
+        while model.run_step().is_some() {
+            assert_eq!(model.count_violations(2), 0);
+        }
+        let max_load = model.measure_nodes().iter().map(|(_, load)| *load).fold(0.0, f64::max);
+        assert!(max_load <= 1.1 * 20_000.0, "{node_count} nodes: {max_load}");
+
+        model.nodes.push(NodeInput { id: NodeId(node_count), ..model.nodes[0].clone() });
+        model.converge_in_zones(zone_count);
+        assert!(model.measure_nodes()[node_count as usize].1 > 10_000.0);
+        model.nodes[1].state = NodeState::Draining;
+        model.converge_in_zones(zone_count);
+        assert_eq!(model.measure_nodes()[1], (0.0, 0.0));
+    }
+}
+
+#[test]
+fn lost_zone_leaves_two_copies_in_the_last_zone_until_it_returns() {
+    let mut model = Model::new(4, 5.0, 2400, 1000.0);
+    model.assign_zones(2);
+    model.converge();
+    let set_state = |model: &mut Model, state| {
+        model.nodes.iter_mut().filter(|it| it.zone_number == 0).for_each(|it| it.state = state)
+    };
+    set_state(&mut model, NodeState::Lost);
+    model.converge();
+    assert!(model.count_copies().iter().all(|count| *count == 2));
+    set_state(&mut model, NodeState::Serving);
+    model.converge_in_zones(2);
+}

@@ -1,0 +1,126 @@
+//! A fetch from a table with several shards: one request to each node that has some of its rows.
+//!
+//! The first reply names the version, and all other requests pin it.
+
+use futures::future::try_join_all;
+use pennon_core::{NodeId, Result, RowId, TablePlacement, error};
+use pennon_proto::service::{
+    FetchReply, FetchReplyEncoder, FetchRequest, RowSelector, VersionSelector, method,
+};
+use smallvec::SmallVec;
+
+use crate::{Table, request::ReplicaChoice};
+
+type NodeReply = (FetchReply, NodeId);
+
+/// The rows that one node is asked for.
+struct RowGroup {
+    /// That node, then the other replicas of the first row. Those forward the rows that they lack.
+    replicas: SmallVec<[NodeId; 4]>,
+    row_ids: Vec<RowId>,
+}
+
+impl Table {
+    pub(crate) async fn fetch_from_shards(
+        &self,
+        request: &FetchRequest,
+        placement: &TablePlacement,
+    ) -> Result<NodeReply> {
+        let (key_replicas, choice) = (placement.get_replicas(0), ReplicaChoice::LeastBusy);
+        match &request.rows {
+            RowSelector::RowIds(row_ids) if row_ids.is_empty() => {
+                self.send_fetch(method::FETCH, request, key_replicas, choice).await
+            }
+            RowSelector::RowIds(row_ids) => {
+                let row_ids = row_ids.iter().copied().map(Some);
+                self.take_from_shards(request, request.version, row_ids, placement).await
+            }
+            RowSelector::Keys(_) => {
+                let (reply, node_id) =
+                    self.send_fetch(method::RESOLVE_KEYS, request, key_replicas, choice).await?;
+                if reply.iter_rows().all(|row| row.is_none()) {
+                    return Ok((reply, node_id));
+                }
+                let version = VersionSelector::Pinned(reply.header.version);
+                let row_ids: Vec<_> = reply.iter_rows().map(|row| Some(row?.0)).collect();
+                self.take_from_shards(request, version, row_ids.into_iter(), placement).await
+            }
+        }
+    }
+
+    /// At least one of `row_ids` is `Some`. The others are absent rows.
+    async fn take_from_shards(
+        &self,
+        request: &FetchRequest,
+        mut version: VersionSelector,
+        row_ids: impl Iterator<Item = Option<RowId>>,
+        placement: &TablePlacement,
+    ) -> Result<NodeReply> {
+        let mut groups = Vec::new();
+        let group_indexes: Vec<_> =
+            row_ids.map(|id| Some(self.assign_group(&mut groups, id?, placement))).collect();
+        let fetch_group = |RowGroup { replicas, row_ids }, version| async move {
+            let (rows, columns) = (RowSelector::RowIds(row_ids), request.columns.clone());
+            let request = FetchRequest { version, rows, columns, ..*request };
+            self.send_fetch(method::FETCH, &request, &replicas, ReplicaChoice::First).await
+        };
+        let (mut groups, mut replies) = (groups.into_iter(), Vec::new());
+        if !matches!(version, VersionSelector::Pinned(_))
+            && let Some(group) = groups.next()
+        {
+            replies.push(fetch_group(group, version).await?);
+            version = VersionSelector::Pinned(replies[0].0.header.version);
+        }
+        replies.extend(try_join_all(groups.map(|group| fetch_group(group, version))).await?);
+        Ok((merge_replies(&replies, &group_indexes)?, replies[0].1))
+    }
+
+    /// Adds `row_id` to the group of a node that serves it, and returns that group's index. Among
+    /// equal replicas it prefers one that gets a request anyway.
+    fn assign_group(
+        &self,
+        groups: &mut Vec<RowGroup>,
+        row_id: RowId,
+        placement: &TablePlacement,
+    ) -> usize {
+        let router = &self.client.router;
+        let nodes = router.nodes.load();
+        let replicas = placement.get_replicas(placement.get_shard_index(row_id));
+        let is_asked = |id: &&NodeId| {
+            groups.iter().any(|group| group.replicas.first() == Some(id))
+                && nodes.get(id).is_some_and(|node| node.is_healthy())
+        };
+        let node_id = match replicas.iter().find(is_asked) {
+            Some(node_id) if !router.is_second_copy_spared(replicas) => Some(*node_id),
+            _ => (router.select_replica(&nodes, replicas, ReplicaChoice::Default, &[]))
+                .map_or(replicas.first().copied(), |node| Some(node.id)),
+        };
+        let index = groups.iter().position(|group| group.replicas.first().copied() == node_id);
+        let index = index.unwrap_or_else(|| {
+            let other_ids = replicas.iter().copied().filter(|id| Some(*id) != node_id);
+            let replicas = node_id.into_iter().chain(other_ids).collect();
+            groups.push(RowGroup { replicas, row_ids: Vec::new() });
+            groups.len() - 1
+        });
+        groups[index].row_ids.push(row_id);
+        index
+    }
+}
+
+/// Takes each row of the result from the reply that `reply_indexes` names.
+fn merge_replies(replies: &[NodeReply], reply_indexes: &[Option<usize>]) -> Result<FetchReply> {
+    let mut encoder = FetchReplyEncoder::new(&replies[0].0.header, reply_indexes.len());
+    let mut rows: Vec<_> = replies.iter().map(|(reply, _)| reply.iter_rows()).collect();
+    for &index in reply_indexes {
+        let row = index.map_or(Some(None), |index| rows[index].next());
+        match row.ok_or_else(|| error!(Internal, "a fetch reply has too few rows"))?.zip(index) {
+            Some(((row_id, row), index)) => {
+                encoder.push_row(row_id, replies[index].0.share_row(row))
+            }
+            None => encoder.push_absent(),
+        }
+    }
+    let mut reply = FetchReply::decode(encoder.finish().into_bytes())?;
+    reply.is_miss = replies.iter().any(|(reply, _)| reply.is_miss);
+    Ok(reply)
+}

@@ -1,0 +1,98 @@
+//! This node's role in the shards of one table.
+
+use std::sync::{Arc, atomic::AtomicBool};
+
+use pennon_core::{TableId, TablePlacement};
+use tokio::task::AbortHandle;
+
+use super::{
+    Placer, ShardIndexes,
+    extents::{iter_shard_extents, list_retained_pages, remap_shards, remove_other_shards},
+};
+use crate::pages::{FragmentPages, select_admission};
+
+#[derive(Default)]
+pub(super) struct PlacedTable {
+    /// The map that the sets of shards are indexes of.
+    pub placement: Arc<TablePlacement>,
+    pub shards: ShardIndexes,
+    pub warmed_shards: ShardIndexes,
+    second_copy_shards: ShardIndexes,
+    /// Whether `second_copy_shards` has changed since the pages got their eviction class.
+    has_stale_classes: bool,
+    pub warming_task: Option<AbortHandle>,
+    /// See [`super::warming::warm_table`].
+    pub needs_store: Arc<AtomicBool>,
+}
+
+impl PlacedTable {
+    /// Frees the pages of the shards that have left, and changes the eviction class of those whose
+    /// copy here has become, or has ceased to be, a second copy.
+    pub async fn update_role(
+        &mut self,
+        placer: &Arc<Placer>,
+        table_id: TableId,
+        placement: &Arc<TablePlacement>,
+        shards: ShardIndexes,
+    ) {
+        let (own_id, old_placement) =
+            (placer.cluster.info.id, std::mem::replace(&mut self.placement, placement.clone()));
+        if old_placement.split_row_ids != placement.split_row_ids {
+            for set in [&mut self.shards, &mut self.warmed_shards, &mut self.second_copy_shards] {
+                *set = remap_shards(&old_placement, set, placement);
+            }
+        }
+        let is_second_copy = |shard: &u32| placement.is_second_copy(*shard, own_id);
+        let lost_shards = &self.shards - &shards;
+        self.warmed_shards.retain(|shard| shards.contains(shard));
+        let second_copy_shards = shards.iter().copied().filter(is_second_copy).collect();
+        self.has_stale_classes |= second_copy_shards != self.second_copy_shards;
+        // A second copy that is to become the primary may have lost pages to eviction.
+        let is_warming = |shard: &u32| placement.warming_nodes.contains(&(*shard, own_id));
+        let rewarmed_shards: ShardIndexes =
+            self.second_copy_shards.iter().copied().filter(is_warming).collect();
+        (self.shards, self.second_copy_shards) = (shards, second_copy_shards);
+        // A warming task inserts pages with the class that they had when its pass began.
+        let is_classifying = self.has_stale_classes && self.warmed_shards == self.shards;
+        self.warmed_shards.retain(|shard| !rewarmed_shards.contains(shard));
+        if lost_shards.is_empty() && !is_classifying {
+            return;
+        }
+        let Some(table) = placer.tables.get_table(table_id) else { return };
+        let fragments = list_retained_pages(&table).await;
+        if is_classifying {
+            for (_, shards) in iter_shard_extents(&fragments, placement, &self.shards) {
+                let admission = select_admission(shards.is_second_copy(placement, own_id));
+                placer.pages.cache.set_admission(shards.extent.get_key(), admission);
+            }
+            self.has_stale_classes = false;
+        }
+        if !lost_shards.is_empty() {
+            remove_other_shards(&placer.pages, &fragments, placement, &self.shards);
+            let (owned_placer, placement) = (placer.clone(), placement.clone());
+            placer.runtime.background.spawn(async move {
+                shrink_extents(&owned_placer, table_id, &fragments, &placement, &lost_shards).await
+            });
+        }
+    }
+}
+
+/// Frees the rows of `lost_shards` in the extents that also have rows of this node's shards.
+async fn shrink_extents(
+    placer: &Placer,
+    table_id: TableId,
+    fragments: &[FragmentPages],
+    placement: &TablePlacement,
+    lost_shards: &ShardIndexes,
+) {
+    let extents: Vec<_> = iter_shard_extents(fragments, placement, lost_shards)
+        .filter(|(pages, it)| it.has_several_shards() && !placer.pages.is_staged(pages))
+        .map(|(pages, shards)| (pages, shards.extent))
+        .collect();
+    for (pages, extent) in extents {
+        // A shard may have returned meanwhile.
+        let Some(placement) = placer.cluster.find_shard_map(table_id) else { return };
+        let shards = crate::pages::ExtentShards::new(&placement, &pages.fragment, extent);
+        placer.pages.remove_foreign_rows(&placement, &shards).await;
+    }
+}
