@@ -84,7 +84,7 @@ A model checked each suspicion against the journal, the code or real processes.
 | Lead | Result |
 |---|---|
 | After an upgrade during an interrupted restore, a declaration succeeds and blocks the restore's repeat | Seen once each on 7b5db64 and 535b5e0, and not traced |
-| With one voter down and the leader's wall clock stepping ten times a second, commits wait for 20 s. One was backdated by 3.75 s | Both traced in the code, and [fixed](bugs/wall-clock-step-confirms-monotonic-jump.md#a-wall-clock-that-keeps-stepping) |
+| With one voter down and the leader's wall clock stepping ten times a second, commits wait for 20 s. One was backdated by 3.75 s | Both reproduced, and [fixed](bugs/wall-clock-step-confirms-monotonic-jump.md#a-wall-clock-that-keeps-stepping) |
 | Before its credentials' refresh, a Lance session that holds a dropped table gets 403 when it creates that name again | Seen by a model, and left |
 | A pylance append finds no version because of a rename or a drop that is then undone | Not reproduced, on 37f4610 or later, with the change before and after `version/list`. After a drop the gateway refuses the listing or the manifest, and the append fails. After a rename it lands as an append |
 | A shared session's commit clears another thread's expired manifest | Reproduced on 37f4610, which lost all earlier rows, and [fixed](bugs/late-create-overwrites-table.md) |

@@ -39,10 +39,18 @@ each time that they alternate. A sole voter is its own majority. Ticks lag by on
 
 ## A wall clock that keeps stepping
 
-With one voter down and the leader's wall clock stepping ten times a second, commits waited for 20 s, and one was backdated by 3.75 s. Both follow from the code:
+With one voter down and the leader's wall clock stepping ten times a second, commits waited for 20 s, and one was backdated by 3.75 s. Both were reproduced:
 
 - The first fix above discarded almost every interval, so the leader's time stood still. The quorum of two wall clocks is the lower one, which could not recover it.
 - The samples' lifetime is measured in the same time, so the pending sample of the dead voter never expired. Each step forward of over 1 s also renewed it.
 
 A leader of several voters now counts a monotonic step of up to 300 ms whatever its wall clock does, as the others outvote a jump, and a wait ends after 1.5 s.
-`stepping_wall_clock_neither_stops_the_time_nor_holds_commits` has both directions. Steps forward still delay each commit by up to 1.5 s.
+`stepping_wall_clock_neither_stops_the_time_nor_holds_commits` has both directions.
+
+On real processes, with steps of 10 s and one append a second for 12 s, in one run of each build on a busy machine:
+
+| Steps | 37f4610 | With the fix |
+|---|---|---|
+| Back | Backdated by up to 6.2 s | None backdated |
+| Forward | A commit waited 14.6 s, until the steps ended | Up to 4.3 s, as one append can wait several times |
+| Back and forth | Up to 2.1 s | Up to 1.0 s |
