@@ -177,15 +177,19 @@ impl ArchivedConflicts {
             let table = state.get_table(table_id)?;
             let (oldest, floor_ms) =
                 (table.history.get_oldest_state(), state.floors.transaction_ms);
-            let is_in_window = base_version < oldest.version && oldest.timestamp_ms >= floor_ms;
-            Result::Ok(is_in_window.then(|| (table.archive.clone(), oldest.version, floor_ms)))
+            let first_version = oldest.skip_version_gaps(base_version);
+            let is_in_window = first_version < oldest.version && oldest.timestamp_ms >= floor_ms;
+            let archive = is_in_window.then(|| table.archive.clone());
+            Result::Ok(archive.map(|archive| (archive, first_version, oldest.version, floor_ms)))
         };
-        let Some((archive, last_version, floor_ms)) = read_table()? else { return Ok(None) };
+        let Some((archive, first_version, last_version, floor_ms)) = read_table()? else {
+            return Ok(None);
+        };
         let hashed_set = write_set.clone();
         let hash = context.run_blocking(move || hash_write_set(&hashed_set)).await?;
         let cache_key = (table_id, base_version, hash);
         let shared_range = self.checks.get_or_insert_with(&cache_key, || {
-            let (last_version, relocations) = (base_version, Vec::new());
+            let (last_version, relocations) = (first_version, Vec::new());
             let range = CheckedRange { last_version, size_bytes: 0, relocations, conflict: None };
             Result::Ok(Arc::new(Mutex::new(range)))
         })?;

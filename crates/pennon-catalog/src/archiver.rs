@@ -192,6 +192,16 @@ impl ObjectWriter {
         self.upload.write(block).await?;
         Ok(address)
     }
+
+    async fn close_span(&mut self, span: &Span, last_timestamp_ms: u64) -> Result<ClosedSpan> {
+        Ok(ClosedSpan {
+            address: self.write_block(span).await?,
+            first_object_id: span.checkpoint.object_id,
+            first_version: span.first_version,
+            last_version: span.get_last_version(),
+            last_timestamp_ms,
+        })
+    }
 }
 
 /// What the next object must hold for one table.
@@ -285,8 +295,15 @@ impl TablePlan {
                 last_timestamp_ms: head.timestamp_ms,
             });
         }
-        let Some(open_span) = &archive.open_span else {
-            let state = history.get_oldest_state().clone();
+        let state = history.get_oldest_state();
+        let Some(open_span) =
+            archive.open_span.as_ref().filter(|span| span.get_last_version() >= state.version)
+        else {
+            // A recovery has left a gap after the open span.
+            if let Some(span) = &archive.open_span {
+                update.closed_span = Some(writer.close_span(span, state.timestamp_ms).await?);
+            }
+            let state = state.clone();
             let first_version = state.version;
             let checkpoint = writer.write_block(&Checkpoint { state, delta: None }).await?;
             update.new_span =
@@ -304,13 +321,7 @@ impl TablePlan {
         }
         let span = Span { segments: segments().copied().collect(), ..**open_span };
         if !span.segments.is_empty() {
-            update.closed_span = Some(ClosedSpan {
-                address: writer.write_block(&span).await?,
-                first_object_id: span.checkpoint.object_id,
-                first_version: span.first_version,
-                last_version: head.version,
-                last_timestamp_ms: head.timestamp_ms,
-            });
+            update.closed_span = Some(writer.close_span(&span, head.timestamp_ms).await?);
         }
         let delta = reader.load_delta(&self.table, head.version).await?;
         let checkpoint = writer.write_block(&Checkpoint { state: head.clone(), delta }).await?;
@@ -326,14 +337,12 @@ impl TablePlan {
         writer: &mut ObjectWriter,
     ) -> Result<OrdMap<Version, BlockAddress>> {
         let archive = &self.table.archive;
-        let last_expired_span =
-            archive.closed_spans.iter().take(self.expired_span_count).next_back();
-        let end_version = last_expired_span.map_or(Version(0), |span| span.last_version);
+        let end_version = archive.find_span_start(self.expired_span_count).unwrap_or_default();
         let mut excerpts = OrdMap::new();
         for &version in self.table.pins.keys() {
             let address = match archive.excerpts.get(&version) {
                 Some(address) => *address,
-                None if version < end_version
+                None if (self.expired_span_count > 0 && version < end_version)
                     || self.table.unarchived_excerpts.contains_key(&version) =>
                 {
                     writer.write_block(&reader.load_checkpoint(&self.table, version).await?).await?

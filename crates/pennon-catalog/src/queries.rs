@@ -231,6 +231,11 @@ impl<'a> TableView<'a> {
             VersionNotFound,
             "version {version} of table {name} does not exist: the latest is {head_version}"
         );
+        ensure!(
+            !self.table.history.get_head().is_lost_version(version),
+            VersionNotFound,
+            "version {version} of table {name} does not exist: a recovery of the catalog has skipped it, and any commit with that number is lost"
+        );
         if self.is_recent(version) || self.table.is_named(&self.info, version) {
             return Ok(());
         }
@@ -246,41 +251,36 @@ impl<'a> TableView<'a> {
 
     async fn list_versions(&self, range: VersionRange) -> Result<Vec<VersionInfo>> {
         let limit = range.limit.min(VersionRange::MAX_LIMIT);
-        let head_version = self.table.get_version().0;
+        let head = self.table.history.get_head();
         let (first, last) = match range.after {
-            None => (1, head_version),
-            Some(after) if range.is_descending => (1, after.0.saturating_sub(1).min(head_version)),
-            Some(after) => (after.0.saturating_add(1), head_version),
+            None => (Version::FIRST, head.version),
+            Some(after) if range.is_descending => {
+                (Version::FIRST, Version(after.0.saturating_sub(1)).min(head.version))
+            }
+            Some(after) => (Version(after.0.saturating_add(1)), head.version),
         };
-        if first > last || limit == 0 {
-            return Ok(Vec::new());
+        let page_first = match range.is_descending {
+            true => head.iter_versions(first..=last).rev().take(limit).last(),
+            false => head.iter_versions(first..=last).take(limit).next(),
+        };
+        let Some(mut retained_first) = page_first else { return Ok(Vec::new()) };
+        if !self.is_recent(retained_first) {
+            let oldest_version =
+                self.reader.find_oldest_retained_version(&self.table, self.get_horizon_ms());
+            retained_first = retained_first.max(oldest_version.await?);
         }
-        let page_first = if range.is_descending {
-            first.max((last + 1).saturating_sub(limit as u64))
-        } else {
-            first
-        };
-        let retained_first = if self.is_recent(Version(page_first)) {
-            page_first
-        } else {
-            page_first.max(
-                self.reader
-                    .find_oldest_retained_version(&self.table, self.get_horizon_ms())
-                    .await?
-                    .0,
-            )
-        };
         let is_listed =
-            |version: &Version| (first..=last).contains(&version.0) && version.0 < retained_first;
+            |version: &Version| (first..=last).contains(version) && *version < retained_first;
         let named_versions: BTreeSet<_> =
             self.table.iter_named_versions(&self.info).filter(is_listed).collect();
         let mut infos: Vec<_> = named_versions
             .iter()
             .filter_map(|version| Some(self.table.pins.get(version)?.info))
             .collect();
-        let retained_versions =
-            Version(retained_first)..=Version(last.min(retained_first + limit as u64 - 1));
-        infos.extend(self.reader.load_version_infos(&self.table, retained_versions).await?);
+        let page_last = head.iter_versions(retained_first..=last).take(limit).last();
+        for versions in head.split_at_gaps(retained_first..=page_last.unwrap_or_default()) {
+            infos.extend(self.reader.load_version_infos(&self.table, versions).await?);
+        }
         if range.is_descending {
             infos.reverse();
         }

@@ -1,17 +1,15 @@
 //! Restoring the tables of an earlier cluster from its archive into a new cluster.
 //!
-//! The archive may lack the last versions that the earlier cluster acknowledged, so their numbers
-//! are used again. Each table therefore gets a new id, and skips the fragment ids that they may have
+//! The archive may lack the last versions that the earlier cluster acknowledged, so each table
+//! gets a new id, and skips the version numbers, row ids and fragment ids that they may have
 //! used. The files of the lost versions stay in the store for the table's retention.
 
-use std::{collections::BTreeSet, ops::Range, time::Duration};
+use std::{collections::BTreeSet, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use pennon_core::{
     ClusterMetadata, Result, TableInfo, TableName, TableState, Version, ensure, error,
-    layout::{
-        RESTORE_MARKER_KEY, TABLE_PREFIX, get_default_table_location, parse_default_table_id,
-    },
+    layout::{TABLE_PREFIX, get_default_table_location, parse_default_table_id},
 };
 use pennon_store::Priority;
 
@@ -33,9 +31,6 @@ use crate::{
 const CLIENT_CLOCK_MARGIN_MS: u64 = 1000;
 /// For each table. A pin takes a read of the archive, and a table has up to 1,000 tags.
 const MAX_CONCURRENT_PIN_COUNT: usize = 8;
-/// A prepared transaction may name a lost fragment by its id alone. The count is random, because a
-/// second restore of the same version must also avoid the ids that followed the first.
-const SKIPPED_FRAGMENT_ID_COUNTS: Range<u32> = pennon_core::MIN_SKIPPED_FRAGMENT_ID_COUNT..1 << 24;
 
 /// An archived catalog, with the tables that the state lacks.
 pub(crate) struct RestorePlan {
@@ -203,8 +198,6 @@ impl RestorePlan {
     /// Finishes the restore that the state has started.
     pub async fn import_catalog(self, leader: &LeaderHandle) -> Result<()> {
         let Self { object_id, catalog, imports } = self;
-        let marker = object_id.to_string().into();
-        leader.context.store.put(RESTORE_MARKER_KEY, marker, Priority::Demand).await?;
         let transaction_floor_ms = choose_transaction_floor(leader, &catalog).await?;
         let former_heads = catalog.former_heads.clone().unwrap_or_default();
         let ArchivedCatalog {
@@ -260,8 +253,7 @@ async fn build_import(
 ) -> Result<TableImport> {
     let mut table = TableRecord::new(TableState::new_uncommitted(info.id), retention, 0);
     table.archive = archive.clone();
-    let mut head = reader.load_checkpoint(&table, archive.get_last_version()).await?.state;
-    head.skip_fragment_ids(rand::random_range(SKIPPED_FRAGMENT_ID_COUNTS));
+    let head = reader.load_checkpoint(&table, archive.get_last_version()).await?.state;
     let versions = BTreeSet::from_iter(info.tags.values().copied());
     let loads = Vec::from_iter(versions.into_iter().map(|it| reader.load_pin(&table, it)));
     let pins = stream::iter(loads).buffered(MAX_CONCURRENT_PIN_COUNT).try_collect().await?;

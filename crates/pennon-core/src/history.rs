@@ -243,14 +243,16 @@ impl TableHistory {
     }
 
     /// Fails with `Conflict`, naming the newest winner, if a commit after `base_version` wrote one
-    /// of `keys` or `row_ids`, and with `Expired` if such a commit may have been truncated. A winner
-    /// of a key is preferred, since a row's later commits may be under a key that is not in `keys`.
+    /// of `keys` or `row_ids`, and with `Expired` if such a commit may have been truncated or
+    /// `base_version` was lost. A winner of a key is preferred, since a row's later commits may be
+    /// under a key that is not in `keys`.
     pub fn check_conflicts(
         &self,
         base_version: Version,
         keys: &KeyList,
         row_ids: &[RowId],
     ) -> Result<()> {
+        self.head.check_not_lost(base_version)?;
         if keys.is_empty() && row_ids.is_empty() {
             return Ok(());
         }
@@ -264,7 +266,7 @@ impl TableHistory {
         };
         check_deltas(base_version, keys, row_ids, iter_candidates)?;
         ensure!(
-            base_version >= self.conflict_floor,
+            self.head.skip_version_gaps(base_version) >= self.conflict_floor,
             Expired,
             "base version {base_version} is older than the conflict window, which starts at version {}",
             self.conflict_floor

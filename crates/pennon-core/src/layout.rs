@@ -11,7 +11,7 @@ use crate::{
 pub const TABLE_PREFIX: &str = "tables";
 /// The key prefix of shared objects.
 pub const SHARED_OBJECT_PREFIX: &str = "_pennon/shared";
-/// Every restore of the catalog writes this object, so its modification time is by the store's clock.
+/// A restore of the catalog that reused version numbers wrote this object. No current one does.
 pub const RESTORE_MARKER_KEY: &str = "_pennon/last-restore";
 /// The start of the name of every data file that Pennon writes.
 pub const FILE_NAME_PREFIX: &str = "pennon-";

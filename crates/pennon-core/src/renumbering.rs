@@ -24,9 +24,6 @@ pub const RENUMBERING_FRAGMENT_ID: FragmentId = FragmentId(u32::MAX - (1 << 29))
 /// A renumbering fails a Lance client's index build, so a compaction lease defers it up to this id.
 pub const URGENT_RENUMBERING_FRAGMENT_ID: FragmentId = FragmentId(u32::MAX - (1 << 24));
 
-/// A restore of the catalog leaves at least this many fragment ids of each table unused.
-pub const MIN_SKIPPED_FRAGMENT_ID_COUNT: u32 = 1 << 20;
-
 /// Lance's record of the compactions whose index remap was deferred. Its files name fragment ids.
 const FRAGMENT_REUSE_INDEX_NAME: &str = "__lance_frag_reuse";
 /// The leader plans a renumbering id by id, and a small bitmap can hold billions. An index is dropped
@@ -68,7 +65,7 @@ impl TableState {
     }
 
     /// Leaves `count` fragment ids unused, or as many as remain before a renumbering is due.
-    pub fn skip_fragment_ids(&mut self, count: u32) {
+    pub(crate) fn skip_fragment_ids(&mut self, count: u32) {
         let id = FragmentId(self.next_fragment_id.0.saturating_add(count));
         let next_fragment_id = id.min(RENUMBERING_FRAGMENT_ID).max(self.next_fragment_id);
         self.update_numbering(&Change { next_fragment_id, ..Change::default() });

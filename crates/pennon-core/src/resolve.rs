@@ -125,6 +125,7 @@ fn resolve_write(history: &TableHistory, write: &WriteIntent) -> Result<(Operati
         "base version {newest_version} does not exist: the latest is {}",
         head.version
     );
+    head.check_not_lost(write.base_version)?;
     let mut rows: Vec<DeletedRow> = write.replaced_rows.iter().map(|(_, row)| *row).collect();
     rows.extend(&write.deleted_rows);
     let base_version = write.base_version.min(write.resolved_version);

@@ -10,7 +10,7 @@ use uuid::Uuid;
 
 use crate::{
     DeletedRow, Deletions, Delta, FragmentId, FragmentState, Numbering, Operation, Result, TableId,
-    TransactionId, Version, ensure, error,
+    TransactionId, Version, VersionGap, ensure, error,
 };
 
 /// The part of a Lance manifest that appends, upserts and deletes do not change.
@@ -65,6 +65,9 @@ pub struct TableState {
     /// Lance's `Transaction` message, if the version was registered without a delta to hold it.
     #[serde(deserialize_with = "crate::stored_format::added_in_version_4")]
     pub registered_transaction: Option<Arc<[u8]>>,
+    /// One for each recovery up to `version`, oldest first.
+    #[serde(deserialize_with = "crate::stored_format::added_in_version_6")]
+    pub version_gaps: Arc<[VersionGap]>,
 }
 
 impl TableState {
@@ -90,6 +93,7 @@ impl TableState {
             next_row_id: 0,
             numbering: Arc::default(),
             registered_transaction: None,
+            version_gaps: Arc::default(),
         }
     }
 

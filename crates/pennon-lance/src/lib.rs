@@ -71,7 +71,6 @@ pub use source::{FileSource, WHOLE_FILE_BYTES, disable_read_splitting};
 pub use translate::{
     HistoryTranslator, RowTransaction, TableSource, TranslatedCommit,
     build_registered_transaction_id, check_data_replacement, check_overwrite_read_version,
-    check_unique_keys, find_new_file, is_repack_manifest, translate_manifest,
-    translate_row_transaction,
+    check_unique_keys, find_new_file, translate_manifest, translate_row_transaction,
 };
 pub use value_limit::{LimitedSource, ValueLimit};

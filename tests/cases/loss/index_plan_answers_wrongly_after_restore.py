@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A distributed index optimization is planned (`OptimizeIndices.plan`) at a version that `pennon restore` loses.
 After the restore, an update of the indexed column takes that version's number. The queued tasks then run and
 are committed through new handles. The commit lands, and filters return the row for its OLD value only.

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A Lance client updates an indexed column in place, and then rolls the table back with `dataset.restore()`.
 An `OptimizeIndices` plan is made, and `pennon restore` loses the rollback. The plan runs afterwards and lands,
 and filters miss the updated row.

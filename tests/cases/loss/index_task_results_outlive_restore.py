@@ -1,4 +1,3 @@
-# expected-failure: strict
 """The tasks of an `OptimizeIndices` plan run at a version that `pennon restore` loses, which deleted a row. The
 plan's merge and commit run after the restore, and land. The row is live again, but the BTREE or vector index
 covers its fragment without it, so filters and searches miss it, also after later optimizations.

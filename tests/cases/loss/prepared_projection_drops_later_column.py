@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A Project is prepared at a version that `pennon restore` loses, and is committed through a new handle.
 It drops a column that was added after the restore, in a version with the same number. The transaction
 names no file and no fragment. With --control the version is archived, so that it is not lost.

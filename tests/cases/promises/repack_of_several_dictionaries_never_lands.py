@@ -1,4 +1,3 @@
-# expected-failure: race
 """After `pennon restore`, the repack of a 90 MB table in format 2.0 with three dictionary columns fails after 100 s,
 and so does a repeat of the same results.
 

@@ -120,8 +120,9 @@ impl ArchiveReader {
             .get_state(version)
             .or_else(|| table.unarchived_excerpts.get(&version).cloned());
         let delta = table.history.get_delta(version);
-        if let Some(state) = state.filter(|_| delta.is_some() || table.archive.open_span.is_none())
-        {
+        let is_unarchived =
+            (table.archive.open_span.as_ref()).is_none_or(|span| span.get_last_version() < version);
+        if let Some(state) = state.filter(|_| delta.is_some() || is_unarchived) {
             return Ok(Checkpoint { state, delta });
         }
         let mut checkpoint = match table.archive.excerpts.get(&version) {
@@ -245,6 +246,7 @@ impl ArchiveReader {
         })
     }
 
+    /// `versions` must have no gap.
     pub async fn load_version_infos(
         &self,
         table: &TableRecord,
@@ -327,7 +329,9 @@ impl ArchiveReader {
                     Some(closed_span) => self.read_block(closed_span.address).await?,
                     None => open_span.clone(),
                 };
-                self.find_in_span(&span, horizon_ms).await?.unwrap_or_else(find_in_memory)
+                // Before a gap, the next span's checkpoint replaces the last version.
+                let version = self.find_in_span(&span, horizon_ms).await?;
+                version.unwrap_or_else(|| span.get_last_version().min(find_in_memory()))
             }
             _ => find_in_memory(),
         };

@@ -80,7 +80,8 @@ impl Cleaner<'_> {
         else {
             return Ok(());
         };
-        let mut version = reader.find_oldest_retained_version(table, start.max(horizon_ms)).await?;
+        let version = reader.find_oldest_retained_version(table, start.max(horizon_ms)).await?;
+        let mut version = head.skip_version_gaps(version);
         let last_version = reader.find_oldest_retained_version(table, end).await?;
         while version < last_version && !is_finished() {
             let deltas = reader.load_deltas(table, version.get_next()..=last_version).await?;
@@ -90,7 +91,7 @@ impl Cleaner<'_> {
                     "the delta after version {version} of table {} is missing", head.table_id
                 )
             };
-            version = deltas.last().ok_or_else(build_error)?.version;
+            version = head.skip_version_gaps(deltas.last().ok_or_else(build_error)?.version);
             for change in deltas.iter().map(|delta| &delta.change) {
                 let indices = change.indices.as_deref().map_or(&[][..], Vec::as_slice);
                 candidates.lock().keep_named_objects(

@@ -46,7 +46,8 @@ impl Span {
     }
 }
 
-/// Points to a [`Span`]. The next span's checkpoint is this one's last version.
+/// Points to a [`Span`]. The next span's checkpoint is this one's last version, or the version after
+/// a gap. `last_timestamp_ms` is the time of that checkpoint.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct ClosedSpan {
     pub address: BlockAddress,
@@ -80,6 +81,12 @@ pub(crate) struct TableUpdate {
 impl TableArchive {
     pub fn get_last_version(&self) -> Version {
         self.open_span.as_ref().map_or(Version(0), |span| span.get_last_version())
+    }
+
+    /// The first version of the span that follows `span_count` closed ones.
+    pub fn find_span_start(&self, span_count: usize) -> Option<Version> {
+        let closed_version = self.closed_spans.get(span_count).map(|span| span.first_version);
+        closed_version.or(self.open_span.as_ref().map(|span| span.first_version))
     }
 
     pub fn apply_update(&mut self, update: &TableUpdate) {

@@ -188,7 +188,10 @@ impl CatalogState {
         self.check_location(&import.info.location)?;
         let id = TableId(self.next_table_id);
         self.name_history.imported_table_ids.insert(import.info.id, id);
-        let head = TableState { table_id: id, ..import.head };
+        let mut head = TableState { table_id: id, ..import.head };
+        if !self.is_replaying_version_5() {
+            head.resume_after_recovery(0, self.floors.clock_ms);
+        }
         let mut table = TableRecord::new(head, import.retention, self.floors.clock_ms);
         table.archive = import.archive;
         table.import_tag_files(import.tag_files);

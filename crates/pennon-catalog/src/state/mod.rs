@@ -339,8 +339,10 @@ impl CatalogState {
         for table in self.tables.values() {
             let status = table.get_status();
             backlog.fragment_count += status.fragment_count;
-            backlog.recent_version_count += status.version.0 - table.history.get_oldest_version().0;
-            backlog.unarchived_version_count += status.version.0 - status.archived_version.0;
+            let oldest_version = table.history.get_oldest_version();
+            backlog.recent_version_count += status.version.0 - oldest_version.0;
+            backlog.unarchived_version_count +=
+                status.version.0 - status.archived_version.max(oldest_version).0;
             backlog.garbage_file_count += status.garbage_file_count;
         }
         backlog

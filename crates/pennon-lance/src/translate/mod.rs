@@ -15,8 +15,7 @@ mod null_values;
 mod parse;
 mod permissions;
 mod rebase;
-mod repacked_columns;
-mod restored_fragments;
+mod reused_versions;
 mod rewritten_fragments;
 
 use std::sync::Arc;
@@ -34,7 +33,6 @@ use pennon_core::{
 };
 pub use permissions::{check_data_replacement, check_overwrite_read_version};
 pub use rebase::{RowTransaction, translate_row_transaction};
-pub use repacked_columns::is_repack_manifest;
 
 use self::{
     change::{check_distinct_files, check_row_ids, compute_change, is_backfill, list_deleted_rows},
@@ -69,20 +67,11 @@ pub trait TableSource: FileSource {
     async fn release_memory(&self, _size_bytes: u64) -> Result<()> {
         Ok(())
     }
-    /// The limit on the sum of [`Self::reserve_memory`].
-    fn get_max_memory_bytes(&self) -> u64 {
-        u64::MAX
-    }
     /// A read of keys fails if one of them certainly exceeds this.
     fn get_max_row_bytes(&self) -> usize {
         usize::MAX
     }
-    /// Whether an earlier attempt of the commit called [`Self::record_verified_repack`].
-    fn is_repack_verified(&self, _repack_hash: u128) -> bool {
-        false
-    }
-    fn record_verified_repack(&self, _repack_hash: u128) {}
-    /// The store's time of the last restore of the catalog that may have lost versions of the table, or 0.
+    /// The store's time of the last restore of the catalog that may have reused version numbers of the table, or 0.
     async fn get_restore_time_ms(&self) -> Result<u64> {
         Ok(0)
     }
@@ -198,6 +187,7 @@ pub async fn translate_manifest(
         check_index_files(&base, &state, source.as_ref()),
     )?;
     permissions.check_state(&base, &state, parent.next_fragment_id)?;
+    permissions.check_read_versions(parent, &state)?;
     check_distinct_files(state.fragments.values())?;
     keep_stored_fields(&base, &mut state)?;
     Arc::make_mut(&mut state.definition).former_field_names =
@@ -219,9 +209,11 @@ pub async fn translate_manifest(
     check_null_values(&state, &schema, new_files, &source).await?;
     if matches!(permissions.base, Base::Parent) {
         check_tightened_columns(&base, &state, &schema, &source).await?;
-        Box::pin(restored_fragments::check_new_segments(&base, &state, source.as_ref())).await?;
+        Box::pin(reused_versions::check_new_segments(&base, &state, source.as_ref())).await?;
     }
-    permissions.check_repacked_columns(&base, &state, &schema, &source).await?;
+    if let Some(id) = permissions.find_repacked_fragment(&manifest.message.fragments) {
+        reused_versions::check_repacked_fragment(&base, id, source.as_ref()).await?;
+    }
 
     let mut change = compute_change(parent, &state);
     change.is_backfill = is_backfill(parent, &state)?;

@@ -1,6 +1,6 @@
 //! What a transaction allows its manifest to change.
 
-use std::{collections::HashSet, sync::Arc};
+use std::collections::HashSet;
 
 use lance_table::{
     format::{
@@ -10,16 +10,17 @@ use lance_table::{
     system_index::{frag_reuse::FRAG_REUSE_INDEX_NAME, mem_wal::MEM_WAL_INDEX_NAME},
 };
 use pennon_core::{
-    Error, FragmentId, FragmentState, Intent, Result, TableState, Version, ensure, error,
+    Error, ErrorKind, FragmentId, FragmentState, Index, Intent, Result, TableState, Version,
+    ensure, error,
 };
 use prost::Message;
 
 use super::{
     TableSource, file_fields::collect_field_ids, fragments::find_message,
-    repacked_columns::find_changed_values, rewritten_fragments::find_changed_fragment,
+    rewritten_fragments::find_changed_fragment,
 };
 use crate::{
-    TableSchema, definition::decode_definition, error::Context, fragment::build_deletion_message,
+    definition::decode_definition, error::Context, fragment::build_deletion_message,
     index::decode_index_message,
 };
 
@@ -271,8 +272,11 @@ impl Permissions {
         )
     }
 
-    pub fn is_repack(&self) -> bool {
-        !self.repacked_paths.is_empty()
+    /// The first of `messages` with a repacked file.
+    pub fn find_repacked_fragment(&self, messages: &[pb::DataFragment]) -> Option<FragmentId> {
+        let is_repacked = |file: &pb::DataFile| self.repacked_paths.contains(&file.path);
+        let message = messages.iter().find(|message| message.files.iter().any(is_repacked));
+        message.map(|message| FragmentId(message.id as u32))
     }
 
     pub fn is_edit(&self) -> bool {
@@ -419,20 +423,23 @@ impl Permissions {
         changed_id.map_or(Ok(()), |id| Err(self.build_conflict_error(id)))
     }
 
-    pub async fn check_repacked_columns(
-        &self,
-        base: &TableState,
-        state: &TableState,
-        schema: &TableSchema,
-        source: &Arc<dyn TableSource>,
-    ) -> Result<()> {
-        if !self.is_repack() || source.get_restore_time_ms().await? == 0 {
+    /// Refuses a commit that derives from a version which a recovery has lost. Lance may have replaced
+    /// the transaction's read version, but not that of a deletion file or an index segment.
+    pub fn check_read_versions(&self, parent: &TableState, state: &TableState) -> Result<()> {
+        if parent.version_gaps.is_empty() || !self.is_edit() {
             return Ok(());
         }
-        let changed_id =
-            Box::pin(find_changed_values(base, state, schema, &self.repacked_paths, source))
-                .await?;
-        changed_id.map_or(Ok(()), |id| Err(self.build_conflict_error(id)))
+        let mut versions = vec![self.read_version.0];
+        let deletions = state.fragments.values().filter_map(|it| it.deletions.as_ref());
+        for deletions in deletions.filter(|deletions| deletions.version == state.version) {
+            versions.push(build_deletion_message(state.table_id, deletions)?.read_version);
+        }
+        let is_new = |index: &&Index| parent.indices.iter().all(|old| old.uuid != index.uuid);
+        for index in state.indices.iter().filter(is_new) {
+            versions.push(decode_index_message(index)?.dataset_version);
+        }
+        let result = versions.into_iter().try_for_each(|it| parent.check_not_lost(Version(it)));
+        result.map_err(|cause| Error::new(ErrorKind::InvalidInput, cause.message))
     }
 
     pub fn check_state(

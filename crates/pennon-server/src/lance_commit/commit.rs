@@ -12,10 +12,7 @@ use pennon_core::{
     CommitRequest, Error, ErrorKind, Intent, NodeId, Result, TableId, TableState, Version, ensure,
     error,
 };
-use pennon_lance::{
-    DECODED_MANIFEST_FACTOR, check_data_replacement, check_overwrite_read_version,
-    is_repack_manifest,
-};
+use pennon_lance::{check_data_replacement, check_overwrite_read_version};
 use pennon_transport::run_detached;
 use tokio::time::{Instant, sleep};
 
@@ -28,12 +25,11 @@ use super::{
     staged_commits::{CheckStart, PreparedCommit, STAGED_COMMIT_LIFETIME},
     table_source::release_lease,
 };
-use crate::{runtime::MemoryClass, write::Caller};
+use crate::write::Caller;
 
 /// A Lance client does not repeat `version/create`, so the node waits this long for a leader.
 const CATALOG_TIMEOUT: Duration = Duration::from_secs(25);
 const CATALOG_RETRY_DELAY: Duration = Duration::from_millis(100);
-const SLOW_CHECK_DURATION: Duration = Duration::from_secs(1);
 /// A write that omits columns conflicts with a backfill unless its transaction id is newer, and the
 /// clock of an id lags by network delays. So the reply to a backfill waits for this long.
 const MAX_CLOCK_LAG: Duration = Duration::from_millis(200);
@@ -72,7 +68,7 @@ pub async fn stage_manifest(
     let commit = async {
         // After a lost race the client lists only newer versions, so this must not wait for its retry.
         check_passed_gaps(committer, handle, table_id, parent_version, &manifest).await?;
-        let commit = prepare_commit(committer, handle, staged, &manifest).await?;
+        let commit = prepare_commit(committer, staged, &manifest).await?;
         if parent_version >= Version::FIRST {
             check_overwrite_read_version(&commit.intent)?;
         }
@@ -102,45 +98,13 @@ pub(super) async fn load_table_state(
 }
 
 /// Has the table's primary check `manifest`, or this node if the primary does not answer.
-///
-/// Lance's backoff is a multiple of its first attempt's duration, and it gives up if an attempt fails
-/// after 30 s. So a slow check of a repack that has lost its race is answered with `Conflict` at once.
-/// It continues, and the next attempt waits for it before it takes the commit lock.
 async fn prepare_commit(
     committer: &Arc<LanceCommitter>,
-    handle: &Handle,
-    staged: &StagedManifest,
+    &StagedManifest { table_id, version, .. }: &StagedManifest,
     manifest: &Bytes,
 ) -> Result<PreparedCommit> {
-    let &StagedManifest { table_id, version, .. } = staged;
     let request = PeerRequest::PrepareCommit { table_id, version, manifest: manifest.clone() };
-    let mut check = Box::pin(send_prepare_request(committer.clone(), table_id, request));
-    let wait_for_lost_repack = async {
-        sleep(SLOW_CHECK_DURATION).await;
-        committer.tables.open_table(table_id).await?.wait_for_version(version).await?;
-        let size_bytes = DECODED_MANIFEST_FACTOR * manifest.len();
-        let mut reservation =
-            committer.runtime.memory.try_reserve(MemoryClass::Request, size_bytes)?;
-        let is_repack = is_repack_manifest(manifest);
-        reservation.shrink_to(manifest.len());
-        Ok::<_, Error>(is_repack.then_some(reservation))
-    };
-    let reservation = tokio::select! {
-        biased;
-        commit = &mut check => return commit,
-        Ok(Some(reservation)) = Box::pin(wait_for_lost_repack) => reservation,
-    };
-    let check_guard = handle.start_background_check();
-    tokio::spawn(async move { drop((check.await, check_guard, reservation)) });
-    Err(error!(Conflict, "version {version} already exists"))
-}
-
-async fn send_prepare_request(
-    committer: Arc<LanceCommitter>,
-    table_id: TableId,
-    request: PeerRequest,
-) -> Result<PreparedCommit> {
-    let send = |node_id| send_request(&committer, node_id, request.clone());
+    let send = |node_id| send_request(committer, node_id, request.clone());
     let commit = retry_transient_errors(|| async {
         match send(committer.cluster.find_primary(table_id)).await {
             Err(error) if error.kind.is_transient() => send(committer.cluster.info.id).await,

@@ -18,8 +18,7 @@ use parking_lot::Mutex;
 use pennon_core::{TableId, Version};
 use pennon_transport::run_detached;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, timeout};
-use tokio_util::sync::{CancellationToken, DropGuard};
+use tokio::time::Instant;
 
 use super::{
     Abridgement, LanceCommitter,
@@ -148,8 +147,6 @@ struct HandleState {
     transaction_keys: VecDeque<blake3::Hash>,
     /// The recent completions of multipart uploads, by the hash of their requests.
     upload_completions: VecDeque<(blake3::Hash, Arc<tokio::sync::Mutex<UploadCompletion>>)>,
-    /// Cancelled when the check of a commit that has lost its race ends.
-    background_check: Option<CancellationToken>,
     known_version: Option<Version>,
     /// Whether the handle has begun a commit since its last commit lock ended.
     has_begun_commit: bool,
@@ -264,11 +261,6 @@ impl Handle {
         completions[0].1.clone()
     }
 
-    /// Until the guard is dropped, the listing of the handle's next commit waits.
-    pub(super) fn start_background_check(&self) -> DropGuard {
-        self.state.lock().background_check.insert(CancellationToken::new()).clone().drop_guard()
-    }
-
     pub fn has_uploaded_transaction(&self, key: &str) -> bool {
         self.state.lock().transaction_keys.contains(&blake3::hash(key.as_bytes()))
     }
@@ -284,10 +276,6 @@ impl Handle {
         committer: &Arc<LanceCommitter>,
     ) -> Option<Abridgement> {
         let is_commit = std::mem::take(&mut self.state.lock().needs_lock);
-        let background_check = self.state.lock().background_check.take_if(|_| is_commit);
-        if let Some(check) = background_check {
-            timeout(LOCK_WAIT_TIMEOUT, check.cancelled()).await.ok();
-        }
         if is_commit || committer.handles.is_retrying(self) {
             self.wait_for_commit_lock(committer).await;
         }

@@ -48,7 +48,6 @@ pub struct LanceCommitter {
     /// Those of the tables whose primary this node is.
     recent_uploads: table_source::RecentUploads,
     restore_times: table_source::RestoreTimes,
-    verified_repacks: table_source::VerifiedRepacks,
     /// The commit locks of the tables whose primary this node is.
     lock_queues: lock_queue::LockQueues,
 }
@@ -73,7 +72,6 @@ impl LanceCommitter {
             staged_commits: Default::default(),
             recent_uploads: Default::default(),
             restore_times: Default::default(),
-            verified_repacks: Default::default(),
             lock_queues: Default::default(),
         })
     }

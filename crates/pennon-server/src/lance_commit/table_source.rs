@@ -25,7 +25,6 @@ use crate::{
 pub(super) const UPLOAD_CONFIRMATION_LIFETIME_MS: u64 = 20_000;
 const MAX_RECENT_UPLOAD_COUNT: usize = 16_384;
 const MAX_RESTORE_TIME_COUNT: usize = 4096;
-const MAX_VERIFIED_REPACK_COUNT: usize = 32_768;
 /// Longer than a commit can take from its check to the catalog's log.
 const RESTORE_LEASE_DURATION_S: u64 = 900;
 
@@ -50,21 +49,12 @@ impl RecentUploads {
     }
 }
 
-/// The modification time of the restore marker, or 0. A later restore gives each table a new id.
+/// The modification time of the restore marker, or 0.
 pub(super) struct RestoreTimes(quick_cache::sync::Cache<TableId, u64>);
 
 impl Default for RestoreTimes {
     fn default() -> Self {
         Self(quick_cache::sync::Cache::new(MAX_RESTORE_TIME_COUNT))
-    }
-}
-
-/// The hashes of the ranges of repacked rows whose values have passed the comparison.
-pub(super) struct VerifiedRepacks(quick_cache::sync::Cache<(TableId, u128), ()>);
-
-impl Default for VerifiedRepacks {
-    fn default() -> Self {
-        Self(quick_cache::sync::Cache::new(MAX_VERIFIED_REPACK_COUNT))
     }
 }
 
@@ -77,7 +67,7 @@ pub(super) struct CommitSource {
     namer: FileNamer,
     accepts_recent_uploads: bool,
     memory: GrowingReservation,
-    /// The files that the store was asked about, and that precede the last restore of the catalog.
+    /// The files that the store was asked about, and that precede the restore marker.
     pre_restore_paths: Mutex<Vec<String>>,
     /// The lease on the version that the commit restores.
     pub lease_id: Mutex<Option<LeaseId>>,
@@ -101,8 +91,8 @@ impl CommitSource {
         }))
     }
 
-    /// Call this after the translation of an edit. One whose new files precede a restore of the
-    /// catalog may have read a lost version, whose number a later commit has taken.
+    /// Call this after the translation of an edit. One whose new files precede the restore
+    /// marker may have read a lost version, whose number a later commit has taken.
     pub fn check_files_follow_restore(&self, base: &TableState) -> Result<()> {
         let paths = self.pre_restore_paths.lock();
         if !paths.is_empty()
@@ -199,18 +189,6 @@ impl TableSource for CommitSource {
 
     async fn release_memory(&self, size_bytes: u64) -> Result<()> {
         self.memory.shrink(size_bytes).await
-    }
-
-    fn get_max_memory_bytes(&self) -> u64 {
-        self.committer.runtime.memory.get_max_bytes(MemoryClass::Request) as u64
-    }
-
-    fn is_repack_verified(&self, repack_hash: u128) -> bool {
-        self.committer.verified_repacks.0.get(&(self.info.id, repack_hash)).is_some()
-    }
-
-    fn record_verified_repack(&self, repack_hash: u128) {
-        self.committer.verified_repacks.0.insert((self.info.id, repack_hash), ());
     }
 
     async fn get_restore_time_ms(&self) -> Result<u64> {

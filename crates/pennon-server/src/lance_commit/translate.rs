@@ -80,17 +80,16 @@ pub(super) async fn check_retained_versions(
     parent_version: Version,
 ) -> Result<()> {
     /// Versions expire oldest first, and only tags and leases keep any among the expired ones.
-    const MAX_CHECKED_VERSION_COUNT: u64 = 1000;
-    let version_count = (parent_version.0 - read_version.0).min(MAX_CHECKED_VERSION_COUNT);
-    let range = VersionRange {
-        after: Some(read_version),
-        limit: version_count as usize,
-        is_descending: false,
-    };
+    const MAX_CHECKED_VERSION_COUNT: usize = 1000;
+    let head = committer.tables.open_table(table_id).await?.get_head();
+    let expected_versions = head.iter_versions(read_version.get_next()..=parent_version);
+    let expected_versions = Vec::from_iter(expected_versions.take(MAX_CHECKED_VERSION_COUNT));
+    let limit = expected_versions.len();
+    let range = VersionRange { after: Some(read_version), limit, is_descending: false };
     let versions = committer.cluster.catalog.list_versions(table_id, range).await?;
     ensure!(
-        versions.last().is_some_and(|last| last.version.0 == read_version.0 + version_count)
-            && versions.len() == range.limit,
+        !head.is_lost_version(read_version)
+            && versions.iter().map(|info| info.version).eq(expected_versions),
         InvalidInput,
         "the commit may conflict with a version that has expired since it read the table, and has not landed; repeat it on the latest version"
     );

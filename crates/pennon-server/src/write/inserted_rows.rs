@@ -16,9 +16,10 @@ impl Write<'_> {
         let state = self.table.get_history().get_state(version).ok_or_else(|| {
             error!(Unavailable, "version {version} expired while the write read it")
         })?;
+        state.check_not_lost(base_version)?;
         let insertion = match state.definition.has_stable_row_ids {
             true => find_newest_row(&state, rows),
-            false => self.search_newest_fragment(base_version, version, rows).await?,
+            false => self.search_newest_fragment(base_version, &state, rows).await?,
         };
         match insertion.filter(|(version, _)| *version > base_version) {
             None => Ok(()),
@@ -32,13 +33,15 @@ impl Write<'_> {
     async fn search_newest_fragment(
         &self,
         base_version: Version,
-        version: Version,
+        latest_state: &TableState,
         rows: &[DeletedRow],
     ) -> Result<Option<(Version, RowId)>> {
         let Some(row) = rows.iter().max_by_key(|row| row.address.fragment_id) else {
             return Ok(None);
         };
-        let (mut first, mut last, mut candidate) = (base_version, version, base_version);
+        let start_version = latest_state.skip_version_gaps(base_version);
+        let (mut first, mut last) = (start_version, latest_state.version);
+        let mut candidate = first;
         while first < last {
             let state = self.writer.tables.get_base_state(&self.table, candidate).await;
             let state = state.map_err(|error| match error.kind {
@@ -53,7 +56,7 @@ impl Write<'_> {
             }
             candidate = Version(first.0.midpoint(last.0));
         }
-        Ok(Some((first, row.row_id)))
+        Ok((first > start_version).then_some((first, row.row_id)))
     }
 }
 

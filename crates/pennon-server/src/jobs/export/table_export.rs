@@ -236,8 +236,16 @@ impl<'a> TableExport<'a> {
             Some(info) if info.version == version => {
                 info.transaction_id == build_registered_transaction_id(version)
             }
-            // It has expired. A table from the archive of another cluster has no exported version.
-            _ => version <= self.status.exported_version.unwrap_or(self.status.version),
+            // It has expired.
+            _ if let Some(exported_version) = self.status.exported_version => {
+                version <= exported_version
+            }
+            // A recovery leaves no exported version.
+            _ => {
+                let catalog = &self.exporter.cluster.catalog;
+                let head = catalog.get_table_state(self.info.id, self.status.version).await?;
+                version <= head.version && !head.is_lost_version(version)
+            }
         };
         Ok((!is_registered).then_some(version))
     }
