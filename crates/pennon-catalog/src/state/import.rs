@@ -224,11 +224,15 @@ impl CatalogState {
         }
     }
 
-    /// The live tables of a finished restore, with their latest versions.
+    /// The live tables of a finished restore, with the last version of each that has survived.
     pub fn list_restored_tables(&self) -> Option<Vec<(TableName, Version)>> {
         let RestoreStatus::Finished { end_table_id, .. } = self.restore_status else { return None };
         let table_ids = self.metadata.table_ids.iter().filter(|(_, id)| **id < end_table_id);
-        Some(table_ids.map(|(name, id)| (name.clone(), self.tables[id].get_version())).collect())
+        let get_version = |id| {
+            let head = self.tables[id].history.get_head();
+            head.version_gaps.last().map_or(head.version, |gap| gap.previous_version)
+        };
+        Some(table_ids.map(|(name, id)| (name.clone(), get_version(id))).collect())
     }
 
     /// Shared objects and archive objects from before this time may be another cluster's. `None`

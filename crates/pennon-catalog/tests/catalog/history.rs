@@ -1,7 +1,7 @@
 //! The archive: time travel, retention and restore.
 
 use pennon_core::{ErrorKind, FileLocation, TableInfo, TableState, Version};
-use pennon_proto::catalog::{Command, CommandResult};
+use pennon_proto::catalog::{Command, CommandResult, VersionRange};
 
 use crate::{
     cluster::{Cluster, wait_until},
@@ -126,23 +126,33 @@ async fn restore_recovers_the_archived_versions_under_new_ids_and_keeps_lost_fil
     drop((writer, cluster));
 
     // The second cluster is lost too, and the third restores from its archive.
+    let mut last_version = Version(151);
     for generation in 1..=2 {
         let cluster = Cluster::start_with(1, store, generation * 1_000_000_000, |config| {
             config.orphan_age_s = 1
         })
         .await;
         let writer = Writer::connect(&cluster).await;
-        let expected_result = CommandResult::Restored(vec![(parse_name("n$t"), Version(151))]);
+        let expected_result = CommandResult::Restored(vec![(parse_name("n$t"), last_version)]);
         assert_eq!(writer.execute(Command::Restore).await.unwrap(), expected_result);
         assert_eq!(writer.execute(Command::Restore).await.unwrap(), expected_result);
         let restored = writer.client.get_metadata().tables.values().next().unwrap().clone();
         assert!(restored.id != table.id && restored.location == table.location);
         assert_readable(&writer, &restored, &states[1]).await;
-        let next_fragment_id = writer.get_head(&restored).await.next_fragment_id;
-        let skipped_id_count = next_fragment_id.0 - states[149].next_fragment_id.0;
-        assert!((1 << 20..1 << 24).contains(&skipped_id_count), "{skipped_id_count}");
-        let expected_head = TableState { next_fragment_id, ..states[149].clone() };
-        assert_readable(&writer, &restored, &expected_head).await;
+        let head = writer.get_head(&restored).await;
+        assert!(head.version.0 >= last_version.0 + pennon_core::RECOVERY_STEP);
+        assert!(head.next_fragment_id.0 >= states[149].next_fragment_id.0 + (1 << 22));
+        assert_eq!(head.fragments, states[149].fragments);
+        let error = writer.client.get_table_state(restored.id, Version(152)).await.unwrap_err();
+        assert_eq!(error.kind, ErrorKind::VersionNotFound);
+        assert_eq!(
+            writer.client.get_table_state(restored.id, last_version).await.unwrap().fragments,
+            head.fragments
+        );
+        let range = VersionRange { after: None, limit: 2, is_descending: true };
+        let infos = writer.client.list_versions(restored.id, range).await.unwrap();
+        assert_eq!([infos[1].version, infos[0].version], [last_version, head.version]);
+        last_version = head.version;
 
         let marker_table = writer.create_table("marker", Some(0)).await;
         let marker_key =

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use pennon_core::{ApiKeyInfo, ErrorKind, Grant, NodeId, Permission, TransactionId, Version};
+use pennon_core::{
+    ApiKeyInfo, ErrorKind, Grant, NodeId, Permission, RECOVERY_STEP, TransactionId, Version,
+};
 use pennon_proto::catalog::{Command, CommandResult};
 use pennon_store::{OWNER_KEY, Priority};
 
@@ -157,7 +159,9 @@ async fn forced_admission_keeps_archived_commits_and_revocations() {
     let writer = Writer::connect(&cluster).await;
     let metadata = writer.client.get_metadata();
     let recovered = metadata.tables.values().next().unwrap();
-    assert_eq!(writer.get_head(recovered).await.version, Version(2));
+    let head = writer.get_head(recovered).await;
+    assert_eq!(head.version_gaps[0].previous_version, Version(2));
+    assert!(head.version.0 > RECOVERY_STEP && head.count_live_rows() == 1);
     assert!(recovered.id > table.id && metadata.api_keys.is_empty());
     writer.client.commit(writer.build_key_append(recovered, 2, 2)).await.unwrap();
 }

@@ -5,6 +5,7 @@ mod conflicts;
 mod durability;
 mod minority;
 pub mod reachability;
+pub mod reuse;
 mod snapshots;
 mod versions;
 

@@ -9,6 +9,7 @@ use pennon_core::cleanup_guard::{format_guard_key, parse_guard_key};
 use pennon_core::layout::get_object_key;
 use pennon_core::{TableId, TableName, TableState, Version};
 
+use super::reuse::AssignedNumbers;
 use crate::environment::system::get_elapsed_ms;
 use crate::history::HISTORY;
 
@@ -50,8 +51,11 @@ pub struct ModelTable {
     /// The files that the table's manifests named at its registration.
     pub registered_keys: BTreeSet<String>,
     pub dropped_at_ms: Option<u64>,
-    /// The restores whose skipped fragment ids the model's head does not include yet.
-    pub pending_restore_count: u32,
+    /// The time of the first recovery whose version the model does not include yet.
+    pub pending_recovery_at_ms: Option<u64>,
+    /// No recovery may lose this version.
+    pub archived_version: Version,
+    pub assigned_numbers: AssignedNumbers,
 }
 
 #[derive(Default)]
@@ -86,7 +90,9 @@ impl ModelTable {
             manifests: BTreeMap::new(),
             registered_keys,
             dropped_at_ms,
-            pending_restore_count: 0,
+            pending_recovery_at_ms: None,
+            archived_version: Version(0),
+            assigned_numbers: AssignedNumbers::default(),
         }
     }
 

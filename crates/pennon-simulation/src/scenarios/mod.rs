@@ -66,18 +66,21 @@ pub enum Scenario {
     Lifecycle,
     /// The same, while leaders crash or pause and the store fails.
     LifecycleFaults,
+    /// `Lifecycle`, in which a cluster also continues from wiped and rolled-back disks by a forced
+    /// admission.
+    Recoveries,
 }
 
 impl Scenario {
     /// Whether it has its own workload and checker.
     pub fn is_lifecycle(self) -> bool {
-        matches!(self, Self::Lifecycle | Self::LifecycleFaults)
+        matches!(self, Self::Lifecycle | Self::LifecycleFaults | Self::Recoveries)
     }
 }
 
 pub fn run_scenario(scenario: Scenario, seed: u64) -> Result<()> {
     if scenario.is_lifecycle() {
-        return lifecycle::play_history(matches!(scenario, Scenario::LifecycleFaults));
+        return lifecycle::play_history(scenario);
     }
     let voter_count = match scenario {
         Scenario::ForgottenVote | Scenario::UncommittedMembership => 5,
@@ -118,7 +121,9 @@ pub fn run_scenario(scenario: Scenario, seed: u64) -> Result<()> {
         Scenario::LeaderRelay => transfers::cut_leader_off_from_successor(cluster),
         Scenario::LinkPartitions => transfers::cut_links(cluster, seed),
         Scenario::CorruptMajority => directories::corrupt_majority(cluster),
-        Scenario::Lifecycle | Scenario::LifecycleFaults => unreachable!("it has its own cluster"),
+        Scenario::Lifecycle | Scenario::LifecycleFaults | Scenario::Recoveries => {
+            unreachable!("it has its own cluster")
+        }
     }?;
     end_faults(cluster);
     audit_cluster(cluster)

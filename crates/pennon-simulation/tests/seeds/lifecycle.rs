@@ -35,3 +35,11 @@ fn cleanup_agrees_with_the_reachability_model() {
 fn cleanup_agrees_with_the_reachability_model_while_leaders_fail() {
     assert_operations_are_reached(&assert_seeds_pass("lifecycle-faults", 30), 15);
 }
+
+#[test]
+fn no_number_is_reused_after_restores_and_forced_admissions() {
+    let counters = assert_seeds_pass("recoveries", 20);
+    for name in ["forced_admissions", "lost_versions", "restored_catalogs"] {
+        assert!(counters[&format!("lifecycle.{name}")] >= 5, "{name}: {counters:?}");
+    }
+}

@@ -77,7 +77,10 @@ impl Client<'_> {
         let state = self.decide_request(|_| catalog.get_table_state(table_id, version)).await??;
         let keys = self.model.list_keys(&self.model.tables[table_index].location, &state);
         tracing::info!(%table_id, %version, ?keys, "committed");
-        self.model.tables[table_index].add_version(state, sent_at_ms);
+        let table = &mut self.model.tables[table_index];
+        let parent = table.versions.values().next_back().map(|parent| &parent.state);
+        table.assigned_numbers.record_commit(parent, &state)?;
+        table.add_version(state, sent_at_ms);
         Ok(true)
     }
 

@@ -4,6 +4,7 @@
 mod commits;
 mod exports;
 mod files;
+mod recoveries;
 mod tables;
 
 use std::fmt;
@@ -18,6 +19,7 @@ use rand::random_range;
 use rand::seq::IteratorRandom;
 
 pub use self::commits::Upload;
+pub use self::recoveries::{Recovery, force_admission};
 use super::CacheNode;
 use crate::checkers::reachability::Model;
 use crate::environment::store::DELETE_ERROR_RATE;
@@ -57,7 +59,6 @@ pub struct LifecycleState {
     model: Model,
     /// Files that await a late commit.
     uploads: Vec<Upload>,
-    has_earlier_cluster: bool,
 }
 
 struct Client<'a> {
@@ -71,12 +72,13 @@ pub async fn run_lifecycle(
     host_id: HostId,
     catalog_ids: Vec<HostId>,
     state: &mut LifecycleState,
+    recovery: Option<Recovery>,
     is_last_cluster: bool,
 ) -> Result<()> {
     let node = CacheNode::start(host_id, &catalog_ids, false);
     let mut client = Client { node, model: &mut state.model, uploads: &mut state.uploads };
-    if std::mem::replace(&mut state.has_earlier_cluster, true) {
-        client.restore_catalog().await?;
+    if let Some(recovery) = recovery {
+        client.recover_catalog(recovery).await?;
     }
     for _ in 0..random_range(40..160) {
         client.run_operation().await?;

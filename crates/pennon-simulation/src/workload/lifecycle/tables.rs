@@ -1,15 +1,15 @@
-//! Adding, pinning, dropping and undropping tables, and restoring the catalog.
+//! Adding, pinning, dropping and undropping tables.
 
 use std::collections::BTreeMap;
 
 use super::ChooseItem;
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
 use pennon_core::{
     Delta, ErrorKind, Intent, Operation, TableId, TableName, TableState, TransactionId, Version,
     WriteIntent,
 };
-use pennon_proto::catalog::{Command, CommandResult, LeaseKind, Registration, build_system_clock};
+use pennon_proto::catalog::{Command, LeaseKind, Registration, build_system_clock};
 use rand::{random_bool, random_range};
 
 use super::files::{
@@ -17,7 +17,7 @@ use super::files::{
     restore_contents,
 };
 use super::{Client, RETENTIONS_S};
-use crate::checkers::reachability::{ModelManifest, ModelTable, ModelVersion, UNDECODABLE_PREFIX};
+use crate::checkers::reachability::{ModelManifest, ModelTable, UNDECODABLE_PREFIX};
 use crate::environment::system::get_elapsed_ms;
 use crate::history::count_event;
 use crate::settings::RETENTION_S;
@@ -262,17 +262,7 @@ impl Client<'_> {
             Ok(result) => {
                 let table = &mut self.model.tables[table_index];
                 (table.id, table.dropped_at_ms) = (result.into_table()?.id, None);
-                let table_id = table.id;
-                let version = self
-                    .decide_request(|_| self.node.catalog.get_table_status(table_id))
-                    .await??
-                    .version;
-                let expected_version = self.model.tables[table_index].get_head().version;
-                ensure!(
-                    version == expected_version,
-                    "an undrop gave version {version}, not {expected_version}"
-                );
-                self.update_next_fragment_id(table_index).await?;
+                self.update_head(table_index).await?;
                 count_event("lifecycle.undropped_tables");
             }
             Err(error) => ensure!(
@@ -282,76 +272,6 @@ impl Client<'_> {
                 table.name
             ),
         }
-        Ok(())
-    }
-
-    /// A restore of the catalog skips a random number of fragment ids, also in a dropped table.
-    async fn update_next_fragment_id(&mut self, table_index: usize) -> Result<()> {
-        let table = &self.model.tables[table_index];
-        let (table_id, version) = (table.id, table.get_head().version);
-        let state =
-            self.decide_request(|_| self.node.catalog.get_table_state(table_id, version)).await??;
-        let table = &mut self.model.tables[table_index];
-        let restore_count = std::mem::take(&mut table.pending_restore_count);
-        let head = &mut table.versions.get_mut(&version).context("the model has no head")?.state;
-        let (old_id, new_id) = (head.next_fragment_id.0, state.next_fragment_id.0);
-        ensure!(
-            (old_id + (restore_count << 20)..=old_id + (restore_count << 24)).contains(&new_id),
-            "{restore_count} restores changed next_fragment_id from {old_id} to {new_id}"
-        );
-        head.next_fragment_id = state.next_fragment_id;
-        Ok(())
-    }
-
-    /// Archives the catalog. The commits after that may be lost with the cluster.
-    pub(super) async fn prepare_for_loss(&mut self) -> Result<()> {
-        self.execute(Command::Archive).await?;
-        for table_index in self.list_live_tables() {
-            if random_bool(0.5) {
-                self.append_rows(&[table_index]).await?;
-            }
-        }
-        Ok(())
-    }
-
-    pub(super) async fn restore_catalog(&mut self) -> Result<()> {
-        self.model.restored_at_ms = get_elapsed_ms();
-        let CommandResult::Restored(versions) = self.execute(Command::Restore).await? else {
-            bail!("the restore lists no tables");
-        };
-        self.decide_request(|_| self.node.catalog.pass_read_barrier()).await??;
-        let metadata = self.node.catalog.get_metadata();
-        for table_index in 0..self.model.tables.len() {
-            let table = &mut self.model.tables[table_index];
-            table.pending_restore_count += 1;
-            if table.dropped_at_ms.is_none() {
-                let (_, version) = versions
-                    .iter()
-                    .find(|(name, _)| *name == table.name)
-                    .with_context(|| format!("table {} is not restored", table.name))?;
-                table.id = metadata.table_ids[&table.name];
-                table.versions.split_off(&version.get_next());
-                let head = table
-                    .versions
-                    .remove(version)
-                    .context("the restored version is unknown")?
-                    .state;
-                table.versions.insert(*version, ModelVersion::new_head(head));
-            }
-            // The archive holds no leases, exports or garbage lists.
-            (table.leases, table.exported_version, table.protected_keys) = Default::default();
-            let table = &self.model.tables[table_index];
-            let head_keys = self.model.list_keys(&table.location, table.get_head());
-            let replaced_keys = table
-                .registered_keys
-                .iter()
-                .filter(|key| table.dropped_at_ms.is_some() || !head_keys.contains(key));
-            self.model.disowned_keys.extend(replaced_keys.cloned());
-        }
-        for table_index in self.list_live_tables() {
-            self.update_next_fragment_id(table_index).await?;
-        }
-        count_event("lifecycle.restored_catalogs");
         Ok(())
     }
 }
