@@ -26,3 +26,5 @@ ids after a table's last gap of 2^20 are later ones. After 100 s the commit is r
 
 **Cost:** Such a repack reads its old and new files, in up to a third of the memory of requests, and one that takes over 100 s
 must be repeated or split. See [its effect on retries](repack-starves-after-restore.md).
+
+**Superseded:** The comparison of values is removed, since [a recovery no longer reuses version numbers](../version-gaps.md).

@@ -1,4 +1,4 @@
-# An index optimization that was planned on a lost version indexes old values (open)
+# An index optimization that was planned on a lost version indexes old values
 
 **Found by:** a model testing the fix in `compaction-plan-outlives-restore.md`.
 
@@ -22,7 +22,7 @@ bitmap indexes. A model testing it showed that it was both too wide and too narr
 
 Rejected by Lance's source: committing the segment without the doubtful fragment. The client caches the coverage that it sent,
 also if it reloads the manifest, and its next commit would restore it. A marker in `dataset_version` fails too, as a merged BTREE
-gets the plan's version. Never reusing a version number [breaks another promise](prepared-transaction-outlives-restore.md).
+gets the plan's version. Never reusing a version number [broke another promise](prepared-transaction-outlives-restore.md) at the time.
 
 **Failed attempt:** A Python prototype compared the files of a new segment with the rows that it covers. It used only Lance's file reader
 on them, since a node links none of Lance's index code. For each of six types it got this case's plan, whose index missed the row, and a fresh plan.
@@ -37,5 +37,7 @@ It accepted every fresh one.
 The values of the last four need Lance's tokenizers, quantizers and hashes, so the node would build each index again. No commit shows that its plan
 is old, so that would apply to every optimization of a restored table. The partial check was not ported to the node.
 
-**Tests:** The cases `index_plan_answers_wrongly_after_restore`, `index_task_results_outlive_restore` and `index_plan_of_lost_rollback_lands`
-are expected to fail. `index_upkeep_refused_after_restore` fails with the removed check.
+**Fix:** [A recovery never reuses a version number](../version-gaps.md), so Lance cannot open the plan's version.
+
+**Tests:** The cases `index_plan_answers_wrongly_after_restore`, `index_task_results_outlive_restore` and `index_plan_of_lost_rollback_lands`.
+`index_upkeep_refused_after_restore` fails with the removed check.

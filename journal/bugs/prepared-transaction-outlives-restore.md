@@ -7,14 +7,14 @@ removed or replaced rows that were written after the recovery.
 
 **Cause:** A transaction holds no table id. Later commits reused its read version and its fragment ids.
 
-**Fix:** A restore, also that of a forced admission, skips a random number of fragment ids in each table, and writes
+**First fix:** A restore, also that of a forced admission, skips a random number of fragment ids in each table, and writes
 `_pennon/last-restore`. An edit is refused if the store says that one of its new files is older than that object. The ids cover
 a delete of whole fragments, which names no file. The times cover an edit of a fragment that outlived the restore.
 
 Rejected: catalog time, which may be far ahead of the store's; a fixed number of ids, which a second restore of the same
 version would repeat; an empty version for the skip, which would change the restored version numbers.
 
-**Still open:** A transaction that names no new file and no lost fragment, such as a Project, is not recognized. Nor is one whose
+**What it missed:** A transaction that names no new file and no lost fragment, such as a Project, is not recognized. Nor is one whose
 files were all uploaded during a forced admission, in the marker's second or later. A lost renumbering, or a lost overwrite by an
 old Lance client, may have used other fragment ids than those that are skipped.
 
@@ -35,8 +35,10 @@ cannot tell whether it has lost anything, and after one that had not:
 It was removed, because every restore would break the promise that versions have no gaps. Filling the gap with empty versions was
 not built: a read of a lost version would then return the restored rows instead of an error.
 
-**Tests:** The cases `prepared_delete_removes_later_fragment`, `prepared_column_edit_replaces_later_fragment` and
-`prepared_edit_reverts_write_after_restore`. `prepared_projection_drops_later_column` is an expected failure.
+**Fix:** The promise now allows that gap, and [a recovery never reuses a version number](../version-gaps.md). The marker is no longer written.
 
-**Cost:** An edit that was prepared on a version that survived is refused too. The restored version has a higher
+**Tests:** The cases `prepared_delete_removes_later_fragment`, `prepared_column_edit_replaces_later_fragment` and
+`prepared_edit_reverts_write_after_restore`, and `prepared_projection_drops_later_column`.
+
+**Cost of the first fix:** An edit that was prepared on a version that survived is refused too. The restored version has a higher
 `max_fragment_id` as the head than in the archive. A node asks the store for the marker once for each registered or restored table.

@@ -24,3 +24,5 @@ had one row, and each commit failed after 100 s. A fragment's later reads now ad
 
 **Still open:** A model testing that fix found that a repack of three dictionaries of 30 MB in format 2.0 still exceeds 100 s, at a load average of
 60 to 146 on 32 cores (`repack_of_several_dictionaries_never_lands`). By reading, each read decodes every dictionary again. There was no time to try a fix.
+
+**Superseded:** The comparison of values is removed, since [a recovery no longer reuses version numbers](../version-gaps.md).

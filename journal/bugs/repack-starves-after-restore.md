@@ -17,3 +17,5 @@ Ranges are also compared concurrently.
 
 **Cost:** The first attempt holds the commit lock for its 2 s. A comparison that reaches its limit of 100 s beside writers is still
 reported as "Too many concurrent writers", as one of 500 MB was on nodes of 200 MiB, with a store latency of 200 to 250 ms and a busy machine.
+
+**Superseded:** The comparison of values is removed, since [a recovery no longer reuses version numbers](../version-gaps.md).

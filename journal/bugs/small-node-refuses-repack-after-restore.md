@@ -12,3 +12,5 @@ may have 28 MiB. It and the two checks for nulls also kept their reservations un
 **Test:** The case `small_node_refuses_repack_after_restore`.
 
 **Cost:** Such a node waits for twice as many reads in a row. Not measured.
+
+**Superseded:** The comparison of values is removed, since [a recovery no longer reuses version numbers](../version-gaps.md).

@@ -1,6 +1,6 @@
-"""A repack of 129 fragments is planned at a version that `pennon restore` loses. Its commit reverts a later
-update of the last fragment, because the server compares only the first 128 ranges of rows.
-With --control the update is in the 128th fragment, and the commit is refused.
+"""A repack of 129 fragments is planned at a version that `pennon restore` loses. It must not revert a later
+update of the last fragment: its tasks cannot open that version.
+With --control the update is in the 128th fragment.
 """
 
 import os
@@ -53,9 +53,9 @@ with Deployment(
     time.sleep(1.5)
     update_value(open_dataset(), 2)
     dataset = open_dataset()
-    results = [task.execute(dataset) for task in plan.tasks]
-    result = attempt(lambda: Compaction.commit(dataset, results))[0]
-    if isinstance(result, BaseException):
-        assert "conflicts with a later write" in str(result), result
+    result, _ = attempt(
+        lambda: Compaction.commit(dataset, [it.execute(dataset) for it in plan.tasks])
+    )
+    assert f"{plan.read_version}.manifest" in str(result), result
     values = open_dataset().to_table(filter=f"id = {UPDATED_KEY}")["value"].to_pylist()
 finish(values == [2], [2], values)

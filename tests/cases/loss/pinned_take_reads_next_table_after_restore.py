@@ -24,11 +24,11 @@ with Deployment(voter_count=1, cache_count=1, latency_ms=(0, 0)) as cluster:
     rename_table("returned_backup", "returned")
     database = cluster.connect()
     database.create_table("vacated", [{"id": "new"}])
-    database.open_table("t").append([{"id": "new"}])
+    new_version = database.open_table("t").append([{"id": "new"}]).version
     expected = {
         ("t", 1): 400,
         ("vacated", 1): 400,
-        ("t", 2): 200,
+        ("t", new_version): 200,
         ("returned", 1): 200,
         ("t_backup", 1): 200,
     }

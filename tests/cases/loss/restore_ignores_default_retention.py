@@ -34,8 +34,10 @@ with Deployment(voter_count=1, cache_count=1, catalog=settings, latency_ms=(0, 0
         cluster.require_ready()
         time.sleep(1)
     table = cluster.connect().open_table("t")
-    table.upsert([{"id": 0, "text": "second"}])
+    version = table.upsert([{"id": 0, "text": "second"}]).version
     table.upsert([{"id": 0, "text": "third"}])
     time.sleep(8)
     versions = [info.version for info in table.list_versions()]
-    finish(2 in versions, "version 2 is retained for 3600 s", f"after 8 s: versions {versions}")
+    finish(
+        version in versions, f"{version=} is retained for 3600 s", f"after 8 s: versions {versions}"
+    )

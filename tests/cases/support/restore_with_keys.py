@@ -5,6 +5,7 @@ import time
 
 from support.deployment import poll_until
 from support.exit_status import FAILURE_EXIT_STATUS
+from support.recoveries import get_surviving_version
 from support.takeover import interrupt_restore_after_takeover
 
 SETTINGS = {"ownership_lease_ms": 3000, "archive_interval_ms": 600_000}
@@ -25,6 +26,6 @@ def check_forced_restore_keeps_keys(cluster):
     assert poll_until(lambda: cluster.run_command("restore")[0] == 0)
     has_key = "new_key" in cluster.require_command("keys", "list")
     has_namespace = cluster.post("namespace/n/describe").ok
-    version = cluster.connect().open_table("t").snapshot().version
+    version = get_surviving_version(cluster)
     print(f"{has_key=} {has_namespace=} {version=}")
     sys.exit(0 if has_key and has_namespace and version == 2 else FAILURE_EXIT_STATUS)

@@ -190,6 +190,7 @@ impl CatalogState {
         self.name_history.imported_table_ids.insert(import.info.id, id);
         let mut head = TableState { table_id: id, ..import.head };
         if !self.is_replaying_version_5() {
+            // One step suffices, because no commit lands until the import is archived.
             head.resume_after_recovery(0, self.floors.clock_ms);
         }
         let mut table = TableRecord::new(head, import.retention, self.floors.clock_ms);

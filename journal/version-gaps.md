@@ -1,0 +1,53 @@
+# A recovery never reuses a version number
+
+**Problem.** A restore continued each table at its last archived version, so later commits took the numbers of lost ones. A Lance
+transaction or plan names its table only by a read version. Four cases showed a dropped column or a wrong index, and two attempts to
+recognize such commits failed: see [prepared transactions](bugs/prepared-transaction-outlives-restore.md) and
+[index plans](bugs/index-plan-outlives-restore.md).
+
+**Decision.** A recovery adds one version with the contents of the head, 10^12 higher for each step (`core/version_gaps.rs`). Lance opens
+a transaction's read version before it commits, so it now fails by itself. The server also refuses a lost base version, and a deletion
+file or an index segment that records one, because those can be committed through a handle at the latest version.
+
+## The number
+
+| Option | Result |
+|---|---|
+| `incarnation << 40` | Rejected by reasoning. A registered table may already be above it, as one from another cluster is. So may `next_row_id`, once addresses become stable row ids |
+| The next multiple of 2^40 | Rejected. A table just below a multiple may have passed it in the lost log |
+| Add a step for each incarnation since the table's last gap | Chosen. It passes a lost recovery too, whatever the table started from |
+
+The step is decimal, so version 12 becomes 1,000,000,000,012, and 9,000 steps stay below 2^53. One step for each recovery is enough as long
+as no commit lands before the recovered state is archived. Stable row ids take the same step. Fragment ids have only 32 bits and skip
+2^22, which is 14 minutes at 5,000 fragments a second. So without stable row ids, an archive that lags by more fragments than that can
+still lead to a reused row address.
+
+## The representation
+
+| Option | Result |
+|---|---|
+| A delta that crosses the gap | Not built. The delta log, its filters, the row locator and the feed all index by version |
+| The new version starts a history and an archive span | Chosen. A recovery gives each table a new id, so no cache node or feed sees both sides |
+
+`TableState` lists its gaps. What had to learn them: the listing of versions, the retention of the last surviving version and its excerpt,
+cleanup's scan of deltas, the conflict floor, the search for a row's insertion, and the export's check for a fork. That check took every
+foreign manifest below the head for a registered one, which would now include the whole gap.
+
+The earlier prototype refused a write on the last surviving version. That version has the rows of the new one, so it is a valid base.
+
+## What was removed, and what was not
+
+No restore writes `_pennon/last-restore` any more, so file times refuse nothing after a new recovery. The comparison of a repack's values
+is gone, with its cache of verified ranges and its background checks. It had caused five outages or refusals of its own.
+
+A restore under format 5 or older did reuse numbers, and a transaction from before it may be committed after the upgrade. A gap at the
+upgrade would not help, since the reused numbers precede it. So where the old marker exists, the check of file times stays. A repack of a
+fragment from before that restore is refused there, which is stricter than the comparison was. A rewrite of the fragment is not.
+
+## Limits
+
+- A table that was only declared starts at version 1 again, because Lance creates no other. It has a new table id.
+- A deregistration forgets the gaps. The numbers stay high, and Lance still cannot open a lost version, but the server no longer
+  recognizes an uncommitted index segment of one.
+
+**Tests.** The case `recovery_skips_lost_versions`, and the simulation's `recoveries` scenario with the `reuse` checker.
