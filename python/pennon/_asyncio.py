@@ -65,9 +65,10 @@ async def connect_async(
     consistency: Consistency = "linearizable",
     read_timeout_s: float = 30,
     write_timeout_s: float = 60,
+    zone: str | None = None,
 ) -> AsyncDatabase:
     call, credentials = prepare_connect(
-        url, api_key, ca_file, consistency, (read_timeout_s, write_timeout_s), is_asyncio=True
+        url, api_key, ca_file, consistency, (read_timeout_s, write_timeout_s), zone, is_asyncio=True
     )
     return AsyncDatabase(await run_call(call), credentials)
 

@@ -43,6 +43,7 @@ def connect(
     ca_file: str | None,
     is_session_consistent: bool,
     timeouts_s: tuple[float, float],
+    zone: str | None,
     is_asyncio: bool,
 ) -> Call[Client]: ...
 

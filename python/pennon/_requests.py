@@ -44,6 +44,7 @@ def prepare_connect(
     ca_file: str | os.PathLike[str] | None,
     consistency: Consistency,
     timeouts_s: tuple[float, float],
+    zone: str | None,
     is_asyncio: bool,
 ) -> tuple[_native.Call[_native.Client], Credentials]:
     url = _get_setting(None, "url") if url is None else url
@@ -52,9 +53,10 @@ def prepare_connect(
     credentials = Credentials(_get_setting(api_key, "api_key"), os.fspath(ca_file or "") or None)
     if consistency not in ("linearizable", "session"):
         raise InvalidInputError(f"consistency must be linearizable or session, not {consistency!r}")
+    zone = os.environ.get("PENNON_ZONE") or None if zone is None else zone
     is_session = consistency == "session"
     call = _native.connect(
-        urls, credentials.api_key, credentials.ca_file, is_session, timeouts_s, is_asyncio
+        urls, credentials.api_key, credentials.ca_file, is_session, timeouts_s, zone, is_asyncio
     )
     return call, credentials
 

@@ -56,15 +56,23 @@ def connect(
     consistency: Consistency = "linearizable",
     read_timeout_s: float = 30,
     write_timeout_s: float = 60,
+    zone: str | None = None,
 ) -> Database:
     """Connects through the URL of any cache node, or through any one of several.
 
     `url`, `api_key` and `ca_file` default to `PENNON_URL`, `PENNON_API_KEY` and `PENNON_CA_FILE`.
     With `consistency="session"`, a read of the latest version saves a round trip to the catalog,
-    and may miss other clients' commits of about the last 50 ms.
+    and may miss other clients' commits of about the last 50 ms. Fetches prefer the cache nodes in
+    `zone`, which defaults to `PENNON_ZONE`.
     """
     call, credentials = prepare_connect(
-        url, api_key, ca_file, consistency, (read_timeout_s, write_timeout_s), is_asyncio=False
+        url,
+        api_key,
+        ca_file,
+        consistency,
+        (read_timeout_s, write_timeout_s),
+        zone,
+        is_asyncio=False,
     )
     return Database(call.wait(), credentials)
 

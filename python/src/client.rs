@@ -16,6 +16,7 @@ use crate::{
 const MAX_TIMEOUT_S: f64 = 86_400.0;
 
 #[pyfunction]
+#[allow(clippy::too_many_arguments, reason = "Python passes each setting")]
 pub fn connect(
     python: Python<'_>,
     urls: Vec<String>,
@@ -23,11 +24,13 @@ pub fn connect(
     ca_file: Option<PathBuf>,
     is_session_consistent: bool,
     timeouts_s: (f64, f64),
+    zone: Option<String>,
     is_asyncio: bool,
 ) -> PyResult<Call> {
     let (read_timeout_s, write_timeout_s) = timeouts_s;
     let options = ClientOptions {
         ca_file,
+        zone,
         consistency: if is_session_consistent {
             Consistency::Session
         } else {

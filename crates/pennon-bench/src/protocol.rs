@@ -19,7 +19,7 @@ use crate::{
 };
 
 /// The first message of a worker. Its second is a [`Challenge`].
-pub const PROTOCOL_NAME: &str = "pennon bench worker 4";
+pub const PROTOCOL_NAME: &str = "pennon bench worker 5";
 const MAX_MESSAGE_BYTES: usize = 256 << 20;
 
 /// The servers that answer fetches.
@@ -53,6 +53,8 @@ pub struct WorkerSetup {
     /// The reader clients of this worker, and the connections of each.
     pub client_count: usize,
     pub connections_per_node: usize,
+    /// Agents are assigned to these in turn. `client_count` is a multiple of their number.
+    pub zones: Vec<String>,
     /// Table `t` is named `<prefix><t>`.
     pub table_name_prefix: String,
     /// Whether the worker reads the coordinator's monotonic clock.
@@ -194,6 +196,7 @@ mod tests {
             |key: &str| Credentials { api_key: Some(key.into()), ca_file: None };
         let sign_setup = || {
             let setup = WorkerSetup {
+                zones: Vec::new(),
                 source: WorkloadSource(String::new()),
                 target: Target::Pennon { urls: vec!["http://cache".into()] },
                 options: ReadOptions::default(),

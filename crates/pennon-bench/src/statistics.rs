@@ -18,9 +18,16 @@ pub struct Second {
     pub success_count: u64,
     /// Failures outside recovery windows.
     pub failure_count: u64,
+    /// Requests that failed or took over `pass.fetch_p99_ms`, recovery windows included.
+    pub late_count: u64,
 }
 
 impl Second {
+    /// Whether over 1% of the fetches are late.
+    pub fn is_degraded(&self) -> bool {
+        100 * self.late_count > self.counted.get_count() + self.recovery.get_count()
+    }
+
     pub fn merge_latencies(&self) -> Latencies {
         Latencies::merge_all([&self.counted, &self.recovery])
     }
@@ -70,6 +77,7 @@ impl Timeline {
             RequestResult::Stale | RequestResult::Failure => f64::INFINITY,
         };
         second.success_count += u64::from(result != RequestResult::Failure);
+        second.late_count += u64::from(latency_s * 1e3 > workload.pass.fetch_p99_ms);
         if workload.touches_recovery_window(timing.scheduled_s, timing.finished_s) {
             second.recovery.record_latency(latency_s);
         } else {
@@ -91,6 +99,7 @@ impl Timeline {
             second.recovery.merge_from(&other_second.recovery);
             second.success_count += other_second.success_count;
             second.failure_count += other_second.failure_count;
+            second.late_count += other_second.late_count;
         }
         for (kind, (count, message)) in other.errors.into_iter().take(MAX_ERROR_KIND_COUNT) {
             self.errors.entry(kind).or_insert((0, message)).0 += count;
@@ -105,11 +114,10 @@ impl Timeline {
 /// Counts cover the measured period unless they say otherwise.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct FetchStatistics {
-    pub timeline: Timeline,
+    pub latest_timeline: Timeline,
+    pub pinned_timeline: Timeline,
     /// From the scheduled time to the start of the fetch.
     pub start_delays: Latencies,
-    /// Of pinned fetches, recovery windows included.
-    pub pinned_latencies: Latencies,
     /// Of answered fetches, recovery windows included. A miss waited for a peer or the store.
     pub hit_latencies: Latencies,
     pub miss_latencies: Latencies,
@@ -131,10 +139,26 @@ pub struct FetchStatistics {
 }
 
 impl FetchStatistics {
+    pub fn new(workload: &Workload) -> Self {
+        let timeline = Timeline::new(workload);
+        Self { latest_timeline: timeline.clone(), pinned_timeline: timeline, ..Self::default() }
+    }
+
+    pub fn select_timeline(&mut self, is_pinned: bool) -> &mut Timeline {
+        if is_pinned { &mut self.pinned_timeline } else { &mut self.latest_timeline }
+    }
+
+    /// The timeline of all fetches.
+    pub fn merge_timelines(&self) -> Timeline {
+        let mut timeline = self.latest_timeline.clone();
+        timeline.merge_from(self.pinned_timeline.clone());
+        timeline
+    }
+
     pub fn merge_from(&mut self, other: Self) {
-        self.timeline.merge_from(other.timeline);
+        self.latest_timeline.merge_from(other.latest_timeline);
+        self.pinned_timeline.merge_from(other.pinned_timeline);
         self.start_delays.merge_from(&other.start_delays);
-        self.pinned_latencies.merge_from(&other.pinned_latencies);
         self.hit_latencies.merge_from(&other.hit_latencies);
         self.miss_latencies.merge_from(&other.miss_latencies);
         self.row_count += other.row_count;

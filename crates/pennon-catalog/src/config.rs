@@ -29,6 +29,8 @@ pub struct PeerConfig {
 #[serde(default, deny_unknown_fields)]
 pub struct CatalogConfig {
     pub node_id: NodeId,
+    /// Nodes of one zone may fail together.
+    pub zone: Option<String>,
     pub data_dir: PathBuf,
     /// The `host:port` to listen on.
     pub rpc_address: String,
@@ -64,6 +66,7 @@ impl Default for CatalogConfig {
     fn default() -> Self {
         Self {
             node_id: NodeId(1),
+            zone: None,
             data_dir: PathBuf::new(),
             rpc_address: "127.0.0.1:7400".into(),
             peers: Vec::new(),
@@ -87,7 +90,11 @@ impl Default for CatalogConfig {
 impl CatalogConfig {
     pub fn build_raft_config(&self) -> RaftConfig {
         let peers = self.peers.iter().map(|peer| (peer.id, peer.address.clone())).collect();
-        RaftConfig { create_cluster: self.create_cluster, ..RaftConfig::new(self.node_id, peers) }
+        RaftConfig {
+            create_cluster: self.create_cluster,
+            zone: self.zone.clone(),
+            ..RaftConfig::new(self.node_id, peers)
+        }
     }
 
     pub(crate) async fn resolve_rpc_address(&self) -> Result<SocketAddr> {
@@ -100,6 +107,7 @@ impl CatalogConfig {
 
     pub(crate) fn validate(&self) -> Result<()> {
         ensure!(!self.cluster_secret.is_empty(), InvalidInput, "cluster_secret is not set");
+        pennon_core::names::check_zone(self.zone.as_deref())?;
         let node_id = self.node_id;
         let own_entry_count = self.peers.iter().filter(|peer| peer.id == node_id).count();
         ensure!(own_entry_count == 1, InvalidInput, "peers must list node_id {node_id} once");

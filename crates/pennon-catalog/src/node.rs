@@ -231,6 +231,7 @@ impl NodeState {
                 _ => None,
             },
             applied_index: member.applied_index,
+            zone: member.zone,
         };
         // Raft names the last leader until another is elected.
         let is_leading = |node_id: &NodeId| match *node_id == self.context.config.node_id {

@@ -161,6 +161,14 @@ impl Client {
         Ok(tables)
     }
 
+    /// The tables of which a cache node serves a shard. A drain has finished once there are none.
+    pub async fn count_tables_on_node(&self, node_id: NodeId) -> Result<usize> {
+        let is_on_node = |table: &&TableSummary| {
+            table.placement.shards.iter().flatten().any(|&id| id == node_id)
+        };
+        Ok(self.list_tables(Vec::new()).await?.iter().filter(is_on_node).count())
+    }
+
     /// The indexes that must be built again, because a renumbering of fragment ids dropped them.
     pub async fn list_dropped_indices(&self) -> Result<Vec<DroppedIndex>> {
         self.query(AdminRequest::ListDroppedIndices).await

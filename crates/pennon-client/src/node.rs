@@ -54,6 +54,9 @@ pub(crate) enum Payload {
 pub(crate) struct Node {
     pub id: NodeId,
     pub url: String,
+    pub zone: Option<String>,
+    /// Whether the client has a zone, and the node is in it.
+    pub is_in_client_zone: bool,
     read_channels: Vec<Channel>,
     /// The read channels that carry no request. `None` if reads are pipelined.
     idle_channels: Option<Arc<IndexPool>>,
@@ -86,6 +89,8 @@ impl Node {
         Self {
             id: status.id,
             url: status.url.clone(),
+            zone: status.zone.clone(),
+            is_in_client_zone: options.zone.is_some() && status.zone == options.zone,
             read_channels: std::iter::repeat_with(build_channel).take(connection_count).collect(),
             idle_channels: (!options.pipelines_reads).then(|| IndexPool::new(connection_count)),
             usable_channel_count: connection_count.into(),

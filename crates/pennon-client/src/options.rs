@@ -37,6 +37,8 @@ pub struct ClientOptions {
     pub write_timeout: Duration,
     /// Whether a slow fetch is also sent to another replica. Failover does not depend on it.
     pub hedges_fetches: bool,
+    /// Fetches prefer a replica in this zone.
+    pub zone: Option<String>,
 }
 
 impl ClientOptions {
@@ -50,6 +52,7 @@ impl ClientOptions {
             read_timeout: Duration::from_secs(30),
             write_timeout: Duration::from_secs(60),
             hedges_fetches: true,
+            zone: None,
         }
     }
 

@@ -49,9 +49,9 @@ const MAX_MAP_AGE: Duration = Duration::from_secs(1);
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(2);
 /// A smaller lead of the wall clock over the monotonic clock is ignored.
 const MIN_SUSPENSION_MS: u64 = 100;
-/// A read goes to a second copy on disk once the primary has this many requests in flight beyond
-/// twice those of the other node.
-const PRIMARY_QUEUE_MARGIN: usize = 64;
+/// A read leaves its preferred replica once that has this many requests in flight beyond twice
+/// those of another one.
+const PREFERRED_QUEUE_MARGIN: usize = 64;
 
 pub(crate) type NodeMap = BTreeMap<NodeId, Arc<Node>>;
 
@@ -128,6 +128,7 @@ impl Router {
             InvalidInput,
             "connections_per_node must be at least 1"
         );
+        pennon_core::names::check_zone(options.zone.as_deref())?;
         options.read_timeout = options.read_timeout.min(MAX_TIMEOUT);
         options.write_timeout = options.write_timeout.min(MAX_TIMEOUT);
         let tls = seed_urls.uses_tls.then(|| options.build_tls_config());
@@ -202,7 +203,8 @@ impl Router {
         replica_ids.len() == 2 && self.has_disk_tier.load(Relaxed)
     }
 
-    /// One of `replica_ids` that is healthy and not in `excluded_ids`.
+    /// One of `replica_ids` that is healthy and not in `excluded_ids`. By default it is one in the
+    /// client's zone.
     pub fn select_replica<'a>(
         &self,
         nodes: &'a NodeMap,
@@ -212,18 +214,24 @@ impl Router {
     ) -> Option<&'a Arc<Node>> {
         let ids = replica_ids.iter().filter(|id| !excluded_ids.contains(id));
         let mut replicas = ids.filter_map(|id| nodes.get(id)).filter(|node| node.is_healthy());
-        match choice {
-            ReplicaChoice::First => replicas.next(),
-            ReplicaChoice::Default if self.is_second_copy_spared(replica_ids) => {
-                replicas.reduce(|primary, second| {
-                    let max_count = 2 * second.get_in_flight_count() + PRIMARY_QUEUE_MARGIN;
-                    if primary.get_in_flight_count() > max_count { second } else { primary }
-                })
+        let estimate_cost = |node: &&Arc<Node>| (node.estimate_read_cost(), rand::random::<u32>());
+        let preferred_node = match choice {
+            ReplicaChoice::First => return replicas.next(),
+            ReplicaChoice::Default => {
+                let local_replicas = replicas.clone().filter(|node| node.is_in_client_zone);
+                let primary = replicas.clone().next();
+                (local_replicas.min_by_key(estimate_cost))
+                    .or(primary.filter(|_| self.is_second_copy_spared(replica_ids)))
             }
-            ReplicaChoice::Default | ReplicaChoice::LeastBusy => {
-                replicas.min_by_key(|node| (node.estimate_read_cost(), rand::random::<u32>()))
-            }
-        }
+            ReplicaChoice::LeastBusy => None,
+        };
+        let has_short_queue = |node: &&Arc<Node>| {
+            let count = node.get_in_flight_count();
+            replicas
+                .clone()
+                .all(|it| count <= 2 * it.get_in_flight_count() + PREFERRED_QUEUE_MARGIN)
+        };
+        preferred_node.filter(has_short_queue).or_else(|| replicas.min_by_key(estimate_cost))
     }
 
     /// The monotonic clock stops while the host is suspended, so a lead of the wall clock counts.
@@ -367,7 +375,9 @@ impl Router {
         let get_node = |status: &CacheNodeStatus| {
             let node = match old_nodes.get(&status.id) {
                 Some(node)
-                    if node.get_address() == status.rpc_address && node.url == status.url =>
+                    if node.get_address() == status.rpc_address
+                        && node.url == status.url
+                        && node.zone == status.zone =>
                 {
                     node.clone()
                 }

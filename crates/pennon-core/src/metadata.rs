@@ -80,6 +80,9 @@ pub struct CacheNodeInfo {
     /// The base URL of the REST API and the S3 gateway.
     pub url: String,
     pub is_draining: bool,
+    /// Nodes of one zone may fail together.
+    #[serde(deserialize_with = "crate::stored_format::added_in_version_6")]
+    pub zone: Option<String>,
 }
 
 /// Each permission includes those before it.

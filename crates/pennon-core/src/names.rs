@@ -43,3 +43,18 @@ pub fn check_new_location(location: &str) -> Result<()> {
     );
     Ok(())
 }
+
+/// The characters and the length of a Kubernetes label value. The error omits `zone`, which may be
+/// a misplaced secret.
+pub fn check_zone(zone: Option<&str>) -> Result<()> {
+    let is_valid = |zone: &str| {
+        (1..=63).contains(&zone.len())
+            && zone.bytes().all(|byte| byte.is_ascii_alphanumeric() || b".-_".contains(&byte))
+    };
+    ensure!(
+        zone.is_none_or(is_valid),
+        InvalidInput,
+        "zone must consist of 1 to 63 ASCII letters, digits, \".\", \"-\" and \"_\""
+    );
+    Ok(())
+}

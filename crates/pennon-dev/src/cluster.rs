@@ -55,8 +55,18 @@ pub struct ReadyFile {
     pub nodes: Vec<NodeInfo>,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Membership {
+    /// The node has never run.
+    Spare,
+    Member,
+    /// The node has stopped for good.
+    Retired,
+}
+
 struct NodeProcess {
     info: NodeInfo,
+    membership: Membership,
     /// `None` once the process has been reaped, after which its id may be reused.
     child: Option<Child>,
 }
@@ -79,9 +89,11 @@ impl LocalCluster {
             "the number of catalog nodes must be from 1 to 9"
         );
         ensure!(
-            (1..=256).contains(&options.cache_node_count),
+            options.cache_node_count > 0
+                && options.cache_node_count.saturating_add(options.spare_cache_node_count) <= 256,
             "the number of cache nodes must be from 1 to 256"
         );
+        ensure!(options.zone_count > 0, "the number of zones must be at least 1");
         options.data_dir = std::path::absolute(&options.data_dir)?;
         let directory_lock = lock_directory(&options.data_dir)?;
         if let Some(path) = options.ready_file.as_ref().filter(|path| path.exists()) {
@@ -102,11 +114,14 @@ impl LocalCluster {
         let ca_file =
             options.uses_tls.then(|| create_certificate(&options.data_dir)).transpose()?;
         write_config_files(&options, &state, &nodes, &store, ca_file.as_deref())?;
+        let max_member_id = NodeId((options.catalog_node_count + options.cache_node_count) as u64);
+        let create_process = |info: NodeInfo| {
+            let membership =
+                if info.id > max_member_id { Membership::Spare } else { Membership::Member };
+            Mutex::new(NodeProcess { info, membership, child: None })
+        };
         let cluster = Self {
-            nodes: nodes
-                .into_iter()
-                .map(|info| Mutex::new(NodeProcess { info, child: None }))
-                .collect(),
+            nodes: nodes.into_iter().map(create_process).collect(),
             api_key: state.api_key.clone(),
             store,
             ca_file,
@@ -135,17 +150,28 @@ impl LocalCluster {
         &self.store
     }
 
+    /// Every node that has run, retired ones included.
     pub fn get_nodes(&self) -> Vec<NodeInfo> {
-        self.nodes.iter().map(|node| node.lock().info.clone()).collect()
+        self.list_nodes(|membership| membership != Membership::Spare)
+    }
+
+    /// The nodes that belong to the cluster, whether they run or not.
+    pub fn get_members(&self) -> Vec<NodeInfo> {
+        self.list_nodes(|membership| membership == Membership::Member)
+    }
+
+    fn list_nodes(&self, is_listed: impl Fn(Membership) -> bool) -> Vec<NodeInfo> {
+        let nodes = self.nodes.iter().map(Mutex::lock);
+        nodes.filter(|node| is_listed(node.membership)).map(|node| node.info.clone()).collect()
     }
 
     pub fn get_node_ids(&self, role: Role) -> Vec<NodeId> {
-        self.get_nodes().iter().filter(|node| node.role == role).map(|node| node.id).collect()
+        self.get_members().iter().filter(|node| node.role == role).map(|node| node.id).collect()
     }
 
     /// The URL of each cache node.
     pub fn get_urls(&self) -> Vec<String> {
-        self.get_nodes()
+        self.get_members()
             .into_iter()
             .filter(|node| node.role == Role::Cache)
             .filter_map(|node| node.url)
@@ -247,6 +273,22 @@ impl LocalCluster {
         self.get_process(id)?.lock().start(&[])
     }
 
+    /// Starts the next spare cache node, and does not wait until it serves.
+    pub fn add_cache_node(&self) -> Result<NodeId> {
+        let mut nodes = self.nodes.iter().map(Mutex::lock);
+        let node = nodes.find(|node| node.membership == Membership::Spare);
+        let mut node = node.context("no spare cache node is left")?;
+        node.start(&[])?;
+        node.membership = Membership::Member;
+        Ok(node.info.id)
+    }
+
+    /// Stops a node for good, so that no other method waits for it.
+    pub async fn retire_node(&self, id: NodeId) -> Result<()> {
+        self.get_process(id)?.lock().membership = Membership::Retired;
+        self.stop_node(id).await
+    }
+
     /// The nodes that have exited since the last call, other than through this type's methods.
     pub fn reap_exited_nodes(&self) -> Result<Vec<(NodeInfo, ExitStatus)>> {
         let reap = |node: &Mutex<NodeProcess>| {
@@ -275,7 +317,8 @@ impl LocalCluster {
         Ok(())
     }
 
-    async fn wait_until<T, F: Future<Output = Result<T>>>(
+    /// Repeats `check` until it succeeds. Fails after 120 s, or if a node exits meanwhile.
+    pub async fn wait_until<T, F: Future<Output = Result<T>>>(
         &self,
         check: impl Fn() -> F,
     ) -> Result<T> {

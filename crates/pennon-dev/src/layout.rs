@@ -45,6 +45,7 @@ pub struct NodeInfo {
     pub role: Role,
     /// The store simulator has id 0. Catalog nodes follow it, and cache nodes follow them.
     pub id: NodeId,
+    pub zone: Option<String>,
     /// The process of the last start, which may have exited.
     pub pid: u32,
     pub data_dir: PathBuf,
@@ -112,13 +113,26 @@ impl ClusterState {
     }
 
     pub fn plan_nodes(&mut self, options: &ClusterOptions) -> Result<Vec<NodeInfo>> {
-        let roles = std::iter::once(Role::StoreSim)
-            .chain(std::iter::repeat_n(Role::Catalog, options.catalog_node_count))
-            .chain(std::iter::repeat_n(Role::Cache, options.cache_node_count));
-        roles.zip(0..).map(|(role, id)| self.plan_node(options, role, NodeId(id))).collect()
+        let cache_node_count = options.cache_node_count + options.spare_cache_node_count;
+        let list_nodes = |role, node_count| {
+            let has_zone = role != Role::StoreSim && options.zone_count > 1;
+            let format_zone = move |index| format!("zone-{}", index % options.zone_count + 1);
+            (0..node_count).map(move |index: usize| (role, has_zone.then(|| format_zone(index))))
+        };
+        let nodes = list_nodes(Role::StoreSim, 1)
+            .chain(list_nodes(Role::Catalog, options.catalog_node_count))
+            .chain(list_nodes(Role::Cache, cache_node_count));
+        let plan_node = |((role, zone), id)| self.plan_node(options, role, NodeId(id), zone);
+        nodes.zip(0..).map(plan_node).collect()
     }
 
-    fn plan_node(&mut self, options: &ClusterOptions, role: Role, id: NodeId) -> Result<NodeInfo> {
+    fn plan_node(
+        &mut self,
+        options: &ClusterOptions,
+        role: Role,
+        id: NodeId,
+        zone: Option<String>,
+    ) -> Result<NodeInfo> {
         let name = format!("{}-{id}", role.get_subcommand());
         let config_file = options.data_dir.join(format!("{name}.toml"));
         let rpc_address = self.assign_address(format!("{name}-rpc"))?;
@@ -132,6 +146,7 @@ impl ClusterState {
         Ok(NodeInfo {
             role,
             id,
+            zone,
             pid: 0,
             data_dir: options.data_dir.join(&name),
             command: vec![

@@ -54,6 +54,9 @@ pub(crate) fn write_config_files(
             config["rpc_address"] = json!(node.rpc_address);
             config["cluster_secret"] = json!(state.cluster_secret);
             config["store"] = json!(store);
+            if let Some(zone) = &node.zone {
+                config["zone"] = json!(zone);
+            }
             if let Some(path) = certificate_file {
                 let key_file = path.with_extension("key");
                 config["tls"] = json!({"certificate_file": path, "ca_file": path, "private_key_file": key_file});

@@ -45,6 +45,10 @@ pub struct ClusterOptions {
     /// Cannot change between starts on one `data_dir`.
     pub catalog_node_count: usize,
     pub cache_node_count: usize,
+    /// Further cache nodes, which do not run until `LocalCluster::add_cache_node`.
+    pub spare_cache_node_count: usize,
+    /// Above 1, the nodes of each role are assigned to `zone-1`, `zone-2` and so on in turn.
+    pub zone_count: usize,
     /// The budgets of each cache node.
     pub memory_bytes: u64,
     pub disk_bytes: u64,
@@ -67,6 +71,8 @@ impl ClusterOptions {
             ready_file: None,
             catalog_node_count: 3,
             cache_node_count: 3,
+            spare_cache_node_count: 0,
+            zone_count: 1,
             memory_bytes: 1 << 30,
             disk_bytes: 0,
             catalog_overrides: ConfigOverrides::default(),

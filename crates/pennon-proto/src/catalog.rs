@@ -374,6 +374,7 @@ pub struct CatalogMemberStatus {
     /// Why a reachable node is not admitted.
     pub waiting_reason: Option<String>,
     pub applied_index: Option<u64>,
+    pub zone: Option<String>,
 }
 
 /// The catalog as one of its nodes sees it.

@@ -291,12 +291,14 @@ pub struct CacheNodeStatus {
     pub is_draining: bool,
     /// Whether the node reports to the catalog leader.
     pub is_reachable: bool,
+    #[serde(default)]
+    pub zone: Option<String>,
 }
 
 impl CacheNodeStatus {
     pub fn new(info: CacheNodeInfo, is_reachable: bool) -> Self {
-        let CacheNodeInfo { id, rpc_address, url, is_draining } = info;
-        Self { id, rpc_address, url, is_draining, is_reachable }
+        let CacheNodeInfo { id, rpc_address, url, is_draining, zone } = info;
+        Self { id, rpc_address, url, is_draining, is_reachable, zone }
     }
 
     pub fn list_nodes(metadata: &ClusterMetadata) -> Vec<Self> {
@@ -317,6 +319,9 @@ pub struct CatalogNodeStatus {
     /// Why a node that answers is not readmitted.
     #[serde(default)]
     pub waiting_reason: Option<String>,
+    /// Also `None` if the node does not answer.
+    #[serde(default)]
+    pub zone: Option<String>,
 }
 
 /// The JSON answer to `GET /v1/cluster`, for any valid API key. Clients start from it, so a node

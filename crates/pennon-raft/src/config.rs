@@ -15,6 +15,8 @@ pub struct RaftConfig {
     /// Allows this node to create a cluster of `peers`, which it does only if its disk and those
     /// of all `peers` are empty. If several nodes set it, the one with the lowest id acts.
     pub create_cluster: bool,
+    /// Reported to the other voters.
+    pub zone: Option<String>,
     pub heartbeat_interval_ms: u64,
     /// A follower campaigns between 5/3 and 2 times this long after it last heard its leader, and
     /// a leader refuses proposals this long after it last heard a quorum.
@@ -35,6 +37,7 @@ impl RaftConfig {
             node_id,
             peers,
             create_cluster: false,
+            zone: None,
             heartbeat_interval_ms: 100,
             election_timeout_ms: 690,
             snapshot_interval_bytes: 32 << 20,

@@ -79,6 +79,7 @@ pub struct Report {
     pub addresses: BTreeMap<u64, String>,
     /// The `own_address` of each peer that has answered the node there.
     pub confirmed_addresses: BTreeMap<u64, String>,
+    pub zone: Option<String>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

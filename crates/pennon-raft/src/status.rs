@@ -33,6 +33,7 @@ pub struct MemberStatus {
     /// `None` if the member did not answer.
     pub admission: Option<Admission>,
     pub applied_index: Option<u64>,
+    pub zone: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

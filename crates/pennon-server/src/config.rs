@@ -17,6 +17,8 @@ const MAX_GRANT_AGE_S: u64 = 900;
 pub struct CacheConfig {
     /// Unique among the catalog and cache nodes of the cluster.
     pub node_id: NodeId,
+    /// Nodes of one zone may fail together.
+    pub zone: Option<String>,
     /// The directory of the disk tier.
     pub data_dir: PathBuf,
     /// The listener of the REST API and the S3 gateway.
@@ -73,6 +75,7 @@ impl Default for CacheConfig {
     fn default() -> Self {
         Self {
             node_id: NodeId(0),
+            zone: None,
             data_dir: PathBuf::new(),
             http_address: ([127, 0, 0, 1], 7500).into(),
             rpc_address: ([127, 0, 0, 1], 7501).into(),
@@ -108,6 +111,7 @@ impl CacheConfig {
         ensure!(!self.catalog_addresses.is_empty(), InvalidInput, "catalog_addresses is empty");
         ensure!(self.rpc_threads != Some(0), InvalidInput, "rpc_threads must be at least 1");
         ensure!(!self.cluster_secret.is_empty(), InvalidInput, "cluster_secret is empty");
+        pennon_core::names::check_zone(self.zone.as_deref())?;
         ensure!(!self.root_api_key.is_empty(), InvalidInput, "root_api_key is empty");
         ensure!(
             self.memory_bytes >= MIN_MEMORY_BYTES,

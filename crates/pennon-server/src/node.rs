@@ -301,5 +301,6 @@ fn build_node_info(config: &CacheConfig, http: SocketAddr, rpc: SocketAddr) -> C
         rpc_address: config.advertised_rpc_address.clone().unwrap_or_else(|| rpc.to_string()),
         url: url.unwrap_or_else(|| format!("{scheme}://{http}")),
         is_draining: false,
+        zone: config.zone.clone(),
     }
 }

@@ -72,7 +72,7 @@ impl TestNode {
             build_system_clock(),
         );
         let (rpc_address, url, is_draining) = Default::default();
-        let info = CacheNodeInfo { id: NODE_ID, rpc_address, url, is_draining };
+        let info = CacheNodeInfo { id: NODE_ID, rpc_address, url, is_draining, zone: None };
         let config = CacheConfig { node_id: NODE_ID, ..Default::default() };
         let cluster = ClusterView::new(&config, info, catalog.unwrap()).unwrap();
         let store = Arc::new(Store::from_object_store(Arc::new(InMemory::new())));

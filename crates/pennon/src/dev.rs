@@ -22,6 +22,9 @@ pub struct DevArguments {
     catalog_nodes: usize,
     #[arg(long, default_value_t = 3)]
     cache_nodes: usize,
+    /// Assigns the nodes of each role to this many zones in turn
+    #[arg(long, default_value_t = 1)]
+    zones: usize,
     /// The memory budget of each cache node
     #[arg(long, default_value = "1GiB")]
     memory_bytes: ByteSize,
@@ -81,6 +84,7 @@ fn build_options(arguments: &DevArguments) -> Result<ClusterOptions> {
     let mut options = ClusterOptions {
         catalog_node_count: arguments.catalog_nodes,
         cache_node_count: arguments.cache_nodes,
+        zone_count: arguments.zones,
         memory_bytes: arguments.memory_bytes.as_u64(),
         disk_bytes: arguments.disk_bytes.as_u64(),
         uses_tls: arguments.tls,

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, fs, path::PathBuf, sync::Arc};
 use anyhow::{Context, Result, bail};
 use parking_lot::Mutex;
 use pennon_core::NodeId;
-use pennon_dev::{ClusterOptions, LocalCluster, ProxyNetwork};
+use pennon_dev::{ClusterOptions, LocalCluster, NodeInfo, ProxyNetwork};
 use pennon_store_sim::{Behavior, ControlClient};
 use tempfile::TempDir;
 
@@ -20,10 +20,10 @@ const LOG_TAIL_LINE_COUNT: usize = 12;
 #[derive(Clone, Debug, Default, clap::Args)]
 #[command(next_help_heading = "Local cluster")]
 pub struct ClusterArguments {
-    /// Cache nodes [default: enough for the workload's connections, at least 3]
+    /// Cache nodes [default: cluster.cache_nodes, or enough for the connections and at least 3]
     #[arg(long, value_name = "COUNT")]
     pub cache_nodes: Option<usize>,
-    /// Catalog nodes [default: 3]
+    /// Catalog nodes [default: cluster.catalog_nodes, or 3]
     #[arg(long, value_name = "COUNT")]
     pub catalog_nodes: Option<usize>,
     /// Sets a key of every node of a role, as in cache.memory_bytes=1000000000,
@@ -57,8 +57,11 @@ impl ClusterArguments {
 pub struct LocalSettings {
     /// The `pennon` binary, if it is not this process's executable.
     pub binary: Option<PathBuf>,
+    pub catalog_node_count: usize,
     pub cache_node_count: usize,
-    /// Totals over the cache nodes.
+    pub spare_cache_node_count: usize,
+    pub zone_count: usize,
+    /// Totals over the cache nodes, without the spare ones.
     pub memory_bytes: u64,
     pub disk_bytes: u64,
     pub store_behavior: Behavior,
@@ -81,7 +84,9 @@ impl LocalDeployment {
         let cache_node_count = arguments.cache_nodes.unwrap_or(settings.cache_node_count).max(1);
         let mut options = ClusterOptions {
             cache_node_count,
-            catalog_node_count: arguments.catalog_nodes.unwrap_or(3),
+            catalog_node_count: arguments.catalog_nodes.unwrap_or(settings.catalog_node_count),
+            spare_cache_node_count: settings.spare_cache_node_count,
+            zone_count: settings.zone_count,
             memory_bytes: settings.memory_bytes / cache_node_count as u64,
             disk_bytes: settings.disk_bytes / cache_node_count as u64,
             uses_tls: arguments.tls,
@@ -139,6 +144,14 @@ impl LocalDeployment {
     pub async fn destroy_node(&self, node_id: NodeId) -> Result<()> {
         self.cluster.kill_node(node_id).await?;
         self.cluster.wipe_node(node_id).await
+    }
+
+    /// Waits until the node's `/ready` answers 200.
+    pub async fn wait_until_node_is_ready(&self, node: &NodeInfo) -> Result<()> {
+        let client = super::sampler::build_http_client()?;
+        let url = format!("http://{}/ready", node.metrics_address);
+        let check = async || Ok(super::sampler::download_text(&client, &url).await?);
+        self.cluster.wait_until(check).await.map(drop)
     }
 
     pub async fn update_store_behavior(&self, update: impl FnOnce(&mut Behavior)) -> Result<()> {

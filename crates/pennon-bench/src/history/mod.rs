@@ -84,7 +84,10 @@ pub async fn start_cluster(
     arguments.config.splice(0..0, maintenance_config);
     let settings = LocalSettings {
         binary,
+        catalog_node_count: 3,
         cache_node_count: 3,
+        spare_cache_node_count: 0,
+        zone_count: 1,
         memory_bytes: 3 * (384 << 20),
         disk_bytes: 3 * (256 << 20),
         store_behavior: Behavior {

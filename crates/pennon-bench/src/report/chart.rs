@@ -10,7 +10,7 @@ const COLORS: [&str; 3] = ["#0072b2", "#d55e00", "#009e73"];
 const STYLE: &str = "body{font:14px system-ui,sans-serif;margin:24px;color:#222}\
     main{display:grid;grid-template-columns:repeat(auto-fill,minmax(480px,1fr));gap:12px 24px}\
     figure{margin:0}figcaption{margin:8px 0 0 8px}figcaption span{margin-left:12px}\
-    svg text{font-size:11px;fill:#555}pre{overflow-x:auto}";
+    svg text{font-size:11px;fill:#555}pre{overflow-x:auto}.degraded{fill:#c00;opacity:.25}";
 
 /// A line's name, and its value at a point. NaN is a gap, and infinity is drawn at the top.
 type Line = (&'static str, fn(&Point) -> f64);
@@ -29,6 +29,7 @@ const PANELS: &[(&str, &[Line])] = &[
         &[
             ("correct", |point| point.fetch_count as f64),
             ("failed", |point| point.failed_fetch_count as f64),
+            ("failed or slow", |point| point.late_fetch_count as f64),
         ],
     ),
     (
@@ -97,7 +98,7 @@ impl Report {
         )?;
         write!(page, "<h1>{title}</h1><p>{}</p>", escape_html(&self.format_summary()))?;
         page.push_str(
-            "<p>Seconds of the measured period. Shaded: events. Dashed: a new leader.</p><main>",
+            "<p>Seconds of the measured period. Shaded: events. Red bars: degraded seconds. Dashed: a new leader.</p><main>",
         );
         for (title, lines) in PANELS {
             self.write_panel(page, title, lines)?;
@@ -156,6 +157,10 @@ impl Report {
                 page,
                 "<rect x={x} width={width} height={HEIGHT} fill='#e69f00' opacity='0.2'/><text x={x} y=-4>{action:?}</text>"
             )?;
+        }
+        for point in self.series.iter().filter(|point| point.is_degraded) {
+            let (x, width) = (self.get_x(point.time_s as f64), self.get_x(1.0).max(1.0));
+            write!(page, "<rect class=degraded x={x} width={width} height={HEIGHT} />")?;
         }
         let leaders: Vec<_> =
             self.series.iter().filter_map(|point| Some((point.time_s, point.leader_id?))).collect();

@@ -52,10 +52,20 @@ pub(super) fn assess_report(report: &Report, pass: &Pass) -> Assessment {
     ] {
         assessment.check_limit(name, value, limit, is_limit_allowed);
     }
+    for event in &report.events {
+        for (name, second_count, limit) in [
+            ("degraded s", event.degraded_s, event.max_degraded_s),
+            ("pinned degraded s", event.pinned_degraded_s, event.max_pinned_degraded_s),
+        ] {
+            let name = format!("{name} of {:?} at {} s:", event.action, event.start_s);
+            let limit = limit.map_or(f64::INFINITY, |limit| limit as f64);
+            assessment.check_limit(&name, second_count as f64, limit, true);
+        }
+    }
     assessment.latency_failure_count = assessment.failures.len();
 
     let max_failure_count =
-        (MAX_FAILED_FETCH_SHARE * fetches.requests.latency.count as f64).floor();
+        (MAX_FAILED_FETCH_SHARE * fetches.requests.counted_request_count as f64).floor();
     let convert_to_mb =
         |size_bytes: Option<u64>| size_bytes.map_or(f64::NAN, |size| size as f64 / 1e6);
     let disk_limit_bytes = resources.disk_budget_bytes.max(DISK_SLACK_BYTES);

@@ -2,6 +2,7 @@
 
 mod chart;
 mod criteria;
+mod degradation;
 mod overview;
 mod series;
 mod text;
@@ -9,6 +10,7 @@ mod text;
 use std::collections::BTreeMap;
 
 pub use criteria::MAX_START_DELAY_SHARE;
+use degradation::{Degradation, EventReport};
 use serde::Serialize;
 pub use series::Point;
 
@@ -18,7 +20,7 @@ use crate::{
     latency::{Latencies, LatencySummary},
     protocol::ReadOptions,
     statistics::{CommitStatistics, FetchStatistics, Timeline},
-    workload::{Action, Workload},
+    workload::Workload,
 };
 
 /// The length of the periods in each of which the fetch p99 must pass, and their fewest fetches.
@@ -49,6 +51,8 @@ pub struct Measurements {
     pub audited_row_count: u64,
     /// Crashes, and an audit that is incomplete.
     pub service_errors: Vec<String>,
+    /// Planned work that has missed its limit.
+    pub event_failures: Vec<String>,
 }
 
 /// Rates and counts cover the measured period. An infinite or unknown figure is `null` in JSON.
@@ -67,7 +71,13 @@ pub struct Report {
     /// A disturbed run that missed only latency limits counts neither as a pass nor as a miss.
     pub is_inconclusive: bool,
     pub fetches_per_s: f64,
+    /// The three p99s leave out recovery windows and the degraded seconds of events.
     pub fetch_p99_ms: f64,
+    pub latest_p99_ms: f64,
+    pub pinned_p99_ms: f64,
+    /// All degraded seconds, and those that belong to no event.
+    pub degraded_s: usize,
+    pub noise_degraded_s: usize,
     pub commits_per_s: f64,
     pub commit_p99_ms: f64,
     pub fetches_per_cpu_s: f64,
@@ -94,7 +104,8 @@ pub struct RequestReport {
     pub offered_per_s: f64,
     pub latency: LatencySummary,
     pub recovery_latency: LatencySummary,
-    /// Outside recovery windows.
+    /// The requests outside recovery windows, and the failures among them.
+    pub counted_request_count: u64,
     pub failure_count: u64,
     /// The count and the first message of each kind of error, in all phases.
     pub errors: BTreeMap<String, (u64, String)>,
@@ -192,22 +203,20 @@ pub struct StoreReport {
     pub stored_bytes: u64,
 }
 
-#[derive(Serialize)]
-pub struct EventReport {
-    pub action: Action,
-    pub start_s: f64,
-    pub end_s: f64,
-}
-
 impl RequestReport {
-    fn new(timeline: &Timeline, duration_s: f64) -> Self {
-        let latency = Latencies::merge_all(timeline.seconds.iter().map(|second| &second.counted))
-            .summarize_latencies();
+    fn new<'a>(
+        timeline: &Timeline,
+        counted_latencies: impl IntoIterator<Item = &'a Latencies>,
+        duration_s: f64,
+    ) -> Self {
+        let latency = Latencies::merge_all(counted_latencies).summarize_latencies();
+        let counted_request_count = timeline.sum_seconds(|second| second.counted.get_count());
         let recovery_latency =
             Latencies::merge_all(timeline.seconds.iter().map(|second| &second.recovery))
                 .summarize_latencies();
         Self {
-            offered_per_s: (latency.count + recovery_latency.count) as f64 / duration_s,
+            offered_per_s: (counted_request_count + recovery_latency.count) as f64 / duration_s,
+            counted_request_count,
             latency,
             recovery_latency,
             failure_count: timeline.sum_seconds(|second| second.failure_count),
@@ -217,21 +226,35 @@ impl RequestReport {
 }
 
 impl FetchReport {
-    fn new(statistics: &FetchStatistics, duration_s: f64) -> Self {
-        let windows = statistics.timeline.seconds.chunks(WINDOW_S).map(|seconds| {
-            let latencies = Latencies::merge_all(seconds.iter().map(|second| &second.counted));
+    /// `timeline` has all fetches.
+    fn new(
+        statistics: &FetchStatistics,
+        timeline: &Timeline,
+        degradation: &Degradation,
+        duration_s: f64,
+    ) -> Self {
+        let counted_latencies = degradation.list_counted_latencies(timeline);
+        let pinned_seconds = statistics.pinned_timeline.seconds.iter();
+        let pinned_latencies =
+            Latencies::merge_all(pinned_seconds.flat_map(|it| [&it.counted, &it.recovery]));
+        let windows = counted_latencies.chunks(WINDOW_S).map(|seconds| {
+            let latencies = Latencies::merge_all(seconds.iter().copied().flatten());
             (latencies.get_count() >= MIN_WINDOW_FETCH_COUNT)
                 .then(|| latencies.get_quantile_ms(0.99))
         });
         Self {
-            requests: RequestReport::new(&statistics.timeline, duration_s),
+            requests: RequestReport::new(
+                timeline,
+                counted_latencies.iter().copied().flatten(),
+                duration_s,
+            ),
             window_p99_ms: windows.collect(),
             rows_per_s: statistics.row_count as f64 / duration_s,
             bytes_per_s: statistics.byte_count as f64 / duration_s,
             absent_row_share: statistics.absent_row_count as f64
                 / statistics.row_count.max(1) as f64,
             connection_count: statistics.connection_count,
-            pinned_latency: statistics.pinned_latencies.summarize_latencies(),
+            pinned_latency: pinned_latencies.summarize_latencies(),
             hit_latency: statistics.hit_latencies.summarize_latencies(),
             miss_latency: statistics.miss_latencies.summarize_latencies(),
             start_delay: statistics.start_delays.summarize_latencies(),
@@ -252,9 +275,10 @@ impl CommitReport {
         let mut means_ms: Vec<f64> =
             writer_totals.map(|(total_s, count)| total_s * 1e3 / *count as f64).collect();
         means_ms.sort_by(f64::total_cmp);
+        let counted_latencies = statistics.timeline.seconds.iter().map(|second| &second.counted);
         let mut terms = measurements.samples.iter().filter_map(|sample| Some(sample.leader?.1));
         Self {
-            requests: RequestReport::new(&statistics.timeline, duration_s),
+            requests: RequestReport::new(&statistics.timeline, counted_latencies, duration_s),
             rows_per_s: statistics.row_count as f64 / duration_s,
             conflict_count: statistics.conflict_count,
             max_latency_ms: statistics.max_latency_s * 1e3,
@@ -300,14 +324,17 @@ impl ResourceReport {
         };
         let ram_peak = samples().max_by_key(|sample| sample.sum_ram_bytes()).unwrap_or(end);
         let worker_times = measurements.fetches.thread_times;
-        let node_cores = start.nodes.iter().zip(end.nodes.values());
+        let node_cores = end.nodes.iter().map(|(label, node)| {
+            let start_cpu_s = start.nodes.get(label).map_or(0.0, |node| node.cpu_s);
+            (label.clone(), (node.cpu_s - start_cpu_s) / duration_s)
+        });
+        let node_count = measurements.topology.cache_node_count.max(1) as u64;
+        let raise_budget = |size_bytes: u64| {
+            size_bytes + size_bytes / node_count * workload.count_added_cache_nodes() as u64
+        };
         Self {
             service_cores: (end.sum_service_cpu_s() - start.sum_service_cpu_s()) / duration_s,
-            node_cores: node_cores
-                .map(|((label, start), end)| {
-                    (label.clone(), (end.cpu_s - start.cpu_s) / duration_s)
-                })
-                .collect(),
+            node_cores: node_cores.collect(),
             leader_id: end.leader.map(|(leader_id, _)| leader_id.0),
             client_cpu_us_per_fetch: worker_times.cpu_s * 1e6 / fetch_count as f64,
             worker_cores: worker_times.cpu_s / duration_s,
@@ -322,9 +349,9 @@ impl ResourceReport {
                 .iter()
                 .map(|(label, node)| (label.clone(), node.ram_bytes))
                 .collect(),
-            ram_budget_bytes: workload.get_ram_budget_bytes(),
+            ram_budget_bytes: raise_budget(workload.get_ram_budget_bytes()),
             peak_cache_disk_bytes: find_peak_disk_bytes(NodeRole::Cache),
-            disk_budget_bytes: workload.get_disk_budget_bytes(),
+            disk_budget_bytes: raise_budget(workload.get_disk_budget_bytes()),
             peak_catalog_disk_bytes: find_peak_disk_bytes(NodeRole::Catalog),
             fragment_counts: [start, end].map(|sample| Some(sample.backlog?.fragment_count)),
         }
@@ -361,11 +388,17 @@ impl Report {
         measurements: Measurements,
     ) -> Self {
         let duration_s = workload.duration_s;
-        let [fetch_count, commit_count] =
-            [&measurements.fetches.timeline, &measurements.commits.timeline]
-                .map(|timeline| timeline.sum_seconds(|second| second.success_count));
+        let FetchStatistics { latest_timeline, pinned_timeline, .. } = &measurements.fetches;
+        let fetch_timeline = measurements.fetches.merge_timelines();
+        let degradation = Degradation::new(workload, &fetch_timeline, pinned_timeline);
+        let [latest_p99_ms, pinned_p99_ms] = [latest_timeline, pinned_timeline].map(|timeline| {
+            let latencies = degradation.list_counted_latencies(timeline);
+            Latencies::merge_all(latencies.into_iter().flatten()).get_quantile_ms(0.99)
+        });
+        let [fetch_count, commit_count] = [&fetch_timeline, &measurements.commits.timeline]
+            .map(|timeline| timeline.sum_seconds(|second| second.success_count));
         let (fetches, commits) = (
-            FetchReport::new(&measurements.fetches, duration_s),
+            FetchReport::new(&measurements.fetches, &fetch_timeline, &degradation, duration_s),
             CommitReport::new(&measurements, duration_s),
         );
         let resources = ResourceReport::new(workload, &measurements, fetch_count);
@@ -379,25 +412,21 @@ impl Report {
             violations.0.entry(Rule::NonLinearizableLatest).or_default().count +=
                 fetches.non_linearizable_count;
         }
-        let events = workload.events.iter().map(|event| {
-            let end_s = if event.action == Action::WipeCache {
-                event.at_s
-            } else {
-                event.at_s + event.duration_s.unwrap_or(duration_s)
-            };
-            EventReport { action: event.action, start_s: event.at_s, end_s: end_s.min(duration_s) }
-        });
         let mut report = Self {
             workload: name,
             passed: false,
             is_correct: violations.count_violations() == 0
                 && measurements.service_errors.is_empty(),
-            failures: measurements.service_errors.clone(),
+            failures: [&measurements.service_errors[..], &measurements.event_failures].concat(),
             not_checked: Vec::new(),
             is_disturbed: resources.stolen_cores > criteria::MAX_STOLEN_CORES,
             is_inconclusive: false,
             fetches_per_s: fetch_count as f64 / duration_s,
             fetch_p99_ms: fetches.requests.latency.p99_ms,
+            latest_p99_ms,
+            pinned_p99_ms,
+            degraded_s: degradation.count_seconds(),
+            noise_degraded_s: degradation.count_noise_seconds(),
             commits_per_s: commit_count as f64 / duration_s,
             commit_p99_ms: commits.requests.latency.p99_ms,
             fetches_per_cpu_s: fetch_count as f64 / (resources.service_cores * duration_s),
@@ -413,8 +442,8 @@ impl Report {
             commits,
             resources,
             store,
-            events: events.filter(|event| event.start_s < duration_s).collect(),
-            series: series::build_series(&measurements),
+            events: degradation.report_events(workload),
+            series: series::build_series(&measurements, &fetch_timeline),
         };
         let assessment = criteria::assess_report(&report, &workload.pass);
         report.failures.extend(assessment.failures);
@@ -455,8 +484,8 @@ mod tests {
         let workload = Workload { duration_s: 1800.0, ..Workload::default() };
         let mut measurements = Measurements::default();
         measurements.commits.timeline = Timeline::new(&workload);
-        measurements.fetches.timeline = Timeline::new(&workload);
-        for second in &mut measurements.fetches.timeline.seconds {
+        measurements.fetches = FetchStatistics::new(&workload);
+        for second in &mut measurements.fetches.latest_timeline.seconds {
             (0..100).for_each(|_| second.counted.record_latency(0.9));
         }
         for index in 0..50 {

@@ -4,7 +4,10 @@ use pennon_proto::catalog::Backlog;
 use serde::Serialize;
 
 use super::Measurements;
-use crate::deployment::{NodeRole, Sample};
+use crate::{
+    deployment::{NodeRole, Sample},
+    statistics::Timeline,
+};
 
 /// Requests belong to the second in which they were scheduled. Other figures are from the last
 /// sample before its end.
@@ -13,6 +16,10 @@ pub struct Point {
     pub time_s: usize,
     pub fetch_count: u64,
     pub failed_fetch_count: u64,
+    /// Fetches that failed or took over `pass.fetch_p99_ms`, and the pinned ones among them.
+    pub late_fetch_count: u64,
+    pub late_pinned_fetch_count: u64,
+    pub is_degraded: bool,
     pub fetch_p50_ms: f64,
     pub fetch_p99_ms: f64,
     pub commit_count: u64,
@@ -31,10 +38,9 @@ pub struct Point {
     pub leader_id: Option<u64>,
 }
 
-pub(super) fn build_series(measurements: &Measurements) -> Vec<Point> {
+pub(super) fn build_series(measurements: &Measurements, fetch_timeline: &Timeline) -> Vec<Point> {
     let (samples, start_s) = (&measurements.samples, measurements.period_samples[0].monotonic_s);
-    let seconds =
-        measurements.fetches.timeline.seconds.iter().zip(&measurements.commits.timeline.seconds);
+    let seconds = fetch_timeline.seconds.iter().zip(&measurements.commits.timeline.seconds);
     let points = seconds.enumerate().map(|(time_s, (fetches, commits))| {
         let (fetch_latencies, commit_latencies) =
             (fetches.merge_latencies(), commits.merge_latencies());
@@ -42,6 +48,10 @@ pub(super) fn build_series(measurements: &Measurements) -> Vec<Point> {
             time_s,
             fetch_count: fetches.success_count,
             failed_fetch_count: fetch_latencies.get_count() - fetches.success_count,
+            late_fetch_count: fetches.late_count,
+            late_pinned_fetch_count: measurements.fetches.pinned_timeline.seconds[time_s]
+                .late_count,
+            is_degraded: fetches.is_degraded(),
             fetch_p50_ms: fetch_latencies.get_quantile_ms(0.5),
             fetch_p99_ms: fetch_latencies.get_quantile_ms(0.99),
             commit_count: commits.success_count,

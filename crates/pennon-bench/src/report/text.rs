@@ -2,7 +2,7 @@
 
 use std::fmt::{Display, Formatter, Result};
 
-use super::{Report, RequestReport, Topology};
+use super::{EventReport, Report, RequestReport, Topology};
 
 impl Display for Topology {
     fn fmt(&self, formatter: &mut Formatter<'_>) -> Result {
@@ -41,7 +41,7 @@ impl Report {
         let failures: Vec<_> =
             self.failures.iter().filter_map(|failure| failure.lines().next()).collect();
         format!(
-            "{} {}: {:.0} fetches/s, p99 {:.2} ms; {:.0} commits/s, p99 {:.0} ms; {:.0} fetches/CPU-s; \
+            "{} {}: {:.0} fetches/s, p99 {:.2} ms, {} degraded s; {:.0} commits/s, p99 {:.0} ms; {:.0} fetches/CPU-s; \
              {} violations{}{}{}{}",
             match (self.passed, self.is_inconclusive) {
                 (true, _) => "PASS",
@@ -51,6 +51,7 @@ impl Report {
             self.workload,
             self.fetches_per_s,
             self.fetch_p99_ms,
+            self.degraded_s,
             self.commits_per_s,
             self.commit_p99_ms,
             self.fetches_per_cpu_s,
@@ -76,6 +77,11 @@ impl Report {
             fetches.connection_count
         )?;
         fetches.requests.fmt(formatter)?;
+        writeln!(
+            formatter,
+            "  p99         {:.2} ms latest, {:.2} ms pinned",
+            self.latest_p99_ms, self.pinned_p99_ms
+        )?;
         writeln!(formatter, "  all pinned  {}", fetches.pinned_latency)?;
         writeln!(formatter, "  all hits    {}", fetches.hit_latency)?;
         writeln!(formatter, "  all misses  {}", fetches.miss_latency)?;
@@ -85,6 +91,17 @@ impl Report {
             "  latest      {} of {} answers not linearizable (clocks within {:.2} ms)",
             fetches.non_linearizable_count, fetches.latest_count, fetches.clock_uncertainty_ms
         )
+    }
+
+    fn write_degraded_seconds(&self, formatter: &mut Formatter<'_>) -> Result {
+        write!(formatter, "  degraded s: {} noise", self.noise_degraded_s)?;
+        let has_limit =
+            |it: &&EventReport| it.max_degraded_s.or(it.max_pinned_degraded_s).is_some();
+        for event in self.events.iter().filter(has_limit) {
+            let EventReport { action, degraded_s, pinned_degraded_s, .. } = event;
+            write!(formatter, ", {degraded_s} {action:?} ({pinned_degraded_s} pinned)")?;
+        }
+        writeln!(formatter)
     }
 
     fn write_commits(&self, formatter: &mut Formatter<'_>) -> Result {
@@ -127,12 +144,11 @@ impl Report {
             format_megabytes(resources.disk_budget_bytes),
             format_megabytes(resources.peak_catalog_disk_bytes)
         )?;
-        let nodes = resources.node_cores.iter().zip(resources.node_ram_bytes.values());
-        let nodes: Vec<_> = nodes
-            .map(|((label, cores), ram_bytes)| {
-                format!("{label} {cores:.2} cores {}", format_megabytes(*ram_bytes))
-            })
-            .collect();
+        let format_node = |(label, cores): (&String, &f64)| {
+            let ram_bytes = resources.node_ram_bytes.get(label).copied().unwrap_or(0);
+            format!("{label} {cores:.2} cores {}", format_megabytes(ram_bytes))
+        };
+        let nodes: Vec<_> = resources.node_cores.iter().map(format_node).collect();
         for line in nodes.chunks(4) {
             writeln!(formatter, "  nodes       {}", line.join(", "))?;
         }
@@ -170,6 +186,7 @@ impl Display for Report {
             writeln!(formatter, "{failure}")?;
         }
         self.write_overview(formatter)?;
+        self.write_degraded_seconds(formatter)?;
         formatter.write_str(&self.format_summary())
     }
 }

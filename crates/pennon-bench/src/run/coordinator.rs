@@ -1,6 +1,6 @@
 //! The phases of one run, in order.
 
-use std::{num::NonZeroUsize, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, num::NonZeroUsize, sync::Arc, time::Duration};
 
 use anyhow::{Result, bail};
 use parking_lot::Mutex;
@@ -61,7 +61,7 @@ pub async fn coordinate_run(
         Some(endpoint) => Some(endpoint.connect_client(1, CONTROL_TIMEOUT_S).await?),
         None => None,
     };
-    let topology = read_topology(arguments, &generator, deployment).await?;
+    let (topology, zones) = read_topology(arguments, &generator, deployment).await?;
     let sampler = Arc::new(Sampler::new(deployment.clone(), client.clone())?);
     let sampling = AbortOnDropHandle::new(tokio::spawn(sampler.clone().record_samples()));
     let credentials =
@@ -83,7 +83,7 @@ pub async fn coordinate_run(
         commit_runtime,
     };
     let result = async {
-        let tables = coordinator.load_tables(source).await?;
+        let tables = coordinator.load_tables(source, zones).await?;
         coordinator.run_traffic(&tables).await
     };
     let result = result.await;
@@ -100,11 +100,13 @@ pub async fn coordinate_run(
     ))
 }
 
+/// Also returns the zones of the agents, which are those of the cache nodes.
 async fn read_topology(
     arguments: &WorkloadArguments,
     generator: &Generator,
     deployment: &Deployment,
-) -> Result<Topology> {
+) -> Result<(Topology, Vec<String>)> {
+    let mut zones = BTreeSet::new();
     let (catalog_node_count, cache_node_count) =
         match (deployment.get_target(), deployment.get_endpoint()) {
             (Target::Peer { addresses, .. }, _) => (0, addresses.len()),
@@ -112,6 +114,7 @@ async fn read_topology(
                 let options = endpoint.build_options(1, CONTROL_TIMEOUT_S)?;
                 let status =
                     retry_transient(|| fetch_cluster_status(&endpoint.urls, &options)).await?;
+                zones.extend(status.cache_nodes.iter().filter_map(|node| node.zone.clone()));
                 (
                     status.catalog_nodes.len(),
                     status.cache_nodes.iter().filter(|node| node.is_reachable).count(),
@@ -122,27 +125,36 @@ async fn read_topology(
     let derived_count =
         sizing::count_workers(&generator.workload, cache_node_count, get_core_count());
     let worker_count = arguments.workers.unwrap_or(derived_count);
-    Ok(Topology { catalog_node_count, cache_node_count, worker_count, writer_client_count: 0 })
+    let topology =
+        Topology { catalog_node_count, cache_node_count, worker_count, writer_client_count: 0 };
+    Ok((topology, zones.into_iter().filter(|_| generator.workload.cluster.zones > 1).collect()))
 }
 
 impl Coordinator<'_> {
-    async fn load_tables(&mut self, source: WorkloadSource) -> Result<Vec<LoadedTable>> {
+    async fn load_tables(
+        &mut self,
+        source: WorkloadSource,
+        zones: Vec<String>,
+    ) -> Result<Vec<LoadedTable>> {
         let (workload, topology) = (&self.generator.workload, self.measurements.topology);
         let data_gb = workload.data.rows as f64 * workload.get_mean_row_bytes() / 1e9;
         eprintln!("loading {data_gb:.2} GB in {} tables: {topology}", workload.data.tables);
         let started_s = get_monotonic_s();
         let client_count = self.arguments.clients.map_or(topology.worker_count, NonZeroUsize::get);
+        let client_count =
+            client_count.div_ceil(topology.worker_count).next_multiple_of(zones.len().max(1));
         let mut setup = WorkerSetup {
             source,
             target: self.deployment.get_target(),
             options: self.arguments.read_options,
             worker_index: 0,
             worker_count: topology.worker_count as u64,
-            client_count: client_count.div_ceil(topology.worker_count),
+            client_count,
+            zones,
             connections_per_node: sizing::count_client_connections_per_node(
                 workload,
                 topology.cache_node_count,
-                client_count.next_multiple_of(topology.worker_count),
+                client_count * topology.worker_count,
             ),
             table_name_prefix: create_table_name_prefix("bench"),
             is_same_machine: self.arguments.remote.listen.is_none(),
@@ -240,7 +252,8 @@ impl Coordinator<'_> {
             fetch_counts: self.workers.fetch_counts.clone(),
             clock,
             traffic_end: traffic_end.clone(),
-            killed_cache_node: Mutex::default(),
+            killed_node_ids: Mutex::default(),
+            failures: Mutex::default(),
         });
         let auditor = Auditor { generator, tables: &handles, ledger: &ledger, clock };
         let finish_traffic = async {
@@ -279,6 +292,8 @@ impl Coordinator<'_> {
         (measurements.period_samples, measurements.coordinator_cpu_s) = period;
         measurements.fetches = merge_statistics(replies)?;
         measurements.samples = samples;
+        measurements.event_failures =
+            event_driver.map(|it| it.failures.into_inner()).unwrap_or_default();
         if self.client.is_some() {
             match async {
                 destruction?;

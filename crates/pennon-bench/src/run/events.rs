@@ -16,6 +16,8 @@ use crate::{
     workload::{Action, Event, Workload},
 };
 
+const SLOW_PERIOD_S: f64 = 0.1;
+
 pub struct EventDriver<'a> {
     pub workload: &'a Workload,
     pub local: &'a LocalDeployment,
@@ -24,8 +26,10 @@ pub struct EventDriver<'a> {
     pub clock: RunClock,
     /// Cancelled when every request has finished, which undoes the events that are still active.
     pub traffic_end: CancellationToken,
-    /// The cache node that `kill_cache` keeps down.
-    pub killed_cache_node: Mutex<Option<NodeId>>,
+    /// The nodes that an event keeps down.
+    pub killed_node_ids: Mutex<BTreeSet<NodeId>>,
+    /// The planned work that has missed its limit.
+    pub failures: Mutex<Vec<String>>,
 }
 
 impl EventDriver<'_> {
@@ -78,35 +82,31 @@ impl EventDriver<'_> {
                 }
             }
             Action::KillCache => {
-                let node_id = self.find_busiest_cache_node();
-                *self.killed_cache_node.lock() = Some(node_id);
-                self.sampler.sample_processes();
-                local.destroy_node(node_id).await?;
-                self.wait_for_end(event).await;
-                self.killed_cache_node.lock().take_if(|killed_id| *killed_id == node_id);
-                cluster.start_node(node_id)?;
+                self.kill_nodes(event, vec![self.find_busiest_cache_node()], true).await?
             }
             // A restart empties every tier, also those that an administrative call could miss.
             Action::WipeCache => {
                 let mut node_ids = cluster.get_node_ids(Role::Cache);
-                node_ids.retain(|node_id| Some(*node_id) != *self.killed_cache_node.lock());
+                node_ids.retain(|node_id| !self.killed_node_ids.lock().contains(node_id));
                 self.sampler.sample_processes();
                 try_join_all(node_ids.iter().map(|&node_id| local.destroy_node(node_id))).await?;
                 node_ids.into_iter().try_for_each(|node_id| cluster.start_node(node_id))?;
             }
             Action::KillLeader => {
-                let leader_id = cluster.find_leader().await?;
-                self.sampler.sample_processes();
-                cluster.kill_node(leader_id).await?;
-                self.wait_for_end(event).await;
-                cluster.start_node(leader_id)?;
+                self.kill_nodes(event, vec![cluster.find_leader().await?], false).await?
+            }
+            Action::KillZone => {
+                self.kill_nodes(event, self.list_leader_zone().await?, event.value == 1.0).await?
             }
             Action::PauseLeader => {
-                let leader_id = cluster.find_leader().await?;
-                cluster.pause_node(leader_id)?;
-                self.wait_for_end(event).await;
-                cluster.resume_node(leader_id)?;
+                self.pause_nodes(event, vec![cluster.find_leader().await?]).await?
             }
+            Action::PauseZone => self.pause_nodes(event, self.list_leader_zone().await?).await?,
+            Action::SlowLeader => self.slow_node(event, cluster.find_leader().await?).await?,
+            Action::SlowCache => self.slow_node(event, self.find_busiest_cache_node()).await?,
+            Action::AddCache => self.add_cache_nodes(event.value as usize).await?,
+            Action::DrainCache => self.drain_cache_node(self.find_busiest_cache_node()).await?,
+            Action::RestartNodes => self.restart_nodes(event).await?,
             Action::IsolateLeader => {
                 local.set_partition(BTreeSet::from([cluster.find_leader().await?]));
                 self.wait_for_end(event).await;
@@ -114,6 +114,60 @@ impl EventDriver<'_> {
             }
         }
         Ok(())
+    }
+
+    /// The catalog and cache nodes in the zone of the leader.
+    async fn list_leader_zone(&self) -> Result<Vec<NodeId>> {
+        let leader_id = self.local.cluster.find_leader().await?;
+        let mut nodes = self.local.cluster.get_members();
+        let zone =
+            nodes.iter().find(|node| node.id == leader_id).and_then(|node| node.zone.clone());
+        nodes.retain(|node| node.role != Role::StoreSim && node.zone == zone);
+        Ok(nodes.iter().map(|node| node.id).collect())
+    }
+
+    /// Keeps the nodes down until the event's end. Voters always keep their disks.
+    async fn kill_nodes(
+        &self,
+        event: &Event,
+        mut node_ids: Vec<NodeId>,
+        wipes_caches: bool,
+    ) -> Result<()> {
+        let cluster = &self.local.cluster;
+        // Another event restarts a node that it has killed.
+        node_ids.retain(|node_id| self.killed_node_ids.lock().insert(*node_id));
+        self.sampler.sample_processes();
+        try_join_all(node_ids.iter().map(|&node_id| cluster.kill_node(node_id))).await?;
+        let mut wiped_ids = cluster.get_node_ids(Role::Cache);
+        wiped_ids.retain(|node_id| wipes_caches && node_ids.contains(node_id));
+        try_join_all(wiped_ids.into_iter().map(|node_id| cluster.wipe_node(node_id))).await?;
+        self.wait_for_end(event).await;
+        self.killed_node_ids.lock().retain(|node_id| !node_ids.contains(node_id));
+        node_ids.into_iter().try_for_each(|node_id| cluster.start_node(node_id))
+    }
+
+    async fn pause_nodes(&self, event: &Event, node_ids: Vec<NodeId>) -> Result<()> {
+        node_ids.iter().try_for_each(|&node_id| self.local.cluster.pause_node(node_id))?;
+        self.wait_for_end(event).await;
+        node_ids.iter().try_for_each(|&node_id| self.local.cluster.resume_node(node_id))
+    }
+
+    /// Stops the node for the event's `value` in ms of each period.
+    async fn slow_node(&self, event: &Event, node_id: NodeId) -> Result<()> {
+        let (cluster, mut start_s) = (&self.local.cluster, self.clock.get_time_s());
+        let alternate = async {
+            loop {
+                cluster.pause_node(node_id)?;
+                self.clock.sleep_until(start_s + event.value / 1e3).await;
+                cluster.resume_node(node_id)?;
+                start_s += SLOW_PERIOD_S;
+                self.clock.sleep_until(start_s).await;
+            }
+        };
+        tokio::select! {
+            result = alternate => result,
+            () = self.wait_for_end(event) => cluster.resume_node(node_id),
+        }
     }
 
     /// Whether another event with the same action has started, whose setting must stay.

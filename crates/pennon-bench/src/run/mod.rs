@@ -6,6 +6,7 @@ mod commit_runtime;
 mod coordinator;
 mod events;
 mod ledger;
+mod planned_work;
 mod sizing;
 mod workers;
 mod writers;
@@ -89,7 +90,7 @@ impl WorkloadArguments {
         WorkloadSource::read_file(&self.file, &self.assignments)
     }
 
-    /// The count of `--cache-nodes`, or else the least that suffices for each of `peers`.
+    /// The count of `--cache-nodes` or of the workload, or else the least that suffices for each of `peers`.
     pub fn count_servers(
         &self,
         workload: &Workload,
@@ -98,6 +99,7 @@ impl WorkloadArguments {
         let counts = peers.into_iter().map(|kind| kind.count_servers_for_rate(workload.read.rate));
         self.cluster
             .cache_nodes
+            .or(workload.cluster.cache_nodes)
             .unwrap_or(counts.fold(sizing::count_servers(workload), usize::max))
             .max(1)
     }
@@ -115,7 +117,7 @@ impl WorkloadArguments {
             let has_all_columns =
                 workload.read.columns.iter_entries().all(|columns| columns == Columns::All);
             ensure!(has_all_columns, "--peer requires --set read.columns=all");
-            let has_faults = workload.events.iter().any(|event| event.action.is_node_fault());
+            let has_faults = workload.events.iter().any(|event| event.action.acts_on_nodes());
             ensure!(!has_faults, "--peer requires --set 'event=[]'");
         }
         Ok(())
@@ -139,14 +141,13 @@ impl WorkloadArguments {
         }
         let RemoteArguments { url, credentials, metrics_url, .. } = self.remote.clone();
         if url.is_empty() {
-            let settings =
-                sizing::derive_local_settings(workload, self.cluster.catalog_nodes.unwrap_or(3));
+            let settings = sizing::derive_local_settings(workload, self.cluster.catalog_nodes);
             return Ok(Deployment::Local(Box::new(
                 LocalDeployment::start(&self.cluster, settings).await?,
             )));
         }
         for event in &workload.events {
-            if event.action.is_node_fault()
+            if event.action.acts_on_nodes()
                 || matches!(event.action, Action::StoreLatency | Action::StoreErrors)
             {
                 eprintln!("not applied to a running cluster, inject it from outside: {event:?}");

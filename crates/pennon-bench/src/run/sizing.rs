@@ -38,16 +38,33 @@ fn get_peak_rate(workload: &Workload, rate: f64, action: Action) -> f64 {
     rate * events.map(|event| event.value).fold(1.0, f64::max)
 }
 
-fn count_lost_nodes(workload: &Workload) -> usize {
-    workload.has_event(Action::KillCache).into()
+/// The most of `node_count` cache nodes that one event takes away.
+fn count_lost_nodes(workload: &Workload, node_count: usize) -> usize {
+    let count_nodes = |action: Action| match action {
+        Action::KillCache | Action::DrainCache | Action::RestartNodes => 1,
+        _ if action.is_zone_fault() && workload.cluster.zones > 1 => {
+            node_count.div_ceil(workload.cluster.zones)
+        }
+        _ => 0,
+    };
+    workload.events.iter().map(|event| count_nodes(event.action)).max().unwrap_or(0)
 }
 
 pub fn count_servers(workload: &Workload) -> usize {
     let needed_count = workload.read.connections.div_ceil(MAX_CONNECTIONS_PER_PROCESS) as usize;
-    (needed_count + count_lost_nodes(workload)).max(3)
+    let mut node_count = workload.cluster.zones.max(3);
+    while node_count - count_lost_nodes(workload, node_count) < needed_count {
+        node_count += 1;
+    }
+    node_count
 }
 
-pub fn derive_local_settings(workload: &Workload, catalog_node_count: usize) -> LocalSettings {
+/// `catalog_node_count` overrides that of the workload.
+pub fn derive_local_settings(
+    workload: &Workload,
+    catalog_node_count: Option<usize>,
+) -> LocalSettings {
+    let catalog_node_count = catalog_node_count.or(workload.cluster.catalog_nodes).unwrap_or(3);
     let retained_commit_count = workload.write.rate * workload.get_end_s().min(CATALOG_HISTORY_S);
     let catalog_bytes = CATALOG_BASE_BYTES
         + CATALOG_BYTES_PER_TABLE * f64::from(workload.data.tables)
@@ -56,7 +73,10 @@ pub fn derive_local_settings(workload: &Workload, catalog_node_count: usize) -> 
     let (budget_bytes, store) = (workload.get_ram_budget_bytes(), &workload.store);
     LocalSettings {
         binary: None,
-        cache_node_count: count_servers(workload),
+        catalog_node_count,
+        cache_node_count: workload.cluster.cache_nodes.unwrap_or_else(|| count_servers(workload)),
+        spare_cache_node_count: workload.count_added_cache_nodes(),
+        zone_count: workload.cluster.zones,
         memory_bytes: budget_bytes - reserved_bytes.min(budget_bytes / 2),
         // The file system needs some blocks of its own.
         disk_bytes: workload.get_disk_budget_bytes() / 200 * 199,
@@ -72,7 +92,10 @@ pub fn derive_local_settings(workload: &Workload, catalog_node_count: usize) -> 
 
 /// `read.connections` stay open also while a node is lost.
 fn count_connections_per_node(workload: &Workload, node_count: usize) -> u64 {
-    workload.read.connections.div_ceil((node_count - count_lost_nodes(workload)).max(1) as u64)
+    workload
+        .read
+        .connections
+        .div_ceil(node_count.saturating_sub(count_lost_nodes(workload, node_count)).max(1) as u64)
 }
 
 pub fn count_client_connections_per_node(

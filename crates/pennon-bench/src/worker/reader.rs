@@ -72,8 +72,14 @@ impl Reader {
             pipelines_reads: generator.workload.read.pipelining,
             ..endpoint.build_options(connections_per_node, FETCH_TIMEOUT_S)?
         };
-        let clients = stream::iter(0..setup.client_count).map(async |_| {
-            let client = endpoint.connect_with_options(options.clone()).await?;
+        let clients = stream::iter(0..setup.client_count).map(async |client_index| {
+            // Every agent of the client is in the zone of its first.
+            let first_agent =
+                client_index * setup.worker_count as usize + setup.worker_index as usize;
+            let zone =
+                first_agent.checked_rem(setup.zones.len()).map(|index| setup.zones[index].clone());
+            let client =
+                endpoint.connect_with_options(ClientOptions { zone, ..options.clone() }).await?;
             retry_transient(|| client.open_connections()).await?;
             // The listing gives each handle its placement, which saves a lookup for each table.
             let summaries = retry_transient(|| client.list_tables(Vec::new())).await?;

@@ -23,7 +23,7 @@ use crate::{
     generator::{Arrival, Arrivals, FetchPlan, Generator, SCAN_FETCH_ROW_COUNT, Stream},
     protocol::{LoadedTable, ToCoordinator, ToWorker, WorkerSetup},
     service::retry_transient,
-    statistics::{FetchStatistics, RequestResult, Timeline, Timing},
+    statistics::{FetchStatistics, RequestResult, Timing},
     workload::{Action, Columns},
 };
 
@@ -59,8 +59,8 @@ struct State {
     /// The highest version of each table that any agent of this worker has received. Sharing it
     /// makes rule 2 stricter than it is for a single agent.
     seen_versions: Vec<Version>,
-    /// The context is `None` for a fetch that is not timed.
-    checker: FetchChecker<Option<Timing>>,
+    /// The context is the timing of a timed fetch, and whether it is pinned.
+    checker: FetchChecker<Option<(Timing, bool)>>,
     watermark_s: f64,
     in_flight_count: usize,
     node_fetch_counts: BTreeMap<NodeId, u64>,
@@ -108,10 +108,7 @@ impl Traffic {
             watermark_s: f64::NEG_INFINITY,
             in_flight_count: 0,
             node_fetch_counts: BTreeMap::new(),
-            statistics: FetchStatistics {
-                timeline: Timeline::new(&generator.workload),
-                ..FetchStatistics::default()
-            },
+            statistics: FetchStatistics::new(&generator.workload),
         });
         let clock = RunClock { origin_s: get_monotonic_s() };
         Self {
@@ -265,10 +262,7 @@ impl Traffic {
                 (started_count, now_s) = (0, self.clock.get_time_s());
             }
             if now_s - arrival.scheduled_s > FETCH_TIMEOUT_S {
-                self.record_unsent_fetch(Timing {
-                    scheduled_s: arrival.scheduled_s,
-                    finished_s: now_s,
-                });
+                self.record_unsent_fetch(arrival, now_s);
                 continue;
             }
             started_count += 1;
@@ -281,9 +275,11 @@ impl Traffic {
     }
 
     /// A fetch that is past its timeout has failed already. Sending it would keep the worker late.
-    fn record_unsent_fetch(&self, timing: Timing) {
+    fn record_unsent_fetch(&self, arrival: Arrival, now_s: f64) {
+        let timing = Timing { scheduled_s: arrival.scheduled_s, finished_s: now_s };
+        let is_pinned = self.generator.plan_fetch(arrival).pin_age_s.is_some();
         let statistics = &mut self.state.borrow_mut().statistics;
-        if statistics.timeline.record_request(
+        if statistics.select_timeline(is_pinned).record_request(
             &self.generator.workload,
             timing,
             RequestResult::Failure,
@@ -369,11 +365,9 @@ impl Traffic {
         if let Err(error) = self.execute_fetch(request, &ids).await {
             let timing = Timing { scheduled_s, finished_s: self.clock.get_time_s() };
             let statistics = &mut self.state.borrow_mut().statistics;
-            if pin.is_some() && scheduled_s >= workload.warmup_s {
-                statistics.pinned_latencies.record_latency(f64::INFINITY);
-            }
-            statistics.timeline.record_request(workload, timing, RequestResult::Failure);
-            statistics.timeline.record_error(&error, timing.finished_s - workload.warmup_s);
+            let timeline = statistics.select_timeline(pin.is_some());
+            timeline.record_request(workload, timing, RequestResult::Failure);
+            timeline.record_error(&error, timing.finished_s - workload.warmup_s);
             if let Some(rule) = Rule::classify_read_error(&error) {
                 statistics
                     .violations
@@ -414,11 +408,7 @@ impl Traffic {
                 Answer::Pennon(rows) if rows.is_miss() => &mut state.statistics.miss_latencies,
                 _ => &mut state.statistics.hit_latencies,
             };
-            let latency_s = timing.finished_s - timing.scheduled_s;
-            latencies.record_latency(latency_s);
-            if pin.is_some() {
-                state.statistics.pinned_latencies.record_latency(latency_s);
-            }
+            latencies.record_latency(timing.finished_s - timing.scheduled_s);
             state.statistics.row_count += rows.len() as u64;
             state.statistics.absent_row_count +=
                 rows.iter().filter(|row| row.is_none()).count() as u64;
@@ -435,7 +425,8 @@ impl Traffic {
             min_sent_s,
             max_received_s,
         };
-        state.checker.push_answer(fetch, ids, rows.iter().copied(), timing);
+        let context = timing.map(|timing| (timing, pin.is_some()));
+        state.checker.push_answer(fetch, ids, rows.iter().copied(), context);
         Ok(())
     }
 
@@ -443,14 +434,14 @@ impl Traffic {
     fn check_answers(&self, watermark_s: f64) -> bool {
         let state = &mut *self.state.borrow_mut();
         for _ in 0..BATCH_SIZE {
-            let Some((is_correct, freshness, timing)) =
+            let Some((is_correct, freshness, context)) =
                 state.checker.check_next(&state.models, watermark_s)
             else {
                 return false;
             };
             state.statistics.non_linearizable_count +=
                 u64::from(freshness != Freshness::Linearizable);
-            let Some(timing) = timing else { continue };
+            let Some((timing, is_pinned)) = context else { continue };
             let result = if !is_correct || timing.finished_s - timing.scheduled_s > FETCH_TIMEOUT_S
             {
                 RequestResult::Failure
@@ -459,7 +450,8 @@ impl Traffic {
             } else {
                 RequestResult::Success
             };
-            state.statistics.timeline.record_request(&self.generator.workload, timing, result);
+            let timeline = state.statistics.select_timeline(is_pinned);
+            timeline.record_request(&self.generator.workload, timing, result);
         }
         true
     }

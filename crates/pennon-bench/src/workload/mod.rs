@@ -1,11 +1,13 @@
 //! The workload format of `workloads/README.md`.
 
+mod events;
 mod validation;
 mod weighted_list;
 
-use std::{ops::Range, path::Path};
+use std::path::Path;
 
 use anyhow::{Context, Result};
+pub use events::{Action, Event};
 use serde::{Deserialize, Serialize};
 use toml::{Table, Value};
 pub use weighted_list::{IntegerRange, VersionChoice, WeightedList};
@@ -20,6 +22,7 @@ pub struct Workload {
     pub seed: u64,
     pub warmup_s: f64,
     pub duration_s: f64,
+    pub cluster: Cluster,
     pub data: Data,
     pub read: Read,
     pub write: Write,
@@ -28,6 +31,14 @@ pub struct Workload {
     #[serde(rename = "event")]
     pub events: Vec<Event>,
     pub pass: Pass,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Cluster {
+    pub cache_nodes: Option<usize>,
+    pub catalog_nodes: Option<usize>,
+    pub zones: usize,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -96,32 +107,6 @@ pub struct Pass {
     pub recovery_s: f64,
 }
 
-#[derive(Clone, Copy, Debug, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Event {
-    pub at_s: f64,
-    pub action: Action,
-    pub duration_s: Option<f64>,
-    #[serde(default)]
-    pub value: f64,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Action {
-    ReadRate,
-    WriteRate,
-    Scan,
-    StoreLatency,
-    StoreErrors,
-    ShiftTables,
-    KillCache,
-    WipeCache,
-    KillLeader,
-    PauseLeader,
-    IsolateLeader,
-}
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Columns {
@@ -145,6 +130,7 @@ impl Default for Workload {
             seed: 1,
             warmup_s: 10.0,
             duration_s: 60.0,
+            cluster: Cluster::default(),
             data: Data::default(),
             read: Read::default(),
             write: Write::default(),
@@ -153,6 +139,12 @@ impl Default for Workload {
             events: Vec::new(),
             pass: Pass::default(),
         }
+    }
+}
+
+impl Default for Cluster {
+    fn default() -> Self {
+        Self { cache_nodes: None, catalog_nodes: None, zones: 1 }
     }
 }
 
@@ -229,26 +221,40 @@ impl Default for Pass {
     }
 }
 
-impl Action {
-    pub fn opens_recovery_window(self) -> bool {
-        self == Self::ShiftTables || self.is_node_fault()
-    }
-
-    pub fn is_node_fault(self) -> bool {
-        matches!(self, Self::KillCache | Self::WipeCache) || self.is_leader_fault()
-    }
-
-    pub fn is_leader_fault(self) -> bool {
-        matches!(self, Self::KillLeader | Self::PauseLeader | Self::IsolateLeader)
-    }
-}
-
 /// Splits `KEY=VALUE`. A value that is not TOML is a string.
 pub fn parse_assignment(assignment: &str) -> Result<(&str, Value)> {
     let (key, text) = assignment
         .split_once('=')
         .with_context(|| format!("expected KEY=VALUE, found `{assignment}`"))?;
     Ok((key.trim(), text.trim().parse().unwrap_or_else(|_| Value::from(text.trim()))))
+}
+
+/// A path into a list of tables, such as `event.0.value`, has an index. Without one it sets the key
+/// in every table.
+fn set_value(document: &mut Table, path: &str, value: Value) -> Result<()> {
+    let Some((section, key)) = path.split_once('.') else {
+        document.insert(path.to_owned(), value);
+        return Ok(());
+    };
+    let (targets, key) =
+        match (document.entry(section).or_insert(Table::new().into()), key.split_once('.')) {
+            (Value::Array(items), Some((index, key))) => {
+                let item = index.parse().ok().and_then(|index: usize| items.get_mut(index));
+                (
+                    std::slice::from_mut(
+                        item.with_context(|| format!("there is no {section} {index}"))?,
+                    ),
+                    key,
+                )
+            }
+            (Value::Array(items), None) => (items.as_mut_slice(), key),
+            (table, _) => (std::slice::from_mut(table), key),
+        };
+    for target in targets {
+        let table = target.as_table_mut().with_context(|| format!("`{section}` is not a table"))?;
+        table.insert(key.to_owned(), value.clone());
+    }
+    Ok(())
 }
 
 /// A workload file after its overrides, in the form that is sent to workers.
@@ -267,15 +273,8 @@ impl WorkloadSource {
         let mut document: Table = self.0.parse().context("the workload is not valid TOML")?;
         for assignment in assignments {
             let (path, value) = parse_assignment(assignment)?;
-            let (table, key) = match path.split_once('.') {
-                None => (&mut document, path),
-                Some((section, key)) => {
-                    let table = document.entry(section).or_insert(Table::new().into());
-                    let table = table.as_table_mut();
-                    (table.with_context(|| format!("`{section}` is not a table"))?, key)
-                }
-            };
-            table.insert(key.to_owned(), value);
+            set_value(&mut document, path, value)
+                .with_context(|| format!("cannot set `{path}`"))?;
         }
         Ok(Self(document.to_string()))
     }
@@ -291,28 +290,6 @@ impl WorkloadSource {
 impl Workload {
     pub fn get_end_s(&self) -> f64 {
         self.warmup_s + self.duration_s
-    }
-
-    pub fn get_event_interval(&self, event: &Event) -> Range<f64> {
-        let start_s = self.warmup_s + event.at_s;
-        start_s..event.duration_s.map_or(f64::INFINITY, |duration_s| start_s + duration_s)
-    }
-
-    pub fn find_active_event(&self, action: Action, time_s: f64) -> Option<&Event> {
-        self.events.iter().find(|event| {
-            event.action == action && self.get_event_interval(event).contains(&time_s)
-        })
-    }
-
-    pub fn has_event(&self, action: Action) -> bool {
-        self.events.iter().any(|event| event.action == action)
-    }
-
-    pub fn touches_recovery_window(&self, scheduled_s: f64, finished_s: f64) -> bool {
-        self.events.iter().filter(|event| event.action.opens_recovery_window()).any(|event| {
-            let start_s = self.get_event_interval(event).start;
-            scheduled_s <= start_s + self.pass.recovery_s && finished_s >= start_s
-        })
     }
 
     pub fn get_max_pin_age_s(&self) -> f64 {
@@ -392,6 +369,11 @@ mod tests {
         assert!(get_error("[data]\nrows = 10").contains("64 rows"));
         let event = "[[event]]\nat_s = 1\naction = \"kill_cache\"\n";
         assert!(get_error(&event.repeat(2)).contains("overlap"));
+        assert!(get_error("[cluster]\nzones = 0").contains("cluster.zones"));
+        for (action, value) in [("slow_cache", 101.0), ("add_cache", 0.5), ("kill_zone", 2.0)] {
+            let event = format!("event = [{{at_s = 1, action = '{action}', value = {value}}}]");
+            assert!(get_error(&event).contains("value of event 0"));
+        }
     }
 
     #[test]
@@ -401,5 +383,16 @@ mod tests {
         let workload = source.parse_workload().unwrap();
         assert_eq!((workload.seed, workload.read.rate), (7, 5.0));
         assert_eq!(workload.read.columns.pick_entry(0.5), Columns::Text);
+    }
+
+    #[test]
+    fn override_sets_a_key_of_one_event_or_of_all() {
+        let events =
+            "event = [{at_s = 1, action = 'kill_cache'}, {at_s = 2, action = 'kill_leader'}]";
+        let source = WorkloadSource(events.into());
+        let assignments = ["event.degraded_s=1", "event.1.degraded_s=2"].map(String::from);
+        let workload = source.apply_overrides(&assignments).unwrap().parse_workload().unwrap();
+        assert!(workload.events.iter().map(|event| event.degraded_s).eq([Some(1), Some(2)]));
+        assert!(source.apply_overrides(&["event.2.value=1".into()]).is_err());
     }
 }

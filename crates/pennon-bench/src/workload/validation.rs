@@ -5,7 +5,7 @@ use anyhow::{Result, ensure};
 use super::{Action, Workload};
 
 pub(super) fn validate_workload(workload: &Workload) -> Result<()> {
-    let Workload { data, read, write, cache, store, pass, .. } = workload;
+    let Workload { cluster, data, read, write, cache, store, pass, .. } = workload;
     for (key, value) in [
         ("read.hot_table_share", read.hot_table_share),
         ("read.recent_share", read.recent_share),
@@ -38,6 +38,9 @@ pub(super) fn validate_workload(workload: &Workload) -> Result<()> {
     let min_rows_per_commit = write.rows_per_commit.iter_entries().map(|range| range.low).min();
     for (key, value) in [
         ("duration_s", workload.duration_s),
+        ("cluster.cache_nodes", cluster.cache_nodes.unwrap_or(1) as f64),
+        ("cluster.catalog_nodes", cluster.catalog_nodes.unwrap_or(1) as f64),
+        ("cluster.zones", cluster.zones as f64),
         ("data.tables", data.tables.into()),
         ("data.vector_dims", data.vector_dims.into()),
         ("data.rows_per_fragment", data.rows_per_fragment as f64),
@@ -70,18 +73,22 @@ fn validate_events(workload: &Workload) -> Result<()> {
                 "{key} of event {index} is {value}, expected at least 0"
             );
         }
-        ensure!(
-            event.action != Action::StoreErrors || event.value <= 1.0,
-            "value of event {index} is {}, expected a share from 0 to 1",
-            event.value
-        );
-        // A wipe is instantaneous, so wipes cannot overlap.
+        let value = event.value;
+        let (is_valid, expectation) = match event.action {
+            Action::StoreErrors => (value <= 1.0, "a share from 0 to 1"),
+            Action::KillZone => (value == 0.0 || value == 1.0, "0 or 1"),
+            Action::SlowLeader | Action::SlowCache => (value <= 100.0, "from 0 to 100 ms"),
+            Action::AddCache => (value.fract() == 0.0 && value <= 255.0, "a node count up to 255"),
+            _ => (true, ""),
+        };
+        ensure!(is_valid, "value of event {index} is {value}, expected {expectation}");
+        // A permanent action has no duration, so it cannot overlap another.
         let interval = workload.get_event_interval(event);
         for (other_index, other) in workload.events[..index].iter().enumerate() {
             let other_interval = workload.get_event_interval(other);
             ensure!(
                 other.action != event.action
-                    || event.action == Action::WipeCache
+                    || event.action.is_permanent()
                     || interval.end <= other_interval.start
                     || other_interval.end <= interval.start,
                 "events {other_index} and {index} have the same action and overlap"

@@ -125,6 +125,7 @@ pub async fn connect_client(
         rpc_address: String::new(),
         url: String::new(),
         is_draining: false,
+        zone: None,
     });
     (config.barrier_timeout, config.request_timeout) =
         (Duration::from_secs(300), Duration::from_secs(60));

@@ -27,7 +27,9 @@ impl Harness {
         let mut metadata = ClusterMetadata::default();
         for id in cache_node_ids {
             let (rpc_address, url, is_draining) = Default::default();
-            metadata.cache_nodes.insert(id, CacheNodeInfo { id, rpc_address, url, is_draining });
+            metadata
+                .cache_nodes
+                .insert(id, CacheNodeInfo { id, rpc_address, url, is_draining, zone: None });
         }
         clock.start_leading(voter_ids, &metadata);
         Self { clock, started_at, wall_error_ms }

@@ -218,6 +218,7 @@ impl Cluster {
             rpc_address: format!("cache-{id}:1"),
             url: String::new(),
             is_draining: false,
+            zone: None,
         });
         (config.barrier_timeout, config.request_timeout) =
             (Duration::from_secs(10), Duration::from_secs(10));

@@ -103,7 +103,7 @@ async fn second_node_with_an_id_stops_and_the_first_keeps_it() {
     let first = cluster.connect_client(Some(NodeId(11)), Arc::new(())).await;
     for (id, address) in [(11, "other:1"), (11, "cache-11:1"), (1, "other:1")] {
         let (id, rpc_address, url) = (NodeId(id), address.into(), "duplicate".into());
-        let node = Some(CacheNodeInfo { id, rpc_address, url, is_draining: false });
+        let node = Some(CacheNodeInfo { id, rpc_address, url, is_draining: false, zone: None });
         let config = CatalogClientConfig { node, ..cluster.build_client_config() };
         let duplicate = CatalogClient::start(config, Arc::new(())).unwrap();
         let error = wait_for_client_failure(&duplicate).await;

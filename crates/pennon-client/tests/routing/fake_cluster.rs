@@ -80,6 +80,7 @@ impl FakeCluster {
                 url,
                 is_draining: false,
                 is_reachable: true,
+                zone: Some(format!("zone-{id}")),
             };
             state.lock().map.cache_nodes.push(status);
             let (node, options) = (

@@ -35,6 +35,23 @@ async fn fetches_use_every_replica_and_follow_a_new_placement() {
 }
 
 #[tokio::test]
+async fn replica_in_the_client_zone_is_read_unless_it_is_down() {
+    for has_disk_tier in [false, true] {
+        let mut cluster = FakeCluster::start(&[&[2, 1]]);
+        cluster.state.lock().has_disk_tier = has_disk_tier;
+        let configure = |options: &mut ClientOptions| {
+            (options.hedges_fetches, options.zone) = (false, Some("zone-1".into()));
+        };
+        let table = cluster.open_table(configure).await;
+        for _ in 0..30 {
+            assert_eq!(fetch_rows(&table, &[1]).await.unwrap().node_id, NodeId(1));
+        }
+        cluster.node_guards.remove(&1);
+        wait_until_node_answers(&table, 2).await;
+    }
+}
+
+#[tokio::test]
 async fn second_copy_on_disk_is_read_only_when_its_primary_is_busy_or_down() {
     let mut cluster = FakeCluster::start(&[&[2, 1]]);
     cluster.state.lock().has_disk_tier = true;

@@ -17,6 +17,7 @@ fn get_log_id(index: u64) -> Option<LogId> {
 
 fn create_empty_report(voter_count: u64) -> Report {
     Report {
+        zone: None,
         cluster_id: None,
         process_id: 0,
         is_damaged: false,

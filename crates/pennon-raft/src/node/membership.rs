@@ -44,6 +44,7 @@ pub async fn collect_status(node: &Arc<NodeState>) -> RaftStatus {
         is_voter: membership.voter_ids().any(|voter_id| voter_id == node_id),
         admission: reports.get(&node_id).map(|report| report.admission.clone()),
         applied_index: reports.get(&node_id).and_then(|report| report.applied_index),
+        zone: reports.get(&node_id).and_then(|report| report.zone.clone()),
     });
     RaftStatus {
         node_id: node.config.node_id,

@@ -162,6 +162,7 @@ impl NodeState {
             applied_index: *self.published_index.borrow(),
             vote_token: self.issued_token.get(),
             is_ready: self.admission.is_ready(),
+            zone: self.config.zone.clone(),
             own_address: self.get_own_address(),
             addresses: self.get_addresses(),
             confirmed_addresses: self.peer_addresses.confirmed.lock().clone(),

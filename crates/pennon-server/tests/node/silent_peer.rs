@@ -49,7 +49,13 @@ async fn call_to_a_silent_peer_does_not_wait_for_its_timeout() {
     let handler = Arc::new(SilentHandler::default());
     tokio::spawn(serve(listener, handler.clone(), options, CancellationToken::new()));
     let config = CatalogClientConfig {
-        node: Some(CacheNodeInfo { id, rpc_address, url: String::new(), is_draining: false }),
+        node: Some(CacheNodeInfo {
+            id,
+            rpc_address,
+            url: String::new(),
+            is_draining: false,
+            zone: None,
+        }),
         ..CatalogClientConfig::new(node.config.catalog_addresses.clone(), secret)
     };
     let _heartbeats = CatalogClient::start(config, Arc::new(())).unwrap();

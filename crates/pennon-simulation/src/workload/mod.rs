@@ -74,7 +74,8 @@ impl CacheNode {
     fn start(host_id: HostId, catalog_ids: &[HostId], is_registered: bool) -> Arc<Self> {
         let addresses = catalog_ids.iter().map(HostId::to_string).collect();
         let (rpc_address, url) = (host_id.to_string(), format!("http://{host_id}"));
-        let node = CacheNodeInfo { id: NodeId(host_id), rpc_address, url, is_draining: false };
+        let node =
+            CacheNodeInfo { id: NodeId(host_id), rpc_address, url, is_draining: false, zone: None };
         let config = CatalogClientConfig {
             node: is_registered.then_some(node),
             ..CatalogClientConfig::new(addresses, CLUSTER_SECRET.into())

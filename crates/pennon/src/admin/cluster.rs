@@ -6,7 +6,7 @@ use anyhow::{Result, bail};
 use pennon_client::fetch_cluster_status;
 use pennon_core::NodeId;
 use pennon_proto::{
-    admin::{JobFailure, TableSummary},
+    admin::JobFailure,
     catalog::{Command, CommandResult, RENAMED_KEY_SUFFIX},
 };
 use serde_json::json;
@@ -67,7 +67,14 @@ pub async fn print_status(target: &Target) -> Result<()> {
             (_, _, true) => "follower",
             (_, _, false) => "learner",
         };
-        [json!(node.id), json!("catalog"), json!(state), json!(node.rpc_address), json!(null)]
+        [
+            json!(node.id),
+            json!("catalog"),
+            json!(state),
+            json!(node.rpc_address),
+            json!(null),
+            json!(node.zone),
+        ]
     });
     let cache_rows = status.cache_nodes.iter().map(|node| {
         let state = match (node.is_reachable, node.is_draining) {
@@ -75,11 +82,18 @@ pub async fn print_status(target: &Target) -> Result<()> {
             (_, true) => "draining",
             (_, false) => "serving",
         };
-        [json!(node.id), json!("cache"), json!(state), json!(node.rpc_address), json!(node.url)]
+        [
+            json!(node.id),
+            json!("cache"),
+            json!(state),
+            json!(node.rpc_address),
+            json!(node.url),
+            json!(node.zone),
+        ]
     });
     print_rows(
         target,
-        ["id", "role", "state", "rpc_address", "url"],
+        ["id", "role", "state", "rpc_address", "url", "zone"],
         catalog_rows.chain(cache_rows),
     )?;
     for node in &status.catalog_nodes {
@@ -155,10 +169,7 @@ pub async fn set_draining(target: &Target, node_id: NodeId, is_draining: bool) -
     let (deadline, mut last_count) = (tokio::time::Instant::now() + DRAIN_TIMEOUT, None);
     let (options, mut is_blocked) = (target.build_options()?, false);
     while tokio::time::Instant::now() < deadline {
-        let is_on_node = |table: &&TableSummary| {
-            table.placement.shards.iter().flatten().any(|&id| id == node_id)
-        };
-        let table_count = client.list_tables(Vec::new()).await?.iter().filter(is_on_node).count();
+        let table_count = client.count_tables_on_node(node_id).await?;
         if last_count.replace(table_count) != Some(table_count) {
             print_diagnostic!("Node {node_id} holds {table_count} tables.");
         }

@@ -68,6 +68,37 @@ async fn workload_with_every_action_has_no_violation() -> Result<()> {
 }
 
 #[tokio::test]
+async fn workload_with_zone_faults_and_planned_work_has_no_violation() -> Result<()> {
+    let events = [
+        "at_s=0, duration_s=1, action='slow_cache', value=40",
+        "at_s=1, duration_s=1, action='slow_leader', value=80",
+        "at_s=2, duration_s=2, action='pause_zone', degraded_s=60",
+        "at_s=6, duration_s=2, action='kill_zone', value=1",
+        "at_s=9, action='add_cache', value=1",
+        "at_s=10, action='drain_cache'",
+    ];
+    let restart_events = ["at_s=0, duration_s=600, action='restart_nodes'"];
+    for (events, duration_s, node_count) in [(&events[..], 12, 9), (&restart_events, 6, 8)] {
+        let events = format!("--set=event=[{{{}}}]", events.join("}, {"));
+        let (directory, duration) =
+            (tempfile::tempdir()?, format!("--set=duration_s={duration_s}"));
+        let cluster = "--set=cluster={zones=3, cache_nodes=4}";
+        let arguments = [&events, &duration, cluster, "--html=report.html", "--correctness-only"];
+        let report =
+            read_report(directory.path(), &run_bench(directory.path(), &arguments).await?)?;
+
+        assert_eq!(report["violation_count"], 0);
+        assert_eq!(report["commits"]["given_up_count"], 0);
+        assert!(report["commits"]["election_count"].as_u64() > Some(0));
+        // The store simulator is one of them.
+        assert_eq!(report["resources"]["node_cores"].as_object().unwrap().len(), node_count);
+        let page = fs::read_to_string(directory.path().join("report.html"))?;
+        assert_eq!(page.contains("class=degraded"), report["degraded_s"] != 0);
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn bare_server_take_and_unpipelined_reads_return_the_generated_rows() -> Result<()> {
     for mode in [
         "--peer=bare",

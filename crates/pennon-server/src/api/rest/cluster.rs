@@ -38,6 +38,7 @@ pub(super) async fn get_cluster_status(Call { services, .. }: Call) -> Json<Clus
             is_voter: member.is_voter,
             is_readmitted: member.is_reachable && member.is_admitted,
             waiting_reason: member.waiting_reason,
+            zone: member.zone,
         }));
     }
     status.cache_nodes = services.cluster.catalog.read_metadata(CacheNodeStatus::list_nodes);
