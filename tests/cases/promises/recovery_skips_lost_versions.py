@@ -33,7 +33,7 @@ def check_lost_version(table, version):
         response = cluster.post(f"table/{table.name}/{route}", {"version": version, **body})
         assert response.status_code == 404, response.text
     with pytest.raises(pennon.PennonError, match="lost"):
-        table.append([{"id": -1}], base_version=version)
+        table.delete(row_ids=[1], base_version=version)
 
 
 with start_cluster() as cluster:
@@ -65,14 +65,14 @@ with start_cluster() as cluster:
         assert lost_commit.version + 10**9 < first_version < 2**53
         for version in [lost_commit.version, first_version - 1]:
             check_lost_version(table, version)
-        with pytest.raises(OSError, match="lost in a recovery"):
+        with pytest.raises(RuntimeError, match="lost in a recovery"):
             open_dataset(name).commit_existing_index_segments("lost", "id", [segments[name]])
 
-        commit = table.append([{"id": 11}], base_version=last_version)
-        assert commit.version == first_version + 1
+        assert table.delete(row_ids=[9], base_version=last_version).version == first_version + 1
+        commit = table.append([{"id": 11}])
         assert min(commit.row_ids) > max(lost_commit.row_ids)
         versions = [info["version"] for info in open_dataset(name).versions()]
-        assert versions == [*range(1, last_version + 1), first_version, commit.version]
+        assert versions == [*range(1, last_version + 1), *range(first_version, commit.version + 1)]
         assert list_keys(open_dataset(name, last_version)) == list(range(10))
         assert list_keys(open_dataset(name, first_version)) == list(range(10))
 
@@ -80,11 +80,13 @@ with start_cluster() as cluster:
         open_dataset(name).update({"id": "id + 100"}, "id in (0, 12)")
         open_dataset(name).optimize.optimize_indices()
         open_dataset(name).optimize.compact_files()
-        dataset, expected_keys = open_dataset(name), [*range(1, 10), 11, 13, 100, 112]
+        dataset, expected_keys = open_dataset(name), [*range(1, 9), 11, 13, 100, 112]
         dataset.validate()
         assert list_keys(dataset, filter="id > 0") == expected_keys
         row_ids = dataset.to_table(with_row_id=True)["_rowid"].to_pylist()
-        assert sorted(table.take(row_ids)["id"].to_pylist()) == expected_keys
+        assert (
+            sorted(table.snapshot(dataset.version).take(row_ids)["id"].to_pylist()) == expected_keys
+        )
 
         response = cluster.post(f"table/{name}/deregister")
         response.raise_for_status()
