@@ -13,7 +13,7 @@ from ._errors import (
     PermissionDeniedError,
     UnavailableError,
 )
-from ._results import CommitResult, PrefetchReport, TableDescription, VersionInfo
+from ._results import CommitResult, IndexInfo, PrefetchReport, TableDescription, VersionInfo
 from ._sync import Database, Snapshot, Table, connect
 
 __all__ = [
@@ -26,6 +26,7 @@ __all__ = [
     "ConflictError",
     "Database",
     "DuplicateKeyError",
+    "IndexInfo",
     "InvalidInputError",
     "NotFoundError",
     "OutcomeUnknownError",

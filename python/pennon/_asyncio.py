@@ -26,6 +26,7 @@ from ._errors import (
     convert_method_errors,
     keep_first_refusal,
 )
+from ._indexes import IndexOption, encode_index_request, parse_indexes
 from ._inputs import (
     Rows,
     Values,
@@ -47,7 +48,7 @@ from ._requests import (
     prepare_connect,
     split_namespace,
 )
-from ._results import CommitResult, PrefetchReport, TableDescription, VersionInfo
+from ._results import CommitResult, IndexInfo, PrefetchReport, TableDescription, VersionInfo
 from ._threads import LANCE_POOL, compute_deferred_job_deadline, is_process_exiting
 
 if TYPE_CHECKING:
@@ -254,6 +255,18 @@ class AsyncTable(TableBase):
 
     async def list_versions(self, limit: int = 100, before: int | None = None) -> list[VersionInfo]:
         return parse_versions(await run_call(self._table.list_versions(before, limit)))
+
+    async def create_index(
+        self, column: str, index_type: str, *, name: str | None = None, **options: IndexOption
+    ) -> str:
+        request = encode_index_request(column, index_type, options)
+        return str(json.loads(await run_call(self._table.create_index(name, request))))
+
+    async def list_indexes(self) -> list[IndexInfo]:
+        return parse_indexes(await run_call(self._table.list_indexes()))
+
+    async def drop_index(self, name: str) -> None:
+        await run_call(self._table.drop_index(name))
 
     def pause_compaction(self) -> AbstractAsyncContextManager[None]:
         return _hold_lease(self._table.pause_compaction())

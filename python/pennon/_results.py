@@ -35,6 +35,22 @@ class VersionInfo:
 
 
 @dataclass(frozen=True)
+class IndexInfo:
+    name: str
+    columns: list[str]
+    index_type: str
+    """`VECTOR` for every vector index that has been built."""
+    is_pending: bool
+    """Whether the indexer has yet to build what `create_index` asked for."""
+    segment_count: int
+    indexed_row_count: int
+    unindexed_row_count: int
+    """The rows that a search must read from the data files."""
+    error: str | None
+    """Why the last build failed. The indexer repeats it."""
+
+
+@dataclass(frozen=True)
 class PrefetchReport:
     version: int
     files: list[dict[str, Any]]

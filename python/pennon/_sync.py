@@ -18,6 +18,7 @@ from ._errors import (
     convert_method_errors,
     keep_first_refusal,
 )
+from ._indexes import IndexOption, encode_index_request, parse_indexes
 from ._inputs import (
     Rows,
     Values,
@@ -39,7 +40,7 @@ from ._requests import (
     prepare_connect,
     split_namespace,
 )
-from ._results import CommitResult, PrefetchReport, TableDescription, VersionInfo
+from ._results import CommitResult, IndexInfo, PrefetchReport, TableDescription, VersionInfo
 
 if TYPE_CHECKING:
     import lance
@@ -233,8 +234,24 @@ class Table(TableBase):
         """The retained versions below `before`, the newest first."""
         return parse_versions(self._table.list_versions(before, limit).wait())
 
+    def create_index(
+        self, column: str, index_type: str, *, name: str | None = None, **options: IndexOption
+    ) -> str:
+        """Has the indexer build an index, and returns its name without waiting for the build.
+
+        It replaces an index of that name. `options`, such as `metric`, have pylance's names.
+        """
+        request = encode_index_request(column, index_type, options)
+        return str(json.loads(self._table.create_index(name, request).wait()))
+
+    def list_indexes(self) -> list[IndexInfo]:
+        return parse_indexes(self._table.list_indexes().wait())
+
+    def drop_index(self, name: str) -> None:
+        self._table.drop_index(name).wait()
+
     def pause_compaction(self) -> AbstractContextManager[None]:
-        """Suspends compaction, which would conflict with a long pylance operation."""
+        """Suspends compaction and indexing, which would conflict with a long pylance operation."""
         return _hold_lease(self._table.pause_compaction())
 
 

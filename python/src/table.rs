@@ -2,7 +2,7 @@
 
 use parking_lot::Mutex;
 use pennon_client::{FetchedRows, WriteOperation, run_as_task, run_computation};
-use pennon_core::{CommitResult, ErrorKind, Result, TransactionId, Version, error};
+use pennon_core::{CommitResult, ErrorKind, IndexSummary, Result, TransactionId, Version, error};
 use pennon_proto::{catalog::VersionRange, service::VersionSelector};
 use pyo3::prelude::*;
 use serde_json::json;
@@ -170,6 +170,35 @@ impl Table {
     fn list_versions(&self, before: Option<u64>, limit: usize) -> PyResult<Call> {
         let range = VersionRange { after: before.map(Version), limit, is_descending: true };
         self.0.prepare_call(|table| async move { encode_json(&table.list_versions(range).await?) })
+    }
+
+    fn create_index(&self, name: Option<String>, request: &str) -> PyResult<Call> {
+        let request = serde_json::from_str(request).map_err(|cause| {
+            convert_error(error!(InvalidInput, "an option of the index is not valid: {cause}"))
+        })?;
+        self.0.prepare_call(|table| async move {
+            encode_json(&table.create_index(name, request).await?)
+        })
+    }
+
+    fn drop_index(&self, name: String) -> PyResult<Call> {
+        self.0.prepare_call(|table| async move { encode_json(&table.drop_index(&name).await?) })
+    }
+
+    fn list_indexes(&self) -> PyResult<Call> {
+        let describe_index = |index: IndexSummary| {
+            json!({
+                "name": index.name, "columns": index.columns, "index_type": index.index_type,
+                "is_pending": index.request.is_some(), "segment_count": index.segments.len(),
+                "indexed_row_count": index.count_indexed_rows(), "error": index.error,
+                "unindexed_row_count": index.unindexed_row_count,
+            })
+        };
+        self.0.prepare_call(move |table| async move {
+            encode_json(&Vec::from_iter(
+                table.list_indexes().await?.into_iter().map(describe_index),
+            ))
+        })
     }
 
     fn pause_compaction(&self) -> PyResult<Call> {

@@ -21,6 +21,7 @@ mod encoding;
 mod fetched_rows;
 mod hedging;
 mod index_pool;
+mod indexes;
 mod lease;
 mod node;
 mod node_queries;
@@ -49,7 +50,8 @@ pub use lease::Lease;
 pub use node::MAX_READ_BATCH_SIZE;
 pub use options::{ClientOptions, Consistency};
 pub use pennon_core::{
-    CommitResult, Error, ErrorKind, KeyList, NodeId, Result, RowId, TableId, TransactionId, Version,
+    CommitResult, Error, ErrorKind, IndexRequest, IndexSummary, KeyList, NodeId, Result, RowId,
+    TableId, TransactionId, Version,
 };
 pub use pennon_proto::service::{
     PrefetchPlan, PrefetchReport, RowSelector, VersionSelector, WriteOperation,

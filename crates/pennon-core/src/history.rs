@@ -301,7 +301,7 @@ impl TableHistory {
     }
 
     /// The held relocations with a version above `version`, oldest first.
-    pub(crate) fn iter_relocations_after(&self, version: Version) -> impl Iterator<Item = &Delta> {
+    pub fn iter_relocations_after(&self, version: Version) -> impl Iterator<Item = &Delta> {
         let count =
             self.relocations.iter().rev().take_while(|delta| delta.version > version).count();
         let indexes = self.relocations.len() - count..self.relocations.len();

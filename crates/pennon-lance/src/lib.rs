@@ -14,6 +14,7 @@ mod file_schema;
 mod flags;
 mod fragment;
 mod index;
+mod index_summary;
 mod json_keys;
 mod jsonb;
 mod key_column;
@@ -52,6 +53,9 @@ pub use fence::{
 pub use file_schema::read_file_definition;
 pub use fragment::generate_deletion_file;
 pub use index::list_index_files;
+pub use index_summary::{
+    build_index_drop_commit, build_index_request_commit, may_have_indexes, summarize_indexes,
+};
 pub use key_column::find_key_column;
 pub use lance_namespace::{
     ErrorCode as NamespaceErrorCode, models as namespace_models, schema::arrow_schema_to_json,
@@ -69,7 +73,7 @@ pub use read::{
 };
 pub use source::{FileSource, WHOLE_FILE_BYTES, disable_read_splitting};
 pub use translate::{
-    HistoryTranslator, RowTransaction, TableSource, TranslatedCommit,
+    BuiltSegment, HistoryTranslator, RowTransaction, TableSource, TranslatedCommit,
     build_registered_transaction_id, check_data_replacement, check_overwrite_read_version,
     check_unique_keys, find_new_file, translate_manifest, translate_row_transaction,
 };

@@ -54,6 +54,12 @@ pub enum AdminRequest {
     /// `bool`: whether a write that was refused for its key or its size may have landed. A node refuses
     /// a large message by its header, without the id, so this makes that refusal the id's outcome.
     ConfirmRefusal(TransactionId),
+    /// `()`. Records `request` for the indexer, or drops the index if it is `None`.
+    ChangeIndex { table_id: TableId, name: String, request: Option<pennon_core::IndexRequest> },
+    /// `Vec<IndexSummary>`, of the latest version.
+    ListIndexes(TableId),
+    /// See its variants.
+    Indexing(crate::indexing::IndexingRequest),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

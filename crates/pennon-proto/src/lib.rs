@@ -3,4 +3,5 @@
 pub mod admin;
 pub mod catalog;
 mod fetch_reply;
+pub mod indexing;
 pub mod service;

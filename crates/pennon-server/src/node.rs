@@ -24,7 +24,7 @@ use crate::{
         prefetch::{Prefetcher, warm_commit},
         register::Registrar,
     },
-    lance_commit::{LanceCommitter, MAX_FILE_CHECK_AGE},
+    lance_commit::{IndexQueue, LanceCommitter, MAX_FILE_CHECK_AGE},
     lance_files::GeneratedFiles,
     pages::PageStore,
     runtime::{EventLoop, NodeRuntime},
@@ -145,12 +145,17 @@ impl Node {
         };
         let cluster = ClusterView::new(&config, info, catalog)?;
         let pages = PageStore::new(cluster.clone(), runtime.clone(), store.clone(), cache);
+        let index_queue = Arc::<IndexQueue>::default();
         let warming = (cluster.clone(), pages.clone());
+        let notified_queue = index_queue.clone();
         let tables = TableRegistry::new(
             cluster.clone(),
             runtime.clone(),
             pages.clone(),
-            Box::new(move |table, delta| warm_commit(&warming.0, &warming.1, table, delta)),
+            Box::new(move |table, delta| {
+                notified_queue.record_commit(table, delta);
+                warm_commit(&warming.0, &warming.1, table, delta);
+            }),
         );
         let fetcher = Fetcher::new(cluster.clone(), runtime.clone(), pages.clone(), tables.clone());
         let exporter = Arc::new(Exporter {
@@ -187,6 +192,7 @@ impl Node {
             tables.clone(),
             writer.clone(),
             files.clone(),
+            index_queue.clone(),
         );
         let compactor = Arc::new(Compactor {
             cluster: cluster.clone(),
@@ -195,6 +201,7 @@ impl Node {
             pages: pages.clone(),
             tables: tables.clone(),
             writer: writer.clone(),
+            index_queue,
             cache_bytes: config.memory_bytes.max(config.disk_bytes),
         });
         let registrar = Arc::new(Registrar {

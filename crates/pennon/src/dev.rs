@@ -6,7 +6,11 @@ use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use pennon_dev::{ClusterOptions, ConfigOverrides, LocalCluster};
 
-use crate::signals::watch_shutdown_signals;
+use crate::{
+    admin::Target,
+    indexer::{WorkerArguments, run_indexer},
+    signals::watch_shutdown_signals,
+};
 
 const REAP_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -43,6 +47,11 @@ pub struct DevArguments {
     /// Sets a key of the store simulator's configuration, as in behavior.latency_ms=[0,0]
     #[arg(long, value_name = "KEY=VALUE")]
     store_set: Vec<String>,
+    /// Starts no indexer
+    #[arg(long)]
+    no_indexer: bool,
+    #[command(flatten)]
+    indexer: WorkerArguments,
 }
 
 /// A value that is not valid TOML is a string. The error omits `text`, which may hold a secret.
@@ -65,9 +74,18 @@ pub async fn run_cluster(arguments: DevArguments) -> Result<()> {
         arguments.data_dir.display()
     );
     println!("export PENNON_URL={} PENNON_API_KEY={}", cluster.get_urls().join(","), ready.api_key);
-    if let Some(ca_file) = ready.ca_file {
+    if let Some(ca_file) = &ready.ca_file {
         println!("export PENNON_CA_FILE={ca_file:?}");
     }
+    let (url, api_key) = (cluster.get_urls(), Some(ready.api_key));
+    let target = Target { url, api_key, ca_file: ready.ca_file, json: false };
+    let indexer = tokio::spawn(async move {
+        if !arguments.no_indexer
+            && let Err(error) = run_indexer(&target, &arguments.indexer).await
+        {
+            print_diagnostic!("No indexer runs, so indexes are not kept current: {error:#}");
+        }
+    });
     while shutdown.run_until_cancelled(tokio::time::sleep(REAP_INTERVAL)).await.is_some() {
         for (node, status) in cluster.reap_exited_nodes()? {
             print_diagnostic!(
@@ -77,6 +95,7 @@ pub async fn run_cluster(arguments: DevArguments) -> Result<()> {
             );
         }
     }
+    indexer.abort();
     cluster.stop().await
 }
 

@@ -14,6 +14,7 @@ mod allocator;
 mod demo;
 #[cfg(feature = "dev-tools")]
 mod dev;
+mod indexer;
 mod node;
 mod signals;
 
@@ -49,6 +50,8 @@ enum Command {
     Catalog(NodeArguments<CatalogConfig>),
     /// Runs a cache node
     Cache(NodeArguments<CacheConfig>),
+    /// Builds indexes, and keeps them current
+    Indexer(indexer::IndexerArguments),
     /// Runs the object store simulator
     #[cfg(feature = "dev-tools")]
     StoreSim(NodeArguments<pennon_store_sim::StoreSimConfig>),
@@ -100,6 +103,7 @@ fn run_command(command: Command) -> Result<ExitCode> {
         Command::Dev(arguments) => run_on_this_thread(dev::run_cluster(arguments)),
         Command::Catalog(arguments) => node::run_node(arguments),
         Command::Cache(arguments) => node::run_node(arguments),
+        Command::Indexer(arguments) => run_on_this_thread(indexer::run_until_signalled(arguments)),
         #[cfg(feature = "dev-tools")]
         Command::StoreSim(arguments) => node::run_node(arguments),
         #[cfg(feature = "dev-tools")]

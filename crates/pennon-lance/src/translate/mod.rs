@@ -4,6 +4,7 @@
 //! with its parent, and the delta is the difference of the two states. The translation therefore
 //! does not depend on the operation. The transaction only limits what the difference may be.
 
+mod built_segment;
 mod change;
 mod deletion_files;
 mod file_fields;
@@ -21,6 +22,7 @@ mod rewritten_fragments;
 use std::sync::Arc;
 
 use async_trait::async_trait;
+pub use built_segment::BuiltSegment;
 use bytes::Bytes;
 pub use files::find_new_file;
 pub(crate) use fragments::find_message;

@@ -10,6 +10,7 @@ use pennon_transport::{Body, encode_message};
 use super::{
     Services,
     auth::{self, Principal},
+    indexing,
     repeats::{authorize_repeat, confirm_refusal},
 };
 use crate::{
@@ -76,6 +77,17 @@ pub(crate) async fn answer_request(
             services.authorizer.authorize_table(principal, table_id, Permission::Read).await?;
             let table = services.tables.get_table(table_id);
             encode_message(&table.map_or(0, |table| table.cached_bytes.load(Ordering::Relaxed)))
+        }
+        AdminRequest::ChangeIndex { table_id, name, request } => {
+            let change =
+                indexing::authorize_index_change(services, principal, table_id, name, request);
+            encode_message(&Box::pin(change).await?)
+        }
+        AdminRequest::ListIndexes(table_id) => {
+            encode_message(&indexing::list_latest_indexes(services, principal, table_id).await?)
+        }
+        AdminRequest::Indexing(request) => {
+            Box::pin(indexing::answer_indexer(services, principal, request)).await
         }
         AdminRequest::ListJobFailures => encode_message(&list_job_failures(services, principal)),
         AdminRequest::ListDroppedIndices => {

@@ -6,6 +6,7 @@ mod authorize;
 mod body;
 mod client_stream;
 mod connections;
+mod indexing;
 mod listener;
 mod peer;
 mod repeats;

@@ -39,6 +39,11 @@ pub struct Abridgement {
     /// The head whose fragments select the kept writes, so that both passes agree.
     pub head_version: Version,
     pub is_second_pass: bool,
+    omits_compactions: bool,
+}
+
+fn is_row_write(operation: OperationKind) -> bool {
+    matches!(operation, OperationKind::Append | OperationKind::Upsert | OperationKind::Delete)
 }
 
 impl Abridgement {
@@ -48,6 +53,18 @@ impl Abridgement {
         manifest_read_count: u64,
     ) -> Self {
         Self { known_version, catch_up_version_count, manifest_read_count, ..Self::default() }
+    }
+
+    /// For the commit of an index. It omits compactions too, and starts below `head_version`.
+    pub(super) fn omit_compactions(known_version: Version, head_version: Version) -> Self {
+        let end_version = Some(head_version);
+        Self {
+            known_version,
+            end_version,
+            head_version,
+            omits_compactions: true,
+            ..Self::default()
+        }
     }
 
     pub fn is_started(&self) -> bool {
@@ -76,11 +93,12 @@ impl Abridgement {
         let deletions = head.fragments.values().filter_map(|state| state.deletions.as_ref());
         let deletion_versions: HashSet<_> = deletions.map(|deletions| deletions.version).collect();
         newest_first.retain(|&VersionInfo { version, operation, .. }| {
-            let mut is_omitted = (self.known_version < version && version < end_version)
-                && matches!(
-                    operation,
-                    OperationKind::Append | OperationKind::Upsert | OperationKind::Delete
-                );
+            let is_in_range = self.known_version < version && version < end_version;
+            if self.omits_compactions {
+                let is_native = is_row_write(operation) || operation == OperationKind::Compaction;
+                return (is_in_range && is_native) == self.is_second_pass;
+            }
+            let mut is_omitted = is_in_range && is_row_write(operation);
             if is_omitted && !self.kept_operations.contains(&operation) {
                 self.kept_operations.push(operation);
                 is_omitted = false;

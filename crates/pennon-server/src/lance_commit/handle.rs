@@ -21,12 +21,13 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::{
-    Abridgement, LanceCommitter,
+    Abridgement, LanceCommitter, RunningBuild,
     abridgement::{
         CATCH_UP_VERSIONS_PER_S, MAX_CATCH_UP_VERSION_COUNT, MIN_CATCH_UP_VERSION_COUNT,
     },
     commit_lock::{Activity, CommitLock, Holder},
     gaps::{GaplessListing, PassedGaps},
+    index_builds::hide_head_compaction,
     lock_queue::LockRequest,
     peer::{PeerRequest, send_request},
 };
@@ -176,6 +177,10 @@ impl HandleState {
     }
 }
 
+pub(super) fn is_index_file(key: &str) -> bool {
+    key.contains("/_indices/")
+}
+
 /// Keeps the commit lock of a handle alive during one request.
 pub struct RequestGuard(Arc<Mutex<Activity>>);
 
@@ -194,6 +199,11 @@ impl Handle {
             self.claim_reserved_lock(committer);
         }
         guard
+    }
+
+    /// The build whose worker this handle is.
+    pub fn find_index_build(&self, committer: &LanceCommitter) -> Option<Arc<RunningBuild>> {
+        committer.index_queue.find_build(self.table_id).filter(|it| it.id.handle_id == self.id)
     }
 
     pub(super) fn track_activity(&self) -> RequestGuard {
@@ -279,6 +289,9 @@ impl Handle {
         if is_commit || committer.handles.is_retrying(self) {
             self.wait_for_commit_lock(committer).await;
         }
+        if is_commit && let Some(abridgement) = self.abridge_for_index_commit(committer).await {
+            return Some(abridgement);
+        }
         let mut state = self.state.lock();
         state.has_begun_commit |= is_commit;
         let head_version = committer.tables.get_table(self.table_id)?.get_version();
@@ -291,6 +304,32 @@ impl Handle {
         };
         let known_version = state.known_version.unwrap_or_default();
         is_commit.then(|| Abridgement::new(known_version, version_count, state.manifest_read_count))
+    }
+
+    /// Lance refuses to commit an index after a compaction of its fragments, although the index would
+    /// only not cover their successors. So a handle that has uploaded only an index sees no compaction.
+    async fn abridge_for_index_commit(&self, committer: &LanceCommitter) -> Option<Abridgement> {
+        let known_version = {
+            let state = self.state.lock();
+            let is_transaction = |key: &str| key.rsplit('/').nth(1) == Some("_transactions");
+            let mut keys =
+                state.uncommitted_keys.iter().filter(|key| !is_transaction(key)).peekable();
+            let is_index_commit = keys.peek().is_some() && keys.all(|key| is_index_file(key));
+            state.known_version.filter(|_| is_index_commit)?
+        };
+        let table = committer.tables.get_table(self.table_id)?;
+        let is_compacted = table.read_history(|history| {
+            known_version < history.get_oldest_version()
+                || history.iter_relocations_after(known_version).next().is_some()
+        });
+        if !is_compacted {
+            return None;
+        }
+        let head_version = hide_head_compaction(committer, self.table_id).await.ok()?;
+        let mut state = self.state.lock();
+        state.has_begun_commit = true;
+        state.abridgement_end_version = state.abridgement_end_version.max(head_version);
+        Some(Abridgement::omit_compactions(known_version, head_version))
     }
 
     pub fn record_first_page(&self, listing: GaplessListing) {

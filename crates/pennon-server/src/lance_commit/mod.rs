@@ -11,6 +11,8 @@ mod commit;
 mod commit_lock;
 mod gaps;
 mod handle;
+mod index_builds;
+mod index_queue;
 mod lock_queue;
 mod peer;
 mod repeats;
@@ -25,6 +27,8 @@ pub use self::{
     commit::{StagedManifest, commit_staged_manifests, stage_manifest},
     gaps::GaplessListing,
     handle::{Handle, RequestGuard, reserve_commit_lock_for_retry},
+    index_builds::{change_index, commit_built_segment},
+    index_queue::{IndexQueue, RunningBuild},
     peer::handle_peer_request,
     repeats::select_unmatched_error,
     staged_commits::MAX_FILE_CHECK_AGE,
@@ -44,6 +48,7 @@ pub struct LanceCommitter {
     files: Arc<GeneratedFiles>,
     /// The writers that use this node's gateway.
     pub handles: handle::HandleRegistry,
+    pub index_queue: Arc<IndexQueue>,
     staged_commits: staged_commits::StagedCommits,
     /// Those of the tables whose primary this node is.
     recent_uploads: table_source::RecentUploads,
@@ -60,6 +65,7 @@ impl LanceCommitter {
         tables: Arc<TableRegistry>,
         writer: Arc<Writer>,
         files: Arc<GeneratedFiles>,
+        index_queue: Arc<IndexQueue>,
     ) -> Arc<Self> {
         Arc::new(Self {
             cluster,
@@ -68,6 +74,7 @@ impl LanceCommitter {
             tables,
             writer,
             files,
+            index_queue,
             handles: Default::default(),
             staged_commits: Default::default(),
             recent_uploads: Default::default(),

@@ -3,12 +3,16 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use pennon_core::{NodeId, Result, TableId, Version, error};
+use pennon_core::{IndexRequest, NodeId, Result, TableId, Version, error};
 use pennon_transport::{Body, decode_message, encode_message};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    LanceCommitter, handle::CommitOutcome, lock_queue::LockRequest, staged_commits::PreparedCommit,
+    LanceCommitter,
+    handle::{CommitOutcome, is_index_file},
+    index_builds::commit_index_change,
+    lock_queue::LockRequest,
+    staged_commits::PreparedCommit,
     translate::prepare_staged_manifest,
 };
 use crate::cluster::peers::method;
@@ -48,6 +52,12 @@ pub(super) enum PeerRequest {
         key: String,
         outcome: CommitOutcome,
     },
+    /// See [`super::change_index`].
+    ChangeIndex {
+        table_id: TableId,
+        name: String,
+        request: Option<IndexRequest>,
+    },
 }
 
 pub async fn handle_peer_request(committer: &Arc<LanceCommitter>, body: Bytes) -> Result<Body> {
@@ -69,8 +79,11 @@ async fn execute_request(
         PeerRequest::ReleaseLock { lock_id } => committer.lock_queues.release_lock(lock_id),
         PeerRequest::RecordUpload { table_id, key, size_bytes, confirmed_at_ms } => {
             committer.pages.record_object_size(table_id, &key, size_bytes);
+            // The indexer's builds follow compactions.
+            if !is_index_file(&key) || committer.index_queue.find_build(table_id).is_none() {
+                committer.writer.delay_compaction(table_id, COMPACTION_DELAY);
+            }
             committer.recent_uploads.insert(table_id, key, size_bytes, confirmed_at_ms);
-            committer.writer.delay_compaction(table_id, COMPACTION_DELAY);
         }
         PeerRequest::PrepareCommit { table_id, version, manifest } => {
             committer.writer.delay_compaction(table_id, COMPACTION_DELAY);
@@ -79,6 +92,9 @@ async fn execute_request(
         PeerRequest::GetStagedCommit { key } => {
             let metadata = committer.cluster.catalog.get_metadata();
             return committer.staged_commits.start_commit(&key, &metadata);
+        }
+        PeerRequest::ChangeIndex { table_id, name, request } => {
+            Box::pin(commit_index_change(committer, table_id, &name, request)).await?;
         }
         PeerRequest::FinishCommit { key, outcome } => {
             committer.staged_commits.finish_commit(&key, outcome)

@@ -18,15 +18,15 @@ use pennon_proto::catalog::Command;
 pub struct Target {
     /// The URL of a cache node, or several separated by commas
     #[arg(long, env = "PENNON_URL", hide_env_values = true, value_delimiter = ',', global = true)]
-    url: Vec<String>,
+    pub url: Vec<String>,
     #[arg(long, env = "PENNON_API_KEY", hide_env_values = true, global = true)]
-    api_key: Option<String>,
+    pub api_key: Option<String>,
     /// A PEM file with the authorities to trust for https, instead of the system's
     #[arg(long, env = "PENNON_CA_FILE", hide_env_values = true, global = true)]
-    ca_file: Option<PathBuf>,
+    pub ca_file: Option<PathBuf>,
     /// Prints JSON instead of a table
     #[arg(long, global = true)]
-    json: bool,
+    pub json: bool,
 }
 
 /// A command's own arguments, and the cluster that it is for.
@@ -108,7 +108,7 @@ impl Target {
         Ok(ClientOptions { ca_file: self.ca_file.clone(), ..ClientOptions::new(api_key) })
     }
 
-    async fn connect(&self) -> Result<Client> {
+    pub async fn connect(&self) -> Result<Client> {
         Ok(Client::connect(&self.url, self.build_options()?).await?)
     }
 

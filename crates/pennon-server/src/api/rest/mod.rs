@@ -5,6 +5,7 @@ mod call;
 mod cluster;
 mod error;
 
+mod indexes;
 mod json;
 mod namespaces;
 mod parameters;
@@ -51,12 +52,9 @@ const UNSUPPORTED_TABLE_ROUTES: &[&str] = &[
     "analyze_plan",
     "backfill_column",
     "branches/{*rest}",
-    "create_index",
-    "create_scalar_index",
     "delete",
     "drop_columns",
     "explain_plan",
-    "index/{*rest}",
     "query",
     "restore",
     "schema_metadata/update",
@@ -163,6 +161,14 @@ fn build_router(services: Arc<Services>) -> Router<Service> {
             "/version/list",
             accept_parameters(post(versions::list_versions), &[PAGING, &["descending", "branch"]]),
         )
+        .route("/create_index", post(indexes::create_index))
+        .route("/create_scalar_index", post(indexes::create_index))
+        .route("/index/list", accept_parameters(post(indexes::list_indexes), &[PAGING]))
+        .route("/index/{index_name}/stats", post(indexes::describe_index_stats))
+        .route(
+            "/index/{index_name}/drop",
+            accept_parameters(post(indexes::drop_index), &[&["branch"]]),
+        )
         .route("/tags/create", accept_parameters(post(tags::create_tag), &[IDEMPOTENCY]))
         .route("/tags/update", accept_parameters(post(tags::update_tag), &[IDEMPOTENCY]))
         .route("/tags/delete", accept_parameters(post(tags::delete_tag), &[IDEMPOTENCY]))
@@ -263,7 +269,7 @@ async fn reserve_reply_memory(
 async fn refuse_unsupported_route(uri: OriginalUri, _: Authenticated) -> ApiError {
     error!(
         Unsupported,
-        "{} is not supported: Pennon has no query engine and no branches, and removes versions by retention; open the table with a Lance client for queries, indexes and schema changes",
+        "{} is not supported: Pennon has no query engine and no branches, and removes versions by retention; open the table with a Lance client for queries and schema changes",
         uri.path()
     )
     .into()

@@ -78,14 +78,19 @@ fn format_history_id(services: &Services, table_id: TableId) -> String {
     format!("{table_id}-{}-{name_epoch}", catalog.get_recovery_epoch())
 }
 
+/// `options` are a result of [`issue_storage_options`].
+pub fn find_handle_id(options: &HashMap<String, String>) -> Option<u64> {
+    HandleOrigin::parse_user_agent(&options[USER_AGENT_OPTION]).map(|origin| origin.handle_id)
+}
+
 /// Waits until the handle of `options`, a result of [`issue_storage_options`], has the commit lock.
 pub async fn acquire_commit_lock(
     services: &Services,
     table_id: TableId,
     options: &HashMap<String, String>,
 ) {
-    if let Some(origin) = HandleOrigin::parse_user_agent(&options[USER_AGENT_OPTION]) {
-        let handle = services.committer.handles.get_handle(origin.handle_id, table_id);
+    if let Some(handle_id) = find_handle_id(options) {
+        let handle = services.committer.handles.get_handle(handle_id, table_id);
         let _guard = handle.start_request(&services.committer);
         handle.wait_for_commit_lock(&services.committer).await;
     }

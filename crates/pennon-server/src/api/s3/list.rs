@@ -104,6 +104,14 @@ pub(super) async fn list_objects(
     };
     if let (Some(handle), VERSIONS_DIRECTORY, None) = (&caller.handle, relative_prefix, start_after)
     {
+        if let Some(build) = handle.find_index_build(&caller.services.committer) {
+            let (info, base) = (&caller.info, &build.base);
+            let size_bytes =
+                get_manifest(&caller.services.files, info.id, base.version).await?.len();
+            let key = get_manifest_key(info, base.version);
+            let objects = vec![ListedObject::new(key, size_bytes as u64, base.timestamp_ms)];
+            return Ok(Listing { objects, ..Default::default() });
+        }
         abridgement = handle.start_listing(&caller.services.committer).await;
         gapless_listing = Some(GaplessListing::default());
     }

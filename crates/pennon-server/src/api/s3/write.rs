@@ -11,7 +11,7 @@ use tokio::time::Instant;
 
 use super::{caller::Caller, digests::compute_multipart_e_tag, read::compute_e_tag};
 use crate::{
-    lance_commit::{StagedManifest, commit_staged_manifests, stage_manifest},
+    lance_commit::{StagedManifest, commit_built_segment, commit_staged_manifests, stage_manifest},
     lance_files::{ObjectPath, TagFile, format_staging_e_tag},
     pages::{UploadContents, UploadPart},
     runtime::MemoryClass,
@@ -50,6 +50,11 @@ pub(super) async fn put_object(
             )
             .await?;
             return Ok(format_staging_e_tag(services.cluster.info.id));
+        }
+        ObjectPath::Manifest(_)
+            if let Some(build) = handle.find_index_build(&services.committer) =>
+        {
+            commit_built_segment(&services.committer, build, data).await?;
         }
         // A client that was opened without the namespace commits by creating the final manifest.
         ObjectPath::Manifest(version) => {

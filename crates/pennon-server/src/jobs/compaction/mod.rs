@@ -10,14 +10,14 @@ mod rewrite;
 mod store_rows;
 
 use std::{
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::{Arc, Weak, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
 use foldhash::{HashMap, HashSet};
 use futures::{FutureExt, future};
 use pennon_core::{
-    Error, ErrorKind, FragmentId, FragmentState, Result, TableId, TableState, Version,
+    Error, ErrorKind, Fragment, FragmentId, FragmentState, Result, TableId, TableState, Version,
 };
 use pennon_store::Store;
 use tokio::{task::JoinSet, time::Instant};
@@ -31,6 +31,7 @@ use self::{
 };
 use crate::{
     cluster::ClusterView,
+    lance_commit::{IndexQueue, RunningBuild},
     pages::{ExtentShards, FragmentPages, PageStore},
     runtime::{MemoryClass, NodeRuntime, catch_panic},
     tables::Table,
@@ -80,6 +81,7 @@ pub struct Compactor {
     pub pages: Arc<PageStore>,
     pub tables: Arc<TableRegistry>,
     pub writer: Arc<Writer>,
+    pub index_queue: Arc<IndexQueue>,
     /// The size of the node's larger cache tier.
     pub cache_bytes: u64,
 }
@@ -101,6 +103,8 @@ struct TableSchedule {
     max_source_count: usize,
     retry_at: Instant,
     retry_delay: Duration,
+    /// The fragments that it holds merge only with each other.
+    index_build: Weak<RunningBuild>,
 }
 
 impl TableSchedule {
@@ -116,6 +120,7 @@ impl TableSchedule {
             max_source_count: MAX_SOURCE_COUNT,
             retry_at: now,
             retry_delay: RETRY_DELAY,
+            index_build: Weak::new(),
         }
     }
 
@@ -137,7 +142,7 @@ impl TableSchedule {
         let placement =
             cluster.catalog.read_metadata(|it| it.placements.get(&state.table_id).cloned());
         let placement = placement.unwrap_or_default();
-        let find_shard = |fragment: &_| find_merging_shard(&placement, fragment);
+        let find_shard = |fragment: &Fragment| find_merging_shard(&placement, fragment);
         let is_excluded = |FragmentState { fragment, .. }: &FragmentState| {
             let replicas = placement.get_replicas(find_shard(fragment).unwrap_or(0));
             self.busy_ids.contains(&fragment.id)
@@ -147,10 +152,12 @@ impl TableSchedule {
         // The merge reports a schema that cannot be parsed.
         let schemas = table.get_schema(&state.definition).ok();
         let schemas = schemas.filter(|schemas| schemas.summary.has_omittable_fields);
-        let get_group = |fragment: &_| {
+        let is_held = self.index_build.upgrade().map(|build| build.create_hold_predicate());
+        let get_group = |fragment: &Fragment| {
             let omitted_field_ids =
                 schemas.as_ref().map(|it| it.lance.list_omitted_field_ids(fragment));
-            (find_shard(fragment), omitted_field_ids)
+            let is_held = is_held.as_ref().map(|is_held| is_held(fragment.id.0));
+            (find_shard(fragment), omitted_field_ids, is_held)
         };
         create_planner(state, is_excluded, get_group, cluster.catalog.get_time_ms(), is_cache_full)
     }
@@ -318,6 +325,12 @@ impl Scheduler {
             (self.compactor.clone(), table.get_id(), table.get_head());
         let cluster = &compactor.cluster;
         let is_cache_full = self.is_cache_full;
+        self.get_schedule(table_id).index_build = compactor
+            .index_queue
+            .find_build(table_id)
+            .as_ref()
+            .map(Arc::downgrade)
+            .unwrap_or_default();
         let mut planner =
             self.get_schedule(table_id).create_planner(cluster, table, &state, is_cache_full);
         let is_cached = |source: &FragmentState| compactor.is_cached(table, &state, source);

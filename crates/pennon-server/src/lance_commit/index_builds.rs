@@ -1,0 +1,246 @@
+//! The commits that request, build and drop indexes.
+//!
+//! An indexer's worker is a Lance client for which the gateway shows the build's base version as the
+//! latest. It therefore finds no conflict, and commits "the next" version. The node takes the new
+//! segment from that manifest, moves its coverage to the head, and commits it by compare-and-swap.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use pennon_core::{
+    CommitRequest, ErrorKind, IndexRequest, IndexSummary, Intent, Result, TableId, TableInfo,
+    TableState, TransactionId, Version, ensure, error,
+};
+use pennon_lance::{
+    BuiltSegment, build_empty_commit, build_index_drop_commit, build_index_request_commit,
+    may_have_indexes,
+};
+use pennon_proto::{
+    catalog::{Command, LeaseKind},
+    indexing::IndexBuildId,
+};
+use pennon_transport::run_detached;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::{
+    LanceCommitter, RunningBuild,
+    commit::retry_transient_errors,
+    peer::{PeerRequest, send_request},
+    table_source::CommitSource,
+};
+use crate::tables::Table;
+
+const JOB_NAME: &str = "indexing";
+/// While the node's commits are paused, only another node's can win.
+const MAX_ATTEMPT_COUNT: usize = 16;
+const PAUSE_TIMEOUT: Duration = Duration::from_secs(20);
+const FEED_TIMEOUT: Duration = Duration::from_secs(5);
+const LEASE_INTERVAL: Duration = Duration::from_secs(30);
+const LEASE_DURATION_S: u64 = 75;
+
+impl LanceCommitter {
+    /// Starts a build of the table that has been due for longest. `open_handle` returns the id of
+    /// the worker's dataset handle, and a value for the result.
+    pub fn claim_index_build<T>(
+        &self,
+        open_handle: impl Fn(&TableInfo) -> Result<(u64, T)>,
+    ) -> Result<Option<(T, Version, Vec<IndexSummary>)>> {
+        let is_primary = |table_id| self.cluster.find_primary(table_id) == self.cluster.info.id;
+        if self.index_queue.start_sweep() {
+            let tables = self.tables.list_open_tables();
+            let heads = tables.iter().filter(|it| is_primary(it.get_id())).map(|it| it.get_head());
+            let versions = heads.filter(may_have_indexes).map(|head| (head.table_id, head.version));
+            self.index_queue.sweep_tables(&versions.collect());
+        }
+        while let Some(table_id) = self.index_queue.pop_table() {
+            let (Some(table), Some(info), true) = (
+                self.tables.get_table(table_id),
+                self.find_indexable_table(table_id),
+                is_primary(table_id),
+            ) else {
+                continue;
+            };
+            let (handle_id, value) = open_handle(&info)?;
+            if let Some((version, indexes)) = self.index_queue.start_build(&table, handle_id)? {
+                return Ok(Some((value, version, indexes)));
+            }
+        }
+        Ok(None)
+    }
+
+    /// A compaction lease suspends the indexer too, whose commits would conflict with its holder's.
+    fn find_indexable_table(&self, table_id: TableId) -> Option<Arc<TableInfo>> {
+        let info = self.cluster.catalog.read_metadata(|it| it.tables.get(&table_id).cloned());
+        info.filter(|info| !info.is_compaction_paused && !info.name.is_staged())
+    }
+
+    /// Also keeps the base version of a long build readable.
+    pub async fn renew_index_build(&self, id: IndexBuildId) -> Result<()> {
+        let build = self.index_queue.renew_build(id)?;
+        ensure!(
+            self.cluster.find_primary(id.table_id) == self.cluster.info.id,
+            NotFound,
+            "table {} has another primary",
+            id.table_id
+        );
+        let needs_lease = {
+            let (mut progress, now) = (build.progress.lock(), Instant::now());
+            let is_due = progress.lease_due_at <= now;
+            progress.lease_due_at =
+                if is_due { now + LEASE_INTERVAL } else { progress.lease_due_at };
+            is_due
+        };
+        if needs_lease {
+            let (table_id, kind) = (id.table_id, LeaseKind::Reader(build.base.version));
+            let command = Command::AcquireLease { table_id, kind, duration_s: LEASE_DURATION_S };
+            self.cluster.catalog.execute(command).await?;
+        }
+        Ok(())
+    }
+
+    pub async fn finish_index_build(
+        &self,
+        id: IndexBuildId,
+        mut errors: BTreeMap<String, String>,
+    ) -> Result<()> {
+        if self.find_indexable_table(id.table_id).is_none() {
+            errors.values_mut().for_each(|message| *message = "a lease suspends indexing".into());
+        }
+        self.index_queue.finish_build(id, &errors)?;
+        let result = errors.first_key_value().map_or(Ok(()), |(name, message)| {
+            Err(error!(Unavailable, "cannot build index {name:?}: {message:.1000}"))
+        });
+        self.runtime.failures.run_table_job(JOB_NAME, id.table_id, async { result }).await.ok();
+        Ok(())
+    }
+
+    /// Commits the result of `build_intent`, which must be based on the head, while the node's other
+    /// commits wait. Returns the new version.
+    async fn commit_on_head(
+        &self,
+        table: &Table,
+        build_intent: impl Fn(TransactionId) -> Result<Option<Intent>>,
+    ) -> Result<Option<Version>> {
+        let (catalog, table_id) = (&self.cluster.catalog, table.get_id());
+        let pause = timeout(PAUSE_TIMEOUT, self.writer.pause_commits(table_id)).await;
+        let _pause = pause.map_err(|_| error!(Unavailable, "table {table_id} is locked"))?;
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            catalog.pass_read_barrier().await?;
+            let transaction_id = catalog.new_transaction_id();
+            let Some(intent) = build_intent(transaction_id)? else { return Ok(None) };
+            let request = CommitRequest { transaction_id, table_id, intent };
+            match retry_transient_errors(|| catalog.commit(request.clone())).await {
+                Err(error) if error.kind == ErrorKind::Conflict => {}
+                result => return result.map(|result| Some(result.version)),
+            }
+        }
+        Err(error!(Conflict, "other commits won {MAX_ATTEMPT_COUNT} attempts to change an index"))
+    }
+}
+
+/// Commits the new segment in `manifest`, which the worker of `build` wrote.
+pub async fn commit_built_segment(
+    committer: &Arc<LanceCommitter>,
+    build: Arc<RunningBuild>,
+    manifest: Bytes,
+) -> Result<()> {
+    let committer = committer.clone();
+    let commit = async move {
+        let table = committer.tables.open_table(build.id.table_id).await?;
+        let source = CommitSource::open(&committer, &table, true).await?;
+        let segment = BuiltSegment::parse(&build.base, &manifest, source.as_ref()).await?;
+        let name = segment.get_index_name();
+        let build_intent = |transaction_id| {
+            let is_indexable = committer.find_indexable_table(table.get_id()).is_some();
+            ensure!(is_indexable, Conflict, "a lease suspends indexing");
+            let progress = build.progress.lock();
+            let expected = progress.committed_states.get(name).unwrap_or(&build.base);
+            segment
+                .build_commit(expected, &progress.head, &progress.tracker, transaction_id)
+                .map(Some)
+        };
+        let Some(version) = committer.commit_on_head(&table, build_intent).await? else {
+            return Ok(());
+        };
+        let state = wait_for_state(&committer, &table, &build, version).await?;
+        let mut progress = build.progress.lock();
+        progress.committed_states.insert(name.to_owned(), state);
+        progress.commit_count += 1;
+        metrics::counter!("pennon_index_commits_total").increment(1);
+        Ok(())
+    };
+    // Lance would answer a conflict with further attempts on the same base version.
+    run_detached(commit).await.map_err(|error| match error.kind {
+        ErrorKind::Conflict => error!(InvalidInput, "{}", error.message),
+        _ => error,
+    })
+}
+
+/// The state at `version`, once the tracker of `build` has reached it.
+async fn wait_for_state(
+    committer: &LanceCommitter,
+    table: &Arc<Table>,
+    build: &RunningBuild,
+    version: Version,
+) -> Result<TableState> {
+    let deadline = Instant::now() + FEED_TIMEOUT;
+    while build.progress.lock().head.version < version {
+        ensure!(Instant::now() < deadline, Conflict, "the build has not seen version {version}");
+        sleep(Duration::from_millis(1)).await;
+    }
+    committer.tables.get_table_state(table, version).await
+}
+
+/// Records `request` for index `name`, or drops the index if it is `None`.
+pub async fn change_index(
+    committer: &Arc<LanceCommitter>,
+    table_id: TableId,
+    name: String,
+    request: Option<IndexRequest>,
+) -> Result<()> {
+    let request = PeerRequest::ChangeIndex { table_id, name, request };
+    let committer = committer.clone();
+    let send = async move {
+        send_request(&committer, committer.cluster.find_primary(table_id), request).await.map(drop)
+    };
+    run_detached(send).await
+}
+
+pub(super) async fn commit_index_change(
+    committer: &LanceCommitter,
+    table_id: TableId,
+    name: &str,
+    request: Option<IndexRequest>,
+) -> Result<()> {
+    let table = committer.tables.open_table(table_id).await?;
+    let build_intent = |transaction_id| {
+        let head = table.get_head();
+        ensure!(head.version >= Version::FIRST, VersionNotFound, "the table has no version yet");
+        match request.clone() {
+            Some(request) => build_index_request_commit(&head, transaction_id, name, request),
+            None => build_index_drop_commit(&head, transaction_id, name).map(Some),
+        }
+    };
+    committer.commit_on_head(&table, build_intent).await.map(drop)
+}
+
+/// A listing cannot omit the head, so this commits an empty version if the head is a compaction.
+/// The caller holds the commit lock. Returns the head's version.
+pub(super) async fn hide_head_compaction(
+    committer: &LanceCommitter,
+    table_id: TableId,
+) -> Result<Version> {
+    let (catalog, table) =
+        (&committer.cluster.catalog, committer.tables.open_table(table_id).await?);
+    catalog.pass_read_barrier().await?;
+    let head = table.get_head();
+    let delta = table.read_history(|history| history.get_delta(head.version));
+    if delta.is_some_and(|delta| !delta.is_relocation()) {
+        return Ok(head.version);
+    }
+    let transaction_id = catalog.new_transaction_id();
+    let intent = build_empty_commit(&head, transaction_id);
+    let version = catalog.commit(CommitRequest { transaction_id, table_id, intent }).await?.version;
+    catalog.pass_read_barrier().await?;
+    Ok(version)
+}
