@@ -13,9 +13,9 @@ use serde::Serialize;
 use tokio::time::{Instant, sleep_until};
 
 use crate::{
-    archive::{ArchiveReader, Checkpoint, Trailer, encode_block, format_object_key},
+    archive::{ArchiveReader, Checkpoint, Stamp, Trailer, encode_block, format_object_key},
     leader_handle::LeaderHandle,
-    restore::record_earlier_archive,
+    recovery::incarnation::{record_earlier_archive, verify_log},
     state::{
         ArchiveUpdate, BlockAddress, CatalogState, ClosedSpan, GarbageBatch, Output, Record,
         RestoreStatus, Segment, Span, TableRecord, TableUpdate,
@@ -43,13 +43,15 @@ const MAX_UPLOAD_BYTES_PER_S: f64 = 40e6;
 pub(crate) async fn archive_state(leader: &LeaderHandle) -> Result<()> {
     let context = &leader.context;
     context.replica.state.lock().check_not_restoring()?;
-    record_earlier_archive(leader).await?;
     let has_claimed_bucket = context.has_claimed_bucket();
     if has_claimed_bucket {
         context.bucket.wait_for_write_access().await?;
+        verify_log(context, false).await?;
     }
+    record_earlier_archive(leader).await?;
     let max_span_age_ms = context.config.archive_interval_ms * MAX_SPAN_INTERVAL_COUNT;
-    let mut state = context.replica.clone_state();
+    // The reservation follows this state, so a log that has the reservation has all of the object.
+    let state = context.replica.clone_state();
     let mut writer = None;
     let is_changed =
         state.metadata_version != state.archive.metadata_version || state.archive.needs_directory;
@@ -68,7 +70,6 @@ pub(crate) async fn archive_state(leader: &LeaderHandle) -> Result<()> {
         let upload =
             context.store.start_upload(&format_object_key(object_id), Priority::Maintenance);
         writer = Some(ObjectWriter { object_id, upload, size_bytes: 0 });
-        state = context.replica.clone_state();
     }
     let head = state.archive;
     let update = ArchiveUpdate {
@@ -82,14 +83,14 @@ pub(crate) async fn archive_state(leader: &LeaderHandle) -> Result<()> {
     };
     if let Some(mut writer) = writer {
         // A commit copies a table that is shared with this task, so each is released once written.
-        let trailer_update = update.clone();
+        let (trailer_update, cluster_id) = (update.clone(), context.get_cluster_id()?);
         let plan_object = move || {
             let plans = state
                 .iter_archived_tables()
                 .map(|(_, table)| TablePlan::new(&state, table, max_span_age_ms));
             (
                 plans.filter(TablePlan::has_work).collect::<Vec<_>>(),
-                build_trailer(&state, trailer_update),
+                build_trailer(&state, trailer_update, cluster_id),
             )
         };
         let (plans, mut trailer) = context.run_blocking(plan_object).await?;
@@ -142,7 +143,7 @@ fn is_cleanup_due_after_last_object(state: &CatalogState) -> bool {
         || state.iter_dropped_tables().any(|(it, _)| expiry_times_ms.contains(&it.expires_at_ms))
 }
 
-fn build_trailer(state: &CatalogState, update: ArchiveUpdate) -> Trailer {
+fn build_trailer(state: &CatalogState, update: ArchiveUpdate, cluster_id: u64) -> Trailer {
     let directory =
         || state.iter_archived_tables().map(|(id, table)| (id, table.archive.clone())).collect();
     let metadata = || {
@@ -172,6 +173,7 @@ fn build_trailer(state: &CatalogState, update: ArchiveUpdate) -> Trailer {
             .filter(|_| has_metadata)
             .filter_map(|(table_id, table)| Some((table_id, table.find_tag_files()?)))
             .collect(),
+        stamp: Some(Stamp { cluster_id, incarnation: state.recovery.incarnation }),
         update,
         tables: Vec::new(),
     }

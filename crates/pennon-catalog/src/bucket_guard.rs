@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use crate::{
     context::Context,
     leader::Leader,
-    ownership::{claim_bucket, has_own_archive, read_ownership},
+    ownership::{Owner, claim_bucket, has_own_archive, read_owner},
 };
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -155,19 +155,19 @@ async fn find_foreign_bucket(
     leader: Option<Arc<Leader>>,
 ) -> Result<Option<Error>> {
     let bucket = context.store.describe_bucket();
-    Ok(match read_ownership(context).await? {
-        Some(true) => None,
-        Some(false) => Some(error!(
+    Ok(match read_owner(context).await? {
+        Owner::Claim | Owner::Takeover => None,
+        Owner::Other => Some(error!(
             InvalidInput,
             "{OWNER_KEY} in {bucket} names another cluster: either `pennon restore` has replaced this one, or the store settings or data_dir are wrong"
         )),
-        None if has_own_archive(context).await? => {
+        Owner::None if has_own_archive(context).await? => {
             if let Some(leader) = leader {
                 claim_bucket(&leader.handle).await?;
             }
             None
         }
-        None => Some(error!(
+        Owner::None => Some(error!(
             InvalidInput,
             "{bucket} has no {OWNER_KEY} and does not hold this cluster's tables; check the store settings and data_dir"
         )),

@@ -47,7 +47,7 @@ pub(crate) struct Context {
     /// How often this node has read its cluster's owner marker in the store.
     pub marker_read_count: AtomicU64,
     pub relay_plan: RelayPlan,
-    /// Set once `check_sole_voter_log` has passed.
+    /// Set once the log is known to reach the archive.
     pub log_check: tokio::sync::OnceCell<()>,
 }
 

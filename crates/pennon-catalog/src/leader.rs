@@ -30,7 +30,6 @@ use crate::{
     command_order::CommandOrder,
     context::Context,
     feed::truncate_sent_histories,
-    forced_recovery::{needs_recovery, run_recovery},
     history_budget::{ArchiveBacklog, CommitSize, truncate_histories},
     isolation::watch_for_isolation,
     leader_handle::LeaderHandle,
@@ -38,9 +37,12 @@ use crate::{
     placement::NodeMonitor,
     prepared_commit::PreparedCommit,
     queries::{TableView, answer_query},
+    recovery::{
+        incarnation::{needs_recovery, record_earlier_archive},
+        procedure::{recover_forced_log, restore_catalog},
+    },
     renumbering::{renumber_if_due, run_renumbering},
     request_queue::MAX_ENTRY_INTERVAL,
-    restore::{record_earlier_archive, restore_catalog},
     sequencer::{Request, Sequencer},
     state::{COMMAND_SCOPE, CommandContext, Output, Record},
     threads::Threads,
@@ -345,9 +347,7 @@ impl Leader {
             }
             Command::Restore => {
                 let _guard = self.archive_lock.lock().await;
-                let restored_versions = restore_catalog(&self.handle).await?;
-                archive_state(&self.handle).await?;
-                return Ok(CommandResult::Restored(restored_versions));
+                return restore_catalog(&self.handle).await.map(CommandResult::Restored);
             }
             command => {
                 command.check_new_names()?;
@@ -576,11 +576,13 @@ impl Leader {
     async fn run_archiver(self: Arc<Self>) {
         let guard = self.archive_lock.lock().await;
         if !self.recovery.initialized() {
-            run_recovery(&self.handle).await;
+            recover_forced_log(&self.handle).await;
             let _ = self.recovery.set(());
         }
-        // Each archive repeats it after a failure.
-        let _ = record_earlier_archive(&self.handle).await;
+        if !self.context.has_claimed_bucket() {
+            // Each archive repeats it after a failure.
+            let _ = record_earlier_archive(&self.handle).await;
+        }
         drop(guard);
         let mut ticks = interval(Duration::from_millis(self.context.config.archive_interval_ms));
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);

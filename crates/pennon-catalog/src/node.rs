@@ -10,7 +10,7 @@ use bytes::Bytes;
 use pennon_core::{Error, NodeId, Result, ensure, error};
 use pennon_proto::catalog::{
     BucketTokenReply, CatalogMemberStatus, CatalogSettings, CatalogStatus, Clock, ClusterIdentity,
-    Heartbeat, LeaderReply, method,
+    Command, Heartbeat, LeaderReply, method,
 };
 use pennon_raft::{
     Admission, FileSystem, MemberStatus, Network, RAFT_METHODS, RaftConfig, RaftNode,
@@ -19,7 +19,12 @@ use pennon_store::{Priority, Store};
 use pennon_transport::{
     Body, Handler, RemoteIdentity, decode_message, encode_message, supervise_task,
 };
-use tokio::{runtime::Handle, sync::SetOnce, task::JoinSet, time::sleep};
+use tokio::{
+    runtime::Handle,
+    sync::SetOnce,
+    task::JoinSet,
+    time::{sleep, timeout},
+};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
@@ -29,15 +34,16 @@ use crate::{
     clock::CatalogClock,
     config::CatalogConfig,
     context::Context,
-    forced_recovery::needs_recovery,
     isolation::Link,
     leader::Leader,
     machine::{Machine, Replica},
+    recovery::incarnation::needs_recovery,
     state::MARK_LIFETIME_MS,
     threads::{RequestKinds, Threads},
 };
 
 const HOUSEKEEPING_INTERVAL: Duration = Duration::from_millis(250);
+const SHUTDOWN_ARCHIVE_TIMEOUT: Duration = Duration::from_secs(3);
 const BACKLOG_METRICS_PERIOD: u32 = 8;
 /// A leader's task may end this many housekeeping intervals before its period does. They are
 /// counted, not timed, so that a pause of the process is not taken for a failure.
@@ -91,6 +97,7 @@ impl NodeState {
         {
             last_term = term;
             let Some(term) = term else { continue };
+            self.context.replica.state.lock().check_upgradable()?;
             tracing::info!(term = term.0, "started to lead");
             let (leader, mut tasks) = Leader::start(self.context.clone(), term);
             let _period = LeadershipPeriod::start(&self, leader);
@@ -355,6 +362,17 @@ impl CatalogNode {
 
     /// Transfers leadership if this node leads, then stops. Keep serving until it returns.
     pub async fn shutdown(&self) {
+        // With every commit archived, a sole voter's next start detects any loss on its disk.
+        if self.context.raft.get_voters().len() == 1
+            && self.context.has_claimed_bucket()
+            && let Some(leader) = self.state.leader.load_full()
+        {
+            let archive =
+                leader.execute_command(self.context.new_transaction_id(), Command::Archive);
+            if !timeout(SHUTDOWN_ARCHIVE_TIMEOUT, archive).await.is_ok_and(|it| it.is_ok()) {
+                tracing::warn!("stopping without archiving the last commits");
+            }
+        }
         self.context.raft.shutdown().await;
     }
 }

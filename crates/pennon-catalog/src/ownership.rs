@@ -7,19 +7,19 @@
 use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use bytes::Bytes;
-use pennon_core::{ErrorKind, Result, ensure, error, stored_format::FormatVersion};
+use pennon_core::{ErrorKind, Result, ensure, stored_format::FormatVersion};
 use pennon_proto::catalog::Command;
 use pennon_store::{OWNER_KEY, Priority};
 use serde::{Deserialize, Serialize};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::{
     archive::{decode_block, encode_versioned_block, format_object_key},
     config::DEFAULT_OWNERSHIP_LEASE_MS,
-    context::Context,
+    context::{Context, MEMBER_REQUEST_TIMEOUT},
     leader_handle::LeaderHandle,
-    sole_voter::check_sole_voter_log,
-    state::RecoveryStep,
+    recovery::incarnation::verify_log,
+    state::{CatalogState, RecoveryStep},
 };
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -71,10 +71,37 @@ pub(crate) fn needs_ownership_lease(command: &Command) -> bool {
     )
 }
 
-/// Whether this cluster is the owner, or `None` if the bucket has no owner. Renews an owner's lease.
-pub(crate) async fn read_ownership(context: &Context) -> Result<Option<bool>> {
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Owner {
+    None,
+    Other,
+    /// This cluster, which found the bucket without an owner.
+    Claim,
+    /// This cluster, by a restore.
+    Takeover,
+}
+
+impl Owner {
+    pub fn is_own(self) -> bool {
+        matches!(self, Self::Claim | Self::Takeover)
+    }
+
+    /// Whether a restore owns the bucket, and `state` has none of its imports.
+    pub fn has_pending_restore(self, state: &CatalogState) -> bool {
+        let is_started = self == Self::Takeover || state.check_not_restoring().is_err();
+        is_started && !state.has_claimed_bucket() && state.list_restored_tables().is_none()
+    }
+}
+
+/// Renews an owner's lease.
+pub(crate) async fn read_owner(context: &Context) -> Result<Owner> {
     let cluster_id = context.get_cluster_id()?;
-    Ok(read_marker(context).await?.map(|marker| marker.cluster_id == cluster_id))
+    Ok(match read_marker(context).await? {
+        None => Owner::None,
+        Some(marker) if marker.cluster_id != cluster_id => Owner::Other,
+        Some(marker) if marker.previous_lease_ms > 0 => Owner::Takeover,
+        Some(_) => Owner::Claim,
+    })
 }
 
 async fn read_marker(context: &Context) -> Result<Option<Marker>> {
@@ -84,7 +111,14 @@ async fn read_marker(context: &Context) -> Result<Option<Marker>> {
     };
     let marker = Marker::decode(&bytes)?;
     if marker.cluster_id == context.get_cluster_id()? {
-        context.log_check.get_or_try_init(|| Box::pin(check_sole_voter_log(context))).await?;
+        // No peer can tell a sole voter that its disk was rolled back, so its commits wait.
+        if matches!(context.raft.get_voters()[..], [(id, _)] if id == context.config.node_id) {
+            let mut leadership = context.raft.watch_leadership();
+            let wait = leadership.wait_for(|leadership| leadership.ready_term.is_some());
+            let is_applied = timeout(MEMBER_REQUEST_TIMEOUT, wait).await.is_ok_and(|it| it.is_ok());
+            ensure!(is_applied, Unavailable, "the voter has not applied its log yet");
+            verify_log(context, marker.previous_lease_ms > 0).await?;
+        }
         let lease_ms = marker.lease_ms.min(context.config.ownership_lease_ms);
         context.bucket.set_owner_marker(bytes);
         context.marker_read_count.fetch_add(1, Relaxed);
@@ -109,22 +143,31 @@ pub(crate) async fn claim_bucket(leader: &LeaderHandle) -> Result<()> {
     let context = &leader.context;
     context.bucket.wait_until_shared().await?;
     let has_tables = context.has_claimed_bucket();
-    let mut ownership = read_ownership(context).await?;
-    if ownership.is_none() {
+    let mut owner = read_owner(context).await?;
+    if owner == Owner::None {
         ensure!(
             !has_tables || has_own_archive(context).await?,
             Unavailable,
             "{} does not hold this cluster's tables",
             context.store.describe_bucket()
         );
+        if !has_tables {
+            // A cluster that starts without the bucket's tables has no archive to reach.
+            let _ = context.log_check.set(());
+        }
         let marker = prepare_marker(leader, 0).await?.encode();
         match context.store.put_if_absent(OWNER_KEY, marker, Priority::Demand).await {
             Err(error) if error.kind != ErrorKind::AlreadyExists => return Err(error),
-            _ => ownership = read_ownership(context).await?,
+            _ => owner = read_owner(context).await?,
         }
     }
     ensure!(
-        ownership == Some(true),
+        !owner.is_own() || !owner.has_pending_restore(&context.replica.clone_state()),
+        Unavailable,
+        "the catalog is being restored; if `pennon restore` was interrupted, repeat it"
+    );
+    ensure!(
+        owner.is_own(),
         InvalidInput,
         "the bucket belongs to another cluster, which {OWNER_KEY} names. Use another bucket. If that cluster is lost, run `pennon restore`, or delete {OWNER_KEY} to start without its tables"
     );
@@ -164,27 +207,11 @@ pub(crate) async fn take_over_bucket(leader: &LeaderHandle) -> Result<()> {
             marker
         }
     };
-    wait_for_previous_lease(context, marker).await
-}
-
-/// Whether a restore of this cluster wrote the marker. If so, it waits as `take_over_bucket` does.
-pub(crate) async fn resume_takeover(context: &Context) -> Result<bool> {
-    let cluster_id = context.get_cluster_id()?;
-    match read_marker(context).await? {
-        Some(marker) if marker.cluster_id == cluster_id && marker.previous_lease_ms > 0 => {
-            wait_for_previous_lease(context, marker).await.map(|()| true)
-        }
-        _ => Ok(false),
-    }
-}
-
-async fn wait_for_previous_lease(context: &Context, marker: Marker) -> Result<()> {
     // The margin covers the drift between clocks, and a PUT that is in flight.
     sleep(Duration::from_millis(marker.previous_lease_ms).mul_f64(1.25)).await;
-    match read_ownership(context).await? {
-        Some(true) => Ok(()),
-        _ => Err(error!(InvalidInput, "another cluster is being restored from this bucket")),
-    }
+    let is_owner = read_owner(context).await?.is_own();
+    ensure!(is_owner, InvalidInput, "another cluster is being restored from this bucket");
+    Ok(())
 }
 
 /// Confirms the leadership, as before every write to the store.

@@ -11,8 +11,8 @@ use crate::{
     archive::ArchiveReader,
     cleanup::find_foreign_ref_of_table,
     context::Context,
+    recovery::import::list_unused_locations,
     renumbering::list_dropped_indices,
-    restore::list_unused_locations,
     state::{Pin, TableRecord},
 };
 

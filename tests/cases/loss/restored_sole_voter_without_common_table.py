@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A restored sole voter misses its rollback if the archive has none of the table ids in its log.
 
 Trigger: a sole voter is restored, and its disk is backed up afterwards. Its table is deregistered (`--empty`:

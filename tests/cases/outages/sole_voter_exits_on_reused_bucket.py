@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A sole voter with an intact log takes another cluster's archive for its own, and exits at each create.
 
 Trigger: two clusters are created on one bucket, and the younger one claims it. It is stopped and `_pennon/owner` is

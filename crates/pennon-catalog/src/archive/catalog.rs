@@ -10,7 +10,7 @@ use super::{
     ARCHIVE_PREFIX, Trailer, decode_block, format::FOOTER_BYTES, format_object_key, parse_object_id,
 };
 use crate::state::{
-    CatalogState, DeregisteredTable, DroppedTable, FormerHeads, Retention, TableArchive, TagFiles,
+    DeregisteredTable, DroppedTable, FormerHeads, Retention, TableArchive, TagFiles,
 };
 
 #[derive(Default)]
@@ -24,20 +24,10 @@ pub(crate) struct ArchivedCatalog {
     pub deregistered_tables: Vec<DeregisteredTable>,
     pub owned_since_ms: u64,
     pub clock_ms: u64,
+    pub incarnation: u64,
     pub max_transaction_ms: u64,
     /// `None` before format version 4.
     pub former_heads: Option<FormerHeads>,
-}
-
-impl ArchivedCatalog {
-    /// Whether this holds a change that `state`, which is of the same cluster, lacks.
-    pub fn is_ahead_of(&self, state: &CatalogState) -> bool {
-        self.metadata_version > state.metadata_version
-            || state.tables.iter().any(|(table_id, table)| {
-                let archive = self.tables.get(table_id);
-                archive.is_some_and(|archive| archive.get_last_version() > table.get_version())
-            })
-    }
 }
 
 /// The highest object id within `ids`.
@@ -77,6 +67,7 @@ pub(crate) async fn load_catalog(store: &Store, object_id: u64) -> Result<Archiv
             time_ms => time_ms,
         };
         catalog.metadata_version = trailer.update.metadata_version;
+        catalog.incarnation = trailer.stamp.map_or(0, |stamp| stamp.incarnation);
         catalog.clock_ms = trailer.update.clock_ms;
         catalog.max_transaction_ms = trailer.max_transaction_ms;
         catalog.deregistered_tables = trailer.deregistered_tables;

@@ -20,6 +20,13 @@ pub(crate) const FOOTER_BYTES: u64 = 8;
 const MAGIC: [u8; 4] = *b"PNAR";
 const HEADER_BYTES: usize = 13;
 
+/// The log that wrote an object.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Stamp {
+    pub cluster_id: u64,
+    pub incarnation: u64,
+}
+
 /// What a restore needs from an object.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Trailer {
@@ -47,6 +54,8 @@ pub(crate) struct Trailer {
     /// Valid with `metadata`.
     #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_5")]
     pub tag_files: OrdMap<TableId, TagFiles>,
+    #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_6")]
+    pub stamp: Option<Stamp>,
 }
 
 pub(crate) fn format_object_key(object_id: u64) -> String {

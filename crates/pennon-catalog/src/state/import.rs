@@ -92,6 +92,17 @@ impl CatalogState {
         Ok(())
     }
 
+    /// Precedes a leader's first entry, which no earlier release could read. Those releases recorded
+    /// no imported table, so a repeat could bring back one that was removed since.
+    pub fn check_upgradable(&self) -> Result<()> {
+        ensure!(
+            !matches!(self.restore_status, RestoreStatus::Importing),
+            Unsupported,
+            "an earlier release has left a restore unfinished. Start the voters with the release that ran last, repeat `pennon restore` there, and upgrade afterwards"
+        );
+        Ok(())
+    }
+
     /// Until the restored cluster's first archive object, another restore may assign the same table ids.
     pub fn check_restore_archived(&self) -> Result<()> {
         if let RestoreStatus::Finished { end_table_id, .. } = self.restore_status {
@@ -190,8 +201,7 @@ impl CatalogState {
         self.name_history.imported_table_ids.insert(import.info.id, id);
         let mut head = TableState { table_id: id, ..import.head };
         if !self.is_replaying_version_5() {
-            // One step suffices, because no commit lands until the import is archived.
-            head.resume_after_recovery(0, self.floors.clock_ms);
+            head.resume_after_recovery(self.recovery.incarnation, self.floors.clock_ms);
         }
         let mut table = TableRecord::new(head, import.retention, self.floors.clock_ms);
         table.archive = import.archive;

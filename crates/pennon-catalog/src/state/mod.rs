@@ -69,7 +69,7 @@ pub(crate) use self::{
 };
 
 /// Leaves room for a million table ids for each second between the creation of two clusters.
-const ID_BITS_PER_SECOND: u32 = 20;
+pub(crate) const ID_BITS_PER_SECOND: u32 = 20;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Record {

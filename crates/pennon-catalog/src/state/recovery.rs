@@ -12,6 +12,9 @@ pub(crate) struct RecoveryState {
     pub earlier_object_id: Option<u64>,
     /// Raft's recovery epoch at the last comparison with the archive.
     pub epoch: u64,
+    /// The number that this log's last recovery took, or 0.
+    #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_6")]
+    pub incarnation: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -41,6 +44,10 @@ pub(crate) enum RecoveryStep {
     AdvanceClock {
         clock_ms: u64,
     },
+    /// Precedes the imports of a recovery.
+    StartIncarnation {
+        number: u64,
+    },
 }
 
 impl CatalogState {
@@ -57,6 +64,7 @@ impl CatalogState {
             RecoveryStep::AdvanceClock { clock_ms } => {
                 self.floors.clock_ms = self.floors.clock_ms.max(clock_ms)
             }
+            RecoveryStep::StartIncarnation { number } => self.recovery.incarnation = number,
             RecoveryStep::StartRestore => self.start_restore(None),
             RecoveryStep::ImportMetadata(ref import) => self.import_metadata(import),
             RecoveryStep::DiscardState { object_id, clock_ms } => {
@@ -99,11 +107,6 @@ impl CatalogState {
     pub(super) fn skip_table_ids(&mut self, metadata_version: u64) {
         self.next_table_id = self.next_table_id.max(metadata_version + (1 << ID_BITS_PER_SECOND));
         self.metadata_version = self.metadata_version.max(self.next_table_id);
-    }
-
-    /// Whether a restore of the last archive object could assign a table id that this state has reached.
-    pub fn has_unarchived_id_skip(&self) -> bool {
-        self.next_table_id >= self.archive.metadata_version + (1 << ID_BITS_PER_SECOND)
     }
 
     /// Forgets what a restore imports. It deletes no file.

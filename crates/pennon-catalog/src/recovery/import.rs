@@ -1,4 +1,4 @@
-//! Restoring the tables of an earlier cluster from its archive into a new cluster.
+//! Importing the catalog that one archive object holds.
 //!
 //! The archive may lack the last versions that the earlier cluster acknowledged, so each table
 //! gets a new id, and skips the version numbers, row ids and fragment ids that they may have
@@ -8,22 +8,18 @@ use std::{collections::BTreeSet, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use pennon_core::{
-    ClusterMetadata, Result, TableInfo, TableName, TableState, Version, ensure, error,
+    ClusterMetadata, Result, TableInfo, TableState, ensure,
     layout::{TABLE_PREFIX, get_default_table_location, parse_default_table_id},
 };
 use pennon_store::Priority;
 
 use crate::{
-    archive::{
-        ARCHIVE_PREFIX, ArchiveReader, ArchivedCatalog, decode_block, find_newest_object_id,
-        load_catalog,
-    },
+    archive::{ArchiveReader, ArchivedCatalog, load_catalog},
     context::Context,
     leader_handle::{LeaderHandle, run_concurrently},
-    ownership::{read_ownership, take_over_bucket},
     state::{
-        CatalogState, MetadataImport, Record, RecoveryStep, Retention, TableArchive, TableImport,
-        TableRecord, TagFiles,
+        CatalogState, ID_BITS_PER_SECOND, MetadataImport, Record, RecoveryStep, Retention,
+        TableArchive, TableImport, TableRecord, TagFiles,
     },
 };
 
@@ -37,37 +33,6 @@ pub(crate) struct RestorePlan {
     object_id: u64,
     pub catalog: ArchivedCatalog,
     imports: Vec<TableImport>,
-}
-
-/// Precedes the first archive object of a cluster, so that its ids exceed all that the bucket has.
-/// The caller holds the leader's archive lock.
-pub(crate) async fn record_earlier_archive(leader: &LeaderHandle) -> Result<()> {
-    let CatalogState { archive, recovery, .. } = leader.context.replica.clone_state();
-    if recovery.earlier_object_id.is_some() || archive.reserved_object_id > 0 {
-        return Ok(());
-    }
-    leader.context.bucket.wait_until_shared().await?;
-    let object_id = find_newest_object_id(&leader.context.store, 0..=u64::MAX).await?.unwrap_or(0);
-    leader.submit_recovery_step(RecoveryStep::RecordEarlierArchive { object_id }).await
-}
-
-/// Returns each table with its version. A repeat skips what has been restored. The caller holds the
-/// leader's archive lock.
-pub(crate) async fn restore_catalog(leader: &LeaderHandle) -> Result<Vec<(TableName, Version)>> {
-    let context = &leader.context;
-    context.bucket.wait_until_shared().await?;
-    record_earlier_archive(leader).await?;
-    let state = context.replica.clone_state();
-    // The earlier archive may be deleted by now, and so may the tables that were dropped since.
-    if let Some(restored_tables) = state.list_restored_tables() {
-        return Ok(restored_tables);
-    }
-    let plan = match state.get_restored_object_id() {
-        Some(object_id) => RestorePlan::load(context, object_id).await?,
-        None => fence_earlier_cluster(leader, &state).await?,
-    };
-    plan.import_catalog(leader).await?;
-    Ok(context.replica.clone_state().list_restored_tables().unwrap_or_default())
 }
 
 /// Includes the directories of the tables that a restore has lost. Each may hold the only copy of
@@ -87,63 +52,9 @@ pub(crate) async fn list_unused_locations(context: &Context) -> Result<Vec<Strin
     Ok(ids.into_iter().map(get_default_table_location).collect())
 }
 
-/// Takes the bucket over, and reads the last archive object of the earlier cluster. A cluster that
-/// still runs writes that object when it notices the takeover.
-async fn fence_earlier_cluster(leader: &LeaderHandle, state: &CatalogState) -> Result<RestorePlan> {
-    let context = &leader.context;
-    let object_id = find_earlier_object_id(context, state).await?;
-    ensure!(
-        object_id <= state.get_max_earlier_object_id()
-            || read_ownership(context).await? == Some(true),
-        InvalidInput,
-        "another cluster has written to {ARCHIVE_PREFIX} since this one was created. Stop that cluster, and create this one again"
-    );
-    // An archive that cannot be restored must not cost a running cluster its bucket.
-    let plan = RestorePlan::load(context, object_id).await?;
-    leader.submit_recovery_step(RecoveryStep::StartRestore).await?;
-    take_over_bucket(leader).await?;
-    match find_earlier_object_id(context, state).await? {
-        last_id if last_id == object_id => Ok(plan),
-        last_id => {
-            drop(plan);
-            RestorePlan::load(context, last_id).await
-        }
-    }
-}
-
-pub(crate) async fn find_earlier_object_id(context: &Context, state: &CatalogState) -> Result<u64> {
-    // A restore that started in format version 2 or 3 has recorded its choice in the bucket.
-    let record_key = format!("_pennon/restores/{}", context.get_cluster_id()?);
-    if let Some(record) = context.store.get_if_present(&record_key, Priority::Demand).await? {
-        return decode_block(&record);
-    }
-    let max_id =
-        if state.has_claimed_bucket() { state.get_max_earlier_object_id() } else { u64::MAX };
-    let object_id = find_newest_object_id(&context.store, 0..=max_id).await?.ok_or_else(|| {
-        error!(
-            NotFound,
-            "the store has no object under {ARCHIVE_PREFIX} from before this cluster was created"
-        )
-    })?;
-    ensure!(
-        !state.has_claimed_bucket(),
-        InvalidInput,
-        "this cluster is in use, so it cannot be restored from the archive of the bucket's earlier owner"
-    );
-    Ok(object_id)
-}
-
 impl RestorePlan {
     /// Changes nothing, and fails if a table cannot be read or imported.
-    pub async fn load(context: &Context, object_id: u64) -> Result<Self> {
-        Self::load_for_state(context, object_id, &context.replica.clone_state()).await
-    }
-
-    pub async fn load_for_state(
-        context: &Context,
-        object_id: u64,
-        state: &CatalogState,
-    ) -> Result<Self> {
+    pub async fn load(context: &Context, object_id: u64, state: &CatalogState) -> Result<Self> {
         let catalog = load_catalog(&context.store, object_id).await?;
         let live_tables = catalog.metadata.tables.values().filter(|info| !info.name.is_staged());
         let dropped_tables =
@@ -196,13 +107,16 @@ impl RestorePlan {
     }
 
     /// Finishes the restore that the state has started.
-    pub async fn import_catalog(self, leader: &LeaderHandle) -> Result<()> {
+    pub async fn import_catalog(self, leader: &LeaderHandle, incarnation: u64) -> Result<()> {
         let Self { object_id, catalog, imports } = self;
         let transaction_floor_ms = choose_transaction_floor(leader, &catalog).await?;
         let former_heads = catalog.former_heads.clone().unwrap_or_default();
-        let ArchivedCatalog {
-            metadata, metadata_version, owned_since_ms, deregistered_tables, ..
-        } = catalog;
+        // Each incarnation since the object's may have assigned table ids that no archive has.
+        let lost_count = incarnation.saturating_sub(catalog.incarnation + 1);
+        let logged_version = leader.context.replica.state.lock().metadata_version;
+        let metadata_version =
+            catalog.metadata_version.max(logged_version) + (lost_count << ID_BITS_PER_SECOND);
+        let ArchivedCatalog { metadata, owned_since_ms, deregistered_tables, .. } = catalog;
         let ClusterMetadata { namespaces, api_keys, .. } = metadata;
         let import = MetadataImport {
             object_id,
@@ -212,14 +126,11 @@ impl RestorePlan {
             deregistered_tables,
             former_heads,
         };
+        leader.submit_recovery_step(RecoveryStep::StartIncarnation { number: incarnation }).await?;
         leader.submit_recovery_step(RecoveryStep::ImportMetadata(Box::new(import))).await?;
         let submit_import =
             |import| leader.sequencer.submit_record(Record::ImportTable(Box::new(import)));
         run_concurrently(imports.into_iter().map(submit_import).collect()).await?;
-        // The archiver and cleanup require the claim, which an archive with no table does not imply.
-        if !leader.context.has_claimed_bucket() {
-            leader.submit_recovery_step(RecoveryStep::RecordClaim).await?;
-        }
         leader.sequencer.submit_record(Record::FinishRestore { owned_since_ms }).await.map(drop)
     }
 }
