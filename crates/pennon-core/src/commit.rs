@@ -45,13 +45,13 @@ pub struct WriteIntent {
     pub transaction_properties: BTreeMap<String, String>,
 }
 
-/// Replaces fragments by one that holds the rows that were live in them at `read_version`.
+/// Replaces fragments by others that hold the rows that were live in them at `read_version`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CompactionIntent {
     pub read_version: Version,
     pub source_fragment_ids: Vec<FragmentId>,
-    /// Sorted by row id. The leader assigns its id.
-    pub fragment: Fragment,
+    /// Their rows are sorted by row id, within each and across them. The leader assigns their ids.
+    pub fragments: Vec<Fragment>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -211,20 +211,27 @@ fn move_rows<'a>(
     relocations: impl Iterator<Item = &'a Delta>,
 ) {
     for delta in relocations {
-        let output = delta.change.added_fragments.first().map(|state| &state.fragment);
-        let merges = output.into_iter().flat_map(|output| {
-            delta.change.removed_fragment_ids.iter().map(|source_id| (*source_id, output.id))
-        });
-        for (old_id, fragment_id) in merges.chain(delta.get_fragment_moves().iter().copied()) {
+        let outputs = &delta.change.added_fragments;
+        let source_ids = delta.change.removed_fragment_ids.iter().filter(|_| !outputs.is_empty());
+        let sources: Vec<_> = source_ids.filter_map(|id| moved_rows.remove(id)).collect();
+        for row in sources.into_iter().flatten() {
+            let output = &outputs[find_output(outputs, |it| &it.fragment, row.row_id)].fragment;
+            let offset = output.row_ids.find_offset(row.row_id).unwrap_or(row.address.offset);
+            row.address = RowAddress { fragment_id: output.id, offset };
+            moved_rows.entry(output.id).or_default().push(row);
+        }
+        for &(old_id, fragment_id) in delta.get_fragment_moves() {
             let Some(mut rows) = moved_rows.remove(&old_id) else { continue };
-            for row in &mut rows {
-                let offset = output.and_then(|output| output.row_ids.find_offset(row.row_id));
-                row.address =
-                    RowAddress { fragment_id, offset: offset.unwrap_or(row.address.offset) };
-            }
+            rows.iter_mut().for_each(|row| row.address.fragment_id = fragment_id);
             moved_rows.entry(fragment_id).or_default().append(&mut rows);
         }
     }
+}
+
+/// The index of the only output of a compaction that can have `row_id`.
+fn find_output<T>(outputs: &[T], get_fragment: impl Fn(&T) -> &Fragment, row_id: RowId) -> usize {
+    let is_reached = |output: &T| get_fragment(output).row_ids.get_row_id(0) <= Some(row_id);
+    outputs.partition_point(is_reached).saturating_sub(1)
 }
 
 impl WriteIntent {
@@ -331,7 +338,7 @@ fn add_fragments(
     Ok(())
 }
 
-/// Carries the deletes since `read_version` over to the new fragment, so that a compaction
+/// Carries the deletes since `read_version` over to the new fragments, so that a compaction
 /// neither loses to a write nor brings a row back.
 fn resolve_compaction(history: &TableHistory, compaction: &CompactionIntent) -> Result<Change> {
     let head = history.get_head();
@@ -343,7 +350,17 @@ fn resolve_compaction(history: &TableHistory, compaction: &CompactionIntent) -> 
     );
     ensure!(head.definition.has_stable_row_ids, Unsupported, "compaction needs stable row ids");
     let source_ids: HashSet<FragmentId> = compaction.source_fragment_ids.iter().copied().collect();
-    let mut offsets = RoaringBitmap::new();
+    let outputs = &compaction.fragments;
+    let is_before = |left: &Fragment, right: &Fragment| {
+        let last_row_id = left.row_ids.get_row_id(left.physical_row_count.wrapping_sub(1));
+        last_row_id.is_some() && last_row_id < right.row_ids.get_row_id(0)
+    };
+    ensure!(
+        outputs.is_sorted_by(is_before),
+        InvalidInput,
+        "the row ids of the compacted fragments do not ascend"
+    );
+    let mut deleted_offsets = vec![RoaringBitmap::new(); outputs.len()];
     for delta in history.iter_deltas_after(read_version) {
         let change = &delta.change;
         let replaced_ids = change.added_fragments.iter().map(|state| &state.fragment.id);
@@ -360,35 +377,42 @@ fn resolve_compaction(history: &TableHistory, compaction: &CompactionIntent) -> 
         }
         let rows = change.deleted_rows.iter();
         let rows = rows.filter(|row| source_ids.contains(&row.address.fragment_id));
-        offsets.extend(rows.filter_map(|row| compaction.fragment.row_ids.find_offset(row.row_id)));
+        for row in rows.filter(|_| !outputs.is_empty()) {
+            let index = find_output(outputs, |it| it, row.row_id);
+            deleted_offsets[index].extend(outputs[index].row_ids.find_offset(row.row_id));
+        }
     }
 
     let sources: Vec<&FragmentState> =
         compaction.source_fragment_ids.iter().filter_map(|id| head.fragments.get(id)).collect();
     let live_row_count: u64 =
         sources.iter().map(|state| u64::from(state.get_live_row_count())).sum();
+    let row_count: u64 = outputs.iter().map(|output| u64::from(output.physical_row_count)).sum();
+    let deleted_count: u64 = deleted_offsets.iter().map(RoaringBitmap::len).sum();
     ensure!(
-        live_row_count + offsets.len() == u64::from(compaction.fragment.physical_row_count),
+        live_row_count + deleted_count == row_count,
         InvalidInput,
-        "the compacted fragment has {} rows, {} of them deleted, but its sources have {live_row_count} live rows",
-        compaction.fragment.physical_row_count,
-        offsets.len()
+        "the compacted fragments have {row_count} rows, {deleted_count} of them deleted, but their sources have {live_row_count} live rows"
     );
     let mut change = start_change(head);
     change.removed_fragment_ids = sources.iter().map(|state| state.fragment.id).collect();
+    for (output, offsets) in outputs.iter().zip(deleted_offsets) {
+        if offsets.len() < u64::from(output.physical_row_count) {
+            let (id, version) = (allocate_fragment_id(&mut change)?, head.version.get_next());
+            let deletions = (!offsets.is_empty())
+                .then(|| Arc::new(Deletions { offsets, version, lance_metadata: Bytes::new() }));
+            let fragment = Arc::new(Fragment { id, ..output.clone() });
+            change.added_fragments.push(FragmentState { fragment, deletions });
+        }
+    }
     if live_row_count > 0 {
-        let id = allocate_fragment_id(&mut change)?;
-        change.indices = move_index_coverage(head, &change.removed_fragment_ids, id)?;
-        let version = head.version.get_next();
-        let deletions = (!offsets.is_empty())
-            .then(|| Arc::new(Deletions { offsets, version, lance_metadata: Bytes::new() }));
-        let fragment = Arc::new(Fragment { id, ..compaction.fragment.clone() });
-        change.added_fragments.push(FragmentState { fragment, deletions });
+        let new_ids = head.next_fragment_id.0..change.next_fragment_id.0;
+        change.indices = move_index_coverage(head, &change.removed_fragment_ids, new_ids)?;
     }
     Ok(change)
 }
 
-/// An index of row ids that covers all the sources covers the new fragment. An index of row
+/// An index of row ids that covers all the sources covers the new fragments. An index of row
 /// addresses loses its coverage of them. Returns `None` if no index changes.
 ///
 /// Lance 14 filters out an index's entries of deleted rows only if it covers a fragment that has
@@ -396,7 +420,7 @@ fn resolve_compaction(history: &TableHistory, compaction: &CompactionIntent) -> 
 fn move_index_coverage(
     head: &TableState,
     source_ids: &[FragmentId],
-    new_id: FragmentId,
+    new_ids: Range<u32>,
 ) -> Result<Option<Arc<Vec<Index>>>> {
     let edited_source_id = source_ids.iter().find(|id| head.fragments[*id].deletions.is_some());
     let source_ids: RoaringBitmap = source_ids.iter().map(|id| id.0).collect();
@@ -412,7 +436,7 @@ fn move_index_coverage(
                 let message = format!("index {} covers only part of the compaction", index.name);
                 return Err(build_conflict(head.version, message));
             }
-            new_covered_ids.insert(new_id.0);
+            new_covered_ids.insert_range(new_ids.clone());
             if covered_ids.iter().all(|id| head.fragments.contains_key(&FragmentId(id))) {
                 new_covered_ids.extend(edited_source_id.map(|id| id.0));
             }

@@ -46,7 +46,7 @@ struct Slot {
     reference_count: u32,
     fragment: Arc<Fragment>,
     created_version: Version,
-    /// The slot of the fragment that this one was compacted into.
+    /// The slot of the first fragment that this one was compacted into.
     successor: Option<u32>,
     /// Whether the undo log has ever referred to the slot.
     has_replaced_rows: bool,
@@ -87,6 +87,8 @@ pub struct RowLocator {
     slots: Vec<Option<Slot>>,
     free_slots: Vec<u32>,
     slots_by_fragment: HashMap<FragmentId, u32>,
+    /// For the first output of an unfinished compaction, the first row id and the slot of each other.
+    later_outputs: HashMap<u32, Vec<(RowId, u32)>>,
     /// Slots that only the undo log refers to, after the first version that does not need them.
     unreferenced_slots: VecDeque<(Version, u32)>,
     prunable_fragment_ids: BTreeSet<FragmentId>,
@@ -106,6 +108,7 @@ impl RowLocator {
             slots: Vec::new(),
             free_slots: Vec::new(),
             slots_by_fragment: HashMap::default(),
+            later_outputs: HashMap::default(),
             unreferenced_slots: VecDeque::new(),
             prunable_fragment_ids: BTreeSet::new(),
             live_row_count: 0,
@@ -196,7 +199,7 @@ impl RowLocator {
     /// The address of a row in the table's head, which a compaction changes at once.
     pub fn get_head_address(&self, row_id: RowId) -> Option<RowAddress> {
         let location = self.head_locations.get_location(row_id)?;
-        let slot = self.find_final_slot(location.slot);
+        let slot = self.find_final_slot(location.slot, row_id);
         let fragment = &self.get_slot(slot).fragment;
         let offset = if slot == location.slot {
             location.offset
@@ -273,8 +276,13 @@ impl RowLocator {
         self.version = delta.version;
         let change = &delta.change;
         if delta.operation == Operation::Compaction {
-            let Some(state) = change.added_fragments.first() else { return };
+            let [state, later_states @ ..] = &change.added_fragments[..] else { return };
             let successor = self.allocate_slot(&state.fragment, 1);
+            for FragmentState { fragment, .. } in later_states {
+                let first_row_id = fragment.row_ids.get_row_id(0).unwrap_or_default();
+                let slot = self.allocate_slot(fragment, 1);
+                self.later_outputs.entry(successor).or_default().push((first_row_id, slot));
+            }
             for fragment_id in &change.removed_fragment_ids {
                 if let Some(&slot) = self.slots_by_fragment.get(fragment_id)
                     && self.get_slot(slot).reference_count > 0
@@ -302,7 +310,7 @@ impl RowLocator {
         for offset in offsets {
             let Some(row_id) = fragment.row_ids.get_row_id(offset) else { break };
             let Some(location) = self.head_locations.get_location(row_id) else { continue };
-            if self.get_slot(location.slot).successor != Some(slot) {
+            if self.find_successor(location.slot, row_id) != Some(slot) {
                 continue;
             }
             self.get_slot_mut(slot).reference_count += 1;
@@ -320,9 +328,11 @@ impl RowLocator {
         self.head_locations.insert_run(run.0, Location { slot, offset: run.1 });
     }
 
-    /// Call it once for each compacted fragment, after [`Self::move_rows`] has covered it.
+    /// Call it once for each compacted fragment, after [`Self::move_rows`] has covered all outputs of
+    /// its compaction.
     pub fn finish_compaction(&mut self, fragment_id: FragmentId) {
         if let Some(&slot) = self.slots_by_fragment.get(&fragment_id) {
+            self.later_outputs.remove(&slot);
             self.remove_reference(slot);
         }
     }
@@ -420,8 +430,16 @@ impl RowLocator {
         self.slots[slot as usize].as_mut().expect("a referenced slot is allocated")
     }
 
-    fn find_final_slot(&self, mut slot: u32) -> u32 {
-        while let Some(successor) = self.get_slot(slot).successor {
+    /// The slot into which the row `row_id` of `slot` was compacted.
+    fn find_successor(&self, slot: u32, row_id: RowId) -> Option<u32> {
+        let first_slot = self.get_slot(slot).successor?;
+        let outputs = self.later_outputs.get(&first_slot).map_or(&[][..], Vec::as_slice);
+        let reached_outputs = &outputs[..outputs.partition_point(|output| output.0 <= row_id)];
+        Some(reached_outputs.last().map_or(first_slot, |output| output.1))
+    }
+
+    fn find_final_slot(&self, mut slot: u32, row_id: RowId) -> u32 {
+        while let Some(successor) = self.find_successor(slot, row_id) {
             slot = successor;
         }
         slot
@@ -485,7 +503,8 @@ impl RowLocator {
         let fragment = self.get_slot(slot).fragment.clone();
         for row_id in fragment.row_ids.iter() {
             let location = self.head_locations.get_location(row_id);
-            if location.is_some_and(|location| self.find_final_slot(location.slot) == slot) {
+            if location.is_some_and(|location| self.find_final_slot(location.slot, row_id) == slot)
+            {
                 self.delete_row(row_id, records_undo);
             }
         }

@@ -159,7 +159,7 @@ async fn lease_suspends_compaction_until_it_expires() {
         let intent = CompactionIntent {
             read_version: head.version,
             source_fragment_ids: vec![source.id],
-            fragment,
+            fragments: vec![fragment],
         };
         writer.client.commit(writer.build_request(&table, Intent::Compaction(intent))).await
     };

@@ -85,10 +85,10 @@ async fn base_version_outlasts_the_deltas_that_a_bulk_load_truncates() {
     let compaction = CompactionIntent {
         read_version: base.version,
         source_fragment_ids: vec![source.id],
-        fragment: Fragment {
+        fragments: vec![Fragment {
             files: vec![writer.new_file(FileLocation::Standalone)],
             ..(**source).clone()
-        },
+        }],
     };
     client.commit(writer.build_request(&table, Intent::Compaction(compaction))).await.unwrap();
     let winner = client.commit(writer.build_key_append(&table, 1, 3)).await.unwrap();

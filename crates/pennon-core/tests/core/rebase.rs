@@ -152,16 +152,19 @@ impl Harness {
         let mut rows = self.scan(&state);
         rows.retain(|row| source_fragment_ids.contains(&row.2.address.fragment_id));
         rows.sort_by_key(|row| row.2.row_id);
-        let fragment = Fragment {
+        // One to three outputs.
+        let output_row_count = rows.len().div_ceil(1 + usize::from(fragment_mask) % 3).max(1);
+        let fragments = rows.chunks(output_row_count).map(|rows| Fragment {
             id: FragmentId(0),
             physical_row_count: rows.len() as u32,
             files: self.add_file(rows.iter().map(|row| (row.0, row.1)).collect()),
             row_ids: rows.iter().map(|row| row.2.row_id).collect(),
             lineage: Lineage::default(),
             lance_metadata: Bytes::new(),
-        };
+        });
+        let fragments = fragments.collect();
         let intent =
-            CompactionIntent { read_version: state.version, source_fragment_ids, fragment };
+            CompactionIntent { read_version: state.version, source_fragment_ids, fragments };
         self.commit(Intent::Compaction(intent), &[])
     }
 }

@@ -19,8 +19,10 @@ pub struct ModelTable {
     /// The data files that each fragment of `write_rows` names.
     pub written_files: Vec<DataFile>,
     /// A compaction that has read its sources, with its rows.
-    started_compaction: Option<(CompactionIntent, Vec<(i64, Version)>)>,
+    started_compaction: Option<(CompactionIntent, ValuesByRowId)>,
 }
+
+type ValuesByRowId = BTreeMap<RowId, (i64, Version)>;
 
 /// Even keys are integers, and odd ones strings.
 pub fn encode_keys(keys: impl IntoIterator<Item = i64>) -> KeyList {
@@ -149,7 +151,12 @@ impl ModelTable {
         if let Some((intent, values)) = self.started_compaction.take() {
             intent.source_fragment_ids.iter().find(|id| head.fragments.contains_key(*id))?;
             let delta = self.resolve_intent(Intent::Compaction(intent));
-            return Some(self.apply_delta(delta, values, self.get_head_rows()));
+            let delta = self.apply_delta(delta, Vec::new(), self.get_head_rows());
+            for fragment in delta.change.added_fragments.iter().map(|state| &state.fragment) {
+                let values = fragment.row_ids.iter().map(|row_id| values[&row_id]);
+                self.stored_rows.insert(fragment.id, values.collect());
+            }
+            return Some(delta);
         }
         let sources = head.fragments.values().sample(&mut self.random, 4);
         let mut rows = BTreeMap::new();
@@ -157,17 +164,21 @@ impl ModelTable {
             let values = &self.stored_rows[&state.fragment.id];
             rows.extend(state.iter_live_rows().map(|(offset, id)| (id, values[offset as usize])));
         }
-        let fragment = Fragment {
+        let row_ids: Vec<_> = rows.keys().copied().collect();
+        let build_fragment = |row_ids: &[_]| Fragment {
             id: FragmentId(0),
-            physical_row_count: rows.len() as u32,
+            physical_row_count: row_ids.len() as u32,
             files: Vec::new(),
-            row_ids: rows.keys().copied().collect(),
+            row_ids: row_ids.iter().copied().collect(),
             lineage: Lineage::default(),
             lance_metadata: Default::default(),
         };
+        let output_row_count = row_ids.len().div_ceil(self.random.random_range(1..=3)).max(1);
+        let fragments = row_ids.chunks(output_row_count).map(build_fragment).collect();
         let source_fragment_ids = sources.iter().map(|state| state.fragment.id).collect();
-        let intent = CompactionIntent { read_version: head.version, source_fragment_ids, fragment };
-        self.started_compaction = Some((intent, rows.into_values().collect()));
+        let intent =
+            CompactionIntent { read_version: head.version, source_fragment_ids, fragments };
+        self.started_compaction = Some((intent, rows));
         None
     }
 

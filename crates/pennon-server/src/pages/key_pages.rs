@@ -11,7 +11,9 @@ use pennon_lance::{FileSource, read_fragment_prefix};
 use pennon_rows::encode_valid_keys;
 use pennon_store::Priority;
 
-use super::{FragmentPages, LoadOptions, PageStore, RowSource, UNCOMMITTED_ROW, signal_miss};
+use super::{
+    FragmentPages, LoadOptions, PageStore, RowFill, RowSource, UNCOMMITTED_ROW, signal_miss,
+};
 use crate::runtime::{MemoryClass, Reservation};
 
 /// The rows of one read of the cache.
@@ -28,7 +30,8 @@ const MAX_DECODED_BYTES: usize = 8 << 20;
 /// restarts. A smaller one's would take more space on the disk than they save time.
 pub const MIN_CACHED_RUN_ROW_COUNT: u32 = 1024;
 
-type KeyEntries = Vec<(KeyDigest, u32)>;
+/// Keys with their offsets, which ascend.
+pub type KeyEntries = Vec<(KeyDigest, u32)>;
 
 pub fn convert_to_extent(records: Records) -> Extent {
     Extent::new(records.data, records.offsets)
@@ -44,6 +47,16 @@ impl RowSource {
         let column = pennon_lance::find_key_column(&self.schemas.lance, fragment);
         let column_id = postcard::to_stdvec(&column).expect("ids and integers can be encoded");
         KeyRun::list_for_fragment(self.table_id, &column_id, fragment)
+    }
+
+    /// The keys of whole rows, the first of which is at `first_offset`.
+    pub fn digest_row_keys(&self, rows: &RecordBatch, first_offset: u32) -> Result<KeyEntries> {
+        let Some(index) = self.schemas.lance.get_primary_key_index() else { return Ok(Vec::new()) };
+        let keys = rows.project(&[index]);
+        digest_keys(
+            &keys.map_err(|cause| error!(Internal, "no key column: {cause}"))?,
+            first_offset..,
+        )
     }
 
     fn get_key_column(&self) -> Result<&[String]> {
@@ -102,6 +115,22 @@ impl PageStore {
             signal_miss();
         }
         self.cache.get_or_load(run.extent_key, options.admission, start_load).await
+    }
+
+    /// Caches the runs of a new fragment with `keys` on the nodes that look up the table's keys.
+    pub(crate) async fn fill_key_runs(
+        self: &Arc<Self>,
+        source: &RowSource,
+        fragment: &Arc<Fragment>,
+        keys: &KeyEntries,
+    ) {
+        for run in source.list_key_runs(fragment) {
+            let [start, end] = [run.offsets.start, run.offsets.end]
+                .map(|offset| keys.partition_point(|entry| entry.1 < offset));
+            let extent = convert_to_extent(run.encode_keys(keys[start..end].iter().copied()));
+            let fill = RowFill::from_extent(source.table_id, run.extent_key, extent);
+            self.fill_row_pages(fill, false, async {}).await;
+        }
     }
 
     /// Caches a run whose keys the caller has, each with its offset.
@@ -167,6 +196,7 @@ impl PageStore {
         // The holder of a reservation must not wait for the loads of row extents.
         drop(reservation);
         if run.fragment.get_size_bytes() < MIN_COLUMN_READ_BYTES
+            && self.cluster.find_shard_map(source.table_id).is_none()
             && self.runtime.memory.get_free_share(MemoryClass::Load) > MIN_FREE_LOAD_SHARE
             && let Some(keys) = self.load_row_keys(source, run).await?
         {

@@ -39,7 +39,7 @@ pub use self::{
     byte_pages::{BYTE_EXTENT_BYTES, StoredFile},
     extent_load::LoadRowExtentRequest,
     fill::RowFill,
-    key_pages::{MIN_CACHED_RUN_ROW_COUNT, convert_to_extent},
+    key_pages::{KeyEntries, MIN_CACHED_RUN_ROW_COUNT, convert_to_extent},
     miss_signal::{signal_miss, watch_for_miss},
     partial_extents::{ExtentShards, select_admission},
     row_buffer::RowBuffer,

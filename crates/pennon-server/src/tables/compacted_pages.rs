@@ -130,9 +130,12 @@ impl PageMover {
     }
 
     /// Older versions can use the runs for as long as the cache has room for them. A small fragment
-    /// whose keys were resident rarely has any.
+    /// whose keys were resident rarely has any, unless its table has several shards.
     pub fn demote_key_runs(&self, fragment: &Arc<Fragment>, was_paged: bool) {
-        if was_paged || fragment.physical_row_count >= MIN_CACHED_RUN_ROW_COUNT {
+        if was_paged
+            || fragment.physical_row_count >= MIN_CACHED_RUN_ROW_COUNT
+            || self.registry.cluster.find_shard_map(self.source.table_id).is_some()
+        {
             let runs = self.source.list_key_runs(fragment);
             runs.iter().for_each(|run| self.registry.pages.cache.demote(run.extent_key));
         }

@@ -243,7 +243,7 @@ pub async fn compact_table(node: Arc<CacheNode>) -> Option<()> {
     let intent = Intent::Compaction(CompactionIntent {
         read_version: base_version,
         source_fragment_ids,
-        fragment,
+        fragments: vec![fragment],
     });
     let start = get_timestamp();
     let result = match node.catalog.commit(CommitRequest { transaction_id, table_id, intent }).await

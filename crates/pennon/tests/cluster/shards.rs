@@ -183,6 +183,31 @@ async fn table_larger_than_a_node_is_read_from_the_caches_through_upserts_and_a_
 }
 
 #[tokio::test]
+async fn merge_of_scattered_rows_writes_a_file_for_each_shard_and_reads_no_store() {
+    let mut scenario = Scenario::start().await;
+    // The rows of the four shards before the tail, in an order that spreads each commit over them.
+    let split_row_ids = scenario.wait_for_placement().await.split_row_ids;
+    let [first_key, end_key] = [6, 2].map(|count| split_row_ids[split_row_ids.len() - count].0);
+    let keys =
+        (0..end_key - first_key).map(|index| first_key + index * 7919 % (end_key - first_key));
+    let keys: Vec<_> = keys.collect();
+    let version = scenario.table.describe(None).await.unwrap().version;
+    let old_model = scenario.model.clone();
+    for keys in keys.chunks(70) {
+        scenario.upsert_rows(keys).await;
+    }
+    let count_cuts = async || scenario.read_metric("pennon_cut_compactions_total").await;
+    wait_until("a merge is cut", async || count_cuts().await.iter().sum::<f64>() > 0.0).await;
+    scenario.check_all_rows().await;
+    scenario.assert_no_row_was_loaded().await;
+    assert_eq!(scenario.read_metric("pennon_compaction_store_reads_total").await, [0.0; 4]);
+    scenario.check_rows(&old_model, VersionSelector::Pinned(version), &keys[..100]).await;
+    // The keys now name rows in several new fragments.
+    scenario.upsert_rows(&keys[..100]).await;
+    scenario.check_rows(&scenario.model, VersionSelector::Latest, &keys[..200]).await;
+}
+
+#[tokio::test]
 async fn rows_of_all_shards_are_read_again_after_every_cache_is_lost() {
     let mut scenario = Scenario::start().await;
     scenario.upsert_rows(&scatter_keys(0..1000)).await;

@@ -26,8 +26,8 @@ const MAX_CHUNK_ROW_COUNT: usize = 8192;
 const READ_GROWTH_FACTOR: usize = 8;
 /// The pages that the encoder has not flushed, and the parts of the upload that are in flight.
 const MAX_OUTPUT_BUFFER_BYTES: usize = 56 << 20;
-/// A [`SourceRow`], and its row id and lineage in the output.
-const ROW_METADATA_BYTES: usize = 64;
+/// A [`SourceRow`], and its row id, lineage and key in the output.
+const ROW_METADATA_BYTES: usize = 96;
 /// One merge holds at most this share of the pool, as a divisor, so that the large ones leave room
 /// for the merges of small commits.
 const POOL_DIVISOR: usize = 3;

@@ -1,17 +1,19 @@
-//! Writes the live rows of several fragments as one file, from cached rows, and commits it.
+//! Writes the live rows of several fragments as one file, or one for each shard, from cached rows,
+//! and commits them.
 
 use std::{iter, sync::Arc};
 
 use arrow::array::RecordBatch;
 use bytes::Bytes;
+use futures::future::try_join_all;
 use pennon_core::{
     CommitRequest, CompactionIntent, DataFile, Error, ErrorKind, FileLocation, Fragment,
-    FragmentId, FragmentState, Intent, Lineage, Result, TableState, Version, VersionSequence,
-    layout,
+    FragmentId, FragmentState, Intent, Lineage, Result, TablePlacement, TableState, Version,
+    VersionSequence, layout,
 };
 use pennon_lance::{DictionaryBudget, FileEncoder, TableSchema, encode_file, has_long_lineage};
 use pennon_rows::measure_json_tree;
-use pennon_store::Priority;
+use pennon_store::{Priority, Upload};
 
 use super::{
     Compactor,
@@ -19,11 +21,28 @@ use super::{
     planner::CompactionPlan,
 };
 use crate::{
+    pages::{KeyEntries, RowSource},
     runtime::{MemoryBudget, MemoryClass, Reservation},
     tables::Table,
 };
 
-/// Merges the sources of `plan`, into one file unless their dictionary values exceed its keys or Lance
+/// A merge of rows of several shards writes a file for each once those have this size on average, or
+/// `MAX_UNCUT_BYTES` together. Each shard's primary then merges its own.
+const MIN_MEAN_OUTPUT_BYTES: u64 = 256 << 10;
+const MAX_UNCUT_BYTES: u64 = 64 << 20;
+/// The files of one merge whose uploads finish together.
+const UPLOAD_CONCURRENCY: usize = 16;
+const MAX_PENDING_UPLOAD_BYTES: usize = 16 << 20;
+
+/// A file whose upload lacks its last request.
+struct WrittenFile {
+    fragment: Fragment,
+    file: DataFile,
+    upload: Upload,
+    keys: KeyEntries,
+}
+
+/// Merges the sources of `plan`, in one commit unless their dictionary values exceed its keys or Lance
 /// cannot encode their rows together. Returns the sources that cannot be merged with others.
 pub async fn merge_fragments(
     compactor: &Arc<Compactor>,
@@ -45,14 +64,14 @@ pub async fn merge_fragments(
             unmergeable_sources.append(&mut plan.sources);
             continue;
         }
-        let mut result = write_fragment(compactor, table, state, &schema, &plan).await;
+        let mut result = write_fragments(compactor, table, state, &schema, &plan).await;
         if result.as_ref().is_err_and(is_encoding_error)
             && let Some(schema) = schema.remove_encoding_options()
         {
-            result = write_fragment(compactor, table, state, &schema, &plan).await;
+            result = write_fragments(compactor, table, state, &schema, &plan).await;
         }
         match result {
-            Ok(fragment) => commit_merge(compactor, table, state, &plan, fragment).await?,
+            Ok(fragments) => commit_merge(compactor, table, state, &plan, fragments).await?,
             Err(error) if !is_source_error(&error) => return Err(error),
             Err(error) if plan.sources.len() == 1 => {
                 compactor.runtime.failures.record_failure(
@@ -111,31 +130,49 @@ async fn count_fitting_sources(
     Ok(plan.sources.len())
 }
 
-async fn write_fragment(
+async fn write_fragments(
     compactor: &Arc<Compactor>,
     table: &Arc<Table>,
     state: &TableState,
     schema: &TableSchema,
     plan: &CompactionPlan,
-) -> Result<Fragment> {
+) -> Result<Vec<Fragment>> {
     let estimated_bytes = plan.estimated_bytes as usize;
     let mut reader =
         ChunkReader::open(&compactor.tables, table, state, &plan.sources, estimated_bytes).await?;
-    let rows = list_source_rows(plan);
-    let mut fragment = Fragment {
-        id: FragmentId::default(),
-        physical_row_count: rows.len() as u32,
-        files: Vec::new(),
-        row_ids: rows.iter().map(|row| row.row_id).collect(),
-        lineage: Lineage {
-            created_at: rows.iter().map(|row| row.created_at).collect(),
-            last_updated_at: rows.iter().map(|row| row.last_updated_at).collect(),
-        },
-        lance_metadata: Bytes::new(),
-    };
-    let file = write_file(compactor, schema, state, &mut reader, &rows, &mut fragment).await?;
-    fragment.files.push(file);
-    Ok(fragment)
+    let (rows, shard_map) =
+        (list_source_rows(plan), compactor.cluster.find_shard_map(state.table_id));
+    // The nodes that look up the keys lack the rows from which they would build the key runs.
+    let key_source = table.get_row_source(&state.definition)?;
+    let key_source = shard_map.is_some().then_some(&key_source);
+    let (mut fragments, mut uploads, mut pending_row_count) = (Vec::new(), Vec::new(), 0);
+    for output_rows in cut_rows(&rows, shard_map.as_deref(), plan.estimated_bytes) {
+        let file =
+            write_file(compactor, schema, state, &mut reader, output_rows, key_source).await?;
+        uploads.push(finish_file(compactor, file, key_source));
+        pending_row_count += output_rows.len();
+        if uploads.len() == UPLOAD_CONCURRENCY
+            || estimated_bytes * pending_row_count / rows.len() >= MAX_PENDING_UPLOAD_BYTES
+        {
+            fragments.extend(try_join_all(std::mem::take(&mut uploads)).await?);
+            pending_row_count = 0;
+        }
+    }
+    fragments.extend(try_join_all(uploads).await?);
+    Ok(fragments)
+}
+
+/// The rows of each output file: one for each shard, unless those would be too small.
+fn cut_rows<'a>(
+    rows: &'a [SourceRow],
+    shard_map: Option<&TablePlacement>,
+    size_bytes: u64,
+) -> Vec<&'a [SourceRow]> {
+    let get_shard = |row: &SourceRow| shard_map.map(|it| it.get_shard_index(row.row_id));
+    let outputs: Vec<_> =
+        rows.chunk_by(|left, right| get_shard(left) == get_shard(right)).collect();
+    let min_bytes = (outputs.len() as u64 * MIN_MEAN_OUTPUT_BYTES).min(MAX_UNCUT_BYTES);
+    if outputs.len() > 1 && size_bytes < min_bytes { vec![rows] } else { outputs }
 }
 
 async fn commit_merge(
@@ -143,13 +180,14 @@ async fn commit_merge(
     table: &Arc<Table>,
     state: &TableState,
     plan: &CompactionPlan,
-    fragment: Fragment,
+    fragments: Vec<Fragment>,
 ) -> Result<()> {
-    let size_bytes = fragment.get_size_bytes();
+    let size_bytes = fragments.iter().map(Fragment::get_size_bytes).sum();
+    let is_cut = fragments.len() > 1;
     let intent = Intent::Compaction(CompactionIntent {
         read_version: state.version,
         source_fragment_ids: plan.sources.iter().map(|source| source.fragment.id).collect(),
-        fragment,
+        fragments,
     });
     let transaction_id = compactor.cluster.catalog.new_transaction_id();
     compactor
@@ -161,6 +199,7 @@ async fn commit_merge(
         )
         .await?;
     metrics::counter!("pennon_compactions_total").increment(1);
+    metrics::counter!("pennon_cut_compactions_total").increment(is_cut.into());
     metrics::counter!("pennon_compacted_file_bytes_total").increment(size_bytes);
     Ok(())
 }
@@ -194,20 +233,40 @@ async fn write_file(
     state: &TableState,
     reader: &mut ChunkReader<'_>,
     mut rows: &[SourceRow],
-    fragment: &mut Fragment,
-) -> Result<DataFile> {
+    key_source: Option<&RowSource>,
+) -> Result<WrittenFile> {
+    let mut fragment = Fragment {
+        id: FragmentId::default(),
+        physical_row_count: rows.len() as u32,
+        files: Vec::new(),
+        row_ids: rows.iter().map(|row| row.row_id).collect(),
+        lineage: Lineage {
+            created_at: rows.iter().map(|row| row.created_at).collect(),
+            last_updated_at: rows.iter().map(|row| row.last_updated_at).collect(),
+        },
+        lance_metadata: Bytes::new(),
+    };
+    let (mut keys, fragment_row_count) = (KeyEntries::new(), fragment.physical_row_count);
+    let mut read_chunk = async |rows: &mut &[SourceRow]| {
+        let first_offset = fragment_row_count - rows.len() as u32;
+        let batch = reader.read_chunk(rows).await?;
+        if let Some((source, batch)) = key_source.zip(batch.as_ref()) {
+            keys.extend(source.digest_row_keys(batch, first_offset)?);
+        }
+        Result::Ok(batch)
+    };
     let info = compactor.cluster.get_table_info(state.table_id).await?;
     let (id, budget) = (compactor.cluster.create_file_id(), &compactor.runtime.memory);
     let key = layout::get_standalone_object_key(&info.location, id);
     let mut upload = compactor.store.start_upload(&key, Priority::Maintenance);
-    let mut batch = reader.read_chunk(&mut rows).await?;
-    let (remaining_data, lance_metadata) = if rows.is_empty() && !has_long_lineage(fragment) {
+    let mut batch = read_chunk(&mut rows).await?;
+    let (remaining_data, lance_metadata) = if rows.is_empty() && !has_long_lineage(&fragment) {
         let _tree_memory = reserve_json_tree(budget, batch.as_ref()).await?;
         // This encodes a small file on the calling thread.
         let (data, lance_metadata) = encode_file(schema, batch.as_slice()).await?;
         (vec![data], lance_metadata)
     } else {
-        let mut encoder = FileEncoder::for_fragment(schema, &state.definition, fragment)?;
+        let mut encoder = FileEncoder::for_fragment(schema, &state.definition, &mut fragment)?;
         while let Some(chunk) = batch.take() {
             let tree_memory = reserve_json_tree(budget, Some(&chunk)).await?;
             let parts = encoder.write_batch(&chunk).await?;
@@ -216,7 +275,7 @@ async fn write_file(
                 upload.write(data).await?;
             }
             tokio::task::yield_now().await;
-            batch = reader.read_chunk(&mut rows).await?;
+            batch = read_chunk(&mut rows).await?;
         }
         encoder.finish().await?
     };
@@ -224,8 +283,20 @@ async fn write_file(
     for data in remaining_data {
         upload.write(data).await?;
     }
-    let size_bytes = upload.finish().await?;
-    Ok(DataFile { id, location: FileLocation::Standalone, size_bytes, lance_metadata })
+    let file = DataFile { id, location: FileLocation::Standalone, size_bytes: 0, lance_metadata };
+    Ok(WrittenFile { fragment, file, upload, keys })
+}
+
+async fn finish_file(
+    compactor: &Compactor,
+    WrittenFile { mut fragment, file, upload, keys }: WrittenFile,
+    key_source: Option<&RowSource>,
+) -> Result<Fragment> {
+    fragment.files.push(DataFile { size_bytes: upload.finish().await?, ..file });
+    if let Some(source) = key_source {
+        compactor.pages.fill_key_runs(source, &Arc::new(fragment.clone()), &keys).await;
+    }
+    Ok(fragment)
 }
 
 /// Covers Lance's parsing of the JSON values of `batch`, which can exceed the whole pool of merges.
@@ -251,6 +322,26 @@ mod tests {
     };
 
     use super::*;
+
+    #[test]
+    fn output_is_cut_at_shard_boundaries_once_its_parts_are_large_enough() {
+        let build_row = |row_id| SourceRow {
+            row_id: pennon_core::RowId(row_id),
+            source_index: 0,
+            offset: 0,
+            created_at: Version::FIRST,
+            last_updated_at: Version::FIRST,
+        };
+        let rows = [1, 9, 10, 30, 31, 32].map(build_row);
+        let split_row_ids = [10, 20, 30].map(pennon_core::RowId).into();
+        let placement = TablePlacement { split_row_ids, ..Default::default() };
+        let count_rows = |shard_map, size_bytes| {
+            Vec::from_iter(cut_rows(&rows, shard_map, size_bytes).iter().map(|rows| rows.len()))
+        };
+        assert_eq!(count_rows(Some(&placement), 3 * MIN_MEAN_OUTPUT_BYTES), [2, 1, 3]);
+        assert_eq!(count_rows(Some(&placement), 3 * MIN_MEAN_OUTPUT_BYTES - 1), [6]);
+        assert_eq!(count_rows(None, MAX_UNCUT_BYTES), [6]);
+    }
 
     #[tokio::test]
     async fn only_a_large_json_tree_is_reserved_and_none_is_refused() {
