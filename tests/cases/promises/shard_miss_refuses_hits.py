@@ -4,6 +4,7 @@ miss on the node's own shard.
 """
 
 import collections
+import json
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -50,13 +51,11 @@ def count_outcomes(cluster):
     time.sleep(10)
     # The planner decides when the table is split, and which node gets each shard.
     for node in cluster.caches * 10:
-        first_ids = collections.defaultdict(list)
-        for first_id in range(0, 17 * BATCH_ROW_COUNT, BATCH_ROW_COUNT // 2):
-            # The probes load only the extents next to those of the large take.
-            row_ids = first_id, first_id + 5 * LARGE_TAKE_ROW_COUNT
-            is_remote = {is_forwarded(node, "large", row_id) for row_id in row_ids}
-            first_ids[frozenset(is_remote)].append(first_id + 2 * LARGE_TAKE_ROW_COUNT)
-        own_ids, remote_ids = first_ids[frozenset([False])], first_ids[frozenset([True])]
+        copies = json.loads(cluster.cli("placement", "large", "--json").stdout)
+        first_ids = {copy["first_row_id"] for copy in copies}
+        first_ids = {row_id for row_id in first_ids if row_id < 16 * BATCH_ROW_COUNT}
+        own_ids = {copy["first_row_id"] for copy in copies if copy["node_id"] == node["id"]}
+        own_ids, remote_ids = sorted(first_ids & own_ids), sorted(first_ids - own_ids)
         if min(len(own_ids), len(remote_ids)) >= 4 and not is_forwarded(node, "small", 0):
             break
         time.sleep(1)

@@ -283,12 +283,16 @@ impl Controller {
                     false if info.is_draining => NodeState::Draining,
                     false => NodeState::Serving,
                 };
+                // A node with no zone is in one of its own.
+                let is_in_zone =
+                    |node: &&CacheNodeInfo| node.zone.is_some() && node.zone == info.zone;
+                let first_node = metadata.cache_nodes.values().find(is_in_zone);
                 NodeInput {
                     id: info.id,
                     state,
                     capacity_bytes: self.node_capacities.get(&info.id).map_or(0, |it| *it as u64),
                     has_disk_tier: report.is_some_and(|report| report.load.has_disk_tier),
-                    zone_number: info.id.0 as usize,
+                    zone_number: first_node.map_or(info.id, |node| node.id).0 as usize,
                     has_restarted: restarted_nodes.contains(&info.id),
                     warmed_shards: report
                         .iter()

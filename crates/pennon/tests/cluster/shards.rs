@@ -57,11 +57,12 @@ struct Scenario {
 }
 
 impl Scenario {
-    /// Returns once every shard has two warm copies.
+    /// Returns once every shard has a warm copy in each of two zones.
     async fn start() -> Self {
         let fixture = Fixture::start(|options| {
             (options.catalog_node_count, options.cache_node_count) = (1, 4);
             (options.memory_bytes, options.disk_bytes) = (192 << 20, DISK_BYTES);
+            options.zone_count = 2;
             options.cache_overrides.set("metrics_token", "token").unwrap();
         })
         .await;
@@ -82,11 +83,15 @@ impl Scenario {
 
     async fn wait_for_placement(&self) -> TablePlacement {
         let get_placement = async || self.table.describe(None).await.unwrap().placement;
-        let node_ids = self.fixture.cluster.get_node_ids(Role::Cache);
-        wait_until("every node has shards, each in two warm copies", async || {
+        let (cluster, nodes) = (&self.fixture.cluster, self.fixture.cluster.get_nodes());
+        let node_ids = cluster.get_node_ids(Role::Cache);
+        let get_zone = |id: NodeId| &nodes.iter().find(|node| node.id == id).unwrap().zone;
+        wait_until("every node has shards, each warm in two zones", async || {
             let TablePlacement { shards, warming_nodes, .. } = get_placement().await;
             warming_nodes.is_empty()
-                && shards.iter().all(|replicas| replicas.len() == 2)
+                && shards.iter().all(|replicas| {
+                    replicas.len() == 2 && get_zone(replicas[0]) != get_zone(replicas[1])
+                })
                 && node_ids.iter().all(|id| shards.iter().any(|replicas| replicas.contains(id)))
         })
         .await;
