@@ -63,6 +63,33 @@ A request costs far more than its rows, so a fetch costs about as many times mor
 1, 2, 3.8, 5.0 and 7.6 of 1, 2, 4, 6 and 16 nodes. So a table keeps one shard until it takes half a node, or until the copies
 that its load needs do not fit. After that its shards take 1/32 of a node, and the client sends one request to each node.
 
+## Who sends the requests
+
+60,000 rows of 4.3 KB in RAM on six nodes, at 1,800 pinned fetches of 10 rows a second, one run each. The service's figure is
+net of its 0.15 idle cores. At this rate most requests wake a thread, so only the ratios carry over.
+
+| Fetch | Round trips | Service, µs | Client, µs |
+|---|---|---|---|
+| `get`, one shard | 1 | 105 | 111 |
+| `take`, fan-out from the client | 1, or 2 for `latest` | 237 | 178 |
+| `take`, fan-out from a node | 2 | 657 | 103 |
+| `get`, row ids from a node, then fan-out from the client | 2 | 359 | 209 |
+| `get`, fan-out from the node that has the keys | 2 | 745 | 123 |
+
+The client fans out. A node's fan-out takes as many round trips or more, costs the service 2.1 to 2.8 times as much, and
+sends most bytes twice. It stays for REST and for outdated maps. The first hop of a `get` costs about one more request, and
+also fixes the version, so a `latest` get passes one read barrier.
+
+Keys stay on the replicas of shard 0. Ten keys in ten partitions would double the requests again, so keys should have as few
+partitions as their bytes need: 15 B a row is 7.5 GB for 500 million rows, which fits one disk.
+
+## Merges
+
+Small commits are merged by the table's primary, which has staged them. A cut at that stage would write a file of a few rows
+for each shard, so an output is cut only once its files average 256 KiB. From then on each shard's primary merges its own.
+A merge reads other shards' rows from their nodes' caches. The nodes that have the keys lack the rows, so the merging node sends
+them the key runs.
+
 ## Result
 
 `large-table.toml` with a tenth of the rows and a fifth of the rates, for 45 s, one run each:
@@ -74,4 +101,33 @@ that its load needs do not fit. After that its shards take 1/32 of a node, and t
 
 ## Remaining work
 
-Row locators for each shard, keys partitioned by hash, and merges that cut their output at shard boundaries.
+Three parts, each in order. They share no file.
+
+### Indexes: `pennon-index`, `server/tables`, `server/fetch`, `client/sharded_fetch.rs`
+
+1. A row locator for each held shard. Every node still builds one for the whole table, and applies every delta. Give `RowLocator`
+   a set of row id ranges, skip other runs in `add_fragment` and `move_rows`, and extend it when a shard starts to warm. A node
+   then routes a foreign row by its id, before it locates it. The writer resolves keys to addresses, so it keeps the whole locator
+   until an intent may name a row by id alone.
+2. Partition keys by hash, once they exceed a shard's bytes. A key run then holds row ids and one range of hashes, and is stored.
+   `RESOLVE_KEYS` already separates the lookup from the read.
+3. Let a reply say since which version its rows are unchanged. A `latest` take can then ask all nodes at once, and repeat
+   only the requests whose rows changed.
+4. Group a node's own fan-out by node, and give it a hit path.
+
+### Data movement: `server/pages`, `server/jobs`, `server/write/staging.rs`
+
+1. Push the files of a long write to the tail before its commit. A streamed write or a Lance client's upload is now staged whole on
+   one or two nodes, so one that exceeds a node arrives partly cold.
+2. Slow a bulk writer down while its distribution lags, and group the pushes of concurrent commits as `fill_groups.rs` does.
+3. Warm each shard as a task of its own, hottest first, from all peers at once. A task now lists all fragments of the table.
+4. Tell the primaries of shards when Lance clients write. Only the table's primary delays its merges for them.
+5. Let a miss in an extent of several shards be loaded once in the cluster, and not once for each node.
+
+### Placement: `catalog/placement`, `core/placement.rs`, `proto/catalog.rs`
+
+1. Size shards by decoded bytes. The planner uses file sizes, and sees larger rows only as up to half of a node's capacity.
+2. Send a placement change as a difference. Each one now carries the table's whole map, and clients reload it.
+3. Keep a table's shards on as few nodes as its bytes and load need, and join shards on different nodes by warming. A table that
+   shrinks keeps at least two shards, and so its second hop.
+4. Plan only tables that changed, and sample a table's rows only after its bytes changed.

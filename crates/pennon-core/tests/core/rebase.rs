@@ -24,6 +24,11 @@ struct Harness {
     expected_rows: Rows,
 }
 
+/// The most fragments that a compaction of the sources in `fragment_mask` writes.
+fn count_outputs(fragment_mask: u8) -> usize {
+    1 + usize::from(fragment_mask) % 3
+}
+
 impl Harness {
     fn new() -> Self {
         let mut harness = Self {
@@ -152,8 +157,7 @@ impl Harness {
         let mut rows = self.scan(&state);
         rows.retain(|row| source_fragment_ids.contains(&row.2.address.fragment_id));
         rows.sort_by_key(|row| row.2.row_id);
-        // One to three outputs.
-        let output_row_count = rows.len().div_ceil(1 + usize::from(fragment_mask) % 3).max(1);
+        let output_row_count = rows.len().div_ceil(count_outputs(fragment_mask)).max(1);
         let fragments = rows.chunks(output_row_count).map(|rows| Fragment {
             id: FragmentId(0),
             physical_row_count: rows.len() as u32,
@@ -231,7 +235,10 @@ proptest! {
                 harness.build_indices();
                 indexed_rows = harness.scan(&parent);
             } else if operation == 2 {
-                if let Err(error) = harness.compact(fragment_mask, lag) {
+                let lacks_ids = u32::MAX - parent.next_fragment_id.0 < count_outputs(fragment_mask) as u32;
+                if let Err(error) = harness.compact(fragment_mask, lag)
+                    && !(lacks_ids && error.kind == ErrorKind::Unavailable)
+                {
                     prop_assert_eq!(error.kind, ErrorKind::Conflict);
                 }
             } else {

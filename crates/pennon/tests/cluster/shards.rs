@@ -7,7 +7,7 @@ use arrow::{
     datatypes::UInt64Type,
 };
 use pennon_client::{CreateTableOptions, KeyList, RowSelector, Table, VersionSelector};
-use pennon_core::{RowId, TablePlacement, Version};
+use pennon_core::{NodeId, RowId, TablePlacement, Version};
 use pennon_dev::Role;
 
 use crate::fixture::{Fixture, wait_until};
