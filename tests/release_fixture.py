@@ -163,8 +163,11 @@ def force_snapshots(cluster: Cluster) -> None:
     directories = [Path(node["data_dir"]) for node in cluster.get_nodes("catalog")]
 
     def grow_log() -> bool:
-        with suppress(ApiError):
-            cluster.api.post("/v1/namespace/refused/create", {"properties": {"a": "a" * 2**20}})
+        # A command over 128 KiB is refused before it is logged.
+        body = {"properties": {"a": "a" * 120_000}}
+        for _ in range(10):
+            with suppress(ApiError):
+                cluster.api.post("/v1/namespace/refused/create", body)
         return all(any(directory.glob("snapshot-*")) for directory in directories)
 
     wait_until(grow_log, "every voter has a snapshot")

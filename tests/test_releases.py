@@ -17,6 +17,8 @@ from rows import make_rows, make_vector
 from store_proxy import start_proxied_cluster
 
 FIXTURE_PATHS = sorted((Path(__file__).parent / "releases").glob("*.tar.xz"))
+# The exports of these releases lack the fragment guard, so their directories need a cleanup guard.
+UNGUARDED_RELEASES = ["1a9bdf7", "8f4e5eb", "16d2364"]
 NAMESPACES = ["in_log", "in_snapshot"]
 SETTINGS = [
     *FAST_STORE,
@@ -36,7 +38,8 @@ def expected(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[dict[st
     with tarfile.open(request.param) as archive:
         archive.extraction_filter = getattr(tarfile, "data_filter", None)
         archive.extractall(tmp_path / "data")
-    yield json.loads((tmp_path / "data/expected.json").read_text())
+    release = request.param.name.split(".")[0]
+    yield {"release": release, **json.loads((tmp_path / "data/expected.json").read_text())}
     shutil.rmtree(tmp_path / "data", ignore_errors=True)
 
 
@@ -95,14 +98,15 @@ def check_writes(cluster: Cluster, namespace: str) -> None:
         assert exported.to_table().num_rows == row_count + 1, name
 
 
-def check_fences(cluster: Cluster) -> None:
+def check_fences(cluster: Cluster, release: str) -> None:
     """A release may have left the directories of these tables writable."""
     for name, fenced_version in [("in_log$registered_unchanged", 4), ("unarchived", 1)]:
         plain_table = find_plain_table(cluster, RemoteTable(cluster.api, name))
         plain_table.wait_for_version(fenced_version)
         with pytest.raises(OSError, match="cannot be written"):
             plain_table.write(make_rows([1]), "append")
-    for name in ["in_log$registered_unchanged", "in_log$edited"]:
+    created_names = ["in_log$edited"] if release in UNGUARDED_RELEASES else []
+    for name in ["in_log$registered_unchanged", *created_names]:
         plain_table = find_plain_table(cluster, RemoteTable(cluster.api, name))
         wait_until(partial(plain_table.list_objects, "_refs/branches/"), f"{name} has a guard")
 
@@ -119,7 +123,7 @@ def test_stored_cluster_opens_whole_and_takes_writes(
     expected: dict[str, Any], tmp_path: Path
 ) -> None:
     with start_cluster(tmp_path, *SETTINGS) as cluster:
-        check_fences(cluster)
+        check_fences(cluster, expected["release"])
         check_cluster(cluster, expected["api_keys"], expected["tables"])
     # The caches are now cold, and the log holds the entries of both builds.
     with start_cluster(tmp_path, *SETTINGS) as cluster:

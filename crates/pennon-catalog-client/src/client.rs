@@ -590,7 +590,7 @@ impl CatalogClient {
     pub async fn find_bucket_token(&self, cluster_id: u64, token: u128) -> Result<bool> {
         let ask_voter = |channel: Channel| {
             Box::pin(async move {
-                let request = (cluster_id, token);
+                let request = (cluster_id, pennon_core::encoding::Packed(token));
                 let reply: BucketTokenReply = channel
                     .call_message(method::FIND_BUCKET_TOKEN, &request, BUCKET_TOKEN_TIMEOUT)
                     .await?;

@@ -10,9 +10,9 @@ use std::{
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use pennon_core::{CommitResult, Result, ensure, error};
+use pennon_core::{CommitResult, Result, encoding::encode_list_header, ensure, error};
 use pennon_proto::catalog::{MIN_THROTTLED_COMMIT_BYTES, method};
-use pennon_transport::{decode_message, encode_message};
+use pennon_transport::{Body, decode_message};
 use tokio::sync::oneshot;
 
 use crate::session::Session;
@@ -85,9 +85,8 @@ impl Group {
     }
 
     async fn call_leader(&self, operations: Vec<Bytes>) -> Result<Vec<Outcome>> {
-        // Postcard encodes a list as its length and then its elements.
         let operation_count = operations.len();
-        let mut body = encode_message(&operation_count)?;
+        let mut body = Body::from(encode_list_header(operation_count));
         body.parts.extend(operations);
         let reply = self.session.connection.call(method::COMMIT, body).await?;
         let outcomes: Vec<Outcome> = decode_message(&reply)?;

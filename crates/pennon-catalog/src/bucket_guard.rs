@@ -3,7 +3,7 @@
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
-use pennon_core::{Error, Result, ensure, error};
+use pennon_core::{Error, Result, encoding::Packed, ensure, error};
 use pennon_proto::catalog::{BUCKET_TOKEN_TIMEOUT, BucketTokenReply, Command, method};
 use pennon_raft::Network;
 use pennon_store::OWNER_KEY;
@@ -83,7 +83,7 @@ async fn find_token_on_voters(
     network: &dyn Network,
     token: u128,
 ) -> Result<bool> {
-    let request = encode_message(&(context.get_cluster_id()?, token))?.into_bytes();
+    let request = encode_message(&(context.get_cluster_id()?, Packed(token)))?.into_bytes();
     let (node_id, members) = (context.config.node_id, context.raft.get_voters());
     let ask_voter = |address| {
         let request = &request;

@@ -30,6 +30,7 @@ pub(crate) struct Timestamp {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct LentLease {
+    #[serde(with = "pennon_core::encoding::packed")]
     remainder: Duration,
     fingerprint: Option<BucketFingerprint>,
 }

@@ -1,6 +1,6 @@
 //! One period of leadership: its tasks, and the requests that only a leader answers.
 
-use std::{sync::Arc, time::Duration};
+use std::{ops::ControlFlow, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{
@@ -9,7 +9,9 @@ use futures::{
 };
 use pennon_core::{
     ApiKeyHash, CommitRequest, CommitResult, ErrorKind, Intent, LeaseId, RequestDigest, Result,
-    TableName, TransactionId, ensure, error,
+    TableName, TransactionId,
+    encoding::{Item, scan_items},
+    ensure, error,
 };
 use pennon_proto::catalog::{
     BarrierReply, BarrierRequest, Command, CommandOptions, CommandResult, CommitOperation,
@@ -603,9 +605,15 @@ impl Leader {
 /// The first transaction id of an encoded list that holds one [`CommitOperation::Commit`]. It does not
 /// decode the keys, which may take hundreds of megabytes.
 fn peek_transaction_id(encoded_operations: &[u8]) -> Option<TransactionId> {
-    // The operation count, the variant, the request count, and the first field of a request.
-    match postcard::from_bytes::<(usize, u32, usize, TransactionId)>(encoded_operations) {
-        Ok((1, 0, 1.., transaction_id)) => Some(transaction_id),
-        _ => None,
-    }
+    let mut variant_index = None;
+    let id_bytes = scan_items(encoded_operations, |item| {
+        match item {
+            Item::Bytes(bytes) => return ControlFlow::Break(bytes),
+            Item::Unsigned(value) => variant_index = variant_index.or(Some(value)),
+            Item::Other => {}
+        }
+        ControlFlow::Continue(())
+    });
+    let id_bytes = id_bytes.filter(|_| variant_index == Some(0))?;
+    id_bytes.try_into().ok().map(|bytes| TransactionId(uuid::Uuid::from_bytes(bytes)))
 }

@@ -28,6 +28,7 @@ mod request_queue;
 mod sequencer;
 mod speculation;
 mod state;
+mod stored_value;
 mod threads;
 
 use std::sync::Arc;

@@ -7,13 +7,19 @@ use std::{
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use pennon_core::{Result, error, stored_format::FormatVersion};
+use pennon_core::{
+    Result,
+    encoding::{append_value, encode_value},
+    error,
+    stored_format::FormatVersion,
+};
 use pennon_raft::{SnapshotWriter, StateMachine};
-use serde::{Serialize, de::DeserializeOwned};
+use serde::Serialize;
 
 use crate::{
     feed::Feed,
     state::{CatalogState, Output, Record},
+    stored_value::{StoredValue, decode_records, decode_stored_value},
 };
 
 /// The format version follows.
@@ -42,8 +48,7 @@ impl EntryEncoder {
     }
 
     pub fn push_record(&mut self, record: &Record) {
-        self.0 = postcard::to_extend(record, std::mem::take(&mut self.0))
-            .expect("a record is serializable");
+        append_value(&mut self.0, record).expect("a record is serializable");
     }
 
     pub fn push_encoded_record(&mut self, encoded_record: &[u8]) {
@@ -66,16 +71,8 @@ fn split_entry(entry: &[u8]) -> Result<(FormatVersion, &[u8])> {
 }
 
 fn decode_entry(entry: &[u8]) -> Result<(FormatVersion, Vec<Record>)> {
-    let (version, mut remainder) = split_entry(entry)?;
-    let mut records = Vec::new();
-    while !remainder.is_empty() {
-        let record;
-        (record, remainder) = version
-            .take_value(remainder)
-            .map_err(|cause| error!(Internal, "the entry is malformed: {cause}"))?;
-        records.push(record);
-    }
-    Ok((version, records))
+    let (version, records) = split_entry(entry)?;
+    Ok((version, decode_records(version, records)?))
 }
 
 pub(crate) struct Machine(pub Arc<Replica>);
@@ -137,18 +134,15 @@ impl StateMachine for Machine {
 }
 
 fn write_frame(writer: &mut dyn io::Write, value: &impl Serialize) -> io::Result<()> {
-    let bytes = postcard::to_stdvec(value).map_err(io::Error::other)?;
+    let bytes = encode_value(value).map_err(io::Error::other)?;
     writer.write_all(&(bytes.len() as u64).to_le_bytes())?;
     writer.write_all(&bytes)
 }
 
-fn read_frame<T: DeserializeOwned>(
-    reader: &mut impl Read,
-    version: FormatVersion,
-) -> io::Result<T> {
+fn read_frame<T: StoredValue>(reader: &mut impl Read, version: FormatVersion) -> io::Result<T> {
     let mut size = [0; 8];
     reader.read_exact(&mut size)?;
     let mut bytes = Vec::new();
     reader.take(u64::from_le_bytes(size)).read_to_end(&mut bytes)?;
-    version.decode_value(&bytes).map_err(io::Error::other)
+    decode_stored_value(version, &bytes).map_err(io::Error::other)
 }

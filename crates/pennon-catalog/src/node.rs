@@ -7,7 +7,7 @@ use std::{
 
 use arc_swap::ArcSwapOption;
 use bytes::Bytes;
-use pennon_core::{Error, NodeId, Result, ensure, error};
+use pennon_core::{Error, NodeId, Result, encoding::Packed, ensure, error};
 use pennon_proto::catalog::{
     BucketTokenReply, CatalogMemberStatus, CatalogSettings, CatalogStatus, Clock, ClusterIdentity,
     Command, Heartbeat, LeaderReply, method,
@@ -130,10 +130,12 @@ impl NodeState {
         Ok(())
     }
 
-    fn check_recipient(&self, (cluster_id, node_id): (u64, NodeId)) -> Result<()> {
+    /// Returns the argument of a request from [`Context::call_member`], if it is for this node.
+    fn decode_member_request<T: serde::de::DeserializeOwned>(&self, body: &[u8]) -> Result<T> {
+        let (cluster_id, node_id, argument): (_, NodeId, _) = decode_message(body)?;
         self.check_cluster_id(cluster_id)?;
         ensure!(node_id == self.context.config.node_id, Unavailable, "this is not node {node_id}");
-        Ok(())
+        Ok(argument)
     }
 
     fn is_ready(&self) -> bool {
@@ -399,8 +401,8 @@ impl Handler for CatalogNode {
         connection.request_kinds.record_request(method);
         let context = &self.context;
         let is_contact = match method {
-            // The body says whether the previous probe lacks its reply. Earlier releases send none.
-            method::FIND_LEADER => body.is_empty() || !decode_message::<bool>(&body)?,
+            // The body says whether the previous probe lacks its reply.
+            method::FIND_LEADER => !decode_message::<bool>(&body)?,
             method::HEARTBEAT | method::POLL_FEED => {
                 let leader = self.state.leader.load();
                 let sender = leader.as_ref().zip(connection.peer_id);
@@ -425,31 +427,28 @@ impl Handler for CatalogNode {
                 encode_message(&context.bucket.lend_lease()?)
             }
             method::READ_CLOCKS => {
-                let (recipient, leader_estimate_ms) = decode_message(&body)?;
-                self.state.check_recipient(recipient)?;
+                let leader_estimate_ms = self.state.decode_member_request(&body)?;
                 encode_message(&context.catalog_clock.read_clocks(leader_estimate_ms))
             }
             method::GET_CONTACT_COUNT | method::GET_MARKER_READ_COUNT => {
-                self.state.check_recipient(decode_message(&body)?)?;
+                self.state.decode_member_request::<()>(&body)?;
                 encode_message(&match method {
                     method::GET_CONTACT_COUNT => context.contact_count.load(Relaxed),
                     _ => context.marker_read_count.load(Relaxed),
                 })
             }
             method::CHECK_RELAY | method::CHECK_STORE_RELAY => {
-                self.state.check_recipient(decode_message(&body)?)?;
+                self.state.decode_member_request::<()>(&body)?;
                 let link =
                     if method == method::CHECK_RELAY { Link::CacheNodes } else { Link::Store };
                 encode_message(&Box::pin(link.find_successor_as_relay(context)).await)
             }
             method::PREPARE_RELAY => {
-                let (recipient, successor_id) = decode_message(&body)?;
-                self.state.check_recipient(recipient)?;
-                context.relay_plan.set_successor(successor_id);
+                context.relay_plan.set_successor(self.state.decode_member_request(&body)?);
                 encode_message(&())
             }
             method::FIND_BUCKET_TOKEN => {
-                let (cluster_id, token) = decode_message(&body)?;
+                let (cluster_id, Packed(token)) = decode_message(&body)?;
                 self.state.check_cluster_id(cluster_id)?;
                 // The connection may be on Raft's thread, which must drive no store request.
                 let store = context.store.clone();

@@ -7,14 +7,14 @@
 use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use bytes::Bytes;
-use pennon_core::{ErrorKind, Result, ensure, stored_format::FormatVersion};
+use pennon_core::{ErrorKind, Result, ensure};
 use pennon_proto::catalog::Command;
 use pennon_store::{OWNER_KEY, Priority};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use crate::{
-    archive::{decode_block, encode_versioned_block, format_object_key},
+    archive::{decode_untagged_block, encode_untagged_block, format_object_key},
     config::DEFAULT_OWNERSHIP_LEASE_MS,
     context::{Context, MEMBER_REQUEST_TIMEOUT},
     leader_handle::LeaderHandle,
@@ -34,7 +34,7 @@ struct Marker {
 impl Marker {
     /// In the first format version, so that a running cluster of any release sees its replacement.
     fn encode(self) -> Bytes {
-        encode_versioned_block(FormatVersion::V1, &self)
+        encode_untagged_block(&self)
     }
 
     fn decode(bytes: &[u8]) -> Result<Self> {
@@ -44,7 +44,7 @@ impl Marker {
             lease_ms: DEFAULT_OWNERSHIP_LEASE_MS,
             previous_lease_ms: 0,
         };
-        decode_block(bytes).or_else(|_| decode_block(bytes).map(convert_id))
+        decode_untagged_block(bytes).or_else(|_| decode_untagged_block(bytes).map(convert_id))
     }
 
     fn get_longest_lease_ms(self) -> u64 {
@@ -228,7 +228,7 @@ mod tests {
 
     #[test]
     fn marker_of_the_first_release_has_the_default_lease() {
-        let marker = Marker::decode(&encode_versioned_block(FormatVersion::V1, &u64::MAX)).unwrap();
+        let marker = Marker::decode(&encode_untagged_block(&u64::MAX)).unwrap();
         assert_eq!((marker.cluster_id, marker.lease_ms), (u64::MAX, DEFAULT_OWNERSHIP_LEASE_MS));
     }
 }

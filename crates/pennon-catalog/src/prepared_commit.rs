@@ -23,7 +23,8 @@ impl PreparedCommit {
         let history = state.get_table(request.table_id).ok()?.history.clone();
         drop(state);
         let delta = Arc::new(resolve_commit(&history, request, now_ms).ok()?);
-        let encoded_record = postcard::to_stdvec(&Record::Commit(vec![delta.clone()], *digest));
+        let encoded_record =
+            pennon_core::encoding::encode_value(&Record::Commit(vec![delta.clone()], *digest));
         Some(Self { delta, encoded_record: encoded_record.ok()? })
     }
 }

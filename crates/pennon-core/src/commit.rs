@@ -30,7 +30,9 @@ pub struct WriteIntent {
     pub fragments: Vec<NewFragment>,
     /// Each row that an upsert replaces, after the index of its replacement among the new rows.
     /// Sorted by that index.
+    #[serde(with = "crate::encoding::packed")]
     pub replaced_rows: Vec<(u32, DeletedRow)>,
+    #[serde(with = "crate::encoding::packed")]
     pub deleted_rows: Vec<DeletedRow>,
     /// The row ids that a delete names and that were not live. They must still be absent.
     pub absent_row_ids: Vec<RowId>,

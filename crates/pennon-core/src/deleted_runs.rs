@@ -1,9 +1,9 @@
 //! The encoding of a delta's deleted rows as runs. Every other table's commits wait while a large
 //! delta passes through the log and the change feed.
 
-use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
+use serde::{Deserializer, Serializer, de::Error};
 
-use crate::{DeletedRow, RowAddress, RowId, stored_format::FormatVersion};
+use crate::{DeletedRow, RowAddress, RowId, encoding::packed};
 
 /// The first row and the row count.
 type Run = (DeletedRow, u32);
@@ -23,17 +23,13 @@ pub(crate) fn serialize<S: Serializer>(
     serializer: S,
 ) -> Result<S::Ok, S::Error> {
     let runs: Vec<Run> = iter_runs(rows).map(|run| (run[0], run.len() as u32)).collect();
-    runs.serialize(serializer)
+    packed::serialize(&runs, serializer)
 }
 
-/// Version 1 lists each row.
 pub(crate) fn deserialize<'de, D: Deserializer<'de>>(
     deserializer: D,
 ) -> Result<Vec<DeletedRow>, D::Error> {
-    if FormatVersion::get_decoded_version() < FormatVersion::V2 {
-        return Vec::deserialize(deserializer);
-    }
-    let (runs, mut rows) = (Vec::<Run>::deserialize(deserializer)?, Vec::new());
+    let (runs, mut rows): (Vec<Run>, _) = (packed::deserialize(deserializer)?, Vec::new());
     rows.try_reserve_exact(runs.iter().map(|run| run.1 as usize).sum())
         .map_err(D::Error::custom)?;
     for (first, row_count) in runs {
@@ -45,10 +41,13 @@ pub(crate) fn deserialize<'de, D: Deserializer<'de>>(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Change, FragmentId};
+    use crate::{
+        Change, FragmentId,
+        encoding::{decode_value, encode_value},
+    };
 
     #[test]
-    fn runs_are_short_and_decode_to_the_same_rows_in_both_versions() {
+    fn runs_are_short_and_decode_to_the_same_rows() {
         let build_row = |row_id, fragment_id, offset| DeletedRow {
             row_id: RowId(row_id),
             address: RowAddress { fragment_id: FragmentId(fragment_id), offset },
@@ -62,14 +61,9 @@ mod tests {
             build_row(0, 2, 0),
             build_row(0, 2, 0),
         ]);
-        let change = Change { deleted_rows: rows.clone(), ..Default::default() };
-        let bytes = postcard::to_stdvec(&change).unwrap();
+        let change = Change { deleted_rows: rows, ..Default::default() };
+        let bytes = encode_value(&change).unwrap();
         assert!(bytes.len() < 100);
-        assert_eq!(FormatVersion::V2.decode_value::<Change>(&bytes).unwrap(), change);
-
-        #[derive(Deserialize)]
-        struct Rows(#[serde(with = "super")] Vec<DeletedRow>);
-        let bytes = postcard::to_stdvec(&rows).unwrap();
-        assert_eq!(FormatVersion::V1.decode_value::<Rows>(&bytes).unwrap().0, rows);
+        assert_eq!(decode_value::<Change>(&bytes).unwrap(), change);
     }
 }

@@ -8,7 +8,6 @@ use serde::{Deserialize, Serialize};
 use crate::{
     CommitResult, FragmentId, FragmentState, Index, Renumbering, RowAddress, RowId, RowIdSequence,
     TableDefinition, TableId, TransactionId, Version, WrittenKeys,
-    stored_format::added_in_version_3,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -72,16 +71,12 @@ pub struct Change {
     pub written_keys: WrittenKeys,
     /// Whether the commit changes the schema and brings values that the parent does not show: it
     /// adds a computed column, casts one, or restores or overwrites the table with other columns.
-    #[serde(deserialize_with = "added_in_version_3")]
     pub is_backfill: bool,
     /// Whether the commit restores a version from before a renumbering, with its indexes.
-    #[serde(deserialize_with = "crate::stored_format::added_in_version_3")]
     pub restores_old_numbering: bool,
     /// Those of a Lance transaction that the leader rebased.
-    #[serde(deserialize_with = "crate::stored_format::added_in_version_4")]
     pub transaction_properties: BTreeMap<String, String>,
     /// The size of the manifest that a Lance client committed, by which it goes on reading that version.
-    #[serde(deserialize_with = "crate::stored_format::added_in_version_4")]
     pub staged_manifest_bytes: u32,
 }
 

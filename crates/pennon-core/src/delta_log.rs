@@ -4,11 +4,10 @@
 use std::{collections::VecDeque, ops::Range, sync::Arc};
 
 use imbl::Vector;
-use serde::{Serialize, Serializer, ser::SerializeTuple};
+use serde::{Serialize, Serializer};
 
 use crate::{
     Delta, Operation, Version,
-    stored_format::FormatVersion,
     write_filter::{WriteIndex, WriteSignature, hash_delta},
 };
 
@@ -24,6 +23,7 @@ const SPAN_DELTA_COUNT: u64 = WriteIndex::SET_COUNT * BLOCK_DELTA_COUNT;
 
 #[derive(Clone, Debug)]
 enum StoredDelta {
+    /// In postcard, which is smaller than the tagged encoding. It never leaves the process.
     Encoded(Arc<[u8]>),
     Decoded(Arc<Delta>),
 }
@@ -54,7 +54,7 @@ impl Entry {
         match &self.delta {
             StoredDelta::Decoded(delta) => delta.clone(),
             StoredDelta::Encoded(bytes) => {
-                FormatVersion::CURRENT.decode_value(bytes).expect("this process encoded the delta")
+                postcard::from_bytes(bytes).expect("this process encoded the delta")
             }
         }
     }
@@ -78,18 +78,9 @@ impl Entry {
     }
 }
 
-/// The same as the delta's serialization. Postcard writes a tuple of bytes with no framing, so a
-/// snapshot or the archive copies an encoded delta without decoding it.
 impl Serialize for Entry {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        match &self.delta {
-            StoredDelta::Encoded(bytes) if !serializer.is_human_readable() => {
-                let mut tuple = serializer.serialize_tuple(bytes.len())?;
-                bytes.iter().try_for_each(|byte| tuple.serialize_element(byte))?;
-                tuple.end()
-            }
-            _ => self.get_delta().serialize(serializer),
-        }
+        self.get_delta().serialize(serializer)
     }
 }
 

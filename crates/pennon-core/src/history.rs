@@ -12,7 +12,6 @@ use crate::{
     Conflict, DeletionRestores, Delta, Error, KeyList, Result, RowId, TableState, Version,
     delta_log::{DeltaLog, Entry},
     ensure, format_key,
-    stored_format::{added_in_version_3, added_in_version_4},
     write_filter::{WriteSignature, hash_members},
 };
 
@@ -48,7 +47,6 @@ pub struct Backfill {
     pub version: Version,
     pub timestamp_ms: u64,
     /// A catalog time at which the commit had been applied. Only the catalog sets it.
-    #[serde(deserialize_with = "added_in_version_4")]
     pub visible_at_ms: Option<u64>,
 }
 
@@ -411,41 +409,40 @@ fn collect_member_hashes(
     Some(hashes)
 }
 
+#[derive(Serialize, Deserialize)]
+struct StoredHistory<S, D> {
+    oldest: S,
+    conflict_floor: Version,
+    deltas: D,
+    last_backfill: Option<Backfill>,
+    truncated_compaction_count: u64,
+    deletion_restores: Option<DeletionRestores>,
+}
+
 impl Serialize for TableHistory {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let deltas = self.list_serializable_deltas(Version(0));
-        (
-            &self.oldest,
-            self.conflict_floor,
-            deltas,
-            self.last_backfill,
-            self.truncated_compaction_count,
-            Some(&self.deletion_restores),
-        )
-            .serialize(serializer)
+        let history = StoredHistory {
+            oldest: &self.oldest,
+            conflict_floor: self.conflict_floor,
+            deltas: self.list_serializable_deltas(Version(0)),
+            last_backfill: self.last_backfill,
+            truncated_compaction_count: self.truncated_compaction_count,
+            deletion_restores: Some(self.deletion_restores.clone()),
+        };
+        history.serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for TableHistory {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        #[derive(Deserialize)]
-        struct StoredHistory(
-            TableState,
-            Version,
-            Vec<Arc<Delta>>,
-            #[serde(deserialize_with = "added_in_version_3")] Option<Backfill>,
-            #[serde(deserialize_with = "added_in_version_3")] u64,
-            #[serde(deserialize_with = "crate::stored_format::added_in_version_4")]
-            Option<DeletionRestores>,
-        );
-        let StoredHistory(
+        let StoredHistory {
             oldest,
             conflict_floor,
             deltas,
             last_backfill,
             truncated_compaction_count,
             deletion_restores,
-        ) = StoredHistory::deserialize(deserializer)?;
+        } = StoredHistory::<TableState, Vec<Arc<Delta>>>::deserialize(deserializer)?;
         let mut history =
             Self { conflict_floor, last_backfill, truncated_compaction_count, ..Self::new(oldest) };
         for delta in deltas {

@@ -6,6 +6,7 @@ mod commit;
 mod deleted_runs;
 mod delta;
 mod delta_log;
+pub mod encoding;
 mod error;
 mod extent;
 mod fragment;

@@ -81,7 +81,7 @@ pub struct CacheNodeInfo {
     pub url: String,
     pub is_draining: bool,
     /// Nodes of one zone may fail together.
-    #[serde(deserialize_with = "crate::stored_format::added_in_version_6")]
+    #[serde(default)]
     pub zone: Option<String>,
 }
 
@@ -155,13 +155,10 @@ pub struct ClusterMetadata {
     pub api_keys: OrdMap<ApiKeyHash, ApiKeyInfo>,
     /// The tables whose name has meant, or may have meant, another table. It is no field of
     /// [`TableInfo`], whose encoding released clients read.
-    #[serde(deserialize_with = "crate::stored_format::added_in_version_3")]
     pub tables_with_reused_name: OrdSet<TableId>,
     /// For each table, the highest version that another table is known to have had under its name.
-    #[serde(deserialize_with = "crate::stored_format::added_in_version_4")]
     pub former_head_versions: OrdMap<TableId, Version>,
     /// Of the tables whose epoch has advanced.
-    #[serde(deserialize_with = "crate::stored_format::added_in_version_5")]
     pub name_epochs: OrdMap<TableId, NameEpoch>,
 }
 

@@ -4,7 +4,7 @@
 
 use std::ops::Range;
 
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::{NodeId, RowId, RowIdSequence};
@@ -22,7 +22,7 @@ pub struct TablePlacement {
     pub warming_nodes: Vec<(u32, NodeId)>,
     /// The first row id of each shard after shard 0, ascending. The last shard has no upper bound.
     /// A placement of format 5 has none, so all its rows are in shard 0.
-    #[serde(deserialize_with = "crate::stored_format::added_in_version_6")]
+    #[serde(default)]
     pub split_row_ids: Vec<RowId>,
 }
 
@@ -115,70 +115,11 @@ impl TablePlacement {
     }
 }
 
-/// A [`TablePlacement`] in a message to a client. Released clients refuse a third field and route
-/// by none of `warming_nodes`, so `split_row_ids` are entries of that list with a reserved index.
-pub mod client_placement {
-    use super::*;
-
-    const SPLIT_INDEX: u32 = u32::MAX;
-
-    #[derive(Serialize, Deserialize)]
-    struct Encoding(Vec<Vec<NodeId>>, Vec<(u32, NodeId)>);
-
-    impl From<&TablePlacement> for Encoding {
-        fn from(placement: &TablePlacement) -> Self {
-            let splits = placement.split_row_ids.iter().map(|id| (SPLIT_INDEX, NodeId(id.0)));
-            let entries = placement.warming_nodes.iter().copied().chain(splits);
-            Self(placement.shards.clone(), entries.collect())
-        }
-    }
-
-    impl From<Encoding> for TablePlacement {
-        fn from(Encoding(shards, mut warming_nodes): Encoding) -> Self {
-            let splits = warming_nodes.extract_if(.., |entry| entry.0 == SPLIT_INDEX);
-            let split_row_ids = splits.map(|entry| RowId(entry.1.0)).collect();
-            Self { shards, warming_nodes, split_row_ids }
-        }
-    }
-
-    pub fn serialize<S: Serializer>(value: &TablePlacement, output: S) -> Result<S::Ok, S::Error> {
-        Encoding::from(value).serialize(output)
-    }
-
-    pub fn deserialize<'de, D: Deserializer<'de>>(input: D) -> Result<TablePlacement, D::Error> {
-        Encoding::deserialize(input).map(Into::into)
-    }
-
-    /// The same for a list of tables with their placements.
-    pub mod list {
-        use super::*;
-        use crate::TableId;
-
-        type Placements = Vec<(TableId, TablePlacement)>;
-
-        pub fn serialize<S: Serializer>(
-            values: &[(TableId, TablePlacement)],
-            output: S,
-        ) -> Result<S::Ok, S::Error> {
-            output.collect_seq(values.iter().map(|(id, value)| (id, Encoding::from(value))))
-        }
-
-        pub fn deserialize<'de, D: Deserializer<'de>>(input: D) -> Result<Placements, D::Error> {
-            let encodings = Vec::<(TableId, Encoding)>::deserialize(input)?;
-            Ok(encodings.into_iter().map(|(id, encoding)| (id, encoding.into())).collect())
-        }
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::stored_format::FormatVersion;
-
-    /// The fields of a placement in format 5, and in released clients.
-    type ReleasedPlacement = (Vec<Vec<NodeId>>, Vec<(u32, NodeId)>);
 
     #[test]
     fn warming_copy_is_no_second_copy() {
@@ -190,27 +131,10 @@ mod tests {
 
     #[test]
     fn stored_placement_by_blocks_has_all_rows_in_shard_0() {
-        let stored: ReleasedPlacement = (vec![vec![NodeId(1)], vec![NodeId(2)]], Vec::new());
-        let bytes = postcard::to_stdvec(&stored).unwrap();
-        let placement: TablePlacement = FormatVersion::V5.decode_value(&bytes).unwrap();
-        assert_eq!(placement.shards, stored.0);
+        let shards = vec![vec![NodeId(1)], vec![NodeId(2)]];
+        let placement = TablePlacement { shards, ..TablePlacement::default() };
         assert_eq!(placement.get_shard_index(RowId(1 << 20)), 0);
         assert_eq!(placement.get_first_row_id(1), None);
-    }
-
-    #[test]
-    fn client_encoding_round_trips_and_has_only_the_released_fields() {
-        #[derive(Debug, PartialEq, Serialize, Deserialize)]
-        struct Message(#[serde(with = "client_placement")] TablePlacement);
-        let message = Message(TablePlacement {
-            shards: vec![vec![NodeId(1)], vec![NodeId(2)]],
-            warming_nodes: vec![(1, NodeId(3))],
-            split_row_ids: vec![RowId(3 << 40)],
-        });
-        let bytes = postcard::to_stdvec(&message).unwrap();
-        assert_eq!(postcard::from_bytes::<Message>(&bytes).unwrap(), message);
-        let (released, remainder) = postcard::take_from_bytes::<ReleasedPlacement>(&bytes).unwrap();
-        assert_eq!((released.0, remainder), (message.0.shards, &[][..]));
     }
 
     /// Dense ids, row addresses, and ids after a recovery.

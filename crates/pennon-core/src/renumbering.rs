@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Change, Deletions, Fragment, FragmentId, FragmentState, Index, Result, RowAddress, RowId,
-    RowIdSequence, TableState, Version, ensure, stored_format::added_in_version_3,
+    RowIdSequence, TableState, Version, ensure,
 };
 
 /// The ids from this one on are used again after each renumbering.
@@ -37,7 +37,6 @@ pub struct Renumbering {
     /// Whether fragments move in a table whose row ids are row addresses.
     pub changes_row_ids: bool,
     /// `None` in format version 2, whose renumberings kept every index.
-    #[serde(deserialize_with = "added_in_version_3")]
     pub dropped_index_names: Option<Vec<String>>,
 }
 

@@ -26,6 +26,7 @@ struct Block {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Runs {
     blocks: Vec<Block>,
+    #[serde(with = "crate::encoding::packed")]
     starts: Vec<RunStart>,
 }
 

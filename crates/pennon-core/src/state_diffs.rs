@@ -1,12 +1,12 @@
 //! Encodes several states of one table, each as its difference from the previous one.
 //!
 //! A table can have 1,000 tagged versions that share nearly all their fragments. The decoded states
-//! share them too. Format versions 1 to 3 hold each state whole.
+//! share them too.
 
 use imbl::{OrdMap, ordmap::DiffItem};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{FragmentId, TableState, Version, stored_format::FormatVersion};
+use crate::{FragmentId, TableState, Version};
 
 #[derive(Serialize, Deserialize)]
 struct StateDiff {
@@ -70,9 +70,6 @@ pub fn serialize<S: Serializer>(states: &[TableState], serializer: S) -> Result<
 pub fn deserialize<'de, D: Deserializer<'de>>(
     deserializer: D,
 ) -> Result<Vec<TableState>, D::Error> {
-    if FormatVersion::get_decoded_version() < FormatVersion::V4 {
-        return Vec::deserialize(deserializer);
-    }
     let mut states = Vec::new();
     for diff in Vec::<StateDiff>::deserialize(deserializer)? {
         states.push(diff.apply_diff(states.last()));
@@ -91,9 +88,6 @@ pub mod by_version {
     }
 
     pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<States, D::Error> {
-        if FormatVersion::get_decoded_version() < FormatVersion::V4 {
-            return States::deserialize(deserializer);
-        }
         Ok(super::deserialize(deserializer)?
             .into_iter()
             .map(|state| (state.version, state))
@@ -106,7 +100,10 @@ mod tests {
     use std::sync::Arc;
 
     use super::*;
-    use crate::{Fragment, FragmentState, TableId};
+    use crate::{
+        Fragment, FragmentState, TableId,
+        encoding::{decode_value, encode_value},
+    };
 
     #[derive(Serialize, Deserialize)]
     struct States(#[serde(with = "super")] Vec<TableState>);
@@ -117,19 +114,8 @@ mod tests {
         state.fragments.insert(id, FragmentState { fragment: Arc::new(fragment), deletions: None });
     }
 
-    fn select_version_3_fields(state: &TableState) -> impl Serialize {
-        let definition = &state.definition;
-        (
-            (state.table_id, state.version, state.transaction_id, state.timestamp_ms),
-            (&definition.lance_manifest, definition.schema_hash, &definition.primary_key),
-            (definition.has_stable_row_ids, &definition.dropped_fields),
-            (&state.fragments, &state.indices, state.next_fragment_id, state.next_row_id),
-            &state.numbering,
-        )
-    }
-
     #[test]
-    fn states_decode_whole_from_their_differences_and_from_version_3() {
+    fn states_decode_whole_from_their_differences() {
         let mut state = TableState::new_uncommitted(TableId(1));
         (0..3000).for_each(|id| set_fragment(&mut state, id, 0));
         let change_state = |number: u32| {
@@ -142,18 +128,12 @@ mod tests {
             state.clone()
         };
         let states: Vec<_> = (0..100).map(change_state).collect();
-        let whole_bytes = postcard::to_stdvec(&states).unwrap();
-        let old_bytes =
-            postcard::to_stdvec(&Vec::from_iter(states.iter().map(select_version_3_fields)))
-                .unwrap();
+        let whole_bytes = encode_value(&states).unwrap();
 
-        let diff_bytes = postcard::to_stdvec(&States(states)).unwrap();
+        let diff_bytes = encode_value(&States(states)).unwrap();
 
         assert!(diff_bytes.len() < whole_bytes.len() / 20);
-        for (version, bytes) in [(FormatVersion::V4, &diff_bytes), (FormatVersion::V3, &old_bytes)]
-        {
-            let States(states) = version.decode_value(bytes).unwrap();
-            assert!(postcard::to_stdvec(&states).unwrap() == whole_bytes);
-        }
+        let States(states) = decode_value(&diff_bytes).unwrap();
+        assert!(encode_value(&states).unwrap() == whole_bytes);
     }
 }

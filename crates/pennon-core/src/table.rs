@@ -26,11 +26,9 @@ pub struct TableDefinition {
     pub has_stable_row_ids: bool,
     /// A `Manifest` message with only the fields that were dropped and that data files still hold.
     /// Row pages keep their values, so a read needs their types.
-    #[serde(deserialize_with = "crate::stored_format::added_in_version_3")]
     pub dropped_fields: Bytes,
     /// The id and an earlier name of each renamed field, oldest first. Lance reuses the id of a
     /// dropped field, so only the name in an uncommitted file says which field it holds.
-    #[serde(deserialize_with = "crate::stored_format::added_in_version_4")]
     pub former_field_names: Vec<(i32, String)>,
 }
 
@@ -60,13 +58,11 @@ pub struct TableState {
     pub indices: Arc<Vec<Index>>,
     pub next_fragment_id: FragmentId,
     pub next_row_id: u64,
-    #[serde(deserialize_with = "crate::stored_format::added_in_version_3")]
     pub numbering: Arc<Numbering>,
     /// Lance's `Transaction` message, if the version was registered without a delta to hold it.
-    #[serde(deserialize_with = "crate::stored_format::added_in_version_4")]
     pub registered_transaction: Option<Arc<[u8]>>,
     /// One for each recovery up to `version`, oldest first.
-    #[serde(deserialize_with = "crate::stored_format::added_in_version_6")]
+    #[serde(default)]
     pub version_gaps: Arc<[VersionGap]>,
 }
 

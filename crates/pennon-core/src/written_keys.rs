@@ -5,7 +5,7 @@ use std::ops::{Deref, Range};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{KeyList, decode_integer_key, keys::IntegerKey, stored_format::added_in_version_3};
+use crate::{KeyList, decode_integer_key, keys::IntegerKey};
 
 /// Runs must have this many keys on average.
 const MIN_MEAN_RUN_LENGTH: usize = 32;
@@ -15,7 +15,6 @@ const MIN_MEAN_RUN_LENGTH: usize = 32;
 pub struct WrittenKeys {
     list: KeyList,
     /// The first value and the length of each run.
-    #[serde(deserialize_with = "added_in_version_3")]
     runs: Box<[(i64, u32)]>,
 }
 
@@ -99,7 +98,7 @@ fn find_runs(keys: &KeyList) -> Option<Vec<(i64, u32)>> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::stored_format::FormatVersion;
+    use crate::encoding::{decode_value, encode_value};
 
     fn encode_integers(values: impl IntoIterator<Item = i128>) -> KeyList {
         let mut keys = KeyList::default();
@@ -130,12 +129,10 @@ mod tests {
             (append_key(b"\x01text"), false),
             (append_key(&[0, 200, 0]), false),
         ] {
-            let bytes = postcard::to_stdvec(&WrittenKeys::new(&keys)).unwrap();
-            let written_keys: WrittenKeys = postcard::from_bytes(&bytes).unwrap();
+            let bytes = encode_value(&WrittenKeys::new(&keys)).unwrap();
+            let written_keys: WrittenKeys = decode_value(&bytes).unwrap();
             assert_equal_keys(&written_keys, &keys);
             assert_eq!(written_keys.get_size_bytes() < keys.get_size_bytes(), is_compressed);
-            let old_bytes = postcard::to_stdvec(&keys).unwrap();
-            assert_equal_keys(&FormatVersion::V2.decode_value(&old_bytes).unwrap(), &keys);
         }
     }
 }

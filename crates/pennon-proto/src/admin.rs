@@ -65,7 +65,6 @@ pub enum AdminRequest {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TableSummary {
     pub info: TableInfo,
-    #[serde(with = "pennon_core::client_placement")]
     pub placement: TablePlacement,
 }
 

@@ -11,7 +11,8 @@ pub use crate::fetch_reply::{
     FetchHeader, FetchReply, FetchReplyEncoder, FetchReplySplitter, set_miss_flag,
 };
 
-/// The methods that a cache node serves to clients. Every body but [`FetchReply`] is postcard.
+/// The methods that a cache node serves to clients. Every body but [`FetchReply`] has the
+/// tagged [`pennon_core::encoding`].
 pub mod method {
     /// [`super::FetchRequest`] to [`super::FetchReply`].
     pub const FETCH: u8 = 0;
@@ -34,7 +35,7 @@ pub mod method {
     /// The upload id, little-endian, and the next bytes of its rows, to an empty body. Send it on
     /// the same connection, after the reply to the previous chunk. After `Overloaded`, repeat it.
     pub const UPLOAD_CHUNK: u8 = 9;
-    /// The upload id and a byte count, to an empty body, once the node has consumed that many bytes
+    /// The upload id and a byte count, to `()`, once the node has consumed that many bytes
     /// and is ready for more. A chunk that is sent earlier waits in the node's memory.
     pub const WAIT_FOR_UPLOAD: u8 = 10;
     /// As [`FETCH`], but a miss is refused, so that a hedge does not repeat a load from the store.
@@ -135,7 +136,6 @@ pub struct CreateTableRequest {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CreatedTable {
     pub info: TableInfo,
-    #[serde(with = "pennon_core::client_placement")]
     pub placement: TablePlacement,
     /// As in [`TableDescription`].
     pub schema: Bytes,
@@ -169,7 +169,6 @@ pub struct UploadRequest {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TableDescription {
     pub info: TableInfo,
-    #[serde(with = "pennon_core::client_placement")]
     pub placement: TablePlacement,
     pub version: Version,
     /// An Arrow IPC stream with no rows.
@@ -248,7 +247,6 @@ pub struct RoutingMap {
     pub placement_epoch: u64,
     pub cache_nodes: Vec<CacheNodeStatus>,
     /// For those of the requested tables that exist and that the caller may read.
-    #[serde(with = "pennon_core::client_placement::list")]
     pub placements: Vec<(TableId, TablePlacement)>,
     /// The readable tables that have moved since `known_epoch`. `None` means that any may have.
     pub moved_table_ids: Option<Vec<TableId>>,

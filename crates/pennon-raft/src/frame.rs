@@ -63,7 +63,7 @@ pub fn append_frame(buffer: &mut Vec<u8>, payload: &[u8]) -> io::Result<()> {
 }
 
 /// Copies the bytes of an entry once. A buffer that grew meanwhile would copy them again.
-pub fn append_encoding(buffer: &mut Vec<u8>, message: &impl Serialize) -> postcard::Result<()> {
+fn append_encoding(buffer: &mut Vec<u8>, message: &impl Serialize) -> postcard::Result<()> {
     buffer.reserve(postcard::serialize_with_flavor(message, Size::default())?);
     postcard::to_io(message, buffer).map(drop)
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use openraft::raft::{AppendResult, TransferLeaderRequest, TransferLeaderResponse, VoteRequest};
+use pennon_core::encoding::take_value;
 use pennon_core::{Error, Result, ensure, error};
 use pennon_transport::{Body, decode_message, encode_message};
 
@@ -22,7 +23,7 @@ fn convert_error(cause: impl Display) -> Error {
 }
 
 pub async fn handle_request(node: &Arc<NodeState>, method: u8, body: &Bytes) -> Result<Body> {
-    let ((target, cluster_id), message) = postcard::take_from_bytes::<(u64, Option<u64>)>(body)
+    let ((target, cluster_id), message) = take_value::<(u64, Option<u64>)>(body)
         .map_err(|cause| error!(InvalidInput, "malformed Raft request: {cause}"))?;
     let node_id = node.get_id();
     ensure!(target == node_id, Unavailable, "this is node {node_id}, not node {target}");

@@ -43,6 +43,7 @@ pub struct Probe {
     /// Set if the sender is not yet admitted.
     pub restarted_process: Option<RestartedProcess>,
     /// Set if the sender is about to campaign in a transfer of the leadership.
+    #[serde(with = "pennon_core::encoding::packed")]
     pub successor_sync_latency: Option<Duration>,
 }
 

@@ -16,6 +16,7 @@ use openraft::raft::{
     TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use openraft::{BasicNode, RaftNetworkFactory, RaftNetworkV2};
+use pennon_core::encoding::{append_value, encode_value, measure_value};
 use pennon_core::{Error, ErrorKind, Result, ensure, error};
 use pennon_transport::decode_message;
 use serde::Serialize;
@@ -23,7 +24,6 @@ use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 
 use crate::election_delay::MAX_ELECTION_DELAY;
-use crate::frame::append_encoding;
 use crate::messages::{Append, AppendKind, AppendRejection, Ballot, Probe, Report, method};
 use crate::node::NodeState;
 use crate::snapshot::{SnapshotFile, transfer};
@@ -40,10 +40,13 @@ fn convert_error(error: Error) -> RPCError<Types> {
 }
 
 pub fn encode_request(node: &NodeState, target: u64, message: &impl Serialize) -> Result<Bytes> {
-    let mut body = Vec::new();
-    append_encoding(&mut body, &(target, node.log.get_cluster_id(), message))
-        .map_err(|cause| error!(Internal, "cannot encode a Raft request: {cause}"))?;
-    Ok(body.into())
+    let encode = || {
+        let mut body = encode_value(&(target, node.log.get_cluster_id()))?;
+        // A buffer that grew meanwhile would copy the bytes of an entry again.
+        body.reserve(measure_value(message)?);
+        append_value(&mut body, message).map(|()| body.into())
+    };
+    encode().map_err(|cause| error!(Internal, "cannot encode a Raft request: {cause}"))
 }
 
 /// Returns the reports of the nodes in `addresses` that answer in time, this node excepted.

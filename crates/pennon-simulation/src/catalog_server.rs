@@ -195,9 +195,12 @@ fn is_refusal_ignored(refusal: &Error) -> bool {
 
 /// These have no recorded outcome, so a late copy would undo a later change.
 fn is_membership_change(method: u8, body: &[u8]) -> bool {
-    use pennon_proto::catalog::Command::{AddVoter, RemoveVoter};
-    let request = decode_message::<(TransactionId, _)>(body);
-    method == method::EXECUTE && matches!(request, Ok((_, AddVoter { .. } | RemoveVoter { .. })))
+    use pennon_proto::catalog::{
+        Command::{AddVoter, RemoveVoter},
+        CommandOptions,
+    };
+    let request = decode_message::<(TransactionId, _, CommandOptions)>(body);
+    method == method::EXECUTE && matches!(request, Ok((_, AddVoter { .. } | RemoveVoter { .. }, _)))
 }
 
 /// Gives each later request of a transaction a new id for the same writes.

@@ -1,7 +1,11 @@
-//! Message bodies and their postcard encoding.
+//! Message bodies and their encoding.
 
 use bytes::Bytes;
-use pennon_core::{Result, ensure, error};
+use pennon_core::{
+    Result,
+    encoding::{decode_value, encode_value},
+    error,
+};
 use serde::{Deserialize, Serialize};
 
 /// The concatenation of its parts, which are sent without a copy.
@@ -40,19 +44,12 @@ impl From<Vec<u8>> for Body {
 }
 
 pub fn encode_message(message: &(impl Serialize + ?Sized)) -> Result<Body> {
-    let bytes = postcard::to_extend(message, Vec::with_capacity(128));
+    let bytes = encode_value(message);
     bytes.map(Body::from).map_err(|cause| error!(Internal, "cannot encode a message: {cause}"))
 }
 
 pub fn decode_message<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T> {
     let type_name = std::any::type_name::<T>();
-    let (message, remainder) = postcard::take_from_bytes(bytes)
-        .map_err(|cause| error!(InvalidInput, "malformed {type_name} message: {cause}"))?;
-    ensure!(
-        remainder.is_empty(),
-        InvalidInput,
-        "malformed {type_name} message: {} trailing bytes",
-        remainder.len()
-    );
-    Ok(message)
+    decode_value(bytes)
+        .map_err(|cause| error!(InvalidInput, "malformed {type_name} message: {cause}"))
 }

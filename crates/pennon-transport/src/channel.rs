@@ -102,7 +102,7 @@ impl Channel {
         })
     }
 
-    /// As [`Self::call`], with postcard bodies.
+    /// As [`Self::call`], with encoded bodies.
     pub async fn call_message<T: DeserializeOwned>(
         &self,
         method: u8,

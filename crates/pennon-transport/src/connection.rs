@@ -174,7 +174,7 @@ impl Connection {
         self.send(method, body)?.await
     }
 
-    /// As [`Self::call`], with postcard bodies.
+    /// As [`Self::call`], with encoded bodies.
     pub async fn call_message<T: DeserializeOwned>(
         &self,
         method: u8,

@@ -3,23 +3,25 @@
 //! A client sends its API key, and the server accepts or refuses it. A node sends its id and a
 //! nonce, the server answers with its own nonce, and each side then proves with a MAC over both
 //! that it holds the cluster secret. The secret is never sent, and a proof cannot be replayed.
+//!
+//! The hello names the newest protocol version of the connecting side, and the welcome the newest
+//! that both sides have. Each side refuses a version that is older than its oldest. The messages are
+//! postcard and never change, so that any two releases can tell each other that.
 
-use std::fmt;
+use std::{fmt, ops::RangeInclusive};
 
-use pennon_core::{Error, NodeId, Result, ensure, error};
+use pennon_core::{Error, ErrorKind, NodeId, Result, ensure, error};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use super::{Handler, Stream, decode_message, encode_message};
+use super::{Handler, Stream};
 
 const MAGIC: [u8; 4] = *b"PNON";
-/// The version of every handshake message after the hello, which all releases read, and of the hello
-/// of clients up to release 8f4e5eb.
+/// The version of every handshake message after the hello, which all releases read.
 const BASE_PROTOCOL_VERSION: u16 = 1;
-/// The version of a client's hello message. Clients and nodes take theirs from one sequence.
-const CLIENT_PROTOCOL_VERSION: u16 = 6;
-/// The version of a node's hello message, which stands for all messages between nodes.
-const NODE_PROTOCOL_VERSION: u16 = 10;
+/// The protocol versions of this build, for clients and nodes. A change that [`pennon_core::encoding`]
+/// allows needs no new one.
+const PROTOCOL_VERSIONS: RangeInclusive<u16> = 11..=11;
 /// The magic, the protocol version and the size of the message.
 const PREFIX_BYTES: usize = 8;
 /// Bounds what a remote side can make the server allocate before it is authenticated.
@@ -38,17 +40,10 @@ pub enum Credential {
 /// The connecting side, as the server sees it.
 #[derive(Clone, PartialEq, Eq)]
 pub enum RemoteIdentity {
-    ApiKey(ClientIdentity),
+    /// The handler must check it.
+    ApiKey(String),
     /// It has proved that it holds the cluster secret.
     Node(NodeId),
-}
-
-#[derive(Clone, PartialEq, Eq)]
-pub struct ClientIdentity {
-    /// The handler must check it.
-    pub api_key: String,
-    /// Whether the client has protocol version 1.
-    pub is_outdated: bool,
 }
 
 impl fmt::Debug for Credential {
@@ -68,11 +63,20 @@ enum Hello {
 
 #[derive(Serialize, Deserialize)]
 struct Welcome {
-    /// Unused, but part of the message that every release reads.
-    unix_time_ms: u64,
+    protocol_version: u16,
     /// The server's proof, for a node.
     proof: Option<Proof>,
 }
+
+#[derive(Serialize, Deserialize)]
+struct Refusal {
+    kind: ErrorKind,
+    message: String,
+    /// Always false. Releases up to 37f4610 read it as an absent conflict.
+    has_conflict: bool,
+}
+
+type Reply<T> = Result<T, Refusal>;
 
 /// The id that a node claims in the first bytes of a connection without TLS. It is `None` for an
 /// API key, and an error if `bytes` does not hold a whole hello message yet.
@@ -93,26 +97,26 @@ pub(super) async fn perform_client_handshake(
     let expected_proof = match credential {
         Credential::ApiKey(api_key) => {
             let hello = Hello::ApiKey(api_key.clone());
-            write_versioned_message(stream, CLIENT_PROTOCOL_VERSION, &hello).await?;
+            write_versioned_message(stream, *PROTOCOL_VERSIONS.end(), &hello).await?;
             None
         }
         Credential::Node { id, cluster_secret } => {
             let nonce = rand::random();
             let hello = Hello::Node { id: *id, nonce };
-            write_versioned_message(stream, NODE_PROTOCOL_VERSION, &hello).await?;
-            let server_nonce = read_message::<Result<Nonce>>(stream).await??;
+            write_versioned_message(stream, *PROTOCOL_VERSIONS.end(), &hello).await?;
+            let server_nonce = read_reply::<Nonce>(stream).await?;
             let [proof, server_proof] = compute_proofs(cluster_secret, *id, nonce, server_nonce);
             write_message(stream, proof.as_bytes()).await?;
             Some(server_proof)
         }
     };
-    let welcome = read_message::<Result<Welcome>>(stream).await??;
+    let welcome = read_reply::<Welcome>(stream).await?;
     ensure!(
         welcome.proof.map(blake3::Hash::from) == expected_proof,
         Unauthenticated,
         "the server does not hold the same cluster_secret"
     );
-    Ok(())
+    choose_version(PROTOCOL_VERSIONS, welcome.protocol_version, "the server").map(drop)
 }
 
 pub(super) async fn perform_server_handshake<H: Handler>(
@@ -121,13 +125,18 @@ pub(super) async fn perform_server_handshake<H: Handler>(
     cluster_secret: &str,
 ) -> Result<H::ConnectionState> {
     let authenticate = async {
-        let (identity, proof) = identify_remote(stream, cluster_secret).await?;
-        Ok((handler.authenticate(identity).await?, proof))
+        let (newest_version, hello) = read_versioned_message(stream).await?;
+        let subject = match hello {
+            Hello::ApiKey(_) => "the client".into(),
+            Hello::Node { id, .. } => format!("node {id}"),
+        };
+        let protocol_version = choose_version(PROTOCOL_VERSIONS, newest_version, &subject)?;
+        let (identity, proof) = identify_remote(stream, hello, cluster_secret).await?;
+        Ok((handler.authenticate(identity).await?, Welcome { protocol_version, proof }))
     };
     match authenticate.await {
-        Ok((state, proof)) => {
-            let welcome = Welcome { unix_time_ms: crate::read_unix_time_ms(), proof };
-            write_message(stream, &Ok::<_, Error>(welcome)).await?;
+        Ok((state, welcome)) => {
+            write_message(stream, &Reply::Ok(welcome)).await?;
             Ok(state)
         }
         Err(error) => Err(send_refusal(stream, error).await),
@@ -143,30 +152,37 @@ pub(super) async fn refuse_handshake(stream: &mut impl Stream, error: Error) -> 
 
 async fn send_refusal(stream: &mut impl Stream, error: Error) -> Error {
     // The refusal is the cause to report, whether or not the remote side receives it.
-    let _ = write_message(stream, &Err::<(), _>(&error)).await;
+    let refusal = Refusal { kind: error.kind, message: error.message.clone(), has_conflict: false };
+    let _ = write_message(stream, &Reply::<()>::Err(refusal)).await;
     error
+}
+
+/// The newest of `own_versions` that the remote side, named by `subject`, may have.
+fn choose_version(
+    own_versions: RangeInclusive<u16>,
+    newest_remote_version: u16,
+    subject: &str,
+) -> Result<u16> {
+    let (oldest_version, newest_version) = own_versions.into_inner();
+    ensure!(
+        newest_remote_version >= oldest_version,
+        Unsupported,
+        "{subject} has protocol version {newest_remote_version}, and the other side needs at least {oldest_version}; upgrade {subject}"
+    );
+    Ok(newest_remote_version.min(newest_version))
 }
 
 async fn identify_remote(
     stream: &mut impl Stream,
+    hello: Hello,
     cluster_secret: &str,
 ) -> Result<(RemoteIdentity, Option<Proof>)> {
-    let (version, hello) = read_versioned_message(stream).await?;
     let (id, nonce) = match hello {
-        Hello::ApiKey(api_key) => {
-            let is_outdated = version == BASE_PROTOCOL_VERSION;
-            let identity = ClientIdentity { api_key, is_outdated };
-            return Ok((RemoteIdentity::ApiKey(identity), None));
-        }
+        Hello::ApiKey(api_key) => return Ok((RemoteIdentity::ApiKey(api_key), None)),
         Hello::Node { id, nonce } => (id, nonce),
     };
-    ensure!(
-        version == NODE_PROTOCOL_VERSION,
-        Unsupported,
-        "node {id} uses transport version {version}, and this node version {NODE_PROTOCOL_VERSION}; run the same release on all nodes"
-    );
     let server_nonce: Nonce = rand::random();
-    write_message(stream, &Ok::<_, Error>(server_nonce)).await?;
+    write_message(stream, &Reply::Ok(server_nonce)).await?;
     let [expected_proof, server_proof] = compute_proofs(cluster_secret, id, nonce, server_nonce);
     // A comparison of `blake3::Hash` takes constant time.
     let is_valid = expected_proof == read_message::<Proof>(stream).await?;
@@ -198,15 +214,14 @@ fn parse_prefix(prefix: &[u8; PREFIX_BYTES]) -> Result<(u16, usize)> {
         "the remote side does not use the Pennon transport; check the address, and that both sides use TLS or neither"
     );
     let version = u16::from_le_bytes([prefix[4], prefix[5]]);
-    ensure!(
-        (BASE_PROTOCOL_VERSION..=CLIENT_PROTOCOL_VERSION.max(NODE_PROTOCOL_VERSION))
-            .contains(&version),
-        Unsupported,
-        "transport version {version} is unknown; this build supports versions {BASE_PROTOCOL_VERSION} to {CLIENT_PROTOCOL_VERSION} for clients and {NODE_PROTOCOL_VERSION} for nodes"
-    );
     let size = usize::from(u16::from_le_bytes([prefix[6], prefix[7]]));
     check_message_size(size)?;
     Ok((version, size))
+}
+
+fn decode_message<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    postcard::from_bytes(bytes)
+        .map_err(|cause| error!(InvalidInput, "malformed handshake message: {cause}"))
 }
 
 fn check_message_size(size: usize) -> Result<()> {
@@ -220,6 +235,11 @@ fn check_message_size(size: usize) -> Result<()> {
 
 async fn read_message<T: DeserializeOwned>(stream: &mut impl Stream) -> Result<T> {
     Ok(read_versioned_message(stream).await?.1)
+}
+
+async fn read_reply<T: DeserializeOwned>(stream: &mut impl Stream) -> Result<T> {
+    let reply = read_message::<Reply<T>>(stream).await?;
+    reply.map_err(|refusal| Error::new(refusal.kind, refusal.message))
 }
 
 async fn read_versioned_message<T: DeserializeOwned>(stream: &mut impl Stream) -> Result<(u16, T)> {
@@ -240,7 +260,7 @@ async fn write_versioned_message(
     version: u16,
     message: &impl Serialize,
 ) -> Result<()> {
-    let message = encode_message(message)?.into_bytes();
+    let message = postcard::to_stdvec(message).expect("a handshake message can be encoded");
     check_message_size(message.len())?;
     let size = (message.len() as u16).to_le_bytes();
     let bytes = [&MAGIC[..], &version.to_le_bytes(), &size, &message].concat();
@@ -250,4 +270,21 @@ async fn write_versioned_message(
 
 fn convert_io_error(cause: std::io::Error) -> Error {
     error!(Unavailable, "the handshake failed: {cause}")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn both_sides_agree_on_their_newest_common_version_or_name_the_older_side() {
+        let negotiate = |client_versions: RangeInclusive<u16>, server_versions| {
+            let version = choose_version(server_versions, *client_versions.end(), "the client")?;
+            choose_version(client_versions, version, "the server")
+        };
+        assert_eq!(negotiate(11..=12, 12..=13), Ok(12));
+        assert_eq!(negotiate(12..=13, 11..=12), Ok(12));
+        assert!(negotiate(11..=11, 12..=13).unwrap_err().message.ends_with("upgrade the client"));
+        assert!(negotiate(12..=13, 11..=11).unwrap_err().message.ends_with("upgrade the server"));
+    }
 }

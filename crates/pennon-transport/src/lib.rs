@@ -34,7 +34,7 @@ pub use body::{Body, decode_message, encode_message};
 pub use channel::Channel;
 pub use connection::{Connection, PendingReply};
 pub use frame::MAX_MESSAGE_BYTES;
-pub use handshake::{ClientIdentity, Credential, RemoteIdentity, parse_hello_node_id};
+pub use handshake::{Credential, RemoteIdentity, parse_hello_node_id};
 pub use memory::{MemoryGuard, MemoryLimiter};
 pub use polling::{schedule_next_poll, set_poll_interval, wait_for_next_poll};
 pub use redaction::redact_url;

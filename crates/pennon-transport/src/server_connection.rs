@@ -271,7 +271,7 @@ fn queue_reply(
         }
         Err(error) => error,
     };
-    let body = encode_message(&error).expect("postcard encodes every Error");
+    let body = encode_message(&error).expect("every Error can be encoded");
     let size = body.get_size();
     send_queue.push_interleaved(request_id, REPLY_ERROR, body, size);
 }

@@ -41,7 +41,7 @@ impl Handler for TestHandler {
 
     async fn authenticate(&self, peer: RemoteIdentity) -> Result<()> {
         let is_known = match peer {
-            RemoteIdentity::ApiKey(client) => client.api_key == "key",
+            RemoteIdentity::ApiKey(api_key) => api_key == "key",
             RemoteIdentity::Node(id) => id == NodeId(7),
         };
         ensure!(is_known, Unauthenticated, "unknown peer");
@@ -151,11 +151,11 @@ async fn only_valid_credentials_are_accepted() {
 }
 
 #[tokio::test]
-async fn unknown_version_and_oversized_hello_are_refused_by_name() {
+async fn old_version_and_oversized_hello_are_refused_by_name() {
     let server = TestServer::start_default();
     let cases: [(&[u8], _); 4] = [
-        (b"PNON\x0a\x00\x00\x00", "transport version 10 is unknown"),
-        (b"PNON\x01\x00\x12\x00\x01\x07sixteen bytes...", "node 7 uses transport version 1"),
+        (b"PNON\x06\x00\x05\x00\x00\x03key", "the client has protocol version 6"),
+        (b"PNON\x09\x00\x12\x00\x01\x07sixteen bytes...", "node 7 has protocol version 9"),
         (b"PNON\x01\x00\xff\xff", "exceeds the limit of 4096"),
         (b"GET / HT", "does not use the Pennon transport"),
     ];

@@ -1,19 +1,20 @@
 //! The bytes of an archive object: blocks, of which the last is the [`Trailer`], then the trailer's
-//! offset. A block is a magic, a format version, a checksum and a postcard value.
+//! offset. A block is a magic, a format version, a checksum and a value.
 
 use bytes::Bytes;
 use imbl::OrdMap;
 use pennon_core::{
-    ClusterMetadata, Result, TableId, ensure, error,
-    stored_format::{FormatVersion, added_in_version_2},
+    ClusterMetadata, Result, TableId, encoding::append_value, ensure, error,
+    stored_format::FormatVersion,
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::state::{
     ArchiveUpdate, DeregisteredTable, DroppedTable, FormerHeads, Retention, TableArchive,
     TableUpdate, TagFiles,
 };
+use crate::stored_value::{StoredValue, decode_stored_value};
 
 pub(crate) const ARCHIVE_PREFIX: &str = "_pennon/archive/";
 pub(crate) const FOOTER_BYTES: u64 = 8;
@@ -37,24 +38,18 @@ pub(crate) struct Trailer {
     /// Present with a directory, and when it has changed.
     pub metadata: Option<(ClusterMetadata, OrdMap<TableId, Retention>)>,
     /// Valid with `metadata`. Their archives and retentions are listed as those of live tables.
-    #[serde(deserialize_with = "added_in_version_2")]
     pub dropped_tables: Vec<DroppedTable>,
     /// Older shared objects and archive objects may be another cluster's. 0 if unknown.
-    #[serde(deserialize_with = "added_in_version_2")]
     pub owned_since_ms: u64,
     /// The highest timestamp of a recent transaction id, or 0.
-    #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_4")]
     pub max_transaction_ms: u64,
     /// Those whose directory may still have its fence.
-    #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_4")]
     pub deregistered_tables: Vec<DeregisteredTable>,
     /// Present with a directory, and when it has changed.
-    #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_4")]
     pub former_heads: Option<FormerHeads>,
     /// Valid with `metadata`.
-    #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_5")]
     pub tag_files: OrdMap<TableId, TagFiles>,
-    #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_6")]
+    #[serde(default)]
     pub stamp: Option<Stamp>,
 }
 
@@ -67,19 +62,44 @@ pub(crate) fn parse_object_id(key: &str) -> Option<u64> {
 }
 
 pub(crate) fn encode_block(value: &impl Serialize) -> Bytes {
-    encode_versioned_block(FormatVersion::CURRENT, value)
+    let mut block = vec![0; HEADER_BYTES];
+    append_value(&mut block, value).expect("an archive block is serializable");
+    write_header(FormatVersion::CURRENT, block)
 }
 
-/// The encoding of `value` must not have changed since `version`.
-pub(crate) fn encode_versioned_block(version: FormatVersion, value: &impl Serialize) -> Bytes {
-    let header = [&MAGIC[..], &[version as u8], &[0; 8]].concat();
-    let mut block = postcard::to_extend(value, header).expect("an archive block is serializable");
-    let checksum = xxh3_64(&block[HEADER_BYTES..]);
-    block[HEADER_BYTES - 8..HEADER_BYTES].copy_from_slice(&checksum.to_le_bytes());
+/// A block of format version 1, which every release reads. The type of `value` can never change.
+pub(crate) fn encode_untagged_block(value: &impl Serialize) -> Bytes {
+    let block = postcard::to_extend(value, vec![0; HEADER_BYTES]);
+    write_header(FormatVersion::V1, block.expect("an archive block is serializable"))
+}
+
+/// From version 6 on, it also covers the version.
+fn compute_checksum(version: FormatVersion, payload: &[u8]) -> [u8; 8] {
+    let seed = if version < FormatVersion::V6 { 0 } else { version as u64 };
+    xxh3_64_with_seed(payload, seed).to_le_bytes()
+}
+
+fn write_header(version: FormatVersion, mut block: Vec<u8>) -> Bytes {
+    let (header, payload) = block.split_at_mut(HEADER_BYTES);
+    header.copy_from_slice(
+        &[&MAGIC[..], &[version as u8], &compute_checksum(version, payload)].concat(),
+    );
     block.into()
 }
 
-pub(crate) fn decode_block<T: DeserializeOwned>(block: &[u8]) -> Result<T> {
+pub(crate) fn decode_block<T: StoredValue>(block: &[u8]) -> Result<T> {
+    let (version, payload) = split_block(block)?;
+    decode_stored_value(version, payload).map_err(|error| error.add_context("an archive block"))
+}
+
+pub(crate) fn decode_untagged_block<T: DeserializeOwned>(block: &[u8]) -> Result<T> {
+    match postcard::take_from_bytes(split_block(block)?.1) {
+        Ok((value, [])) => Ok(value),
+        _ => Err(error!(Internal, "the archive block is malformed")),
+    }
+}
+
+fn split_block(block: &[u8]) -> Result<(FormatVersion, &[u8])> {
     ensure!(
         block.len() >= HEADER_BYTES && block[..4] == MAGIC,
         Internal,
@@ -88,20 +108,11 @@ pub(crate) fn decode_block<T: DeserializeOwned>(block: &[u8]) -> Result<T> {
     let (header, payload) = block.split_at(HEADER_BYTES);
     let version = FormatVersion::parse_version("the archive block", header[4])?;
     ensure!(
-        header[5..] == xxh3_64(payload).to_le_bytes(),
+        header[5..] == compute_checksum(version, payload),
         Internal,
         "the archive block has a wrong checksum"
     );
-    let (value, remaining_bytes) = version
-        .take_value(payload)
-        .map_err(|cause| error!(Internal, "the archive block is malformed: {cause}"))?;
-    // The checksum does not cover the version, and an older one reads fewer fields.
-    ensure!(
-        remaining_bytes.is_empty(),
-        Internal,
-        "the archive block is malformed: bytes follow its value"
-    );
-    Ok(value)
+    Ok((version, payload))
 }
 
 #[cfg(test)]
@@ -142,7 +153,7 @@ mod tests {
         fn arbitrary_payload_with_a_valid_checksum_never_panics(
             payload in prop::collection::vec(prop_oneof![4 => 0..3u8, 1 => Just(16), 1 => any::<u8>()], 0..400)
         ) {
-            let block = [&MAGIC[..], &[FORMAT_VERSION], &xxh3_64(&payload).to_le_bytes(), &payload].concat();
+            let block = [&MAGIC[..], &[FORMAT_VERSION], &compute_checksum(FormatVersion::CURRENT, &payload), &payload].concat();
             let errors = [
                 decode_block::<Checkpoint>(&block).err(),
                 decode_block::<Trailer>(&block).err(),

@@ -18,8 +18,8 @@ pub(crate) use self::{
     catalog::{ArchivedCatalog, find_newest_object_id, load_catalog, read_trailer},
     decoded_cache::DecodedCache,
     format::{
-        ARCHIVE_PREFIX, Stamp, Trailer, decode_block, encode_block, encode_versioned_block,
-        format_object_key, parse_object_id,
+        ARCHIVE_PREFIX, Stamp, Trailer, decode_block, decode_untagged_block, encode_block,
+        encode_untagged_block, format_object_key, parse_object_id,
     },
     reader::ArchiveReader,
 };

@@ -18,7 +18,6 @@ use pennon_core::{
 };
 use pennon_proto::catalog::VersionInfo;
 use pennon_store::{Priority, Store};
-use serde::de::DeserializeOwned;
 use tokio::sync::SemaphorePermit;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -27,7 +26,10 @@ use super::{
     decoded_cache::DecodedCache,
     format::{decode_block, format_object_key},
 };
-use crate::state::{BlockAddress, Pin, Segment, Span, TableArchive, TableRecord};
+use crate::{
+    state::{BlockAddress, Pin, Segment, Span, TableArchive, TableRecord},
+    stored_value::StoredValue,
+};
 
 const CACHE_BYTES: u64 = 32 << 20;
 /// Maintenance visits the tables in the order of their blocks, so one request serves many of them.
@@ -103,10 +105,7 @@ impl ArchiveReader {
     }
 
     /// Reads a block past the cache.
-    pub async fn read_uncached_block<T: DeserializeOwned>(
-        &self,
-        address: BlockAddress,
-    ) -> Result<T> {
+    pub async fn read_uncached_block<T: StoredValue>(&self, address: BlockAddress) -> Result<T> {
         decode_block(&self.fetch_block(address).await?)
     }
 
@@ -397,7 +396,7 @@ impl ArchiveReader {
         Ok(deltas.map(|delta| Arc::new(Delta { table_id, ..delta })).collect())
     }
 
-    async fn read_block<T: DeserializeOwned>(&self, address: BlockAddress) -> Result<T> {
+    async fn read_block<T: StoredValue>(&self, address: BlockAddress) -> Result<T> {
         if self.priority == Priority::Maintenance && address.size_bytes <= CHUNK_BYTES {
             return decode_block(&self.read_through_chunks(address).await?);
         }

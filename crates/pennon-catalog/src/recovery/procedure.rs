@@ -16,7 +16,7 @@ use super::{
     incarnation::{find_missed_object_id, record_earlier_archive, take_incarnation},
 };
 use crate::{
-    archive::{ARCHIVE_PREFIX, decode_block, find_newest_object_id},
+    archive::{ARCHIVE_PREFIX, decode_untagged_block, find_newest_object_id},
     archiver::archive_state,
     context::Context,
     leader_handle::LeaderHandle,
@@ -73,7 +73,7 @@ async fn find_earlier_object_id(context: &Context, state: &CatalogState) -> Resu
     // A restore that started in format version 2 or 3 has recorded its choice in the bucket.
     let record_key = format!("_pennon/restores/{}", context.get_cluster_id()?);
     if let Some(record) = context.store.get_if_present(&record_key, Priority::Demand).await? {
-        return decode_block(&record);
+        return decode_untagged_block(&record);
     }
     let max_id =
         if state.has_claimed_bucket() { state.get_max_earlier_object_id() } else { u64::MAX };

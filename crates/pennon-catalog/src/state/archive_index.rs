@@ -22,7 +22,6 @@ pub(crate) struct Segment {
     pub last_version: Version,
     pub last_timestamp_ms: u64,
     /// The size of the next block if that lists the `VersionInfo` of each delta, or 0.
-    #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_4")]
     pub info_bytes: u64,
 }
 

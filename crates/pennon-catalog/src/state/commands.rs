@@ -28,16 +28,12 @@ pub(crate) struct CommandContext {
     /// retained, or why it was not.
     pub pin: Option<Result<(Pin, u64)>>,
     /// For a registration: the time of the table's newest manifest, by the store's clock.
-    #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_2")]
     pub manifest_time_ms: u64,
     /// As in [`pennon_proto::catalog::CommandOptions`], like the next fields.
-    #[serde(deserialize_with = "super::leases::deserialize_api_key_hash")]
     pub api_key_hash: Option<ApiKeyHash>,
-    #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_4")]
     pub deadline_ms: Option<u64>,
-    #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_4")]
     pub named_table: Option<Box<(TableName, TableId)>>,
-    #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_6")]
+    #[serde(default)]
     pub inheritance: Option<Inheritance>,
 }
 

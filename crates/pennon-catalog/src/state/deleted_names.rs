@@ -11,9 +11,7 @@ use std::{cell::LazyCell, collections::BTreeSet, sync::Arc};
 use imbl::OrdSet;
 use pennon_core::{
     Change, Delta, FileLocation, FragmentState, NameEpoch, Operation, Result, TableId, TableState,
-    ensure,
-    layout::get_file_name_epoch,
-    stored_format::{FormatVersion, added_in_version_4, added_in_version_5, added_in_version_6},
+    ensure, layout::get_file_name_epoch, stored_format::FormatVersion,
 };
 use pennon_proto::catalog::MetadataChange;
 use prost::Message;
@@ -36,12 +34,10 @@ const RANDOM_NAME_COUNT: usize = 16_384;
 pub(crate) struct DeletedNames {
     chosen_names: OrdSet<u64>,
     /// The current and the previous generation. They also take chosen names with a UUID that do not fit.
-    #[serde(deserialize_with = "added_in_version_4")]
     random_names: [OrdSet<u64>; 2],
-    #[serde(deserialize_with = "added_in_version_5")]
     epoch: Option<NameEpoch>,
     /// The generations before `random_names`.
-    #[serde(deserialize_with = "added_in_version_6")]
+    #[serde(default)]
     earlier_names: NameFingerprints,
 }
 

@@ -13,7 +13,7 @@ const MAX_RANGE_COUNT: usize = 64;
 
 /// Sorted, disjoint ranges that cover the timestamps of all forgotten ids other than issued ones.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct ForgottenIds(Vec<Range<u64>>);
+pub(super) struct ForgottenIds(#[serde(with = "pennon_core::encoding::packed")] Vec<Range<u64>>);
 
 impl ForgottenIds {
     /// For a state that has no record of the ids below `floor_ms`.

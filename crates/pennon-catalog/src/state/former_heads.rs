@@ -33,9 +33,8 @@ pub(crate) struct FormerHeads {
     /// The highest version of the evicted names. Any name without an entry may be one of them.
     evicted_version: Option<Version>,
     /// For the replay of format 5: the name hash and the id of each table at the end of format 1 or 2.
-    #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_5")]
     initial_names: Option<OrdSet<(u64, TableId)>>,
-    #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_6")]
+    #[serde(default)]
     pub(super) is_complete: bool,
 }
 

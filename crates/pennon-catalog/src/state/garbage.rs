@@ -9,7 +9,6 @@ use std::collections::BTreeSet;
 use imbl::{OrdMap, Vector, ordmap::DiffItem};
 use pennon_core::{
     Delta, FragmentId, Operation, Result, SharedObjectId, TableState, Version, error,
-    stored_format::{added_in_version_2, added_in_version_3},
 };
 use serde::{Deserialize, Serialize};
 
@@ -148,11 +147,8 @@ pub(crate) struct Garbage {
     /// Format version 1 only: orphans that cleanup has marked, with the time of the mark.
     pub(super) marked_orphans: OrdMap<StoredObject, u64>,
     /// Objects past their retention that a check has kept.
-    #[serde(deserialize_with = "added_in_version_2")]
     pub deferred: OrdMap<StoredObject, Deferral>,
-    #[serde(deserialize_with = "added_in_version_2")]
     pub marks: DeletionMarks,
-    #[serde(deserialize_with = "added_in_version_3")]
     pub(super) deleted_names: DeletedNames,
 }
 

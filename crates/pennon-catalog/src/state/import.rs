@@ -22,9 +22,7 @@ pub(crate) struct TableImport {
     pub retention: Retention,
     pub archive: TableArchive,
     pub pins: Vec<Pin>,
-    #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_2")]
     pub dropped_table: Option<DroppedTable>,
-    #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_5")]
     pub tag_files: TagFiles,
 }
 

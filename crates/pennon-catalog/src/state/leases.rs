@@ -1,8 +1,6 @@
 //! What an API key may do with a table's leases. No key can lock out another.
 
-use pennon_core::{
-    ApiKeyHash, LeaseId, Permission, Result, TableId, ensure, stored_format::FormatVersion,
-};
+use pennon_core::{ApiKeyHash, LeaseId, Permission, Result, TableId, ensure};
 use pennon_proto::catalog::LeaseKind;
 
 use super::{CatalogState, Floors, table::Lease};
@@ -114,18 +112,9 @@ impl CatalogState {
 /// Stands for the key of a lease from before format version 4.
 const UNKNOWN_API_KEY_HASH: ApiKeyHash = [0; 32];
 
-pub(super) fn deserialize_api_key_hash<'de, D: serde::Deserializer<'de>>(
-    deserializer: D,
-) -> Result<Option<ApiKeyHash>, D::Error> {
-    match FormatVersion::get_decoded_version() < FormatVersion::V4 {
-        true => Ok(Some(UNKNOWN_API_KEY_HASH)),
-        false => serde::Deserialize::deserialize(deserializer),
-    }
-}
-
 #[cfg(test)]
 mod tests {
-    use pennon_core::{ApiKeyInfo, Grant, TableName};
+    use pennon_core::{ApiKeyInfo, Grant, TableName, stored_format::FormatVersion};
     use pennon_proto::catalog::Command;
 
     use super::*;

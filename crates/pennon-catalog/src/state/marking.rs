@@ -379,8 +379,12 @@ mod tests {
 
     #[test]
     fn table_that_version_1_registered_keeps_its_earlier_files() {
-        // The duration, the least horizon, the time of the last change and of the registration.
-        let mut retention: Retention = FormatVersion::V1.decode_value(&[9, 0, 0, 100]).unwrap();
+        // A trailer with no tables and empty metadata, and one table's id and retention: the duration,
+        // the least horizon, the time of the last change and of the registration.
+        let bytes = [&[0; 7][..], &[1], &[0; 8], &[1, 7], &[9, 0, 0, 100]].concat();
+        let trailer: crate::archive::Trailer =
+            crate::stored_value::decode_stored_value(FormatVersion::V1, &bytes).unwrap();
+        let mut retention: Retention = trailer.metadata.unwrap().1[&TableId(7)];
         assert!(retention.protects_registered_files());
         assert!(retention.precedes_registration(100) && !retention.precedes_registration(101));
         retention.set_duration(9, 200);

@@ -39,8 +39,7 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc};
 use imbl::OrdMap;
 use pennon_core::{
     ClusterMetadata, CommitResult, Delta, Error, NodeId, RequestDigest, Result, TableId, TableInfo,
-    TransactionId, error,
-    stored_format::{FormatVersion, added_in_version_2},
+    TransactionId, error, stored_format::FormatVersion,
 };
 use pennon_proto::catalog::{Backlog, Command, CommandResult, FeedEvent, MetadataChange};
 use serde::{Deserialize, Serialize};
@@ -75,17 +74,15 @@ pub(crate) const ID_BITS_PER_SECOND: u32 = 20;
 pub(crate) enum Record {
     Tick(Tick),
     /// Deltas of distinct tables. All apply, or none does.
-    Commit(Vec<Arc<Delta>>, #[serde(deserialize_with = "added_in_version_2")] RequestDigest),
+    Commit(Vec<Arc<Delta>>, RequestDigest),
     Reject {
         transaction_id: TransactionId,
         table_id: TableId,
-        #[serde(deserialize_with = "added_in_version_2")]
         digest: RequestDigest,
         error: Error,
     },
     Command {
         transaction_id: TransactionId,
-        #[serde(deserialize_with = "added_in_version_2")]
         digest: RequestDigest,
         command: Box<Command>,
         context: CommandContext,
@@ -169,7 +166,7 @@ pub(crate) struct Floors {
     /// has passed every request that could have read that version, such as a Lance restore.
     pub cleanup_delay_ms: u64,
     /// Until this time, after an outage, clients can renew the leases that they could not renew in it.
-    #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_6")]
+    #[serde(default)]
     pub lease_grace_end_ms: u64,
 }
 
@@ -189,25 +186,16 @@ pub(crate) struct CatalogState {
     /// The first table of the next tick.
     tick_cursor: TableId,
     /// The highest format version of an applied log entry.
-    #[serde(deserialize_with = "added_in_version_2")]
     log_format_version: FormatVersion,
-    #[serde(deserialize_with = "added_in_version_2")]
     pub shared_object_marks: DeletionMarks,
-    #[serde(deserialize_with = "added_in_version_2")]
     pub restore_status: RestoreStatus,
     /// The time of each slow write's last renewal, which stands in for the timestamp of its id.
-    #[serde(deserialize_with = "added_in_version_2")]
     renewal_times_ms: OrdMap<TransactionId, u64>,
-    #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_3")]
     name_history: name_history::NameHistory,
-    #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_4")]
     pub recovery: recovery::RecoveryState,
     /// As `tick_cursor`, among the removed tables.
-    #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_4")]
     removed_tick_cursor: TableId,
-    #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_4")]
     default_retention_s: Option<u64>,
-    #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_5")]
     forgotten_ids: forgotten_ids::ForgottenIds,
     #[serde(skip)]
     events: Vec<FeedEvent>,

@@ -22,13 +22,10 @@ pub(super) struct NameHistory {
     /// By the hash of the name: the table that had it, or `None` if several did.
     former_tables: OrdMap<u64, Option<TableId>>,
     has_overflowed: bool,
-    #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_4")]
     former_heads: FormerHeads,
     /// The metadata version that precedes the last change of `former_heads`.
-    #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_4")]
     heads_changed_after_version: u64,
     /// The new id of each table of the running restore, by its old one.
-    #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_4")]
     pub imported_table_ids: OrdMap<TableId, TableId>,
 }
 

@@ -4,7 +4,7 @@
 use imbl::OrdMap;
 use pennon_core::{
     CommitResult, Error, RequestDigest, Result, TableId, TransactionId, ensure,
-    stored_format::{FormatVersion, added_in_version_2},
+    stored_format::FormatVersion,
 };
 use pennon_proto::catalog::{LandedCommit, UNRESOLVED_TABLE_ID};
 use serde::{Deserialize, Serialize};
@@ -20,8 +20,8 @@ const MAX_MESSAGE_BYTES: usize = 4096;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 enum Outcome {
-    Committed(CommitResult, #[serde(deserialize_with = "added_in_version_2")] RequestDigest),
-    Other(Box<Result<Output>>, #[serde(deserialize_with = "added_in_version_2")] RequestDigest),
+    Committed(CommitResult, RequestDigest),
+    Other(Box<Result<Output>>, RequestDigest),
 }
 
 /// One table's part of a transaction.
@@ -317,7 +317,9 @@ mod tests {
     #[test]
     fn command_of_format_version_2_is_never_denied_to_its_repeat() {
         let digest = RequestDigest::from_request(&"command");
-        let old_digest = FormatVersion::V2.decode_value(&postcard::to_stdvec(&digest).unwrap());
+        let mut old_digest = serde_json::to_value(digest).unwrap();
+        old_digest["content_hash"] = 0.into();
+        let old_digest = serde_json::from_value(old_digest);
         let key = OutcomeKey { transaction_id: TransactionId::new(1, 1), table_id: COMMAND_SCOPE };
         let mut state = CatalogState::default();
         state.start_entry(FormatVersion::CURRENT);

@@ -13,7 +13,7 @@ pub(crate) struct RecoveryState {
     /// Raft's recovery epoch at the last comparison with the archive.
     pub epoch: u64,
     /// The number that this log's last recovery took, or 0.
-    #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_6")]
+    #[serde(default)]
     pub incarnation: u64,
 }
 

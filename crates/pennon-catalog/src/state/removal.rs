@@ -36,7 +36,6 @@ pub(crate) struct RemovedTable {
     pub removed_at_ms: u64,
     pub is_dropped: bool,
     /// Absent for a table that was deregistered, was never visible, or was dropped in format version 1.
-    #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_2")]
     pub dropped_table: Option<DroppedTable>,
 }
 
@@ -50,10 +49,8 @@ pub(crate) struct DroppedTable {
     /// A later namespace of the same name may belong to someone else.
     pub is_namespace_dropped: bool,
     /// Orders the drops whatever the clocks, also across a restore. 0 before format version 4.
-    #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_4")]
     pub metadata_version: u64,
     /// Whether a table that was dropped later under the name has been purged.
-    #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_4")]
     pub is_superseded: bool,
 }
 

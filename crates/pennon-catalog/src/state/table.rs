@@ -6,7 +6,6 @@ use imbl::{OrdMap, OrdSet};
 use pennon_core::{
     Delta, FileLocation, FragmentId, LeaseId, Operation, Result, TableHistory, TableId, TableInfo,
     TableState, Version,
-    stored_format::{added_in_version_2, added_in_version_3},
 };
 use pennon_proto::catalog::{LeaseKind, OperationKind, TableStatus, VersionInfo};
 use serde::{Deserialize, Serialize};
@@ -33,19 +32,14 @@ pub(crate) struct Retention {
     /// The time of the registration, or 0. Imported versions count as replaced no earlier than this.
     started_at_ms: u64,
     /// The time of the newest manifest at the registration, by the store's clock.
-    #[serde(deserialize_with = "added_in_version_2")]
     pub(super) manifest_time_ms: u64,
     /// The version that the registration wrote as its fence, or 0.
-    #[serde(deserialize_with = "added_in_version_2")]
     pub fence_version: Version,
     /// When a higher default last extended the duration, or 0.
-    #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_4")]
     extended_at_ms: u64,
     /// Whether the table was created with the default. Format version 3 did not record it.
-    #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_4")]
     pub(super) is_inherited: Option<bool>,
     /// The highest timestamp in the names of the registered files. Another cluster's time may be ahead.
-    #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_4")]
     pub(super) max_registered_name_ms: u64,
 }
 
@@ -160,10 +154,8 @@ impl Pin {
 pub(super) struct Lease {
     pub kind: LeaseKind,
     pub expires_at_ms: u64,
-    #[serde(deserialize_with = "added_in_version_2")]
     pub acquired_at_ms: u64,
     /// The key that acquired it. `None` for the root key or a node.
-    #[serde(deserialize_with = "super::leases::deserialize_api_key_hash")]
     pub api_key_hash: Option<pennon_core::ApiKeyHash>,
 }
 
@@ -192,30 +184,22 @@ pub(crate) struct TableRecord {
     pub(super) leases: OrdMap<LeaseId, Lease>,
     /// The longest time from the epoch of a shared object to a native write that added it. `None`
     /// if the table has commits of format version 1.
-    #[serde(deserialize_with = "added_in_version_2")]
     pub max_shared_lag_ms: Option<u64>,
     /// The tag files that the bucket may hold without being a fork, also once the catalog's tags
     /// have changed.
-    #[serde(deserialize_with = "added_in_version_3")]
     pub bucket_tags: OrdSet<(String, Version)>,
     /// Whether the record of the registered tags is complete: `bucket_tags` includes them, and each
     /// deleted file has a backup. It is not after the restore of an archive before format version 5,
     /// or a failed deregistration under format version 3.
-    #[serde(deserialize_with = "added_in_version_3")]
     pub has_registered_bucket_tags: bool,
     /// The sorted objects that are protected for each version and not yet part of `export`.
-    #[serde(deserialize_with = "added_in_version_3")]
     pub protected_objects: OrdMap<Version, Arc<[StoredObject]>>,
-    #[serde(deserialize_with = "added_in_version_3")]
     pub(super) late_requests: LateRequests,
     /// The pin of the newest truncated delta, so that a lease on an idle table needs no archive.
-    #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_4")]
     truncated_pin: Option<Pin>,
     /// The tags that the table was registered with.
-    #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_4")]
     pub registered_tags: OrdMap<String, Version>,
     /// Set by a restore. The key of a tag's backup holds this id or a later one.
-    #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_5")]
     pub(super) first_table_id: Option<TableId>,
 }
 

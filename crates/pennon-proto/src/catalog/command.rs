@@ -70,7 +70,6 @@ pub enum Command {
     /// Forgets a table and keeps its files. Fails with `Conflict` unless `lease_id` still freezes it.
     DeregisterTable {
         table_id: TableId,
-        #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_3")]
         lease_id: LeaseId,
     },
     CreateTag {
@@ -155,7 +154,6 @@ pub enum Command {
         retention_s: Option<u64>,
         is_overwrite: bool,
         /// If set, fails unless this table has the name.
-        #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_3")]
         expected_table_id: Option<TableId>,
     },
     /// Gives a staged table with a version its name, and in the same step drops the table that has
@@ -165,7 +163,6 @@ pub enum Command {
         table_id: TableId,
         is_overwrite: bool,
         /// If set, fails unless this table has the name.
-        #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_3")]
         expected_table_id: Option<TableId>,
     },
     /// Brings back the table that was last dropped under `name`, within its retention. Answered
@@ -184,7 +181,6 @@ pub enum Command {
         version: Version,
         object_keys: Vec<String>,
         /// `None` for a background export.
-        #[serde(deserialize_with = "pennon_core::stored_format::added_in_version_3")]
         deregistration_lease_id: Option<LeaseId>,
     },
     /// As `UndropTable`, for any table that was dropped under `name`.

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Instant};
 
 use bytes::Bytes;
 use pennon_cache::{Admission, Extent, ExtentKey};
-use pennon_core::{Result, error};
+use pennon_core::{Result, encoding::Packed, error};
 use pennon_transport::{Body, decode_message, encode_message};
 
 use super::Services;
@@ -20,14 +20,14 @@ pub async fn handle_peer_method(services: &Arc<Services>, method: u8, body: Byte
     match method {
         GET_EXTENTS => {
             let mut extents = Vec::new();
-            for key in decode_message::<Vec<u128>>(&body)?.into_iter().map(ExtentKey) {
+            for key in decode_message::<Packed<Vec<u128>>>(&body)?.0.into_iter().map(ExtentKey) {
                 extents
                     .extend(services.pages.cache.get_extent(key).await.map(|extent| (key, extent)));
             }
             encode_extents(&extents)
         }
         GET_RECORDS => {
-            let addresses = decode_message::<Vec<(u128, u32)>>(&body)?.into_iter();
+            let addresses = decode_message::<Packed<Vec<(u128, u32)>>>(&body)?.0.into_iter();
             let addresses: Vec<_> = addresses.map(|(key, index)| (ExtentKey(key), index)).collect();
             let records = services.pages.cache.read_admitted_records(&addresses, Admission::Scan);
             let records: Vec<_> =
@@ -52,7 +52,7 @@ pub async fn handle_peer_method(services: &Arc<Services>, method: u8, body: Byte
             encode_message(&table.is_some_and(|table| table.has_used_keys()))
         }
         HAS_EXTENTS => {
-            let keys = decode_message::<Vec<u128>>(&body)?.into_iter().map(ExtentKey);
+            let keys = decode_message::<Packed<Vec<u128>>>(&body)?.0.into_iter().map(ExtentKey);
             encode_message(&keys.map(|key| services.pages.cache.contains(key)).collect::<Vec<_>>())
         }
         GET_LOAD_REPORT => encode_message(&*services.cluster.catalog.get_load_report()),

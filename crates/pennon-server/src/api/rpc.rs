@@ -13,11 +13,9 @@ use pennon_core::{Error, Permission, Result, TableId, TransactionId, error};
 use pennon_proto::service::{
     CommitTransactionRequest, CreateTableRequest, DescribeTableRequest, FetchRequest,
     PrefetchRequest, RoutingMap, RoutingMapRequest, TableSelector, UploadRequest, UploadTarget,
-    WriteRequest, method, set_miss_flag,
+    WriteRequest, method,
 };
-use pennon_transport::{
-    Body, ClientIdentity, Handler, RemoteIdentity, ServerOptions, encode_message,
-};
+use pennon_transport::{Body, Handler, RemoteIdentity, ServerOptions, encode_message};
 use tokio::{net::TcpListener, runtime::Handle};
 use tokio_util::sync::CancellationToken;
 
@@ -26,7 +24,7 @@ use super::{
     auth::Principal,
     peer::handle_peer_method,
     repeats::{authorize_write, record_refusal},
-    request_decoding::{MAX_WRITE_INTEGER_BYTES, decode_request, decode_request_within},
+    request_decoding::{MAX_WRITE_ITEM_COUNT, decode_request, decode_request_within},
     running_writes::{RunningWrite, RunningWrites},
     upload::{Uploads, write_upload},
 };
@@ -102,8 +100,6 @@ struct ClientState {
     /// `None` for a node of the cluster, which may call every method.
     principal: Option<Principal>,
     tenant: Option<Tenant>,
-    /// Older clients can change values and repeat transaction ids, so they may not write rows.
-    is_outdated: bool,
     /// For a node: the connection's index in the peer pool.
     peer_index: u32,
     /// A node sends its fetches and pings on connections that carry nothing else. They leave the
@@ -126,11 +122,9 @@ impl Handler for RpcHandler {
     type ConnectionState = ClientState;
 
     async fn authenticate(&self, identity: RemoteIdentity) -> Result<ClientState> {
-        let (principal, is_outdated) = match identity {
-            RemoteIdentity::ApiKey(ClientIdentity { api_key, is_outdated, .. }) => {
-                (Some(self.services.authorizer.authenticate(&api_key).await?), is_outdated)
-            }
-            RemoteIdentity::Node(_) => (None, false),
+        let principal = match identity {
+            RemoteIdentity::ApiKey(key) => Some(self.services.authorizer.authenticate(&key).await?),
+            RemoteIdentity::Node(_) => None,
         };
         let is_peer = principal.is_none();
         let find_tenant = |principal: Principal| {
@@ -143,7 +137,6 @@ impl Handler for RpcHandler {
             peer_index: self.next_peer_index.fetch_add(is_peer.into(), Ordering::Relaxed),
             is_in_peer_pool: AtomicBool::new(is_peer),
             principal,
-            is_outdated,
             uploads: Uploads::default(),
             writes: RunningWrites::default(),
             _connection: self.connections.clone(),
@@ -199,12 +192,9 @@ impl Handler for RpcHandler {
                 .await?;
         }
         let tenant = client.tenant.as_ref();
-        let mut reply = self.services.fetcher.answer_fetch(&request, origin, tenant).await?;
+        let reply = self.services.fetcher.answer_fetch(&request, origin, tenant).await?;
         self.confirm_read(client, request.table_id)?;
         tenant.inspect(|tenant| tenant.record_reply(count_rows(&request.rows), reply.get_size()));
-        if client.is_outdated {
-            set_miss_flag(&mut reply, false);
-        }
         Ok(reply)
     }
 }
@@ -256,7 +246,7 @@ impl RpcHandler {
 
     async fn run_forwarded_write(&self, body: Bytes) -> Result<Body> {
         let (request, key_hash, table_name): (WriteRequest, _, _) =
-            decode_request_within(&body, MAX_WRITE_INTEGER_BYTES)?;
+            decode_request_within(&body, MAX_WRITE_ITEM_COUNT)?;
         let (_write, caller) = self
             .forwarded_writes
             .register_write(request.transaction_id, Caller::new(key_hash, table_name));
@@ -346,14 +336,8 @@ impl RpcHandler {
     ) -> Result<Body> {
         let services = self.services.clone();
         match method {
-            method::WRITE | method::CREATE_TABLE | method::START_UPLOAD if client.is_outdated => {
-                Err(error!(
-                    Unsupported,
-                    "this release of the Pennon client can lose or change written values, so it may only read; upgrade the client to write"
-                ))
-            }
             method::WRITE => {
-                let request: WriteRequest = decode_request_within(&body, MAX_WRITE_INTEGER_BYTES)?;
+                let request: WriteRequest = decode_request_within(&body, MAX_WRITE_ITEM_COUNT)?;
                 let message_bytes = body.len();
                 // It may be a slice of a much larger read buffer.
                 drop(body);

@@ -85,7 +85,7 @@ impl Uploads {
         let mut consumed_bytes = self.find_upload(upload_id)?.consumed_bytes;
         let wait = consumed_bytes.wait_for(|consumed_bytes| *consumed_bytes >= size_bytes);
         wait.await.map(drop).map_err(|_| build_ended_error())?;
-        Ok(Body::default())
+        encode_message(&())
     }
 
     fn find_upload(&self, upload_id: u64) -> Result<Upload> {

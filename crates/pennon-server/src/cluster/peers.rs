@@ -7,7 +7,11 @@ use foldhash::HashMap;
 use parking_lot::RwLock;
 use pennon_cache::{Extent, ExtentKey};
 use pennon_catalog_client::CatalogClient;
-use pennon_core::{NodeId, Result, ensure, error};
+use pennon_core::{
+    NodeId, Result,
+    encoding::{Packed, take_value},
+    ensure, error,
+};
 use pennon_transport::{Body, Channel, Credential, TcpConnector, encode_message};
 use tokio::runtime::Handle;
 
@@ -112,7 +116,7 @@ impl Peers {
         keys: &[ExtentKey],
         timeout: Duration,
     ) -> Result<Vec<(ExtentKey, Extent)>> {
-        let request = encode_message(&keys.iter().map(|key| key.0).collect::<Vec<_>>())?;
+        let request = encode_message(&Packed(Vec::from_iter(keys.iter().map(|key| key.0))))?;
         decode_extents(self.call(node_id, method::GET_EXTENTS, request, timeout).await?)
     }
 
@@ -124,7 +128,7 @@ impl Peers {
     ) -> Vec<Option<Bytes>> {
         let request: Vec<_> = addresses.iter().map(|(key, index)| (key.0, *index)).collect();
         let call = async {
-            let request = encode_message(&request)?;
+            let request = encode_message(&Packed(&request))?;
             decode_extents(self.call(node_id, method::GET_RECORDS, request, RECORDS_TIMEOUT).await?)
         };
         let extent = call.await.ok().and_then(|mut extents| extents.pop());
@@ -184,17 +188,17 @@ impl Peers {
     }
 }
 
-/// A postcard list of each extent's key and offsets, then the data of each, which is not copied.
+/// A packed list of each extent's key and offsets, then the data of each, which is not copied.
 pub(crate) fn encode_extents(extents: &[(ExtentKey, Extent)]) -> Result<Body> {
     let headers: Vec<_> =
         extents.iter().map(|(key, extent)| (key.0, extent.get_offsets())).collect();
-    let mut body = encode_message(&headers)?;
+    let mut body = encode_message(&Packed(headers))?;
     body.parts.extend(extents.iter().map(|(_, extent)| extent.get_data().clone()));
     Ok(body)
 }
 
 pub(crate) fn decode_extents(body: Bytes) -> Result<Vec<(ExtentKey, Extent)>> {
-    let (headers, data) = postcard::take_from_bytes::<Vec<(u128, Vec<u32>)>>(&body)
+    let (Packed(headers), data) = take_value::<Packed<Vec<(u128, Vec<u32>)>>>(&body)
         .map_err(|cause| error!(InvalidInput, "malformed list of extents: {cause}"))?;
     let mut data = body.slice(body.len() - data.len()..);
     let decode_extent = |(key, offsets): (u128, Vec<u32>)| {

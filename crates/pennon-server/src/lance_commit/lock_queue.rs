@@ -22,8 +22,10 @@ pub(super) struct LockRequest {
     pub lock_id: u64,
     /// A retry goes before first attempts, because the client's retry timeout is running.
     pub is_retry: bool,
+    #[serde(with = "pennon_core::encoding::packed")]
     pub wait_timeout: Duration,
     /// The commit lock ends after this long even if nobody releases it.
+    #[serde(with = "pennon_core::encoding::packed")]
     pub max_duration: Duration,
 }
 

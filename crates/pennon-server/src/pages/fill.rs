@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures::future::{OptionFuture, join_all};
 use pennon_cache::{Admission, Extent, ExtentKey};
-use pennon_core::{DataFile, NodeId, Result, TableId, error};
+use pennon_core::{DataFile, NodeId, Result, TableId, encoding::take_value, error};
 use pennon_rows::EncodedRows;
 use pennon_transport::encode_message;
 
@@ -160,7 +160,7 @@ impl PageStore {
 
     /// Answers [`method::INSERT_EXTENTS`].
     pub(crate) async fn serve_fill(&self, body: Bytes) -> Result<()> {
-        let (admission, extents) = postcard::take_from_bytes(&body)
+        let (admission, extents) = take_value(&body)
             .map_err(|cause| error!(InvalidInput, "malformed admission of a fill: {cause}"))?;
         self.insert_extents(&decode_extents(body.slice_ref(extents))?, admission).await;
         Ok(())

@@ -22,7 +22,9 @@ pub const UNCOMMITTED_ROW: &[u8] = &[0xFF];
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RowExtent {
+    #[serde(with = "pennon_core::encoding::packed")]
     key: u128,
+    #[serde(with = "pennon_core::encoding::packed")]
     pub offsets: Range<u32>,
 }
 

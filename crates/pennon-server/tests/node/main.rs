@@ -5,7 +5,6 @@ mod commit_groups;
 mod faults;
 mod limits;
 mod overload;
-mod released_client;
 mod silent_peer;
 
 use std::{collections::BTreeMap, sync::Arc};

@@ -7,7 +7,7 @@ use std::{
 
 use futures::{StreamExt, TryStreamExt, stream};
 use pennon_cache::{Extent, ExtentKey};
-use pennon_core::{NodeId, Result, TablePlacement, error};
+use pennon_core::{NodeId, Result, TablePlacement, encoding::Packed, error};
 use pennon_store::Priority;
 use pennon_transport::{decode_message, encode_message};
 use tokio::sync::Semaphore;
@@ -217,7 +217,7 @@ impl TableCopy<'_> {
         if extents.iter().map(|extent| extent.estimated_bytes).sum::<u64>() <= 2 * BATCH_BYTES {
             return Ok(extents.iter().collect());
         }
-        let request = encode_message(&extents.iter().map(|it| it.key.0).collect::<Vec<_>>())?;
+        let request = encode_message(&Packed(Vec::from_iter(extents.iter().map(|it| it.key.0))))?;
         let reply =
             self.placer.cluster.peers.call(node_id, method::HAS_EXTENTS, request, PEER_TIMEOUT);
         let flags: Vec<bool> = decode_message(&reply.await?)?;
