@@ -83,7 +83,7 @@ A model checked each suspicion against the journal, the code or real processes.
 
 | Lead | Result |
 |---|---|
-| After an upgrade during an interrupted restore, a declaration succeeds and blocks the restore's repeat | Seen once each on 7b5db64 and 535b5e0, and not traced |
+| After an upgrade during an interrupted restore, a declaration succeeds and blocks the restore's repeat | [Fixed](recovery.md): the log had no record of the takeover |
 | With one voter down and the leader's wall clock stepping ten times a second, commits wait for 20 s. One was backdated by 3.75 s | Both reproduced, and [fixed](bugs/wall-clock-step-confirms-monotonic-jump.md#a-wall-clock-that-keeps-stepping) |
 | Before its credentials' refresh, a Lance session that holds a dropped table gets 403 when it creates that name again | Seen by a model, and left |
 | A pylance append finds no version because of a rename or a drop that is then undone | Not reproduced, on 37f4610 or later, with the change before and after `version/list`. After a drop the gateway refuses the listing or the manifest, and the append fails. After a rename it lands as an append |
@@ -92,4 +92,4 @@ A model checked each suspicion against the journal, the code or real processes.
 | A gateway listing omits a head that has just expired | By reading, it did if the head was replaced and expired before its manifest was generated, and Lance would then open an older, tagged version as the latest. Such a first page now fails with 503, which clients retry. It was not provoked |
 | `retain_version` loses its lease in a long outage | [Fixed](bugs/lease-expires-in-outage.md) |
 | Skewed key sizes, or concurrent ranges of a repack, exceed their reservation; the log's queue holds very long lines | Not tried |
-| A slow or failing LIST stops a sole voter, as during `add-voter` | Not tried |
+| A slow or failing LIST stops a sole voter, as during `add-voter` | Reproduced and [fixed](recovery.md) for the first table. After a restart, commits still wait for one LIST. `add-voter` was not run |

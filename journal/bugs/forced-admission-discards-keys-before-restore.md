@@ -20,7 +20,9 @@ the new one's creation. `pennon restore` refuses if it sees any of them, so all 
 reproduced. The writer's cluster id in the object would be exact, but is a format change. Merging in doubt would bring
 revoked keys back.
 
+**Since format 6** the object has [its writer's cluster id](../recovery.md), which has replaced both tests and removed the limit.
+
 **Tests.** The cases `force_admit_discards_keys_from_before_restore` and `force_admit_of_both_clusters_discards_keys`.
 One run with the fenced cluster's clocks 40 s ahead lost the key before the second fix, and one kept it afterwards.
 
-**Cost.** This recovery reads up to 64 more trailers.
+**Cost.** Until then, this recovery read up to 64 more trailers.

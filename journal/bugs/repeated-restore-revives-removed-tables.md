@@ -1,4 +1,4 @@
-# Repeating a restore that 16d2364 left unfinished brings removed tables back (open)
+# Repeating a restore that 16d2364 left unfinished brings removed tables back
 
 **Found by:** a model testing upgrades.
 
@@ -21,4 +21,6 @@ A wrong skip loses a table, so the change was dropped.
 | Deducing the imports from their order | They ran concurrently, and the last imported table may be a removed one |
 | Refusing the repeat | The tables that were not imported would lose their unexported commits |
 
-**Test:** The case `repeated_restore_revives_removed_tables`, an expected failure. It needs the binary of 16d2364, so CI skips it.
+**Fix:** A leader of format 6 exits before its first entry if such a restore is unfinished, and says to finish it with the earlier release. That release can still bring back tables that were removed under it.
+
+**Test:** The case `repeated_restore_revives_removed_tables`. It needs the binary of 16d2364, so CI skips it.

@@ -14,9 +14,9 @@
 
 **Cost:** One LIST before a sole voter's first commit after a start, and a read of the archived catalog if its log has not recorded the newest object. With an `archive_interval_ms` of 100, which makes that likely, and a store latency of 20 to 60 ms, five restarts after a kill were ready in 0.4 to 6.0 s, against 0.5 to 0.7 s before. With the store paused, one restart served a read after 0.3 s.
 
-## Still open
+## Two more bugs
 
-A model testing those changes found two more bugs. There was no time to test a fix for either.
+A model testing those changes found two more bugs. The [stamp on each archive object](../recovery.md) has since replaced the comparison, and fixed both.
 
 | Case | Cause | Untried fix |
 |---|---|---|

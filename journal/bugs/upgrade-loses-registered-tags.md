@@ -16,6 +16,7 @@ again after the failure may keep another of them, and the metadata of a deleted 
 
 **Still open** (`restore_of_format_3_loses_registered_tags`): An archive of 16d2364 holds only the current tags. If they changed within one archive
 interval of the registration, or cleanup has deleted the older objects, nothing in the bucket has the registered ones, so no fix is possible.
+Refusing the restore would not help: that archive does not record the failed deregistration, and a restore by 16d2364 lacks the same tags.
 
 **Test:** The case `upgrade_loses_registered_tags`, on the data of `tests/fault_fixture.py`.
 

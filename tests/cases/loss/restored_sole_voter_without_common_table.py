@@ -5,8 +5,6 @@ the restore had only a namespace). It archives a new table in 70 objects,
 which include a directory and take 12 minutes by default. Its disk is then rolled back.
 Broken promises: catalog-operations.md, Disk faults (the voter exits before its first commit); O2. It commits, and
 its next archive object hides the archived table from `restore`. It also reuses that table's id (R5).
-Cause: `is_own_object` (sole_voter.rs) compares `owned_since_ms` with `created_at_ms`, which differs after a restore,
-instead of `get_ownership_start_ms()`. `follows_own_restore` is false once the log has the restore.
 `--control` leaves the restore out.
 """
 

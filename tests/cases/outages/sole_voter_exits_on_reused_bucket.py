@@ -4,8 +4,6 @@ Trigger: two clusters are created on one bucket, and the younger one claims it. 
 deleted, as the refusal of the older one's create advises. The older one then creates a table. No disk or clock fault.
 Broken promise: catalog.md, Cleanup ("To reuse a bucket without its tables, stop the old cluster and delete
 `_pennon/owner`"). The voter demands an empty `data_dir`, which loses its namespaces and API keys.
-Cause: `follows_own_restore` (sole_voter.rs) holds for any archive whose metadata version is at least this cluster's
-first table id, so for any cluster that was created, restored or forcibly admitted after this one's creation.
 `--control` creates the other cluster first.
 """
 

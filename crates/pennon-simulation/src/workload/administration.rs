@@ -38,7 +38,8 @@ pub async fn create_table(node: Arc<CacheNode>) -> Option<()> {
 
 pub async fn close_or_drop_table(node: Arc<CacheNode>) -> Option<()> {
     let table_id = node.choose_table()?.id;
-    if random_bool(0.92) {
+    // Without a table no commit is sent, which the liveness checks would take for an outage.
+    if random_bool(0.92) || node.catalog.get_metadata().tables.len() == 1 {
         node.catalog.unsubscribe(table_id);
         node.tables.0.lock().remove(&table_id);
         return Some(());
