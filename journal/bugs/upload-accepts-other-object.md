@@ -19,3 +19,7 @@ tag file is uploaded again, a merge or an archive round fails with `Unavailable`
 **Tests:** `crates/pennon-store/tests/store/uploads.rs`, and the conformance suite on the simulator and MinIO 2025-01-20. Nothing was run on Amazon S3.
 
 **Cost:** One CRC of each body, and one XXH3 of each streamed file; neither was measured. A part's ETag in the gateway is longer.
+
+**A fault that the simulator's 409 revealed:** the gateway deleted the `.txn` file of a Lance commit's earlier attempt just before it completed
+the next one, which voided that upload. Every retry of a transaction over 5 MiB then failed, as it would on Amazon S3. The gateway now deletes
+the file before it creates the upload. The cases `large_lance_commit_cannot_retry` and `large_lance_commit_retry_needs_upload_record` showed it.

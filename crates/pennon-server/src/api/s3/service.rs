@@ -334,9 +334,7 @@ impl S3 for Gateway {
     ) -> S3Result<S3Response<dto::CreateMultipartUploadOutput>> {
         let (caller, dto::CreateMultipartUploadInput { bucket, key, .. }) = split_request(request);
         respond(async {
-            write::check_multipart_key(&caller, &key)?;
-            let upload_id =
-                Some(self.services.store.create_multipart(&key, Priority::Demand).await?);
+            let upload_id = Some(write::create_upload(&caller, &key).await?);
             Ok(dto::CreateMultipartUploadOutput {
                 bucket: Some(bucket),
                 key: Some(key),

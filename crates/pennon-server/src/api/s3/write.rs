@@ -163,6 +163,16 @@ pub(super) fn check_multipart_key(caller: &Caller, key: &str) -> Result<()> {
     }
 }
 
+/// Returns the id of a new multipart upload.
+pub(super) async fn create_upload(caller: &Caller, key: &str) -> Result<String> {
+    check_multipart_key(caller, key)?;
+    // S3 refuses a conditional completion if the key was deleted after the upload's creation.
+    if matches!(caller.parse_path(key)?, ObjectPath::Transaction) {
+        delete_own_transaction(caller, key).await?;
+    }
+    caller.services.store.create_multipart(key, Priority::Demand).await
+}
+
 /// Returns the ETag.
 pub(super) async fn complete_upload(
     caller: &Arc<Caller>,
@@ -216,9 +226,6 @@ async fn create_from_parts(
 ) -> Result<()> {
     let (store, path) = (&caller.services.store, caller.parse_path(key)?);
     let is_repeat = sent_at.is_some_and(|time| time.elapsed() < COMPLETION_RETRY_WINDOW);
-    if matches!(path, ObjectPath::Transaction) && !is_repeat {
-        delete_own_transaction(caller, key).await?;
-    }
     // The completion is conditional, but some stores ignore its condition.
     match store.head(key, Priority::Demand).await {
         Err(error) if error.kind == ErrorKind::NotFound => *sent_at = Some(Instant::now()),
