@@ -6,7 +6,22 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
+import tomllib
 from cluster import Cluster, RemoteTable, start_cluster
+
+SUBSYSTEMS = tomllib.loads((Path(__file__).parent / "subsystems.toml").read_text())
+
+
+def pytest_configure(config: pytest.Config) -> None:
+    config.addinivalue_line("markers", "heavy: a case that uses several cores or gigabytes")
+    for name in SUBSYSTEMS:
+        config.addinivalue_line("markers", f"{name}: a subsystem of subsystems.toml")
+
+
+def pytest_itemcollected(item: pytest.Item) -> None:
+    for name, subsystem in SUBSYSTEMS.items():
+        if item.path.stem.removeprefix("test_") in subsystem["modules"]:
+            item.add_marker(name)
 
 
 @pytest.fixture(scope="session")

@@ -7,6 +7,7 @@ import subprocess
 import sys
 import tempfile
 from contextlib import suppress
+from itertools import filterfalse
 from pathlib import Path
 
 import pytest
@@ -14,6 +15,8 @@ from cases.support.exit_status import FAILURE_EXIT_STATUS
 from cluster import BINARY, REPOSITORY_ROOT
 
 CASES_DIRECTORY = Path(__file__).parent / "cases"
+DURATIONS_PATH = CASES_DIRECTORY / "durations.txt"
+SUBSYSTEM_ALIASES = {"loss": "recovery", "outages": "recovery", "promises": "recovery"}
 TIMEOUT_S = 900
 BINARY_VARIABLES = {"minio": "PENNON_TEST_MINIO", "released-binary": "PENNON_RELEASED_BINARY"}
 
@@ -22,12 +25,36 @@ class BrokenPromiseError(Exception):
     """A case ran to its end, and the system did not do what the case expects."""
 
 
+def estimate_duration_s(path, recorded_durations):
+    """The recorded duration of a case, or else the sum of its constant sleeps."""
+    sleep_durations = re.findall(r"time\.sleep\((\d+)", path.read_text())
+    return recorded_durations.get(path.stem, sum(map(int, sleep_durations)))
+
+
+def order_cases(paths):
+    """Longest first. xdist starts each worker with two consecutive cases, so a short one follows
+    each of the first."""
+    records = re.findall(r"([\d.]+)s call .*\[\w+-(\w+)\]", DURATIONS_PATH.read_text())
+    durations = {name: float(duration_s) for duration_s, name in records}
+    paths = sorted(paths, key=lambda path: (-estimate_duration_s(path, durations), path))
+    worker_count = int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", "0"))
+    for index in range(min(worker_count, len(paths) // 2)):
+        paths.insert(2 * index + 1, paths.pop())
+    return paths
+
+
+def is_heavy(path):
+    return "# load: heavy\n" in path.read_text()
+
+
 def collect_cases():
-    for path in sorted(CASES_DIRECTORY.glob("*/*.py")):
-        if path.parent.name == "support":
-            continue
+    paths = [path for path in CASES_DIRECTORY.glob("*/*.py") if path.parent.name != "support"]
+    for path in [*order_cases(filter(is_heavy, paths)), *order_cases(filterfalse(is_heavy, paths))]:
         marker = re.match(r"# expected-failure: (strict|race)\n", path.read_text())
-        marks = []
+        subsystem = SUBSYSTEM_ALIASES.get(path.parent.name, path.parent.name)
+        marks = [getattr(pytest.mark, subsystem)]
+        if is_heavy(path):
+            marks.append(pytest.mark.heavy)
         if marker:
             is_strict = marker[1] == "strict"
             marks.append(

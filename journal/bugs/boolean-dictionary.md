@@ -8,6 +8,6 @@ with `Internal`.
 **Fix.** Where the cast fails, `dictionary.rs` finds the distinct values with Arrow's row format. Reads
 and writes share it. Clients decode rows, so they need the new release too.
 
-**Tests.** `cases/loss/boolean_categorical_cannot_be_fetched.py`, and `test_stored_rows.py` for writes.
+**Tests.** `cases/clients/boolean_categorical_cannot_be_fetched.py`, and `test_stored_rows.py` for writes.
 
 **Cost.** None for other types.

@@ -12,7 +12,7 @@ would exceed 4 MiB is repeated under a larger reservation. What exceeds the pool
 Two other forms stayed within 1 GiB without the fix. Values of 50 MiB with `lance-encoding:compression=lz4` took 641 MiB, since Lance 15
 uses zstd for them in its default format. Two values of 15 MiB, repeated 64 times in each file, took 197 MiB.
 
-**Test.** `cases/outages/compressed_dictionary_exceeds_memory.py`: 814 MiB before, and 202 MiB after, on a node of 512 MiB.
+**Test.** `cases/memory/compressed_dictionary_exceeds_memory.py`: 814 MiB before, and 202 MiB after, on a node of 512 MiB.
 
 **Cost.** A file of 16 KiB to 4 MiB that needs Lance's reader has its footer parsed twice, and loads with dictionaries of over 4 MiB
 run with little concurrency. Neither is measured.

@@ -8,7 +8,7 @@ the table's bytes.
 **Fix.** The load keeps the bytes of its first attempt. A ratio learned for each table would not help
 the first wave of misses, and a larger first reservation would halve the concurrency of all loads.
 
-**Tests.** `cases/promises/compressed_text_is_loaded_twice.py`.
+**Tests.** `cases/cache/compressed_text_is_loaded_twice.py`.
 
 **Cost.** Such an extent is still decoded twice, and a split one is still read again in parts. A load
 holds its file bytes until it ends.

@@ -10,7 +10,7 @@ the waiting takes filled the limit on the rows of hits.
 it drops its rows, waits as a new reservation and starts again. A large fetch may also use the limit of
 misses.
 
-**Tests.** `cases/promises/concurrent_take_refused.py`.
+**Tests.** `cases/cache/concurrent_take_refused.py`.
 
 **Cost.** A reply reserves up to an eighth more than its estimate while it is collected. Rows that are
 loaded from the store still grow a reply without waiting.

@@ -14,7 +14,7 @@ only shortens the window. A create repeats a failed fence in the background.
 A declared name has no version and still no fence; `journal/fence.md` has the two attempts that failed. The
 policy in `deploy/` covers it.
 
-**Tests.** `tests/cases/loss/crashed_deregistration_allows_fork.py` and `tests/test_fence_faults.py`. Two
+**Tests.** `tests/cases/exports/crashed_deregistration_allows_fork.py` and `tests/test_fence_faults.py`. Two
 tests of `tests/test_deregistration.py` waited for the empty version or for a writable head. They now demand
 that a direct write is refused at once.
 

@@ -8,7 +8,7 @@ node had room at 95%.
 
 **Fix.** The release applies the same conditions as the replacement.
 
-**Tests.** `cases/outages/drain_never_returns.py`.
+**Tests.** `cases/cache/drain_never_returns.py`.
 
 **Cost.** Such a table has one copy after the drain.
 

@@ -7,6 +7,6 @@
 **Fix.** The extents of several chunks, up to 1/64 of the node's memory, are cached at once first.
 Assembling chunks concurrently would fill the small pool of misses. [A later fix](cold-take-of-added-column.md) replaced this with larger batches.
 
-**Tests.** `cases/promises/dropped_column_serializes_cold_take.py`.
+**Tests.** `cases/cache/dropped_column_serializes_cold_take.py`.
 
 **Cost.** None measured.

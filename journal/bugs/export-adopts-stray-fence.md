@@ -8,6 +8,6 @@ version number. The export of that version kept the old rows, with no error.
 **Fix.** It compares the manifest's timestamp with the commit's, and replaces another manifest of Pennon's by
 a conditional PUT.
 
-**Tests.** `tests/cases/loss/export_adopts_stray_fence.py`.
+**Tests.** `tests/cases/exports/export_adopts_stray_fence.py`.
 
 **Cost.** None in the normal case.

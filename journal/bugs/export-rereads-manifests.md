@@ -8,6 +8,6 @@ that many requests.
 **Fix.** A direct commit follows the newest manifest that its writer saw, so a background export stops after four
 manifests at or below the recorded export. A deregistration still reads them all.
 
-**Tests.** `tests/cases/promises/export_rereads_every_manifest.py`.
+**Tests.** `tests/cases/exports/export_rereads_every_manifest.py`.
 
 **Cost.** A direct commit that lands four exports after its writer listed the directory is reported only by a deregistration.

@@ -9,7 +9,7 @@ whose primary it was took no large commit and then no commit at all.
 s, until the operation ends. The write rule measures progress and not the wait, because warming
 legitimately queues for longer. The node lists a failing job.
 
-**Tests.** `cases/outages/hung_cache_disk_stops_table.py`, and `extents_are_misses_while_a_read_hangs`
+**Tests.** `cases/cache/hung_cache_disk_stops_table.py`, and `extents_are_misses_while_a_read_hangs`
 in `pennon-cache`.
 
 **Cost.** One timer for each batch of disk reads. Not measured.

@@ -11,7 +11,7 @@ parses back. `lance-jsonb` has no public printer that keeps them. All page keys 
 `null` is compacted. A fetch now shows the number where a scan prints `null`. Values that were already
 rewritten survive only in older versions.
 
-**Tests.** `cases/loss/compaction_erases_json_infinity.py`, and `test_stored_rows.py` for nested values.
+**Tests.** `cases/compaction/compaction_erases_json_infinity.py`, and `test_stored_rows.py` for nested values.
 
 **Cost.** One more pass over a JSON value that contains `null`, when it is written or loaded. Not
 measured.

@@ -10,7 +10,7 @@ ordinary reads. The rest of the same scan then counted as their hits.
 because half of the extents of 4 MB files came from small reads. So the large reads of a data file also
 count as no hit.
 
-**Tests.** `cases/promises/lance_scan_evicts_working_set.py`.
+**Tests.** `cases/lance/lance_scan_evicts_working_set.py`.
 
 **Cost.** A table that is only scanned no longer earns a place in a full cache, and scans read the disk
 at background priority. Not measured. Several small reads of one extent still promote it.

@@ -10,6 +10,6 @@ hits and writes.
 after its loads. It does so once, so that large misses cannot displace each other for ever. A cap on the share of
 misses would not do: they wait in the same queue as hits. A miss whose loads progress still holds its memory.
 
-**Test.** `cases/promises/large_miss_delays_large_hit.py`.
+**Test.** `cases/cache/large_miss_delays_large_hit.py`.
 
 **Cost.** Such a fetch copies its rows twice, and loads again those that the cache has not kept. Not measured.

@@ -9,6 +9,6 @@ deregistration.
 manifest at that key, and the late PUT fails its condition. An export with an unanswered PUT counts as
 unfinished. Waiting for the export's lease was not built: after a crash it lasts 900 s.
 
-**Tests.** `tests/cases/loss/late_export_blocks_lance_cleanup.py`.
+**Tests.** `tests/cases/retention/late_export_blocks_lance_cleanup.py`.
 
 **Cost.** A deregistered table may have one more old version.

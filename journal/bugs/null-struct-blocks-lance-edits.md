@@ -10,6 +10,6 @@ Plain Lance fails in the same way after its own append without the column.
 that an omitted column is null, and a struct of nulls is another value. Native updates and Pennon's
 compaction work, and giving the rows a struct restores pylance's.
 
-**Tests.** `cases/promises/null_struct_blocks_lance_edits.py`, an expected failure.
+**Tests.** `cases/lance/null_struct_blocks_lance_edits.py`, an expected failure.
 
 **Cost.** None.

@@ -10,7 +10,7 @@ into runs of rows with the same null structs, and compaction groups fragments by
 would need fewer files, but a commit's row ids are in input order. A struct of nulls would be another
 value, and a file in format 2.1 would lock out the table's old readers.
 
-**Tests.** `cases/outages/null_struct_column_stops_format_2_0_table.py` and `test_stored_rows.py`.
+**Tests.** `cases/rows/null_struct_column_stops_format_2_0_table.py` and `test_stored_rows.py`.
 
 **Cost.** The first fetch of such a file misses the cache. More than 1,024 runs in one file's rows are
 refused.

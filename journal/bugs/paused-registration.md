@@ -11,6 +11,6 @@ deregistration deletes fences.
 later manifest is anything but another registration's fence, or if a table at that location left the catalog
 during the listing. A second listing on the cache node was not built: the node can pause after it too.
 
-**Tests.** `tests/cases/loss/paused_registration_loses_commits.py`.
+**Tests.** `tests/cases/exports/paused_registration_loses_commits.py`.
 
 **Cost.** One GET for each manifest after the fence, which is normally none.

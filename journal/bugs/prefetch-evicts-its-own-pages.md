@@ -8,6 +8,6 @@ next scan read most of it from the store.
 **Fix.** They enter the main queue. Up to three passes reload what was evicted, and the final report
 counts what is cached then.
 
-**Tests.** `cases/promises/prefetch_evicts_its_own_pages.py`.
+**Tests.** `cases/cache/prefetch_evicts_its_own_pages.py`.
 
 **Cost.** A plan can displace other tables' idle pages beyond 10% of the cache.

@@ -10,7 +10,7 @@ had used up their retries. It told them `Unavailable` only for a forwarded fetch
 has been silent for a second, and then fails with `Unavailable`. The load continues, so the node notices the
 store's return. The case's takes lasted at most 1.1 s, and at most 0.2 s once the silence was known.
 
-**Test.** `cases/outages/store_partition_of_primary_delays_reads.py`. Six of its 36 takes timed out without the fix.
+**Test.** `cases/cache/store_partition_of_primary_delays_reads.py`. Six of its 36 takes timed out without the fix.
 
 **Cost.** When the whole store stalls for a second, several nodes may load one extent. A forwarded fetch that waits
 sets one more timer. A client that asks the affected node itself still waits for that node's store requests.

@@ -10,7 +10,7 @@ touched most extents.
 spool, from which the slices read. The input is not sorted instead, because the result's row ids are in
 its order. In one run the update took 12 s and 2,284 loads, against 15 s and 2,260 with sorted keys.
 
-**Tests.** `cases/outages/random_update_reloads_extents.py`. `test_stored_rows.py` checks the values and
+**Tests.** `cases/cache/random_update_reloads_extents.py`. `test_stored_rows.py` checks the values and
 the order.
 
 **Cost.** A read-modify-write of 256 keys or more looks them up twice. Not measured.

@@ -16,7 +16,7 @@ An acknowledged row with a zstd file of 4.8 MB in a value could not be read or u
 **Fix.** `ValueLimit::check_lower_bound` is the only refusal. It applies to a read of one row with requests that span no gaps, beyond `memory_bytes` less 8 MiB.
 An estimate only raises a reservation, lowers a row count or splits an extent. The checks of Lance commits and registrations have no limit again.
 
-**Tests.** `loss/stored_zstd_file_makes_row_unreadable` and `promises/scattered_lance_delete_exceeds_value_limit` in `cases`.
+**Tests.** `rows/stored_zstd_file_makes_row_unreadable` and `lance/scattered_lance_delete_exceeds_value_limit` in `cases`.
 
 **Cost.** `compressed_row_larger_than_node` (355 MiB on a node of 128 MiB) and `key_larger_than_node` (661 MiB) in `cases/outages` were open again,
 until the node [located Lance's own frames](compressed-row-larger-than-node.md). A row of over a quarter of the budget can exceed it again.

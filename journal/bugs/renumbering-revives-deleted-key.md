@@ -9,6 +9,6 @@ again.
 
 **Fix.** An index inherits no keys across a renumbering.
 
-**Tests.** `cases/loss/renumbering_revives_deleted_key.py`.
+**Tests.** `cases/compaction/renumbering_revives_deleted_key.py`.
 
 **Cost.** The keys are loaded again after each renumbering.

@@ -8,6 +8,6 @@ its field id, fetches of later rows failed with `Internal`.
 **Fix.** Dropped children are kept only under a field that was live before the commit too. Readers
 ignore a dropped field whose parent is a leaf, which repairs existing tables.
 
-**Tests.** `cases/loss/reused_field_id_inherits_children.py`.
+**Tests.** `cases/rows/reused_field_id_inherits_children.py`.
 
 **Cost.** None.

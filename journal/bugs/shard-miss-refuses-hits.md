@@ -7,6 +7,6 @@ takes that missed on another node.
 
 **Fix.** After 20 ms it exchanges both for those of a miss, as a forwarded fetch does.
 
-**Tests.** `cases/promises/shard_miss_refuses_hits.py`.
+**Tests.** `cases/cache/shard_miss_refuses_hits.py`.
 
 **Cost.** A slow hit on another shard counts against the limit on misses.

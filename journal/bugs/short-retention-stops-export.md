@@ -7,6 +7,6 @@ Found by a model testing the operator's tools. Every export failed with "past it
 **Fix.** An export may pin the newest archived version after its expiry. Cleanup is never ahead of the
 archive, so its files exist.
 
-**Tests.** `tests/cases/promises/short_retention_stops_export.py`.
+**Tests.** `tests/cases/retention/short_retention_stops_export.py`.
 
 **Cost.** Two more catalog commands for such an export.

@@ -24,7 +24,7 @@ small, fetches timed out, commits took 10 s, key directories were lost, and the 
 **Cost.** Such a node takes mimalloc's slow path more often, which is not measured by itself. A node without a disk tier still
 gives a directory only one hit a second.
 
-**Open.** `cases/outages/sustained_misses_time_out.py` shows the first, and checks the second.
+**Open.** `cases/cache/sustained_misses_time_out.py` shows the first, and checks the second.
 
 - Up to 1% of the fetches time out instead of being refused.
 - In one run, the least loaded node rose to 364 MiB and fell again between two samples, 4 s apart. It was not traced. A guess from

@@ -19,7 +19,7 @@ in 48 MB of mimalloc's pages.
 **What failed.** mimalloc's options for collecting and reclaiming pages changed nothing. Nor did releasing each freed block of 16 KiB or more
 with no cache of small blocks: 150 to 155 MiB.
 
-**Test.** `cases/outages/bulk_writes_exceed_smallest_node.py`: 143 and 153 MiB before, and 121 and 125 MiB after.
+**Test.** `cases/memory/bulk_writes_exceed_smallest_node.py`: 143 and 153 MiB before, and 121 and 125 MiB after.
 
 **Cost.** A node of 128 MiB holds a quarter of the past versions and resident keys that it did. A node of under 256 MiB uses fewer cores and a slower
 allocator, and every node tests one flag for each allocation. Neither is measured. Without glibc, the node keeps mimalloc.

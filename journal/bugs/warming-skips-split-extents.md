@@ -7,6 +7,6 @@ table from the store.
 
 **Fix.** Each pass of warming or repair lists the missing parts of the markers that the node holds.
 
-**Tests.** `cases/promises/warming_skips_split_extents.py`.
+**Tests.** `cases/cache/warming_skips_split_extents.py`.
 
 **Cost.** Up to five passes instead of three.

@@ -1,3 +1,4 @@
+# load: heavy
 """Two clients take cold rows with an added column, beside three that keep missing in another table. A
 take holds the memory of its rows while it queues for that of each file's records, and cannot wait for
 more during its loads, so it fails until its timeout. With --control the column is in the first file.

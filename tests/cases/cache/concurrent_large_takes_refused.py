@@ -1,3 +1,4 @@
+# load: heavy
 """Eight clients each take 10,000 cold rows from a node of 256 MiB. Most are refused at once, although
 the store is nearly idle and the node could answer them in turn. With --control they take one at a time.
 """

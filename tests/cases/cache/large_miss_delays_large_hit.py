@@ -1,3 +1,4 @@
+# load: heavy
 """A take of 90 MB lacks one row while the store fails. It holds its other rows in the pool `large`,
 so a take of 30 MB of cached rows waits until the miss has failed. With --control the first take
 names only the missing row.

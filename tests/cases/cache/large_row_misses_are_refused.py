@@ -1,4 +1,5 @@
 # expected-failure: race
+# load: heavy
 """Six clients get single rows of 15 MiB from a table that a node of 256 MiB cannot cache. The loads
 run one at a time, so the node refuses some misses although the store is almost idle.
 

@@ -1,3 +1,4 @@
+# load: heavy
 """Six incompressible rows of 10 MB are the only data of a node of 256 MiB. Every repeat of a take of their
 ids loads each row from the store twice, and takes 3 s (A9). Before ffa1349 each was loaded once in all.
 With --default-memory a node of 1 GiB has three rows of 70 MB.

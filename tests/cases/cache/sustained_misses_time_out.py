@@ -1,4 +1,5 @@
 # expected-failure: race
+# load: heavy
 """Three nodes of 300 MiB, whose disks are too small for their shards, get more misses than they can
 load. Most of the excess is refused at once, but some fetches are admitted and then exceed their timeout
 of 1 s. Rarely, a node also exceeds `memory_bytes` for a moment (M1). With --control the disks

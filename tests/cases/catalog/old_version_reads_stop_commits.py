@@ -1,3 +1,4 @@
+# load: heavy
 """4,000 agents each describe one tagged version once (`to_lance` and `count_rows` take the same
 path). Commits to every other table then time out. `--control` describes the head. `--defaults` does
 not shorten the history in memory.

@@ -1,4 +1,5 @@
 # needs: cluster
+# load: heavy
 """A RecordBatchReader of 400 MiB is appended. docs/clients.md says that a write over 2 MiB is
 streamed. The client must not hold the whole input in memory.
 """

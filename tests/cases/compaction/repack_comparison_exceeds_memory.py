@@ -1,3 +1,4 @@
+# load: heavy
 """After `pennon restore`, pylance repacks a fragment that has 20,000 short values and then 250 of 1 MiB. The
 comparison of the old and new files takes a node of 256 MiB far over its budget.
 

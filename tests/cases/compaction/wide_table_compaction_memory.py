@@ -1,3 +1,4 @@
+# load: heavy
 """Compaction reserves at most 56 MiB for the encoder, which buffers up to 8 MiB of decoded values
 for each column.
 """

@@ -1,3 +1,4 @@
+# load: heavy
 """Appends 3,400,000 rows with 36-byte keys (within the limits and the default memory_bytes) over 1
 Gbit/s links between voters. The append never lands, and each retry deposes the leader and stalls
 every table. `--control` sends the same rows in 20 appends over the same links.

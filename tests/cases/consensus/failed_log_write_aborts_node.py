@@ -1,3 +1,4 @@
+# load: heavy
 """A node aborts at its first log line once a write to standard error fails.
 
 Trigger: the process that reads the nodes' logs from a pipe exits (EPIPE). Nothing happens until the

@@ -1,3 +1,4 @@
+# load: heavy
 """After a restart, the first export of a table reads every exported manifest of the retention, one
 at a time. The exporter then sleeps for that many requests at `export_requests_per_s`, and exports
 no other table. A short `export_interval_s` builds the history here. With the defaults a busy table

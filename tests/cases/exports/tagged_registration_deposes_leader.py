@@ -1,3 +1,4 @@
+# load: heavy
 """A table with 5,000 fragments and 730 tags is registered after Lance's own cleanup. The leader
 grows to over 3 GiB and is deposed, commits to other tables stall, and the table is not registered.
 With --control there is no cleanup, so the same versions are consecutive and travel as deltas.

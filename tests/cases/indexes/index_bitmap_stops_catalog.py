@@ -1,3 +1,4 @@
+# load: heavy
 """A tenant's write key commits one manifest of 230 KB with a high max_fragment_id and an index that
 covers over 2^30 fragment ids. It must be refused, or land without harm. Every leader instead plans
 a renumbering on its sequencer, id by id, fails and repeats it, so other tables' commits stall, also

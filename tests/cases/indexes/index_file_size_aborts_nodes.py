@@ -1,3 +1,4 @@
+# load: heavy
 """A write key commits a manifest that changes the recorded size of a file of an existing index. The
 commit must be refused, but it lands, and every cache node on which a Lance client opens the table
 aborts, also after a restart. `--control` keeps the size.

@@ -1,3 +1,4 @@
+# load: heavy
 """A table has a retention of 0 s. A job prepares a Lance append. Meanwhile the table gets a bulk
 load of 120 MB of keys. `table.commit` then fails with `Expired`, although its read version is in the
 conflict window.

@@ -1,3 +1,4 @@
+# load: heavy
 """`table.commit` refuses a prepared update of 300,000 or more rows in random order, because their row
 ids exceed 8 MiB of JSON. With --control the update has 1,000 rows.
 """

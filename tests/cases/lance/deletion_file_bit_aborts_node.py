@@ -1,3 +1,4 @@
+# load: heavy
 """One bit of a 700-byte deletion file from pylance is flipped: in the declared size of its
 compressed buffer. Its commit must be refused. It instead aborts each cache node that gets it.
 `--control` leaves the file intact.

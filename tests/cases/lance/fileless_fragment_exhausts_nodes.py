@@ -1,3 +1,4 @@
+# load: heavy
 """With a write key, pylance commits an append of 16 fragments with no data file and 4,000,000,000
 rows each. It must be refused, or stay within memory_bytes. It lands, and each cache node that opens
 the table passes twice its budget, also after a restart. `--control` uses 10 rows.

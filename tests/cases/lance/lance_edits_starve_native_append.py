@@ -1,3 +1,4 @@
+# load: heavy
 """24 pylance jobs each update one column in their own fragment. A native append of a new key must
 land, but all of its 32 attempts lose to those commits. The control has one job.
 """

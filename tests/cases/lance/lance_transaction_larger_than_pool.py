@@ -1,4 +1,5 @@
 # expected-failure: strict
+# load: heavy
 """A node of 3 GiB accepts one Lance transaction of 99 MiB. A node of 160 MiB then opens the table. The delta
 and its manifest exceed the pool `large`, and the node's resident memory exceeds `memory_bytes`.
 With --control the transaction is small.

@@ -1,3 +1,4 @@
+# load: heavy
 """pylance commits an append whose transaction has over 5 MiB, and a native append of another row takes its
 version first. The retry of Lance fails with 412 "exists, and objects cannot be overwritten", as an OSError.
 Beside one serial native writer this also happens without a proxy. `add_columns` and `compact_files` reach that

@@ -1,3 +1,4 @@
+# load: heavy
 """A pylance commit whose transaction has over 5 MiB loses its race, and its retry fails with 412
 "exists, and objects cannot be overwritten", if
 1. the handle has uploaded 4,096 or more files for the commit, or

@@ -1,3 +1,4 @@
+# load: heavy
 """pylance commits a transaction of over 20 MiB, which it does not copy into the manifest. The commit is
 refused. `add_columns` and `compact_files` reach that size once a few million rows have been updated; this
 case reaches it with a property. With --control the property is small.

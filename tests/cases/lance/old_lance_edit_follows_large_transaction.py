@@ -1,3 +1,4 @@
+# load: heavy
 """After a node's restart, a delete of Lance 14 is refused for lack of memory if the previous version has a large
 transaction. The check for expired versions reserved six times that version's manifest while it held it.
 With --control the transaction is small.

@@ -1,3 +1,4 @@
+# load: heavy
 """A Lance transaction of over 100 MiB must be refused with its cause, also by a node that has the memory
 for it, and the table must stay writable.
 """

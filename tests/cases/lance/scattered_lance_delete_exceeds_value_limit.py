@@ -1,3 +1,4 @@
+# load: heavy
 """A Lance client deletes 9% of a fragment of a million rows with keys of 64 bytes, on a node of 256 MiB.
 The commit is refused each time: "the stored values of a row would take ... bytes to decode" (L2, L6).
 16d2364 commits it within `memory_bytes`.

@@ -1,3 +1,4 @@
+# load: heavy
 """An idle node with the default memory_bytes has four tables of 1,000,000 rows of two integers. `table.commit`
 commits a prepared update of each, one after the other. The fourth waits for memory until write_timeout and
 raises OutcomeUnknownError, although no other request holds any. Meanwhile some 20 MB fetches of another table

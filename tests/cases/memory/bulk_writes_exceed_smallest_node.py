@@ -1,3 +1,4 @@
+# load: heavy
 """Four clients upsert and read batches of 20,000 rows on a node of 128 MiB, the least that is allowed.
 Its resident memory exceeds that. With --control the node has 512 MiB.
 """

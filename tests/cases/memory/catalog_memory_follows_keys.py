@@ -1,3 +1,4 @@
+# load: heavy
 """A catalog node has no memory budget, and keeps every key of the last 120 s of commits, also the
 absent keys of a delete.
 """

@@ -1,3 +1,4 @@
+# load: heavy
 """Twelve Lance appends store sparse masks in a dictionary column. Lance compresses each file's
 dictionary of 96 MiB with LZ4, and decodes it whole for any row. One cold take of twelve `name` values
 takes a node of 512 MiB far over its budget. With --control the masks have 12 KiB.

@@ -1,3 +1,4 @@
+# load: heavy
 """Ten Lance appends store 80 sparse masks of 50 MiB, which Lance compresses by default. One cold
 get of ten `name` values takes a 1 GiB node far over its budget. With --control the masks have 50
 KiB.

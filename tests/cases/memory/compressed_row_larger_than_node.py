@@ -1,3 +1,4 @@
+# load: heavy
 """A Lance client stores 150 MiB in one value or list that zstd compresses. A cold take of that row
 exceeds the budget of a node of 128 MiB, which does not distinguish Lance's zstd frames from those inside
 a value, and so does not refuse it. With --control the rows have 150 KiB.

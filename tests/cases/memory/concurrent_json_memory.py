@@ -1,3 +1,4 @@
+# load: heavy
 """The trees that Lance builds for a JSON value take about 100 bytes for each element, and no
 reservation covers them.
 """

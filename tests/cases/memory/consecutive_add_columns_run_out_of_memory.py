@@ -1,3 +1,4 @@
+# load: heavy
 """`merge_insert` updates 1 million of 6 million rows in random order, on an idle node with the default `memory_bytes`.
 Three `add_columns` on the same handle then land. The fourth waits for 40 s and fails, because past versions hold
 part of the pool in which its reservation must grow. With --control the dataset is opened again before each call.

@@ -1,3 +1,4 @@
+# load: heavy
 """One gateway PUT of an 833-byte Lance data file with one flipped bit, and no commit, makes a 1 GiB
 node allocate until it is killed. With --control the file is intact.
 """

@@ -1,3 +1,4 @@
+# load: heavy
 """The keys of a delete take over a quarter of the pool `large`. It asks for more than its own message
 leaves of that pool, and times out on an idle node, where it blocks every other bulk load meanwhile.
 With --control it has fewer keys.

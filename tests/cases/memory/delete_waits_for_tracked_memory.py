@@ -1,3 +1,4 @@
+# load: heavy
 """After keyed appends to four tables, an idle node of 384 MiB gets one delete whose keys take over a quarter
 of the pool `large`. It reserves all that its message leaves of that pool, but the excess of `tracked`
 is taken from the pool too, and its own message keeps it from borrowing (`MemoryBudget::try_acquire`).

@@ -1,3 +1,4 @@
+# load: heavy
 """A Lance client stores one dictionary that decodes to 400 MiB. A cold take of one row decodes all of
 it on a node of 256 MiB. With --control the dictionary has 400 KiB.
 """

@@ -1,3 +1,4 @@
+# load: heavy
 """A Lance client stores a dictionary of 12 million short strings. A cold take of one row exceeds the
 budget of a node of 128 MiB, because the node holds a marker and offsets for every entry. Such a node
 must refuse the take, and one of 1 GiB must answer. With --control the dictionary has as many bytes in

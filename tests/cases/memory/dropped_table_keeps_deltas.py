@@ -1,3 +1,4 @@
+# load: heavy
 """Overwrites one table 60 times with 200,000 rows of 36-byte keys. Every voter keeps the keys of
 each replaced table in RAM and in its snapshots for the 7 days of the retention, not for
 `transaction_lifetime_s`. `--control` upserts the same rows instead.

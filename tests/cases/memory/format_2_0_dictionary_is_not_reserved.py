@@ -1,3 +1,4 @@
+# load: heavy
 """Cold takes of 6 rows from a list column with a 60 MB dictionary in file format 2.0 take a default
 node of 1 GiB to 1.2 to 1.6 GiB (M1). Each concurrent load of an extent reads and decodes the whole
 dictionary without a reservation. With --control the lists have plain strings.

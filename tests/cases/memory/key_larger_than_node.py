@@ -1,3 +1,4 @@
+# load: heavy
 """A Lance client appends 2,000 rows, of which one has a key of 300 MiB. A node of 128 MiB decodes the
 key column whole, to cache the upload and to check the commit. With --control the key has 3,000 bytes.
 """

@@ -1,3 +1,4 @@
+# load: heavy
 """A cache node that was paused during an ingest exceeds `memory_bytes` when it resumes.
 
 Trigger: a replica of 256 MiB is paused while appends of 3,000 SHA-256 keys, 330 MB of keys in all,

@@ -1,3 +1,4 @@
+# load: heavy
 """A Lance client stores dictionaries of 150 MiB: compressed in each way, incompressible, nested and
 with nulls. Cold takes decode them whole on a node of 128 MiB. With --control they have 150 KiB.
 """

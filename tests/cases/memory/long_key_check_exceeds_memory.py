@@ -1,3 +1,4 @@
+# load: heavy
 """pylance overwrites a table with 1,100,000 rows whose string keys have 1,000 bytes, within the
 limits. The commit must land or be refused within memory_bytes. `--control` uses keys of about 30
 bytes.

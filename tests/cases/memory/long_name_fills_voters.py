@@ -1,3 +1,4 @@
+# load: heavy
 """A write key calls create_table 12 times with a namespace component of 32 MiB (the limit is 255
 bytes). Each call is refused, but only after the name is in the Raft log, and every voter keeps the
 error that quotes it for 120 s. `--control` uses a component of 255 bytes.

@@ -1,4 +1,5 @@
 # expected-failure: race
+# load: heavy
 """Upserts and gets of rows of 6 KB to 5 MB take a node of 256 MiB without a disk a few percent over
 its `memory_bytes`. Its cache cannot give up as much as the allocator retains.
 

@@ -1,3 +1,4 @@
+# load: heavy
 """Ten clients each repeat an upsert of 80,000 rows of two integers (1.3 MB) to their own table. A node of
 256 MiB reaches twice its `memory_bytes`, also at 16d2364. One of 512 MiB reached 757 MiB.
 

@@ -1,3 +1,4 @@
+# load: heavy
 """A Lance client makes a column of 512 values of 1 MiB non-nullable. To check it for nulls, a node of 128 MiB
 requests all of those values at once.
 

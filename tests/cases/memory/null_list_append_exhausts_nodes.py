@@ -1,3 +1,4 @@
+# load: heavy
 """Python appends one null row, under 1 KB, whose list elements have a huge fixed size, to a
 fixed-size list column. It must be stored or refused. The client's retries instead take every cache
 node past twice its budget. `--control` gives the elements the table's size.

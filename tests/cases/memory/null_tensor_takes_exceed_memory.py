@@ -1,3 +1,4 @@
+# load: heavy
 """48 REST clients each take 4 rows of a table whose 1080p float32 tensor column (24 MiB a row,
 within the limit) is null, and read the reply after 3 s. memory_bytes must bound the node.
 `--control` selects only the key column.

@@ -1,3 +1,4 @@
+# load: heavy
 """Concurrent reads of old versions of a bulk load take gigabytes of the leader's memory.
 
 Trigger: 100 appends of 16,000 SHA-256 keys leave the catalog's memory. 100 clients then each tag and

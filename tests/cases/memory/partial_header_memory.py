@@ -1,3 +1,4 @@
+# load: heavy
 """The partly received header of an Arrow IPC message, up to 8 MiB for each upload, is tracked
 memory and is never refused.
 """

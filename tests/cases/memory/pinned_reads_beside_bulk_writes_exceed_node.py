@@ -1,4 +1,5 @@
 # expected-failure: race
+# load: heavy
 """Three readers pin up to 40 versions back while three clients write many of 100,000 narrow rows.
 
 A node of 256 MiB exceeds its budget. With --control the readers pin only the latest version.

@@ -1,3 +1,4 @@
+# load: heavy
 """A read key sends two requests within the documented sizes: a REST prefetch that repeats one
 fragment id (6 MB), and a native take with 60 million empty column names (60 MB). Each must be
 answered or refused within memory_bytes. `--control` names the fragment and the column once.

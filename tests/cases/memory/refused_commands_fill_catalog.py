@@ -1,3 +1,4 @@
+# load: heavy
 """A read key's refused drops, each with a transaction id and a name of 30 KB, fill every voter's memory.
 
 The catalog keeps each message as the outcome of its id. --control sends no transaction id.

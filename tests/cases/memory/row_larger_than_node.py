@@ -1,3 +1,4 @@
+# load: heavy
 """A Lance client stores 150 MiB in one value, list or dictionary that a node of 128 MiB cannot stream.
 A cold take decodes all of it. It must be refused instead, and rows that fit must stay readable. With
 --control they have 150 KiB.

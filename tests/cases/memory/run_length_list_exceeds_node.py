@@ -1,4 +1,5 @@
 # expected-failure: strict
+# load: heavy
 """A Lance client stores one list of 20 million integers in long runs, which take little space in the
 file. A cold take of that row exceeds the budget of a node of 128 MiB, because no stored length gives
 its decoded size. With --control the list has 20,000 integers.

@@ -1,3 +1,4 @@
+# load: heavy
 """A 14 MB append has 60,000 record batches of one row, as pa.concat_tables produces, and gives 2 of
 the table's 52 columns. The node keeps 52 arrays for each batch, and exceeds memory_bytes. The
 harness ends the node at 4 GiB. The control sends one batch.

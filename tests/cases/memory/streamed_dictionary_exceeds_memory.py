@@ -1,3 +1,4 @@
+# load: heavy
 """Cold takes of 6 rows from a 15 MB dictionary in file format 2.2 take a node of 128 MiB to about
 340 MiB (M1). With --control the column has distinct plain strings.
 

@@ -1,3 +1,4 @@
+# load: heavy
 """A write key sends valid Arrow streams of 8 MB in which 250,000 string views share one 4 MB value,
 and disconnects. They must be refused, but each first holds a background thread to validate 1 TB of
 UTF-8, so another tenant's REST write to that node hangs. `--control` shares a value of 20 bytes.

@@ -1,3 +1,4 @@
+# load: heavy
 """Idle tables are tracked at 16 times their schema's size and never evicted. The excess is taken
 from the pool `large` until none is left.
 """

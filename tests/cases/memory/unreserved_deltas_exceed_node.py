@@ -1,3 +1,4 @@
+# load: heavy
 """The last commit of each of several tables has 29 MB of keys. A node of 256 MiB deregisters them at
 once, and loads each delta before it reserves memory, so it exceeds `memory_bytes`. So do concurrent
 `version/create` requests for such a version, as each is checked for a repeat.

@@ -1,3 +1,4 @@
+# load: heavy
 """pylance writes a column whose dictionary decodes to 400 MiB through the gateway of a node of 128 MiB.
 The node decodes all of it to cache the uploaded rows. With --control pylance writes the same table to
 the bucket, and it is registered and read.

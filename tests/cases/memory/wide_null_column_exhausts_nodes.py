@@ -1,3 +1,4 @@
+# load: heavy
 """pylance adds a null column whose fixed size is 4 GiB a row. The limit is 64 MiB, but the commit
 lands, and the next compaction takes each primary in turn past twice its budget. `--control` adds a
 column of 768 floats.

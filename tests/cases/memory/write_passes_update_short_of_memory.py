@@ -1,4 +1,5 @@
 # expected-failure: race
+# load: heavy
 """So many bulk updates of the same keys reach the smallest node that even the hashes of their keys
 exceed its memory. Some cannot join the queues of their keys, so a newer small update commits first.
 

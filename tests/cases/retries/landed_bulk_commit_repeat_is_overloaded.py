@@ -1,3 +1,4 @@
+# load: heavy
 """A delete of 2 MB of keys lands. The archive then stalls during a bulk load, and the delete is
 repeated with its transaction id. It waits for the archive and gets `Overloaded`, a definite error,
 instead of its first outcome.

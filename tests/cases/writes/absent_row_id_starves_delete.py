@@ -1,3 +1,4 @@
+# load: heavy
 """A large delete by row id never lands if one of its ids is absent, other commits go on, and the node's
 history is shorter than the delete's lookups. Every attempt gets "version N expired while the write
 read it", and the client gets OutcomeUnknown after 60 s.

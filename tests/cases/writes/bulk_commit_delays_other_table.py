@@ -1,4 +1,5 @@
 # expected-failure: race
+# load: heavy
 """A commit of 126 MB of keys is one entry of the catalog's log. The commits of another table wait
 until it is replicated and applied, for over a second.
 """

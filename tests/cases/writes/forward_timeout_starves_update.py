@@ -1,3 +1,4 @@
+# load: heavy
 """A native update rewrites 60 MB in about 8 s, on a store with 8 MB/s. One serial job upserts one
 of its rows over REST, through another node than the primary. The older update must go first, but a
 forwarded write that waits 5 s for its key is committed by the forwarding node, so the update

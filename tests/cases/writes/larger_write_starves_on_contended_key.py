@@ -1,3 +1,4 @@
+# load: heavy
 """64 jobs update the same 128 vectors (400 KB a write) in a loop. Another job's update of 600 rows
 (1.8 MB), which include those, never lands, while hundreds of newer writes do.
 """

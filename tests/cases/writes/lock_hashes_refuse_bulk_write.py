@@ -1,3 +1,4 @@
+# load: heavy
 """A node of 256 MiB refuses a create of 3,500,000 integer keys, for the memory of their lock hashes.
 The control has 3,000,000.
 """

@@ -1,3 +1,4 @@
+# load: heavy
 """After a bulk load of 150 MB of keys, each write of an earlier snapshot makes the leader read those
 keys from the archive again. Such writes land at about one a second, until their base expires.
 """

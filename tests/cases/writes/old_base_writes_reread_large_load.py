@@ -1,3 +1,4 @@
+# load: heavy
 """After a bulk load of 52 million integer keys, their hashes exceed the leader's cache, so each write
 of an earlier snapshot reads a part of them from the archive again. The control loads 16 million.
 """

@@ -1,3 +1,4 @@
+# load: heavy
 """One serial job upserts one row. A REST update of the vectors of 3,000 rows (9 MB) with no base
 version includes that row, and is sent to each node. It must land, but a body over 8 MiB is not
 forwarded to the primary, so its key locks exclude no writer and it starves. The control sends 2,500

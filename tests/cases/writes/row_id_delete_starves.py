@@ -1,3 +1,4 @@
+# load: heavy
 """50 tasks upsert one row, and another client deletes 50,000 rows by row id, that one included. No
 write has a base version. The delete must take its turn, but loses all 32 attempts. The control
 deletes by key.

@@ -1,4 +1,5 @@
 # needs: cluster
+# load: heavy
 """16 asyncio tasks increment one counter with the retry loop of docs/writes.md, which promises
 oldest first. With one connection for each task they take turns. With one shared connection they
 should too.

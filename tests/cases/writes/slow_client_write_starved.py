@@ -1,3 +1,4 @@
+# load: heavy
 """While any request waits in the pool `large`, a client on a 5 Mbit/s link loses its connection in
 every attempt of a 1.5 MB append.
 """

@@ -1,3 +1,4 @@
+# load: heavy
 """A pylance delete whose predicate takes about 10 s runs beside 100 native appends a second to
 other fragments. Every attempt conflicts, also with a raised `retry_timeout`, although no commit
 touches its row. With --control there are 5 appends a second, so it sees no gap.

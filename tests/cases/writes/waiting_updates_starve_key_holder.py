@@ -1,3 +1,4 @@
+# load: heavy
 """Bulk updates of the same keys wait on a small node. Their key lists take the memory that the holder
 of the keys needs, so it restarts again and again, and the updates time out. With --control the node
 has the memory for all of them.

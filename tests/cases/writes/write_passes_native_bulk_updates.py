@@ -1,4 +1,5 @@
 # expected-failure: race
+# load: heavy
 """Bulk updates of the same keys wait for the memory of a small node. A small update of one of those
 keys starts seconds later, and commits before some of them.
 

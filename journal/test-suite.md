@@ -1,0 +1,27 @@
+# Running the test stages concurrently
+
+**Problem.** CI took 33 to 38 minutes on 32 cores, in five sequential stages. A cold build of the
+tests took 5 min 43 s (98 CPU-minutes), and the Rust tests about 6 minutes. The cases were filed by
+severity, so no command ran one subsystem's tests. The target is 20 minutes.
+
+**Decision.** `scripts/test` has two phases. The first runs the build, clippy, the wheel's build and
+the installs. Cargo locks a target directory, so each of the three builds has its own. The second
+runs the Rust tests (12 threads), the smoke workload, the Python tests (6 workers), the heavy cases
+(6 workers) and the other cases (20 workers). The simulation starts a process per core in each test
+and runs on virtual time, so it runs at `nice` 19. These counts are estimates, and the heavy cases
+were chosen by their subjects, not by measurement.
+
+| Option | Why it was rejected, without a trial |
+|---|---|
+| Tests beside the builds | A compiler takes every core, and fault tests have real deadlines |
+| One pool of cases, with a semaphore for the heavy ones | Waiting cases would occupy workers |
+| xdist's `worksteal` for the cases | It gives each worker a contiguous range, so one worker would get all the longest cases |
+| `cargo test --package` for a subsystem | It changes the features of dependencies, which then compile again |
+| Piping each job's output | A leaked process would hold the pipe open, and hang the run |
+| Shorter sleeps in the harness | Start and stop already poll. The fixed sleeps belong to faults |
+
+Bash starts background jobs with SIGINT ignored, and tests would inherit that. The script enables
+job control to prevent it.
+
+**Open.** Each case still starts its own cluster. The cases marked `# needs: released-binary` are
+skipped unless `PENNON_RELEASED_BINARY` is set.
