@@ -1,0 +1,61 @@
+# expected-failure: strict
+"""`pennon restore` loses every version of a declared table, and the registration of another. Both are
+loaded again, with other rows, and get the same locations, version numbers and fragment ids. An index
+segment of a lost version then lands, and filters return the wrong rows.
+
+Broken: catalog.md (no number of a lost commit is used again, and the gateway refuses an index of a lost
+version). Cause: `resume_after_recovery` skips nothing for a table with no archived version, and
+`_pennon/last-restore`, by which 37f4610 refused the segment, is no longer written.
+With --control the first load is archived, and the second overwrites it.
+"""
+
+import lance
+import pyarrow as pa
+from support.harness import IS_CONTROL, attempt, finish
+from support.lance_clients import build_table_options
+from support.restored_indexes import restore_catalog, start_cluster
+
+NAMES, LOCATION = ["declared", "registered"], "s3://pennon/imports/t"
+
+
+def build_options(name):
+    return build_table_options(cluster, name, cluster.caches[0].url)
+
+
+def build_rows(prefix):
+    return pa.table({"id": range(10), "owner": [f"{prefix}{key}" for key in range(10)]})
+
+
+def load_tables(prefix, mode="append"):
+    if mode == "append":
+        cluster.post("table/registered/register", {"location": LOCATION}).raise_for_status()
+    for name in NAMES:
+        lance.write_dataset(build_rows(prefix), mode=mode, **build_options(name))
+
+
+def build_segment(name):
+    dataset = lance.dataset(**build_options(name))
+    fragment_ids = [fragment.fragment_id for fragment in dataset.get_fragments()]
+    return dataset.create_index_uncommitted("owner", "BITMAP", name="i", fragment_ids=fragment_ids)
+
+
+def commit_and_filter(name, segment):
+    dataset = lance.dataset(**build_options(name))
+    attempt(lambda: dataset.commit_existing_index_segments("i", "owner", [segment]))
+    dataset = lance.dataset(**build_options(name))
+    return [dataset.to_table(filter=f"owner = '{it}'")["owner"].to_pylist() for it in ["a1", "b1"]]
+
+
+with start_cluster() as cluster:
+    cluster.post("table/declared/declare").raise_for_status()
+    lance.write_dataset(build_rows("x"), LOCATION, storage_options=cluster.get_storage_options())
+    cluster.require_command("archive")
+    load_tables("a")
+    segments = {name: build_segment(name) for name in NAMES}
+    if IS_CONTROL:
+        cluster.require_command("archive")
+    restore_catalog(cluster)
+    load_tables("b", "overwrite" if IS_CONTROL else "append")
+    actual = {name: commit_and_filter(name, segment) for name, segment in segments.items()}
+expected = {name: [[], ["b1"]] for name in NAMES}
+finish(actual == expected, expected, actual)
