@@ -141,3 +141,34 @@ fn sparse_row_ids_give_shards_of_equal_bytes() {
     assert!(row_counts.len() > 64);
     assert_even(row_counts.into_iter(), 0.05);
 }
+
+#[test]
+fn tables_of_a_quarter_node_get_second_copies_beside_the_shards_of_a_large_one() {
+    for (capacity_ratio, zone_count) in [(2.2, 6), (2.2, 3), (2.25, 3), (2.3, 3), (2.4, 3)] {
+        let mut model = Model::new(6, capacity_ratio, 20, 0.0);
+        for (index, node) in (0..).zip(&mut model.nodes) {
+            (node.zone_number, node.has_disk_tier) = (index % zone_count, true);
+        }
+        model.tables.iter_mut().for_each(|table| table.placement = Arc::default());
+        // The tables are loaded together, so the small ones are complete first.
+        for loaded_gib in (0..=840).step_by(20) {
+            for table in &mut model.tables {
+                let size_bytes = 833 * GIB / table.id.0.pow(3);
+                table.size_bytes = size_bytes.min(loaded_gib * GIB);
+            }
+            model.run_step();
+        }
+        model.converge();
+        assert_eq!(model.count_copies(), [2; 20], "{capacity_ratio}: {:?}", model.measure_nodes());
+        // A copy that was lost returns too.
+        let primary_id = model.tables[1].placement.get_primary().unwrap();
+        model.tables[1].placement = Arc::new(TablePlacement::from_replicas(vec![primary_id]));
+        let size_bytes = std::mem::take(&mut model.tables[1].size_bytes);
+        model.converge();
+        model.tables[1].placement = Arc::new(TablePlacement::from_replicas(vec![primary_id]));
+        model.tables[1].size_bytes = size_bytes;
+        model.converge();
+        assert_eq!(model.count_copies(), [2; 20], "{capacity_ratio}: {:?}", model.measure_nodes());
+        model.assert_within_capacity();
+    }
+}
