@@ -29,6 +29,10 @@ the cheapest nodes. In the planner's model a bulk load copies only what it had b
 Load is measured by sampled row ids and not by a counter for each shard: samples stay right across a split, where a smoothed
 counter would leave the whole load with the left part and split it again.
 
+The leader takes a node's live bytes beyond its shards from its capacity. At first it counted each shard at the table's mean size.
+Shards differ by a factor of two, and only the errors of one sign counted, so a cluster at 92% looked full. One run then had a
+table with one copy when a node was killed, and failed 242 fetches. Nodes now report their share of the bytes from the same samples.
+
 ## An extent with rows of several shards
 
 | Option | Verdict |

@@ -7,7 +7,10 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{NodeId, RowId, RowIdSequence};
+use crate::{NodeId, RowId, RowIdSequence, TableState};
+
+const MIN_SAMPLE_COUNT: usize = 4096;
+const SAMPLES_PER_SHARD: usize = 64;
 
 /// Consecutive offsets of a fragment whose rows are in one shard, each with the shard's index.
 pub type ShardRuns = SmallVec<[(u32, Range<u32>); 2]>;
@@ -98,6 +101,27 @@ impl TablePlacement {
             }
         }
         runs
+    }
+
+    /// The ids of the rows at equal intervals of the bytes of the files of `head`, ascending. A shard's
+    /// share of them estimates its share of those bytes. It reads no other row id.
+    pub fn sample_row_ids(&self, head: &TableState) -> Vec<RowId> {
+        let fragments = || head.fragments.values().map(|state| &state.fragment);
+        let sample_count = MIN_SAMPLE_COUNT.max(SAMPLES_PER_SHARD * self.shards.len());
+        let total_bytes: f64 = fragments().map(|it| it.get_size_bytes() as f64).sum();
+        let step_bytes = (total_bytes / sample_count as f64).max(1.0);
+        let (mut row_ids, mut position_bytes) = (Vec::new(), step_bytes / 2.0);
+        for fragment in fragments() {
+            let size_bytes = fragment.get_size_bytes() as f64;
+            while position_bytes < size_bytes {
+                let offset = position_bytes / size_bytes * f64::from(fragment.physical_row_count);
+                row_ids.extend(fragment.row_ids.get_row_id(offset as u32));
+                position_bytes += step_bytes;
+            }
+            position_bytes -= size_bytes;
+        }
+        row_ids.sort_unstable();
+        row_ids
     }
 
     /// The shard that has all of `row_ids`, if there is one.

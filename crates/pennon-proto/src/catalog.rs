@@ -330,8 +330,8 @@ pub struct TableLoad {
     pub table_id: TableId,
     pub fetches_per_s: f32,
     pub cached_bytes: u64,
-    /// The shards that the node serves or warms.
-    pub placed_shard_count: u32,
+    /// The share of the table's bytes in the shards that the node serves or warms.
+    pub placed_share: f32,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

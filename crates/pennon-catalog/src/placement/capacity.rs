@@ -15,11 +15,13 @@ const MAX_OVERHEAD_SHARE: f64 = 0.5;
 /// Returns 0 if the node has not reported a capacity.
 pub(super) fn compute_table_capacity(
     report: &LoadReport,
-    get_shard_bytes: impl Fn(TableId) -> u64,
+    get_table_bytes: impl Fn(TableId) -> u64,
 ) -> f64 {
     let tables = report.tables.iter();
     let placed_bytes: u64 = tables
-        .map(|table| u64::from(table.placed_shard_count) * get_shard_bytes(table.table_id))
+        .map(|table| {
+            (f64::from(table.placed_share) * get_table_bytes(table.table_id) as f64) as u64
+        })
         .sum();
     let overhead_bytes = report.live_bytes.saturating_sub(placed_bytes) as f64;
     let capacity_bytes = report.capacity_bytes as f64;
@@ -34,17 +36,17 @@ mod tests {
 
     #[test]
     fn live_bytes_beyond_the_placed_shards_take_up_to_half_of_the_capacity() {
-        let build_load = |id, placed_shard_count| TableLoad {
+        let build_load = |id, placed_share| TableLoad {
             table_id: TableId(id),
             fetches_per_s: 0.0,
             cached_bytes: 0,
-            placed_shard_count,
+            placed_share,
         };
         let compute_capacity = |live_bytes| {
-            let tables = vec![build_load(1, 2), build_load(2, 0)];
+            let tables = vec![build_load(1, 0.5), build_load(2, 0.0)];
             let report =
                 LoadReport { capacity_bytes: 1000, live_bytes, tables, ..LoadReport::default() };
-            compute_table_capacity(&report, |_| 150)
+            compute_table_capacity(&report, |_| 600)
         };
         assert_eq!([0, 300, 450, 1000].map(compute_capacity), [1000.0, 1000.0, 850.0, 500.0]);
     }

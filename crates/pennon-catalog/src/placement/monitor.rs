@@ -305,7 +305,7 @@ impl Controller {
             let is_rebalancing = is_periodic && !self.is_collecting_load();
             let sample_rows = |table: &TableInput| {
                 let head = state.tables[&table.id].history.get_head();
-                RowSamples::new(head, table.placement.shards.len())
+                RowSamples::new(head, &table.placement)
             };
             let placements =
                 plan_placements(&nodes, &tables, sample_rows, &mut self.departures, is_rebalancing)
@@ -344,17 +344,17 @@ impl Controller {
         tables: &[TableInput],
         is_periodic: bool,
     ) {
-        let get_shard_bytes = |table_id| {
-            tables.binary_search_by_key(&table_id, |table| table.id).map_or(0, |index| {
-                tables[index].size_bytes / tables[index].placement.shards.len().max(1) as u64
-            })
+        let get_table_bytes = |table_id| {
+            tables
+                .binary_search_by_key(&table_id, |table| table.id)
+                .map_or(0, |index| tables[index].size_bytes)
         };
         self.node_capacities.retain(|node_id, _| reports.contains_key(node_id));
         for (&node_id, report) in reports {
             if report.load.capacity_bytes > 0
                 && (is_periodic || !self.node_capacities.contains_key(&node_id))
             {
-                let current_bytes = compute_table_capacity(&report.load, get_shard_bytes);
+                let current_bytes = compute_table_capacity(&report.load, get_table_bytes);
                 let capacity_bytes = self.node_capacities.entry(node_id).or_insert(current_bytes);
                 *capacity_bytes += CAPACITY_SMOOTHING_WEIGHT * (current_bytes - *capacity_bytes);
             }

@@ -13,8 +13,6 @@ const MAX_SHARD_COUNT: usize = 1024;
 /// A split for load leaves at least this share of the target size. A smaller shard is cheap to copy.
 const MIN_SHARD_SHARE: f64 = 1.0 / 8.0;
 const MIN_SHARD_BYTES: f64 = (1 << 20) as f64;
-const MIN_SAMPLE_COUNT: usize = 4096;
-const SAMPLES_PER_SHARD: usize = 64;
 
 /// Where a table's bytes are in the space of row ids, which may be sparse.
 #[derive(Clone, Debug, Default)]
@@ -26,23 +24,8 @@ pub(super) struct RowSamples {
 }
 
 impl RowSamples {
-    /// Takes a row at equal intervals of the bytes of the files. It reads no row id but those.
-    pub fn new(head: &TableState, shard_count: usize) -> Self {
-        let fragments = || head.fragments.values().map(|state| &state.fragment);
-        let sample_count = MIN_SAMPLE_COUNT.max(SAMPLES_PER_SHARD * shard_count);
-        let total_bytes: f64 = fragments().map(|it| it.get_size_bytes() as f64).sum();
-        let step_bytes = (total_bytes / sample_count as f64).max(1.0);
-        let (mut row_ids, mut position_bytes) = (Vec::new(), step_bytes / 2.0);
-        for fragment in fragments() {
-            let size_bytes = fragment.get_size_bytes() as f64;
-            while position_bytes < size_bytes {
-                let offset = position_bytes / size_bytes * f64::from(fragment.physical_row_count);
-                row_ids.extend(fragment.row_ids.get_row_id(offset as u32));
-                position_bytes += step_bytes;
-            }
-            position_bytes -= size_bytes;
-        }
-        row_ids.sort_unstable();
+    pub fn new(head: &TableState, placement: &TablePlacement) -> Self {
+        let row_ids = placement.sample_row_ids(head);
         let next_row_id = match head.definition.has_stable_row_ids {
             true => head.next_row_id,
             false => u64::from(head.next_fragment_id.0) << 32,

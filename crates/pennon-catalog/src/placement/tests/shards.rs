@@ -132,7 +132,7 @@ fn sparse_row_ids_give_shards_of_equal_bytes() {
     }
     let Model { nodes, mut tables, mut departures } = Model::new(6, 2.5, 1, 1000.0);
     tables[0].placement = Arc::default();
-    let sample_rows = |_: &_| RowSamples::new(&head, 1);
+    let sample_rows = |_: &_| RowSamples::new(&head, &TablePlacement::default());
     let (_, placement) = &plan_placements(&nodes, &tables, sample_rows, &mut departures, true)[0];
     let mut row_counts = vec![0.0; placement.shards.len()];
     for row_id in first_row_ids.into_iter().flat_map(|id| (id..id + (1 << 20)).step_by(64)) {

@@ -376,7 +376,7 @@ impl PlacementFollower {
                 table_id,
                 fetches_per_s: (fetch_count + refused_count) as f32 / elapsed_s,
                 cached_bytes: table.cached_bytes.load(Ordering::Relaxed),
-                placed_shard_count: 0,
+                placed_share: 0.0,
             });
         }
         // A subscription that failed has closed its table.
@@ -389,7 +389,8 @@ impl PlacementFollower {
         (self.reported_at, self.has_unreported_shards) = (Instant::now(), false);
         for load in &mut self.table_loads {
             let placed_table = self.placed_tables.get(&load.table_id);
-            load.placed_shard_count = placed_table.map_or(0, |table| table.shards.len() as u32);
+            load.placed_share =
+                placed_table.map_or(0.0, |it| it.estimate_share(&self.placer, load.table_id));
         }
         let placer = &self.placer;
         let mut warmed_shards = Vec::new();
