@@ -30,8 +30,8 @@ Load is measured by sampled row ids and not by a counter for each shard: samples
 counter would leave the whole load with the left part and split it again.
 
 The leader takes a node's live bytes beyond its shards from its capacity. At first it counted each shard at the table's mean size.
-Shards differ by a factor of two, and only the errors of one sign counted, so a cluster at 92% looked full. One run then had a
-table with one copy when a node was killed, and failed 242 fetches. Nodes now report their share of the bytes from the same samples.
+Shards differ by a factor of two, and only the errors of one sign counted, so a cluster at 92% looked full. That is the likely
+cause of a run in which a killed node left about one medium table uncached; its placement was not recorded. Nodes now report their share of the bytes from the same samples.
 
 ## An extent with rows of several shards
 
@@ -102,6 +102,14 @@ them the key runs.
 |---|---|---|---|
 | 37f4610 | 12,236 of 31,530 | 1,765 | 73, 99, 335, 102, 73, 304 |
 | Ranges | 0 | 1.8 | 320, 313, 299, 258, 298, 311 |
+| Ranges in three zones, 60 s, with mean shard sizes in the capacity | 242 of 42,200 | 3.9 | 313, 258, 313, 319, 318, 320 |
+| The same with exact shares | 0 | 1.7 | 302, 332, 331, 299, 331, 333 |
+
+The two replicas of shard 0 answer about 1.6 times the requests of the other nodes, because they also look up the keys.
+The last run was on a saturated machine, and missed every latency limit.
+
+A variant with 1 million rows of 770 B, paged keys and 400 commits a second gave no wrong answer, but failed 3,737 fetches in its
+last 5 s. The machine's disk was timing out then, and the run was not repeated.
 
 ## Remaining work
 
