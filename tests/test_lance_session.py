@@ -4,6 +4,7 @@ import pickle
 
 import numpy as np
 import pyarrow as pa
+from cluster import RemoteTable
 
 import pennon
 
@@ -28,6 +29,8 @@ def test_new_version_reloads_no_index(cluster, unique_name):
 
     assert measure_search_bytes() > vectors.nbytes
     table.append([{"id": -1, "vector": [0.0] * 32}])
+    assert measure_search_bytes() < vectors.nbytes / 10
+    RemoteTable(cluster.api, unique_name).post("rename", {"new_table_name": f"{unique_name}_2"})
     assert measure_search_bytes() < vectors.nbytes / 10
 
 

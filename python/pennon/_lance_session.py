@@ -3,8 +3,8 @@
 Lance caches by a table's location, and reuses an S3 client by the namespace's URL and the table's
 name. Neither identifies a table, so this module decides what may be shared:
 
-- The session is replaced when a location gets another `_History`.
-- A handle belongs to one history, and to one live dataset at a time, because the gateway gives the
+- The session is replaced when a location gets another `pennon_history_id`.
+- A handle belongs to one table, name and node, and to one live dataset at a time, because the gateway gives the
   commit lock to a handle. See journal/lance-session.md.
 """
 
@@ -16,7 +16,7 @@ import uuid
 import weakref
 from collections import deque
 from dataclasses import dataclass
-from typing import TYPE_CHECKING, Any, NamedTuple
+from typing import TYPE_CHECKING, Any
 
 from ._errors import InvalidInputError
 from ._results import TableDescription
@@ -32,14 +32,6 @@ _MAX_HANDLE_COUNT = 64
 _MAX_LOCATION_COUNT = 65_536
 # A forked child has none of the threads that the destructors of its parent's objects need.
 _inherited_states: list[_State] = []
-
-
-class _History(NamedTuple):
-    """A cached index can keep the S3 client that opened it, and so a node's URL and a name."""
-
-    history_id: str
-    url: str
-    name: str
 
 
 class HandleClaim:
@@ -64,7 +56,7 @@ class _State:
         self.process_id = os.getpid()
         self.lock = threading.Lock()
         self.session: _Session | None = None
-        self.histories: dict[str, _History] = {}
+        self.history_ids: dict[str, str] = {}
         self.handles: deque[_Handle] = deque(maxlen=_MAX_HANDLE_COUNT)
 
     def claim_handle(self, description: TableDescription, claim: HandleClaim) -> _Handle:
@@ -77,17 +69,17 @@ class _State:
                 return handle
         return _Handle(table, weakref.ref(claim))
 
-    def select_session(self, location: str, history: _History) -> _Session:
+    def select_session(self, location: str, history_id: str) -> _Session:
         from lance.lance import _Session
 
         with self.lock:
             if (
                 self.session is None
-                or self.histories.setdefault(location, history) != history
-                or len(self.histories) > _MAX_LOCATION_COUNT
+                or self.history_ids.setdefault(location, history_id) != history_id
+                or len(self.history_ids) > _MAX_LOCATION_COUNT
             ):
                 self.session = _Session(_get_index_cache_bytes(), _METADATA_CACHE_BYTES)
-                self.histories = {location: history}
+                self.history_ids = {location: history_id}
                 self.handles.clear()
             return self.session
 
@@ -116,8 +108,7 @@ class SharedSession:
         options = reply.storage_options
         # A node of an earlier release names no history, so each dataset gets a new session.
         history_id = options.get("pennon_history_id", options["user_agent"])
-        history = _History(history_id, description.url, description.name)
-        session = state.select_session(reply.location, history)
+        session = state.select_session(reply.location, history_id)
         if handle.session is not session:
             handle.session, handle.user_agent = session, options["user_agent"]
         dataset = lance.LanceDataset(

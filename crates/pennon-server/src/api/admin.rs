@@ -1,6 +1,6 @@
 //! Answers the listings and catalog commands that native clients send.
 
-use std::sync::atomic::Ordering;
+use std::sync::{Arc, atomic::Ordering};
 
 use pennon_core::{ClusterMetadata, Permission, Result, TableInfo, error};
 use pennon_proto::admin::{AdminRequest, DroppedIndex, JobFailure, TableSummary};
@@ -23,7 +23,7 @@ fn check_store_link(services: &Services) -> bool {
 }
 
 pub(crate) async fn answer_request(
-    services: &Services,
+    services: &Arc<Services>,
     principal: &Principal,
     request: AdminRequest,
 ) -> Result<Body> {
@@ -105,7 +105,7 @@ pub(crate) async fn answer_request(
         }
         AdminRequest::CheckStoreLink => encode_message(&check_store_link(services)),
         AdminRequest::ProbeStoreLink => {
-            let Services { store, writer, .. } = services;
+            let Services { store, writer, .. } = &**services;
             let timeout = MAX_STORE_LATENCY.saturating_sub(store.get_unanswered_duration());
             let has_outage = timeout.is_zero() || writer.find_store_outage().is_some();
             encode_message(&(!has_outage && probe_store(store, timeout).await))

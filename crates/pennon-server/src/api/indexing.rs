@@ -1,5 +1,7 @@
 //! The requests about indexes that RPC and REST share, and those of indexers.
 
+use std::sync::Arc;
+
 use pennon_core::{IndexRequest, IndexSummary, Permission, Result, TableId, TableInfo};
 use pennon_proto::{
     indexing::{IndexBuild, IndexBuildId, IndexingRequest},
@@ -11,7 +13,7 @@ use super::{Services, auth::Principal, s3};
 use crate::lance_commit::change_index;
 
 pub(super) async fn answer_indexer(
-    services: &Services,
+    services: &Arc<Services>,
     principal: &Principal,
     request: IndexingRequest,
 ) -> Result<Body> {
@@ -19,32 +21,34 @@ pub(super) async fn answer_indexer(
     let committer = &services.committer;
     match request {
         IndexingRequest::Claim => {
-            let open_handle = |info: &TableInfo| {
-                let options = s3::issue_storage_options(services, principal, info)?;
-                let handle_id = s3::find_handle_id(&options).unwrap_or_default();
-                let build = IndexBuild {
-                    id: IndexBuildId { table_id: info.id, handle_id },
-                    table_name: info.name.clone(),
-                    url: services.cluster.info.url.clone(),
-                    table_uri: s3::format_table_uri(&info.location),
-                    storage_options: options.into_iter().collect(),
-                    version: Default::default(),
-                    indexes: Vec::new(),
-                };
-                Ok((handle_id, build))
-            };
-            let claim = committer.claim_index_build(open_handle)?;
-            encode_message(&claim.map(|(build, version, indexes)| IndexBuild {
-                version,
-                indexes,
-                ..build
-            }))
+            let (owned_services, principal) = (services.clone(), *principal);
+            let claim = async move { claim_build(&owned_services, &principal) };
+            encode_message(&services.runtime.background.run(claim).await?)
         }
         IndexingRequest::Renew(id) => encode_message(&committer.renew_index_build(id).await?),
         IndexingRequest::Finish { id, errors } => {
             encode_message(&committer.finish_index_build(id, errors).await?)
         }
     }
+}
+
+fn claim_build(services: &Services, principal: &Principal) -> Result<Option<IndexBuild>> {
+    let open_handle = |info: &TableInfo| {
+        let options = s3::issue_storage_options(services, principal, info)?;
+        let handle_id = s3::find_handle_id(&options).unwrap_or_default();
+        let build = IndexBuild {
+            id: IndexBuildId { table_id: info.id, handle_id },
+            table_name: info.name.clone(),
+            url: services.cluster.info.url.clone(),
+            table_uri: s3::format_table_uri(&info.location),
+            storage_options: options.into_iter().collect(),
+            version: Default::default(),
+            indexes: Vec::new(),
+        };
+        Ok((handle_id, build))
+    };
+    let claim = services.committer.claim_index_build(open_handle)?;
+    Ok(claim.map(|(build, version, indexes)| IndexBuild { version, indexes, ..build }))
 }
 
 /// As [`change_index`], for a principal that must have write permission.

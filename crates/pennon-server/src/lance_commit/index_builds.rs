@@ -33,6 +33,8 @@ use crate::tables::Table;
 const JOB_NAME: &str = "indexing";
 /// While the node's commits are paused, only another node's can win.
 const MAX_ATTEMPT_COUNT: usize = 16;
+/// The due tables that one claim inspects.
+const MAX_CLAIM_TABLE_COUNT: usize = 1024;
 const PAUSE_TIMEOUT: Duration = Duration::from_secs(20);
 const FEED_TIMEOUT: Duration = Duration::from_secs(5);
 const LEASE_INTERVAL: Duration = Duration::from_secs(30);
@@ -52,7 +54,9 @@ impl LanceCommitter {
             let versions = heads.filter(may_have_indexes).map(|head| (head.table_id, head.version));
             self.index_queue.sweep_tables(&versions.collect());
         }
-        while let Some(table_id) = self.index_queue.pop_table() {
+        for table_id in
+            std::iter::from_fn(|| self.index_queue.pop_table()).take(MAX_CLAIM_TABLE_COUNT)
+        {
             let (Some(table), Some(info), true) = (
                 self.tables.get_table(table_id),
                 self.find_indexable_table(table_id),
@@ -60,6 +64,10 @@ impl LanceCommitter {
             ) else {
                 continue;
             };
+            // Most tables of a sweep need nothing, and a handle for each would evict those of writers.
+            if !self.index_queue.check_needs_build(&table.get_head())? {
+                continue;
+            }
             let (handle_id, value) = open_handle(&info)?;
             if let Some((version, indexes)) = self.index_queue.start_build(&table, handle_id)? {
                 return Ok(Some((value, version, indexes)));

@@ -180,6 +180,18 @@ impl IndexQueue {
         Ok(indexes)
     }
 
+    /// If no index of `head` needs a build, later sweeps skip that version.
+    pub(super) fn check_needs_build(&self, head: &TableState) -> Result<bool> {
+        let needs_build = summarize_indexes(head)?.iter().any(IndexSummary::needs_build);
+        let mut state = self.0.lock();
+        let schedule = state.schedules.entry(head.table_id).or_default();
+        if !needs_build {
+            schedule.current_version = Some(head.version);
+            schedule.failures.clear();
+        }
+        Ok(schedule.current_version != Some(head.version))
+    }
+
     /// Starts a build of the head of `table`, if an index needs one. Returns those indexes too.
     pub(super) fn start_build(
         &self,
@@ -190,7 +202,7 @@ impl IndexQueue {
         // Under the lock, so that the tracker gets every later delta.
         let base = table.get_head();
         let schedule = state.schedules.entry(table_id).or_default();
-        if schedule.build.is_some() || schedule.current_version == Some(base.version) {
+        if schedule.build.is_some() {
             return Ok(None);
         }
         let progress = Mutex::new(BuildProgress {

@@ -5,6 +5,7 @@
 
 mod chunks;
 mod cold_queue;
+mod output_copy;
 mod planner;
 mod rewrite;
 mod store_rows;

@@ -8,8 +8,8 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use pennon_core::{
     CommitRequest, CompactionIntent, DataFile, Error, ErrorKind, FileLocation, Fragment,
-    FragmentId, FragmentState, Intent, Lineage, Result, TablePlacement, TableState, Version,
-    VersionSequence, layout,
+    FragmentId, FragmentState, Intent, Lineage, Result, TableInfo, TablePlacement, TableState,
+    Version, VersionSequence, layout,
 };
 use pennon_lance::{DictionaryBudget, FileEncoder, TableSchema, encode_file, has_long_lineage};
 use pennon_rows::measure_json_tree;
@@ -18,6 +18,7 @@ use pennon_store::{Priority, Upload};
 use super::{
     Compactor,
     chunks::{CHUNK_BYTES, ChunkReader, SourceRow},
+    output_copy::OutputCopy,
     planner::CompactionPlan,
 };
 use crate::{
@@ -40,6 +41,7 @@ struct WrittenFile {
     file: DataFile,
     upload: Upload,
     keys: KeyEntries,
+    copy: Option<(OutputCopy, Arc<TableInfo>)>,
 }
 
 /// Merges the sources of `plan`, in one commit unless their dictionary values exceed its keys or Lance
@@ -147,8 +149,10 @@ async fn write_fragments(
     let key_source = shard_map.is_some().then_some(&key_source);
     let (mut fragments, mut uploads, mut pending_row_count) = (Vec::new(), Vec::new(), 0);
     for output_rows in cut_rows(&rows, shard_map.as_deref(), plan.estimated_bytes) {
-        let file =
-            write_file(compactor, schema, state, &mut reader, output_rows, key_source).await?;
+        let output_bytes = estimated_bytes * output_rows.len() / rows.len();
+        let copy = OutputCopy::reserve(compactor, table, state, output_bytes);
+        let file = write_file(compactor, schema, state, &mut reader, output_rows, key_source, copy)
+            .await?;
         uploads.push(finish_file(compactor, file, key_source));
         pending_row_count += output_rows.len();
         if uploads.len() == UPLOAD_CONCURRENCY
@@ -234,6 +238,7 @@ async fn write_file(
     reader: &mut ChunkReader<'_>,
     mut rows: &[SourceRow],
     key_source: Option<&RowSource>,
+    mut copy: Option<OutputCopy>,
 ) -> Result<WrittenFile> {
     let mut fragment = Fragment {
         id: FragmentId::default(),
@@ -272,6 +277,7 @@ async fn write_file(
             let parts = encoder.write_batch(&chunk).await?;
             drop((chunk, tree_memory));
             for data in parts {
+                copy = copy.and_then(|copy| copy.append(&data));
                 upload.write(data).await?;
             }
             tokio::task::yield_now().await;
@@ -281,18 +287,22 @@ async fn write_file(
     };
     drop(batch);
     for data in remaining_data {
+        copy = copy.and_then(|copy| copy.append(&data));
         upload.write(data).await?;
     }
     let file = DataFile { id, location: FileLocation::Standalone, size_bytes: 0, lance_metadata };
-    Ok(WrittenFile { fragment, file, upload, keys })
+    Ok(WrittenFile { fragment, file, upload, keys, copy: copy.map(|copy| (copy, info)) })
 }
 
 async fn finish_file(
     compactor: &Compactor,
-    WrittenFile { mut fragment, file, upload, keys }: WrittenFile,
+    WrittenFile { mut fragment, file, upload, keys, copy }: WrittenFile,
     key_source: Option<&RowSource>,
 ) -> Result<Fragment> {
     fragment.files.push(DataFile { size_bytes: upload.finish().await?, ..file });
+    if let Some((copy, info)) = copy {
+        copy.fill_cache(compactor, &info, &fragment.files[0]).await;
+    }
     if let Some(source) = key_source {
         compactor.pages.fill_key_runs(source, &Arc::new(fragment.clone()), &keys).await;
     }
