@@ -8,7 +8,8 @@ import subprocess
 import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
+from pathlib import Path
 
 import lance_namespace
 import numpy as np
@@ -40,6 +41,25 @@ def run_indexer(cluster):
         process.wait()
 
 
+@contextmanager
+def pause_first_worker(indexer):
+    """Stops the worker while it imports pylance, so its build has been claimed and has not run."""
+
+    def find_worker():
+        children = Path(f"/proc/{indexer.pid}/task/{indexer.pid}/children").read_text().split()
+        for process_id in children:
+            with suppress(OSError):
+                if "run_job" in Path(f"/proc/{process_id}/cmdline").read_text():
+                    return int(process_id)
+
+    worker_id = wait_until(find_worker, "a worker starts")
+    os.kill(worker_id, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        os.kill(worker_id, signal.SIGCONT)
+
+
 def build_rows(keys, generator):
     vectors = generator.random(len(keys) * DIMENSION, dtype=np.float32)
     words = generator.integers(WORD_COUNT, size=(len(keys), 2))
@@ -55,8 +75,12 @@ def build_rows(keys, generator):
 
 
 def create_table(cluster, name, row_count):
+    """Drops the earlier tests' tables, so that a test's indexer works on its table alone."""
+    database = pennon.connect(cluster.url, cluster.api_key)
+    for other_name in database.list_tables():
+        database.drop_table(other_name)
     rows = build_rows(range(row_count), np.random.default_rng(0))
-    return pennon.connect(cluster.url, cluster.api_key).create_table(name, rows, "id")
+    return database.create_table(name, rows, "id")
 
 
 def wait_until_indexed(table):
@@ -156,25 +180,37 @@ def test_build_keeps_its_coverage_across_compactions(cluster, unique_name):
         table.append(build_rows([key], np.random.default_rng(key)))
     table.create_index("vector", "IVF_FLAT")
     with run_indexer(cluster) as indexer:
-        children = f"/proc/{indexer.pid}/task/{indexer.pid}/children"
-
-        def find_worker():
-            with open(children) as file:
-                for process_id in file.read().split():
-                    with open(f"/proc/{process_id}/cmdline") as command_file:
-                        if "run_job" in command_file.read():
-                            return int(process_id)
-
-        worker_id = wait_until(find_worker, "a worker starts")
-        os.kill(worker_id, signal.SIGSTOP)
-        try:
+        with pause_first_worker(indexer):
             for key in range(3000, 3040):
                 table.append(build_rows([key], np.random.default_rng(key)))
             wait_until(lambda: table.describe().fragment_count < 40, "compaction runs")
-        finally:
-            os.kill(worker_id, signal.SIGCONT)
         wait_until(lambda: not table.list_indexes()[0].is_pending, "the index is built")
     assert table.list_indexes()[0].unindexed_row_count == 40
+
+
+def test_new_rows_are_indexed_beside_a_retraining(cluster, unique_name):
+    table, generator = create_table(cluster, unique_name, 1000), np.random.default_rng(5)
+    for column, index_type in INDEX_TYPES.items():
+        options = {"target_partition_size": 500} if column == "vector" else {}
+        table.create_index(column, index_type, **options)
+    with run_indexer(cluster):
+        wait_until_indexed(table)
+    table.append(build_rows(range(1000, 3000), generator))
+
+    def count_partitions():
+        statistics = table.snapshot().to_lance().stats.index_stats("vector_idx")
+        return {segment["num_partitions"] for segment in statistics["indices"]}
+
+    with run_indexer(cluster) as indexer:
+        with pause_first_worker(indexer):
+            for start in (500, 2800):
+                table.upsert(build_rows(range(start, start + 600), generator))
+                wait_until_indexed(table)
+            assert count_partitions() == {2}
+        wait_until(lambda: count_partitions() == {6}, "the new model replaces the old one")
+        check_searches(table.snapshot().to_lance(), generator)
+        wait_until_indexed(table)
+    check_searches(table.snapshot().to_lance(), generator, fast_search=True)
 
 
 def test_vector_index_is_retrained_after_growth_from_an_empty_table(cluster, unique_name):

@@ -9,7 +9,7 @@ use roaring::RoaringBitmap;
 use crate::{Delta, Operation, Result, TableState, Version, ensure};
 
 enum FragmentChange {
-    Compaction { source_ids: RoaringBitmap, output_id: u32 },
+    Compaction { source_ids: RoaringBitmap, output_ids: RoaringBitmap },
     Replacement(RoaringBitmap),
 }
 
@@ -41,17 +41,15 @@ impl CoverageTracker {
     pub fn apply_delta(&mut self, delta: &Delta) {
         let Some(version) = self.version.filter(|version| *version < delta.version) else { return };
         self.version = Some(delta.version).filter(|next| *next == version.get_next());
-        let mut added_ids = delta.change.added_fragments.iter().map(|state| state.fragment.id.0);
+        let added_ids = delta.change.added_fragments.iter().map(|state| state.fragment.id.0);
         match delta.operation {
             Operation::Compaction => {
                 let source_ids: RoaringBitmap =
                     delta.change.removed_fragment_ids.iter().map(|id| id.0).collect();
-                match (added_ids.next(), added_ids.next()) {
-                    (Some(output_id), None) if source_ids.is_subset(&self.held_ids) => {
-                        self.held_ids.insert(output_id);
-                        self.changes.push(FragmentChange::Compaction { source_ids, output_id });
-                    }
-                    _ => {}
+                if source_ids.is_subset(&self.held_ids) {
+                    let output_ids: RoaringBitmap = added_ids.collect();
+                    self.held_ids |= &output_ids;
+                    self.changes.push(FragmentChange::Compaction { source_ids, output_ids });
                 }
             }
             Operation::Lance { is_row_level: false, .. } => {
@@ -78,9 +76,9 @@ impl CoverageTracker {
         );
         for change in &self.changes {
             match change {
-                FragmentChange::Compaction { source_ids, output_id } => {
+                FragmentChange::Compaction { source_ids, output_ids } => {
                     if !stores_row_addresses && source_ids.is_subset(&fragment_ids) {
-                        fragment_ids.insert(*output_id);
+                        fragment_ids |= output_ids;
                     }
                 }
                 FragmentChange::Replacement(replaced_ids) => fragment_ids -= replaced_ids,

@@ -18,13 +18,18 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use crate::worker::Worker;
 pub use crate::worker::check_python;
+use crate::{
+    plan::{Step, plan_steps},
+    worker::Worker,
+};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// The interval grows to this while no node has work.
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
+/// After this long, a table's new rows are indexed beside its rebuild.
+const MAX_BLOCKING_DURATION: Duration = Duration::from_secs(4);
 const WORKER_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 pub const DEFAULT_WORKER_COUNT: usize = 4;
 pub const DEFAULT_BUILD_TIMEOUT_S: u64 = 86_400;
@@ -110,15 +115,22 @@ impl Indexer {
         worker: Option<Worker>,
     ) -> Option<Worker> {
         let (table, started_at) = (&build.table_name, Instant::now());
+        let may_retrain = !build.has_parallel_rebuild;
+        let steps: BTreeMap<_, _> =
+            build.indexes.iter().map(|it| (&it.name, plan_steps(it, may_retrain))).collect();
+        let has_rebuild = steps.values().flatten().any(Step::is_rebuild);
         let run = async {
             let mut worker = worker.map_or_else(|| Worker::start(&self.options), Ok)?;
-            let errors =
-                timeout(self.options.build_timeout, worker.run_build(&build, &self.options)).await;
+            let errors = timeout(
+                self.options.build_timeout,
+                worker.run_build(&build, &steps, &self.options),
+            )
+            .await;
             Ok((errors.map_err(|_| anyhow!("the build exceeded build_timeout_s"))??, worker))
         };
         let result: Result<_> = tokio::select! {
             result = run => result,
-            error = self.renew_build(node_id, build.id) => {
+            error = self.renew_build(node_id, build.id, has_rebuild) => {
                 tracing::warn!(%table, %error, "an index build was abandoned");
                 return None;
             }
@@ -141,12 +153,20 @@ impl Indexer {
     }
 
     /// Returns only when the claim is lost.
-    async fn renew_build(&self, node_id: NodeId, id: IndexBuildId) -> pennon_client::Error {
-        let mut renewed_at = Instant::now();
+    async fn renew_build(
+        &self,
+        node_id: NodeId,
+        id: IndexBuildId,
+        has_rebuild: bool,
+    ) -> pennon_client::Error {
+        let started_at = Instant::now();
+        let mut renewed_at = started_at;
         loop {
             sleep(RENEWAL_INTERVAL).await;
             let is_expired = renewed_at.elapsed().as_secs() > 2 * BUILD_EXPIRY_S;
-            match self.client.send_indexing_request(node_id, IndexingRequest::Renew(id)).await {
+            let is_rebuild = has_rebuild && started_at.elapsed() >= MAX_BLOCKING_DURATION;
+            let request = IndexingRequest::Renew { id, is_rebuild };
+            match self.client.send_indexing_request(node_id, request).await {
                 Ok(()) => renewed_at = Instant::now(),
                 Err(error) if error.kind == ErrorKind::NotFound || is_expired => return error,
                 Err(_) => {}

@@ -40,7 +40,14 @@ fn count_merged_segments(segments: &[&SegmentSummary], mut row_count: u64) -> us
     segments.iter().rev().take_while(is_merged).count()
 }
 
-pub fn plan_steps(index: &IndexSummary) -> Vec<Step> {
+impl Step {
+    /// Whether it replaces the whole index.
+    pub fn is_rebuild(&self) -> bool {
+        matches!(self, Self::Create { .. } | Self::Retrain)
+    }
+}
+
+pub fn plan_steps(index: &IndexSummary, may_retrain: bool) -> Vec<Step> {
     if let Some(request) = &index.request {
         return vec![Step::Create { request: request.clone() }];
     }
@@ -57,7 +64,10 @@ pub fn plan_steps(index: &IndexSummary) -> Vec<Step> {
             segments.iter().take_while(|it| Some(it.dataset_version) == trained_version).count(),
         );
         let trained_row_count: u64 = trained_segments.iter().map(|it| it.live_row_count).sum();
-        if 2 * trained_row_count <= index.count_indexed_rows() + new_row_count {
+        if segments.is_empty() && !may_retrain {
+            return Vec::new();
+        }
+        if may_retrain && 2 * trained_row_count <= index.count_indexed_rows() + new_row_count {
             return vec![Step::Retrain];
         }
         return vec![Step::Append {
@@ -105,7 +115,7 @@ mod tests {
     #[test]
     fn vector_index_keeps_its_trained_segment_until_the_table_has_doubled() {
         let plan =
-            |row_counts, new_count| plan_steps(&build_index("VECTOR", row_counts, new_count));
+            |row_counts, new_count| plan_steps(&build_index("VECTOR", row_counts, new_count), true);
         assert_eq!(plan(&[1000, 500, 0, 30], 10), [Step::Append { merge_count: 1 }]);
         assert_eq!(plan(&[1000, 500, 400], 99), [Step::Append { merge_count: 0 }]);
         assert_eq!(plan(&[1000, 500, 300], 199), [Step::Append { merge_count: 2 }]);
@@ -116,8 +126,8 @@ mod tests {
     fn scalar_index_merges_only_its_small_segments_and_appends_after_a_failure() {
         let mut index = build_index("INVERTED", &[10_000, 300, 100], 10);
         let merge = Step::Merge { segments: index.segments[1..].to_vec() };
-        assert_eq!(plan_steps(&index), [merge, Step::Append { merge_count: 0 }]);
+        assert_eq!(plan_steps(&index, true), [merge, Step::Append { merge_count: 0 }]);
         index.failure_count = 1;
-        assert_eq!(plan_steps(&index), [Step::Append { merge_count: 0 }]);
+        assert_eq!(plan_steps(&index, true), [Step::Append { merge_count: 0 }]);
     }
 }

@@ -11,7 +11,7 @@ use tokio::{
     time::timeout,
 };
 
-use crate::{IndexerOptions, plan::plan_steps};
+use crate::{IndexerOptions, plan::Step};
 
 const PYLANCE_MAJOR_VERSION: &str = "15";
 const CHECK_TIMEOUT: Duration = Duration::from_secs(30);
@@ -67,10 +67,9 @@ impl Worker {
     pub async fn run_build(
         &mut self,
         build: &IndexBuild,
+        steps: &BTreeMap<&String, Vec<Step>>,
         options: &IndexerOptions,
     ) -> Result<BTreeMap<String, String>> {
-        let steps: BTreeMap<_, _> =
-            build.indexes.iter().map(|it| (&it.name, plan_steps(it))).collect();
         let name = &build.table_name;
         let job = json!({
             "table_uri": build.table_uri,

@@ -13,8 +13,8 @@ use lance_table::{
     rowids::{RowIdSequence as LanceRowIds, segment::U64Segment},
 };
 use pennon_core::{
-    DataFile, Deletions, FragmentState, Result, RowIdSequence, TableId, VersionSequence,
-    layout::FileNamer,
+    DataFile, Deletions, FileLocation, Fragment, FragmentState, Result, RowIdSequence, TableId,
+    VersionSequence, layout::FileNamer,
 };
 use prost::Message;
 
@@ -22,6 +22,8 @@ use crate::{error::Context, names::compute_deletion_file_id};
 
 /// The approximate size of a range segment. A bitmap takes one bit for each id that it spans.
 const RANGE_SEGMENT_BYTES: u64 = 12;
+/// Fewer ids of one 16-bit block are cheap in any encoding.
+const MIN_SPARSE_ROW_COUNT: usize = 1024;
 /// In a data file's fields, it marks a column whose values another file has replaced.
 pub(crate) const REPLACED_FIELD_ID: i32 = -2;
 
@@ -46,7 +48,7 @@ pub(crate) fn build_fragment_message(
         let lineage = &fragment.lineage;
         message
             .row_id_sequence
-            .get_or_insert_with(|| InlineRowIds(encode_row_ids(&fragment.row_ids)));
+            .get_or_insert_with(|| InlineRowIds(encode_fragment_row_ids(fragment)));
         message
             .created_at_version_sequence
             .get_or_insert_with(|| InlineCreatedAtVersions(encode_versions(&lineage.created_at)));
@@ -97,6 +99,40 @@ fn build_range_segment(start: u64, end: u64) -> pb::U64Segment {
     U64Segment::Range(start..end).into()
 }
 
+/// A client reads its own commit at the size of its own encoding, so its fragments keep the smallest.
+fn encode_fragment_row_ids(fragment: &Fragment) -> Bytes {
+    let is_compacted =
+        fragment.files.first().is_some_and(|it| it.location == FileLocation::Standalone);
+    let sparse_encoding = is_compacted.then(|| encode_sparse_row_ids(&fragment.row_ids)).flatten();
+    sparse_encoding.unwrap_or_else(|| encode_row_ids(&fragment.row_ids))
+}
+
+/// Lance would encode scattered, sorted ids as a bitmap. Each search of a new version turns that into
+/// a set in time proportional to its holes times its runs, so these get arrays, at 2 bytes a row.
+/// Returns `None` if `row_ids` has no such part. See journal/indexer.md.
+fn encode_sparse_row_ids(row_ids: &RowIdSequence) -> Option<Bytes> {
+    let ranges = row_ids.iter_ranges();
+    let row_count = row_ids.get_row_count() as usize;
+    if ranges.len() < MIN_SPARSE_ROW_COUNT.max(row_count / 16)
+        || !ranges.clone().is_sorted_by_key(|range| range.start)
+    {
+        return None;
+    }
+    let values: Vec<u64> = ranges.flatten().collect();
+    let blocks = values.chunk_by(|left, right| left >> u16::BITS == right >> u16::BITS);
+    let is_sparse = |block: &[u64]| {
+        block.len() >= MIN_SPARSE_ROW_COUNT
+            && block[block.len() - 1] - block[0] > 4 * block.len() as u64
+    };
+    blocks.clone().any(is_sparse).then(|| {
+        let encode_block = |block: &[u64]| match is_sparse(block) {
+            true => U64Segment::Array(block.to_vec().into()).into(),
+            false => U64Segment::from_slice(block).into(),
+        };
+        pb::RowIdSequence { segments: blocks.map(encode_block).collect() }.encode_to_vec().into()
+    })
+}
+
 /// Takes time proportional to the runs, unless another encoding is smaller than ranges.
 fn encode_row_ids(row_ids: &RowIdSequence) -> Bytes {
     let ranges = row_ids.iter_ranges();
@@ -121,4 +157,26 @@ fn encode_versions(versions: &VersionSequence) -> Vec<u8> {
         version: version.0,
     });
     pb::RowDatasetVersionSequence { runs: runs.collect() }.encode_to_vec()
+}
+
+#[cfg(test)]
+mod sparse_row_id_tests {
+    use pennon_core::RowId;
+
+    use super::*;
+
+    #[test]
+    fn only_scattered_row_ids_are_encoded_as_arrays() {
+        let values: Vec<u64> = (0..100_000).step_by(10).chain(200_000..210_000).collect();
+        let encoding = encode_sparse_row_ids(&values.iter().copied().map(RowId).collect()).unwrap();
+        assert!(encoding.len() < 20_100);
+        let segments = pb::RowIdSequence::decode(encoding).unwrap().segments.into_iter();
+        let segments: Vec<_> = segments.map(|it| U64Segment::try_from(it).unwrap()).collect();
+        assert!(matches!(
+            segments[..],
+            [U64Segment::Array(_), U64Segment::Array(_), U64Segment::Range(_)]
+        ));
+        assert!(segments.iter().flat_map(U64Segment::iter).eq(values));
+        assert_eq!(encode_sparse_row_ids(&(0..100_000).step_by(2).map(RowId).collect()), None);
+    }
 }

@@ -21,7 +21,8 @@ pub enum IndexingRequest {
     /// `Option<IndexBuild>`: the table that has been due for longest, of those whose primary answers.
     Claim,
     /// `()`. Fails with `NotFound` if the build has ended.
-    Renew(IndexBuildId),
+    /// With `is_rebuild`, the build replaces a whole index, and other builds of its table may start.
+    Renew { id: IndexBuildId, is_rebuild: bool },
     /// `()`. `errors` has the message of each index that failed, by its name.
     Finish { id: IndexBuildId, errors: BTreeMap<String, String> },
 }
@@ -38,4 +39,6 @@ pub struct IndexBuild {
     pub storage_options: BTreeMap<String, String>,
     pub version: Version,
     pub indexes: Vec<IndexSummary>,
+    /// Whether a rebuild runs beside this build, which must then replace no whole index.
+    pub has_parallel_rebuild: bool,
 }

@@ -22,6 +22,8 @@ use crate::{
 pub struct BuiltSegment {
     segment: Index,
     replaced_uuids: Vec<Uuid>,
+    /// Whether it was built as the only segment of its index.
+    pub is_complete: bool,
 }
 
 impl BuiltSegment {
@@ -61,7 +63,8 @@ impl BuiltSegment {
         let replaced_segments = (base.indices.iter())
             .filter(|old| old.name == segment.name && !has_segment(&indices, old.uuid));
         let replaced_uuids = replaced_segments.map(|old| old.uuid).collect();
-        Ok(Self { segment: segment.clone(), replaced_uuids })
+        let is_complete = indices.iter().filter(|it| it.name == segment.name).count() == 1;
+        Ok(Self { segment: segment.clone(), replaced_uuids, is_complete })
     }
 
     pub fn get_index_name(&self) -> &str {
@@ -112,6 +115,7 @@ impl BuiltSegment {
             head.indices.iter().cloned().partition(|old| {
                 old.name == name
                     && (is_requested
+                        || self.is_complete
                         || self.replaced_uuids.contains(&old.uuid)
                         || old.fragment_ids.as_ref().is_some_and(is_empty))
             });

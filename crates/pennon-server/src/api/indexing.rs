@@ -25,7 +25,9 @@ pub(super) async fn answer_indexer(
             let claim = async move { claim_build(&owned_services, &principal) };
             encode_message(&services.runtime.background.run(claim).await?)
         }
-        IndexingRequest::Renew(id) => encode_message(&committer.renew_index_build(id).await?),
+        IndexingRequest::Renew { id, is_rebuild } => {
+            encode_message(&committer.renew_index_build(id, is_rebuild).await?)
+        }
         IndexingRequest::Finish { id, errors } => {
             encode_message(&committer.finish_index_build(id, errors).await?)
         }
@@ -44,6 +46,7 @@ fn claim_build(services: &Services, principal: &Principal) -> Result<Option<Inde
             storage_options: options.into_iter().collect(),
             version: Default::default(),
             indexes: Vec::new(),
+            has_parallel_rebuild: services.committer.index_queue.has_rebuild(info.id),
         };
         Ok((handle_id, build))
     };

@@ -203,7 +203,11 @@ impl Handle {
 
     /// The build whose worker this handle is.
     pub fn find_index_build(&self, committer: &LanceCommitter) -> Option<Arc<RunningBuild>> {
-        committer.index_queue.find_build(self.table_id).filter(|it| it.id.handle_id == self.id)
+        committer
+            .index_queue
+            .list_builds(self.table_id)
+            .into_iter()
+            .find(|it| it.id.handle_id == self.id)
     }
 
     pub(super) fn track_activity(&self) -> RequestGuard {

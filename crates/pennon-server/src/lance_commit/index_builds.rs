@@ -83,8 +83,8 @@ impl LanceCommitter {
     }
 
     /// Also keeps the base version of a long build readable.
-    pub async fn renew_index_build(&self, id: IndexBuildId) -> Result<()> {
-        let build = self.index_queue.renew_build(id)?;
+    pub async fn renew_index_build(&self, id: IndexBuildId, is_rebuild: bool) -> Result<()> {
+        let build = self.index_queue.renew_build(id, is_rebuild)?;
         ensure!(
             self.cluster.find_primary(id.table_id) == self.cluster.info.id,
             NotFound,
@@ -158,11 +158,15 @@ pub async fn commit_built_segment(
         let source = CommitSource::open(&committer, &table, true).await?;
         let segment = BuiltSegment::parse(&build.base, &manifest, source.as_ref()).await?;
         let name = segment.get_index_name();
+        let is_rebuild = segment.is_complete && committer.index_queue.is_rebuild(build.id);
         let build_intent = |transaction_id| {
             let is_indexable = committer.find_indexable_table(table.get_id()).is_some();
             ensure!(is_indexable, Conflict, "a lease suspends indexing");
             let progress = build.progress.lock();
-            let expected = progress.committed_states.get(name).unwrap_or(&build.base);
+            // A rebuild also replaces the segments that the other build has added meanwhile.
+            let overtaking_state = progress.overtaking_states.get(name).filter(|_| is_rebuild);
+            let expected =
+                overtaking_state.or(progress.committed_states.get(name)).unwrap_or(&build.base);
             segment
                 .build_commit(expected, &progress.head, &progress.tracker, transaction_id)
                 .map(Some)
@@ -171,6 +175,15 @@ pub async fn commit_built_segment(
             return Ok(());
         };
         let state = wait_for_state(&committer, &table, &build, version).await?;
+        for other in committer.index_queue.list_builds(build.id.table_id) {
+            let mut progress = other.progress.lock();
+            let other_state = progress.overtaking_states.get(name).unwrap_or(&other.base);
+            // Otherwise a client has changed the index, which the other build must not undo.
+            if other.id != build.id && (is_same_index(other_state, &build.base, name) || is_rebuild)
+            {
+                progress.overtaking_states.insert(name.to_owned(), state.clone());
+            }
+        }
         let mut progress = build.progress.lock();
         progress.committed_states.insert(name.to_owned(), state);
         progress.commit_count += 1;
@@ -182,6 +195,12 @@ pub async fn commit_built_segment(
         ErrorKind::Conflict => error!(InvalidInput, "{}", error.message),
         _ => error,
     })
+}
+
+fn is_same_index(left: &TableState, right: &TableState, name: &str) -> bool {
+    let [left, right] = [left, right]
+        .map(|state| state.indices.iter().filter(|it| it.name == name).map(|it| it.uuid));
+    left.eq(right)
 }
 
 /// The state at `version`, once the tracker of `build` has reached it.

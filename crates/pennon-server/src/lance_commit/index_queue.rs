@@ -41,6 +41,8 @@ pub(super) struct BuildProgress {
     pub head: TableState,
     /// The state after the last commit of each index.
     pub committed_states: HashMap<String, TableState>,
+    /// The state after the last commit of each index by the table's other build.
+    pub overtaking_states: HashMap<String, TableState>,
     pub commit_count: u64,
     /// When `base` needs another reader lease.
     pub lease_due_at: Instant,
@@ -57,6 +59,8 @@ struct TableSchedule {
     /// With a build, its expiry.
     due_at: Option<Instant>,
     build: Option<Arc<RunningBuild>>,
+    /// A long build of a whole index, which new rows do not wait for, and its expiry.
+    rebuild: Option<(Arc<RunningBuild>, Instant)>,
     /// Since the last claim.
     written_row_count: u64,
     /// A version at which another build would achieve nothing.
@@ -90,13 +94,16 @@ impl State {
         }
     }
 
-    fn find_build(&self, table_id: TableId) -> Option<&Arc<RunningBuild>> {
-        let schedule = self.schedules.get(&table_id)?;
-        schedule.build.as_ref().filter(|_| schedule.due_at > Some(Instant::now()))
+    /// Omits the builds that have expired.
+    fn iter_builds(&self, table_id: TableId) -> impl Iterator<Item = &Arc<RunningBuild>> {
+        self.schedules.get(&table_id).into_iter().flat_map(|schedule| {
+            let build = schedule.build.iter().filter(|_| schedule.due_at > Some(Instant::now()));
+            build.chain(schedule.find_rebuild())
+        })
     }
 
     fn get_build(&self, id: IndexBuildId) -> Result<Arc<RunningBuild>> {
-        let build = self.find_build(id.table_id).filter(|build| build.id == id).cloned();
+        let build = self.iter_builds(id.table_id).find(|build| build.id == id).cloned();
         build.ok_or_else(|| error!(NotFound, "the index build of table {} has ended", id.table_id))
     }
 }
@@ -114,11 +121,12 @@ impl IndexQueue {
             return;
         }
         let (head, has_definition) = (table.get_head(), delta.change.definition.is_some());
-        if let Some(build) = state.find_build(table_id) {
+        for build in state.iter_builds(table_id) {
             let mut progress = build.progress.lock();
             progress.tracker.apply_delta(delta);
-            progress.head = head;
-        } else if head.indices.is_empty() && !(has_definition && may_have_indexes(&head)) {
+            progress.head = head.clone();
+        }
+        if head.indices.is_empty() && !(has_definition && may_have_indexes(&head)) {
             return;
         }
         let schedule = state.schedules.entry(table_id).or_default();
@@ -209,6 +217,7 @@ impl IndexQueue {
             tracker: CoverageTracker::new(&base),
             head: base.clone(),
             committed_states: HashMap::default(),
+            overtaking_states: HashMap::default(),
             commit_count: 0,
             lease_due_at: now + BUILD_EXPIRY,
         });
@@ -219,7 +228,8 @@ impl IndexQueue {
         drop(state);
 
         let mut indexes = self.list_indexes(&base)?;
-        indexes.retain(IndexSummary::needs_build);
+        let has_rebuild = self.has_rebuild(table_id);
+        indexes.retain(|index| index.needs_build() && !(has_rebuild && index.request.is_some()));
         if let Some(TableSchedule { failures, .. }) = self.0.lock().schedules.get_mut(&table_id) {
             failures.retain(|name, _| indexes.iter().any(|index| index.name == *name));
             indexes.retain(|index| failures.get(&index.name).is_none_or(|it| it.retry_at <= now));
@@ -230,15 +240,44 @@ impl IndexQueue {
         Ok(Some((base.version, indexes)))
     }
 
-    pub fn find_build(&self, table_id: TableId) -> Option<Arc<RunningBuild>> {
-        self.0.lock().find_build(table_id).cloned()
+    /// At most two: one of them is then a rebuild.
+    pub fn list_builds(&self, table_id: TableId) -> Vec<Arc<RunningBuild>> {
+        self.0.lock().iter_builds(table_id).cloned().collect()
     }
 
-    pub(super) fn renew_build(&self, id: IndexBuildId) -> Result<Arc<RunningBuild>> {
-        let mut state = self.0.lock();
+    pub(super) fn is_rebuild(&self, id: IndexBuildId) -> bool {
+        let state = self.0.lock();
+        state
+            .schedules
+            .get(&id.table_id)
+            .and_then(|it| it.find_rebuild())
+            .is_some_and(|it| it.id == id)
+    }
+
+    pub fn has_rebuild(&self, table_id: TableId) -> bool {
+        self.0.lock().schedules.get(&table_id).is_some_and(|it| it.find_rebuild().is_some())
+    }
+
+    pub(super) fn renew_build(
+        &self,
+        id: IndexBuildId,
+        is_rebuild: bool,
+    ) -> Result<Arc<RunningBuild>> {
+        let (mut state, now) = (self.0.lock(), Instant::now());
         let build = state.get_build(id)?;
-        state.requested_at = Some(Instant::now());
-        state.set_deadline(id.table_id, Some(Instant::now() + BUILD_EXPIRY));
+        state.requested_at = Some(now);
+        let schedule = state.schedules.entry(id.table_id).or_default();
+        match schedule.find_rebuild().map(|rebuild| rebuild.id) {
+            Some(rebuild_id) if rebuild_id == id => {
+                schedule.rebuild = Some((build.clone(), now + BUILD_EXPIRY));
+            }
+            None if is_rebuild => {
+                (schedule.build, schedule.rebuild) =
+                    (None, Some((build.clone(), now + BUILD_EXPIRY)));
+                state.set_deadline(id.table_id, Some(now));
+            }
+            _ => state.set_deadline(id.table_id, Some(now + BUILD_EXPIRY)),
+        }
         Ok(build)
     }
 
@@ -251,12 +290,16 @@ impl IndexQueue {
         let build = state.get_build(id)?;
         let progress = build.progress.lock();
         let schedule = state.schedules.entry(id.table_id).or_default();
-        schedule.build = None;
+        schedule.build.take_if(|build| build.id == id);
+        schedule.rebuild.take_if(|(build, expires_at)| build.id == id || *expires_at <= now);
+        let is_last_build = schedule.build.is_none() && schedule.rebuild.is_none();
         let failures = &mut schedule.failures;
         failures.retain(|name, _| {
             errors.contains_key(name) || !progress.committed_states.contains_key(name)
         });
-        for (name, message) in errors {
+        for (name, message) in
+            errors.iter().filter(|it| !progress.overtaking_states.contains_key(it.0))
+        {
             let count = failures.get(name).map_or(1, |failure| failure.count.saturating_add(1));
             let message = message[..message.floor_char_boundary(MAX_ERROR_BYTES)].to_owned();
             let retry_at = now + MAX_RETRY_DELAY.min(Duration::from_secs(1 << count.min(16)));
@@ -267,14 +310,20 @@ impl IndexQueue {
         // Lance builds no index on too few rows, so unindexed rows alone must not repeat a build.
         let is_unchanged = progress.head.version.0 == build.base.version.0 + progress.commit_count;
         schedule.current_version =
-            (is_unchanged && retry_at.is_none()).then_some(progress.head.version);
+            (is_unchanged && is_last_build && retry_at.is_none()).then_some(progress.head.version);
         let due_at = (!is_unchanged).then(|| schedule.compute_deadline(now));
-        state.set_deadline(id.table_id, due_at.into_iter().chain(retry_at).min());
+        if schedule.build.is_none() {
+            state.set_deadline(id.table_id, due_at.into_iter().chain(retry_at).min());
+        }
         Ok(())
     }
 }
 
 impl TableSchedule {
+    fn find_rebuild(&self) -> Option<&Arc<RunningBuild>> {
+        self.rebuild.as_ref().filter(|it| it.1 > Instant::now()).map(|(build, _)| build)
+    }
+
     fn compute_deadline(&self, now: Instant) -> Instant {
         match self.written_row_count {
             MAX_UNINDEXED_ROW_COUNT.. => now,

@@ -80,7 +80,7 @@ async fn execute_request(
         PeerRequest::RecordUpload { table_id, key, size_bytes, confirmed_at_ms } => {
             committer.pages.record_object_size(table_id, &key, size_bytes);
             // The indexer's builds follow compactions.
-            if !is_index_file(&key) || committer.index_queue.find_build(table_id).is_none() {
+            if !is_index_file(&key) || committer.index_queue.list_builds(table_id).is_empty() {
                 committer.writer.delay_compaction(table_id, COMPACTION_DELAY);
             }
             committer.recent_uploads.insert(table_id, key, size_bytes, confirmed_at_ms);

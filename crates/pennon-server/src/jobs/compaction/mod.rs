@@ -104,8 +104,8 @@ struct TableSchedule {
     max_source_count: usize,
     retry_at: Instant,
     retry_delay: Duration,
-    /// The fragments that it holds merge only with each other.
-    index_build: Weak<RunningBuild>,
+    /// The fragments that a build holds merge only with each other.
+    index_builds: Vec<Weak<RunningBuild>>,
 }
 
 impl TableSchedule {
@@ -121,7 +121,7 @@ impl TableSchedule {
             max_source_count: MAX_SOURCE_COUNT,
             retry_at: now,
             retry_delay: RETRY_DELAY,
-            index_build: Weak::new(),
+            index_builds: Vec::new(),
         }
     }
 
@@ -153,12 +153,13 @@ impl TableSchedule {
         // The merge reports a schema that cannot be parsed.
         let schemas = table.get_schema(&state.definition).ok();
         let schemas = schemas.filter(|schemas| schemas.summary.has_omittable_fields);
-        let is_held = self.index_build.upgrade().map(|build| build.create_hold_predicate());
+        let builds = self.index_builds.iter().filter_map(Weak::upgrade);
+        let holds: Vec<_> = builds.map(|build| build.create_hold_predicate()).collect();
         let get_group = |fragment: &Fragment| {
             let omitted_field_ids =
                 schemas.as_ref().map(|it| it.lance.list_omitted_field_ids(fragment));
-            let is_held = is_held.as_ref().map(|is_held| is_held(fragment.id.0));
-            (find_shard(fragment), omitted_field_ids, is_held)
+            let hold_count = holds.iter().filter(|is_held| is_held(fragment.id.0)).count();
+            (find_shard(fragment), omitted_field_ids, hold_count)
         };
         create_planner(state, is_excluded, get_group, cluster.catalog.get_time_ms(), is_cache_full)
     }
@@ -326,12 +327,8 @@ impl Scheduler {
             (self.compactor.clone(), table.get_id(), table.get_head());
         let cluster = &compactor.cluster;
         let is_cache_full = self.is_cache_full;
-        self.get_schedule(table_id).index_build = compactor
-            .index_queue
-            .find_build(table_id)
-            .as_ref()
-            .map(Arc::downgrade)
-            .unwrap_or_default();
+        let builds = compactor.index_queue.list_builds(table_id);
+        self.get_schedule(table_id).index_builds = builds.iter().map(Arc::downgrade).collect();
         let mut planner =
             self.get_schedule(table_id).create_planner(cluster, table, &state, is_cache_full);
         let is_cached = |source: &FragmentState| compactor.is_cached(table, &state, source);
