@@ -251,6 +251,8 @@ def start_cluster(directory: Path, *arguments: str) -> Iterator[Cluster]:
     ready_file, log_file = directory / "ready.json", directory / "dev.log"
     ready_file.unlink(missing_ok=True)
     command = [BINARY, "dev", "--data-dir", directory / "data", "--ready-file", ready_file]
+    # Its commits would add versions at times that a test does not control.
+    command.append("--no-indexer")
     with log_file.open("ab") as log:
         process = subprocess.Popen([*command, *arguments], stdout=log, stderr=log)
     try:

@@ -25,7 +25,7 @@ INDEX_TYPES = {"vector": "IVF_FLAT", "text": "INVERTED", "number": "BTREE", "cat
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
-    arguments = ["--no-indexer", "--store-set", "behavior.latency_ms=[2,5]"]
+    arguments = ["--store-set", "behavior.latency_ms=[2,5]"]
     with start_cluster(tmp_path_factory.mktemp("indexer"), *arguments) as running_cluster:
         yield running_cluster
 

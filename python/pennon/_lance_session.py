@@ -4,8 +4,8 @@ Lance caches by a table's location, and reuses an S3 client by the namespace's U
 name. Neither identifies a table, so this module decides what may be shared:
 
 - The session is replaced when a location gets another `pennon_history_id`.
-- A handle belongs to one table, name and node, and to one live dataset at a time, because the gateway gives the
-  commit lock to a handle. See journal/lance-session.md.
+- A handle belongs to one table, name and node, and to one live dataset at a time, because the
+  gateway gives the commit lock to a handle. See journal/lance-session.md.
 """
 
 from __future__ import annotations

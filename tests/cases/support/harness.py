@@ -48,6 +48,7 @@ class Cluster:
             *prefix,
             BINARY,
             "dev",
+            "--no-indexer",
             "--data-dir",
             f"{self.dir}/data",
             "--ready-file",
