@@ -41,7 +41,8 @@ def count_outcomes(cluster):
     database = cluster.connect()
     database.create_table("small", build_rows(200, 768))
     large_table = database.create_table("large", build_rows(BATCH_ROW_COUNT, 24))
-    for _ in range(16):
+    # Two copies of every shard would not fit.
+    for _ in range(23):
         large_table.append(build_rows(BATCH_ROW_COUNT, 24))
     time.sleep(15)
     for node in cluster.caches:
@@ -53,7 +54,7 @@ def count_outcomes(cluster):
     for node in cluster.caches * 10:
         copies = json.loads(cluster.cli("placement", "large", "--json").stdout)
         first_ids = {copy["first_row_id"] for copy in copies}
-        first_ids = {row_id for row_id in first_ids if row_id < 16 * BATCH_ROW_COUNT}
+        first_ids = {row_id for row_id in first_ids if row_id < 23 * BATCH_ROW_COUNT}
         own_ids = {copy["first_row_id"] for copy in copies if copy["node_id"] == node["id"]}
         own_ids, remote_ids = sorted(first_ids & own_ids), sorted(first_ids - own_ids)
         if min(len(own_ids), len(remote_ids)) >= 4 and not is_forwarded(node, "small", 0):
