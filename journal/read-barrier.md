@@ -97,3 +97,37 @@ before it. So only a lone RPC thread sends its own barriers, as before.
 | The same: the generator's µs a fetch, which follows the host's speed | 50, 41, 31 | 31, 38, 37 |
 
 On a host of equal speed the gain is 12 to 20%, and the new commit includes other work on fetches and commits.
+
+## Spacing by measured load
+
+At 5,000 fetches/s on 32 idle cores, the p99 of `latest` was 6 to 7 ms and that of pinned fetches 0.8. The
+interval of 1.8 ms, tripled on a lightly loaded node, was the whole difference. The leader also added 60 µs for
+each session, busy or not: 18 ms at 300 nodes. And a lone reader ignored the leader's interval, so 300 of them
+in closed loops had no limit at all.
+
+`BarrierSpacing` replaces the fixed interval, its factor and the exception for lone readers with two rates.
+
+- **The leader's requests a second.** Each window multiplies the interval by that rate over 17,000. The rate
+  falls no faster than in proportion to the interval, so the interval settles without overshooting. Above 1.25
+  times the target it jumps to 60 µs for each session, because a saturated leader sees only the rate that it
+  can serve, and would otherwise raise the interval slowly. In a unit test's model, 100 and 300 busy nodes, and 20
+  busy among 280 nearly idle ones, stay between 15,000 and 18,000 requests a second.
+- **A node's concurrent reads a second.** A lone reader in a closed loop counts none. The intervals are 1.8 ms and
+  its half and quarter, since an interval that varied freely would end the alignment between nodes.
+
+| Option, rejected without a run | Reason |
+|---|---|
+| Only the voters' load | They cannot tell the two cases apart. Unspaced, 5,000 fetches/s send up to 2,500 rounds a second, and `hubline.toml`'s four nodes send 2,200 at 1.8 ms. A budget with slack for the first would be spent in full by the second, and an interval of 1 ms had already cost too much there |
+| The busy time of the leader's barrier thread | It would follow the machine's capacity, but the simulation shares one runtime and must be deterministic. The target of 17,000 is the earlier bound, not a measured capacity, so 100 nodes that are all busy still wait up to 6 ms |
+
+The only runs so far shared 32 cores with builds (load averages of 80 to 240), so their latencies say nothing, and
+stalls merged some rounds. At 5,000 fetches/s and 100 commits/s on four nodes:
+
+| | Old, two runs | New, one run |
+|---|---|---|
+| Wake-ups a second of the leader's barrier thread | 470 to 580 | 980 to 1,100 |
+| Cores of the three voters' barrier threads | 0.06, 0.05 | 0.08 |
+| The service's cores | 1.37, 1.21 | 1.37 |
+
+In the new run, starved RPC threads shed 718 fetches, 262 of them pinned. Nodes under 10,000 concurrent reads a
+second send more rounds than before, which will cost most in `disk-tier.toml`.

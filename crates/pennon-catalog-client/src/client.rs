@@ -18,10 +18,10 @@ use pennon_core::{
     error,
 };
 use pennon_proto::catalog::{
-    BUCKET_TOKEN_TIMEOUT, BoundedDelta, BucketTokenReply, CatalogStatus, Clock, Command,
-    CommandOptions, CommandResult, CommitOperation, LandedCommit, LoadReport, MAX_ARCHIVE_WAIT,
-    MIN_THROTTLED_COMMIT_BYTES, Query, QueryResult, RoundLane, SharedRounds, TableStatus,
-    VersionInfo, VersionRange, build_system_clock, method, needs_admission,
+    BUCKET_TOKEN_TIMEOUT, BarrierSpacing, BoundedDelta, BucketTokenReply, CatalogStatus, Clock,
+    Command, CommandOptions, CommandResult, CommitOperation, LandedCommit, LoadReport,
+    MAX_ARCHIVE_WAIT, MIN_THROTTLED_COMMIT_BYTES, Query, QueryResult, RoundLane, SharedRounds,
+    TableStatus, VersionInfo, VersionRange, build_system_clock, method, needs_admission,
 };
 use pennon_transport::{
     Body, Channel, Connector, Credential, TcpConnector, decode_message, encode_message,
@@ -79,6 +79,7 @@ pub struct CatalogClient {
 struct Shared {
     sessions: SessionManager,
     barrier_rounds: SharedRounds<()>,
+    barrier_spacing: parking_lot::Mutex<BarrierSpacing>,
     /// Includes the default lane, which has index 0.
     lane_count: AtomicUsize,
     request_permits: Semaphore,
@@ -132,6 +133,7 @@ impl CatalogClient {
         let shared = Arc::new(Shared {
             sessions: SessionManager::new(discovery, Replica::new(sink), clock, config.node),
             barrier_rounds: Default::default(),
+            barrier_spacing: Default::default(),
             lane_count: AtomicUsize::new(1),
             request_permits: Semaphore::new(MAX_CONCURRENT_REQUEST_COUNT),
             version_read_limit: VersionReadLimit::new(),
@@ -670,7 +672,10 @@ impl Shared {
         let pass_barrier =
             |session: Arc<Session>| async move { session.pass_read_barrier(lane_index).await };
         let result = self.retry_on_leader(self.barrier_timeout, Duration::ZERO, pass_barrier).await;
-        self.barrier_rounds.set_min_interval_us(result.map_err(convert_read_error)?);
+        let leader_interval_us = result.map_err(convert_read_error)?;
+        let read_count = self.barrier_rounds.take_concurrent_caller_count();
+        let node_interval_us = self.barrier_spacing.lock().record_concurrent_reads(read_count);
+        self.barrier_rounds.set_min_interval_us(leader_interval_us.max(node_interval_us));
         self.last_barrier_offset_ns.fetch_max(offset_ns + 1, Ordering::Release);
         Ok(())
     }

@@ -14,9 +14,9 @@ use pennon_core::{
     ensure, error,
 };
 use pennon_proto::catalog::{
-    BarrierReply, BarrierRequest, Command, CommandOptions, CommandResult, CommitOperation,
-    FeedEvent, Heartbeat, HeartbeatReply, LeaseKind, MIN_THROTTLED_COMMIT_BYTES, method,
-    needs_admission,
+    BarrierReply, BarrierRequest, BarrierSpacing, Command, CommandOptions, CommandResult,
+    CommitOperation, FeedEvent, Heartbeat, HeartbeatReply, LeaseKind, MIN_THROTTLED_COMMIT_BYTES,
+    method, needs_admission,
 };
 use pennon_raft::Term;
 use pennon_transport::{Body, decode_message, encode_message, run_detached};
@@ -50,11 +50,6 @@ use crate::{
     threads::Threads,
 };
 
-/// A cache node with concurrent readers leaves at least this long between read barriers.
-/// See journal/read-barrier.md.
-const MIN_BARRIER_INTERVAL_US: u32 = 1800;
-/// The interval grows with the number of nodes, so the leader gets at most 17,000 barriers a second.
-const BARRIER_INTERVAL_PER_SESSION_US: u32 = 60;
 /// A larger commit or feed batch is not coded on the connection's task, which has other requests.
 const MAX_INLINE_BYTES: usize = 1 << 20;
 /// More of a table's history may be truncated while a write is checked against the archive.
@@ -69,6 +64,7 @@ pub(crate) struct Leader {
     pub nodes: Arc<NodeMonitor>,
     archive_lock: tokio::sync::Mutex<()>,
     backlog: ArchiveBacklog,
+    barrier_spacing: parking_lot::Mutex<BarrierSpacing>,
     command_order: CommandOrder,
     /// Lets concurrent declarations of the first tables share one claim of the bucket.
     first_claim: tokio::sync::OnceCell<()>,
@@ -104,6 +100,7 @@ impl Leader {
             nodes,
             archive_lock,
             backlog,
+            barrier_spacing: Default::default(),
             command_order,
             first_claim,
             recovery,
@@ -555,12 +552,13 @@ impl Leader {
             self.handle.confirm_leadership().await?;
         }
         let new_quorum = (!has_current_quorum).then(|| raft.describe_read_quorum().map(Box::new));
-        let interval_us = replica.feed.count_sessions() as u32 * BARRIER_INTERVAL_PER_SESSION_US;
+        let min_interval_us =
+            self.barrier_spacing.lock().record_request(|| replica.feed.count_sessions());
         Ok(BarrierReply {
             event_count: replica.feed.count_events(request.session_id)?,
             is_confirmed,
             new_quorum: new_quorum.transpose()?,
-            min_interval_us: interval_us.max(MIN_BARRIER_INTERVAL_US),
+            min_interval_us,
         })
     }
 

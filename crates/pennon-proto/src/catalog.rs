@@ -1,6 +1,7 @@
 //! Messages between a cache node and the catalog.
 
 mod barrier;
+mod barrier_spacing;
 mod command;
 mod feed;
 mod identity;
@@ -11,6 +12,7 @@ mod time_estimate;
 use std::{collections::BTreeMap, sync::Arc, time::SystemTime};
 
 pub use barrier::*;
+pub use barrier_spacing::*;
 pub use command::*;
 pub use feed::*;
 pub use identity::*;

@@ -7,12 +7,10 @@
 //!
 //! Several threads can run rounds, each on a [`RoundLane`]. The first to find a round due starts it
 //! for the callers of all, so a caller with a lane on its own thread wakes no other.
-//!
-//! Rounds are spaced only while callers are concurrent: a lone caller would gain nothing by waiting.
 
 use std::{
     collections::VecDeque,
-    sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering},
+    sync::atomic::{AtomicU32, AtomicU64, Ordering},
     time::{Duration, UNIX_EPOCH},
 };
 
@@ -31,16 +29,12 @@ const MAX_CONCURRENT_ROUND_COUNT: usize = 8;
 #[derive(Default)]
 pub struct RoundLane {
     has_waiters: Notify,
-    /// The lane multiplies the least interval by this, if it is above 1.
-    pub interval_factor: AtomicU32,
 }
 
 struct State<T> {
     /// In order, each with the number of the first round that may answer it.
     waiters: VecDeque<(u64, oneshot::Sender<Result<T>>)>,
     last_started_at: Instant,
-    /// Whether callers were concurrent before the last round started.
-    had_concurrent_callers: bool,
 }
 
 pub struct SharedRounds<T> {
@@ -49,26 +43,24 @@ pub struct SharedRounds<T> {
     default_lane: RoundLane,
     min_interval_us: AtomicU32,
     round_count: AtomicU64,
-    /// Whether callers have been concurrent since the last round started.
-    has_concurrent_callers: AtomicBool,
+    concurrent_caller_count: AtomicU32,
 }
 
 impl<T> Default for SharedRounds<T> {
     fn default() -> Self {
-        let (waiters, last_started_at) = (VecDeque::new(), Instant::now());
-        let state = State { waiters, last_started_at, had_concurrent_callers: false };
+        let state = State { waiters: VecDeque::new(), last_started_at: Instant::now() };
         Self {
             state: Mutex::new(Some(state)),
             default_lane: RoundLane::default(),
             min_interval_us: AtomicU32::new(0),
             round_count: AtomicU64::new(0),
-            has_concurrent_callers: AtomicBool::new(false),
+            concurrent_caller_count: AtomicU32::new(0),
         }
     }
 }
 
 impl<T: Clone> SharedRounds<T> {
-    /// While callers are concurrent, rounds start at the multiples of this interval in Unix time.
+    /// At most one round starts between two multiples of this interval in Unix time.
     /// The requests of several nodes then share one wake-up of the thread that answers them.
     pub fn set_min_interval_us(&self, min_interval_us: u32) {
         self.min_interval_us.store(min_interval_us, Ordering::Relaxed);
@@ -80,9 +72,14 @@ impl<T: Clone> SharedRounds<T> {
         self.round_count.load(Ordering::SeqCst)
     }
 
-    /// For a caller that joins on behalf of several.
-    pub fn report_concurrent_callers(&self) {
-        self.has_concurrent_callers.store(true, Ordering::Relaxed);
+    /// For a caller that joins on behalf of `caller_count` others.
+    pub fn report_concurrent_callers(&self, caller_count: u32) {
+        self.concurrent_caller_count.fetch_add(caller_count, Ordering::Relaxed);
+    }
+
+    /// How many callers have joined while another was waiting, since the last call.
+    pub fn take_concurrent_caller_count(&self) -> u32 {
+        self.concurrent_caller_count.swap(0, Ordering::Relaxed)
     }
 
     /// Joins at the call, not at the first poll. `lane` starts the round unless another is faster.
@@ -95,7 +92,7 @@ impl<T: Clone> SharedRounds<T> {
         let is_first = self.state.lock().as_mut().is_some_and(move |State { waiters, .. }| {
             let last_round_number = waiters.back().map(|(number, _)| *number);
             if last_round_number.is_some() {
-                self.report_concurrent_callers();
+                self.report_concurrent_callers(1);
             }
             let round_number = self.get_round_count();
             waiters.push_back((round_number, sender));
@@ -132,12 +129,12 @@ impl<T: Clone> SharedRounds<T> {
         let round_numbers = stream::unfold((), |()| async {
             loop {
                 // A caller that joins during this sleep need not wake the thread.
-                if let Some(start_time) = self.compute_start_time(lane) {
+                if let Some(start_time) = self.compute_start_time() {
                     sleep_until(start_time).await;
                 }
                 lane.has_waiters.notified().await;
                 let round_number = self.get_round_count();
-                if let Some(start_time) = self.compute_start_time(lane) {
+                if let Some(start_time) = self.compute_start_time() {
                     sleep_until(start_time).await;
                 }
                 if self.claim_round(round_number)? {
@@ -153,21 +150,16 @@ impl<T: Clone> SharedRounds<T> {
     }
 
     /// `None` if the next round may start now.
-    fn compute_start_time(&self, lane: &RoundLane) -> Option<Instant> {
-        let guard = self.state.lock();
-        let state = guard.as_ref()?;
-        let factor = lane.interval_factor.load(Ordering::Relaxed).max(1);
-        let interval_us =
-            u64::from(self.min_interval_us.load(Ordering::Relaxed)) * u64::from(factor);
-        let is_concurrent =
-            state.had_concurrent_callers || self.has_concurrent_callers.load(Ordering::Relaxed);
-        if !is_concurrent || interval_us == 0 {
+    fn compute_start_time(&self) -> Option<Instant> {
+        let interval_us = u64::from(self.min_interval_us.load(Ordering::Relaxed));
+        if interval_us == 0 {
             return None;
         }
+        let last_started_at = self.state.lock().as_ref()?.last_started_at;
         let (now, unix_time) = (Instant::now(), UNIX_EPOCH.elapsed().unwrap_or_default());
         // The margin keeps a round that started just before a multiple from being repeated at it.
         let margin = Duration::from_micros(interval_us / 8);
-        let earliest_time = unix_time.saturating_sub(now - state.last_started_at) + margin;
+        let earliest_time = unix_time.saturating_sub(now - last_started_at) + margin;
         let start_time_us = (earliest_time.as_micros() as u64).next_multiple_of(interval_us);
         Duration::from_micros(start_time_us).checked_sub(unix_time).map(|delay| now + delay)
     }
@@ -181,8 +173,6 @@ impl<T: Clone> SharedRounds<T> {
         if is_due {
             // Under the lock, so that no caller sees the new count and still joins this round.
             self.round_count.store(round_number + 1, Ordering::SeqCst);
-            state.had_concurrent_callers =
-                self.has_concurrent_callers.swap(false, Ordering::Relaxed);
             state.last_started_at = Instant::now();
         }
         Some(is_due)
@@ -260,20 +250,19 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn rounds_are_spaced_only_while_callers_are_concurrent() {
+    async fn rounds_wait_only_for_the_interval_and_count_concurrent_callers() {
         let rounds = SharedRounds::<()>::default();
-        rounds.set_min_interval_us(u32::MAX);
         let callers = async {
-            let mut have_waited = Vec::new();
-            for caller_count in [1, 1, 2, 1, 1] {
+            for (interval_us, caller_count) in [(0, 1), (0, 3), (0, 1), (u32::MAX, 1)] {
+                rounds.set_min_interval_us(interval_us);
                 let joined_at = Instant::now();
                 join_all((0..caller_count).map(|_| rounds.join_next_round(None))).await;
-                have_waited.push(!joined_at.elapsed().is_zero());
+                assert_eq!(joined_at.elapsed().is_zero(), interval_us == 0);
+                assert_eq!(rounds.take_concurrent_caller_count(), caller_count - 1);
             }
-            have_waited
         };
         tokio::select! {
-            have_waited = callers => assert_eq!(have_waited, [false, false, true, true, false]),
+            () = callers => {}
             () = rounds.run(|| async { Ok(()) }, sleep_until) => unreachable!(),
         }
     }

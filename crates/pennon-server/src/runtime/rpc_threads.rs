@@ -7,7 +7,7 @@
 use std::{
     cell::{Cell, OnceCell, RefCell},
     convert::Infallible,
-    sync::{Arc, atomic::Ordering},
+    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -27,19 +27,14 @@ use super::{
 /// rate.
 const MIN_POLLED_CONNECTION_COUNT: u64 = 256;
 const MIN_POLLED_FETCHES_PER_S: f64 = 3000.0;
-/// A barrier costs as much as several fetches. Below this many fetches a second that need one, a
-/// node with one RPC thread multiplies the interval between barriers, up to `MAX_BARRIER_INTERVAL_FACTOR`.
-const MIN_BARRIER_FETCHES_PER_S: f64 = 2200.0;
-const MAX_BARRIER_INTERVAL_FACTOR: u32 = 3;
-/// With fewer connections, the rate may be low because each waits for its last reply.
-const MIN_IDLE_CONNECTION_COUNT: u64 = 64;
 
 type BarrierResult = Arc<SetOnce<Result<()>>>;
 
 thread_local! {
     static FETCHES_COUNTED_SINCE: Cell<Instant> = Cell::new(Instant::now());
     static FETCH_COUNT: Cell<u32> = const { Cell::new(0) };
-    static BARRIER_FETCH_COUNT: Cell<u32> = const { Cell::new(0) };
+    /// The requests that have shared `NEXT_BARRIER` since this thread last joined a round.
+    static SHARING_REQUEST_COUNT: Cell<u32> = const { Cell::new(0) };
     static IS_RPC_THREAD: Cell<bool> = const { Cell::new(false) };
     /// The only active RPC thread sends its barriers itself. Several leave that to the catalog
     /// client's thread, which sees the replies at once and not after a pass.
@@ -84,7 +79,6 @@ impl RpcThreads {
                 thread.handle.spawn(async move {
                     let elapsed = FETCHES_COUNTED_SINCE.replace(Instant::now()).elapsed();
                     adapt_polling(poll_interval, connection_count, elapsed);
-                    adapt_barrier_interval(connection_count, elapsed);
                     IS_ONLY_THREAD.set(thread_count == 1);
                 });
             }
@@ -105,18 +99,6 @@ fn adapt_polling(poll_interval: Duration, connection_count: u64, elapsed: Durati
     set_poll_interval(if is_busy { poll_interval } else { Duration::ZERO });
 }
 
-/// See journal/read-barrier.md.
-fn adapt_barrier_interval(connection_count: u64, elapsed: Duration) {
-    let fetch_count = f64::from(BARRIER_FETCH_COUNT.take());
-    let factor = match connection_count {
-        ..MIN_IDLE_CONNECTION_COUNT => 1,
-        _ => (MIN_BARRIER_FETCHES_PER_S * elapsed.as_secs_f64() / fetch_count).ceil() as u32,
-    };
-    if let Some(lane) = BARRIER_LANE.with(|lane| lane.get().cloned()) {
-        lane.interval_factor.store(factor.min(MAX_BARRIER_INTERVAL_FACTOR), Ordering::Relaxed);
-    }
-}
-
 #[inline]
 pub fn count_fetch() {
     FETCH_COUNT.set(FETCH_COUNT.get().wrapping_add(1));
@@ -128,17 +110,16 @@ pub async fn pass_read_barrier(catalog: &CatalogClient) -> Result<()> {
     if !IS_RPC_THREAD.get() {
         return catalog.pass_read_barrier().await;
     }
-    BARRIER_FETCH_COUNT.set(BARRIER_FETCH_COUNT.get().wrapping_add(1));
     let rounds = catalog.get_barrier_rounds();
     let barrier_count = rounds.get_round_count();
     let result = NEXT_BARRIER.with_borrow_mut(|next_barrier| {
         // A barrier that failed without starting has a result and leaves the count unchanged.
         next_barrier.take_if(|(count, result)| *count != barrier_count || result.initialized());
-        // For the second request only: this slot, the joining task and the first hold references.
-        if next_barrier.as_ref().is_some_and(|(_, result)| Arc::strong_count(result) == 3) {
-            rounds.report_concurrent_callers();
+        if next_barrier.is_some() {
+            SHARING_REQUEST_COUNT.set(SHARING_REQUEST_COUNT.get().wrapping_add(1));
         }
         let join_barrier = || {
+            rounds.report_concurrent_callers(SHARING_REQUEST_COUNT.take());
             let round = BARRIER_LANE.with(|lane| {
                 let get_lane = || &**lane.get_or_init(|| catalog.start_barrier_lane());
                 rounds.join_next_round(IS_ONLY_THREAD.get().then(get_lane))
