@@ -89,3 +89,41 @@ those of a dropped column, so it expects the old `x`. The checker is unchanged, 
 
 **The cache node** ended 0.65 s into its SIGSTOP, with no log line and no message of the kernel. Its exit status was not recorded. A stopped process ends only by SIGKILL, so
 another test on the machine probably sent that to a reused process id. The sender is unknown. That seed, and 91 further pauses and partitions, passed on 535b5e0.
+
+## After the fixes to 37f4610
+
+A model that wrote none of the fixes read them, and tested 1a14dcab on real processes for about 15 minutes, at load averages of 100 to 300.
+Each find repeated, and passed without its trigger.
+
+| Case | Failure | On 37f4610 |
+|---|---|---|
+| `commit_across_version_gap_exhausts_client` | A pylance commit whose read version precedes a gap collects all 10^12 missing numbers. One client reached 33 GB | Passes |
+| `lost_first_versions_are_reused` | A table with no archived version reuses its numbers after a restore, and takes an index of the lost rows | Passes |
+| `unconfirmed_clock_gain_hides_backfill` | A write is dated by a leader's unconfirmed time, so it misses a backfill under the next leader | Passes |
+| `refused_listing_hides_sole_voter_rollback` | A 403 for the archive's listing counts as a verified log, whose next object hides an archived table | Fails |
+| `held_delete_outlives_repeated_deregistration` | A repeat on another node does not wait for a held DELETE, which removes a later tag. One run showed the same for the purge after a drop | Not run |
+
+These found nothing:
+
+| Check | Extent |
+|---|---|
+| Random native and Lance edits, indexes, rollbacks, tags, renames, undrops and deregistrations of three tables. A model checks the head and one older version through the shared session, a new session, `take` and `get` | Two runs of 70 s, with 13 restores and forced admissions that lose commits. No pylance commit crossed a gap |
+| A table of 35 to 110 shards, with stable row ids and with addresses, under kills and pauses of cache nodes, before and after a restore | Four runs of 30 to 35 s: 5,370 writes and 11,130 reads |
+| Six threads increment counters through `to_lance()` of one connection, beside native writes and compactions. Six tables take one name in turn | 25 s, 345 increments |
+| An overwrite races a drop, a rename or another overwrite, and is repeated on another node. Keys and rows were checked, retentions were not | 144 races |
+| Four pylance or LanceDB writers create one table. LanceDB overwrites, and rolls back across a gap | Ten races |
+| A compaction and a `table.commit` that were prepared on a lost version | Refused |
+
+Not tried: faults of uploads (checksums and the 409 were only read), deleted file names, size refusals, reused names after an upgrade,
+old pylance, forks and expiring credentials with the shared session, the three checkers, and other commits that were prepared on a lost
+version. Two leads come from reading. A column drop that was prepared on a lost first version names no file, so file times cannot refuse it.
+A table that is registered again skips a step for every earlier incarnation, so its versions can pass 2^53 long before 9,000 recoveries.
+
+The same model compared the changed tests with their earlier forms. Four no longer check something, and the others are as strict.
+
+| Test | What it no longer checks |
+|---|---|
+| `refusal_of_read_key_is_scoped_to_it` | That no attempt with a transaction id lands after a 403. The promise is narrower |
+| `authenticated_delete_removes_tag` | A DELETE that is held for longer than a call waits. The last case above covers that |
+| `release_fixture.describe_version` | That a pinned `take` without `table_id` is answered after an upgrade. It is now refused by design |
+| `support/restore_with_keys.py` | Whether a gap exists: it compares the version modulo 10^12. `recovery_skips_lost_versions` checks that for a restore |
