@@ -112,18 +112,20 @@ These found nothing:
 | Six threads increment counters through `to_lance()` of one connection, beside native writes and compactions. Six tables take one name in turn | 25 s, 345 increments |
 | An overwrite races a drop, a rename or another overwrite, and is repeated on another node. Keys and rows were checked, retentions were not | 144 races |
 | Four pylance or LanceDB writers create one table. LanceDB overwrites, and rolls back across a gap | Ten races |
-| A compaction and a `table.commit` that were prepared on a lost version | Refused |
+| A compaction, a repack, an upsert, a backfill, an index segment and a `table.commit` that were prepared on a lost version | All refused |
+| 37f4610 edits three tables and restores its catalog. An upgrade follows, by SIGKILL or by a restore, and then a forced admission | Two runs, each with 95 versions read back |
+| Native and pylance appends of 20 MB, while the store corrupts uploads and answers completions with 409 | 20 appends. Seven of pylance's fail and leave no row, and the others are whole |
 
-Not tried: faults of uploads (checksums and the 409 were only read), deleted file names, size refusals, reused names after an upgrade,
-old pylance, forks and expiring credentials with the shared session, the three checkers, and other commits that were prepared on a lost
-version. Two leads come from reading. A column drop that was prepared on a lost first version names no file, so file times cannot refuse it.
+Not tried: deleted file names, size refusals, reused names after an upgrade, old pylance, forks and expiring credentials with the shared
+session, and the three checkers. Two leads come from reading. A column drop that was prepared on a lost first version names no file, so file times cannot refuse it.
 A table that is registered again skips a step for every earlier incarnation, so its versions can pass 2^53 long before 9,000 recoveries.
 
-The same model compared the changed tests with their earlier forms. Four no longer check something, and the others are as strict.
+The same model compared the changed tests with their earlier forms. Five no longer check something, and the others are as strict.
 
 | Test | What it no longer checks |
 |---|---|
 | `refusal_of_read_key_is_scoped_to_it` | That no attempt with a transaction id lands after a 403. The promise is narrower |
 | `authenticated_delete_removes_tag` | A DELETE that is held for longer than a call waits. The last case above covers that |
+| `each_generation_of_names_is_cached_under_another_epoch` | That a forgotten name can be committed and gets another epoch. `reused_generated_name_reads_old_file` no longer reaches that either |
 | `release_fixture.describe_version` | That a pinned `take` without `table_id` is answered after an upgrade. It is now refused by design |
 | `support/restore_with_keys.py` | Whether a gap exists: it compares the version modulo 10^12. `recovery_skips_lost_versions` checks that for a restore |
