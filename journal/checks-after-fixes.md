@@ -92,13 +92,14 @@ another test on the machine probably sent that to a reused process id. The sende
 
 ## After the fixes to 37f4610
 
-A model that wrote none of the fixes read them, and tested 1a14dcab on real processes for about 15 minutes, at load averages of 100 to 300.
+A model that wrote none of the fixes read them, and tested 1a14dcab on real processes for about 20 minutes, at load averages of 100 to 300.
 Each find repeated, and passed without its trigger.
 
 | Case | Failure | On 37f4610 |
 |---|---|---|
 | `commit_across_version_gap_exhausts_client` | A pylance commit whose read version precedes a gap collects all 10^12 missing numbers. One client reached 33 GB | Passes |
 | `lost_first_versions_are_reused` | A table with no archived version reuses its numbers after a restore, and takes an index of the lost rows | Passes |
+| `fileless_edit_of_lost_first_version_lands` | In such a table, the deletion of a whole fragment or the drop of a column lands from a lost version. File times cannot refuse them | Fails |
 | `unconfirmed_clock_gain_hides_backfill` | A write is dated by a leader's unconfirmed time, so it misses a backfill under the next leader | Passes |
 | `refused_listing_hides_sole_voter_rollback` | A 403 for the archive's listing counts as a verified log, whose next object hides an archived table | Fails |
 | `held_delete_outlives_repeated_deregistration` | A repeat on another node does not wait for a held DELETE, which removes a later tag. One run showed the same for the purge after a drop | Not run |
@@ -117,8 +118,8 @@ These found nothing:
 | Native and pylance appends of 20 MB, while the store corrupts uploads and answers completions with 409 | 20 appends. Seven of pylance's fail and leave no row, and the others are whole |
 
 Not tried: deleted file names, size refusals, reused names after an upgrade, old pylance, forks and expiring credentials with the shared
-session, and the three checkers. Two leads come from reading. A column drop that was prepared on a lost first version names no file, so file times cannot refuse it.
-A table that is registered again skips a step for every earlier incarnation, so its versions can pass 2^53 long before 9,000 recoveries.
+session, and the three checkers. One lead remains:
+a table that is registered again skips a step for every earlier incarnation, so its versions can pass 2^53 long before 9,000 recoveries.
 
 The same model compared the changed tests with their earlier forms. Five no longer check something, and the others are as strict.
 
