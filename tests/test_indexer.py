@@ -138,7 +138,10 @@ def check_searches(dataset, generator, **options):
     for column, limit in [("number", 1000), ("category", CATEGORY_COUNT)]:
         bound = generator.integers(limit)
         scanner = dataset.scanner(columns=["id"], filter=f"{column} <= {bound}")
-        assert f"{column}_idx" in scanner.explain_plan()
+        # These indexes store addresses, so a compaction can remove all of their coverage.
+        has_coverage = dataset.stats.index_stats(f"{column}_idx")["num_indexed_rows"] > 0
+        assert has_coverage or not options.get("fast_search")
+        assert f"{column}_idx" in scanner.explain_plan() or not has_coverage
         expected_keys = keys[rows[column].to_numpy() <= bound]
         assert sorted(scanner.to_table()["id"].to_pylist()) == sorted(expected_keys)
 
