@@ -62,7 +62,10 @@ So the code has not shrunk. The lease and the check for a copied bucket, 630 lin
 ## Found on the way
 
 - Three voters that were all rolled back hid the archive with their next object (`rolled_back_voters_hide_archive`).
-  Every leader now compares before its process's first object. It can acknowledge commits until then.
+  A comparison before each leader's first object still let it acknowledge reused versions until then (`rolled_back_voters_reuse_version`).
+  Now no voter has an ownership lease until a leader has compared, and a borrowed lease passes that on. So only a restart of all voters waits for a LIST.
+  If their first leader is cut off from the store, commits wait until it has handed over.
+- A 403 on that LIST was taken for a damaged archive, and passed the check (`refused_listing_hides_sole_voter_rollback`). Only a malformed object does now.
 - After a takeover that the log did not record, a declaration made the cluster unrestorable
   (`declaration_blocks_repeated_restore`). The claim now reads the takeover from the owner marker.
 - Seed 38 of the simulation's `failover` failed after the change: its workload had dropped the only table, so it sent no

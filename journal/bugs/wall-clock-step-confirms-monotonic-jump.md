@@ -54,3 +54,7 @@ On real processes, with steps of 10 s and one append a second for 12 s, in one r
 | Back | Backdated by up to 6.2 s | None backdated |
 | Forward | A commit waited 14.6 s, until the steps ended | Up to 4.3 s, as one append can wait several times |
 | Back and forth | Up to 2.1 s | Up to 1.0 s |
+
+**A regression of that fix** (`unconfirmed_clock_gain_hides_backfill`): cache nodes dated writes by the leader's estimate, which ticks no longer carried. With one
+follower paused and the leader 18 s ahead, the next leader dated a backfill before an upsert that was in flight, and the upsert landed. Cache nodes now get
+no time beyond the clocks of a majority of the voters. Logging the highest issued time was rejected: after a large gain, every backfill would conflict with later writes for its length.

@@ -175,7 +175,8 @@ async fn find_foreign_bucket(
 }
 
 /// Takes over the leases of other voters, so that a leader which alone cannot reach the store stops
-/// no commit, even if it has not reached the store since its start.
+/// no commit, even if it has not reached the store since its start. A lent lease also shows that
+/// the log reaches the archive.
 async fn borrow_leases(context: &Context, network: &dyn Network) -> Infallible {
     let interval = get_renewal_interval(context);
     let borrow_lease = async |address: String| -> Result<()> {
@@ -183,6 +184,9 @@ async fn borrow_leases(context: &Context, network: &dyn Network) -> Infallible {
         let request = encode_message(&context.get_cluster_id()?)?.into_bytes();
         let reply = network.call(&address, method::GET_OWNERSHIP_LEASE, request, interval / 2);
         context.bucket.borrow_lease(started_at, decode_message(&reply.await?)?);
+        if !context.bucket.get_remaining_lease().is_zero() && context.log_check.set(()).is_ok() {
+            context.bucket.renewal_request.notify_one();
+        }
         Ok(())
     };
     loop {

@@ -65,6 +65,7 @@ struct ClockState {
     /// The highest result of `get_time_ms`, at which the time stays after `offset_ms` was lowered.
     issued_time_ms: i64,
     confirmed_time_ms: Option<i64>,
+    committed_time_ms: i64,
     /// Set while the node leads.
     electorate: Option<Electorate>,
     /// The wall clocks of other nodes.
@@ -244,6 +245,17 @@ impl CatalogClock {
         state.issued_time_ms as u64
     }
 
+    /// The time for cache nodes, which date writes with it. It omits a gain that no majority of the
+    /// voters shares, because the next leader would date a later backfill before such a write.
+    pub fn get_shared_time_ms(&self) -> u64 {
+        let time_ms = self.get_time_ms() as i64;
+        let state = self.lock_state();
+        let max_offset_ms = state.find_majority_value(state.offset_ms, |it| it.max_offset_ms);
+        let max_time_ms = max_offset_ms.map(|it| state.elapsed_ms + it + MAX_LEADER_GAIN_MS);
+        let max_time_ms = max_time_ms.map(|it| it.max(state.committed_time_ms));
+        max_time_ms.map_or(time_ms, |max_time_ms| time_ms.min(max_time_ms)) as u64
+    }
+
     /// The time for a tick. It lags `get_time_ms` by the age of the samples.
     pub fn get_confirmed_time_ms(&self) -> u64 {
         let mut state = self.lock_state();
@@ -269,6 +281,7 @@ impl CatalogClock {
     pub fn observe_committed_time(&self, committed_time_ms: u64) {
         let mut state = self.lock_state();
         if committed_time_ms > 0 {
+            state.committed_time_ms = committed_time_ms as i64;
             state.offset_ms =
                 state.offset_ms.max(Some(committed_time_ms as i64 - state.elapsed_ms));
         }

@@ -188,7 +188,7 @@ impl Leader {
                     self.context.catalog_clock.record_sample(node_id, wall_time_ms);
                 }
                 encode_message(&HeartbeatReply {
-                    timestamp_ms: self.context.get_unix_time_ms(),
+                    timestamp_ms: self.context.catalog_clock.get_shared_time_ms(),
                     member_addresses: self.context.list_member_addresses(),
                     transaction_lifetime_s: self.context.config.transaction_lifetime_s,
                 })

@@ -199,7 +199,7 @@ impl NodeState {
                     self.context.catalog_clock.record_sample(node_id, wall_time_ms);
                 }
                 Box::pin(self.context.catalog_clock.wait_for_confirmation()).await;
-                encode_message(&self.context.get_unix_time_ms())
+                encode_message(&self.context.catalog_clock.get_shared_time_ms())
             }
             method::COMMIT => {
                 self.context.run_under_lease(leader.handle_request(method, body)).await

@@ -111,18 +111,23 @@ async fn read_marker(context: &Context) -> Result<Option<Marker>> {
     };
     let marker = Marker::decode(&bytes)?;
     if marker.cluster_id == context.get_cluster_id()? {
-        // No peer can tell a sole voter that its disk was rolled back, so its commits wait.
+        let mut leadership = context.raft.watch_leadership();
         if matches!(context.raft.get_voters()[..], [(id, _)] if id == context.config.node_id) {
-            let mut leadership = context.raft.watch_leadership();
             let wait = leadership.wait_for(|leadership| leadership.ready_term.is_some());
             let is_applied = timeout(MEMBER_REQUEST_TIMEOUT, wait).await.is_ok_and(|it| it.is_ok());
             ensure!(is_applied, Unavailable, "the voter has not applied its log yet");
+        }
+        if leadership.borrow().ready_term.is_some() {
             verify_log(context, marker.previous_lease_ms > 0).await?;
         }
-        let lease_ms = marker.lease_ms.min(context.config.ownership_lease_ms);
         context.bucket.set_owner_marker(bytes);
         context.marker_read_count.fetch_add(1, Relaxed);
-        context.bucket.extend_lease(started_at, Duration::from_millis(lease_ms));
+        // Only the archive shows that every disk was rolled back. So no voter has a lease until a
+        // leader has compared the log with it. The others learn that when they borrow one.
+        if context.log_check.initialized() {
+            let lease_ms = marker.lease_ms.min(context.config.ownership_lease_ms);
+            context.bucket.extend_lease(started_at, Duration::from_millis(lease_ms));
+        }
     }
     Ok(Some(marker))
 }

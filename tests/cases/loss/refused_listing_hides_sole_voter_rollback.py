@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A sole voter starts from an old disk while the store refuses its listings with 403 for a few seconds.
 It must not write to the archive, where its next object hides the later table from `restore`.
 

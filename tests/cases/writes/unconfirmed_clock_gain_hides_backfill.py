@@ -1,4 +1,3 @@
-# expected-failure: strict
 """An upsert that omits a column is in flight while pylance backfills that column. It must get `Conflict`,
 but lands and leaves the column computed from the old value.
 

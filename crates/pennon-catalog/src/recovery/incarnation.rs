@@ -72,7 +72,7 @@ fn is_object_missed(
 }
 
 /// Fences the node if its log is behind the archive, as after a rollback of every disk. It passes
-/// once for each process, because the restart rule keeps the log complete from then on.
+/// once for all running voters, because the restart rule keeps the log complete from then on.
 pub(crate) async fn verify_log(context: &Context, is_takeover: bool) -> Result<()> {
     let verify = async || {
         // The recovery makes the same comparison, and has the operator's consent to a loss.
@@ -89,7 +89,7 @@ pub(crate) async fn verify_log(context: &Context, is_takeover: bool) -> Result<(
                 context.bucket.set_fence(&cause);
                 return Err(cause);
             }
-            Err(error) if error.kind.is_transient() => return Err(error),
+            Err(error) if error.is_from_store || error.kind.is_transient() => return Err(error),
             // A damaged archive must not stop a voter whose log may be the only intact copy.
             Err(error) => tracing::warn!(%error, "cannot compare the log with the archive"),
         }

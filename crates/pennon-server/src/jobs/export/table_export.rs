@@ -240,11 +240,12 @@ impl<'a> TableExport<'a> {
             _ if let Some(exported_version) = self.status.exported_version => {
                 version <= exported_version
             }
+            _ if version > self.status.version => false,
             // A recovery leaves no exported version.
             _ => {
                 let catalog = &self.exporter.cluster.catalog;
                 let head = catalog.get_table_state(self.info.id, self.status.version).await?;
-                version <= head.version && !head.is_lost_version(version)
+                !head.is_lost_version(version)
             }
         };
         Ok((!is_registered).then_some(version))
