@@ -14,6 +14,9 @@ use pennon_transport::{Channel, Connector, Credential};
 use tokio::time::{Instant, sleep, timeout_at};
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(50);
+/// A search starts with this interval, since an election after a leader's exit takes milliseconds.
+const INITIAL_PROBE_INTERVAL: Duration = Duration::from_millis(10);
+const INITIAL_SEARCH_DURATION: Duration = Duration::from_millis(200);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 /// After this long a search ends, so that the next one includes newly learned addresses.
 const SEARCH_DURATION: Duration = Duration::from_millis(1500);
@@ -92,7 +95,8 @@ impl Discovery {
     /// The first node that says it leads in `min_term` or later. Each node is probed
     /// independently, so one that is paused delays nothing.
     pub async fn find_leader(&self, min_term: u64) -> Result<Leader> {
-        let deadline = Instant::now() + SEARCH_DURATION;
+        let started_at = Instant::now();
+        let deadline = started_at + SEARCH_DURATION;
         let probe = |channel: Channel, delay| async move {
             sleep(delay).await;
             let reply = self.send_probe(&channel).await;
@@ -127,7 +131,9 @@ impl Discovery {
                 }
                 Err(error) => last_error = Some(error),
             }
-            probes.push(probe(channel, PROBE_INTERVAL));
+            let is_initial = started_at.elapsed() < INITIAL_SEARCH_DURATION;
+            let interval = if is_initial { INITIAL_PROBE_INTERVAL } else { PROBE_INTERVAL };
+            probes.push(probe(channel, interval));
         }
         if let Some(address) = foreign_address.filter(|_| !has_reply) {
             return Err(error!(

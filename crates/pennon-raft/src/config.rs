@@ -18,8 +18,8 @@ pub struct RaftConfig {
     /// Reported to the other voters.
     pub zone: Option<String>,
     pub heartbeat_interval_ms: u64,
-    /// A follower campaigns between 5/3 and 2 times this long after it last heard its leader, and
-    /// a leader refuses proposals this long after it last heard a quorum.
+    /// A follower campaigns this long after it last heard its leader, and a leader
+    /// refuses proposals this long after it last heard a quorum.
     pub election_timeout_ms: u64,
     /// A snapshot is built once the log has grown by this many bytes, and by the size of the
     /// previous snapshot.

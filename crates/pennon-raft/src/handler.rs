@@ -58,9 +58,15 @@ pub async fn handle_request(node: &Arc<NodeState>, method: u8, body: &Bytes) -> 
         method::PRE_VOTE => {
             let request: VoteRequest<Types> = decode_message(message)?;
             node.admission.check_candidate(request.last_log_id)?;
-            let response = node.get_raft()?.pre_vote(request).await.map_err(convert_error)?;
+            let detector = &node.failure_detector;
+            detector.wait_for_suspicion().await;
+            let mut response = node.get_raft()?.pre_vote(request).await.map_err(convert_error)?;
             // The request may have waited for the sync of a vote.
             node.log.election_delay.check_elapsed()?;
+            response.vote_granted &= !detector.is_leader_alive();
+            if response.vote_granted {
+                detector.record_pre_vote_grant();
+            }
             encode_message(&(response, node.issued_token.get()))
         }
         method::VOTE => {
@@ -109,6 +115,9 @@ async fn handle_append(node: &NodeState, append: Append) -> Result<AppendResult<
         let log = node.log.lock_state();
         (log.checkpoint.vote == Some(request.vote), log.contains(previous_log_id))
     };
+    if is_same_vote {
+        node.failure_detector.record_contact();
+    }
     if kind == AppendKind::Heartbeat && is_same_vote && has_previous_entry {
         node.log.election_delay.finish_election();
         // openraft replies in order, so it would hold this reply behind the fsync of earlier

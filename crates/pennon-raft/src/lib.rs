@@ -10,6 +10,7 @@ mod cluster_marker;
 mod config;
 mod damage;
 mod election_delay;
+mod failure_detector;
 mod file_system;
 mod frame;
 mod handler;

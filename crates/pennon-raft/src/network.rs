@@ -21,6 +21,10 @@ type PendingCall = BoxFuture<'static, Result<Bytes>>;
 pub trait Network: Send + Sync + 'static {
     fn call(&self, address: &str, method: u8, body: Bytes, timeout: Duration) -> PendingCall;
 
+    /// Succeeds while a connection to `address` is open, and otherwise opens one. An attempt
+    /// continues after the future is dropped, and a later call gets its result.
+    fn connect(&self, address: &str) -> BoxFuture<'static, Result<()>>;
+
     /// As [`Self::call`], for log entries and snapshots. Their transfer delays no other request.
     fn call_bulk(&self, address: &str, method: u8, body: Bytes, timeout: Duration) -> PendingCall {
         self.call(address, method, body, timeout)
@@ -47,6 +51,11 @@ impl ChannelNetwork {
 }
 
 impl Network for ChannelNetwork {
+    fn connect(&self, address: &str) -> BoxFuture<'static, Result<()>> {
+        let channel = self.get_channel(address, false);
+        Box::pin(async move { channel.get_connection().await.map(drop) })
+    }
+
     fn call(&self, address: &str, method: u8, body: Bytes, timeout: Duration) -> PendingCall {
         let channel = self.get_channel(address, false);
         Box::pin(async move { channel.call(method, body, timeout).await })

@@ -257,6 +257,9 @@ impl RaftNetworkV2<Types> for PeerClient {
         _: RPCOption,
     ) -> RpcResult<VoteResponse<Types>> {
         self.node.log.election_delay.check_elapsed().map_err(convert_error)?;
+        if self.node.failure_detector.is_leader_alive() {
+            return Err(convert_error(error!(Unavailable, "the leader is not suspected")));
+        }
         let timeout = self.node.config.get_election_timeout();
         let (response, vote_token) =
             self.call(method::PRE_VOTE, &request, timeout).await.map_err(convert_error)?;

@@ -20,6 +20,7 @@ pub use self::state::NodeState;
 use crate::admission::{AdmissionState, IssuedToken, get_recovery_epoch, run_admission};
 use crate::applier::{Applier, SharedStateMachine, share_state_machine};
 use crate::damage::is_marked_damaged;
+use crate::failure_detector::run_failure_detector;
 use crate::file_system::run_io;
 use crate::log::{Log, RecoveryOptions};
 use crate::snapshot::SnapshotStore;
@@ -252,6 +253,7 @@ async fn start_node(
         published_index: applier.watch_published_index(),
         proposer: Default::default(),
         admission: AdmissionState::new(is_damaged),
+        failure_detector: Default::default(),
         issued_token: IssuedToken::new(),
         received_tokens: Default::default(),
         peer_addresses: Default::default(),
@@ -302,6 +304,7 @@ async fn follow_raft(node: &Arc<NodeState>, raft: &Raft) -> Result<()> {
         () = leadership::publish_leader(node, raft) => {}
         () = leadership::run_periods(node, raft) => {}
         () = log_forwarding::forward_stalled_log(node, raft) => {}
+        _ = run_failure_detector(node, raft) => {}
         _ = maintenance::run_maintenance(node, raft) => {}
     }
     raft.with_raft_state(|_| ()).await.map_err(|cause| node.fail("continue", cause))

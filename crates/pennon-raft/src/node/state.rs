@@ -12,6 +12,7 @@ use tokio::sync::{SetOnce, watch};
 
 use crate::addresses::PeerAddresses;
 use crate::admission::{AdmissionState, IssuedToken, ReceivedTokens};
+use crate::failure_detector::FailureDetector;
 use crate::file_system::run_io;
 use crate::leadership::Proposer;
 use crate::log::Log;
@@ -31,6 +32,7 @@ pub struct NodeState {
     pub published_index: watch::Receiver<Option<u64>>,
     pub proposer: Proposer,
     pub admission: AdmissionState,
+    pub failure_detector: FailureDetector,
     pub issued_token: IssuedToken,
     pub received_tokens: ReceivedTokens,
     pub peer_addresses: PeerAddresses,

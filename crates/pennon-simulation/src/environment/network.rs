@@ -150,6 +150,20 @@ impl Interface {
 }
 
 impl pennon_raft::Network for Interface {
+    /// A connection reset counts as a refusal, so that running leaders are suspected too.
+    fn connect(&self, address: &str) -> BoxFuture<'static, Result<()>> {
+        let (source, destination) = (self.0, parse_address(address));
+        let network = NETWORK.lock();
+        let links = [(source, destination), (destination, source)];
+        if links.iter().any(|link| network.blocked_links.contains(link)) {
+            return Box::pin(std::future::pending());
+        }
+        let is_accepted = network.listeners.contains_key(&destination)
+            && !random_bool(network.faults.connection_reset);
+        let refusal = || error!(Unavailable, "host {destination} refused the connection");
+        Box::pin(std::future::ready(is_accepted.then_some(()).ok_or_else(refusal)))
+    }
+
     fn call(
         &self,
         address: &str,

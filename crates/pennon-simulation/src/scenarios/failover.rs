@@ -4,12 +4,15 @@ use anyhow::{Result, ensure};
 use rand::random_range;
 
 use crate::cluster::{CACHE_IDS, Cluster};
+use crate::environment::HostId;
 use crate::environment::network::NETWORK;
 use crate::environment::store::CUT_OFF_HOSTS;
 use crate::environment::system::get_elapsed_ms;
 use crate::history::{HISTORY, Isolation, get_timestamp};
 
 const MAX_FAILOVER_MS: u64 = 2000;
+const MAX_EXIT_FAILOVER_MS: u64 = 400;
+const MAX_SILENT_FAILOVER_MS: u64 = 1000;
 
 pub fn run_without_faults(cluster: &mut Cluster) -> Result<()> {
     let leader = cluster.find_leader();
@@ -27,18 +30,22 @@ pub fn run_without_faults(cluster: &mut Cluster) -> Result<()> {
     Ok(())
 }
 
+/// Whether every cache node has had a commit decided after `start_ms`.
+fn have_commits_resumed(start_ms: u64) -> bool {
+    let outcomes = &HISTORY.lock().outcomes;
+    let recent = outcomes.iter().rev().take_while(|it| it.span.end.time_ms > start_ms);
+    let decided =
+        recent.filter(|it| !it.result.as_ref().is_err_and(|error| error.kind.is_transient()));
+    CACHE_IDS.iter().all(|&host_id| decided.clone().any(|it| it.span.host_id == host_id))
+}
+
 /// Runs until every cache node has had a commit decided by a new leader.
 pub fn measure_failover(cluster: &mut Cluster, fault_name: &str) -> Result<()> {
     let start_ms = get_elapsed_ms();
     // Answers that the old leader had already sent arrive within this time.
     let first_new_answer_ms = start_ms + 100;
     cluster.wait_until("commits have resumed on every cache node", MAX_FAILOVER_MS, |_| {
-        let outcomes = &HISTORY.lock().outcomes;
-        let recent =
-            outcomes.iter().rev().take_while(|it| it.span.end.time_ms > first_new_answer_ms);
-        let decided =
-            recent.filter(|it| !it.result.as_ref().is_err_and(|error| error.kind.is_transient()));
-        CACHE_IDS.iter().all(|&host_id| decided.clone().any(|it| it.span.host_id == host_id))
+        have_commits_resumed(first_new_answer_ms)
     })?;
     let counter_name = format!("max_failover_ms_after_{fault_name}");
     HISTORY.lock().counters.insert(counter_name, get_elapsed_ms() - start_ms);
@@ -56,6 +63,63 @@ pub fn fail_leader(cluster: &mut Cluster) -> Result<()> {
     }
     measure_failover(cluster, fault_name)?;
     cluster.run_for(500)
+}
+
+/// Records the time until a new leader accepts proposals, and until every cache node has used it.
+fn check_failover_time(cluster: &mut Cluster, old_leader_id: HostId, max_ms: u64) -> Result<()> {
+    let start_ms = get_elapsed_ms();
+    cluster.wait_until("another voter leads", max_ms, |cluster| {
+        cluster.find_leader().is_some_and(|(leader_id, _)| leader_id != old_leader_id)
+    })?;
+    let elected_at_ms = get_elapsed_ms();
+    let remaining_ms = (start_ms + max_ms).saturating_sub(elected_at_ms);
+    cluster.wait_until("commits have resumed on every cache node", remaining_ms, |_| {
+        have_commits_resumed(elected_at_ms)
+    })?;
+    let counters = &mut HISTORY.lock().counters;
+    for (name, end_ms) in [("election_ms", elected_at_ms), ("failover_ms", get_elapsed_ms())] {
+        counters.insert(format!("total_{name}"), end_ms - start_ms);
+        counters.insert(format!("max_{name}"), end_ms - start_ms);
+    }
+    Ok(())
+}
+
+pub fn kill_leader(cluster: &mut Cluster) -> Result<()> {
+    let leader_id = cluster.list_voters_from_leader()?[0];
+    cluster.kill_host(leader_id);
+    check_failover_time(cluster, leader_id, MAX_EXIT_FAILOVER_MS)
+}
+
+pub fn silence_leader(cluster: &mut Cluster) -> Result<()> {
+    let voter_ids = cluster.list_voters_from_leader()?;
+    if rand::random() {
+        cluster.set_paused(voter_ids[0], true);
+    } else {
+        NETWORK.lock().partition(&voter_ids[..1], &voter_ids[1..]);
+    }
+    check_failover_time(cluster, voter_ids[0], MAX_SILENT_FAILOVER_MS)
+}
+
+pub fn stall_all_hosts(cluster: &mut Cluster) -> Result<()> {
+    let leader_id = cluster.list_voters_from_leader()?[0];
+    let host_ids = Vec::from_iter(cluster.hosts.keys().copied());
+    for _ in 0..4 {
+        let (stall_ms, leader_delay_ms) = (random_range(500..3000), random_range(0..300));
+        host_ids.iter().for_each(|&host_id| cluster.set_paused(host_id, true));
+        cluster.run_for(stall_ms)?;
+        for &host_id in host_ids.iter().filter(|&&host_id| host_id != leader_id) {
+            cluster.resume_host(host_id, stall_ms);
+        }
+        cluster.run_for(leader_delay_ms)?;
+        cluster.resume_host(leader_id, stall_ms + leader_delay_ms);
+        cluster.run_for(1500)?;
+        let new_leader_id = cluster.list_voters_from_leader()?[0];
+        ensure!(
+            new_leader_id == leader_id,
+            "liveness: a stall of {stall_ms} ms replaced leader {leader_id} by {new_leader_id}"
+        );
+    }
+    Ok(())
 }
 
 pub fn pause_leader(cluster: &mut Cluster) -> Result<()> {

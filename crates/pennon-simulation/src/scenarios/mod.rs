@@ -26,6 +26,12 @@ pub enum Scenario {
     FaultFree,
     /// The leader crashes, pauses or is cut off. Commits must resume within 2 s.
     Failover,
+    /// The leader's process exits. Every cache node must have a commit decided within 400 ms.
+    LeaderExit,
+    /// The leader pauses or is cut off. Every cache node must have a commit decided within 1 s.
+    SilentLeader,
+    /// All hosts pause together, and the leader resumes last. No election may happen.
+    MachineStall,
     /// The leader pauses for 10 s with commits in flight, and resumes.
     LeaderPause,
     /// A cache node reaches only a minority that includes the leader.
@@ -102,6 +108,9 @@ pub fn run_scenario(scenario: Scenario, seed: u64) -> Result<()> {
         Scenario::Random => random::inject_faults(cluster, foreign_images),
         Scenario::FaultFree => failover::run_without_faults(cluster),
         Scenario::Failover => failover::fail_leader(cluster),
+        Scenario::LeaderExit => failover::kill_leader(cluster),
+        Scenario::SilentLeader => failover::silence_leader(cluster),
+        Scenario::MachineStall => failover::stall_all_hosts(cluster),
         Scenario::LeaderPause => failover::pause_leader(cluster),
         Scenario::MinorityPartition => failover::isolate_minority(cluster),
         Scenario::DeposedLeaderReads => barriers::read_from_deposed_leader(cluster),

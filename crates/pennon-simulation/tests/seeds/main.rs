@@ -73,6 +73,21 @@ fn commits_resume_within_two_seconds() {
 }
 
 #[test]
+fn leader_exit_needs_no_election_timeout() {
+    assert_seeds_pass("leader-exit", 40);
+}
+
+#[test]
+fn silent_leader_is_replaced_within_one_second() {
+    assert_seeds_pass("silent-leader", 40);
+}
+
+#[test]
+fn machine_stall_causes_no_election() {
+    assert_seeds_pass("machine-stall", 10);
+}
+
+#[test]
 fn resumed_leader_acknowledges_and_publishes_nothing() {
     assert_seeds_pass("leader-pause", 10);
 }
