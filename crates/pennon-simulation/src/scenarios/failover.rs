@@ -1,17 +1,21 @@
 //! The loss of a leader, or of its quorum.
 
+use std::sync::Arc;
+
 use anyhow::{Result, ensure};
+use parking_lot::Mutex;
 use rand::random_range;
 
-use crate::cluster::{CACHE_IDS, Cluster};
+use crate::cluster::{CACHE_IDS, Cluster, OPERATOR_ID};
 use crate::environment::HostId;
 use crate::environment::network::NETWORK;
 use crate::environment::store::CUT_OFF_HOSTS;
 use crate::environment::system::get_elapsed_ms;
 use crate::history::{HISTORY, Isolation, get_timestamp};
+use crate::workload::run_barrier_loop;
 
 const MAX_FAILOVER_MS: u64 = 2000;
-const MAX_EXIT_FAILOVER_MS: u64 = 400;
+const MAX_EXIT_FAILOVER_MS: u64 = 250;
 const MAX_SILENT_FAILOVER_MS: u64 = 1000;
 
 pub fn run_without_faults(cluster: &mut Cluster) -> Result<()> {
@@ -30,22 +34,18 @@ pub fn run_without_faults(cluster: &mut Cluster) -> Result<()> {
     Ok(())
 }
 
-/// Whether every cache node has had a commit decided after `start_ms`.
-fn have_commits_resumed(start_ms: u64) -> bool {
-    let outcomes = &HISTORY.lock().outcomes;
-    let recent = outcomes.iter().rev().take_while(|it| it.span.end.time_ms > start_ms);
-    let decided =
-        recent.filter(|it| !it.result.as_ref().is_err_and(|error| error.kind.is_transient()));
-    CACHE_IDS.iter().all(|&host_id| decided.clone().any(|it| it.span.host_id == host_id))
-}
-
 /// Runs until every cache node has had a commit decided by a new leader.
 pub fn measure_failover(cluster: &mut Cluster, fault_name: &str) -> Result<()> {
     let start_ms = get_elapsed_ms();
     // Answers that the old leader had already sent arrive within this time.
     let first_new_answer_ms = start_ms + 100;
     cluster.wait_until("commits have resumed on every cache node", MAX_FAILOVER_MS, |_| {
-        have_commits_resumed(first_new_answer_ms)
+        let outcomes = &HISTORY.lock().outcomes;
+        let recent =
+            outcomes.iter().rev().take_while(|it| it.span.end.time_ms > first_new_answer_ms);
+        let decided =
+            recent.filter(|it| !it.result.as_ref().is_err_and(|error| error.kind.is_transient()));
+        CACHE_IDS.iter().all(|&host_id| decided.clone().any(|it| it.span.host_id == host_id))
     })?;
     let counter_name = format!("max_failover_ms_after_{fault_name}");
     HISTORY.lock().counters.insert(counter_name, get_elapsed_ms() - start_ms);
@@ -65,39 +65,44 @@ pub fn fail_leader(cluster: &mut Cluster) -> Result<()> {
     cluster.run_for(500)
 }
 
-/// Records the time until a new leader accepts proposals, and until every cache node has used it.
-fn check_failover_time(cluster: &mut Cluster, old_leader_id: HostId, max_ms: u64) -> Result<()> {
-    let start_ms = get_elapsed_ms();
-    cluster.wait_until("another voter leads", max_ms, |cluster| {
-        cluster.find_leader().is_some_and(|(leader_id, _)| leader_id != old_leader_id)
+/// Applies `inject_fault` to the voters, the leader first, while a client passes read barriers in a
+/// closed loop. No barrier may fail or take over `max_barrier_ms`.
+fn check_barrier_time(
+    cluster: &mut Cluster,
+    max_barrier_ms: u64,
+    inject_fault: impl FnOnce(&mut Cluster, &[HostId]),
+) -> Result<()> {
+    let spans_ms = Arc::new(Mutex::new(Vec::new()));
+    let catalog_ids = cluster.catalog_ids.clone();
+    cluster.start_operator_task(run_barrier_loop(OPERATOR_ID, catalog_ids, spans_ms.clone()));
+    cluster.run_for(random_range(500..1000))?;
+    let voter_ids = cluster.list_voters_from_leader()?;
+    spans_ms.lock().clear();
+    inject_fault(cluster, &voter_ids);
+    measure_failover(cluster, "leader_loss")?;
+    let resumed_at_ms = get_elapsed_ms();
+    cluster.wait_until("a barrier has passed after the failover", MAX_FAILOVER_MS, |_| {
+        spans_ms.lock().last().is_some_and(|&(start_ms, _)| start_ms > resumed_at_ms)
     })?;
-    let elected_at_ms = get_elapsed_ms();
-    let remaining_ms = (start_ms + max_ms).saturating_sub(elected_at_ms);
-    cluster.wait_until("commits have resumed on every cache node", remaining_ms, |_| {
-        have_commits_resumed(elected_at_ms)
-    })?;
-    let counters = &mut HISTORY.lock().counters;
-    for (name, end_ms) in [("election_ms", elected_at_ms), ("failover_ms", get_elapsed_ms())] {
-        counters.insert(format!("total_{name}"), end_ms - start_ms);
-        counters.insert(format!("max_{name}"), end_ms - start_ms);
-    }
+    let barrier_ms = spans_ms.lock().iter().map(|(start, end)| end - start).max().unwrap_or(0);
+    let counter_names = ["max_barrier_ms", "total_barrier_ms"];
+    HISTORY.lock().counters.extend(counter_names.map(|name| (name.to_owned(), barrier_ms)));
+    ensure!(barrier_ms <= max_barrier_ms, "liveness: a read barrier took {barrier_ms} ms");
     Ok(())
 }
 
 pub fn kill_leader(cluster: &mut Cluster) -> Result<()> {
-    let leader_id = cluster.list_voters_from_leader()?[0];
-    cluster.kill_host(leader_id);
-    check_failover_time(cluster, leader_id, MAX_EXIT_FAILOVER_MS)
+    check_barrier_time(cluster, MAX_EXIT_FAILOVER_MS, |cluster, ids| cluster.kill_host(ids[0]))
 }
 
 pub fn silence_leader(cluster: &mut Cluster) -> Result<()> {
-    let voter_ids = cluster.list_voters_from_leader()?;
-    if rand::random() {
-        cluster.set_paused(voter_ids[0], true);
-    } else {
-        NETWORK.lock().partition(&voter_ids[..1], &voter_ids[1..]);
-    }
-    check_failover_time(cluster, voter_ids[0], MAX_SILENT_FAILOVER_MS)
+    check_barrier_time(cluster, MAX_SILENT_FAILOVER_MS, |cluster, voter_ids| {
+        if rand::random() {
+            cluster.set_paused(voter_ids[0], true);
+        } else {
+            NETWORK.lock().partition(&voter_ids[..1], &voter_ids[1..]);
+        }
+    })
 }
 
 pub fn stall_all_hosts(cluster: &mut Cluster) -> Result<()> {

@@ -26,9 +26,9 @@ pub enum Scenario {
     FaultFree,
     /// The leader crashes, pauses or is cut off. Commits must resume within 2 s.
     Failover,
-    /// The leader's process exits. Every cache node must have a commit decided within 400 ms.
+    /// The leader's process exits. No read barrier may fail or take over 250 ms.
     LeaderExit,
-    /// The leader pauses or is cut off. Every cache node must have a commit decided within 1 s.
+    /// The leader pauses or is cut off. No read barrier may fail or take over 1 s.
     SilentLeader,
     /// All hosts pause together, and the leader resumes last. No election may happen.
     MachineStall,

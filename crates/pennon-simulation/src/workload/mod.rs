@@ -126,6 +126,21 @@ pub async fn run_cache_node(host_id: HostId, catalog_ids: Vec<HostId>) {
     }
 }
 
+/// Passes one read barrier after another, and appends the start and end time of each to `spans_ms`.
+/// Stops at the first error.
+pub async fn run_barrier_loop(
+    host_id: HostId,
+    catalog_ids: Vec<HostId>,
+    spans_ms: Arc<Mutex<Vec<(u64, u64)>>>,
+) {
+    let node = CacheNode::start(host_id, &catalog_ids, false);
+    let mut start_ms = get_timestamp().time_ms;
+    while node.catalog.pass_read_barrier().await.is_ok() {
+        let end_ms = get_timestamp().time_ms;
+        spans_ms.lock().push((std::mem::replace(&mut start_ms, end_ms), end_ms));
+    }
+}
+
 /// Reads every table through a new client, and records the result as final.
 pub async fn run_audit(host_id: HostId, catalog_ids: Vec<HostId>) {
     let node = CacheNode::start(host_id, &catalog_ids, false);
