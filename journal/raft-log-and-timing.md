@@ -21,7 +21,7 @@ against it.
 
 openraft campaigns after its lease *plus* its election timeout, which its settings do not suggest:
 460 to 690 ms gives 1,150 to 1,380 ms. Its default of one leader per (term, node) is kept, since a
-split vote would cost another 460 to 690 ms.
+split vote would cost another 460 to 690 ms. [failover.md](failover.md) has since shortened these times.
 
 | Longest time without a commit | Crash | Pause | Isolation |
 |---|---|---|---|
