@@ -71,7 +71,9 @@ pub fn read_with_removed_voters(cluster: &mut Cluster) -> Result<()> {
         run_voter_change(cluster, old_id, false)?;
         cluster.catalog_ids.retain(|&id| id != old_id);
     }
-    let leader_id = cluster.list_voters_from_leader()?[0];
-    replace_leader(cluster, leader_id)?;
-    resume_reads(cluster, leader_id)
+    // The replies to their pre-votes would give the removed voters the new leader's vote.
+    let voter_ids = cluster.list_voters_from_leader()?;
+    NETWORK.lock().partition(&original_ids[1..], &voter_ids[1..]);
+    replace_leader(cluster, voter_ids[0])?;
+    resume_reads(cluster, voter_ids[0])
 }
