@@ -18,7 +18,8 @@ Virtual time, with 3 or 5 voters and syncs of at most 2 ms. The earlier figures 
 
 The last column includes the wait for the workload's next commit, which each cache node starts about every 100 ms.
 One seed exceeded 400 ms although its sessions were open after 60 ms. So `leader-exit` and `silent-leader` time
-read barriers in a closed loop.
+read barriers in a closed loop. In 100 seeds each, the slowest barrier after an exit took 78 ms on average and at
+most 202 ms, and the slowest with a silent leader 870 ms.
 
 These parts were not measured separately:
 
