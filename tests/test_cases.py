@@ -16,7 +16,6 @@ from cluster import BINARY, REPOSITORY_ROOT
 
 CASES_DIRECTORY = Path(__file__).parent / "cases"
 DURATIONS_PATH = CASES_DIRECTORY / "durations.txt"
-SUBSYSTEM_ALIASES = {"loss": "recovery", "outages": "recovery", "promises": "recovery"}
 TIMEOUT_S = 900
 BINARY_VARIABLES = {"minio": "PENNON_TEST_MINIO", "released-binary": "PENNON_RELEASED_BINARY"}
 
@@ -51,7 +50,7 @@ def collect_cases():
     paths = [path for path in CASES_DIRECTORY.glob("*/*.py") if path.parent.name != "support"]
     for path in [*order_cases(filter(is_heavy, paths)), *order_cases(filterfalse(is_heavy, paths))]:
         marker = re.match(r"# expected-failure: (strict|race)\n", path.read_text())
-        subsystem = SUBSYSTEM_ALIASES.get(path.parent.name, path.parent.name)
+        subsystem = path.parent.name
         marks = [getattr(pytest.mark, subsystem)]
         if is_heavy(path):
             marks.append(pytest.mark.heavy)

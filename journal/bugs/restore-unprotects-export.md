@@ -8,6 +8,6 @@ between a restore and its next export.
 **Fix.** While a table has no recorded export, cleanup keeps the data, deletion and index files of the newest
 manifest in its directory. Archiving the record would not do: an export can follow the last archive.
 
-**Tests.** `tests/cases/loss/restore_unprotects_export.py`.
+**Tests.** `tests/cases/recovery/restore_unprotects_export.py`.
 
 **Cost.** One listing and one GET for each check of such a table.
