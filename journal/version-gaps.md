@@ -37,17 +37,33 @@ The earlier prototype refused a write on the last surviving version. That versio
 
 ## What was removed, and what was not
 
-No restore writes `_pennon/last-restore` any more, so file times refuse nothing after a new recovery. The comparison of a repack's values
+No restore writes `_pennon/last-restore` any more, so file times refuse nothing in a table whose gaps show every loss. The comparison of a repack's values
 is gone, with its cache of verified ranges and its background checks. It had caused five outages or refusals of its own.
 
 A restore under format 5 or older did reuse numbers, and a transaction from before it may be committed after the upgrade. A gap at the
 upgrade would not help, since the reused numbers precede it. So where the old marker exists, the check of file times stays. A repack of a
 fragment from before that restore is refused there, which is stricter than the comparison was. A rewrite of the fragment is not.
 
+## Tables without the gap
+
+Three kinds of table lack the gap of a recovery: a declared one with no surviving version, because Lance creates only version 1; one
+whose registration was lost and is repeated; and one that is deregistered and registered again, which forgets its gaps. With the marker
+gone, an index segment of a lost version landed in each. In the first two, which repeat version numbers, a repack plan restored lost values.
+
+| Option | Result |
+|---|---|
+| A new location for the declared table, and an archive object before a registered table's first commit | Not built. It would not cover the third kind, nor the registration of a lost table's export |
+| Write the marker at each recovery | Rejected. It cannot be told from the old one, so every restored table would refuse valid edits and repacks again |
+| The table records its `adoption_incarnation`, and files are compared with the time of that incarnation's object | Chosen. It covers all three, adds no store request to a recovery or a registration, and outlives later recoveries. A node asks for the time once for each such table |
+
+A repack's files are new, so a table that `may_repeat_versions` refuses every repack. A registration sets that only in a recovered
+cluster, and only if the directory was read-only, since a writable one has no later version in any catalog.
+
 ## Limits
 
-- A table that was only declared starts at version 1 again, because Lance creates no other. It has a new table id.
-- A deregistration forgets the gaps. The numbers stay high, and Lance still cannot open a lost version, but the server no longer
-  recognizes an uncommitted index segment of one.
+- In a table that repeats version numbers, a fragment's deletion, a column drop or an index plan of a lost version is not recognized,
+  as under format 5 (`fileless_edit_of_lost_first_version_lands`). The first two name no file, so only skipped numbers would refuse them.
+- A deregistration forgets `may_repeat_versions`. A cluster that reuses the bucket without a restore has incarnation 0, and checks neither.
 
-**Tests.** The case `recovery_skips_lost_versions`, and the simulation's `recoveries` scenario with the `reuse` checker.
+**Tests.** The cases `recovery_skips_lost_versions`, `lost_first_versions_are_reused`, `index_of_lost_version_outlives_gaps` and
+`repack_plan_of_lost_first_versions_lands`, and the simulation's `recoveries` scenario with the `reuse` checker.

@@ -37,6 +37,11 @@ pub fn has_default_location(info: &TableInfo) -> bool {
     info.location == get_default_table_location(info.id)
 }
 
+/// The object that the recovery with this incarnation `number` writes before it imports a table.
+pub fn get_incarnation_key(number: u64) -> String {
+    format!("_pennon/incarnations/{number:020}")
+}
+
 /// The keys of shared objects sort by upload epoch.
 pub fn get_shared_object_key(object_id: SharedObjectId) -> String {
     format!("{SHARED_OBJECT_PREFIX}/{}", object_id.0.simple())

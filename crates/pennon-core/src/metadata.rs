@@ -70,6 +70,13 @@ pub struct TableInfo {
     pub is_compaction_paused: bool,
     pub tags: OrdMap<String, Version>,
     pub properties: OrdMap<String, String>,
+    /// The incarnation in which the table was registered, or was imported with no version, or 0. Its
+    /// `version_gaps` do not show what that recovery or an earlier one has lost at `location`.
+    #[serde(default)]
+    pub adoption_incarnation: u64,
+    /// Whether the table may also use the version numbers and fragment ids of those lost commits.
+    #[serde(default)]
+    pub may_repeat_versions: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

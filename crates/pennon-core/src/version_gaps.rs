@@ -31,7 +31,7 @@ pub struct VersionGap {
 
 impl TableState {
     /// Advances to the first version of `incarnation`. A table with no version stays as it is, since
-    /// Lance creates only version 1.
+    /// Lance creates only version 1: see [`crate::TableInfo::adoption_incarnation`].
     pub fn resume_after_recovery(&mut self, incarnation: u64, clock_ms: u64) {
         if self.version < Version::FIRST {
             return;

@@ -112,6 +112,8 @@ impl TestNode {
             is_created: true,
             retention_s: 3600,
             is_compaction_paused: false,
+            adoption_incarnation: 0,
+            may_repeat_versions: false,
             tags: Default::default(),
             properties: Default::default(),
         };

@@ -131,6 +131,7 @@ pub async fn run(options: Options) -> Result<()> {
             deltas: Vec::new(),
             tags: Default::default(),
             properties: Default::default(),
+            was_read_only: false,
         };
         last_table_id =
             client.execute(Command::RegisterTable(Box::new(registration))).await?.into_table()?.id;

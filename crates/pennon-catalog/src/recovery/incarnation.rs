@@ -4,7 +4,7 @@
 //! with its writer's. A log entry reserves the object's id after the last entry that the object
 //! holds. So a log has all of the archive if it has the newest object's incarnation and reservation.
 
-use pennon_core::{ErrorKind, Result, error};
+use pennon_core::{ErrorKind, Result, error, layout::get_incarnation_key};
 use pennon_store::Priority;
 
 use crate::{
@@ -28,7 +28,7 @@ pub(crate) async fn take_incarnation(leader: &LeaderHandle, previous_number: u64
     loop {
         number += 1;
         leader.confirm_leadership().await?;
-        let key = format!("_pennon/incarnations/{number:020}");
+        let key = get_incarnation_key(number);
         match context.store.put_if_absent(&key, claim.clone(), Priority::Demand).await {
             Err(error) if error.kind == ErrorKind::AlreadyExists => {}
             result => return result.map(|()| number),

@@ -209,7 +209,11 @@ impl CatalogState {
         if !self.is_replaying_version_1() && self.is_replaying_version_3() {
             self.restore_status = RestoreStatus::Importing;
         }
-        let info = TableInfo { id, is_compaction_paused: false, ..import.info };
+        let mut info = TableInfo { id, is_compaction_paused: false, ..import.info };
+        if table.get_version() < Version::FIRST {
+            info.adoption_incarnation = self.recovery.incarnation;
+            info.may_repeat_versions = self.recovery.incarnation > 0;
+        }
         let Some(dropped_table) = import.dropped_table else {
             return self.add_table(info, table).map(drop);
         };

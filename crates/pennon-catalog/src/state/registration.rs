@@ -51,8 +51,16 @@ impl CatalogState {
         registration: &Registration,
         context: &CommandContext,
     ) -> Result<Arc<TableInfo>> {
-        let Registration { name, location, tagged_states, oldest_state, deltas, tags, properties } =
-            registration;
+        let Registration {
+            name,
+            location,
+            tagged_states,
+            oldest_state,
+            deltas,
+            tags,
+            properties,
+            ..
+        } = registration;
         self.check_location(location)?;
         ensure!(oldest_state.version >= Version::FIRST, InvalidInput, "the table has no version");
         let (table_id, clock_ms) = (TableId(self.next_table_id), self.floors.clock_ms);
@@ -102,6 +110,8 @@ impl CatalogState {
         }
         table.export = Some(Export { version: table.get_version(), objects: Arc::default() });
         let mut info = build_table_info(name, location.clone(), retention_s, properties)?;
+        info.adoption_incarnation = self.recovery.incarnation;
+        info.may_repeat_versions = registration.was_read_only && self.recovery.incarnation > 0;
         // An older version that is not among `tagged_states` has lost its manifest or a file.
         let is_kept = |version: &Version| {
             self.is_replaying_version_3()
@@ -238,5 +248,7 @@ fn build_table_info(
         is_compaction_paused: false,
         tags: Default::default(),
         properties: properties.into(),
+        adoption_incarnation: 0,
+        may_repeat_versions: false,
     })
 }

@@ -199,6 +199,7 @@ async fn registered_table_keeps_its_history_and_no_location_is_shared() {
             deltas: vec![(*last_delta).clone()],
             tags: [("old".into(), Version(2))].into(),
             properties: BTreeMap::new(),
+            was_read_only: false,
         };
         writer.execute(Command::RegisterTable(Box::new(registration))).await?.into_table()
     };

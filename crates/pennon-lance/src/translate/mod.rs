@@ -73,12 +73,20 @@ pub trait TableSource: FileSource {
     fn get_max_row_bytes(&self) -> usize {
         usize::MAX
     }
-    /// The store's time of the last restore of the catalog that may have reused version numbers of the table, or 0.
+    /// The store's time of the last recovery whose lost versions the table's gaps may not show, or 0.
     async fn get_restore_time_ms(&self) -> Result<u64> {
         Ok(0)
     }
     /// Whether the object at `path`, or one below it if it ends with a slash, is older than that time.
     async fn precedes_restore(&self, _path: &str) -> Result<bool> {
+        Ok(false)
+    }
+    /// [`pennon_core::TableInfo::may_repeat_versions`].
+    fn may_repeat_versions(&self) -> bool {
+        false
+    }
+    /// Whether a restore under format version 5 or older may have reused version numbers of the table.
+    async fn has_restore_marker(&self) -> Result<bool> {
         Ok(false)
     }
 }

@@ -1,13 +1,14 @@
 //! A restore of the catalog under format version 5 or older reused the numbers of lost versions, so
-//! a read version does not show that a commit was prepared before it. These checks apply only in a
-//! bucket with the marker of such a restore.
+//! a read version does not show that a commit was prepared before it. Nor does it for a table with
+//! an `adoption_incarnation`. These checks apply only to such a table, and in a bucket with the marker
+//! of such a restore.
 
 use pennon_core::{FIRST_RECYCLED_FRAGMENT_ID, FragmentId, Index, Result, TableState, ensure};
 
 use super::TableSource;
 use crate::index::decode_index_message;
 
-/// Such a restore left at least this many fragment ids of each table unused.
+/// A restore that wrote the marker left at least this many fragment ids of each table unused.
 const MIN_SKIPPED_FRAGMENT_ID_COUNT: u32 = 1 << 20;
 
 /// Whether a lost version may have had the fragment `id`: it precedes the last gap in the ids.
@@ -25,7 +26,12 @@ pub(super) async fn check_repacked_fragment(
     source: &dyn TableSource,
 ) -> Result<()> {
     ensure!(
-        !may_precede_restore(base, id) || source.get_restore_time_ms().await? == 0,
+        !source.may_repeat_versions(),
+        InvalidInput,
+        "the table may repeat version numbers that a recovery of the catalog has lost, so the columns of fragment {id} cannot be repacked; rewrite the fragment instead"
+    );
+    ensure!(
+        !may_precede_restore(base, id) || !source.has_restore_marker().await?,
         InvalidInput,
         "fragment {id} precedes a restore of the catalog that reused version numbers, so its columns cannot be repacked; rewrite the fragment instead"
     );

@@ -35,6 +35,9 @@ pub struct Registration {
     pub deltas: Vec<Delta>,
     pub tags: BTreeMap<String, Version>,
     pub properties: BTreeMap<String, String>,
+    /// Whether the directory's head was a fence already, so a catalog may have had later versions.
+    #[serde(default)]
+    pub was_read_only: bool,
 }
 
 /// Answered with [`CommandResult::Done`] unless the variant says otherwise.

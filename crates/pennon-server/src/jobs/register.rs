@@ -258,8 +258,16 @@ async fn read_registration(
     states.retain(|(state, _)| tags.values().any(|version| *version == state.version));
     let tagged_states = states.into_iter().map(attach_transaction).collect();
     let location = location.clone();
-    let registration =
-        Registration { name, location, tagged_states, oldest_state, deltas, tags, properties };
+    let registration = Registration {
+        name,
+        location,
+        tagged_states,
+        oldest_state,
+        deltas,
+        tags,
+        properties,
+        was_read_only: !fence.follows_writable_head,
+    };
     Ok((registration, fence))
 }
 

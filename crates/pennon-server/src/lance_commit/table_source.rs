@@ -7,7 +7,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use pennon_core::{
     DataFile, ErrorKind, LeaseId, Result, TableId, TableInfo, TableState, Version, error,
-    layout::{FileNamer, RESTORE_MARKER_KEY, has_default_location},
+    layout::{FileNamer, RESTORE_MARKER_KEY, get_incarnation_key, has_default_location},
 };
 use pennon_lance::{FileSource, TableSource, find_new_file};
 use pennon_proto::catalog::{Command, LeaseKind};
@@ -49,8 +49,9 @@ impl RecentUploads {
     }
 }
 
-/// The modification time of the restore marker, or 0.
-pub(super) struct RestoreTimes(quick_cache::sync::Cache<TableId, u64>);
+/// For each table, the modification times of the restore marker and of the object of its
+/// `adoption_incarnation`. That of a missing object is 0.
+pub(super) struct RestoreTimes(quick_cache::sync::Cache<TableId, (u64, u64)>);
 
 impl Default for RestoreTimes {
     fn default() -> Self {
@@ -67,7 +68,7 @@ pub(super) struct CommitSource {
     namer: FileNamer,
     accepts_recent_uploads: bool,
     memory: GrowingReservation,
-    /// The files that the store was asked about, and that precede the restore marker.
+    /// The files that the store was asked about, and that precede `get_restore_time_ms`.
     pre_restore_paths: Mutex<Vec<String>>,
     /// The lease on the version that the commit restores.
     pub lease_id: Mutex<Option<LeaseId>>,
@@ -91,8 +92,8 @@ impl CommitSource {
         }))
     }
 
-    /// Call this after the translation of an edit. One whose new files precede the restore
-    /// marker may have read a lost version, whose number a later commit has taken.
+    /// Call this after the translation of an edit. One whose new files precede
+    /// `get_restore_time_ms` may have read a lost version that is in none of the table's gaps.
     pub fn check_files_follow_restore(&self, base: &TableState) -> Result<()> {
         let paths = self.pre_restore_paths.lock();
         if !paths.is_empty()
@@ -104,6 +105,28 @@ impl CommitSource {
             ));
         }
         Ok(())
+    }
+
+    /// The table's entry of [`RestoreTimes`].
+    async fn get_restore_times_ms(&self) -> Result<(u64, u64)> {
+        if has_default_location(&self.info) {
+            return Ok((0, 0));
+        }
+        let read_restore_times = async {
+            let adoption_time_ms = match self.info.adoption_incarnation {
+                0 => 0,
+                number => self.read_modification_time_ms(&get_incarnation_key(number)).await?,
+            };
+            Ok((self.read_modification_time_ms(RESTORE_MARKER_KEY).await?, adoption_time_ms))
+        };
+        self.committer.restore_times.0.get_or_insert_async(&self.info.id, read_restore_times).await
+    }
+
+    async fn read_modification_time_ms(&self, key: &str) -> Result<u64> {
+        match self.committer.pages.read_object_info(key).await {
+            Err(error) if error.kind == ErrorKind::NotFound => Ok(0),
+            object => object.map(|object| object.modified_at_ms),
+        }
     }
 }
 
@@ -192,16 +215,17 @@ impl TableSource for CommitSource {
     }
 
     async fn get_restore_time_ms(&self) -> Result<u64> {
-        if has_default_location(&self.info) {
-            return Ok(0);
-        }
-        let read_restore_time = async {
-            match self.committer.pages.read_object_info(RESTORE_MARKER_KEY).await {
-                Err(error) if error.kind == ErrorKind::NotFound => Ok(0),
-                marker => marker.map(|marker| marker.modified_at_ms),
-            }
-        };
-        self.committer.restore_times.0.get_or_insert_async(&self.info.id, read_restore_time).await
+        let (marker_time_ms, adoption_time_ms) = self.get_restore_times_ms().await?;
+        Ok(marker_time_ms.max(adoption_time_ms))
+    }
+
+    fn may_repeat_versions(&self) -> bool {
+        self.info.may_repeat_versions
+    }
+
+    async fn has_restore_marker(&self) -> Result<bool> {
+        let (marker_time_ms, _) = self.get_restore_times_ms().await?;
+        Ok(marker_time_ms > 0)
     }
 
     async fn precedes_restore(&self, path: &str) -> Result<bool> {

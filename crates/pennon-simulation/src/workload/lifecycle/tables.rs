@@ -117,6 +117,7 @@ impl Client<'_> {
             deltas: deltas.split_off(oldest_index + 1),
             tags: tags.clone(),
             properties: [].into(),
+            was_read_only: false,
         };
         let sent_at_ms = get_elapsed_ms();
         let info =

@@ -1,11 +1,6 @@
-# expected-failure: strict
 """`pennon restore` loses every version of a declared table, and the registration of another. Both are
 loaded again, with other rows, and get the same locations, version numbers and fragment ids. An index
 segment of a lost version then lands, and filters return the wrong rows.
-
-Broken: catalog.md (no number of a lost commit is used again, and the gateway refuses an index of a lost
-version). Cause: `resume_after_recovery` skips nothing for a table with no archived version, and
-`_pennon/last-restore`, by which 37f4610 refused the segment, is no longer written.
 With --control the first load is archived, and the second overwrites it.
 """
 
