@@ -58,6 +58,24 @@ gone, an index segment of a lost version landed in each. In the first two, which
 
 A repack's files are new, so a table that `may_repeat_versions` refuses every repack. A registration sets that only in a recovered
 cluster, and only if the directory was read-only, since a writable one has no later version in any catalog.
+## A Lance commit across the gap
+
+Lance 15 collects every missing number between a commit's read version and the head in a vector, which is 8 TB for one step. Before that,
+it lists the newer versions and reads the transaction of each. `versions()` sends the same listing, but reads no transaction.
+
+| Option | Result |
+|---|---|
+| The added version has no transaction | Chosen. Lance fails before the loop, through any handle. A commit from that version or a later one does not read it. The message is Lance's, and calls it an internal error |
+| It names a transaction file, whose GET fails with our message | Rejected by reasoning. `get_transactions()` would fail too |
+| Its transaction conflicts with every operation | Rejected from the source. Lance checks conflicts after the loop |
+| Refuse the listing's page after the gap, if the handle has opened an earlier version and has an uncommitted upload | Chosen only where the added version or a later one has expired, since `versions()` on such a handle fails once too |
+| Refuse that page without an upload | Rejected by reasoning. It would break `versions()` after time travel |
+| Retain the added version for as long as an earlier one is retained | Not built. It changes the catalog's retention, and would replace the refusal of the listing |
+| Bound each table's unarchived versions in the state machine, say to 2^20, and skip only that many | Not tried. Lance's vector would be 8 MB, and programs that loop over version numbers would finish |
+
+So a commit from a tagged version still exhausts the client if the added version has expired and the handle has uploaded nothing, as with
+a prepared transaction: `fileless_commit_across_expired_gap_exhausts_client`. From the source, so does one whose handle the node has
+evicted, and one in a deregistered directory that has a version before the gap but not the added one.
 
 ## Limits
 
@@ -67,3 +85,4 @@ cluster, and only if the directory was read-only, since a writable one has no la
 
 **Tests.** The cases `recovery_skips_lost_versions`, `lost_first_versions_are_reused`, `index_of_lost_version_outlives_gaps` and
 `repack_plan_of_lost_first_versions_lands`, and the simulation's `recoveries` scenario with the `reuse` checker.
+**Tests.** The cases `recovery_skips_lost_versions` and `commit_across_version_gap_exhausts_client`, and the simulation's `recoveries` scenario with the `reuse` checker.

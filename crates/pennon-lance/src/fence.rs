@@ -109,12 +109,6 @@ pub(crate) fn build_unchanged_version(
     }
 }
 
-/// The transaction of `state`, if a recovery added that version.
-pub(crate) fn find_recovery_transaction(state: &TableState) -> Option<Bytes> {
-    let gap = state.version_gaps.last().filter(|gap| gap.next_version == state.version)?;
-    Some(encode_transaction(gap.previous_version, state.transaction_id, build_empty_operation()))
-}
-
 fn build_empty_operation() -> Operation {
     Operation::UpdateConfig(Default::default())
 }

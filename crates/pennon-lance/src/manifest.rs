@@ -15,7 +15,6 @@ use prost::Message;
 
 use crate::{
     definition::decode_definition,
-    fence::find_recovery_transaction,
     flags::{FLAG_EXPORTED, compute_file_version_flag, compute_fragment_flags},
     fragment::build_fragment_message,
     index::build_index_message,
@@ -163,9 +162,10 @@ fn encode_manifest_file(
         message.index_section = Some(append_section(&mut file, &[&section])?);
     }
     let transaction = delta.map(|delta| generate_transaction(state, delta, &message.fragments));
-    let transaction = transaction.transpose()?.or_else(|| find_recovery_transaction(state));
+    let transaction = transaction.transpose()?;
     let transaction = transaction.as_deref().or(state.registered_transaction.as_deref());
-    // A registered version may have no transaction.
+    // A registered version may have no transaction. The version that a recovery adds must have none:
+    // a commit across its gap then fails before Lance 15 collects the skipped numbers in a vector.
     if let Some(transaction) = transaction.filter(|bytes| !bytes.is_empty()) {
         /// The footer, two length prefixes and the field `transaction_section`.
         const FRAMING_BYTES: usize = 64;

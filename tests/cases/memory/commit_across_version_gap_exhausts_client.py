@@ -1,45 +1,45 @@
-# expected-failure: strict
-"""A pylance commit whose read version precedes the gap of a recovery never returns, and allocates memory
-until its process is killed. The version has survived, and the handle is opened after the restore.
+"""A pylance commit whose read version precedes the gap of a recovery gets an error. Lance 15 would
+otherwise collect each skipped version number in a vector, 8 TB for a gap of 10^12.
 
-Broken: catalog.md (Lance clients treat the gap as expired versions, and may have to repeat a transaction).
-Cause: Lance 15 collects each missing number from the read version to the head in a vector, 8 TB for
-a gap of 10^12 (`commit/transaction.rs` of lance-table-runtime). The gateway has no commit to refuse yet.
-With --control the transaction reads the version after the gap.
+Checks catalog.md ("Lance clients" after a recovery).
 """
 
-import subprocess
-import sys
-import time
+from support.gap_commits import (
+    PREPARED_COMMIT,
+    create_recovered_table,
+    expire_versions,
+    open_dataset,
+    run_commit,
+)
+from support.restored_indexes import start_cluster
 
-import psutil
-import pyarrow as pa
-from support.harness import IS_CONTROL, MIB, finish
-from support.restored_indexes import restore_catalog, start_cluster
+DELETE = "open_dataset(1).delete('id = 0')"
+INSERT = "open_dataset(1).insert(pa.table({'id': [2], 'value': [2]}))"
 
-MAX_RSS_BYTES = 1024 * MIB
-PROGRAM = """
-import sys, lance, lance_namespace, pyarrow as pa
-namespace = lance_namespace.connect("rest", {"uri": sys.argv[1], "header.x-api-key": sys.argv[2]})
-version = None if sys.argv[3] == "latest" else int(sys.argv[3])
-dataset = lance.dataset(namespace_client=namespace, table_id=["t"], version=version)
-print("opened", flush=True)
-dataset.delete("id = 0")
-"""
+
+def check_reads(cluster, expected_versions):
+    dataset = open_dataset(cluster)
+    old_dataset = dataset.checkout_version("old")
+    assert old_dataset.to_table()["id"].to_pylist() == [0, 1]
+    for handle in [dataset, old_dataset, open_dataset(cluster, version=1)]:
+        versions = [info["version"] for info in handle.versions()]
+        assert versions == expected_versions, versions
+
 
 with start_cluster() as cluster:
-    cluster.post("table/t/create", pa.table({"id": [0, 1]})).raise_for_status()
-    cluster.require_command("archive")
-    restore_catalog(cluster)
-    arguments = [cluster.caches[0].url, cluster.key, "latest" if IS_CONTROL else "1"]
-    client = psutil.Popen([sys.executable, "-c", PROGRAM, *arguments], stdout=subprocess.PIPE)
-    assert client.stdout.readline() == b"opened\n", "the client cannot open the version"
-    deadline, rss_bytes = time.time() + 120, 0
-    while client.poll() is None and rss_bytes < MAX_RSS_BYTES and time.time() < deadline:
-        rss_bytes = client.memory_info().rss
-        time.sleep(0.02)
-    exit_status = client.poll()
-    if exit_status is None:
-        client.kill()
-    client.wait()
-finish(exit_status in [0, 1], "a commit or an error", f"{exit_status=}, {rss_bytes // MIB} MiB")
+    version = create_recovered_table(cluster)
+    for expression in [DELETE, INSERT, PREPARED_COMMIT, "open_dataset(1).drop_columns(['value'])"]:
+        result = run_commit(cluster, expression)
+        assert f"version {version} does not have a transaction" in result, (expression, result)
+    check_reads(cluster, [1, version])
+    assert open_dataset(cluster).read_transaction(version) is None
+    for key in [0, 1]:
+        assert run_commit(cluster, f"open_dataset({version}).delete('id = {key}')") == "committed"
+    assert open_dataset(cluster).count_rows() == 0
+
+    expire_versions(cluster)
+    for expression in [DELETE, INSERT]:
+        result = run_commit(cluster, expression)
+        assert "precedes a recovery of the catalog" in result, (expression, result)
+    check_reads(cluster, [1, version + 3])
+    assert run_commit(cluster, "open_dataset().delete('id = 9')") == "committed"

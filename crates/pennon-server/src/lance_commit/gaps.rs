@@ -8,7 +8,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use pennon_core::Version;
+use pennon_core::{Result, TableState, Version, ensure};
 use pennon_lance::BarrierScope;
 use pennon_proto::catalog::VersionInfo;
 use serde::{Deserialize, Serialize};
@@ -37,6 +37,24 @@ impl GaplessListing {
         let pairs = newest_first.iter().zip(expected_versions);
         pairs.take_while(|(info, version)| info.version == *version).count()
     }
+}
+
+/// Refuses a commit from `read_version` (0 if unknown) across the gap of a recovery, for which Lance 15
+/// would allocate 8 bytes for each skipped number. `last_version` ends the gapless part of its listing.
+/// If that part has the version that the recovery added, Lance fails at its missing transaction.
+pub fn check_recovery_gap(
+    head: &TableState,
+    read_version: Version,
+    last_version: Version,
+) -> Result<()> {
+    let Some(gap) = head.version_gaps.last() else { return Ok(()) };
+    ensure!(
+        !(Version::FIRST..=gap.previous_version).contains(&read_version)
+            || last_version <= gap.next_version,
+        InvalidInput,
+        "the commit has read version {read_version}, which precedes a recovery of the catalog; repeat it on the latest version"
+    );
+    Ok(())
 }
 
 /// The listings of one handle that have passed a gap, and the barriers that stopped its edits.

@@ -279,6 +279,10 @@ impl Handle {
         self.state.lock().transaction_keys.contains(&blake3::hash(key.as_bytes()))
     }
 
+    pub fn has_uncommitted_uploads(&self) -> bool {
+        !self.state.lock().uncommitted_keys.is_empty()
+    }
+
     pub fn has_uncommitted_upload(&self, key: &str) -> bool {
         self.state.lock().uncommitted_keys.contains(key)
     }

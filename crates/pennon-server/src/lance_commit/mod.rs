@@ -25,7 +25,7 @@ use std::sync::Arc;
 pub use self::{
     abridgement::Abridgement,
     commit::{StagedManifest, commit_staged_manifests, stage_manifest},
-    gaps::GaplessListing,
+    gaps::{GaplessListing, check_recovery_gap},
     handle::{Handle, RequestGuard, reserve_commit_lock_for_retry},
     index_builds::{change_index, commit_built_segment},
     index_queue::{IndexQueue, RunningBuild},

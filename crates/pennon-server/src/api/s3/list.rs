@@ -9,7 +9,7 @@ use pennon_transport::read_unix_time_ms;
 use serde::{Deserialize, Serialize};
 
 use super::{caller::Caller, read::compute_e_tag};
-use crate::lance_commit::{Abridgement, GaplessListing};
+use crate::lance_commit::{Abridgement, GaplessListing, check_recovery_gap};
 use crate::lance_files::{
     ListingSnapshot, REFS_DIRECTORY, TAG_SUFFIX, TAGS_DIRECTORY, VERSIONS_DIRECTORY,
     VIRTUAL_FILE_DIRECTORIES, VirtualFiles, find_tag_file, get_manifest, get_manifest_key,
@@ -322,6 +322,11 @@ async fn list_manifests(
         let version_count = listing.count_consecutive_versions(after, &versions);
         if after.is_none() {
             handle.record_first_page(*listing);
+        }
+        if let (0, Some(after), Some(abridgement)) = (version_count, after, &abridgement)
+            && handle.has_uncommitted_uploads()
+        {
+            check_recovery_gap(&table.get_head(), abridgement.known_version, after)?;
         }
         match version_count {
             0 => gapless_listing.take().into_iter().for_each(|it| handle.record_passed_gap(it)),
