@@ -132,3 +132,5 @@ match. 5ee49d2 restored the limit of 819 but left the test, which would have pas
 | 0b72d8d, again | a model | Weaker in those two expected failures, and otherwise as strict or stricter |
 | 7b5db64 to 18ffe13 | three models | None is weaker |
 | de5b445: `slow_overwrite_loses_retention_and_key` | a model | Weaker: its race is the expected failure `simultaneous_overwrite_drops_key`, as the lock that fixed it caused an outage |
+| 37f4610 to 1a14dcab | a model | Five are weaker: see [the checks](checks-after-fixes.md) |
+| 1a14dcab: `released_client_reads_and_must_upgrade_to_write`, and the unit tests of old layouts in `pennon-core` | its author | Removed, since earlier clients are refused and the layouts have moved. The release fixtures cover the layouts, and a test the refusal |

@@ -58,6 +58,7 @@ gone, an index segment of a lost version landed in each. In the first two, which
 
 A repack's files are new, so a table that `may_repeat_versions` refuses every repack. A registration sets that only in a recovered
 cluster, and only if the directory was read-only, since a writable one has no later version in any catalog.
+
 ## A Lance commit across the gap
 
 Lance 15 collects every missing number between a commit's read version and the head in a vector, which is 8 TB for one step. Before that,
@@ -83,6 +84,5 @@ evicted, and one in a deregistered directory that has a version before the gap b
   as under format 5 (`fileless_edit_of_lost_first_version_lands`). The first two name no file, so only skipped numbers would refuse them.
 - A deregistration forgets `may_repeat_versions`. A cluster that reuses the bucket without a restore has incarnation 0, and checks neither.
 
-**Tests.** The cases `recovery_skips_lost_versions`, `lost_first_versions_are_reused`, `index_of_lost_version_outlives_gaps` and
+**Tests.** The cases `recovery_skips_lost_versions`, `commit_across_version_gap_exhausts_client`, `lost_first_versions_are_reused`, `index_of_lost_version_outlives_gaps` and
 `repack_plan_of_lost_first_versions_lands`, and the simulation's `recoveries` scenario with the `reuse` checker.
-**Tests.** The cases `recovery_skips_lost_versions` and `commit_across_version_gap_exhausts_client`, and the simulation's `recoveries` scenario with the `reuse` checker.
