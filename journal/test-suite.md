@@ -23,5 +23,8 @@ were chosen by their subjects, not by measurement.
 Bash starts background jobs with SIGINT ignored, and tests would inherit that. The script enables
 job control to prevent it.
 
+**First run.** The builds took about 9 minutes, the Rust tests 7 and the cases 8, beside other builds that raised the load average to 200.
+`versions_listing_slow` then took 20 s of its 15. So the seven cases whose verdict has a short time limit run in a third phase, with their limits unchanged.
+
 **Open.** Each case still starts its own cluster. The cases marked `# needs: released-binary` are
 skipped unless `PENNON_RELEASED_BINARY` is set.

@@ -13,6 +13,7 @@ SUBSYSTEMS = tomllib.loads((Path(__file__).parent / "subsystems.toml").read_text
 
 
 def pytest_configure(config: pytest.Config) -> None:
+    config.addinivalue_line("markers", "timed: a case whose verdict has a short time limit")
     config.addinivalue_line("markers", "heavy: a case that uses several cores or gigabytes")
     for name in SUBSYSTEMS:
         config.addinivalue_line("markers", f"{name}: a subsystem of subsystems.toml")

@@ -54,6 +54,8 @@ def collect_cases():
         marks = [getattr(pytest.mark, subsystem)]
         if is_heavy(path):
             marks.append(pytest.mark.heavy)
+        if "# load: timed\n" in path.read_text():
+            marks.append(pytest.mark.timed)
         if marker:
             is_strict = marker[1] == "strict"
             marks.append(

@@ -32,3 +32,5 @@ applied before a commit is resolved against the catalog's clock and floors.
 **Tests:** `only_the_commit_of_a_durable_vote_waits_for_no_sync`, and the case `failover_waits_for_slow_disks`, an expected failure.
 
 **Cost:** None.
+
+**With the [failure detector](../failover.md),** a killed leader costs no election timeout. `failover_waits_for_slow_disks` took 1.6 s, and passes. A silent leader still adds 0.7 s to the five syncs.

@@ -1,4 +1,4 @@
-# load: heavy
+# load: timed
 """pylance's versions() over 6,000 archived versions replays the archive once for each version, and
 slows other tables' latest reads.
 """

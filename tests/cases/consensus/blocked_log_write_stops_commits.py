@@ -1,3 +1,4 @@
+# load: timed
 """One leader whose write to standard error blocks stops all commits and `latest` reads.
 
 Trigger: the reader of the leader's log pipe stalls until the pipe is full, as a log collector or

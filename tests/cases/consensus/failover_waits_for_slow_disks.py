@@ -1,4 +1,4 @@
-# expected-failure: strict
+# load: timed
 """The voters have an fsync latency of 300 ms, and the leader is killed. The election timeout and the
 syncs of two votes and of the first entry take over 2 s. With --control a follower is killed.
 """

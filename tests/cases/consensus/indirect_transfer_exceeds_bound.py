@@ -1,3 +1,4 @@
+# load: timed
 """As `leader_misses_indirect_successor`. Commits must resume within 2 s, but each of two leaders
 first waits for the cache nodes.
 """

@@ -1,3 +1,4 @@
+# load: timed
 """Of three voters, the successor of a leadership transfer has an fsync latency of 2 s, and is killed while
 it syncs its vote. The other two have fast disks and all their links, yet commits stop for 6 s (three times
 that latency, up to 15 s). Before 13a5406 they resumed after 0.4 s.

@@ -1,3 +1,4 @@
+# load: timed
 """Five voters have an fsync latency of 900 ms, and commit normally. The leader is killed, and no
 other stays elected. `--control` kills a follower instead.
 """

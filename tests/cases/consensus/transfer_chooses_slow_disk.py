@@ -1,3 +1,4 @@
+# load: timed
 """One of three voters, a follower, has an fsync latency of 400 ms, and the leader is cut off from the
 cache nodes. The other two voters have fast disks and are a majority, yet commits stop for 2.5 s or more.
 

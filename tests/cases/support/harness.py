@@ -48,11 +48,11 @@ class Cluster:
             *prefix,
             BINARY,
             "dev",
-            "--no-indexer",
             "--data-dir",
             f"{self.dir}/data",
             "--ready-file",
             ready,
+            "--no-indexer",
             *map(str, arguments),
         ]
         self.process = subprocess.Popen(command, stdout=log, stderr=log)
