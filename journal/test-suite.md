@@ -23,7 +23,7 @@ were chosen by their subjects, not by measurement.
 Bash starts background jobs with SIGINT ignored, and tests would inherit that. The script enables
 job control to prevent it.
 
-**First run.** The builds took about 9 minutes, the Rust tests 7 and the cases 8, beside other builds that raised the load average to 200.
+**First run.** It took 1,209 s from a clean checkout: the builds 650 s, the Python tests 558, the cases 459 and the Rust tests 427, beside other builds that raised the load average to 200.
 `versions_listing_slow` then took 20 s of its 15. So the seven cases whose verdict has a short time limit run in a third phase, with their limits unchanged.
 
 **Open.** Each case still starts its own cluster. The cases marked `# needs: released-binary` are
