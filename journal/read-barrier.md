@@ -131,3 +131,17 @@ stalls merged some rounds. At 5,000 fetches/s and 100 commits/s on four nodes:
 
 In the new run, starved RPC threads shed 718 fetches, 262 of them pinned. Nodes under 10,000 concurrent reads a
 second send more rounds than before, which will cost most in `disk-tier.toml`.
+
+On an idle machine, 7a552d0 and 37f4610 were then timed alternately, three times each and without link-time optimization. They also differ in the
+encoding, the shards and the failure detector, so the change's own share is not known.
+
+| | 37f4610 | 7a552d0 |
+|---|---|---|
+| p99 at 5,000 fetches/s, ms | 7.36, 7.29, 7.36 | 3.10, 3.17, 3.23 |
+| p50, ms | 2.35, 2.35, 2.37 | 1.85, 1.85, 1.86 |
+| Fetches a CPU-second at that rate | 5,444, 5,462, 4,954 | 3,505, 3,393, 3,452 |
+| `hubline.toml`: p99, ms | 9.5, 9.0, 109 | 34.3, 9.9, 18.9 |
+| Its fetches a CPU-second | 15,885, 15,802, 14,721 | 14,317, 14,713, 13,803 |
+| Seconds that the machine waited for its host's CPUs | 10, 10, 189 | 131, 10, 86 |
+
+So the goal of 1.5 ms is missed, and light load costs half a core more. The 7% that `hubline.toml` loses in its one undisturbed run is not traced.

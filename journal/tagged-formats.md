@@ -26,7 +26,7 @@ openraft's types, so each would need a mirror and two conversions. Its sample co
 messages. Every later change would be written three times, and a field that a conversion forgets is lost silently.
 
 CBOR costs 1.3 µs more than prost for each decoding of a small delta. A commit is decoded about six times in the cluster, against about
-800 µs of CPU for a commit in all, so that is about 1%. The long lists that make the large delta slow are packed as postcard
+800 µs of CPU for a commit in all, so that is about 1% by estimate. `hubline.toml` [lost 7%](read-barrier.md) over several changes that include this one. The long lists that make the large delta slow are packed as postcard
 byte strings: deleted rows, replaced rows and the runs of row ids. The deltas in a voter's memory stay postcard. A snapshot and the archive now
 decode and encode them again, where they copied the bytes.
 
