@@ -58,3 +58,4 @@ On real processes, with steps of 10 s and one append a second for 12 s, in one r
 **A regression of that fix** (`unconfirmed_clock_gain_hides_backfill`): cache nodes dated writes by the leader's estimate, which ticks no longer carried. With one
 follower paused and the leader 18 s ahead, the next leader dated a backfill before an upsert that was in flight, and the upsert landed. Cache nodes now get
 no time beyond the clocks of a majority of the voters. Logging the highest issued time was rejected: after a large gain, every backfill would conflict with later writes for its length.
+That limit first lapsed whenever a step of the leader's wall clock discarded the samples (`discarded_clock_samples_hide_backfill`). The last one now holds until the next sample.

@@ -66,6 +66,8 @@ struct ClockState {
     issued_time_ms: i64,
     confirmed_time_ms: Option<i64>,
     committed_time_ms: i64,
+    /// The highest offset that a majority of the voters may have, as last sampled in this term.
+    max_shared_offset_ms: Option<i64>,
     /// Set while the node leads.
     electorate: Option<Electorate>,
     /// The wall clocks of other nodes.
@@ -249,9 +251,12 @@ impl CatalogClock {
     /// voters shares, because the next leader would date a later backfill before such a write.
     pub fn get_shared_time_ms(&self) -> u64 {
         let time_ms = self.get_time_ms() as i64;
-        let state = self.lock_state();
+        let mut state = self.lock_state();
         let max_offset_ms = state.find_majority_value(state.offset_ms, |it| it.max_offset_ms);
-        let max_time_ms = max_offset_ms.map(|it| state.elapsed_ms + it + MAX_LEADER_GAIN_MS);
+        // A step of the wall clock discards the samples, and must not lift the limit.
+        state.max_shared_offset_ms = max_offset_ms.or(state.max_shared_offset_ms);
+        let max_time_ms =
+            state.max_shared_offset_ms.map(|it| state.elapsed_ms + it + MAX_LEADER_GAIN_MS);
         let max_time_ms = max_time_ms.map(|it| it.max(state.committed_time_ms));
         max_time_ms.map_or(time_ms, |max_time_ms| time_ms.min(max_time_ms)) as u64
     }
@@ -322,6 +327,7 @@ impl CatalogClock {
         let node_ids = cache_node_ids.chain(&other_voter_ids).copied().collect();
         let mut state = self.lock_state();
         state.expect_samples(node_ids, 1);
+        state.max_shared_offset_ms = None;
         state.electorate = Some(Electorate::new(other_voter_ids, metadata));
     }
 
