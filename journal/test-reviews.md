@@ -134,3 +134,5 @@ match. 5ee49d2 restored the limit of 819 but left the test, which would have pas
 | de5b445: `slow_overwrite_loses_retention_and_key` | a model | Weaker: its race is the expected failure `simultaneous_overwrite_drops_key`, as the lock that fixed it caused an outage |
 | 37f4610 to 1a14dcab | a model | Five are weaker: see [the checks](checks-after-fixes.md) |
 | 1a14dcab: `released_client_reads_and_must_upgrade_to_write`, and the unit tests of old layouts in `pennon-core` | its author | Removed, since earlier clients are refused and the layouts have moved. The release fixtures cover the layouts, and a test the refusal |
+| `restore_repeats_name_epoch`, the plan assertion of `test_indexer.py`, and `removed-voter-reads` | a model | The first two are [weaker](checks-of-failover.md#reviews-of-changed-tests), and the third is as strict |
+| `commit_across_version_gap_exhausts_client`, `rounds_wait_only_for_the_interval_and_count_concurrent_callers` | their authors | Rewritten, and not reviewed by another model |
