@@ -11,6 +11,9 @@ expands each run of its deltas before the command is authorized. The test's run 
 bytes for each run. `request_decoding.rs` counts a packed field as one item. 37f4610 has the same expansion, by its source. Only nodes may
 send that variant, so a cache node can refuse it before decoding. No released client sends such a request. (`small_request_exceeds_memory`)
 
+The fix refuses every packed field and every registration while a client's message is decoded, whatever the request's type. Refusing the one variant would have
+left the next such field open. A list of empty strings also grew 24 times and was held until the reply, so that growth is now reserved before the decoding.
+
 ## Reading
 
 | Subject | Result |

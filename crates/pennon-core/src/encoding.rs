@@ -9,7 +9,11 @@
 //! A `Duration`, a `Range` and a `u128` cannot be decoded unless they are [`packed`], and
 //! `Some(None)` decodes as `None`. journal/tagged-formats.md has the reasons for this encoding.
 
-use std::{cell::RefCell, fmt, io, ops::ControlFlow};
+use std::{
+    cell::{Cell, RefCell},
+    fmt, io,
+    ops::ControlFlow,
+};
 
 use serde::{
     Deserialize, Deserializer, Serialize,
@@ -74,8 +78,37 @@ pub fn decode_value<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T> {
     serde_cbor_2::from_slice(bytes)
 }
 
+thread_local! {
+    static REFUSES_TRUSTED_FIELDS: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Within `decode`, [`deserialize_trusted`] fails.
+#[inline]
+pub fn refuse_trusted_fields<T>(decode: impl FnOnce() -> T) -> T {
+    struct Guard(bool);
+
+    impl Drop for Guard {
+        fn drop(&mut self) {
+            REFUSES_TRUSTED_FIELDS.set(self.0);
+        }
+    }
+
+    let _guard = Guard(REFUSES_TRUSTED_FIELDS.replace(true));
+    decode()
+}
+
+/// For a field whose decoded size [`scan_items`] cannot bound, and which a client may therefore not send.
+pub fn deserialize_trusted<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
+    deserializer: D,
+) -> Result<T, D::Error> {
+    if REFUSES_TRUSTED_FIELDS.get() {
+        return Err(D::Error::custom("it has a field that only a node may send"));
+    }
+    T::deserialize(deserializer)
+}
+
 /// `#[serde(with = "packed")]` writes a field as one byte string of postcard, which has no tags. It
-/// suits a long list of small items. The field's type can never change.
+/// suits a long list of small items. The field's type can never change, and a client may not send it.
 pub mod packed {
     use serde::{Serializer, ser::Error as _};
     use smallvec::SmallVec;
@@ -93,7 +126,7 @@ pub mod packed {
     pub fn deserialize<'de, D: Deserializer<'de>, T: DeserializeOwned>(
         deserializer: D,
     ) -> Result<T, D::Error> {
-        postcard::from_bytes(Deserialize::deserialize(deserializer)?).map_err(D::Error::custom)
+        postcard::from_bytes(deserialize_trusted(deserializer)?).map_err(D::Error::custom)
     }
 }
 

@@ -1,4 +1,3 @@
-# expected-failure: strict
 """A native request of 22 bytes with a read-only key must not take a cache node past memory_bytes.
 
 AdminRequest::Execute holds a Command, and Command::RegisterTable holds deltas. Each run of deleted

@@ -69,6 +69,7 @@ pub enum Command {
         new_name: TableName,
     },
     /// Answered with [`CommandResult::Table`]. The head counts as exported.
+    #[serde(deserialize_with = "pennon_core::encoding::deserialize_trusted")]
     RegisterTable(Box<Registration>),
     /// Forgets a table and keeps its files. Fails with `Conflict` unless `lease_id` still freezes it.
     DeregisterTable {

@@ -24,7 +24,7 @@ use super::{
     auth::Principal,
     peer::handle_peer_method,
     repeats::{authorize_write, record_refusal},
-    request_decoding::{MAX_WRITE_ITEM_COUNT, decode_request, decode_request_within},
+    request_decoding::{decode_request, reserve_decoded_bytes},
     running_writes::{RunningWrite, RunningWrites},
     upload::{Uploads, write_upload},
 };
@@ -159,8 +159,13 @@ impl Handler for RpcHandler {
     }
 
     async fn handle(&self, client: &ClientState, method: u8, body: Bytes) -> Result<Body> {
+        let mut _decoded_memory = None;
         match &client.principal {
-            Some(principal) => self.services.authorizer.check_grant_age(principal)?,
+            Some(principal) => {
+                self.services.authorizer.check_grant_age(principal)?;
+                let memory = &self.services.runtime.memory;
+                _decoded_memory = reserve_decoded_bytes(memory, method, &body)?;
+            }
             None if peers::is_fetch(method) || method == method::PING => {
                 client.is_in_peer_pool.store(false, Ordering::Relaxed);
             }
@@ -245,8 +250,7 @@ impl RpcHandler {
     }
 
     async fn run_forwarded_write(&self, body: Bytes) -> Result<Body> {
-        let (request, key_hash, table_name): (WriteRequest, _, _) =
-            decode_request_within(&body, MAX_WRITE_ITEM_COUNT)?;
+        let (request, key_hash, table_name): (WriteRequest, _, _) = decode_request(&body)?;
         let (_write, caller) = self
             .forwarded_writes
             .register_write(request.transaction_id, Caller::new(key_hash, table_name));
@@ -337,7 +341,7 @@ impl RpcHandler {
         let services = self.services.clone();
         match method {
             method::WRITE => {
-                let request: WriteRequest = decode_request_within(&body, MAX_WRITE_ITEM_COUNT)?;
+                let request: WriteRequest = decode_request(&body)?;
                 let message_bytes = body.len();
                 // It may be a slice of a much larger read buffer.
                 drop(body);
