@@ -23,7 +23,7 @@ use crate::policy::Queue;
 use crate::ram::{EntryId, RamTier};
 use crate::recent_evictions::RecentEvictions;
 use crate::threads::ThreadSupervisor;
-use crate::{Admission, CacheConfig, CacheStatistics, Extent, ExtentKey, Lookup};
+use crate::{Admission, CacheConfig, CacheStatistics, DelayCounts, Extent, ExtentKey, Lookup};
 
 const MAX_MEMORY_BYTES: u64 = 1 << 44;
 /// How often the disk index's growth is taken from the RAM tier.
@@ -133,6 +133,11 @@ impl PageCache {
         self.disk.as_ref().is_some_and(|disk| disk.is_overloaded())
     }
 
+    /// Counts the waits of requests for the disk.
+    pub fn get_read_delays(&self) -> DelayCounts {
+        self.disk.as_ref().map(|disk| disk.get_read_delays()).unwrap_or_default()
+    }
+
     /// Whether the disk has stopped completing reads or writes, so that the cache bypasses it.
     pub fn is_disk_stalled(&self) -> bool {
         self.disk.as_ref().is_some_and(|disk| disk.has_stalled_read() || disk.has_stalled_write())
@@ -176,6 +181,12 @@ impl PageCache {
     pub fn get_record_count(&self, key: ExtentKey) -> Option<u32> {
         let count_on_disk = || self.disk.as_ref()?.get_record_count(key);
         self.ram.get_record_count(key).or_else(count_on_disk)
+    }
+
+    /// About the size of an extent that either tier holds whole. It reads none of it.
+    pub fn get_extent_bytes(&self, key: ExtentKey) -> Option<u64> {
+        let disk_bytes = self.disk.as_ref().and_then(|disk| disk.get_extent_bytes(key));
+        disk_bytes.or_else(|| self.ram.get_extent_bytes(key))
     }
 
     /// Changes the eviction class of a cached extent, as when a second copy becomes the primary.

@@ -5,6 +5,7 @@
 //! disk tier holds extents.
 
 mod cache;
+mod delays;
 mod disk;
 mod extent;
 mod holes;
@@ -15,6 +16,7 @@ mod threads;
 mod types;
 
 pub use cache::{DiskRead, PageCache, RecordLookup};
+pub use delays::{DelayCounter, DelayCounts};
 pub use extent::Extent;
 pub use pennon_core::{ExtentKey, prefetch_line};
 pub use types::{Admission, CacheConfig, CacheStatistics, Lookup};

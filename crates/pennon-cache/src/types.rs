@@ -90,3 +90,17 @@ pub struct CacheStatistics {
     /// Loaders that `get_or_load` ran.
     pub load_count: u64,
 }
+
+impl CacheStatistics {
+    /// The capacity and the live bytes of the tier with the larger capacity.
+    pub fn get_larger_tier_bytes(&self) -> (u64, u64) {
+        (self.disk_capacity_bytes, self.disk_live_bytes)
+            .max((self.memory_capacity_bytes, self.memory_live_bytes))
+    }
+
+    /// The live bytes of that tier, as a share of its capacity.
+    pub fn get_utilization(&self) -> f64 {
+        let (capacity_bytes, live_bytes) = self.get_larger_tier_bytes();
+        live_bytes as f64 / capacity_bytes.max(1) as f64
+    }
+}

@@ -11,6 +11,8 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
+use crate::DelayCounter;
+
 const WINDOW: Duration = Duration::from_millis(50);
 const SUSTAINED_WINDOW_COUNT: u8 = 8;
 const MIN_SLOW_LATENCY: Duration = Duration::from_millis(10);
@@ -50,6 +52,8 @@ pub(super) struct ReadLoad {
     pending_limit: AtomicU64,
     start_permits: Semaphore,
     window: Mutex<Window>,
+    /// One for each batch of reads.
+    pub delays: DelayCounter,
 }
 
 /// Counts its reads as pending until it is dropped, also if their caller is cancelled.
@@ -66,6 +70,7 @@ impl ReadLoad {
             pending_limit: MAX_PENDING_LIMIT.into(),
             start_permits: Semaphore::new(MAX_STARTED_READ_COUNT as usize),
             window: Mutex::new(Window::new(now, 0)),
+            delays: DelayCounter::new(),
         }
     }
 
@@ -89,6 +94,7 @@ impl<'a> PendingReads<'a> {
         let mut window = self.load.window.lock();
         window.completed_count += self.read_count;
         let (latency, duration) = (now - self.started_at, now - window.started_at);
+        self.load.delays.record_delay(latency);
         window.min_latency = window.min_latency.min(latency);
         window.total_latency += latency * self.read_count as u32;
         if duration < WINDOW {

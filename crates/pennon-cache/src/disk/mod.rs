@@ -41,7 +41,7 @@ use self::writer::{BATCH_PAGE_COUNT, Command, Writer, compute_capacity_bytes};
 use crate::policy::Queue;
 use crate::recent_evictions::RecentEvictions;
 use crate::threads::ThreadSupervisor;
-use crate::{CacheConfig, CacheStatistics, Extent, ExtentKey};
+use crate::{CacheConfig, CacheStatistics, DelayCounts, Extent, ExtentKey};
 
 const FILE_NAME: &str = "pages";
 const MIN_REGION_BYTES: u64 = 4 << 20;
@@ -149,6 +149,10 @@ impl DiskTier {
         self.load.is_overloaded()
     }
 
+    pub fn get_read_delays(&self) -> DelayCounts {
+        self.load.delays.get_counts()
+    }
+
     pub fn get_recent_evictions(&self) -> &RecentEvictions {
         &self.shared.recent_evictions
     }
@@ -164,6 +168,15 @@ impl DiskTier {
 
     pub fn get_record_count(&self, key: ExtentKey) -> Option<u32> {
         self.shared.index.read_entry(key, |entry| count_records(&entry.location))
+    }
+
+    pub fn get_extent_bytes(&self, key: ExtentKey) -> Option<u64> {
+        self.shared.index.read_entry(key, |entry| match &entry.location {
+            Location::Queued(extent) => extent.get_data().len() as u64,
+            Location::Stored { layout, .. } => {
+                u64::from(layout.get_page_count()) * PAGE_BYTES as u64
+            }
+        })
     }
 
     /// `None`, counted as a skipped write, if the write queue is full.

@@ -200,6 +200,10 @@ impl RamTier {
         )
     }
 
+    pub fn get_extent_bytes(&self, key: ExtentKey) -> Option<u64> {
+        Some(self.index.find_entry(EntryId::for_extent(key))?.get_size_bytes() as u64)
+    }
+
     pub fn contains_extent(&self, key: ExtentKey) -> bool {
         self.index.find_entry(EntryId::for_extent(key)).is_some()
     }

@@ -26,6 +26,7 @@ pub async fn handle_peer_method(services: &Arc<Services>, method: u8, body: Byte
             }
             encode_extents(&extents)
         }
+        COPY_EXTENTS => services.pages.serve_extent_copies(&body).await,
         GET_RECORDS => {
             let addresses = decode_message::<Packed<Vec<(u128, u32)>>>(&body)?.0.into_iter();
             let addresses: Vec<_> = addresses.map(|(key, index)| (ExtentKey(key), index)).collect();

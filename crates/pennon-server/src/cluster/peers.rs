@@ -47,6 +47,8 @@ pub mod method {
     pub const FORWARD_WRITE: u8 = 80;
     /// Served by `Writer::serve_claim_request`.
     pub const CLAIM_KEYS: u8 = 83;
+    /// Served by `PageStore::serve_extent_copies`.
+    pub const COPY_EXTENTS: u8 = 90;
     /// Served by `lance_commit::handle_peer_request`.
     pub const LANCE_COMMIT: u8 = 95;
 }
@@ -110,7 +112,7 @@ impl Peers {
     }
 
     /// Those of the extents that `node_id` has cached.
-    pub(crate) async fn get_extents(
+    async fn get_extents(
         &self,
         node_id: NodeId,
         keys: &[ExtentKey],

@@ -4,7 +4,9 @@
 mod assembled_loads;
 mod assembly;
 mod byte_pages;
+mod copy_pacer;
 mod distribution;
+mod extent_copies;
 mod extent_load;
 mod fill;
 mod fill_groups;
@@ -37,6 +39,7 @@ use tokio::sync::Semaphore;
 pub use self::{
     assembly::RowAssemblies,
     byte_pages::{BYTE_EXTENT_BYTES, StoredFile},
+    extent_copies::{CopyOptions, ExtentCopy},
     extent_load::LoadRowExtentRequest,
     fill::RowFill,
     key_pages::{KeyEntries, MIN_CACHED_RUN_ROW_COUNT, convert_to_extent},
@@ -56,6 +59,8 @@ pub struct PageStore {
     runtime: Arc<NodeRuntime>,
     pub(crate) store: Arc<Store>,
     pub cache: Arc<PageCache>,
+    pub copy_pacer: copy_pacer::CopyPacer,
+    extent_copies: extent_copies::ExtentCopies,
     fill_groups: fill_groups::FillGroups,
     staged_files: distribution::StagedFiles,
     extent_locks: partial_extents::ExtentLocks,
@@ -85,6 +90,8 @@ impl PageStore {
         let (fill_groups, loading_table_ids, small_fragments) = Default::default();
         Arc::new(Self {
             paid_load_limit: row_load::PaidLoadLimit::new(&runtime.memory),
+            copy_pacer: copy_pacer::CopyPacer::new(cache.clone()),
+            extent_copies: extent_copies::ExtentCopies::new(runtime.memory.get_total_bytes()),
             cache_full_at: Mutex::default(),
             cluster,
             runtime,

@@ -24,6 +24,7 @@ pub use self::{
     growing_reservation::GrowingReservation,
     memory_budget::{MemoryBudget, MemoryClass, Reservation, TrackedMemory, read_resident_bytes},
     polled_threads::PolledThreads,
+    shedding::get_pass_delays,
     transport_memory::TransportMemory,
 };
 

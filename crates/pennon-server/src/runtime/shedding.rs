@@ -9,6 +9,8 @@ use std::{
     time::{Duration, Instant},
 };
 
+use pennon_cache::{DelayCounter, DelayCounts};
+
 /// A congested thread refuses the fetches that remain after this much of a pass.
 const MAX_PASS_DURATION: Duration = Duration::from_millis(50);
 /// A shorter pass shows that the queue has drained.
@@ -45,6 +47,14 @@ impl Congestion {
     }
 }
 
+/// Of all threads of the process.
+static PASS_DELAYS: DelayCounter = DelayCounter::new();
+
+/// Counts the sampled passes.
+pub fn get_pass_delays() -> DelayCounts {
+    PASS_DELAYS.get_counts()
+}
+
 thread_local! {
     /// `None` on other threads.
     static PROBE: Cell<Option<Probe>> = const { Cell::new(None) };
@@ -67,7 +77,9 @@ pub fn is_thread_overloaded() -> bool {
     if now - queued_at > PROBE_INTERVAL {
         PROBE.set(Some(Probe { queued_at: now, has_run: false, congestion }));
         tokio::spawn(async move {
-            let congestion = congestion.add_pass(now.elapsed());
+            let pass_duration = now.elapsed();
+            PASS_DELAYS.record_delay(pass_duration);
+            let congestion = congestion.add_pass(pass_duration);
             PROBE.set(Some(Probe { queued_at: now, has_run: true, congestion }));
         });
     }

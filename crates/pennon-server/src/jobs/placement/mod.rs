@@ -6,13 +6,14 @@
 
 mod copying;
 mod extents;
+mod heat;
 mod membership;
-mod pacing;
 mod placed_table;
 mod repair;
 mod store_link;
 #[cfg(test)]
 mod tests;
+mod warmer;
 mod warming;
 
 use std::{
@@ -22,18 +23,17 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use pennon_core::{ClusterMetadata, NodeId, Result, RowId, TableId, TablePlacement};
+use pennon_core::{ClusterMetadata, NodeId, RowId, TableId, TablePlacement};
 use pennon_proto::catalog::{LoadReport, TableLoad};
 use tokio::{
-    sync::{OwnedSemaphorePermit, watch},
-    task::{AbortHandle, JoinSet},
-    time::{MissedTickBehavior, interval, sleep_until},
+    sync::watch,
+    time::{MissedTickBehavior, interval, sleep, sleep_until},
 };
 
 use self::{
     extents::{list_retained_pages, remap_shards, remove_other_shards},
     placed_table::PlacedTable,
-    warming::{WarmingPermits, measure_priorities},
+    warmer::{Warmer, WarmingEvent},
 };
 pub use self::{
     membership::{drain_tables, join_cluster, wait_until_warm},
@@ -46,15 +46,10 @@ const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 const MIN_UPDATE_INTERVAL: Duration = Duration::from_millis(50);
 /// Each report of warmed shards causes a placement change, after which clients refresh their routing.
 const MIN_WARMED_REPORT_INTERVAL: Duration = Duration::from_millis(250);
-/// Fewer tables than this are warmed in any order.
-const MIN_PRIORITIZED_TABLE_COUNT: usize = 4;
 /// The planner assigns a missing second copy to a node within this time.
 const ASSIGNMENT_DELAY: Duration = Duration::from_millis(2500);
 /// A table that is not placed here is unsubscribed after this long without use.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
-
-/// A warming task takes this many shards of a table, so that each serves soon after it is copied.
-const MAX_WARMING_SHARD_COUNT: usize = 4;
 
 type ShardIndexes = BTreeSet<u32>;
 /// Some shards of a map, which may have been replaced since.
@@ -74,14 +69,11 @@ pub struct Placer {
 impl Placer {
     /// The capacity and the live bytes of the node's larger cache tier.
     fn measure_cache(&self) -> (u64, u64) {
-        let statistics = self.pages.cache.get_statistics();
-        (statistics.disk_capacity_bytes, statistics.disk_live_bytes)
-            .max((statistics.memory_capacity_bytes, statistics.memory_live_bytes))
+        self.pages.cache.get_statistics().get_larger_tier_bytes()
     }
 
     fn has_room(&self, max_utilization: f64) -> bool {
-        let (capacity_bytes, live_bytes) = self.measure_cache();
-        (live_bytes as f64) < capacity_bytes.max(1) as f64 * max_utilization
+        self.pages.cache.get_statistics().get_utilization() < max_utilization
     }
 }
 
@@ -113,10 +105,7 @@ struct TableUsage {
 struct PlacementFollower {
     placer: Arc<Placer>,
     placed_tables: BTreeMap<TableId, PlacedTable>,
-    /// The tables that wait for a warming task, the next one last.
-    warming_queue: Vec<TableId>,
-    warming_tasks: JoinSet<(TableId, Result<ShardSet>)>,
-    warming_permits: Arc<WarmingPermits>,
+    warmer: Warmer,
     usages: BTreeMap<TableId, TableUsage>,
     table_loads: Vec<TableLoad>,
     fetch_samples: Vec<(TableId, Vec<RowId>)>,
@@ -134,21 +123,18 @@ struct PlacementFollower {
 }
 
 pub async fn run(placer: Arc<Placer>) {
-    let permits = Arc::new(WarmingPermits::default());
-    let repairs = repair::run_repairs(&placer, &permits.copies);
-    tokio::join!(run_follower(placer.clone(), permits.clone()), repairs);
+    tokio::join!(run_follower(placer.clone()), repair::run_repairs(&placer));
 }
 
-async fn run_follower(placer: Arc<Placer>, warming_permits: Arc<WarmingPermits>) {
+async fn run_follower(placer: Arc<Placer>) {
+    let (warmer, mut warming_events) = Warmer::start(placer.clone());
     let mut metadata = placer.cluster.catalog.watch_metadata();
     let initial_tables = list_placed_tables(&metadata.borrow(), placer.cluster.info.id);
     let awaited_table_ids = metadata.borrow().placements.keys().copied().collect();
     let mut follower = PlacementFollower {
         placer,
         placed_tables: BTreeMap::new(),
-        warming_queue: Vec::new(),
-        warming_tasks: JoinSet::new(),
-        warming_permits,
+        warmer,
         usages: BTreeMap::new(),
         table_loads: Vec::new(),
         fetch_samples: Vec::new(),
@@ -175,11 +161,10 @@ async fn run_follower(placer: Arc<Placer>, warming_permits: Arc<WarmingPermits>)
                 is_report_due = true;
             }
             Ok(()) = metadata.changed() => {}
-            Some(Ok(result)) = follower.warming_tasks.join_next() => follower.finish_warming(result),
-            () = std::future::ready(()), if !follower.warming_queue.is_empty() => {}
+            Some(event) = warming_events.recv() => follower.record_warming(event),
         }
-        while let Some(result) = follower.warming_tasks.try_join_next() {
-            result.into_iter().for_each(|result| follower.finish_warming(result));
+        while let Ok(event) = warming_events.try_recv() {
+            follower.record_warming(event);
         }
         let current_metadata = metadata.borrow_and_update().clone();
         if follower.followed_epoch.replace(current_metadata.placement_epoch)
@@ -191,7 +176,7 @@ async fn run_follower(placer: Arc<Placer>, warming_permits: Arc<WarmingPermits>)
             follower.report_load(&current_metadata);
         }
         follower.check_warmth(&current_metadata);
-        follower.start_warming_until(Instant::now() + MIN_UPDATE_INTERVAL).await;
+        sleep(MIN_UPDATE_INTERVAL).await;
     }
 }
 
@@ -200,10 +185,8 @@ impl PlacementFollower {
         let placer = &self.placer;
         let expected_tables = list_placed_tables(metadata, placer.cluster.info.id);
         let is_removed = |table_id: &TableId, _: &mut _| !expected_tables.contains_key(table_id);
-        for (table_id, placed_table) in
-            self.placed_tables.extract_if(.., is_removed).collect::<Vec<_>>()
-        {
-            placed_table.warming_task.inspect(AbortHandle::abort);
+        for (table_id, _) in self.placed_tables.extract_if(.., is_removed).collect::<Vec<_>>() {
+            self.warmer.cancel_table(table_id);
             if let Some(table) = placer.tables.get_table(table_id) {
                 table.is_warm.store(false, Ordering::Relaxed);
                 let (placement, shards) = Default::default();
@@ -211,7 +194,6 @@ impl PlacementFollower {
                 remove_other_shards(&placer.pages, &fragments, &placement, &shards);
             }
         }
-        let mut new_table_ids = BTreeSet::new();
         for (table_id, shards) in expected_tables {
             let placed_table = self.placed_tables.entry(table_id).or_default();
             placed_table
@@ -219,85 +201,24 @@ impl PlacementFollower {
                 .await;
             let is_warm =
                 placer.tables.read_table(table_id, |table| table.is_warm.load(Ordering::Relaxed));
-            let is_idle = placed_table.warming_task.as_ref().is_none_or(AbortHandle::is_finished);
-            if is_idle
-                && (is_warm != Some(true) || placed_table.warmed_shards != placed_table.shards)
-            {
-                new_table_ids.insert(table_id);
+            // The table may have been subscribed again.
+            if is_warm != Some(true) && placed_table.warmed_shards == placed_table.shards {
+                placed_table.warmed_shards.clear();
             }
-        }
-        self.warming_queue.retain(|table_id| new_table_ids.remove(table_id));
-        self.warming_queue.extend(self.sort_by_priority(metadata, new_table_ids).await);
-    }
-
-    /// The table to warm first comes last.
-    async fn sort_by_priority(
-        &self,
-        metadata: &ClusterMetadata,
-        table_ids: BTreeSet<TableId>,
-    ) -> Vec<TableId> {
-        let mut table_ids: Vec<_> = table_ids.into_iter().rev().collect();
-        if table_ids.len() >= MIN_PRIORITIZED_TABLE_COUNT {
-            let shards = table_ids.iter().flat_map(|id| &metadata.placements[id].shards);
-            let mut node_ids: BTreeSet<_> = shards.flatten().copied().collect();
-            node_ids.retain(|id| {
-                *id != self.placer.cluster.info.id && !metadata.unreachable_nodes.contains(id)
-            });
-            let priorities = measure_priorities(&self.placer, node_ids).await;
-            let get_priority = |table_id| priorities.get(&table_id).copied().unwrap_or(0.0);
-            table_ids.sort_by(|left, right| get_priority(*left).total_cmp(&get_priority(*right)));
-        }
-        table_ids
-    }
-
-    /// Returns at `deadline`. Each queued table starts when it gets a permit to subscribe.
-    async fn start_warming_until(&mut self, deadline: Instant) {
-        loop {
-            let subscriptions = self.warming_permits.subscriptions.clone();
-            tokio::select! {
-                biased;
-                () = sleep_until(deadline.into()) => return,
-                Ok(permit) = subscriptions.acquire_owned(), if !self.warming_queue.is_empty() => {
-                    self.start_next_warming(permit);
-                }
-            }
+            let cold_shards = &placed_table.shards - &placed_table.warmed_shards;
+            self.warmer.request_shards(table_id, placed_table.placement.clone(), cold_shards);
         }
     }
 
-    fn start_next_warming(&mut self, permit: OwnedSemaphorePermit) {
-        let Some(table_id) = self.warming_queue.pop() else { return };
-        let Some(placed_table) = self.placed_tables.get_mut(&table_id) else { return };
-        let (placer, permits) = (self.placer.clone(), self.warming_permits.clone());
-        let mut cold_shards = &placed_table.shards - &placed_table.warmed_shards;
-        // The table was subscribed again.
-        if cold_shards.is_empty() {
-            cold_shards.clone_from(&placed_table.shards);
-        }
-        // The last shards have the newest rows.
-        let shards = cold_shards.into_iter().rev().take(MAX_WARMING_SHARD_COUNT).collect();
-        let shards = (placed_table.placement.clone(), shards);
-        let needs_store = placed_table.needs_store.clone();
-        placed_table.warming_task = Some(self.warming_tasks.spawn(async move {
-            let warm =
-                warming::warm_table(&placer, table_id, &shards, permit, &permits, &needs_store);
-            let result = placer.runtime.failures.run_table_job("warming", table_id, warm);
-            (table_id, result.await.map(|()| shards))
-        }));
-    }
-
-    fn finish_warming(&mut self, (table_id, result): (TableId, Result<ShardSet>)) {
-        self.followed_epoch = None;
-        if let (Some(placed_table), Ok((placement, shards))) =
-            (self.placed_tables.get_mut(&table_id), result)
-        {
-            placed_table.warmed_shards.extend(remap_shards(
-                &placement,
-                &shards,
-                &placed_table.placement,
-            ));
-            placed_table.warming_task = None;
-            self.has_unreported_shards = true;
-        }
+    fn record_warming(&mut self, event: WarmingEvent) {
+        let (WarmingEvent::Warmed(table_id, _) | WarmingEvent::NeedsStore(table_id)) = event;
+        let Some(table) = self.placed_tables.get_mut(&table_id) else { return };
+        let WarmingEvent::Warmed(_, (placement, shards)) = event else {
+            table.needs_store = true;
+            return;
+        };
+        table.warmed_shards.extend(remap_shards(&placement, &shards, &table.placement));
+        (self.followed_epoch, self.has_unreported_shards) = (None, true);
     }
 
     /// Sets [`Placer::is_warm`] once the node serves the tables that it started with, and those that
@@ -315,7 +236,7 @@ impl PlacementFollower {
             });
             let is_cold =
                 self.initial_table_ids.contains(table_id) && table.warmed_shards != table.shards;
-            (is_warming || is_cold) && !table.needs_store.load(Ordering::Relaxed)
+            (is_warming || is_cold) && !table.needs_store
         };
         if self.placed_tables.iter().any(is_pending) {
             self.pending_at = Instant::now();

@@ -1,9 +1,8 @@
 //! This node's role in the shards of one table.
 
-use std::sync::{Arc, atomic::AtomicBool};
+use std::sync::Arc;
 
 use pennon_core::{TableId, TablePlacement};
-use tokio::task::AbortHandle;
 
 use super::{
     Placer, ShardIndexes,
@@ -20,9 +19,8 @@ pub(super) struct PlacedTable {
     second_copy_shards: ShardIndexes,
     /// Whether `second_copy_shards` has changed since the pages got their eviction class.
     has_stale_classes: bool,
-    pub warming_task: Option<AbortHandle>,
-    /// See [`super::warming::warm_table`].
-    pub needs_store: Arc<AtomicBool>,
+    /// See [`super::WarmingEvent::NeedsStore`].
+    pub needs_store: bool,
 }
 
 impl PlacedTable {

@@ -8,27 +8,25 @@ use std::{collections::BTreeMap, sync::atomic::Ordering, time::Duration};
 
 use pennon_cache::Extent;
 use pennon_core::{FragmentId, TableId};
-use tokio::{sync::Semaphore, time::sleep};
+use tokio::time::sleep;
 
 use super::{
     Placer,
-    copying::TableCopy,
+    copying::{MAX_REPAIR_UTILIZATION, TableCopy},
     extents::{list_head_pages, remove_other_shards},
-    list_placed_shards, list_placed_tables,
+    list_placed_shards,
 };
 
 const SWEEP_INTERVAL: Duration = Duration::from_secs(5);
 /// A sweep pauses for `PAUSE` after checking this many extents, which bounds it to about 1% of a core.
 const STEP_EXTENT_COUNT: u64 = 2048;
 const PAUSE: Duration = Duration::from_millis(100);
-/// A repair must evict nothing.
-const MAX_UTILIZATION: f64 = 0.97;
 
-pub async fn run_repairs(placer: &Placer, permits: &Semaphore) {
+pub async fn run_repairs(placer: &Placer) {
     let mut next_fragment_ids = BTreeMap::new();
     loop {
         sleep(SWEEP_INTERVAL).await;
-        next_fragment_ids = repair_tables(placer, permits, &next_fragment_ids).await;
+        next_fragment_ids = repair_tables(placer, &next_fragment_ids).await;
     }
 }
 
@@ -36,14 +34,22 @@ pub async fn run_repairs(placer: &Placer, permits: &Semaphore) {
 /// previous sweep, `previous_ids`, may not have reached its nodes yet.
 async fn repair_tables(
     placer: &Placer,
-    permits: &Semaphore,
     previous_ids: &BTreeMap<TableId, FragmentId>,
 ) -> BTreeMap<TableId, FragmentId> {
     let (cluster, mut extent_count) = (&placer.cluster, 0);
-    let (metadata, mut next_fragment_ids) = (cluster.catalog.get_metadata(), BTreeMap::new());
-    for (table_id, shards) in list_placed_tables(&metadata, cluster.info.id) {
-        let Some(table) = placer.tables.get_table(table_id) else { continue };
-        if let Some(placement) = cluster.find_shard_map(table_id) {
+    let mut next_fragment_ids = BTreeMap::new();
+    // A sweep must keep no table open.
+    let table_ids = Vec::from_iter(placer.tables.list_open_tables().iter().map(|it| it.get_id()));
+    for table_id in table_ids {
+        let placement = cluster.catalog.read_metadata(|it| it.placements.get(&table_id).cloned());
+        let Some((table, placement)) = placer.tables.get_table(table_id).zip(placement) else {
+            continue;
+        };
+        let shards = list_placed_shards(&placement, cluster.info.id);
+        if shards.is_empty() {
+            continue;
+        }
+        if placement.is_sharded() {
             next_fragment_ids.insert(table_id, table.get_head().next_fragment_id);
             let mut fragments = list_head_pages(&table);
             extent_count += fragments.iter().map(|it| u64::from(it.count_extents())).sum::<u64>();
@@ -52,22 +58,21 @@ async fn repair_tables(
                 previous_ids.get(&table_id).is_some_and(|id| pages.fragment.id < *id)
                     && pages.count_extents() > 1
             });
-            let shards = list_placed_shards(&placement, cluster.info.id);
             remove_other_shards(&placer.pages, &fragments, &placement, &shards);
         }
-        if !table.is_warm.load(Ordering::Relaxed) || !placer.has_room(MAX_UTILIZATION) {
+        if !table.is_warm.load(Ordering::Relaxed) || !placer.has_room(MAX_REPAIR_UTILIZATION) {
             continue;
         }
         let copy = TableCopy {
             placer,
             table: &table,
-            placement: &metadata.placements[&table_id],
+            placement: &placement,
             shards: &shards,
             is_warming: false,
-            max_utilization: MAX_UTILIZATION,
+            rank: 0,
         };
         // The next sweep repeats a copy that fails.
-        copy.copy_missing_extents(permits).await.ok();
+        copy.copy_missing_extents().await.ok();
         // An estimate: a fragment has one extent more than its size requires.
         extent_count += 1
             + table.cached_bytes.load(Ordering::Relaxed) / Extent::TARGET_BYTES as u64

@@ -1,113 +1,77 @@
-//! Prepares a table before this node serves it: its subscription, row pages and indexes.
-//!
-//! Tables pass two queues in the order in which they were started: one to subscribe, and one to
-//! copy. A table keeps its turn until it is complete, so it serves as early as it can, and one with
-//! nothing to copy waits for no other's copy.
+//! Prepares one shard before this node serves it: its table's subscription, row pages and indexes.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering},
-    },
-    time::{Duration, Instant},
-};
+use std::sync::{Arc, atomic::Ordering};
 
-use bytes::Bytes;
-use futures::{FutureExt, future::join_all};
-use pennon_core::{NodeId, Result, TableId, Version};
-use pennon_proto::catalog::LoadReport;
+use pennon_core::{Result, TableId, Version};
 use pennon_transport::{decode_message, encode_message};
-use tokio::{
-    sync::{OwnedSemaphorePermit, Semaphore},
-    time::sleep,
-};
 
 use super::{
     Placer, ShardSet,
     copying::{PEER_TIMEOUT, TableCopy},
-    pacing::measure_pause,
 };
 use crate::{cluster::peers::method, tables::Table};
 
-/// Without a peer's report, its tables are warmed last.
-const LOAD_REPORT_TIMEOUT: Duration = Duration::from_millis(250);
-/// The caller repeats a failed warming at once.
-const RETRY_DELAY: Duration = Duration::from_millis(250);
-/// Subscribing to a table and building its indexes cost as much as copying this many bytes.
-const TABLE_OVERHEAD_BYTES: f32 = 1e6;
+/// A subscription is paced as a copy of this size.
+const SUBSCRIPTION_BYTES: u64 = 64 << 10;
 
-/// A node that restarts warms thousands of tables. These bounds keep that from delaying the
-/// catalog's read barriers and the peers' fetches.
-pub struct WarmingPermits {
-    pub subscriptions: Arc<Semaphore>,
-    pub copies: Semaphore,
+pub struct ShardWarming<'a> {
+    placer: &'a Arc<Placer>,
+    table: Arc<Table>,
+    shards: &'a ShardSet,
+    rank: u32,
+    has_versions: bool,
 }
 
-impl Default for WarmingPermits {
-    fn default() -> Self {
-        Self { subscriptions: Arc::new(Semaphore::new(4)), copies: Semaphore::new(2) }
-    }
-}
-
-/// The fetches a second that each byte of a table gets on `node_ids`. Warming the highest first
-/// takes the most load off those nodes in the least time.
-pub async fn measure_priorities(
-    placer: &Placer,
-    node_ids: BTreeSet<NodeId>,
-) -> BTreeMap<TableId, f32> {
-    let fetch_report = async |node_id| {
-        let peers = &placer.cluster.peers;
-        let call = peers.call(node_id, method::GET_LOAD_REPORT, Bytes::new(), LOAD_REPORT_TIMEOUT);
-        decode_message::<LoadReport>(&call.await?)
-    };
-    let reports = join_all(node_ids.into_iter().map(fetch_report)).await;
-    let mut priorities = BTreeMap::new();
-    for table in reports.into_iter().flatten().flat_map(|report| report.tables) {
-        *priorities.entry(table.table_id).or_default() +=
-            table.fetches_per_s / (table.cached_bytes as f32 + TABLE_OVERHEAD_BYTES);
-    }
-    priorities
-}
-
-/// Sets `needs_store` if all that remains is a key index over rows that no peer has cached.
-pub async fn warm_table(
-    placer: &Arc<Placer>,
-    table_id: TableId,
-    (placement, shards): &ShardSet,
-    subscription_permit: OwnedSemaphorePermit,
-    permits: &WarmingPermits,
-    needs_store: &AtomicBool,
-) -> Result<()> {
-    let started_at = Instant::now();
-    let table = placer.tables.open_table(table_id).await?;
-    if table.get_version() >= Version::FIRST {
-        table.wait_for_index(table.get_version()).await?;
-        // The pause delays the next table, and not this one.
-        let pause = measure_pause(started_at.elapsed());
-        match pause.is_zero() {
-            true => drop(subscription_permit),
-            false => drop(tokio::spawn(sleep(pause).map(|()| drop(subscription_permit)))),
+impl<'a> ShardWarming<'a> {
+    /// Subscribes to the table, and waits for its row index.
+    pub async fn open_table(
+        placer: &'a Arc<Placer>,
+        table_id: TableId,
+        shards: &'a ShardSet,
+        rank: u32,
+    ) -> Result<Self> {
+        if placer.tables.get_table(table_id).is_none() {
+            placer.pages.copy_pacer.pace_bytes(SUBSCRIPTION_BYTES).await;
         }
-        let copy = TableCopy {
-            placer,
-            table: &table,
-            placement,
-            shards,
-            is_warming: true,
-            max_utilization: f64::INFINITY,
-        };
-        let is_complete = match copy.copy_missing_extents(&permits.copies).await {
-            Ok(is_complete) => is_complete,
-            Err(error) => return sleep(RETRY_DELAY).map(|()| Err(error)).await,
-        };
-        if shards.contains(&0) && is_key_index_used(placer, &table).await {
-            needs_store.store(!is_complete, Ordering::Relaxed);
-            placer.tables.prepare_keys(&table).await?;
+        let table = placer.tables.open_table(table_id).await?;
+        let has_versions = table.get_version() >= Version::FIRST;
+        if has_versions {
+            table.wait_for_index(table.get_version()).await?;
         }
+        Ok(Self { placer, table, shards, rank, has_versions })
     }
-    table.is_warm.store(true, Ordering::Relaxed);
-    Ok(())
+
+    /// See [`TableCopy::check_extents`].
+    pub async fn check_pages(&self) -> Option<bool> {
+        if self.has_versions { self.build_copy().check_extents().await } else { Some(true) }
+    }
+
+    /// Returns whether the node now has every row page of the shard's head.
+    pub async fn copy_pages(&self) -> Result<bool> {
+        self.build_copy().copy_missing_extents().await
+    }
+
+    /// Unless `is_complete`, it calls `report_store_reads` before it builds a key index.
+    pub async fn finish_warming(
+        &self,
+        is_complete: bool,
+        report_store_reads: impl FnOnce(),
+    ) -> Result<()> {
+        let Self { placer, table, shards: (_, shards), .. } = self;
+        if self.has_versions && shards.contains(&0) && is_key_index_used(placer, table).await {
+            if !is_complete {
+                report_store_reads();
+            }
+            placer.tables.prepare_keys(table).await?;
+        }
+        table.is_warm.store(true, Ordering::Relaxed);
+        Ok(())
+    }
+
+    fn build_copy(&self) -> TableCopy<'_> {
+        let (placer, table, (placement, shards)) = (self.placer, &self.table, self.shards);
+        TableCopy { placer, table, placement, shards, rank: self.rank, is_warming: true }
+    }
 }
 
 /// Whether another replica has a key index, and this node should build one before it serves.

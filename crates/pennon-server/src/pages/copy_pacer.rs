@@ -1,0 +1,174 @@
+//! Limits the rate at which a node sends and receives copies, by the queueing delay of its fetches.
+//!
+//! The rate falls after each interval in which over 1% of the waits for the disk, or of the passes of
+//! the RPC threads, were slow, and grows otherwise. See journal/refills.md.
+
+use std::{sync::Arc, time::Duration};
+
+use pennon_cache::{DelayCounts, PageCache};
+use tokio::{
+    sync::Mutex,
+    time::{Instant, sleep},
+};
+
+use crate::runtime::get_pass_delays;
+
+const INTERVAL: Duration = Duration::from_millis(25);
+/// Copies continue under any load, since they may be its remedy.
+const MIN_BYTES_PER_S: f64 = 32e6;
+/// The first rate of a node that answers fetches. Any other starts at `MAX_BYTES_PER_S`.
+const INITIAL_BYTES_PER_S: f64 = 96e6;
+const MAX_BYTES_PER_S: f64 = 16e9;
+const MAX_SLOW_SHARE: f64 = 0.01;
+const DECREASE_FACTOR: f64 = 0.7;
+const INCREASE_FACTOR: f64 = 1.04;
+/// Applies once no interval has been slow for `IDLE_TIMEOUT`.
+const FAST_INCREASE_FACTOR: f64 = 1.2;
+/// After this long without a copy, the rate starts again.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
+/// Copies may catch up by this much, which covers the resolution of the timer.
+const BURST_DURATION: Duration = Duration::from_millis(2);
+/// The weight of one interval in the moving average of the achieved rate.
+const SAMPLE_WEIGHT: f64 = 0.3;
+
+pub struct CopyPacer {
+    cache: Arc<PageCache>,
+    /// Its queue orders the callers.
+    control: Mutex<RateControl>,
+}
+
+impl CopyPacer {
+    pub fn new(cache: Arc<PageCache>) -> Self {
+        let control = RateControl::new(Instant::now(), read_delays(&cache), INITIAL_BYTES_PER_S);
+        Self { cache, control: Mutex::new(control) }
+    }
+
+    /// Waits until the earlier callers' bytes are within the rate, and counts `size_bytes`.
+    pub async fn pace_bytes(&self, size_bytes: u64) {
+        let mut control = self.control.lock().await;
+        while let Some(wait) = control.admit(Instant::now(), read_delays(&self.cache), size_bytes) {
+            sleep(wait).await;
+        }
+    }
+}
+
+type Delays = [DelayCounts; 2];
+
+fn read_delays(cache: &PageCache) -> Delays {
+    [cache.get_read_delays(), get_pass_delays()]
+}
+
+struct RateControl {
+    bytes_per_s: f64,
+    achieved_bytes_per_s: f64,
+    /// When the admitted bytes are paid for.
+    ready_at: Instant,
+    slow_at: Option<Instant>,
+    interval_started_at: Instant,
+    /// The counts at `interval_started_at`.
+    delays: Delays,
+    interval_bytes: u64,
+    /// Whether a caller has waited in this interval. A rate that limits nothing does not grow.
+    has_waited: bool,
+}
+
+impl RateControl {
+    fn new(now: Instant, delays: Delays, bytes_per_s: f64) -> Self {
+        Self {
+            bytes_per_s,
+            achieved_bytes_per_s: 0.0,
+            ready_at: now,
+            slow_at: None,
+            interval_started_at: now,
+            delays,
+            interval_bytes: 0,
+            has_waited: false,
+        }
+    }
+
+    /// Counts `size_bytes`, or returns how long to wait before the next attempt.
+    fn admit(&mut self, now: Instant, delays: Delays, size_bytes: u64) -> Option<Duration> {
+        let has_fetches = delays != self.delays;
+        match now - self.interval_started_at {
+            elapsed if elapsed >= IDLE_TIMEOUT => {
+                let bytes_per_s = if has_fetches { INITIAL_BYTES_PER_S } else { MAX_BYTES_PER_S };
+                *self = Self::new(now, delays, bytes_per_s);
+            }
+            elapsed if elapsed >= INTERVAL => self.finish_interval(now, delays),
+            _ => {}
+        }
+        if delays.iter().all(|counts| counts.total_count == 0) {
+            self.bytes_per_s = MAX_BYTES_PER_S;
+        }
+        if self.ready_at > now + BURST_DURATION {
+            self.has_waited = true;
+            return Some((self.ready_at - now - BURST_DURATION).min(INTERVAL));
+        }
+        let duration = Duration::from_secs_f64(size_bytes as f64 / self.bytes_per_s);
+        self.ready_at = self.ready_at.max(now) + duration;
+        self.interval_bytes += size_bytes;
+        None
+    }
+
+    fn finish_interval(&mut self, now: Instant, delays: Delays) {
+        let elapsed = now - std::mem::replace(&mut self.interval_started_at, now);
+        let bytes_per_s = std::mem::take(&mut self.interval_bytes) as f64 / elapsed.as_secs_f64();
+        self.achieved_bytes_per_s += SAMPLE_WEIGHT * (bytes_per_s - self.achieved_bytes_per_s);
+        let is_slow = delays.iter().zip(std::mem::replace(&mut self.delays, delays)).any(
+            |(counts, earlier)| {
+                let total_count = counts.total_count - earlier.total_count;
+                (counts.slow_count - earlier.slow_count) as f64
+                    > MAX_SLOW_SHARE * total_count as f64
+            },
+        );
+        let has_waited = std::mem::take(&mut self.has_waited);
+        if is_slow {
+            self.slow_at = Some(now);
+            let used_bytes_per_s = self.achieved_bytes_per_s.max(bytes_per_s);
+            self.bytes_per_s = DECREASE_FACTOR * self.bytes_per_s.min(1.5 * used_bytes_per_s);
+        } else if has_waited {
+            let is_calm = self.slow_at.is_none_or(|slow_at| now - slow_at >= IDLE_TIMEOUT);
+            self.bytes_per_s *= if is_calm { FAST_INCREASE_FACTOR } else { INCREASE_FACTOR };
+        }
+        self.bytes_per_s = self.bytes_per_s.clamp(MIN_BYTES_PER_S, MAX_BYTES_PER_S);
+        metrics::gauge!("pennon_copy_limit_bytes_per_second").set(self.bytes_per_s);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Copies up to 2 GB/s for 10 s beside one fetch a millisecond, which is slow if the last 50 ms
+    /// copied faster than `max_bytes_per_s`. Returns the mean rate, and the share of slow fetches.
+    fn simulate_copies(max_bytes_per_s: f64) -> (f64, f64) {
+        let (started_at, mut counts) = (Instant::now(), DelayCounts::default());
+        let mut control = RateControl::new(started_at, [counts; 2], INITIAL_BYTES_PER_S);
+        let mut step_bytes = Vec::new();
+        for time_ms in 0..10_000 {
+            let recent_bytes: f64 = step_bytes.iter().rev().take(50).sum();
+            counts.total_count += 1;
+            counts.slow_count += u64::from(recent_bytes / 0.05 >= max_bytes_per_s);
+            let now = started_at + Duration::from_millis(time_ms);
+            let delays = [counts, DelayCounts::default()];
+            let admitted = (0..8).take_while(|_| control.admit(now, delays, 250_000).is_none());
+            step_bytes.push(admitted.count() as f64 * 250e3);
+        }
+        let slow_share = counts.slow_count as f64 / counts.total_count as f64;
+        (step_bytes.iter().sum::<f64>() / 10.0, slow_share)
+    }
+
+    #[test]
+    fn rate_stays_just_below_that_which_delays_fetches() {
+        let (bytes_per_s, slow_share) = simulate_copies(500e6);
+        assert!((300e6..500e6).contains(&bytes_per_s), "{bytes_per_s}");
+        assert!(slow_share < 0.15, "{slow_share}");
+        assert!(simulate_copies(f64::INFINITY).0 > 1.9e9);
+    }
+
+    #[test]
+    fn copies_continue_while_every_fetch_is_slow() {
+        let (bytes_per_s, _) = simulate_copies(0.0);
+        assert!((0.95..1.05).contains(&(bytes_per_s / MIN_BYTES_PER_S)), "{bytes_per_s}");
+    }
+}
