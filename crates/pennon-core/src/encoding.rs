@@ -9,6 +9,8 @@
 //! A `Duration`, a `Range` and a `u128` cannot be decoded unless they are [`packed`], and
 //! `Some(None)` decodes as `None`. journal/tagged-formats.md has the reasons for this encoding.
 
+mod decoder;
+
 use std::{
     cell::{Cell, RefCell},
     fmt, io,
@@ -21,6 +23,8 @@ use serde::{
 };
 pub use serde_cbor_2::Error as EncodingError;
 use serde_cbor_2::ser::{IoWrite, Write};
+
+use self::decoder::Decoder;
 
 type Result<T, E = EncodingError> = std::result::Result<T, E>;
 
@@ -68,14 +72,17 @@ pub fn encode_list_header(value_count: usize) -> Vec<u8> {
 
 /// Decodes the first value, and returns the bytes after it.
 pub fn take_value<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<(T, &'a [u8])> {
-    let mut deserializer = serde_cbor_2::Deserializer::from_slice(bytes);
-    let value = T::deserialize(&mut deserializer)?;
-    Ok((value, &bytes[deserializer.byte_offset()..]))
+    let mut decoder = Decoder::new(bytes);
+    let value = T::deserialize(&mut decoder).map_err(EncodingError::custom)?;
+    Ok((value, decoder.input))
 }
 
 /// Refuses bytes after the value.
 pub fn decode_value<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T> {
-    serde_cbor_2::from_slice(bytes)
+    match take_value(bytes)? {
+        (value, []) => Ok(value),
+        (_, rest) => Err(EncodingError::custom(format!("{} bytes follow the value", rest.len()))),
+    }
 }
 
 thread_local! {
@@ -156,7 +163,7 @@ pub fn scan_items<'a, T>(
         result = visit_item(item).break_value();
         result.is_some()
     });
-    let _ = Scanner(&should_stop).deserialize(&mut serde_cbor_2::Deserializer::from_slice(bytes));
+    let _ = Scanner(&should_stop).deserialize(&mut Decoder::new(bytes));
     result
 }
 
