@@ -5,7 +5,7 @@ transaction or plan names its table only by a read version. Four cases showed a 
 recognize such commits failed: see [prepared transactions](bugs/prepared-transaction-outlives-restore.md) and
 [index plans](bugs/index-plan-outlives-restore.md).
 
-**Decision.** A recovery adds one version with the contents of the head, 10^12 higher for each step (`core/version_gaps.rs`). Lance opens
+**Decision.** A recovery adds one version with the contents of the head, a million higher for each step (`core/version_gaps.rs`). Lance opens
 a transaction's read version before it commits, so it now fails by itself. The server also refuses a lost base version, and a deletion
 file or an index segment that records one, because those can be committed through a handle at the latest version.
 
@@ -15,12 +15,14 @@ file or an index segment that records one, because those can be committed throug
 |---|---|
 | `incarnation << 40` | Rejected by reasoning. A registered table may already be above it, as one from another cluster is. So may `next_row_id`, once addresses become stable row ids |
 | The next multiple of 2^40 | Rejected. A table just below a multiple may have passed it in the lost log |
-| Add a step for each incarnation since the table's last gap | Chosen. It passes a lost recovery too, whatever the table started from |
+| Add 10^12 for each incarnation since the table's last gap | Built first. It needs no bound, but Lance allocates 8 bytes for each skipped number, and two checkers that loop over version numbers took all of a machine's 125 GB |
+| Add a million for each incarnation since the restored object's, and let no table get that far ahead of the archive | Chosen (`archive_lead.rs`). It passes a lost recovery too, whatever the table started from. Archives start after 48 MiB of commits anyway, so only a failing archive reaches the bound. Format 5 had no bound, so its archives keep 10^12 |
 
-The step is decimal, so version 12 becomes 1,000,000,000,012, and 9,000 steps stay below 2^53. One step for each recovery is enough as long
-as no commit lands before the recovered state is archived. Stable row ids take the same step. Fragment ids have only 32 bits and skip
-2^22, which is 14 minutes at 5,000 fragments a second. So without stable row ids, an archive that lags by more fragments than that can
-still lead to a reused row address.
+The step is decimal, so version 12 becomes 1,000,012. One step for each recovery is enough as long as no commit lands before the recovered
+state is archived. Stable row ids skip 10^12, and 9,000 steps stay below 2^53. Fragment ids have only 32 bits and skip 2^22.
+
+A lost row address can therefore recur, which was listed as a wrong answer. It is none: a take and a delete of such a table are refused without a version
+(`docs/writes.md`), since a Lance compaction changes addresses too, and a lost version is refused. A bound on fragment ids was not built, because one Lance commit may reserve billions.
 
 ## The representation
 
@@ -59,9 +61,21 @@ gone, an index segment of a lost version landed in each. In the first two, which
 A repack's files are new, so a table that `may_repeat_versions` refuses every repack. A registration sets that only in a recovered
 cluster, and only if the directory was read-only, since a writable one has no later version in any catalog.
 
+File times cannot refuse a transaction that names no file, such as the deletion of a whole fragment. The first two kinds needed more:
+
+| Option | Result |
+|---|---|
+| A gap after the first new version | Not built. No feed or row index can cross a gap, and a new table id would end the creator's handle |
+| Refuse such transactions in these tables | Rejected. Ordinary deletes would fail for good |
+| Archive every first version before its acknowledgement | Rejected. Each Lance create would take an archive, and readers see a version before it is acknowledged |
+| A registered table's first commit waits for an archive, and so does the second of a table whose declaration may be archived without a version | Chosen. Only version 1 can then recur. A table that is declared and written between two archives waits for nothing, since it survives with versions or not at all |
+| The catalog adds a version 2 without a transaction to a restored declaration | Chosen for version 1. A transaction of the lost version 1 equals one of the new, so both must fail. The creator's own handle fails too, until it opens the table again |
+
+The first attempt delayed the renumbering that follows a registration by up to 2 s, which five tests showed. It now waits for its archive.
+
 ## A Lance commit across the gap
 
-Lance 15 collects every missing number between a commit's read version and the head in a vector, which is 8 TB for one step. Before that,
+Lance 15 collects every missing number between a commit's read version and the head in a vector, which is 8 MB for one step. Before that,
 it lists the newer versions and reads the transaction of each. `versions()` sends the same listing, but reads no transaction.
 
 | Option | Result |
@@ -72,17 +86,14 @@ it lists the newer versions and reads the transaction of each. `versions()` send
 | Refuse the listing's page after the gap, if the handle has opened an earlier version and has an uncommitted upload | Chosen only where the added version or a later one has expired, since `versions()` on such a handle fails once too |
 | Refuse that page without an upload | Rejected by reasoning. It would break `versions()` after time travel |
 | Retain the added version for as long as an earlier one is retained | Not built. It changes the catalog's retention, and would replace the refusal of the listing |
-| Bound each table's unarchived versions in the state machine, say to 2^20, and skip only that many | Not tried. Lance's vector would be 8 MB, and programs that loop over version numbers would finish |
 
-So a commit from a tagged version still exhausts the client if the added version has expired and the handle has uploaded nothing, as with
-a prepared transaction: `fileless_commit_across_expired_gap_exhausts_client`. From the source, so does one whose handle the node has
-evicted, and one in a deregistered directory that has a version before the gap but not the added one.
+If the added version has expired and the handle has uploaded nothing, Lance does collect the numbers. That exhausted the client at 10^12
+(`fileless_commit_across_expired_gap_exhausts_client`), and still would after the restore of an archive of format 5.
 
 ## Limits
 
-- In a table that repeats version numbers, a fragment's deletion, a column drop or an index plan of a lost version is not recognized,
-  as under format 5 (`fileless_edit_of_lost_first_version_lands`). The first two name no file, so only skipped numbers would refuse them.
+- A table whose creation is lost can be created again under its name, from version 1. A prepared transaction that names no file lands on it, as it does after a drop, and in plain Lance.
 - A deregistration forgets `may_repeat_versions`. A cluster that reuses the bucket without a restore has incarnation 0, and checks neither.
 
-**Tests.** The cases `recovery_skips_lost_versions`, `commit_across_version_gap_exhausts_client`, `lost_first_versions_are_reused`, `index_of_lost_version_outlives_gaps` and
+**Tests.** The cases `recovery_skips_lost_versions`, `commit_across_version_gap_exhausts_client`, `lost_first_versions_are_reused`, `fileless_edit_of_lost_first_version_lands`, `index_of_lost_version_outlives_gaps` and
 `repack_plan_of_lost_first_versions_lands`, and the simulation's `recoveries` scenario with the `reuse` checker.

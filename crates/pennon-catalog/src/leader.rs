@@ -9,7 +9,7 @@ use futures::{
 };
 use pennon_core::{
     ApiKeyHash, CommitRequest, CommitResult, ErrorKind, Intent, LeaseId, RequestDigest, Result,
-    TableName, TransactionId,
+    TableName, TransactionId, Version,
     encoding::{Item, scan_items},
     ensure, error,
 };
@@ -26,6 +26,7 @@ use tokio::{
 };
 
 use crate::{
+    archive_lead::commit_separator_if_due,
     archiver::archive_state,
     cleanup::{check_registration, record_registered_tags, run_cleanup},
     clock::sample_voter_clocks,
@@ -63,7 +64,7 @@ pub(crate) struct Leader {
     pub handle: Arc<LeaderHandle>,
     pub nodes: Arc<NodeMonitor>,
     archive_lock: tokio::sync::Mutex<()>,
-    backlog: ArchiveBacklog,
+    backlog: Arc<ArchiveBacklog>,
     barrier_spacing: parking_lot::Mutex<BarrierSpacing>,
     command_order: CommandOrder,
     /// Lets concurrent declarations of the first tables share one claim of the bucket.
@@ -82,7 +83,8 @@ impl Leader {
         let mut tasks = JoinSet::new();
         tasks.spawn(sample_voter_clocks(context.clone()));
         tasks.spawn(watch_for_isolation(context.clone()));
-        let sequencer_task = queue.run(context.clone(), term);
+        let backlog = Arc::<ArchiveBacklog>::default();
+        let sequencer_task = queue.run(context.clone(), term, backlog.clone());
         let Threads { raft, sequencer: sequencer_thread, background, .. } = context.threads.clone();
         let run_sequencer = async {
             if let Err(error) = sequencer_task.await {
@@ -91,7 +93,7 @@ impl Leader {
         };
         tasks.spawn_on(run_sequencer, &sequencer_thread);
         let handle = Arc::new(LeaderHandle::new(context.clone(), sequencer));
-        let (nodes, archive_lock, backlog, command_order, first_claim) = Default::default();
+        let (nodes, archive_lock, command_order, first_claim) = Default::default();
         let recovery = tokio::sync::SetOnce::new_with((!needs_recovery(&context)).then_some(()));
         let leader = Arc::new(Self {
             context,
@@ -507,9 +509,17 @@ impl Leader {
                         return Err(error);
                     }
                 }
-                output => break output?,
+                output => break output,
             }
         };
+        let may_need_separator = match &output {
+            Ok(Output::Commits(results)) => results.iter().any(|it| it.version == Version::FIRST),
+            output => output.as_ref().is_err_and(|error| error.kind == ErrorKind::Overloaded),
+        };
+        for request in requests.iter().filter(|_| may_need_separator) {
+            Box::pin(commit_separator_if_due(&self.handle, request.table_id)).await;
+        }
+        let output = output?;
         if let Some(request) = requests.iter().find(|it| matches!(it.intent, Intent::Lance { .. }))
         {
             renumber_if_due(&self.handle, request.table_id).await;

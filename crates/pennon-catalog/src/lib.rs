@@ -1,6 +1,7 @@
 //! Commit sequencing, change feed, placement, archive and cleanup.
 
 mod archive;
+mod archive_lead;
 mod archived_conflicts;
 mod archiver;
 mod bucket_guard;

@@ -2,12 +2,9 @@
 
 use std::{sync::Arc, time::Duration};
 
-use pennon_core::{
-    CommitRequest, Intent, RENUMBERING_FRAGMENT_ID, RequestDigest, TableId,
-    URGENT_RENUMBERING_FRAGMENT_ID,
-};
+use pennon_core::{Intent, RENUMBERING_FRAGMENT_ID, TableId, URGENT_RENUMBERING_FRAGMENT_ID};
 
-use crate::{leader_handle::LeaderHandle, sequencer::Request, state::CatalogState};
+use crate::{archive_lead::commit_own_intent, leader_handle::LeaderHandle, state::CatalogState};
 
 const SCAN_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -31,11 +28,8 @@ pub(crate) async fn renumber_if_due(leader: &LeaderHandle, table_id: TableId) {
     if !is_renumbering_due(&leader.context.replica.state.lock(), table_id) {
         return;
     }
-    let transaction_id = leader.context.new_transaction_id();
-    let request = CommitRequest { transaction_id, table_id, intent: Intent::Renumbering };
-    let request = Request::Commit(vec![request].into(), RequestDigest::default(), None, None, None);
-    match leader.sequencer.submit_request(request, Duration::ZERO).await {
-        Ok(_) => {
+    match commit_own_intent(leader, table_id, Intent::Renumbering).await {
+        Ok(()) => {
             metrics::counter!("pennon_catalog_renumberings_total").increment(1);
             tracing::info!(%table_id, "recycled the table's fragment ids");
         }

@@ -15,7 +15,9 @@ use pennon_raft::{Proposal, Term};
 use tokio::{sync::oneshot, time::Instant};
 
 use crate::{
+    archive_lead::ArchiveLead,
     context::Context,
+    history_budget::ArchiveBacklog,
     machine::EntryEncoder,
     prepared_commit::PreparedCommit,
     request_queue::RequestQueue,
@@ -90,6 +92,7 @@ struct Batch {
 struct Pipeline {
     context: Arc<Context>,
     term: Term,
+    backlog: Arc<ArchiveBacklog>,
     speculation: Speculation,
     encoder: EntryEncoder,
     open_batch: Batch,
@@ -133,6 +136,8 @@ impl Pipeline {
         let floors = state.floors;
         let now_ms = self.context.get_unix_time_ms().max(floors.clock_ms);
         let tick = self.build_tick(&state);
+        let backlog = self.backlog.clone();
+        let archive_lead = ArchiveLead::new(&state, &backlog);
         drop(state);
 
         if let Some(tick) = tick {
@@ -148,6 +153,7 @@ impl Pipeline {
                         &tables,
                         prepared_delta,
                         &floors,
+                        &archive_lead,
                         now_ms,
                     ) {
                         Ok(deltas) => {
@@ -257,12 +263,18 @@ impl Pipeline {
 
 impl SequencerTask {
     /// Returns the error of the first proposal that fails, which ends the term.
-    pub async fn run(self, context: Arc<Context>, term: Term) -> Result<()> {
+    pub async fn run(
+        self,
+        context: Arc<Context>,
+        term: Term,
+        backlog: Arc<ArchiveBacklog>,
+    ) -> Result<()> {
         let clock = &context.catalog_clock;
         clock.wait_for_confirmation().await;
         let mut pipeline = Pipeline {
             context: context.clone(),
             term,
+            backlog,
             speculation: Speculation::default(),
             encoder: EntryEncoder::new(),
             open_batch: Batch::default(),

@@ -15,7 +15,10 @@ use pennon_core::{
 };
 use tokio::time::Instant;
 
-use crate::state::{Floors, TableRecord};
+use crate::{
+    archive_lead::ArchiveLead,
+    state::{Floors, TableRecord},
+};
 
 /// A speculative history is never truncated, so it is rebuilt from the applied one after this long.
 const MAX_HISTORY_AGE: Duration = Duration::from_secs(1);
@@ -63,6 +66,7 @@ impl Speculation {
         tables: &[Arc<TableRecord>],
         prepared_delta: Option<&Arc<Delta>>,
         floors: &Floors,
+        archive_lead: &ArchiveLead,
         now_ms: u64,
     ) -> Result<Vec<Arc<Delta>>> {
         for &CommitRequest { table_id, transaction_id, .. } in requests {
@@ -85,6 +89,7 @@ impl Speculation {
                 None => Arc::new(resolve_commit(history, request, now_ms)?),
             };
             table.check_admission(&delta, floors)?;
+            archive_lead.check_delta(table, &delta)?;
             deltas.push(delta);
         }
         for delta in &deltas {

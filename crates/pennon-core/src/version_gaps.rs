@@ -1,7 +1,7 @@
 //! The version numbers and ids that a recovery skips, because lost commits may have used them.
 //!
 //! A recovery adds one version with the contents of the head. It adds a step to the version number
-//! and to the next ids for each incarnation since the table's last recovery. So it also passes the
+//! and to the next ids for each incarnation since that of the restored archive. So it also passes the
 //! numbers of a lost recovery, and those of a table that was registered with high ones.
 //!
 //! That version starts a [`crate::TableHistory`] and an archive span, so no delta crosses a gap.
@@ -13,9 +13,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Result, TableState, TransactionId, Version, ensure};
 
-/// Exceeds the commits, and the new rows, that a table can have after its last archived version.
-/// Decimal, so that the last digits continue. 9,000 incarnations stay below 2^53, which JSON needs.
-pub const RECOVERY_STEP: u64 = 1_000_000_000_000;
+/// No commit takes a table this far past its last archived version. Decimal, so that the last digits
+/// continue, and small, since Lance allocates 8 bytes for each skipped number in a commit across a gap.
+pub const VERSION_STEP: u64 = 1_000_000;
+/// Exceeds the new rows that a table can have after its last archived version, and the commits under
+/// format version 5, which did not bound them. 9,000 incarnations stay below 2^53, which JSON needs.
+const ROW_ID_STEP: u64 = 1_000_000_000_000;
 /// The fragments of 14 minutes at 5,000 a second. Without stable row ids, a row id has its fragment's.
 const FRAGMENT_ID_STEP: u64 = 1 << 22;
 
@@ -26,23 +29,31 @@ pub struct VersionGap {
     pub previous_version: Version,
     /// The version that the recovery added.
     pub next_version: Version,
-    incarnation: u64,
+}
+
+/// How far a recovery is from the archive object that it restores.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct RecoveryDistance {
+    /// The recovery's incarnation less that of the object.
+    pub incarnation_count: u64,
+    /// Whether the object's writer kept its tables within [`VERSION_STEP`] of the archive.
+    pub is_lead_bounded: bool,
 }
 
 impl TableState {
-    /// Advances to the first version of `incarnation`. A table with no version stays as it is, since
+    /// Advances to the first version after a recovery. A table with no version stays as it is, since
     /// Lance creates only version 1: see [`crate::TableInfo::adoption_incarnation`].
-    pub fn resume_after_recovery(&mut self, incarnation: u64, clock_ms: u64) {
+    pub fn resume_after_recovery(&mut self, distance: RecoveryDistance, clock_ms: u64) {
         if self.version < Version::FIRST {
             return;
         }
-        let last_incarnation = self.version_gaps.last().map_or(0, |gap| gap.incarnation);
-        let step_count = incarnation.saturating_sub(last_incarnation).max(1);
-        let next_version = Version(self.version.0 + step_count * RECOVERY_STEP);
-        let gap = VersionGap { previous_version: self.version, next_version, incarnation };
+        let step_count = distance.incarnation_count.max(1);
+        let version_step = if distance.is_lead_bounded { VERSION_STEP } else { ROW_ID_STEP };
+        let next_version = Version(self.version.0 + step_count * version_step);
+        let gap = VersionGap { previous_version: self.version, next_version };
         self.version_gaps = self.version_gaps.iter().copied().chain([gap]).collect();
         if self.definition.has_stable_row_ids {
-            self.next_row_id += step_count * RECOVERY_STEP;
+            self.next_row_id += step_count * ROW_ID_STEP;
         }
         self.skip_fragment_ids(u32::try_from(step_count * FRAGMENT_ID_STEP).unwrap_or(u32::MAX));
         self.version = next_version;
@@ -108,31 +119,42 @@ mod tests {
         TableState { version: Version(version), next_row_id, ..state }
     }
 
+    fn build_distance(incarnation_count: u64) -> RecoveryDistance {
+        RecoveryDistance { incarnation_count, is_lead_bounded: true }
+    }
+
+    #[test]
+    fn archive_of_an_earlier_format_gets_the_long_gap() {
+        let mut state = build_state(12, 0);
+        let distance = RecoveryDistance { is_lead_bounded: false, ..build_distance(1) };
+        state.resume_after_recovery(distance, 0);
+        assert_eq!(state.version, Version(1_000_000_000_012));
+    }
+
     #[test]
     fn recovery_passes_the_numbers_of_lost_recoveries() {
-        for (version, next_row_id) in [(12, 0), (5 * RECOVERY_STEP - 1, 1 << 62)] {
+        for (version, next_row_id) in [(12, 0), (5 * VERSION_STEP - 1, 1 << 62)] {
             let mut lost = build_state(version, next_row_id);
             let mut state = lost.clone();
-            for incarnation in 2..5 {
-                lost.resume_after_recovery(incarnation, 0);
-                lost.version.0 += 1_000_000;
-                lost.next_row_id += 1_000_000_000;
-                lost.next_fragment_id.0 += 1_000_000;
-            }
-            state.resume_after_recovery(5, 0);
+            // The fourth recovery of this archive object commits as much as it can without another.
+            lost.resume_after_recovery(build_distance(4), 0);
+            lost.version.0 += VERSION_STEP - 1;
+            lost.next_row_id += 3_000_000_000;
+            lost.next_fragment_id.0 += 3_000_000;
+            state.resume_after_recovery(build_distance(5), 0);
             assert!(state.version > lost.version && state.is_lost_version(lost.version));
             assert!(state.next_row_id > lost.next_row_id);
             assert!(state.next_fragment_id > lost.next_fragment_id);
-            assert_eq!(state.version.0, version + 5 * RECOVERY_STEP);
+            assert_eq!(state.version.0, version + 5 * VERSION_STEP);
         }
     }
 
     #[test]
     fn ranges_omit_the_gaps() {
         let mut state = build_state(2, 0);
-        state.resume_after_recovery(1, 0);
-        state.resume_after_recovery(2, 0);
-        let [first, second] = [1, 2].map(|count| count * RECOVERY_STEP + 2);
+        state.resume_after_recovery(build_distance(1), 0);
+        state.resume_after_recovery(build_distance(1), 0);
+        let [first, second] = [1, 2].map(|count| count * VERSION_STEP + 2);
         let list_versions = |start, end| {
             Vec::from_iter(state.iter_versions(Version(start)..=Version(end)).map(|it| it.0))
         };
@@ -146,7 +168,7 @@ mod tests {
     #[test]
     fn only_the_last_surviving_version_is_a_valid_base() {
         let mut state = build_state(2, 0);
-        state.resume_after_recovery(1, 0);
+        state.resume_after_recovery(build_distance(1), 0);
         let history = TableHistory::new(state);
         let check = |version, row_ids: &[RowId]| {
             let result = history.check_conflicts(Version(version), &KeyList::default(), row_ids);

@@ -1,5 +1,5 @@
 """A pylance commit whose read version precedes the gap of a recovery gets an error. Lance 15 would
-otherwise collect each skipped version number in a vector, 8 TB for a gap of 10^12.
+otherwise collect each skipped version number in a vector.
 
 Checks catalog.md ("Lance clients" after a recovery).
 """

@@ -1,5 +1,5 @@
-"""`pennon restore` loses every version of a declared table, and the registration of another. Both are
-loaded again, with other rows, and get the same locations, version numbers and fragment ids. An index
+"""`pennon restore` loses the first commits of a declared table and of a registered one. Both are
+loaded again, with other rows, and could get the same locations, version numbers and fragment ids. An index
 segment of a lost version then lands, and filters return the wrong rows.
 With --control the first load is archived, and the second overwrites it.
 """
@@ -10,7 +10,8 @@ from support.harness import IS_CONTROL, attempt, finish
 from support.lance_clients import build_table_options
 from support.restored_indexes import restore_catalog, start_cluster
 
-NAMES, LOCATION = ["declared", "registered"], "s3://pennon/imports/t"
+# The first commit archives the registration, and must not archive a version of the declared table.
+NAMES, LOCATION = ["registered", "declared"], "s3://pennon/imports/t"
 
 
 def build_options(name):
@@ -22,8 +23,6 @@ def build_rows(prefix):
 
 
 def load_tables(prefix, mode="append"):
-    if mode == "append":
-        cluster.post("table/registered/register", {"location": LOCATION}).raise_for_status()
     for name in NAMES:
         lance.write_dataset(build_rows(prefix), mode=mode, **build_options(name))
 
@@ -45,6 +44,7 @@ with start_cluster() as cluster:
     cluster.post("table/declared/declare").raise_for_status()
     lance.write_dataset(build_rows("x"), LOCATION, storage_options=cluster.get_storage_options())
     cluster.require_command("archive")
+    cluster.post("table/registered/register", {"location": LOCATION}).raise_for_status()
     load_tables("a")
     segments = {name: build_segment(name) for name in NAMES}
     if IS_CONTROL:

@@ -8,6 +8,7 @@ import lance
 import pyarrow as pa
 import pytest
 from support.lance_clients import build_table_options
+from support.recoveries import VERSION_STEP
 from support.restored_indexes import restore_catalog, start_cluster
 
 import pennon
@@ -62,7 +63,7 @@ with start_cluster() as cluster:
     for name, lost_commit in lost_commits.items():
         table, last_version = cluster.connect().open_table(name), lost_commit.version - 1
         first_version = table.snapshot().version
-        assert lost_commit.version + 10**9 < first_version < 2**53
+        assert first_version == last_version + VERSION_STEP
         for version in [lost_commit.version, first_version - 1]:
             check_lost_version(table, version)
         with pytest.raises(RuntimeError, match="lost in a recovery"):

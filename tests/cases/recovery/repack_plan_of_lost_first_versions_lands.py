@@ -1,4 +1,4 @@
-"""`pennon restore` loses every version of a declared table, and the registration of another. Both are
+"""`pennon restore` loses the first commits of a declared table and of a registered one. Both are
 loaded again with other values. A repack that was planned on a lost version then runs, reads the lost
 files, and replaces the values. A writable directory that is registered afterwards must allow repacks.
 """
@@ -28,9 +28,8 @@ def register_table(name):
 
 
 def load_table(name, value):
-    dataset = lance.write_dataset(
-        pa.table({"id": [value]}), mode=modes[name], **build_options(name)
-    )
+    mode = "append" if (name, value) == ("declared", 1) else "overwrite"
+    dataset = lance.write_dataset(pa.table({"id": [value]}), mode=mode, **build_options(name))
     dataset.add_columns({"copy": "id"})
     return dataset
 
@@ -51,17 +50,13 @@ def reload_and_repack(name):
     return lance.dataset(**build_options(name)).to_table().to_pylist()
 
 
-modes = {"declared": "append", "registered": "overwrite", "later": "overwrite"}
 with start_cluster() as cluster:
     cluster.post("table/declared/declare").raise_for_status()
     cluster.require_command("archive")
     write_directory("registered")
     register_table("registered")
-    # Takes the version number of the second registration's fence.
-    lance.dataset(**build_options("registered")).update_config({"key": "value"})
     plans = {name: plan_repack(load_table(name, 1)) for name in NAMES}
     restore_catalog(cluster)
-    register_table("registered")
     actual = {name: reload_and_repack(name) for name in NAMES}
     write_directory("later")
     register_table("later")

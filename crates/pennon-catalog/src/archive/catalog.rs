@@ -24,7 +24,8 @@ pub(crate) struct ArchivedCatalog {
     pub deregistered_tables: Vec<DeregisteredTable>,
     pub owned_since_ms: u64,
     pub clock_ms: u64,
-    pub incarnation: u64,
+    /// `None` before format version 6.
+    pub incarnation: Option<u64>,
     pub max_transaction_ms: u64,
     /// `None` before format version 4.
     pub former_heads: Option<FormerHeads>,
@@ -67,7 +68,7 @@ pub(crate) async fn load_catalog(store: &Store, object_id: u64) -> Result<Archiv
             time_ms => time_ms,
         };
         catalog.metadata_version = trailer.update.metadata_version;
-        catalog.incarnation = trailer.stamp.map_or(0, |stamp| stamp.incarnation);
+        catalog.incarnation = trailer.stamp.map(|stamp| stamp.incarnation);
         catalog.clock_ms = trailer.update.clock_ms;
         catalog.max_transaction_ms = trailer.max_transaction_ms;
         catalog.deregistered_tables = trailer.deregistered_tables;

@@ -8,7 +8,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use pennon_core::{
-    ClusterMetadata, Result, TableInfo, TableState, ensure,
+    ClusterMetadata, RecoveryDistance, Result, TableInfo, TableState, ensure,
     layout::{TABLE_PREFIX, get_default_table_location, parse_default_table_id},
 };
 use pennon_store::Priority;
@@ -111,8 +111,12 @@ impl RestorePlan {
         let Self { object_id, catalog, imports } = self;
         let transaction_floor_ms = choose_transaction_floor(leader, &catalog).await?;
         let former_heads = catalog.former_heads.clone().unwrap_or_default();
+        let distance = RecoveryDistance {
+            incarnation_count: incarnation.saturating_sub(catalog.incarnation.unwrap_or(0)),
+            is_lead_bounded: catalog.incarnation.is_some(),
+        };
         // Each incarnation since the object's may have assigned table ids that no archive has.
-        let lost_count = incarnation.saturating_sub(catalog.incarnation + 1);
+        let lost_count = distance.incarnation_count.saturating_sub(1);
         let logged_version = leader.context.replica.state.lock().metadata_version;
         let metadata_version =
             catalog.metadata_version.max(logged_version) + (lost_count << ID_BITS_PER_SECOND);
@@ -128,8 +132,10 @@ impl RestorePlan {
         };
         leader.submit_recovery_step(RecoveryStep::StartIncarnation { number: incarnation }).await?;
         leader.submit_recovery_step(RecoveryStep::ImportMetadata(Box::new(import))).await?;
-        let submit_import =
-            |import| leader.sequencer.submit_record(Record::ImportTable(Box::new(import)));
+        let submit_import = |import| {
+            let import = Box::new(TableImport { distance, ..import });
+            leader.sequencer.submit_record(Record::ImportTable(import))
+        };
         run_concurrently(imports.into_iter().map(submit_import).collect()).await?;
         leader.sequencer.submit_record(Record::FinishRestore { owned_since_ms }).await.map(drop)
     }

@@ -93,7 +93,8 @@ async fn find_earlier_object_id(context: &Context, state: &CatalogState) -> Resu
 
 async fn import_catalog(leader: &LeaderHandle, plan: RestorePlan) -> Result<()> {
     let logged_number = leader.context.replica.state.lock().recovery.incarnation;
-    let number = take_incarnation(leader, logged_number.max(plan.catalog.incarnation)).await?;
+    let archived_number = plan.catalog.incarnation.unwrap_or(0);
+    let number = take_incarnation(leader, logged_number.max(archived_number)).await?;
     plan.import_catalog(leader, number).await
 }
 

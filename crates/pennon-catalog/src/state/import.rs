@@ -2,15 +2,15 @@
 
 use pennon_core::stored_format::FormatVersion;
 use pennon_core::{
-    ClusterMetadata, Result, TableId, TableInfo, TableName, TableState, Version, ensure,
-    limits::MAX_NAME_BYTES,
+    ClusterMetadata, RecoveryDistance, Result, TableId, TableInfo, TableName, TableState, Version,
+    ensure, limits::MAX_NAME_BYTES,
 };
 use pennon_proto::catalog::{Command, MetadataChange, RENAMED_KEY_SUFFIX};
 use serde::{Deserialize, Serialize};
 
 use super::{
     CatalogState, DeregisteredTable, DroppedTable, FormerHeads, Pin, RemovedTable, Retention,
-    TableArchive, TableRecord, TagFiles, forgotten_ids::ForgottenIds,
+    TableArchive, TableOrigin, TableRecord, TagFiles, forgotten_ids::ForgottenIds,
 };
 use crate::ownership::needs_ownership_lease;
 
@@ -24,12 +24,14 @@ pub(crate) struct TableImport {
     pub pins: Vec<Pin>,
     pub dropped_table: Option<DroppedTable>,
     pub tag_files: TagFiles,
+    #[serde(default)]
+    pub distance: RecoveryDistance,
 }
 
 impl TableImport {
     /// A table with no version.
     pub fn new_empty(info: &TableInfo, retention: Retention) -> Self {
-        let (archive, pins, dropped_table, tag_files) = Default::default();
+        let (archive, pins, dropped_table, tag_files, distance) = Default::default();
         Self {
             info: info.clone(),
             head: TableState::new_uncommitted(info.id),
@@ -38,6 +40,7 @@ impl TableImport {
             pins,
             dropped_table,
             tag_files,
+            distance,
         }
     }
 }
@@ -199,7 +202,7 @@ impl CatalogState {
         self.name_history.imported_table_ids.insert(import.info.id, id);
         let mut head = TableState { table_id: id, ..import.head };
         if !self.is_replaying_version_5() {
-            head.resume_after_recovery(self.recovery.incarnation, self.floors.clock_ms);
+            head.resume_after_recovery(import.distance, self.floors.clock_ms);
         }
         let mut table = TableRecord::new(head, import.retention, self.floors.clock_ms);
         table.archive = import.archive;
@@ -213,6 +216,9 @@ impl CatalogState {
         if table.get_version() < Version::FIRST {
             info.adoption_incarnation = self.recovery.incarnation;
             info.may_repeat_versions = self.recovery.incarnation > 0;
+            if info.may_repeat_versions {
+                table.origin = TableOrigin::RestoredDeclaration;
+            }
         }
         let Some(dropped_table) = import.dropped_table else {
             return self.add_table(info, table).map(drop);

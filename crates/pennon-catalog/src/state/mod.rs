@@ -63,7 +63,7 @@ pub(crate) use self::{
     recovery::RecoveryStep,
     removal::{DeregisteredTable, DroppedTable, RemovedTable},
     stored_object::{StoredObject, has_unknown_deletion_file, iter_objects, list_objects},
-    table::{MAX_LARGE_DELTA_BYTES, Pin, Retention, TableRecord},
+    table::{MAX_LARGE_DELTA_BYTES, Pin, Retention, TableOrigin, TableRecord},
     tag_files::TagFiles,
 };
 

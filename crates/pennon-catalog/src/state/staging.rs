@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use pennon_core::{Result, TableId, TableInfo, TableName, ensure, error};
 
-use super::{CatalogState, CommandContext, Retention, commands::check_name};
+use super::{CatalogState, CommandContext, Retention, TableOrigin, commands::check_name};
 
 impl CatalogState {
     pub(super) fn stage_table(
@@ -22,6 +22,7 @@ impl CatalogState {
         let staged_name = name.build_staged_name(TableId(self.next_table_id));
         let info =
             self.add_empty_table(&staged_name, settings.retention_s, &settings.properties)?;
+        self.get_table_mut(info.id)?.origin = TableOrigin::Staging;
         if settings.is_retention_chosen {
             self.record_chosen_retention(info.id)?;
         }

@@ -165,6 +165,18 @@ pub(crate) struct Export {
     pub objects: Arc<[StoredObject]>,
 }
 
+/// How a table that is not registered gets its first version. See [`crate::archive_lead`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum TableOrigin {
+    /// It has its name first, so an archive object may list it with no version.
+    #[default]
+    Declaration,
+    /// It has a version before it has its name.
+    Staging,
+    /// A recovery has found it with no version, and may have lost a version 1.
+    RestoredDeclaration,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct TableRecord {
     /// The conflict window, and every version that is not archived.
@@ -201,6 +213,8 @@ pub(crate) struct TableRecord {
     pub registered_tags: OrdMap<String, Version>,
     /// Set by a restore. The key of a tag's backup holds this id or a later one.
     pub(super) first_table_id: Option<TableId>,
+    #[serde(default)]
+    pub origin: TableOrigin,
 }
 
 impl TableRecord {
@@ -224,6 +238,7 @@ impl TableRecord {
             late_requests: LateRequests::None,
             truncated_pin: None,
             first_table_id: None,
+            origin: TableOrigin::default(),
         }
     }
 

@@ -140,7 +140,7 @@ async fn restore_recovers_the_archived_versions_under_new_ids_and_keeps_lost_fil
         assert!(restored.id != table.id && restored.location == table.location);
         assert_readable(&writer, &restored, &states[1]).await;
         let head = writer.get_head(&restored).await;
-        assert!(head.version.0 >= last_version.0 + pennon_core::RECOVERY_STEP);
+        assert!(head.version.0 >= last_version.0 + pennon_core::VERSION_STEP);
         assert!(head.next_fragment_id.0 >= states[149].next_fragment_id.0 + (1 << 22));
         assert_eq!(head.fragments, states[149].fragments);
         let error = writer.client.get_table_state(restored.id, Version(152)).await.unwrap_err();

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use pennon_core::{
-    ApiKeyInfo, ErrorKind, Grant, NodeId, Permission, RECOVERY_STEP, TransactionId, Version,
+    ApiKeyInfo, ErrorKind, Grant, NodeId, Permission, TransactionId, VERSION_STEP, Version,
 };
 use pennon_proto::catalog::{Command, CommandResult};
 use pennon_store::{OWNER_KEY, Priority};
@@ -161,7 +161,7 @@ async fn forced_admission_keeps_archived_commits_and_revocations() {
     let recovered = metadata.tables.values().next().unwrap();
     let head = writer.get_head(recovered).await;
     assert_eq!(head.version_gaps[0].previous_version, Version(2));
-    assert!(head.version.0 > RECOVERY_STEP && head.count_live_rows() == 1);
+    assert!(head.version.0 > VERSION_STEP && head.count_live_rows() == 1);
     assert!(recovered.id > table.id && metadata.api_keys.is_empty());
     writer.client.commit(writer.build_key_append(recovered, 2, 2)).await.unwrap();
 }

@@ -1,0 +1,184 @@
+//! How far a table may be ahead of the archive, so that a recovery reuses no version number.
+//!
+//! A recovery skips [`VERSION_STEP`] numbers after a table's last archived version, so no commit goes
+//! further. It can skip none in a table that has no archived version, so these commits wait too:
+//!
+//! - The first after a registration, which can be repeated at the same version.
+//! - The second of a table that an archive object may list as only declared.
+//!
+//! Lance creates only version 1, so a restored declaration has to repeat that number. Its version 2 is a
+//! *separator*: it has no Lance transaction, which fails every Lance commit from version 1.
+//!
+//! The leader alone checks this. Its applied state only lags the archive. See journal/version-gaps.md.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use pennon_core::{
+    Change, CommitRequest, Delta, ErrorKind, Intent, Operation, RequestDigest, Result, TableId,
+    VERSION_STEP, Version, ensure, error,
+};
+use tokio::time::{Instant, sleep};
+
+use crate::{
+    history_budget::ArchiveBacklog,
+    leader_handle::LeaderHandle,
+    sequencer::Request,
+    state::{CatalogState, TableOrigin, TableRecord},
+};
+
+const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(2);
+const RETRY_DELAY: Duration = Duration::from_millis(20);
+
+pub(crate) struct ArchiveLead<'a> {
+    backlog: &'a ArchiveBacklog,
+    /// No archive object lists a table that was added after this time with no version.
+    last_copied_at_ms: u64,
+}
+
+impl<'a> ArchiveLead<'a> {
+    /// The caller holds the lock of `state`, so an archive that starts later copies at least `state`.
+    pub fn new(state: &CatalogState, backlog: &'a ArchiveBacklog) -> Self {
+        // An object's id is at least the time of its reservation, which follows the copy.
+        let last_copied_at_ms =
+            if backlog.is_archiving() { u64::MAX } else { state.archive.reserved_object_id };
+        Self { backlog, last_copied_at_ms }
+    }
+
+    /// Fails with `Overloaded`, and starts an archive, if `delta` must wait for one. `table` is applied.
+    pub fn check_delta(&self, table: &TableRecord, delta: &Delta) -> Result<()> {
+        let (table_id, version) = (delta.table_id, delta.version);
+        let archived_version = table.archive.get_last_version();
+        if version.0.saturating_sub(archived_version.0) >= VERSION_STEP
+            || archived_version < Version::FIRST && self.may_be_reused(table, version)
+        {
+            self.backlog.request_archive();
+            return Err(error!(
+                Overloaded,
+                "version {version} of table {table_id} must wait until earlier ones are archived"
+            ));
+        }
+        let is_separator = matches!(&delta.operation, Operation::Lance { transaction, .. } if transaction.is_empty());
+        ensure!(
+            is_separator || !is_separator_due(table),
+            Overloaded,
+            "table {table_id} was restored with no version, and the catalog commits its version 2"
+        );
+        Ok(())
+    }
+
+    /// Whether a recovery could lose `version` of a table with no archived version, and reuse its number.
+    fn may_be_reused(&self, table: &TableRecord, version: Version) -> bool {
+        let is_declaration_archived =
+            table.get_version() < Version::FIRST || table.added_at_ms <= self.last_copied_at_ms;
+        table.retention.is_registered()
+            || version > Version::FIRST
+                && table.origin != TableOrigin::Staging
+                && is_declaration_archived
+    }
+}
+
+fn is_separator_due(table: &TableRecord) -> bool {
+    table.origin == TableOrigin::RestoredDeclaration && table.get_version() == Version::FIRST
+}
+
+/// Call it after a table's first commit, and after one that was refused as `Overloaded`.
+pub(crate) async fn commit_separator_if_due(leader: &LeaderHandle, table_id: TableId) {
+    if let Some(intent) = build_due_separator(leader, table_id)
+        && let Err(error) = commit_own_intent(leader, table_id, intent).await
+    {
+        tracing::info!(%table_id, %error, "did not commit a separator");
+    }
+}
+
+/// Submits a commit of the leader itself, which waits briefly if the table needs an archive first.
+pub(crate) async fn commit_own_intent(
+    leader: &LeaderHandle,
+    table_id: TableId,
+    intent: Intent,
+) -> Result<()> {
+    let deadline = Instant::now() + ARCHIVE_TIMEOUT;
+    let transaction_id = leader.context.new_transaction_id();
+    let requests = Arc::new(vec![CommitRequest { transaction_id, table_id, intent }]);
+    loop {
+        let request = Request::Commit(requests.clone(), RequestDigest::default(), None, None, None);
+        match leader.sequencer.submit_request(request, Duration::ZERO).await {
+            Err(error) if error.kind == ErrorKind::Overloaded && Instant::now() < deadline => {
+                sleep(RETRY_DELAY).await
+            }
+            output => return output.map(drop),
+        }
+    }
+}
+
+fn build_due_separator(leader: &LeaderHandle, table_id: TableId) -> Option<Intent> {
+    let state = leader.context.replica.state.lock();
+    let head = state.get_table(table_id).ok().filter(|it| is_separator_due(it))?.history.get_head();
+    let (next_fragment_id, next_row_id) = (head.next_fragment_id, head.next_row_id);
+    Some(Intent::Lance {
+        parent_version: head.version,
+        change: Change { next_fragment_id, next_row_id, ..Change::default() },
+        transaction: Bytes::new(),
+        is_row_level: true,
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use pennon_core::{TableState, TransactionId};
+
+    use super::*;
+    use crate::state::{BlockAddress, Retention, Span};
+
+    const ADDED_AT_MS: u64 = 1000;
+
+    fn build_table(version: u64, archived_version: u64, origin: TableOrigin) -> TableRecord {
+        let state =
+            TableState { version: Version(version), ..TableState::new_uncommitted(TableId(1)) };
+        let mut table = TableRecord::new(state, Retention::new(1, 0), ADDED_AT_MS);
+        let checkpoint = BlockAddress { object_id: 0, offset: 0, size_bytes: 0 };
+        let span =
+            Span { checkpoint, first_version: Version(archived_version), segments: Vec::new() };
+        table.archive.open_span = (archived_version > 0).then(|| Arc::new(span));
+        table.origin = origin;
+        table
+    }
+
+    /// Whether `version` waits for an archive, which the check must then have requested.
+    fn is_delayed(table: &TableRecord, version: u64, last_copied_at_ms: u64) -> bool {
+        let transaction_id = TransactionId::new(0, 0);
+        let delta = Delta {
+            table_id: TableId(1),
+            version: Version(version),
+            transaction_id,
+            parent_transaction_id: transaction_id,
+            timestamp_ms: 0,
+            operation: Operation::Append,
+            change: Change::default(),
+        };
+        let backlog = &ArchiveBacklog::default();
+        let result = ArchiveLead { backlog, last_copied_at_ms }.check_delta(table, &delta);
+        assert_eq!(backlog.wait_for_demand().now_or_never().is_some(), result.is_err());
+        result.is_err()
+    }
+
+    #[test]
+    fn table_stays_below_the_version_that_a_recovery_adds() {
+        let table = build_table(VERSION_STEP, 12, TableOrigin::Staging);
+        assert!(!is_delayed(&table, VERSION_STEP + 11, 0));
+        assert!(is_delayed(&table, VERSION_STEP + 12, 0));
+    }
+
+    #[test]
+    fn second_version_waits_only_if_the_declaration_may_be_archived_alone() {
+        let table = build_table(1, 0, TableOrigin::Declaration);
+        assert!(!is_delayed(&table, 2, ADDED_AT_MS - 1));
+        assert!(is_delayed(&table, 2, ADDED_AT_MS));
+        assert!(!is_delayed(&build_table(1, 1, TableOrigin::Declaration), 2, u64::MAX));
+        assert!(!is_delayed(&build_table(1, 0, TableOrigin::Staging), 2, u64::MAX));
+        let table = build_table(0, 0, TableOrigin::Declaration);
+        assert!(!is_delayed(&table, 1, u64::MAX));
+        assert!(is_delayed(&table, 2, 0), "an archive may copy the state before version 1 applies");
+    }
+}
