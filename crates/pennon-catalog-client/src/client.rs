@@ -562,7 +562,9 @@ impl CatalogClient {
 
     /// Sets the report of the next heartbeat. Call it about once a second, and after warming.
     pub fn report_load(&self, report: LoadReport) {
-        *self.shared.sessions.load_report.lock() = Some(Arc::new(report));
+        let SessionManager { discovery, load_report, .. } = &self.shared.sessions;
+        discovery.is_cut_off_from_store.store(report.is_cut_off_from_store, Ordering::Relaxed);
+        *load_report.lock() = Some(Arc::new(report));
     }
 
     /// The argument of the last [`Self::report_load`].
@@ -765,7 +767,8 @@ impl Shared {
             if Instant::now() + retry_delay + attempt_duration >= deadline {
                 break error;
             }
-            sleep(retry_delay).await;
+            // The next leader is asked as soon as it has a session.
+            session.closed.run_until_cancelled(sleep(retry_delay)).await;
         };
         if is_outcome_unknown {
             error.kind = ErrorKind::OutcomeUnknown;

@@ -22,7 +22,7 @@ use pennon_proto::catalog::{
 use pennon_transport::{Connection, PendingReply, encode_message};
 use tokio::{
     sync::{mpsc, watch},
-    time::{Instant, sleep, timeout, timeout_at},
+    time::{Instant, sleep, sleep_until, timeout, timeout_at},
 };
 use tokio_util::sync::CancellationToken;
 
@@ -216,12 +216,15 @@ impl SessionManager {
                     }
                 }
             }
+            let retry_at = Instant::now() + RETRY_DELAY;
             let Err(cause) = self.run_session(&leader).await;
             if cause.kind == ErrorKind::AlreadyExists {
                 return Err(cause);
             }
             self.close_session(cause);
-            sleep(RETRY_DELAY).await;
+            if Instant::now() < retry_at {
+                sleep_until(retry_at).await;
+            }
         }
     }
 
@@ -300,10 +303,6 @@ impl SessionManager {
     async fn contact_followers(&self, session: &Session) -> Infallible {
         loop {
             sleep(VOTER_CONTACT_INTERVAL).await;
-            // The leader counts no contact from such a node, so the followers must not either.
-            if self.load_report.lock().as_ref().is_some_and(|it| it.is_cut_off_from_store) {
-                continue;
-            }
             let mut addresses = session.member_addresses.lock().clone();
             addresses.retain(|address| *address != session.leader_address);
             self.discovery.contact_voters(&addresses).await;

@@ -127,7 +127,7 @@ async fn find_token_on_voters(
 
 /// Returns once the cluster is known not to own the bucket, or the node has fenced itself.
 async fn renew_leases(context: &Context, get_leader: impl Fn() -> Option<Arc<Leader>>) -> Error {
-    let max_delay = get_renewal_interval(context);
+    let (max_delay, mut unclaimed_read_at) = (get_renewal_interval(context), Instant::now());
     loop {
         if let Err(cause) = context.bucket.check_not_fenced() {
             return cause;
@@ -145,6 +145,14 @@ async fn renew_leases(context: &Context, get_leader: impl Fn() -> Option<Arc<Lea
                     sleep(max_delay / RENEWALS_PER_LEASE).await;
                 }
             }
+        } else if unclaimed_read_at.elapsed() >= max_delay
+            && get_leader().is_none()
+            && context.raft.get_voters().len() > 1
+        {
+            // A follower that is cut off from the leader may lack the claim, and yet be the only
+            // voter that can renew the lease. Without the claim, no other result is a fault.
+            let _ = timeout(max_delay, read_owner(context)).await;
+            unclaimed_read_at = Instant::now();
         }
         let _ = timeout(delay, context.bucket.renewal_request.notified()).await;
     }
@@ -191,7 +199,7 @@ async fn borrow_leases(context: &Context, network: &dyn Network) -> Infallible {
     };
     loop {
         sleep(interval / 2).await;
-        if context.has_claimed_bucket() && context.bucket.get_remaining_lease() < interval * 2 {
+        if context.bucket.get_remaining_lease() < interval * 2 {
             join_all(context.list_member_addresses().into_iter().map(borrow_lease)).await;
         }
     }

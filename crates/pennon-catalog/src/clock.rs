@@ -38,6 +38,8 @@ const MAX_UNCONFIRMED_LAG_MS: i64 = 500;
 const MIN_QUORUM_SAMPLE_COUNT: usize = 3;
 const VOTER_SAMPLE_INTERVAL: Duration = Duration::from_millis(150);
 const CONFIRMATION_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// The first polls are 1 ms apart, because the sessions of a new leader wait for its first sample.
+const SHORT_POLL_COUNT: i64 = 8;
 
 pub(crate) struct CatalogClock {
     wall_clock: Clock,
@@ -347,11 +349,13 @@ impl CatalogClock {
         // A wall clock that keeps stepping forward renews the pending samples. Polls are counted
         // because a pause of the process must not end the wait.
         let max_poll_count = SAMPLE_LIFETIME_MS / CONFIRMATION_POLL_INTERVAL.as_millis() as i64;
-        for poll_count in 0.. {
+        for poll_count in -SHORT_POLL_COUNT.. {
             if (self.lock_state()).is_ready_for_commits(poll_count > max_poll_count) {
                 return;
             }
-            sleep(CONFIRMATION_POLL_INTERVAL).await;
+            let is_short = poll_count < 0;
+            sleep(if is_short { Duration::from_millis(1) } else { CONFIRMATION_POLL_INTERVAL })
+                .await;
         }
     }
 }

@@ -1,10 +1,6 @@
 //! The parts of a catalog node that every period of leadership uses.
 
-use std::{
-    collections::BTreeMap,
-    sync::{Arc, atomic::AtomicU64},
-    time::Duration,
-};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use pennon_core::{NodeId, Result, TransactionId, error};
 use pennon_proto::catalog::Clock;
@@ -19,6 +15,7 @@ use crate::{
     bucket_state::BucketState,
     clock::CatalogClock,
     config::CatalogConfig,
+    contacts::ContactLog,
     isolation::RelayPlan,
     machine::{Machine, Replica},
     threads::Threads,
@@ -41,11 +38,7 @@ pub(crate) struct Context {
     pub replica: Arc<Replica>,
     pub raft: Arc<RaftNode<Machine>>,
     pub threads: Threads,
-    /// The heartbeats, polls of the feed and searches for the leader that this node has received.
-    /// Of a cache node that is cut off from the store, only the searches count.
-    pub contact_count: AtomicU64,
-    /// How often this node has read its cluster's owner marker in the store.
-    pub marker_read_count: AtomicU64,
+    pub contact_log: ContactLog,
     pub relay_plan: RelayPlan,
     /// Set once the log is known to reach the archive.
     pub log_check: tokio::sync::OnceCell<()>,

@@ -14,8 +14,8 @@ use pennon_proto::catalog::{
     ChangeSubscriptions, FeedBatch, FeedEvent, SessionId, SessionPosition,
 };
 use tokio::{
-    sync::Notify,
-    time::{Instant, timeout},
+    sync::{Notify, watch},
+    time::{Instant, timeout, timeout_at},
 };
 
 use crate::state::CatalogState;
@@ -26,6 +26,8 @@ const SESSION_TIMEOUT: Duration = Duration::from_secs(10);
 /// it has missed, over all tables, and in place of the others the state that they led to.
 const MAX_MISSED_BYTES: usize = 32 << 20;
 const MIN_LARGE_DELTA_BYTES: usize = 16 << 10;
+/// How long an acknowledgement waits for the subscribers of its table.
+const DELIVERY_TIMEOUT: Duration = Duration::from_millis(10);
 const MAX_SESSION_COUNT: usize = 10_000;
 const MAX_BATCH_EVENT_COUNT: usize = 4096;
 /// A batch takes no further event beyond this size.
@@ -34,6 +36,8 @@ const TARGET_BATCH_BYTES: usize = 16 << 20;
 struct Session {
     events: VecDeque<FeedEvent>,
     delivered_count: u64,
+    /// The events that the node has applied. `None` from a timeout of that wait until its next poll.
+    applied_count: watch::Sender<Option<u64>>,
     change_count: u64,
     polled_at: Instant,
     has_events: Arc<Notify>,
@@ -96,6 +100,7 @@ impl Feed {
         let mut session = Session {
             events,
             delivered_count: 0,
+            applied_count: watch::Sender::new(None),
             change_count: 0,
             polled_at: Instant::now(),
             has_events,
@@ -184,6 +189,31 @@ impl Feed {
         }
     }
 
+    /// Returns once each subscriber of the tables has applied their published deltas, or is late. A
+    /// version that is acknowledged afterwards can be pinned on each, even if this leader then fails.
+    pub async fn wait_for_delivery(&self, table_ids: &[TableId]) {
+        let mut targets = BTreeMap::new();
+        {
+            let Sessions { sessions, subscribers } = &*self.0.lock();
+            for id in table_ids.iter().filter_map(|table_id| subscribers.get(table_id)).flatten() {
+                let Some(session) = sessions.get(id) else { continue };
+                let event_count = session.delivered_count + session.events.len() as u64;
+                targets
+                    .entry(*id)
+                    .or_insert_with(|| (session.applied_count.subscribe(), event_count));
+            }
+        }
+        let deadline = Instant::now() + DELIVERY_TIMEOUT;
+        for (id, (mut applied_count, event_count)) in targets {
+            let delivery = applied_count.wait_for(|count| count.is_none_or(|it| it >= event_count));
+            if timeout_at(deadline, delivery).await.is_err()
+                && let Ok(session) = self.0.lock().get_session(id)
+            {
+                session.applied_count.send_replace(None);
+            }
+        }
+    }
+
     pub fn count_sessions(&self) -> usize {
         self.0.lock().sessions.len()
     }
@@ -213,6 +243,7 @@ impl Feed {
         );
         let event_count = count_batch_events(&session.events);
         session.polled_at = Instant::now();
+        session.applied_count.send_replace(Some(position.event_count));
         session.delivered_count += event_count as u64;
         Ok(FeedBatch { events: session.events.drain(..event_count).collect() })
     }
@@ -273,6 +304,25 @@ mod tests {
     use pennon_core::{Change, DeletedRow, Delta, Operation, RowId};
 
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn acknowledgement_waits_for_a_subscriber_until_it_is_late() {
+        let (feed, table_ids) = (Feed::default(), [TableId(1)]);
+        let session_id = feed.open_session(&CatalogState::default(), None).unwrap();
+        feed.0.lock().subscribers.insert(table_ids[0], vec![session_id]);
+        let poll_feed = |event_count| feed.take_batch(SessionPosition { session_id, event_count });
+        assert_eq!(poll_feed(0).unwrap().events.len(), 1);
+        let mut delivery = Box::pin(feed.wait_for_delivery(&table_ids));
+        assert!(futures::poll!(&mut delivery).is_pending(), "the event is sent but not applied");
+        poll_feed(1).unwrap();
+        assert!(futures::poll!(delivery).is_ready());
+
+        feed.publish_events(vec![FeedEvent::MetadataChanges { version: 1, changes: [].into() }]);
+        let started_at = Instant::now();
+        feed.wait_for_delivery(&table_ids).await;
+        feed.wait_for_delivery(&table_ids).await;
+        assert_eq!(started_at.elapsed(), DELIVERY_TIMEOUT);
+    }
 
     #[test]
     fn batch_ends_after_its_target_size() {

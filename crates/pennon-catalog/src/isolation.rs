@@ -1,4 +1,4 @@
-//! A leader that is cut off from the cache nodes or from the store passes its role to a voter that is not.
+//! A leader that is slow, or cut off from the cache nodes or the store, passes its role to a voter that is not.
 //!
 //! Cache nodes contact every voter, often while their heartbeats go unanswered and rarely otherwise. A
 //! cluster whose cache nodes are all down keeps its leader.
@@ -7,12 +7,7 @@
 //! while the links stay as they are. If the leader has no link to such a voter, the role passes through
 //! a relay, which is told the successor. Two majorities share a voter, which reaches a majority of up to five.
 
-use std::{
-    collections::BTreeSet,
-    future::ready,
-    sync::{Arc, atomic::Ordering::Relaxed},
-    time::Duration,
-};
+use std::{collections::BTreeSet, future::ready, sync::Arc, time::Duration};
 
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use parking_lot::Mutex;
@@ -23,12 +18,16 @@ use tokio::time::{Instant, sleep};
 
 use crate::{
     config::DEFAULT_OWNERSHIP_LEASE_MS,
+    contacts::{Contacts, Link},
     context::{Context, MEMBER_REQUEST_TIMEOUT},
 };
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(150);
 /// Intervals are counted, not timed, so that a pause of the process is not taken for a partition.
 const MAX_SILENT_INTERVAL_COUNT: u32 = 5;
+const LATENCY_CHECK_INTERVAL: Duration = Duration::from_millis(40);
+/// Covers two of the contacts that a cache node with a session makes with each follower.
+const MAX_CONTACT_AGE: Duration = Duration::from_secs(4);
 /// The time for a relay's own requests, in addition to the time for which it observes the voters.
 const RELAY_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 const RELAY_PLAN_LIFETIME: Duration = Duration::from_secs(5);
@@ -72,7 +71,11 @@ impl Reachability {
 pub(crate) async fn watch_for_isolation(context: Arc<Context>) {
     let context = &*context;
     relay_leadership(context).await;
-    tokio::join!(watch_link(context, Link::CacheNodes), watch_link(context, Link::Store));
+    tokio::join!(
+        watch_link(context, Link::CacheNodes),
+        watch_link(context, Link::Store),
+        watch_latency(context)
+    );
 }
 
 /// The successor had no link to the previous leader, so it must first catch up.
@@ -86,47 +89,79 @@ async fn relay_leadership(context: &Context) {
     }
 }
 
-/// What a leader must reach, besides a quorum.
-#[derive(Clone, Copy)]
-pub(crate) enum Link {
-    CacheNodes,
-    Store,
-}
-
-impl Link {
-    fn get_check_interval(self, context: &Context) -> Duration {
-        match self {
-            Self::CacheNodes => CHECK_INTERVAL,
-            // Each voter reads the marker about four times in a lease.
-            Self::Store => get_lease(context) / 8,
+/// The successor must have every link that this node has, or it would pass the role back.
+async fn watch_latency(context: &Context) {
+    let has_own_links = async |node_id| {
+        let Some(contacts) = read_contacts(context, node_id).await else { return false };
+        let own_contacts = context.contact_log.get_contacts();
+        Link::ALL.into_iter().all(|link| {
+            let max_age = if link == Link::Store { get_lease(context) } else { MAX_CONTACT_AGE };
+            contacts.has_recent_contact(link, max_age)
+                || !own_contacts.has_recent_contact(link, max_age)
+        })
+    };
+    loop {
+        sleep(LATENCY_CHECK_INTERVAL).await;
+        let faster_ids = &context.raft.list_faster_voters();
+        let is_eligible = |id| async move { faster_ids.contains(&id) && has_own_links(id).await };
+        if !faster_ids.is_empty()
+            && let Some(successor_id) = context.raft.find_successor(is_eligible).await
+        {
+            tracing::warn!(%successor_id, "this node is often late; transferring the leadership");
+            metrics::counter!("pennon_catalog_slow_leader_transfers_total").increment(1);
+            context.raft.transfer_leadership(successor_id).await;
         }
     }
+}
 
-    async fn find_successor_as_leader(self, context: &Context) -> Option<NodeId> {
-        let Self::Store = self else { return find_contacted_successor(context).await };
-        let successor_ids =
-            measure_reachability(context).await?.list_successors(context.config.node_id);
-        context.raft.find_successor(|id| ready(successor_ids.contains(&id))).await
+fn get_check_interval(context: &Context, link: Link) -> Duration {
+    match link {
+        Link::CacheNodes | Link::AnyCacheNode => CHECK_INTERVAL,
+        // Each voter reads the marker about four times in a lease.
+        Link::Store => get_lease(context) / 8,
     }
+}
 
-    pub async fn find_successor_as_relay(self, context: &Context) -> Option<NodeId> {
-        let Self::Store = self else { return find_contacted_successor(context).await };
-        let links = measure_reachability(context).await?;
-        context.raft.find_successor(|id| ready(links.get_rank(id) == (true, true))).await
-    }
+/// What the successor of a leader without `lost_link` needs. If not even a cache node without the
+/// store reaches the leader, a voter that one reaches is better.
+fn select_required_link(context: &Context, lost_link: Link) -> Link {
+    let max_age = CHECK_INTERVAL * MAX_SILENT_INTERVAL_COUNT;
+    let has_contact =
+        context.contact_log.get_contacts().has_recent_contact(Link::AnyCacheNode, max_age);
+    if lost_link == Link::CacheNodes && !has_contact { Link::AnyCacheNode } else { lost_link }
+}
 
-    /// Returns `relay_id` and its successor, if it has one and is electable itself.
-    async fn check_relay(self, context: &Context, relay_id: NodeId) -> Option<(NodeId, NodeId)> {
-        let (method, timeout) = match self {
-            Self::CacheNodes => (method::CHECK_RELAY, RELAY_CHECK_TIMEOUT),
-            Self::Store => (method::CHECK_STORE_RELAY, RELAY_CHECK_TIMEOUT + get_lease(context)),
-        };
-        let successor_id: Option<NodeId> =
-            call_voter(context, relay_id, method, (), timeout).await?;
-        let successor_id = successor_id.filter(|id| *id != context.config.node_id)?;
-        context.raft.find_successor(|id| ready(id == relay_id)).await?;
-        Some((relay_id, successor_id))
+async fn find_successor_as_leader(context: &Context, lost_link: Link) -> Option<NodeId> {
+    if lost_link != Link::Store {
+        return find_contacted_successor(context, select_required_link(context, lost_link)).await;
     }
+    let successor_ids =
+        measure_reachability(context).await?.list_successors(context.config.node_id);
+    context.raft.find_successor(|id| ready(successor_ids.contains(&id))).await
+}
+
+pub(crate) async fn find_successor_as_relay(context: &Context, link: Link) -> Option<NodeId> {
+    if link != Link::Store {
+        return find_contacted_successor(context, link).await;
+    }
+    let links = measure_reachability(context).await?;
+    context.raft.find_successor(|id| ready(links.get_rank(id) == (true, true))).await
+}
+
+/// Returns `relay_id` and its successor, if it has one and is electable itself.
+async fn check_relay(
+    context: &Context,
+    lost_link: Link,
+    relay_id: NodeId,
+) -> Option<(NodeId, NodeId)> {
+    let link = select_required_link(context, lost_link);
+    let timeout =
+        RELAY_CHECK_TIMEOUT + if link == Link::Store { get_lease(context) } else { Duration::ZERO };
+    let successor_id: Option<NodeId> =
+        call_voter(context, relay_id, method::CHECK_RELAY, link, timeout).await?;
+    let successor_id = successor_id.filter(|id| *id != context.config.node_id)?;
+    context.raft.find_successor(|id| ready(id == relay_id)).await?;
+    Some((relay_id, successor_id))
 }
 
 fn get_lease(context: &Context) -> Duration {
@@ -134,22 +169,20 @@ fn get_lease(context: &Context) -> Duration {
 }
 
 async fn watch_link(context: &Context, link: Link) {
-    let (peer_name, counter) = match link {
-        Link::CacheNodes => ("the cache nodes", &context.contact_count),
-        Link::Store => ("the store", &context.marker_read_count),
-    };
-    let check_interval = link.get_check_interval(context);
+    let peer_name = if link == Link::Store { "the store" } else { "the cache nodes" };
+    let check_interval = get_check_interval(context, link);
     let mut silent_interval_count = 0;
     loop {
-        let own_count = counter.load(Relaxed);
-        let is_silent = || counter.load(Relaxed) == own_count;
+        let earlier_contacts = context.contact_log.get_contacts();
+        let is_silent =
+            || !context.contact_log.get_contacts().has_contact_since(&earlier_contacts, link);
         if silent_interval_count < MAX_SILENT_INTERVAL_COUNT {
             sleep(check_interval).await;
             silent_interval_count = if is_silent() { silent_interval_count + 1 } else { 0 };
             continue;
         }
         let check_recovery = || ready((!is_silent()).then_some(()));
-        let find_successor = || link.find_successor_as_leader(context);
+        let find_successor = || find_successor_as_leader(context, link);
         let route = tokio::select! {
             biased;
             () = repeat_search(check_interval, check_recovery) => None,
@@ -195,14 +228,14 @@ async fn repeat_search<T, F: Future<Output = Option<T>>>(
 
 /// Each voter is polled independently, so that a silent one delays no check of another.
 async fn wait_for_relay(context: &Context, link: Link) -> (NodeId, NodeId) {
-    let interval = link.get_check_interval(context);
+    let interval = get_check_interval(context, link);
     // A direct successor is found first, if there is one.
     sleep(interval).await;
     let (mut polled_ids, mut polls) = (BTreeSet::new(), FuturesUnordered::new());
     loop {
         let new_ids = context.list_other_members().into_keys().filter(|id| polled_ids.insert(*id));
         polls.extend(
-            new_ids.map(|id| repeat_search(interval, move || link.check_relay(context, id))),
+            new_ids.map(|id| repeat_search(interval, move || check_relay(context, link, id))),
         );
         tokio::select! {
             biased;
@@ -213,46 +246,49 @@ async fn wait_for_relay(context: &Context, link: Link) -> (NodeId, NodeId) {
 }
 
 /// A voter that cache nodes contact while they search for a leader.
-async fn find_contacted_successor(context: &Context) -> Option<NodeId> {
-    let is_contacted = |id| has_count_risen(context, id, method::GET_CONTACT_COUNT, CHECK_INTERVAL);
-    context.raft.find_successor(is_contacted).await
+async fn find_contacted_successor(context: &Context, link: Link) -> Option<NodeId> {
+    context.raft.find_successor(|id| has_contact_during(context, id, link, CHECK_INTERVAL)).await
 }
 
 /// Takes up to a lease. Returns `None` early if no other voter reaches the store.
 async fn measure_reachability(context: &Context) -> Option<Reachability> {
     let lease = get_lease(context);
-    let store_link_ids = list_risen_counts(context, method::GET_MARKER_READ_COUNT, lease / 8).await;
-    if store_link_ids.is_empty() {
+    if list_linked_voters(context, Link::Store, lease / 8).await.is_empty() {
         return None;
     }
-    let (own_id, own_count) = (context.config.node_id, context.contact_count.load(Relaxed));
+    let earlier_contacts = context.contact_log.get_contacts();
     // The delay also lets the leader recover from an outage of all voters later than the others.
-    let list_linked_ids = |method| list_risen_counts(context, method, lease * 3 / 4);
-    let (mut cache_link_ids, store_link_ids) = tokio::join!(
-        list_linked_ids(method::GET_CONTACT_COUNT),
-        list_linked_ids(method::GET_MARKER_READ_COUNT)
-    );
-    cache_link_ids.extend((context.contact_count.load(Relaxed) > own_count).then_some(own_id));
+    let list_linked_ids = |link| list_linked_voters(context, link, lease * 3 / 4);
+    let (mut cache_link_ids, store_link_ids) =
+        tokio::join!(list_linked_ids(Link::CacheNodes), list_linked_ids(Link::Store));
+    if context.contact_log.get_contacts().has_contact_since(&earlier_contacts, Link::CacheNodes) {
+        cache_link_ids.push(context.config.node_id);
+    }
     Some(Reachability { cache_link_ids, store_link_ids })
 }
 
-async fn list_risen_counts(context: &Context, method: u8, duration: Duration) -> Vec<NodeId> {
+async fn list_linked_voters(context: &Context, link: Link, duration: Duration) -> Vec<NodeId> {
     let check_member =
-        |id| async move { has_count_risen(context, id, method, duration).await.then_some(id) };
+        |id| async move { has_contact_during(context, id, link, duration).await.then_some(id) };
     let checks = context.list_other_members().into_keys().map(check_member);
     join_all(checks).await.into_iter().flatten().collect()
 }
 
-async fn has_count_risen(
+async fn has_contact_during(
     context: &Context,
     node_id: NodeId,
-    method: u8,
+    link: Link,
     duration: Duration,
 ) -> bool {
-    let read_count = || call_voter::<u64>(context, node_id, method, (), MEMBER_REQUEST_TIMEOUT);
-    let Some(first_count) = read_count().await else { return false };
+    let Some(earlier_contacts) = read_contacts(context, node_id).await else { return false };
     sleep(duration).await;
-    read_count().await > Some(first_count)
+    read_contacts(context, node_id)
+        .await
+        .is_some_and(|it| it.has_contact_since(&earlier_contacts, link))
+}
+
+async fn read_contacts(context: &Context, node_id: NodeId) -> Option<Contacts> {
+    call_voter(context, node_id, method::GET_CONTACTS, (), MEMBER_REQUEST_TIMEOUT).await
 }
 
 async fn call_voter<T: DeserializeOwned>(

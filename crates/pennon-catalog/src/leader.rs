@@ -428,8 +428,16 @@ impl Leader {
         &self,
         operations: impl Iterator<Item = (CommitOperation, Option<PreparedCommit>)>,
     ) -> Result<Body> {
-        let decide_commit = |(operation, prepared)| self.decide_commit(operation, prepared);
-        encode_message(&join_all(operations.map(decide_commit)).await)
+        let mut table_ids = Vec::new();
+        let decide_commit = |(operation, prepared)| {
+            if let CommitOperation::Commit(requests, ..) = &operation {
+                table_ids.extend(requests.iter().map(|request| request.table_id));
+            }
+            self.decide_commit(operation, prepared)
+        };
+        let outcomes = join_all(operations.map(decide_commit)).await;
+        self.context.replica.feed.wait_for_delivery(&table_ids).await;
+        encode_message(&outcomes)
     }
 
     async fn decide_commit(

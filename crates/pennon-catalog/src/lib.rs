@@ -10,6 +10,7 @@ mod cleanup;
 mod clock;
 mod command_order;
 mod config;
+mod contacts;
 mod context;
 mod feed;
 mod history_budget;

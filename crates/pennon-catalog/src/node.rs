@@ -1,16 +1,13 @@
 //! A catalog node: its Raft node, its applied state and its request handler.
 
-use std::{
-    sync::{Arc, atomic::Ordering::Relaxed},
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
 use arc_swap::ArcSwapOption;
 use bytes::Bytes;
 use pennon_core::{Error, NodeId, Result, encoding::Packed, ensure, error};
 use pennon_proto::catalog::{
     BucketTokenReply, CatalogMemberStatus, CatalogSettings, CatalogStatus, Clock, ClusterIdentity,
-    Command, Heartbeat, LeaderReply, method,
+    Command, Heartbeat, LeaderProbe, LeaderReply, method,
 };
 use pennon_raft::{
     Admission, FileSystem, MemberStatus, Network, RAFT_METHODS, RaftConfig, RaftNode,
@@ -21,7 +18,7 @@ use pennon_transport::{
 };
 use tokio::{
     runtime::Handle,
-    sync::SetOnce,
+    sync::{Notify, SetOnce},
     task::JoinSet,
     time::{sleep, timeout},
 };
@@ -33,8 +30,9 @@ use crate::{
     bucket_state::BucketState,
     clock::CatalogClock,
     config::CatalogConfig,
+    contacts::Link,
     context::Context,
-    isolation::Link,
+    isolation::find_successor_as_relay,
     leader::Leader,
     machine::{Machine, Replica},
     recovery::incarnation::needs_recovery,
@@ -72,6 +70,7 @@ pub struct ConnectionState {
 struct NodeState {
     context: Arc<Context>,
     leader: ArcSwapOption<Leader>,
+    period_started: Notify,
     /// The reason why a task has ended.
     failure: SetOnce<Error>,
 }
@@ -136,6 +135,29 @@ impl NodeState {
         self.check_cluster_id(cluster_id)?;
         ensure!(node_id == self.context.config.node_id, Unavailable, "this is not node {node_id}");
         Ok(argument)
+    }
+
+    fn record_cache_node_contact(&self, is_cut_off_from_store: bool) {
+        self.context.contact_log.record_contact(Link::AnyCacheNode);
+        if !is_cut_off_from_store {
+            self.context.contact_log.record_contact(Link::CacheNodes);
+        }
+    }
+
+    async fn answer_leader_probe(&self, probe: LeaderProbe) -> LeaderReply {
+        if !probe.has_lost_reply {
+            self.record_cache_node_contact(probe.is_cut_off_from_store);
+        }
+        let get_term = || self.leader.load().as_ref().map(|leader| leader.term.0);
+        let period_started = self.period_started.notified();
+        if get_term() < probe.awaited_term {
+            let _ = timeout(LeaderProbe::MAX_WAIT, period_started).await;
+        }
+        LeaderReply {
+            leader_term: get_term(),
+            cluster: self.describe_cluster(),
+            member_addresses: self.context.list_member_addresses(),
+        }
     }
 
     fn is_ready(&self) -> bool {
@@ -284,6 +306,7 @@ struct LeadershipPeriod<'a>(&'a NodeState);
 impl<'a> LeadershipPeriod<'a> {
     fn start(node: &'a NodeState, leader: Arc<Leader>) -> Self {
         node.leader.store(Some(leader));
+        node.period_started.notify_waiters();
         Self(node)
     }
 }
@@ -332,13 +355,13 @@ impl CatalogNode {
             raft,
             threads,
             archived_conflicts: Default::default(),
-            contact_count: Default::default(),
-            marker_read_count: Default::default(),
+            contact_log: Default::default(),
             relay_plan: Default::default(),
             log_check: Default::default(),
         });
-        let (leader, failure) = Default::default();
-        let state = Arc::new(NodeState { context: context.clone(), leader, failure });
+        let (leader, period_started, failure) = Default::default();
+        let state =
+            Arc::new(NodeState { context: context.clone(), leader, period_started, failure });
         let node = state.clone();
         let bucket_guard =
             async move { guard_bucket(&node.context, &*network, || node.leader.load_full()).await };
@@ -400,28 +423,21 @@ impl Handler for CatalogNode {
     async fn handle(&self, connection: &ConnectionState, method: u8, body: Bytes) -> Result<Body> {
         connection.request_kinds.record_request(method);
         let context = &self.context;
-        let is_contact = match method {
-            // The body says whether the previous probe lacks its reply.
-            method::FIND_LEADER => !decode_message::<bool>(&body)?,
-            method::HEARTBEAT | method::POLL_FEED => {
-                let leader = self.state.leader.load();
-                let sender = leader.as_ref().zip(connection.peer_id);
-                !sender.is_some_and(|(leader, node_id)| leader.nodes.is_cut_off_from_store(node_id))
-            }
-            _ => false,
-        };
-        if is_contact {
-            context.contact_count.fetch_add(1, Relaxed);
+        if matches!(method, method::HEARTBEAT | method::POLL_FEED) {
+            let leader = self.state.leader.load();
+            let sender = leader.as_ref().zip(connection.peer_id);
+            self.state.record_cache_node_contact(
+                sender.is_some_and(|(leader, node_id)| leader.nodes.is_cut_off_from_store(node_id)),
+            );
         }
         match method {
             _ if RAFT_METHODS.contains(&method) => {
                 Box::pin(context.raft.handle_request(method, body)).await.map(Body::from)
             }
-            method::FIND_LEADER => encode_message(&LeaderReply {
-                leader_term: self.state.leader.load().as_ref().map(|leader| leader.term.0),
-                cluster: self.state.describe_cluster(),
-                member_addresses: context.list_member_addresses(),
-            }),
+            method::FIND_LEADER => {
+                let reply = self.state.answer_leader_probe(decode_message(&body)?);
+                encode_message(&Box::pin(reply).await)
+            }
             method::GET_OWNERSHIP_LEASE => {
                 self.state.check_cluster_id(decode_message(&body)?)?;
                 encode_message(&context.bucket.lend_lease()?)
@@ -430,18 +446,13 @@ impl Handler for CatalogNode {
                 let leader_estimate_ms = self.state.decode_member_request(&body)?;
                 encode_message(&context.catalog_clock.read_clocks(leader_estimate_ms))
             }
-            method::GET_CONTACT_COUNT | method::GET_MARKER_READ_COUNT => {
+            method::GET_CONTACTS => {
                 self.state.decode_member_request::<()>(&body)?;
-                encode_message(&match method {
-                    method::GET_CONTACT_COUNT => context.contact_count.load(Relaxed),
-                    _ => context.marker_read_count.load(Relaxed),
-                })
+                encode_message(&context.contact_log.get_contacts())
             }
-            method::CHECK_RELAY | method::CHECK_STORE_RELAY => {
-                self.state.decode_member_request::<()>(&body)?;
-                let link =
-                    if method == method::CHECK_RELAY { Link::CacheNodes } else { Link::Store };
-                encode_message(&Box::pin(link.find_successor_as_relay(context)).await)
+            method::CHECK_RELAY => {
+                let link = self.state.decode_member_request(&body)?;
+                encode_message(&Box::pin(find_successor_as_relay(context, link)).await)
             }
             method::PREPARE_RELAY => {
                 context.relay_plan.set_successor(self.state.decode_member_request(&body)?);

@@ -4,7 +4,7 @@
 //! would delete each other's. A cluster claims the bucket before its first table or archive object,
 //! and confirms the claim before it deletes. Only a restore replaces the claim of another cluster.
 
-use std::{sync::atomic::Ordering::Relaxed, time::Duration};
+use std::time::Duration;
 
 use bytes::Bytes;
 use pennon_core::{ErrorKind, Result, ensure};
@@ -16,6 +16,7 @@ use tokio::time::{sleep, timeout};
 use crate::{
     archive::{decode_untagged_block, encode_untagged_block, format_object_key},
     config::DEFAULT_OWNERSHIP_LEASE_MS,
+    contacts::Link,
     context::{Context, MEMBER_REQUEST_TIMEOUT},
     leader_handle::LeaderHandle,
     recovery::incarnation::verify_log,
@@ -121,7 +122,7 @@ async fn read_marker(context: &Context) -> Result<Option<Marker>> {
             verify_log(context, marker.previous_lease_ms > 0).await?;
         }
         context.bucket.set_owner_marker(bytes);
-        context.marker_read_count.fetch_add(1, Relaxed);
+        context.contact_log.record_contact(Link::Store);
         // Only the archive shows that every disk was rolled back. So no voter has a lease until a
         // leader has compared the log with it. The others learn that when they borrow one.
         if context.log_check.initialized() {

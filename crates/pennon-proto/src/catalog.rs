@@ -26,7 +26,7 @@ pub use time_estimate::TimeEstimate;
 
 /// The transport methods of a catalog node. Only the leader answers those not marked otherwise.
 pub mod method {
-    /// Any node. A `bool`, true if the previous probe lacks its reply, to `LeaderReply`.
+    /// Any node. `LeaderProbe` to `LeaderReply`.
     pub const FIND_LEADER: u8 = 128;
     /// `Vec<CommitOperation>` to a `Result<Vec<CommitResult>>` for each. They are independent.
     pub const COMMIT: u8 = 129;
@@ -57,17 +57,14 @@ pub mod method {
     pub const READ_CLOCKS: u8 = 160;
     /// Any node. A cluster id and the `u128` token that the sender has written, to `BucketTokenReply`.
     pub const FIND_BUCKET_TOKEN: u8 = 152;
-    /// A cluster id and the node's id, to a number that rises while cache nodes reach the node.
-    pub const GET_CONTACT_COUNT: u8 = 161;
-    /// As `GET_CONTACT_COUNT`, to a number that rises while the node reaches the store.
-    pub const GET_MARKER_READ_COUNT: u8 = 162;
+    /// A cluster id and the node's id, to when the node last had contact with cache nodes and the store.
+    pub const GET_CONTACTS: u8 = 161;
     /// As `FORCE_ADMISSION`, with the operator's assertion that no disk was rolled back.
     pub const FORCE_TRUSTED_ADMISSION: u8 = 139;
-    /// As `GET_CONTACT_COUNT`, to the id of an electable voter, if any, that the node and cache nodes reach.
+    /// The request of `GET_CONTACTS` and a link, to the id of an electable voter, if any, that the node
+    /// reaches and that has the link.
     pub const CHECK_RELAY: u8 = 163;
-    /// As `CHECK_RELAY`, for a voter that also reaches the store.
-    pub const CHECK_STORE_RELAY: u8 = 164;
-    /// The request of `GET_CONTACT_COUNT` and the id of a voter, to `()`. If the node is elected next, it
+    /// The request of `GET_CONTACTS` and the id of a voter, to `()`. If the node is elected next, it
     /// passes the role to that voter.
     pub const PREPARE_RELAY: u8 = 165;
 }
@@ -77,6 +74,19 @@ pub type Clock = Arc<dyn Fn() -> u64 + Send + Sync>;
 
 pub fn build_system_clock() -> Clock {
     Arc::new(|| SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64)
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct LeaderProbe {
+    /// Whether the previous probe lacks its reply. A voter that can only receive counts no contact.
+    pub has_lost_reply: bool,
+    pub is_cut_off_from_store: bool,
+    /// The node delays its reply until it leads in this term or later, for up to [`Self::MAX_WAIT`].
+    pub awaited_term: Option<u64>,
+}
+
+impl LeaderProbe {
+    pub const MAX_WAIT: std::time::Duration = std::time::Duration::from_millis(50);
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,7 +1,7 @@
 //! Decides when a follower suspects its leader, and starts the campaign.
 //!
-//! A leader is suspected once its connection is closed and another is refused, or after it has been
-//! silent for the election timeout. Only the time during which this process ran counts as silence.
+//! A leader is suspected once its connection is closed and another is refused, or after it has sent
+//! no request or answered no ping for the election timeout. Only the time during which this process ran counts.
 //! A follower that does not suspect its leader neither requests nor grants a pre-vote, whatever
 //! openraft's timers say. A false suspicion can cost an election, but no read or commit relies on it.
 
@@ -87,6 +87,7 @@ async fn monitor_leader(node: &NodeState, raft: &Raft, vote: Vote) -> Result<(),
     let (mut contact_at, mut connected_at, mut next_campaign_at) = (None, None, None);
     let (mut running_time, mut campaign_count) = (Duration::ZERO, 0);
     let (mut is_refused, mut is_lease_expired) = (false, false);
+    let (mut reply_count, mut replied_at) = (None, Duration::ZERO);
     loop {
         let tick_started_at = Instant::now();
         sleep(TICK_INTERVAL).await;
@@ -102,17 +103,24 @@ async fn monitor_leader(node: &NodeState, raft: &Raft, vote: Vote) -> Result<(),
             is_refused = !is_connected;
             connected_at = is_connected.then_some(running_time).or(connected_at);
         }
-        // A leader that accepts no connection but keeps sending is suspected only temporarily.
+        let new_reply_count = node.latency_monitor.get_reply_count(leader_id);
+        if std::mem::replace(&mut reply_count, new_reply_count) != new_reply_count
+            || new_reply_count.is_none()
+        {
+            replied_at = running_time;
+        }
         let has_exited =
             is_refused && connected_at.is_some_and(|time| running_time - time < election_timeout);
         let is_silent = running_time - contact_at.unwrap_or_default() >= election_timeout;
-        if has_exited && !std::mem::replace(&mut is_lease_expired, true) {
-            tracing::info!(leader_id, "the leader has closed its connection and refuses another");
+        // The requests of a leader that receives nothing would renew openraft's lease.
+        let is_unreachable = has_exited || running_time - replied_at >= election_timeout;
+        if is_unreachable && !std::mem::replace(&mut is_lease_expired, true) {
+            tracing::info!(leader_id, has_exited, "the leader is unreachable");
             // A transfer to another node only expires this node's lease, and skips no pre-vote.
             let request = TransferLeaderRequest::new(vote, leader_id, None);
             let _ = raft.handle_transfer_leader(request).await?;
         }
-        let is_suspected = has_exited || is_silent;
+        let is_suspected = is_unreachable || is_silent;
         detector.set_leader_alive(contact_at.is_some() && !is_suspected);
         if !is_suspected {
             (next_campaign_at, campaign_count) = (None, 0);

@@ -10,6 +10,7 @@ use openraft::raft::{AppendResult, TransferLeaderRequest, TransferLeaderResponse
 use pennon_core::encoding::take_value;
 use pennon_core::{Error, Result, ensure, error};
 use pennon_transport::{Body, decode_message, encode_message};
+use tokio::time::sleep;
 
 use crate::election_delay::{ANNOUNCEMENT_INTERVAL, ANNOUNCEMENT_LIFETIME, compute_deadline};
 use crate::messages::{Append, AppendKind, AppendRejection, Ballot, Probe, method};
@@ -55,6 +56,7 @@ pub async fn handle_request(node: &Arc<NodeState>, method: u8, body: &Bytes) -> 
             encode_message(&result.map_err(AppendRejection::from))
         }
         method::CONFIRM_LEADER => encode_message(&confirm_vote(node, decode_message(message)?)?),
+        method::PING => encode_message(&node.latency_monitor.get_peak_lateness()),
         method::PRE_VOTE => {
             let request: VoteRequest<Types> = decode_message(message)?;
             node.admission.check_candidate(request.last_log_id)?;
@@ -86,10 +88,11 @@ pub async fn handle_request(node: &Arc<NodeState>, method: u8, body: &Bytes) -> 
             encode_message(&task.await.map_err(convert_error)??)
         }
         method::PROBE_SUCCESSOR => {
-            // The first voter to answer is chosen, which should be one with a fast disk.
+            // The first voter to answer is chosen, which should have a fast disk and not be slow.
             let max_delay = node.config.get_heartbeat_interval() * 2;
             let sync_latency = node.log.get_sync_timing().estimate_latency();
-            let delay = tokio::time::sleep(max_delay.min(sync_latency / 2));
+            let is_slow = node.latency_monitor.is_slow();
+            let delay = sleep(if is_slow { max_delay } else { max_delay.min(sync_latency / 2) });
             probe_quorum(node, Probe::default()).await?;
             delay.await;
             encode_message(&node.build_report())
@@ -141,7 +144,7 @@ async fn announce_transfer(node: &Arc<NodeState>, sync_latency: Duration) -> Res
 async fn repeat_announcement(node: Weak<NodeState>, sync_latency: Duration) -> Option<()> {
     let deadline = compute_deadline(sync_latency);
     while tokio::time::Instant::now() + ANNOUNCEMENT_LIFETIME < deadline {
-        tokio::time::sleep(ANNOUNCEMENT_INTERVAL).await;
+        sleep(ANNOUNCEMENT_INTERVAL).await;
         announce_transfer(&node.upgrade()?, sync_latency).await.ok()?;
     }
     Some(())

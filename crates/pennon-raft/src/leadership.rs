@@ -32,6 +32,9 @@ type QueuedProposal = (Bytes, ResultSender);
 pub struct Proposer {
     pub leadership: watch::Sender<Leadership>,
     period: Mutex<Option<Period>>,
+    /// Held during a transfer of the leadership. openraft would refuse a proposal then, which would end
+    /// the period, and with it the reads, before the successor has campaigned.
+    pub transfer_lock: tokio::sync::Mutex<()>,
 }
 
 struct Period {
@@ -117,10 +120,12 @@ pub async fn run_periods(node: &NodeState, raft: &Raft) {
     while metrics.wait_until(|metrics| is_leading(metrics.state, metrics.vote)).await.is_ok() {
         let vote = metrics.borrow_and_update().vote;
         let (queue, mut proposals) = mpsc::unbounded_channel();
+        let mut batch = Vec::new();
         let is_new_vote = previous_vote.replace(vote) != Some(vote);
         let period = async {
             if let Some(term) = apply_first_entry(raft, vote, is_new_vote).await {
-                run_period(node, raft, Period { term, vote, queue }, &mut proposals).await;
+                let period = Period { term, vote, queue };
+                run_period(node, raft, period, &mut proposals, &mut batch).await;
             }
         };
         tokio::select! {
@@ -130,9 +135,8 @@ pub async fn run_periods(node: &NodeState, raft: &Raft) {
         }
         node.proposer.end_period();
         metrics::gauge!("pennon_raft_is_leader").set(0);
-        while let Ok((_, sender)) = proposals.try_recv() {
-            refuse_proposal(sender);
-        }
+        batch.extend(std::iter::from_fn(|| proposals.try_recv().ok()));
+        batch.into_iter().for_each(|(_, sender)| refuse_proposal(sender));
         tokio::time::sleep(RETRY_DELAY).await;
     }
 }
@@ -159,6 +163,7 @@ async fn run_period(
     raft: &Raft,
     period: Period,
     proposals: &mut mpsc::UnboundedReceiver<QueuedProposal>,
+    batch: &mut Vec<QueuedProposal>,
 ) {
     let (term, vote) = (period.term, period.vote);
     *node.proposer.period.lock() = Some(period);
@@ -168,7 +173,6 @@ async fn run_period(
 
     let failure_flag = Arc::new(AtomicBool::new(false));
     let mut ticker = tokio::time::interval(node.config.get_heartbeat_interval());
-    let mut batch = Vec::new();
     while !failure_flag.load(Ordering::Acquire) {
         tokio::select! {
             biased;
@@ -179,7 +183,8 @@ async fn run_period(
                     return;
                 }
             }
-            count = proposals.recv_many(&mut batch, MAX_BATCH_ENTRIES) => {
+            count = proposals.recv_many(batch, MAX_BATCH_ENTRIES) => {
+                let _guard = node.proposer.transfer_lock.lock().await;
                 let writes = batch.drain(..).map(|(command, sender)| {
                     let failure_flag = Some(failure_flag.clone());
                     (Command(command), Some(Reply { sender, failure_flag }))

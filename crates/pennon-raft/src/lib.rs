@@ -14,6 +14,7 @@ mod failure_detector;
 mod file_system;
 mod frame;
 mod handler;
+mod latency_monitor;
 mod leadership;
 mod log;
 mod log_forwarding;

@@ -12,7 +12,7 @@ use openraft::raft::{AppendEntriesRequest, AppendError, ConflictHint, VoteReques
 use serde::{Deserialize, Serialize};
 
 use crate::Admission;
-use crate::admission::VoteToken;
+use crate::admission::{PeerRestarts, VoteToken};
 use crate::types::{LogId, SnapshotMeta, StoredMembership, Types, Vote};
 
 /// The transport methods between Raft nodes.
@@ -33,6 +33,8 @@ pub mod method {
     pub const CONFIRM_LEADER: u8 = 102;
     /// `()`, answered by `Report` if a quorum answers the node's own probes.
     pub const PROBE_SUCCESSOR: u8 = 103;
+    /// `()`, answered by the node's peak lateness as an `f64`.
+    pub const PING: u8 = 104;
 }
 
 /// A larger request is encoded and decoded on a blocking thread, so that it delays no heartbeat.
@@ -81,6 +83,8 @@ pub struct Report {
     /// The `own_address` of each peer that has answered the node there.
     pub confirmed_addresses: BTreeMap<u64, String>,
     pub zone: Option<String>,
+    /// By node id.
+    pub peer_restarts: BTreeMap<u64, PeerRestarts>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

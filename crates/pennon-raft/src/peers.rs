@@ -80,7 +80,8 @@ pub async fn probe_quorum(node: &Arc<NodeState>, probe: Probe) -> Result<()> {
     Ok(())
 }
 
-fn start_probes<'a>(
+/// Yields the reports as they arrive.
+pub fn start_probes<'a>(
     node: &'a Arc<NodeState>,
     addresses: BTreeMap<u64, String>,
     probe: &'a Probe,

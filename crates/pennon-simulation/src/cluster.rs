@@ -57,13 +57,18 @@ impl Cluster {
         }
     }
 
+    /// Each message then takes 1 ms, as between zones.
+    pub fn with_fast_network(self) -> Self {
+        NETWORK.lock().max_latency_ms = 0;
+        Self { step_ms: 1, ..self }
+    }
+
     /// Returns once every voter is admitted and commits are landing.
-    pub fn create(voter_count: u64) -> Result<Self> {
-        let mut cluster = Self::new(voter_count);
-        cluster.start_all_hosts();
-        cluster.wait_for_admission()?;
-        cluster.wait_for_commit()?;
-        Ok(cluster)
+    pub fn start(mut self) -> Result<Self> {
+        self.start_all_hosts();
+        self.wait_for_admission()?;
+        self.wait_for_commit()?;
+        Ok(self)
     }
 
     pub fn get_host(&mut self, host_id: HostId) -> &mut Host {

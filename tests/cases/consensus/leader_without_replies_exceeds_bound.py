@@ -1,4 +1,3 @@
-# expected-failure: race
 """The followers' replies to the leader are dropped, while its requests reach them. Each sync takes 60 ms.
 Commits stop for over 2 s.
 

@@ -1,4 +1,3 @@
-# expected-failure: race
 """The leader is cut off from the store, and from the only voter that reaches both the store and the
 cache nodes. It does not pass its role through the third voter, so the archive stalls.
 With --control it has a link to that successor.

@@ -1,4 +1,3 @@
-# expected-failure: race
 """Two cache nodes are cut off from the store and reach different voters, and the third reaches no voter.
 A leader counts no heartbeat of such a node, but a follower counts its search, so transfers never end.
 With --control both nodes reach the store.

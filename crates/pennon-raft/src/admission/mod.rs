@@ -5,7 +5,9 @@
 //! 3. It is admitted, and may campaign, once its own durable log meets that requirement.
 //!
 //! `rule` says which reports are enough, and `vote_token` covers campaigns that are in progress.
+//! `clean_shutdown` is the one proof that a disk is current.
 
+mod clean_shutdown;
 mod duplicate;
 mod forced;
 mod replay;
@@ -26,12 +28,14 @@ use parking_lot::Mutex;
 use pennon_core::{Result, ensure, error};
 use tokio::time::Instant;
 
+use self::clean_shutdown::read_shutdown_record;
+pub use self::clean_shutdown::write_shutdown_record;
 use self::duplicate::check_own_addresses;
 pub use self::forced::get_recovery_epoch;
 use self::forced::{Override, RecoveryEpoch, ReportHistory};
 use self::replay::wait_for_replay;
 use self::rule::{Decision, Evidence, Requirement};
-pub use self::vote_token::{IssuedToken, ReceivedTokens, VoteToken};
+pub use self::vote_token::{IssuedToken, PeerRestarts, ReceivedTokens, VoteToken};
 use crate::Admission;
 use crate::FileSystem;
 use crate::addresses::locate_peers;
@@ -157,6 +161,7 @@ async fn wait_for_admission(node: &Arc<NodeState>, applier: Applier) -> Result<(
         restarted_process: Some(RestartedProcess { node_id, process_id, own_address }),
         successor_sync_latency: None,
     };
+    let shutdown_record = read_shutdown_record(node).await;
     let mut membership = node.get_membership();
     let (mut unstarted_applier, mut recovery_epoch) = (Some(applier), RecoveryEpoch::default());
     let (mut history, mut safe_requirement) = (ReportHistory::default(), Requirement::Unknown);
@@ -179,8 +184,14 @@ async fn wait_for_admission(node: &Arc<NodeState>, applier: Applier) -> Result<(
         let trusts_disks = last_override.is_some_and(|it| it.trusts_disks);
         let surviving_reports =
             last_override.map(|it| history.list_surviving_reports(it.forced_at));
-        let mut evidence =
-            Evidence { node_id, reports: &reports, foreign_ids: &foreign_ids, is_forced: false };
+        let mut evidence = Evidence {
+            node_id,
+            reports: &reports,
+            foreign_ids: &foreign_ids,
+            is_forced: false,
+            is_disk_current: (shutdown_record.as_ref())
+                .is_some_and(|record| record.is_confirmed(node_id, &reports)),
+        };
         *node.admission.override_refusal.lock() = history.find_override_refusal(&evidence);
         if let Some(reports) = &surviving_reports
             && !evidence.is_sufficient()

@@ -48,6 +48,8 @@ pub struct Evidence<'a> {
     /// The peers that answered from another cluster.
     pub foreign_ids: &'a BTreeSet<u64>,
     pub is_forced: bool,
+    /// Whether the reports prove that this node has forgotten nothing.
+    pub is_disk_current: bool,
 }
 
 impl Evidence<'_> {
@@ -113,6 +115,9 @@ impl Evidence<'_> {
             self.find_missing(best_report.membership.voter_ids().chain(candidate_ids));
         if missing_ids.is_empty() {
             return follow(best_log);
+        }
+        if self.is_disk_current {
+            return follow(Requirement::LogId(None));
         }
         let is_untrusted = |node_id| {
             node_id == self.node_id

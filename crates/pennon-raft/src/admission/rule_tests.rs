@@ -18,6 +18,7 @@ fn get_log_id(index: u64) -> Option<LogId> {
 fn create_empty_report(voter_count: u64) -> Report {
     Report {
         zone: None,
+        peer_restarts: BTreeMap::new(),
         cluster_id: None,
         process_id: 0,
         is_damaged: false,
@@ -61,7 +62,9 @@ fn decide(peers: &[(u64, Report)], create_cluster: bool, is_forced: bool) -> Dec
     let voter_count = peers[0].1.configured_node_ids.len() as u64;
     let mut reports = BTreeMap::from_iter(peers.to_vec());
     reports.insert(1, Report { create_cluster, ..create_empty_report(voter_count) });
-    Evidence { node_id: 1, reports: &reports, foreign_ids: &BTreeSet::new(), is_forced }.decide()
+    let foreign_ids = &BTreeSet::new();
+    Evidence { node_id: 1, reports: &reports, foreign_ids, is_forced, is_disk_current: false }
+        .decide()
 }
 
 fn create_follow_decision(requirement: Requirement) -> Decision {
@@ -195,7 +198,14 @@ fn log_of_a_smaller_cluster_needs_the_configured_peers() {
         let own_report = create_restarted_report(logged_count, 9);
         reports.insert(1, Report { configured_node_ids: [1, 2, 3].into(), ..own_report });
         let foreign_ids = &foreign_ids.iter().copied().collect();
-        Evidence { node_id: 1, reports: &reports, foreign_ids, is_forced: false }.decide()
+        Evidence {
+            node_id: 1,
+            reports: &reports,
+            foreign_ids,
+            is_forced: false,
+            is_disk_current: false,
+        }
+        .decide()
     };
     let follow = create_follow_decision(Requirement::LogId(get_log_id(9)));
     assert_waits(decide_with(1, &[], &[]), "peers {2, 3} are not members");

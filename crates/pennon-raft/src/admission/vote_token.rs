@@ -21,8 +21,17 @@ use crate::types::Vote;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VoteToken(u64);
 
-/// The token that this node gives to candidates, and the process id of each peer that probed it.
-pub struct IssuedToken(Mutex<(VoteToken, BTreeMap<u64, u64>)>);
+/// The restarted processes of one peer that have probed this process.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct PeerRestarts {
+    /// That of the last probe.
+    pub process_id: u64,
+    /// How often `process_id` has changed.
+    pub count: u64,
+}
+
+/// The token that this node gives to candidates, and the restarts of each peer.
+pub struct IssuedToken(Mutex<(VoteToken, BTreeMap<u64, PeerRestarts>)>);
 
 impl IssuedToken {
     pub fn new() -> Self {
@@ -34,10 +43,16 @@ impl IssuedToken {
     }
 
     pub fn record_restart(&self, node_id: u64, process_id: u64) {
-        let (token, process_ids) = &mut *self.0.lock();
-        if process_ids.insert(node_id, process_id) != Some(process_id) {
+        let (token, peer_restarts) = &mut *self.0.lock();
+        let restarts = peer_restarts.entry(node_id).or_default();
+        if restarts.count == 0 || restarts.process_id != process_id {
+            *restarts = PeerRestarts { process_id, count: restarts.count + 1 };
             *token = VoteToken(rand::random());
         }
+    }
+
+    pub fn get_peer_restarts(&self) -> BTreeMap<u64, PeerRestarts> {
+        self.0.lock().1.clone()
     }
 
     pub fn check(&self, token: VoteToken) -> Result<()> {

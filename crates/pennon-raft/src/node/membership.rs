@@ -226,6 +226,7 @@ pub async fn find_successor<F: Future<Output = bool>>(
 }
 
 pub async fn transfer_leadership_to(node: &NodeState, successor: u64) {
+    let _guard = node.proposer.transfer_lock.lock().await;
     let Ok(raft) = get_leading_raft(node) else { return };
     if raft.trigger().transfer_leader(successor).await.is_ok() {
         let mut leadership = node.proposer.leadership.subscribe();

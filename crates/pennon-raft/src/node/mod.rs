@@ -5,6 +5,7 @@ mod state;
 
 use std::marker::PhantomData;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -17,11 +18,14 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 pub use self::state::NodeState;
-use crate::admission::{AdmissionState, IssuedToken, get_recovery_epoch, run_admission};
+use crate::admission::{
+    AdmissionState, IssuedToken, get_recovery_epoch, run_admission, write_shutdown_record,
+};
 use crate::applier::{Applier, SharedStateMachine, share_state_machine};
 use crate::damage::is_marked_damaged;
 use crate::failure_detector::run_failure_detector;
 use crate::file_system::run_io;
+use crate::latency_monitor::run_latency_monitor;
 use crate::log::{Log, RecoveryOptions};
 use crate::snapshot::SnapshotStore;
 use crate::snapshot::transfer::SnapshotReceiver;
@@ -31,15 +35,24 @@ use crate::{
     leadership, log_forwarding, maintenance, read_index,
 };
 
+const SHUTDOWN_RECORD_TIMEOUT: Duration = Duration::from_secs(2);
+
 /// Resolves once the command is applied on this node. `Unavailable` means that the command is in
 /// no log, and `OutcomeUnknown` that it may still commit. On a leader that is cut off, it stays
 /// pending until the leader is reconnected.
 pub type Proposal<Output> = BoxFuture<'static, Result<Output>>;
 
+#[derive(Default)]
+struct Tasks {
+    /// It outlasts the others at a shutdown.
+    log_writer: JoinSet<()>,
+    others: JoinSet<()>,
+}
+
 /// Dropping the handle stops the node.
 pub struct RaftNode<S: StateMachine> {
     state: Arc<NodeState>,
-    tasks: Mutex<JoinSet<()>>,
+    tasks: Mutex<Tasks>,
     state_machine: PhantomData<fn() -> S>,
 }
 
@@ -189,6 +202,11 @@ impl<S: StateMachine> RaftNode<S> {
         (!successor.is_lagging).then_some(NodeId(successor.node_id))
     }
 
+    /// The voters whose round trips to a quorum are late much less often than this node's.
+    pub fn list_faster_voters(&self) -> Vec<NodeId> {
+        self.state.latency_monitor.list_faster_voters().into_iter().map(NodeId).collect()
+    }
+
     /// Does nothing unless this node leads. Gives up after a timeout.
     pub async fn transfer_leadership(&self, successor_id: NodeId) {
         membership::transfer_leadership_to(&self.state, successor_id.0).await
@@ -202,11 +220,19 @@ impl<S: StateMachine> RaftNode<S> {
         }
         membership::transfer_leadership(&self.state).await;
         let mut tasks = std::mem::take(&mut *self.tasks.lock());
-        tasks.shutdown().await;
+        tasks.others.shutdown().await;
         self.state.proposer.end_period();
         if let Some(raft) = self.state.raft.get() {
             let _ = raft.shutdown().await;
         }
+        if self.is_admitted() && self.state.check_running().is_ok() {
+            let write = write_shutdown_record(&self.state);
+            let result = tokio::time::timeout(SHUTDOWN_RECORD_TIMEOUT, write).await;
+            if let Err(error) = result.unwrap_or_else(|elapsed| Err(elapsed.into())) {
+                tracing::warn!(%error, "cannot record the clean shutdown");
+            }
+        }
+        tasks.log_writer.shutdown().await;
     }
 }
 
@@ -226,7 +252,7 @@ async fn start_node(
     apply_runtime: Handle,
     file_system: Arc<dyn FileSystem>,
     network: Arc<dyn Network>,
-) -> std::io::Result<(Arc<NodeState>, JoinSet<()>)> {
+) -> std::io::Result<(Arc<NodeState>, Tasks)> {
     let can_discard_damage = config.peers.len() > 1;
     let (store_file_system, chunk_bytes) = (file_system.clone(), config.snapshot_chunk_bytes);
     let snapshots = run_io(&file_system, move |_| {
@@ -254,6 +280,7 @@ async fn start_node(
         proposer: Default::default(),
         admission: AdmissionState::new(is_damaged),
         failure_detector: Default::default(),
+        latency_monitor: Default::default(),
         issued_token: IssuedToken::new(),
         received_tokens: Default::default(),
         peer_addresses: Default::default(),
@@ -266,15 +293,15 @@ async fn start_node(
         initial_membership: Default::default(),
     });
 
-    let mut tasks = JoinSet::new();
+    let mut tasks = Tasks::default();
     let node = state.clone();
     let write_log =
         async move { log_writer.await.map_err(|cause| node.fail("write the log", cause)) };
-    tasks.spawn(stop_node_after(state.clone(), "raft_log_writer", write_log));
+    tasks.log_writer.spawn(stop_node_after(state.clone(), "raft_log_writer", write_log));
     let admission = run_admission(state.clone(), applier);
-    tasks.spawn(stop_node_after(state.clone(), "raft_admission", admission));
+    tasks.others.spawn(stop_node_after(state.clone(), "raft_admission", admission));
     let node = state.clone();
-    tasks.spawn(async move {
+    tasks.others.spawn(async move {
         let raft = node.raft.wait().await;
         tokio::select! {
             biased;
@@ -304,6 +331,7 @@ async fn follow_raft(node: &Arc<NodeState>, raft: &Raft) -> Result<()> {
         () = leadership::publish_leader(node, raft) => {}
         () = leadership::run_periods(node, raft) => {}
         () = log_forwarding::forward_stalled_log(node, raft) => {}
+        () = run_latency_monitor(node) => {}
         _ = run_failure_detector(node, raft) => {}
         _ = maintenance::run_maintenance(node, raft) => {}
     }

@@ -14,6 +14,7 @@ use crate::addresses::PeerAddresses;
 use crate::admission::{AdmissionState, IssuedToken, ReceivedTokens};
 use crate::failure_detector::FailureDetector;
 use crate::file_system::run_io;
+use crate::latency_monitor::LatencyMonitor;
 use crate::leadership::Proposer;
 use crate::log::Log;
 use crate::messages::{MAX_INLINE_REQUEST_BYTES, Report};
@@ -33,6 +34,7 @@ pub struct NodeState {
     pub proposer: Proposer,
     pub admission: AdmissionState,
     pub failure_detector: FailureDetector,
+    pub latency_monitor: LatencyMonitor,
     pub issued_token: IssuedToken,
     pub received_tokens: ReceivedTokens,
     pub peer_addresses: PeerAddresses,
@@ -165,6 +167,7 @@ impl NodeState {
             vote_token: self.issued_token.get(),
             is_ready: self.admission.is_ready(),
             zone: self.config.zone.clone(),
+            peer_restarts: self.issued_token.get_peer_restarts(),
             own_address: self.get_own_address(),
             addresses: self.get_addresses(),
             confirmed_addresses: self.peer_addresses.confirmed.lock().clone(),

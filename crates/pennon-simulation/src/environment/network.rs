@@ -47,6 +47,8 @@ pub struct MessageFaults {
 #[derive(Default)]
 pub struct NetworkState {
     pub max_latency_ms: u64,
+    /// Added to each message from or to the host.
+    pub extra_delays_ms: BTreeMap<HostId, u64>,
     pub faults: MessageFaults,
     pub blocked_links: BTreeSet<Link>,
     /// Requests and replies of these methods wait on their link until the entry is removed.
@@ -59,8 +61,10 @@ pub struct NetworkState {
 }
 
 impl NetworkState {
-    fn draw_delivery_time_ms(&self) -> u64 {
-        get_elapsed_ms() + random_range(0..=self.max_latency_ms)
+    fn draw_delivery_time_ms(&self, link: Link) -> u64 {
+        let extra_delay_ms: u64 =
+            [link.0, link.1].iter().flat_map(|id| self.extra_delays_ms.get(id)).sum();
+        get_elapsed_ms() + extra_delay_ms + random_range(0..=self.max_latency_ms)
     }
 
     fn send_datagram(&mut self, datagram: Datagram, is_late: bool) {
@@ -68,7 +72,7 @@ impl NetworkState {
             let is_late = is_late || random_bool(self.faults.long_delay);
             let delay_ms = if is_late { random_range(0..4000) >> random_range(0..4) } else { 0 };
             self.datagram_count += 1;
-            let key = (self.draw_delivery_time_ms() + delay_ms, self.datagram_count);
+            let key = (self.draw_delivery_time_ms(datagram.link) + delay_ms, self.datagram_count);
             self.datagrams.insert(key, datagram);
         }
     }
@@ -82,7 +86,7 @@ impl NetworkState {
     }
 
     pub fn send_in_order(&mut self, link: Link, deliver: impl FnOnce() + Send + 'static) {
-        let time_ms = self.draw_delivery_time_ms();
+        let time_ms = self.draw_delivery_time_ms(link);
         self.stream_writes.entry(link).or_default().push_back((time_ms, Box::new(deliver)));
     }
 

@@ -16,6 +16,8 @@ use crate::workload::run_barrier_loop;
 
 const MAX_FAILOVER_MS: u64 = 2000;
 const MAX_EXIT_FAILOVER_MS: u64 = 250;
+/// With half of the fetches at `latest`, a longer stall makes 1% of a second's fetches take over 15 ms.
+const MAX_HANDOVER_MS: u64 = 35;
 const MAX_SILENT_FAILOVER_MS: u64 = 1000;
 
 pub fn run_without_faults(cluster: &mut Cluster) -> Result<()> {
@@ -93,6 +95,14 @@ fn check_barrier_time(
 
 pub fn kill_leader(cluster: &mut Cluster) -> Result<()> {
     check_barrier_time(cluster, MAX_EXIT_FAILOVER_MS, |cluster, ids| cluster.kill_host(ids[0]))
+}
+
+pub fn shut_down_leader(cluster: &mut Cluster) -> Result<()> {
+    check_barrier_time(cluster, MAX_HANDOVER_MS, |cluster, voter_ids| {
+        // The successor waits briefly for a silent voter, and the old leader must serve meanwhile.
+        cluster.set_paused(voter_ids[1], voter_ids.len() > 3 && rand::random());
+        cluster.get_host(voter_ids[0]).server.shutdown.cancel();
+    })
 }
 
 pub fn silence_leader(cluster: &mut Cluster) -> Result<()> {

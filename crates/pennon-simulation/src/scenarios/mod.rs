@@ -7,7 +7,9 @@ mod failover;
 mod lifecycle;
 mod random;
 mod restarts;
+mod slow_voters;
 mod transfers;
+mod zones;
 
 use anyhow::Result;
 
@@ -30,6 +32,16 @@ pub enum Scenario {
     LeaderExit,
     /// The leader pauses or is cut off. No read barrier may fail or take over 1 s.
     SilentLeader,
+    /// The leader shuts down. No read barrier may fail or take over 35 ms.
+    LeaderShutdown,
+    /// The leader is often late. It must give way within 1.5 s, and not return.
+    SlowLeader,
+    /// All voters are often late, and then whichever leads. Transfers must stay rare.
+    SlowVoters,
+    /// Zones are killed, paused, cut off in one direction or both, and restarted with old disks.
+    ZoneFaults,
+    /// A voter returns with the disk of a clean shutdown after which it has run again.
+    RepeatedShutdown,
     /// All hosts pause together, and the leader resumes last. No election may happen.
     MachineStall,
     /// The leader pauses for 10 s with commits in flight, and resumes.
@@ -102,7 +114,12 @@ pub fn run_scenario(scenario: Scenario, seed: u64) -> Result<()> {
         }
         _ => Default::default(),
     };
-    let cluster = &mut Cluster::create(voter_count)?;
+    let cluster = &mut match scenario {
+        Scenario::LeaderShutdown | Scenario::SlowLeader | Scenario::SlowVoters => {
+            Cluster::new(voter_count).with_fast_network().start()?
+        }
+        _ => Cluster::new(voter_count).start()?,
+    };
     cluster.run_for(rand::random_range(500..1500))?;
     match scenario {
         Scenario::Random => random::inject_faults(cluster, foreign_images),
@@ -110,6 +127,11 @@ pub fn run_scenario(scenario: Scenario, seed: u64) -> Result<()> {
         Scenario::Failover => failover::fail_leader(cluster),
         Scenario::LeaderExit => failover::kill_leader(cluster),
         Scenario::SilentLeader => failover::silence_leader(cluster),
+        Scenario::LeaderShutdown => failover::shut_down_leader(cluster),
+        Scenario::SlowLeader => slow_voters::slow_down_leader(cluster),
+        Scenario::SlowVoters => slow_voters::slow_down_all_voters(cluster),
+        Scenario::ZoneFaults => zones::fail_zones(cluster),
+        Scenario::RepeatedShutdown => restarts::repeat_clean_shutdown(cluster),
         Scenario::MachineStall => failover::stall_all_hosts(cluster),
         Scenario::LeaderPause => failover::pause_leader(cluster),
         Scenario::MinorityPartition => failover::isolate_minority(cluster),
@@ -144,6 +166,7 @@ fn end_faults(cluster: &mut Cluster) {
     network.faults = MessageFaults::default();
     network.blocked_links.clear();
     network.held_methods.clear();
+    network.extra_delays_ms.clear();
     drop(network);
     for host_id in Vec::from_iter(cluster.hosts.keys().copied()) {
         cluster.set_paused(host_id, false);

@@ -2,12 +2,15 @@
 
 use anyhow::Result;
 use pennon_raft::method;
-use rand::random_range;
+use rand::seq::SliceRandom;
+use rand::{random_bool, random_range};
 
 use super::wipe_host;
 use crate::cluster::{CACHE_IDS, Cluster, OPERATOR_ID};
 use crate::environment::HostId;
+use crate::environment::disk::DiskImage;
 use crate::environment::network::NETWORK;
+use crate::history::count_event;
 use crate::workload::change_voter;
 
 fn restart_with_empty_disk(cluster: &mut Cluster, host_id: HostId) {
@@ -208,4 +211,61 @@ pub fn cut_all_power(cluster: &mut Cluster) -> Result<()> {
         cluster.run_for(random_range(0..1000))?;
     }
     Ok(())
+}
+
+pub fn stop_gracefully(cluster: &mut Cluster, host_id: HostId) -> Result<()> {
+    cluster.get_host(host_id).server.shutdown.cancel();
+    cluster.wait_until("the voter has exited", 10_000, |it| it.hosts[&host_id].process.is_none())
+}
+
+/// A voter shuts down cleanly, runs again on any disk, and helps a bare majority to commit. It then
+/// returns with the disk of the shutdown, and reaches only the voters that lack those commits.
+pub fn repeat_clean_shutdown(cluster: &mut Cluster) -> Result<()> {
+    for _ in 0..3 {
+        let mut other_ids = cluster.list_voters_from_leader()?;
+        let voter_id = other_ids.swap_remove(random_range(0..other_ids.len()));
+        let earlier_image = cluster.get_host(voter_id).disk.capture_image();
+        let cut_random_links = |other_ids: &mut Vec<HostId>| {
+            other_ids.shuffle(&mut rand::rng());
+            let mut network = NETWORK.lock();
+            network.blocked_links.clear();
+            network.partition(&[voter_id], &other_ids[..random_range(0..=other_ids.len() / 2)]);
+        };
+        cut_random_links(&mut other_ids);
+        stop_gracefully(cluster, voter_id)?;
+        let image = cluster.get_host(voter_id).disk.capture_image();
+        if random_bool(0.2) {
+            cluster.kill_host(other_ids[0]);
+            cluster.start_host(other_ids[0]);
+        }
+
+        let next_image = [&image, &image, &earlier_image, &[].into()][random_range(0..4)].clone();
+        restart_with_image(cluster, voter_id, next_image);
+        cut_random_links(&mut other_ids);
+        cluster.run_for(1000)?;
+        let (lagging_ids, majority_ids) = other_ids.split_at(other_ids.len() / 2);
+        NETWORK.lock().partition(&[majority_ids, &[voter_id]].concat(), lagging_ids);
+        cluster.run_for(2500)?;
+        count_event(if cluster.is_admitted(voter_id) {
+            "admitted_starts"
+        } else {
+            "waiting_starts"
+        });
+
+        restart_with_image(cluster, voter_id, image);
+        NETWORK.lock().blocked_links.clear();
+        NETWORK.lock().partition(majority_ids, &[lagging_ids, &[voter_id], &CACHE_IDS].concat());
+        cluster.run_for(3000)?;
+        super::end_faults(cluster);
+        cluster.wait_for_admission()?;
+        cluster.wait_for_commit()?;
+        cluster.run_for(1000)?;
+    }
+    Ok(())
+}
+
+fn restart_with_image(cluster: &mut Cluster, host_id: HostId, image: DiskImage) {
+    wipe_host(cluster, host_id);
+    cluster.get_host(host_id).disk.restore_image(image);
+    cluster.start_host(host_id);
 }

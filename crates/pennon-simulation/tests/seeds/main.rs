@@ -83,6 +83,33 @@ fn silent_leader_is_replaced_within_one_second() {
 }
 
 #[test]
+fn leader_shutdown_degrades_no_second() {
+    assert_seeds_pass("leader-shutdown", 40);
+}
+
+#[test]
+fn slow_leader_gives_way_once() {
+    assert_seeds_pass("slow-leader", 30);
+}
+
+#[test]
+fn load_on_all_voters_causes_few_transfers() {
+    assert_seeds_pass("slow-voters", 6);
+}
+
+#[test]
+fn other_zones_commit_while_one_fails() {
+    let counters = assert_seeds_pass("zone-faults", 60);
+    assert!(counters["restarts_during_outages"] > 50, "{counters:?}");
+}
+
+#[test]
+fn disk_of_a_clean_shutdown_is_trusted_once() {
+    let counters = assert_seeds_pass("repeated-shutdown", 60);
+    assert!(counters["admitted_starts"] > 50, "{counters:?}");
+}
+
+#[test]
 fn machine_stall_causes_no_election() {
     assert_seeds_pass("machine-stall", 10);
 }
