@@ -13,9 +13,9 @@ use std::{
 
 use futures::future::select_ok;
 use pennon_core::{
-    ApiKeyHash, ClusterMetadata, CommitRequest, CommitResult, Delta, Error, ErrorKind, KeyList,
-    RequestDigest, Result, RowId, TableId, TableName, TableState, TransactionId, Version, ensure,
-    error,
+    ApiKeyHash, ClusterMetadata, CommitRequest, CommitResult, Delta, Error, ErrorKind,
+    HistoryAssembler, KeyList, RequestDigest, Result, RowId, TableHistory, TableId, TableName,
+    TableState, TransactionId, Version, ensure, error,
 };
 use pennon_proto::catalog::{
     BUCKET_TOKEN_TIMEOUT, BarrierSpacing, BoundedDelta, BucketTokenReply, CatalogStatus, Clock,
@@ -258,7 +258,7 @@ impl CatalogClient {
                 return Ok(());
             }
             // The history does not travel in the feed, where it would delay read barriers.
-            let history = send_query!(self, RecentHistory { table_id })?;
+            let Some(history) = self.read_recent_history(table_id).await? else { continue };
             match timeout(self.shared.barrier_timeout, replica.subscribe(history)).await {
                 Ok(Ok(())) => return Ok(()),
                 Ok(Err(_)) => {}
@@ -266,6 +266,22 @@ impl CatalogClient {
             }
         }
         Err(error!(Unavailable, "the subscription to table {table_id} did not complete"))
+    }
+
+    /// `None` if the transfer has ended early, as after a failover.
+    async fn read_recent_history(&self, table_id: TableId) -> Result<Option<Box<TableHistory>>> {
+        let (mut part, transfer_id) = send_query!(self, RecentHistory { table_id })?;
+        let (mut assembler, mut index) = (HistoryAssembler::default(), 0);
+        loop {
+            if let Some(history) = assembler.add_part(part)? {
+                return Ok(Some(history));
+            }
+            index += 1;
+            part = match send_query!(self, HistoryPart { transfer_id, index }) {
+                Err(error) if error.kind == ErrorKind::NotFound => return Ok(None),
+                result => result?,
+            };
+        }
     }
 
     /// The sink gets no call for the table after this returns. It waits for a call in progress, so
@@ -389,6 +405,11 @@ impl CatalogClient {
         let key_hash = BuildHasherDefault::<DefaultHasher>::new().hash_one(&key);
         let _permit = self.shared.acquire_version_read_permit(key_hash).await?;
         send_query!(self, TransactionsAtKey { key, version })
+    }
+
+    /// See [`Query::SmallTableHeads`].
+    pub async fn list_small_table_heads(&self, table_ids: Vec<TableId>) -> Result<Vec<TableState>> {
+        send_query!(self, SmallTableHeads { table_ids })
     }
 
     /// Any retained version, from the archive if necessary.

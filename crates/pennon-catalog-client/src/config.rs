@@ -55,6 +55,8 @@ pub trait FeedSink: Send + Sync + 'static {
     fn apply_delta(&self, delta: Arc<Delta>);
     /// An installed table was dropped or deregistered. The subscription has ended.
     fn drop_table(&self, table_id: TableId);
+    /// A table that is placed on this node and not subscribed has a new version. A call may be lost.
+    fn record_change(&self, _table_id: TableId) {}
 }
 
 /// For a client that subscribes to no table.

@@ -8,7 +8,8 @@ use std::{
 use arc_swap::ArcSwap;
 use parking_lot::Mutex;
 use pennon_core::{
-    ClusterMetadata, Delta, Result, TableHistory, TableId, TransactionId, Version, ensure,
+    ClusterMetadata, Delta, HistoryAssembler, Result, TableHistory, TableId, TransactionId,
+    Version, ensure,
 };
 use pennon_proto::catalog::{FeedEvent, MetadataChange};
 use tokio::sync::{oneshot, watch};
@@ -51,6 +52,7 @@ struct State {
     tables: BTreeMap<TableId, Subscription>,
     session: Option<Arc<Session>>,
     metadata_version: Option<u64>,
+    assembler: HistoryAssembler,
 }
 
 pub(crate) struct Replica {
@@ -73,6 +75,11 @@ impl Replica {
         self.state.lock().metadata_version
     }
 
+    /// The next session then starts with the whole metadata.
+    pub fn forget_metadata_version(&self) {
+        self.state.lock().metadata_version = None;
+    }
+
     pub fn is_installed(&self, table_id: TableId) -> bool {
         matches!(self.state.lock().tables.get(&table_id), Some(Subscription::Installed { .. }))
     }
@@ -92,7 +99,7 @@ impl Replica {
                 *change_count = renewal_count;
             }
         }
-        state.session = Some(session.clone());
+        (state.session, state.assembler) = (Some(session.clone()), HistoryAssembler::default());
     }
 
     /// The receiver fails if the table is dropped or unsubscribed before it is installed.
@@ -146,7 +153,8 @@ impl Replica {
                     self.apply_delta(subscription, delta)?;
                 }
             }
-            FeedEvent::InstallTable(history) => {
+            FeedEvent::InstallTable(_, part) => {
+                let Some(history) = state.assembler.add_part(part)? else { return Ok(()) };
                 let head = history.get_head();
                 if let Some(subscription) = state.tables.get_mut(&head.table_id)
                     && subscription.get_version() <= head.version
@@ -170,6 +178,7 @@ impl Replica {
                     self.install_table(subscription, history);
                 }
             }
+            FeedEvent::TableChanged(table_id) => self.sink.record_change(table_id),
             FeedEvent::DropTable(table_id) => {
                 if let Entry::Occupied(entry) = state.tables.entry(table_id)
                     && let Subscription::Installed { .. } = entry.remove()
@@ -224,7 +233,7 @@ impl Replica {
 
 #[cfg(test)]
 mod tests {
-    use pennon_core::TableState;
+    use pennon_core::{HistoryPart, TableState};
 
     use super::*;
 
@@ -237,7 +246,7 @@ mod tests {
             Subscription::CatchingUp { history: history.clone(), waiters, change_count };
         replica.state.lock().tables.insert(table_id, subscription);
 
-        replica.apply_event(FeedEvent::InstallTable(history)).unwrap();
+        replica.apply_event(FeedEvent::InstallTable(table_id, HistoryPart::Last(history))).unwrap();
         replica.apply_event(FeedEvent::CaughtUp { table_id, change_count: 0 }).unwrap();
         assert!(!replica.is_installed(table_id));
         replica.apply_event(FeedEvent::CaughtUp { table_id, change_count }).unwrap();

@@ -206,6 +206,7 @@ impl SessionManager {
             self.discovery.cluster_id.get_or_init(|| leader.cluster.cluster_id);
             let recovery_epoch = leader.cluster.recovery_epoch;
             if recovery_epoch != self.recovery_epoch.load(Ordering::Relaxed) {
+                self.replica.forget_metadata_version();
                 match find_lost_commit(&self.replica, &leader.channel).await {
                     Ok(None) => self.recovery_epoch.store(recovery_epoch, Ordering::Relaxed),
                     Ok(Some(cause)) => return Err(cause),
@@ -257,11 +258,12 @@ impl SessionManager {
         let (channel, term) = (&leader.channel, leader.term);
         let connection = channel.get_connection().await?;
         let join_request = (leader.cluster.cluster_id, self.build_heartbeat(None));
-        let metadata_version = self.replica.get_metadata_version();
+        let session_request =
+            (self.replica.get_metadata_version(), self.node.as_ref().map(|node| node.id));
         let sent_at = Instant::now();
         let open = futures::future::try_join(
             connection.call_message(method::JOIN_CLUSTER, &join_request),
-            connection.call_message(method::OPEN_SESSION, &metadata_version),
+            connection.call_message(method::OPEN_SESSION, &session_request),
         );
         let (time_ms, id) = self.wait_unless_deposed(open, &connection, term, OPEN_TIMEOUT).await?;
         self.catalog_time.record_reply(sent_at, time_ms);

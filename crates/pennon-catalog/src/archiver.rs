@@ -13,7 +13,10 @@ use serde::Serialize;
 use tokio::time::{Instant, sleep_until};
 
 use crate::{
-    archive::{ArchiveReader, Checkpoint, Stamp, Trailer, encode_block, format_object_key},
+    archive::{
+        ArchiveReader, Checkpoint, MetadataHashes, Stamp, Trailer, add_metadata, encode_block,
+        format_object_key,
+    },
     leader_handle::LeaderHandle,
     recovery::incarnation::{record_earlier_archive, verify_log},
     state::{
@@ -84,16 +87,18 @@ pub(crate) async fn archive_state(leader: &LeaderHandle) -> Result<()> {
     if let Some(mut writer) = writer {
         // A commit copies a table that is shared with this task, so each is released once written.
         let (trailer_update, cluster_id) = (update.clone(), context.get_cluster_id()?);
+        let hashes = leader.metadata_hashes.lock().take();
         let plan_object = move || {
             let plans = state
                 .iter_archived_tables()
                 .map(|(_, table)| TablePlan::new(&state, table, max_span_age_ms));
             (
                 plans.filter(TablePlan::has_work).collect::<Vec<_>>(),
-                build_trailer(&state, trailer_update, cluster_id),
+                build_trailer(&state, trailer_update, cluster_id, hashes),
             )
         };
-        let (plans, mut trailer) = context.run_blocking(plan_object).await?;
+        let (plans, (mut trailer, hashes)) = context.run_blocking(plan_object).await?;
+        *leader.metadata_hashes.lock() = hashes;
         let (started_at, mut paused_at_bytes) = (Instant::now(), 0);
         for plan in plans {
             trailer.tables.push(plan.write_blocks(&context.archive, &mut writer).await?);
@@ -143,40 +148,36 @@ fn is_cleanup_due_after_last_object(state: &CatalogState) -> bool {
         || state.iter_dropped_tables().any(|(it, _)| expiry_times_ms.contains(&it.expires_at_ms))
 }
 
-fn build_trailer(state: &CatalogState, update: ArchiveUpdate, cluster_id: u64) -> Trailer {
+/// `hashes` are those of the last object that this leader has built, which may not have been committed.
+fn build_trailer(
+    state: &CatalogState,
+    update: ArchiveUpdate,
+    cluster_id: u64,
+    hashes: Option<MetadataHashes>,
+) -> (Trailer, Option<MetadataHashes>) {
     let directory =
         || state.iter_archived_tables().map(|(id, table)| (id, table.archive.clone())).collect();
-    let metadata = || {
-        let retentions =
-            state.iter_archived_tables().map(|(id, table)| (id, table.retention)).collect();
-        (
-            pennon_core::ClusterMetadata { placements: OrdMap::new(), ..state.metadata.clone() },
-            retentions,
-        )
-    };
-    let has_metadata =
-        update.has_directory || state.metadata_version != state.archive.metadata_version;
-    Trailer {
+    let mut hashes =
+        hashes.filter(|it| !update.has_directory && it.object_id == update.previous_object_id);
+    let mut trailer = Trailer {
         directory: update.has_directory.then(directory),
-        metadata: has_metadata.then(metadata),
-        dropped_tables: state
-            .iter_dropped_tables()
-            .filter(|_| has_metadata)
-            .map(|(dropped, _)| dropped.clone())
-            .collect(),
+        metadata: None,
+        dropped_tables: Vec::new(),
+        tag_files: OrdMap::new(),
+        changed_table_ids: None,
         owned_since_ms: state.get_ownership_start_ms().unwrap_or(state.created_at_ms),
         max_transaction_ms: state.get_max_transaction_ms(),
         deregistered_tables: state.list_deregistered_tables(),
         former_heads: state.find_unarchived_former_heads(update.has_directory),
-        tag_files: state
-            .iter_archived_tables()
-            .filter(|_| has_metadata)
-            .filter_map(|(table_id, table)| Some((table_id, table.find_tag_files()?)))
-            .collect(),
         stamp: Some(Stamp { cluster_id, incarnation: state.recovery.incarnation }),
         update,
         tables: Vec::new(),
+    };
+    if trailer.update.has_directory || state.metadata_version != state.archive.metadata_version {
+        hashes = Some(add_metadata(&mut trailer, state, hashes));
     }
+    hashes.iter_mut().for_each(|hashes| hashes.object_id = trailer.update.object_id);
+    (trailer, hashes)
 }
 
 struct ObjectWriter {

@@ -9,10 +9,14 @@ use std::{
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use pennon_core::{Result, TableId, Version, ensure, error};
-use pennon_proto::catalog::{
-    ChangeSubscriptions, FeedBatch, FeedEvent, SessionId, SessionPosition,
+use pennon_core::{
+    ClusterMetadata, HistoryPart, MAX_HISTORY_PART_BYTES, NodeId, Result, TableId, Version, ensure,
+    error,
 };
+use pennon_proto::catalog::{
+    ChangeSubscriptions, FeedBatch, FeedEvent, MetadataChange, SessionId, SessionPosition,
+};
+use smallvec::SmallVec;
 use tokio::{
     sync::{Notify, watch},
     time::{Instant, timeout, timeout_at},
@@ -32,8 +36,11 @@ const MAX_SESSION_COUNT: usize = 10_000;
 const MAX_BATCH_EVENT_COUNT: usize = 4096;
 /// A batch takes no further event beyond this size.
 const TARGET_BATCH_BYTES: usize = 16 << 20;
+/// A session that starts at most this many changes behind gets them, and not the whole metadata.
+const MAX_RECENT_CHANGE_COUNT: usize = 1 << 16;
 
 struct Session {
+    node_id: Option<NodeId>,
     events: VecDeque<FeedEvent>,
     delivered_count: u64,
     /// The events that the node has applied. `None` from a timeout of that wait until its next poll.
@@ -62,6 +69,35 @@ impl Drop for Session {
 struct Sessions {
     sessions: BTreeMap<SessionId, Session>,
     subscribers: HashMap<TableId, Vec<SessionId>>,
+    /// Followers keep them too, for when they lead.
+    recent_changes: RecentChanges,
+}
+
+/// The last metadata changes. Each advances the metadata version by one.
+#[derive(Default)]
+struct RecentChanges {
+    changes: VecDeque<MetadataChange>,
+    last_version: u64,
+}
+
+impl RecentChanges {
+    fn record_changes(&mut self, changes: &[MetadataChange], last_version: u64) {
+        // A recovery skips versions.
+        if self.last_version + changes.len() as u64 != last_version {
+            self.changes.clear();
+        } else {
+            self.changes.extend(changes.iter().cloned());
+            self.changes.drain(..self.changes.len().saturating_sub(MAX_RECENT_CHANGE_COUNT));
+        }
+        self.last_version = last_version;
+    }
+
+    /// The changes from `known_version` to `version`, if all are held.
+    fn list_changes(&self, known_version: u64, version: u64) -> Option<Arc<[MetadataChange]>> {
+        let change_count = version.checked_sub(known_version)? as usize;
+        let start = self.changes.len().checked_sub(change_count)?;
+        (version == self.last_version).then(|| self.changes.range(start..).cloned().collect())
+    }
 }
 
 impl Sessions {
@@ -89,8 +125,9 @@ impl Feed {
         &self,
         state: &CatalogState,
         known_metadata_version: Option<u64>,
+        node_id: Option<NodeId>,
     ) -> Result<SessionId> {
-        let sessions = &mut self.0.lock().sessions;
+        let Sessions { sessions, recent_changes, .. } = &mut *self.0.lock();
         ensure!(
             sessions.len() < MAX_SESSION_COUNT,
             Overloaded,
@@ -98,6 +135,7 @@ impl Feed {
         );
         let (events, has_events) = Default::default();
         let mut session = Session {
+            node_id,
             events,
             delivered_count: 0,
             applied_count: watch::Sender::new(None),
@@ -105,9 +143,14 @@ impl Feed {
             polled_at: Instant::now(),
             has_events,
         };
-        if known_metadata_version != Some(state.metadata_version) {
-            let metadata = Box::new(state.metadata.clone());
-            session.push_event(FeedEvent::Metadata { version: state.metadata_version, metadata });
+        let version = state.metadata_version;
+        if known_metadata_version != Some(version) {
+            let changes =
+                known_metadata_version.and_then(|it| recent_changes.list_changes(it, version));
+            session.push_event(match changes {
+                Some(changes) => FeedEvent::MetadataChanges { version, changes },
+                None => FeedEvent::Metadata { version, metadata: Box::new(state.metadata.clone()) },
+            });
         }
         let id = SessionId(rand::random());
         sessions.insert(id, session);
@@ -145,9 +188,12 @@ impl Feed {
     }
 
     /// The caller holds the lock of the state.
-    pub fn publish_events(&self, events: Vec<FeedEvent>) {
-        let Sessions { sessions, subscribers } = &mut *self.0.lock();
+    pub fn publish_events(&self, events: Vec<FeedEvent>, metadata: &ClusterMetadata) {
+        let Sessions { sessions, subscribers, recent_changes } = &mut *self.0.lock();
         for event in events {
+            if let FeedEvent::MetadataChanges { version, changes } = &event {
+                recent_changes.record_changes(changes, *version);
+            }
             let table_id = match &event {
                 FeedEvent::Delta(delta) => delta.table_id,
                 FeedEvent::DropTable(table_id) => *table_id,
@@ -156,13 +202,22 @@ impl Feed {
                     continue;
                 }
             };
+            let mut subscriber_ids = SmallVec::<[_; 4]>::new();
             for id in subscribers.get(&table_id).into_iter().flatten() {
                 if let Some(session) = sessions.get_mut(id) {
                     session.push_event(event.clone());
+                    subscriber_ids.extend(session.node_id);
                 }
             }
             if matches!(event, FeedEvent::DropTable(_)) {
                 subscribers.remove(&table_id);
+            } else if !sessions.is_empty()
+                && let Some(placement) = metadata.placements.get(&table_id)
+            {
+                for node_id in placement.iter_holders(0).filter(|id| !subscriber_ids.contains(id)) {
+                    (sessions.values_mut().filter(|session| session.node_id == Some(node_id)))
+                        .for_each(|session| session.push_event(FeedEvent::TableChanged(table_id)));
+                }
             }
         }
     }
@@ -219,11 +274,12 @@ impl Feed {
     }
 
     pub fn close_sessions(&self) {
-        *self.0.lock() = Sessions::default();
+        let Sessions { sessions, subscribers, .. } = &mut *self.0.lock();
+        (*sessions, *subscribers) = Default::default();
     }
 
     pub fn close_idle_sessions(&self) {
-        let Sessions { sessions, subscribers } = &mut *self.0.lock();
+        let Sessions { sessions, subscribers, .. } = &mut *self.0.lock();
         let session_count = sessions.len();
         sessions.retain(|_, session| session.polled_at.elapsed() < SESSION_TIMEOUT);
         if sessions.len() < session_count {
@@ -255,7 +311,7 @@ fn count_batch_events(events: &VecDeque<FeedEvent>) -> usize {
         let has_room = size_bytes < TARGET_BATCH_BYTES;
         size_bytes += match event {
             FeedEvent::Delta(delta) => delta.get_size_bytes(),
-            FeedEvent::InstallTable(history) => history.get_size_bytes(),
+            FeedEvent::InstallTable(_, part) => part.get_size_bytes(),
             _ => 0,
         };
         has_room
@@ -266,7 +322,7 @@ fn count_batch_events(events: &VecDeque<FeedEvent>) -> usize {
 /// Removes the large deltas from the histories of `batch`. It is too slow for the state's lock.
 pub(crate) fn truncate_sent_histories(mut batch: FeedBatch) -> FeedBatch {
     for event in &mut batch.events {
-        if let FeedEvent::InstallTable(history) = event {
+        if let FeedEvent::InstallTable(_, HistoryPart::Last(history)) = event {
             history.truncate_before(history.find_size_limit_version(0));
         }
     }
@@ -295,7 +351,12 @@ fn queue_missed_versions(
             return true;
         }
     }
-    session.push_event(FeedEvent::InstallTable(Box::new(table.history.clone())));
+    // Splitting the deltas would take too long for the state's lock.
+    let is_small = table.history.measure_message_bytes() <= MAX_HISTORY_PART_BYTES;
+    let history = if is_small { table.history.clone() } else { table.history.extract_head() };
+    for part in history.split_into_parts() {
+        session.push_event(FeedEvent::InstallTable(table_id, part));
+    }
     true
 }
 
@@ -322,6 +383,22 @@ mod tests {
         feed.wait_for_delivery(&table_ids).await;
         feed.wait_for_delivery(&table_ids).await;
         assert_eq!(started_at.elapsed(), DELIVERY_TIMEOUT);
+    }
+
+    #[test]
+    fn recent_changes_are_listed_only_if_none_is_missing() {
+        let build_change = |id| MetadataChange::Table(TableId(id), None);
+        let mut changes = RecentChanges::default();
+        changes.record_changes(&[build_change(10)], 10);
+        changes.record_changes(&[build_change(11), build_change(12)], 12);
+        assert_eq!(changes.list_changes(11, 12), Some([build_change(12)].into()));
+        assert_eq!(changes.list_changes(10, 12).unwrap().len(), 2);
+        assert_eq!(
+            [(9, 12), (13, 12), (12, 13)].map(|it| changes.list_changes(it.0, it.1)),
+            [const { None }; 3]
+        );
+        changes.record_changes(&[build_change(20)], 20);
+        assert_eq!(changes.list_changes(19, 20), None);
     }
 
     #[test]

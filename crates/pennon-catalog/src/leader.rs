@@ -39,7 +39,7 @@ use crate::{
     ownership::{claim_bucket, claim_bucket_for_metadata, needs_ownership_lease},
     placement::NodeMonitor,
     prepared_commit::PreparedCommit,
-    queries::{TableView, answer_query},
+    queries::{TableView, answer_query, is_small_result},
     recovery::{
         incarnation::{needs_recovery, record_earlier_archive},
         procedure::{recover_forced_log, restore_catalog},
@@ -53,6 +53,7 @@ use crate::{
 
 /// A larger commit or feed batch is not coded on the connection's task, which has other requests.
 const MAX_INLINE_BYTES: usize = 1 << 20;
+const MAX_INLINE_CHANGE_COUNT: usize = 1024;
 /// More of a table's history may be truncated while a write is checked against the archive.
 const MAX_ATTEMPT_COUNT: usize = 8;
 /// How far a lease's start may be ahead of catalog time, which lags the wall clocks slightly.
@@ -168,7 +169,12 @@ impl Leader {
                 let batch = replica.feed.poll_events(decode_message(&body)?).await?;
                 let is_large = |event: &FeedEvent| match event {
                     FeedEvent::Delta(delta) => delta.get_size_bytes() > MAX_INLINE_BYTES,
-                    event => matches!(event, FeedEvent::InstallTable(_)),
+                    FeedEvent::MetadataChanges { changes, .. } => {
+                        changes.len() > MAX_INLINE_CHANGE_COUNT
+                    }
+                    event => {
+                        matches!(event, FeedEvent::InstallTable(..) | FeedEvent::Metadata { .. })
+                    }
                 };
                 match batch.events.iter().any(is_large) {
                     true => {
@@ -197,13 +203,17 @@ impl Leader {
             }
             method::OPEN_SESSION => {
                 self.handle.confirm_leadership().await?;
-                let metadata_version = decode_message(&body)?;
-                encode_message(&replica.feed.open_session(&replica.state.lock(), metadata_version)?)
+                let (metadata_version, node_id) = decode_message(&body)?;
+                let state = replica.state.lock();
+                encode_message(&replica.feed.open_session(&state, metadata_version, node_id)?)
             }
             method::QUERY => {
                 run_detached(async move {
                     self.handle.confirm_leadership().await?;
                     let result = answer_query(&self.context, decode_message(&body)?).await?;
+                    if is_small_result(&result) {
+                        return encode_message(&result);
+                    }
                     // The history of a busy table has tens of thousands of deltas.
                     self.context.run_blocking(move || encode_message(&result)).await?
                 })

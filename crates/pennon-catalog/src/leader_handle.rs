@@ -8,6 +8,7 @@ use pennon_proto::catalog::SharedRounds;
 use tokio::time::Instant;
 
 use crate::{
+    archive::MetadataHashes,
     context::Context,
     sequencer::Sequencer,
     state::{Record, RecoveryStep},
@@ -21,12 +22,15 @@ pub(crate) struct LeaderHandle {
     read_rounds: SharedRounds<u64>,
     /// When cleanup may send its next delete request.
     pub next_deletion_at: tokio::sync::Mutex<Instant>,
+    /// Of the last archive object that this leader has built.
+    pub metadata_hashes: parking_lot::Mutex<Option<MetadataHashes>>,
 }
 
 impl LeaderHandle {
     pub fn new(context: Arc<Context>, sequencer: Sequencer) -> Self {
         let next_deletion_at = Instant::now().into();
-        Self { context, sequencer, next_deletion_at, read_rounds: SharedRounds::default() }
+        let (read_rounds, metadata_hashes) = Default::default();
+        Self { context, sequencer, next_deletion_at, read_rounds, metadata_hashes }
     }
 
     /// Confirms with a quorum that this node leads, and returns an applied index that covers

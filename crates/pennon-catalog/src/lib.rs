@@ -14,6 +14,7 @@ mod contacts;
 mod context;
 mod feed;
 mod history_budget;
+mod history_transfers;
 mod inspection;
 mod isolation;
 mod leader;

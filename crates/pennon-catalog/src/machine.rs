@@ -6,6 +6,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use imbl::OrdMap;
 use parking_lot::Mutex;
 use pennon_core::{
     Result,
@@ -18,6 +19,7 @@ use serde::Serialize;
 
 use crate::{
     feed::Feed,
+    history_transfers::HistoryTransfers,
     state::{CatalogState, Output, Record},
     stored_value::{StoredValue, decode_records, decode_stored_value},
 };
@@ -31,6 +33,7 @@ const SNAPSHOT_MAGIC: &[u8; 7] = b"PNCATS\0";
 pub(crate) struct Replica {
     pub state: Mutex<CatalogState>,
     pub feed: Feed,
+    pub history_transfers: HistoryTransfers,
 }
 
 impl Replica {
@@ -91,7 +94,8 @@ impl StateMachine for Machine {
         let mut state = self.0.state.lock();
         state.start_entry(version);
         let outputs = state.apply_records(&records);
-        self.0.feed.publish_events(state.take_events());
+        let events = state.take_events();
+        self.0.feed.publish_events(events, &state.metadata);
         outputs
     }
 
@@ -105,7 +109,10 @@ impl StateMachine for Machine {
             writer.write_all(SNAPSHOT_MAGIC)?;
             writer.write_all(&[FormatVersion::CURRENT as u8])?;
             write_frame(writer, &(state, tables.len()))?;
-            tables.into_iter().try_for_each(|table| write_frame(writer, &table))
+            let records = OrdMap::clone(&tables);
+            // Each record is released once it is written.
+            drop(tables);
+            records.into_iter().try_for_each(|table| write_frame(writer, &table))
         })
     }
 
@@ -126,6 +133,7 @@ impl StateMachine for Machine {
             let (table_id, table) = read_frame(&mut reader, version)?;
             state.tables.insert(table_id, table);
         }
+        state.rebuild_location_index();
         let mut applied_state = self.0.state.lock();
         self.0.feed.close_sessions();
         std::mem::swap(&mut *applied_state, &mut state);

@@ -114,6 +114,7 @@ impl NodeState {
         for round_number in (0..BACKLOG_METRICS_PERIOD).cycle() {
             self.context.replica.feed.close_idle_sessions();
             let clock_ms = self.context.replica.state.lock().floors.clock_ms;
+            self.context.replica.history_transfers.remove_idle_transfers();
             self.context.catalog_clock.observe_committed_time(clock_ms);
             metrics::gauge!("pennon_ready").set(u8::from(self.is_ready()));
             metrics::gauge!("pennon_catalog_ownership_lease_seconds")

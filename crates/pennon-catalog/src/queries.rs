@@ -3,7 +3,8 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use pennon_core::{
-    ErrorKind, Result, TableId, TableInfo, TableState, TransactionId, Version, ensure, error,
+    ErrorKind, HistoryPart, Result, TableHistory, TableId, TableInfo, TableState, TransactionId,
+    Version, ensure, error,
 };
 use pennon_proto::catalog::{BoundedDelta, Query, QueryResult, VersionInfo, VersionRange};
 
@@ -18,6 +19,23 @@ use crate::{
 
 /// A cache node that opens a table gets no more of the keys of a bulk load. It asks for older versions.
 const MAX_SENT_LARGE_DELTA_BYTES: usize = 16 << 20;
+const MAX_SMALL_HISTORY_BYTES: usize = 16 << 10;
+
+fn is_small_history(history: &TableHistory) -> bool {
+    history.get_size_bytes() <= MAX_SMALL_HISTORY_BYTES && history.get_oldest_state().is_small()
+}
+
+/// Whether the encoding of `result` costs less than a change of thread.
+pub(crate) fn is_small_result(result: &QueryResult) -> bool {
+    match result {
+        QueryResult::RecentHistory((HistoryPart::Last(history), _)) => is_small_history(history),
+        QueryResult::TableState(state) => state.is_small(),
+        QueryResult::Delta(BoundedDelta::Loaded(it)) => {
+            it.get_size_bytes() <= MAX_SMALL_HISTORY_BYTES
+        }
+        result => matches!(result, QueryResult::TableStatus(_)),
+    }
+}
 
 /// One table in one applied state.
 pub(crate) struct TableView<'a> {
@@ -36,12 +54,26 @@ pub(crate) async fn answer_query(context: &Context, query: Query) -> Result<Quer
         }
         Query::RecentHistory { table_id } => {
             let mut history = TableView::new(context, table_id)?.table.history.clone();
-            let truncate = move || {
+            let is_small = is_small_history(&history);
+            let split = move || {
                 history
                     .truncate_before(history.find_size_limit_version(MAX_SENT_LARGE_DELTA_BYTES));
-                QueryResult::RecentHistory(Box::new(history))
+                history.split_into_parts()
             };
-            context.run_blocking(truncate).await?
+            let parts = if is_small { split() } else { context.run_blocking(split).await? };
+            QueryResult::RecentHistory(context.replica.history_transfers.start_transfer(parts)?)
+        }
+        Query::HistoryPart { transfer_id, index } => QueryResult::HistoryPart(
+            context.replica.history_transfers.read_part(transfer_id, index)?,
+        ),
+        Query::SmallTableHeads { table_ids } => {
+            let state = context.replica.clone_state();
+            let list_heads = move || {
+                let tables = table_ids.iter().filter_map(|table_id| state.tables.get(table_id));
+                let heads = tables.map(|table| table.history.get_head());
+                QueryResult::SmallTableHeads(heads.filter(|it| it.is_small()).cloned().collect())
+            };
+            context.run_blocking(list_heads).await?
         }
         Query::TableStatus { table_id } => {
             QueryResult::TableStatus(TableView::new(context, table_id)?.table.get_status())
@@ -102,7 +134,10 @@ pub(crate) async fn answer_query(context: &Context, query: Query) -> Result<Quer
             let view = TableView::new(context, table_id)?;
             view.check_retained(version).await?;
             let history = view.reader.load_history(&view.table, version).await?;
-            let state = context.run_blocking(move || history.get_state(version)).await?;
+            let state = match version == history.get_head().version {
+                true => history.get_state(version),
+                false => context.run_blocking(move || history.get_state(version)).await?,
+            };
             QueryResult::TableState(state.expect("the history holds the version"))
         }
         Query::BaseState { table_id, version } => QueryResult::BaseState(
@@ -148,13 +183,8 @@ async fn list_transactions_at_key(
     version: Version,
 ) -> Result<Vec<TransactionId>> {
     let state = context.replica.clone_state();
-    let live_tables =
-        state.metadata.tables.values().map(|it| (&it.location, &state.tables[&it.id]));
-    let removed_tables = state.removed_tables.values().map(|it| (&it.location, &it.table));
-    let tables = live_tables.chain(removed_tables).filter(|(location, table)| {
-        key.strip_prefix(*location).is_some_and(|path| path.starts_with('/'))
-            && (Version::FIRST..=table.get_version()).contains(&version)
-    });
+    let tables = state.iter_containing_tables(key.rsplit_once('/').map_or("", |it| it.0));
+    let tables = tables.filter(|(_, it)| (Version::FIRST..=it.get_version()).contains(&version));
     let tables = Vec::from_iter(tables.map(|(_, table)| table.clone()));
     drop(state);
     let mut transaction_ids = Vec::new();

@@ -13,8 +13,8 @@ pub(crate) async fn run_renumbering(leader: Arc<LeaderHandle>) {
     loop {
         tokio::time::sleep(SCAN_INTERVAL).await;
         let state = leader.context.replica.clone_state();
-        let due_ids: Vec<_> =
-            state.tables.keys().copied().filter(|id| is_renumbering_due(&state, *id)).collect();
+        let table_ids = state.tables.get_unsettled_ids().iter().copied();
+        let due_ids: Vec<_> = table_ids.filter(|id| is_renumbering_due(&state, *id)).collect();
         drop(state);
         for table_id in due_ids {
             renumber_if_due(&leader, table_id).await;

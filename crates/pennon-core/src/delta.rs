@@ -113,19 +113,11 @@ impl Delta {
     /// An estimate of the decoded delta's memory, the same on every node. It takes time proportional
     /// to the number of added fragments.
     pub fn get_size_bytes(&self) -> usize {
-        /// One run of row ids, with its lineage.
-        const ROW_ID_RUN_BYTES: usize = 8;
-        /// A fragment with one file, and a delta, without their lists.
-        const FRAGMENT_BYTES: usize = 320;
+        /// Without its lists.
         const DELTA_BYTES: usize = 320;
         let change = &self.change;
-        let fragment_bytes = change.added_fragments.iter().map(|state| {
-            let deleted_count =
-                state.deletions.as_ref().map_or(0, |deletions| deletions.offsets.len());
-            FRAGMENT_BYTES
-                + state.fragment.row_ids.iter_ranges().len() * ROW_ID_RUN_BYTES
-                + deleted_count as usize / 8
-        });
+        let fragment_bytes =
+            change.added_fragments.iter().map(FragmentState::estimate_memory_bytes);
         let operation_bytes = match &self.operation {
             Operation::Lance { transaction, .. } => transaction.len(),
             _ => size_of_val(self.get_fragment_moves()),

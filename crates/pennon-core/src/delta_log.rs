@@ -127,7 +127,7 @@ impl DeltaLog {
         self.decoded_bytes += decoded_bytes;
         let block = self.get_last_block();
         if block.entries.len() == block.entries.capacity() {
-            block.entries.reserve_exact(ENTRY_GROWTH_COUNT);
+            block.entries.reserve_exact(block.entries.len().clamp(1, ENTRY_GROWTH_COUNT));
         }
         block.entries.push_back(entry);
         if version.is_multiple_of(BLOCK_DELTA_COUNT) {

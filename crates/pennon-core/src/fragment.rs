@@ -87,6 +87,17 @@ pub struct FragmentState {
 }
 
 impl FragmentState {
+    pub fn estimate_memory_bytes(&self) -> usize {
+        /// One run of row ids, with its lineage.
+        const ROW_ID_RUN_BYTES: usize = 8;
+        /// A fragment with one file, without its lists.
+        const FRAGMENT_BYTES: usize = 320;
+        let deleted_count = self.deletions.as_ref().map_or(0, |deletions| deletions.offsets.len());
+        FRAGMENT_BYTES
+            + self.fragment.row_ids.iter_ranges().len() * ROW_ID_RUN_BYTES
+            + deleted_count as usize / 8
+    }
+
     pub fn is_deleted(&self, offset: u32) -> bool {
         self.deletions.as_ref().is_some_and(|deletions| deletions.offsets.contains(offset))
     }

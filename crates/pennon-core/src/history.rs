@@ -1,5 +1,7 @@
 //! The recent versions of a table, and the conflict check against them.
 
+mod parts;
+
 use std::sync::Arc;
 
 use foldhash::HashSet;
@@ -8,6 +10,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
+pub use self::parts::{HistoryAssembler, HistoryPart, MAX_HISTORY_PART_BYTES};
 use crate::{
     Conflict, DeletionRestores, Delta, Error, KeyList, Result, RowId, TableState, Version,
     delta_log::{DeltaLog, Entry},

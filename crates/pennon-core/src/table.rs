@@ -13,6 +13,12 @@ use crate::{
     TransactionId, Version, VersionGap, ensure, error,
 };
 
+/// The limits of [`TableState::is_small`].
+const MAX_SMALL_FRAGMENT_COUNT: usize = 64;
+const MAX_SMALL_ROW_COUNT: u64 = 8192;
+const MAX_SMALL_TABLE_BYTES: u64 = 8 << 20;
+const MAX_SMALL_DEFINITION_BYTES: usize = 16 << 10;
+
 /// The part of a Lance manifest that appends, upserts and deletes do not change.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TableDefinition {
@@ -152,6 +158,17 @@ impl TableState {
         self.transaction_id = delta.transaction_id;
         self.timestamp_ms = delta.timestamp_ms;
         Ok(())
+    }
+
+    /// Whether a cache node can open the table within the time of a fetch.
+    pub fn is_small(&self) -> bool {
+        let fragments = || self.fragments.values().map(|state| &state.fragment);
+        self.fragments.len() <= MAX_SMALL_FRAGMENT_COUNT
+            && self.indices.is_empty()
+            && self.definition.lance_manifest.len() <= MAX_SMALL_DEFINITION_BYTES
+            && fragments().map(|it| u64::from(it.physical_row_count)).sum::<u64>()
+                <= MAX_SMALL_ROW_COUNT
+            && fragments().map(|it| it.get_size_bytes()).sum::<u64>() <= MAX_SMALL_TABLE_BYTES
     }
 
     /// Takes time proportional to the number of fragments.

@@ -17,8 +17,8 @@ pub use command::*;
 pub use feed::*;
 pub use identity::*;
 use pennon_core::{
-    CacheNodeInfo, CommitRequest, Delta, Error, KeyList, NodeId, RequestDigest, RowId,
-    TableDefinition, TableHistory, TableId, TableName, TableState, TransactionId, Version,
+    CacheNodeInfo, CommitRequest, Delta, Error, HistoryPart, KeyList, NodeId, RequestDigest, RowId,
+    TableDefinition, TableId, TableName, TableState, TransactionId, Version,
 };
 use serde::{Deserialize, Serialize};
 pub use shared_rounds::{RoundLane, SharedRounds};
@@ -147,6 +147,7 @@ pub fn needs_admission(
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Query {
     DroppedIndices {},
+    /// The first part, and the `transfer_id` of the others.
     RecentHistory {
         table_id: TableId,
     },
@@ -166,7 +167,7 @@ pub enum Query {
     TableStatus {
         table_id: TableId,
     },
-    /// Fails as [`TableHistory::check_conflicts`] does, on the whole conflict window.
+    /// Fails as [`pennon_core::TableHistory::check_conflicts`] does, on the whole conflict window.
     Conflicts {
         table_id: TableId,
         base_version: Version,
@@ -187,7 +188,7 @@ pub enum Query {
     LandedCommit {
         transaction_id: TransactionId,
     },
-    /// Fails as [`TableHistory::check_backfills`] does.
+    /// Fails as [`pennon_core::TableHistory::check_backfills`] does.
     Backfills {
         table_id: TableId,
         sent_at_ms: u64,
@@ -217,12 +218,21 @@ pub enum Query {
     MayHaveLanded {
         transaction_id: TransactionId,
     },
+    /// The heads of those of the tables that exist and are [`TableState::is_small`].
+    SmallTableHeads {
+        table_ids: Vec<TableId>,
+    },
+    /// Fails with `NotFound` if the transfer has ended.
+    HistoryPart {
+        transfer_id: u64,
+        index: usize,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum QueryResult {
     DroppedIndices(Vec<(TableId, String)>),
-    RecentHistory(Box<TableHistory>),
+    RecentHistory((HistoryPart, u64)),
     TableState(TableState),
     Delta(BoundedDelta),
     Versions(Vec<VersionInfo>),
@@ -239,6 +249,8 @@ pub enum QueryResult {
     UnusedLocations(Vec<String>),
     RejectionKind(Option<pennon_core::ErrorKind>),
     MayHaveLanded(bool),
+    SmallTableHeads(Vec<TableState>),
+    HistoryPart(HistoryPart),
 }
 
 /// The answer to a read of a delta of at most `max_bytes`, by [`Delta::get_size_bytes`].
@@ -353,6 +365,7 @@ pub struct LoadReport {
     /// The bytes of all pages in that tier.
     pub live_bytes: u64,
     pub has_disk_tier: bool,
+    /// A node with many tables omits the small ones that had no fetch.
     pub tables: Vec<TableLoad>,
     /// The shards for which the node is in `warming_nodes` and that it has finished loading,
     /// each by its first row id.
@@ -362,6 +375,9 @@ pub struct LoadReport {
     pub fetch_samples: Vec<(TableId, Vec<pennon_core::RowId>)>,
     /// Whether the node is cut off from a store that other cache nodes reach.
     pub is_cut_off_from_store: bool,
+    /// The sum of [`TableLoad::cached_bytes`] over the placed tables that `tables` omits.
+    #[serde(default)]
+    pub unlisted_bytes: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -53,6 +53,8 @@ pub struct CacheConfig {
     pub max_connection_count: usize,
     /// How long a replaced version stays in memory. Older ones are read from the catalog.
     pub history_s: u64,
+    /// A node with more tables than this keeps the small ones open only while they are used.
+    pub max_idle_table_count: usize,
     /// The longest that `/ready` waits for a starting node to warm its tables.
     pub warming_timeout_s: u64,
     /// How long a stopping node serves while its tables move to other nodes.
@@ -92,6 +94,7 @@ impl Default for CacheConfig {
             rpc_poll_interval_us: 1000,
             max_connection_count: 65_536,
             history_s: 125,
+            max_idle_table_count: 4096,
             warming_timeout_s: 60,
             drain_timeout_s: 0,
             gateway_credential_lifetime_s: 3600,

@@ -215,6 +215,7 @@ impl Node {
             runtime: runtime.clone(),
             pages: pages.clone(),
             tables: tables.clone(),
+            max_idle_table_count: config.max_idle_table_count,
             is_warm: Default::default(),
             is_cut_off_from_store: Default::default(),
         });

@@ -28,7 +28,7 @@ use crate::voters::{Voters, connect_client};
 const ROWS_PER_COMMIT: u32 = 4;
 const WARMUP: Duration = Duration::from_secs(3);
 const WINDOW: Duration = Duration::from_secs(2);
-const FIRST_CACHE_NODE_ID: u64 = 100;
+pub const FIRST_CACHE_NODE_ID: u64 = 100;
 /// The commits of this interval share an object.
 const SHARED_OBJECT_INTERVAL_MS: u64 = 5;
 
@@ -62,7 +62,7 @@ pub struct Options {
     retention_s: Option<u64>,
 }
 
-struct Table {
+pub struct Table {
     id: TableId,
     /// The newest acknowledged version, and each idle fragment with its first row id.
     state: Mutex<(Version, VecDeque<(FragmentId, u64)>)>,
@@ -132,7 +132,11 @@ fn build_write(timestamp_ms: u64, first_row_id: u64, fragment_count: u32) -> Wri
     }
 }
 
-async fn create_table(client: &CatalogClient, index: usize, fragment_count: u32) -> Result<Table> {
+pub async fn create_table(
+    client: &CatalogClient,
+    index: usize,
+    fragment_count: u32,
+) -> Result<Table> {
     let name = TableName { namespace: Vec::new(), name: format!("table-{index}") };
     let command = Command::DeclareTable { name, retention_s: None, properties: Default::default() };
     let id = client.execute(command).await?.into_table()?.id;

@@ -3,6 +3,7 @@
 
 mod commits;
 mod memory;
+mod tables;
 mod voters;
 
 use anyhow::Result;
@@ -18,6 +19,8 @@ enum Benchmark {
     Commits(commits::Options),
     /// The memory and restart time of one voter that holds the metadata of many rows.
     Memory(memory::Options),
+    /// The create rate, memory, idle CPU, restart and failover of voters that hold many small tables.
+    Tables(tables::Options),
     #[command(hide = true)]
     Voter { config_json: String },
 }
@@ -27,6 +30,7 @@ async fn main() -> Result<()> {
     match Benchmark::parse() {
         Benchmark::Commits(options) => commits::run(options).await,
         Benchmark::Memory(options) => memory::run(options).await,
+        Benchmark::Tables(options) => tables::run(options).await,
         Benchmark::Voter { config_json } => {
             Ok(pennon_catalog::run(serde_json::from_str(&config_json)?, CancellationToken::new())
                 .await?)

@@ -91,6 +91,20 @@ impl Voters {
         Ok(())
     }
 
+    pub async fn kill_voter(&mut self, node_id: NodeId) -> Result<()> {
+        Ok(self.processes[node_id.0 as usize - 1].kill().await?)
+    }
+
+    pub fn measure_disk_gb(&self, node_id: NodeId) -> Result<f64> {
+        let (mut paths, mut size_bytes) =
+            (vec![self.directory.path().join(node_id.to_string())], 0);
+        while let Some(path) = paths.pop() {
+            size_bytes += path.metadata()?.len();
+            paths.extend(path.read_dir().into_iter().flatten().flatten().map(|it| it.path()));
+        }
+        Ok(size_bytes as f64 / 1e9)
+    }
+
     pub fn get_client_config(&self) -> CatalogClientConfig {
         let addresses = self.config.peers.iter().map(|peer| peer.address.clone()).collect();
         CatalogClientConfig::new(addresses, CLUSTER_SECRET.into())

@@ -56,13 +56,9 @@ pub(crate) async fn load_catalog(store: &Store, object_id: u64) -> Result<Archiv
         trailers.push(read_trailer(store, previous_id).await?);
     }
     let mut catalog = ArchivedCatalog::default();
-    for trailer in trailers.into_iter().rev() {
+    for mut trailer in trailers.into_iter().rev() {
+        catalog.apply_metadata(&mut trailer);
         catalog.tables = trailer.directory.unwrap_or(catalog.tables);
-        if let Some((metadata, retentions)) = trailer.metadata {
-            (catalog.metadata, catalog.retentions) = (metadata, retentions);
-            catalog.dropped_tables = trailer.dropped_tables;
-            catalog.tag_files = trailer.tag_files;
-        }
         catalog.owned_since_ms = match trailer.owned_since_ms {
             0 => trailer.update.get_max_creation_time_ms(),
             time_ms => time_ms,

@@ -51,6 +51,10 @@ pub(crate) struct Trailer {
     pub tag_files: OrdMap<TableId, TagFiles>,
     #[serde(default)]
     pub stamp: Option<Stamp>,
+    /// If set, the tables, names, retentions and tag files of `metadata` and `tag_files` are those of
+    /// these tables alone. All others are as in the previous object.
+    #[serde(default)]
+    pub changed_table_ids: Option<Vec<TableId>>,
 }
 
 pub(crate) fn format_object_key(object_id: u64) -> String {

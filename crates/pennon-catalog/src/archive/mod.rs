@@ -7,6 +7,7 @@
 mod catalog;
 mod decoded_cache;
 mod format;
+mod metadata_changes;
 mod reader;
 
 use std::sync::Arc;
@@ -21,6 +22,7 @@ pub(crate) use self::{
         ARCHIVE_PREFIX, Stamp, Trailer, decode_block, decode_untagged_block, encode_block,
         encode_untagged_block, format_object_key, parse_object_id,
     },
+    metadata_changes::{MetadataHashes, add_metadata},
     reader::ArchiveReader,
 };
 

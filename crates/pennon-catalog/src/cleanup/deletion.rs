@@ -62,7 +62,7 @@ pub(super) async fn commit_verdicts(
 pub(super) async fn delete_marked_objects(leader: &LeaderHandle) -> Result<()> {
     let state = leader.context.replica.clone_state();
     let mut marked_objects = Vec::new();
-    for (table_id, table) in &state.tables {
+    for (table_id, table) in state.tables.iter() {
         let location = &state.get_table_info(*table_id)?.location;
         let objects = table.garbage.marks.pending.iter();
         marked_objects

@@ -29,7 +29,7 @@ impl Cleaner<'_> {
         // Random choice needs no cursor that would have to survive a change of leader.
         let probability = config.cleanup_interval_ms as f64 / (config.orphan_age_s * 500) as f64;
         let mut tasks = Vec::new();
-        for (table_id, table) in &state.tables {
+        for (table_id, table) in state.tables.iter() {
             if table.added_at_ms < state.floors.upload_ms && rand::random_bool(probability.min(1.0))
             {
                 tasks.push(self.mark_table_orphans(&state, *table_id, table));

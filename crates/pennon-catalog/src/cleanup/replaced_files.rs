@@ -22,7 +22,7 @@ impl Cleaner<'_> {
     pub(super) async fn mark_replaced_files(&self) -> Result<()> {
         let state = self.leader.context.replica.clone_state();
         let mut tasks = Vec::new();
-        for (table_id, table) in &state.tables {
+        for (table_id, table) in state.tables.iter() {
             let horizon_ms = state.get_cleanup_horizon_ms(table);
             let spacing_ms = table.retention.get_duration_ms() / PASSES_PER_RETENTION;
             if table.garbage.has_due_entries(horizon_ms.saturating_sub(spacing_ms))

@@ -23,7 +23,8 @@ pub(super) fn compute_table_capacity(
             (f64::from(table.placed_share) * get_table_bytes(table.table_id) as f64) as u64
         })
         .sum();
-    let overhead_bytes = report.live_bytes.saturating_sub(placed_bytes) as f64;
+    let overhead_bytes =
+        report.live_bytes.saturating_sub(placed_bytes + report.unlisted_bytes) as f64;
     let capacity_bytes = report.capacity_bytes as f64;
     capacity_bytes - overhead_bytes.min(MAX_OVERHEAD_SHARE * capacity_bytes)
 }

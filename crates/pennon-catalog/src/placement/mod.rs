@@ -3,6 +3,7 @@
 mod capacity;
 mod monitor;
 mod planner;
+mod selection;
 mod splitting;
 #[cfg(test)]
 mod tests;

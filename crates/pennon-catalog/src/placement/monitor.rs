@@ -17,12 +17,13 @@ use tokio::{
 use super::{
     capacity::compute_table_capacity,
     planner::{Departures, NodeInput, NodeState, TableInput, plan_placements},
+    selection::{MAJOR_SHARE, TableSelector},
     splitting::RowSamples,
 };
 use crate::{
     context::Context,
     leader_handle::LeaderHandle,
-    state::{CatalogState, Record, TableRecord},
+    state::{CatalogState, Record},
 };
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -36,6 +37,8 @@ const ELECTION_GRACE: Duration = Duration::from_secs(1);
 const LOAD_COLLECTION_DURATION: Duration = Duration::from_secs(2);
 /// The weight of the newest second in a table's smoothed fetch rate.
 const LOAD_SMOOTHING_WEIGHT: f64 = 0.2;
+/// A lower smoothed fetch rate is forgotten.
+const MIN_SMOOTHED_LOAD: f64 = 0.05;
 /// A fetch rate that is this many times below the smoothed one is no fluctuation.
 const MAX_LOAD_DROP_FACTOR: f64 = 4.0;
 /// The load of a table's shards is estimated from this many of its last sampled fetches.
@@ -133,7 +136,8 @@ impl NodeMonitor {
         let build_usage = |report: &NodeReport| CacheNodeUsage {
             id: report.info.id,
             capacity_bytes: report.load.capacity_bytes,
-            cached_bytes: report.load.tables.iter().map(|table| table.cached_bytes).sum(),
+            cached_bytes: report.load.unlisted_bytes
+                + report.load.tables.iter().map(|table| table.cached_bytes).sum::<u64>(),
             fetches_per_s: report.load.tables.iter().map(|table| table.fetches_per_s).sum::<f32>()
                 as u64,
         };
@@ -149,6 +153,7 @@ impl NodeMonitor {
             started_at,
             listening_since: started_at + ELECTION_GRACE,
             planned_at: started_at,
+            selector: TableSelector::default(),
             table_loads: BTreeMap::new(),
             fetch_samples: BTreeMap::new(),
             node_capacities: BTreeMap::new(),
@@ -184,7 +189,8 @@ struct Controller {
     /// Silence before this time does not count against a node.
     listening_since: Instant,
     planned_at: Instant,
-    /// Smoothed fetches a second.
+    selector: TableSelector,
+    /// Smoothed fetches a second, of the tables that have some.
     table_loads: BTreeMap<TableId, f64>,
     /// See [`TableInput::fetch_samples`]. The oldest come first.
     fetch_samples: BTreeMap<TableId, Vec<(RowId, f32)>>,
@@ -269,7 +275,7 @@ impl Controller {
                 fresh_reports().for_each(|report| self.record_fetch_samples(&report.load));
             }
             let tables = self.describe_tables(&state, fresh_reports(), is_periodic);
-            self.update_capacities(&reports, &tables, is_periodic);
+            self.update_capacities(&state, &reports, &tables, is_periodic);
             let build_node = |info: &CacheNodeInfo| {
                 let report = reports.get(&info.id);
                 let silence = report.map_or(self.started_at, |report| report.received_at).elapsed();
@@ -287,7 +293,12 @@ impl Controller {
                 let is_in_zone =
                     |node: &&CacheNodeInfo| node.zone.is_some() && node.zone == info.zone;
                 let first_node = metadata.cache_nodes.values().find(is_in_zone);
+                let report_loads = report.filter(|_| state <= NodeState::Draining).into_iter();
+                let unplanned_loads = (report_loads.flat_map(|report| &report.load.tables))
+                    .filter(|table| !self.selector.is_planned(table.table_id));
+                let unplanned_load = unplanned_loads.map(|it| f64::from(it.fetches_per_s)).sum();
                 NodeInput {
+                    unplanned_tables: self.selector.get_unplanned_tables(info.id, unplanned_load),
                     id: info.id,
                     state,
                     capacity_bytes: self.node_capacities.get(&info.id).map_or(0, |it| *it as u64),
@@ -340,14 +351,14 @@ impl Controller {
     /// `tables` is sorted by id.
     fn update_capacities(
         &mut self,
+        state: &CatalogState,
         reports: &BTreeMap<NodeId, NodeReport>,
         tables: &[TableInput],
         is_periodic: bool,
     ) {
-        let get_table_bytes = |table_id| {
-            tables
-                .binary_search_by_key(&table_id, |table| table.id)
-                .map_or(0, |index| tables[index].size_bytes)
+        let get_table_bytes = |id| match tables.binary_search_by_key(&id, |table| table.id) {
+            Ok(index) => tables[index].size_bytes,
+            Err(_) => state.tables.get(&id).map_or(0, |table| table.size_bytes),
         };
         self.node_capacities.retain(|node_id, _| reports.contains_key(node_id));
         for (&node_id, report) in reports {
@@ -374,27 +385,34 @@ impl Controller {
             *cached_bytes = table.cached_bytes.max(*cached_bytes);
         }
         let weight = if is_periodic { LOAD_SMOOTHING_WEIGHT } else { 0.0 };
+        self.table_loads.values_mut().for_each(|load| *load *= 1.0 - weight);
         // A new leader has no smoothed rates, and must not take hot tables for cold ones.
         let is_new_leader = self.is_collecting_load();
-        let describe_table = |(&id, table): (&TableId, &Arc<TableRecord>)| {
+        for (&table_id, &(current_load, _)) in usage.iter().filter(|it| it.1.0 > 0.0) {
+            let load = self.table_loads.entry(table_id).or_default();
+            *load += weight * current_load;
+            *load = if is_new_leader { load.max(current_load) } else { *load };
+        }
+        self.table_loads.retain(|_, load| *load >= MIN_SMOOTHED_LOAD);
+
+        let min_major_load = MAJOR_SHARE * self.table_loads.values().sum::<f64>();
+        let hot_tables = self.table_loads.iter().filter(|it| *it.1 > min_major_load);
+        let large_tables = usage.iter().filter(|it| self.selector.is_large(it.1.1));
+        let major_ids = hot_tables.map(|it| *it.0).chain(large_tables.map(|it| *it.0)).collect();
+        let selected_tables = self.selector.select_tables(state, &major_ids, is_periodic);
+        let describe_table = |(id, weight)| {
             let (current_load, cached_bytes) = usage.get(&id).copied().unwrap_or_default();
-            let previous_load = self.table_loads.get(&id).copied().unwrap_or_default();
-            let smoothed_load = previous_load + weight * (current_load - previous_load);
-            TableInput {
+            let smoothed_load = self.table_loads.get(&id).copied().unwrap_or_default();
+            Some(TableInput {
                 id,
-                placement: state.metadata.placements.get(&id).cloned().unwrap_or_default(),
-                size_bytes: table.size_bytes.max(cached_bytes),
+                placement: state.metadata.placements.get(&id)?.clone(),
+                size_bytes: state.tables.get(&id)?.size_bytes.max(cached_bytes),
+                weight,
                 fetch_samples: self.fetch_samples.get(&id).cloned().unwrap_or_default(),
-                fetches_per_s: if is_new_leader {
-                    smoothed_load.max(current_load)
-                } else {
-                    smoothed_load
-                },
+                fetches_per_s: smoothed_load,
                 ongoing_fetches_per_s: smoothed_load.min(MAX_LOAD_DROP_FACTOR * current_load + 1.0),
-            }
+            })
         };
-        let tables: Vec<_> = state.tables.iter().map(describe_table).collect();
-        self.table_loads = tables.iter().map(|table| (table.id, table.fetches_per_s)).collect();
-        tables
+        selected_tables.into_iter().filter_map(describe_table).collect()
     }
 }

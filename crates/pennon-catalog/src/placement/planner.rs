@@ -53,7 +53,7 @@ const MIN_FETCHES_PER_S: f64 = 2000.0;
 const LOAD_TOLERANCE: f64 = 0.08;
 const BYTES_TOLERANCE: f64 = 0.25;
 /// What a shard costs a node besides its rows. It also spreads empty tables.
-const SHARD_OVERHEAD_BYTES: f64 = 16_384.0;
+pub(super) const SHARD_OVERHEAD_BYTES: f64 = 1024.0;
 const MAX_WARMING_SHARDS_PER_NODE: usize = 256;
 const MAX_MOVES_PER_STEP: usize = 64;
 /// A move costs its bytes plus this share of the node's, which favors few moves over tiny ones.
@@ -85,6 +85,15 @@ pub(super) struct NodeInput {
     pub zone_number: usize,
     /// Each by its first row id.
     pub warmed_shards: BTreeSet<(TableId, RowId)>,
+    pub unplanned_tables: UnplannedTables,
+}
+
+/// What the tables that are not among the inputs of a step ask of one node.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct UnplannedTables {
+    pub bytes: f64,
+    pub first_copy_bytes: f64,
+    pub load: f64,
 }
 
 #[derive(Clone, Debug)]
@@ -92,6 +101,9 @@ pub(super) struct TableInput {
     pub id: TableId,
     pub placement: Arc<TablePlacement>,
     pub size_bytes: u64,
+    /// The multiple of its bytes that a further copy is charged. It exceeds 1 for a table that
+    /// stands for unplanned ones, which will get as many copies.
+    pub weight: f64,
     pub fetches_per_s: f64,
     /// As `fetches_per_s`, but it falls at once when the fetches stop.
     pub ongoing_fetches_per_s: f64,
@@ -116,6 +128,7 @@ struct Shard {
     bytes: f64,
     load: f64,
     ongoing_load: f64,
+    weight: f64,
     replicas: Vec<usize>,
     warming: Vec<usize>,
     /// The replicas that finished warming in this step.
@@ -165,6 +178,9 @@ struct Planner<'a> {
     /// The nodes that should hold copies: the serving and the unreachable ones.
     members: Vec<usize>,
     has_disk_tier: bool,
+    /// Of all nodes.
+    unplanned_bytes: f64,
+    unplanned_load: f64,
     mean_load: f64,
     mean_utilization: f64,
     max_first_copy_utilization: f64,
@@ -240,7 +256,9 @@ impl<'a> Planner<'a> {
             nodes.iter().map(|node| node.capacity_bytes).max().filter(|bytes| *bytes > 0);
         let build_account = |node: &NodeInput| {
             let capacity = Some(node.capacity_bytes).filter(|bytes| *bytes > 0).or(max_capacity);
-            Account { capacity: capacity.unwrap_or(u64::MAX) as f64, ..Account::default() }
+            let UnplannedTables { bytes, first_copy_bytes, load } = node.unplanned_tables;
+            let capacity = capacity.unwrap_or(u64::MAX) as f64;
+            Account { capacity, bytes, first_copy_bytes, load, ..Account::default() }
         };
         let is_member = |node: &usize| {
             matches!(nodes[*node].state, NodeState::Serving | NodeState::Unreachable)
@@ -250,6 +268,8 @@ impl<'a> Planner<'a> {
             accounts: nodes.iter().map(build_account).collect(),
             members: (0..nodes.len()).filter(is_member).collect(),
             has_disk_tier: nodes.iter().any(|node| node.has_disk_tier),
+            unplanned_bytes: nodes.iter().map(|it| it.unplanned_tables.first_copy_bytes).sum(),
+            unplanned_load: nodes.iter().map(|it| it.unplanned_tables.load).sum(),
             mean_load: MIN_FETCHES_PER_S,
             mean_utilization: 1.0,
             max_first_copy_utilization: FIRST_COPY_UTILIZATION,
@@ -269,6 +289,8 @@ impl<'a> Planner<'a> {
         let capacities = || self.members.iter().map(|node| self.accounts[*node].capacity);
         let total_load: f64 = tables.iter().map(|table| table.fetches_per_s).sum();
         let total_bytes: f64 = tables.iter().map(|table| table.size_bytes as f64).sum();
+        let (total_load, total_bytes) =
+            (total_load + self.unplanned_load, total_bytes + self.unplanned_bytes);
         let node_load = (total_load / self.members.len() as f64).max(MIN_FETCHES_PER_S);
         let capacity: f64 = capacities().sum();
         (self.members.len() > 1).then(|| ShardLimits {
@@ -305,6 +327,7 @@ impl<'a> Planner<'a> {
             bytes: range.bytes + SHARD_OVERHEAD_BYTES,
             load: table.fetches_per_s * range.load_share,
             ongoing_load: table.ongoing_fetches_per_s * range.load_share,
+            weight: table.weight,
             replicas,
             ..Shard::default()
         };
@@ -340,11 +363,11 @@ impl<'a> Planner<'a> {
     fn choose_copy_counts(&mut self, shards: &mut [Shard], is_rebalancing: bool) {
         let member_count = self.members.len();
         let capacity: f64 = self.members.iter().map(|node| self.accounts[*node].capacity).sum();
-        let total_load: f64 = shards.iter().map(|shard| shard.load).sum();
+        let total_load = self.unplanned_load + shards.iter().map(|it| it.load).sum::<f64>();
         self.mean_load = (total_load / member_count as f64).max(MIN_FETCHES_PER_S);
         let max_replica_load = (HOT_LOAD_SHARE * self.mean_load).max(MIN_FETCHES_PER_S);
         let max_primary_load = (PRIMARY_LOAD_SHARE * self.mean_load).max(MIN_FETCHES_PER_S);
-        let mut used_bytes: f64 = shards.iter().map(|shard| shard.bytes).sum();
+        let mut used_bytes = self.unplanned_bytes + shards.iter().map(|it| it.bytes).sum::<f64>();
         self.max_first_copy_utilization = (used_bytes / capacity + 2.0 * FIRST_COPY_MARGIN)
             .clamp(FIRST_COPY_UTILIZATION, ROOM_UTILIZATION);
 
@@ -379,10 +402,10 @@ impl<'a> Planner<'a> {
             if is_needed_for_load && hot_bytes + shard.bytes <= limit * HOT_CAPACITY_SHARE {
                 hot_bytes += shard.bytes;
                 shard.min_count += 1;
-            } else if used_bytes + shard.bytes > limit {
+            } else if used_bytes + shard.weight * shard.bytes > limit {
                 continue;
             }
-            used_bytes += shard.bytes;
+            used_bytes += shard.weight * shard.bytes;
             shard.desired_count += 1;
         }
         self.mean_utilization = (used_bytes / capacity).max(f64::MIN_POSITIVE);
@@ -566,8 +589,13 @@ impl<'a> Planner<'a> {
     /// from nodes that their working sets overfill. It replaces the shards' bytes, so it comes last.
     fn transfer_working_sets(&mut self, shards: &mut [Shard]) {
         let capacity: f64 = self.members.iter().map(|node| self.accounts[*node].capacity).sum();
-        if shards.iter().map(|shard| shard.bytes).sum::<f64>() <= capacity * ROOM_UTILIZATION {
+        let total_bytes = self.unplanned_bytes + shards.iter().map(|it| it.bytes).sum::<f64>();
+        if total_bytes <= capacity * ROOM_UTILIZATION {
             return;
+        }
+        // Unplanned tables are rarely read, and a hash spreads them evenly.
+        for (account, node) in self.accounts.iter_mut().zip(self.nodes) {
+            account.first_copy_bytes -= node.unplanned_tables.first_copy_bytes;
         }
         let usages: Vec<_> = shards.iter().map(|shard| (shard.bytes, shard.ongoing_load)).collect();
         let working_sets = estimate_working_sets(&usages, capacity * WORKING_SET_UTILIZATION);

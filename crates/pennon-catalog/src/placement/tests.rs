@@ -58,6 +58,7 @@ impl Model {
             placement: Arc::default(),
             size_bytes: bytes as u64,
             fetch_samples: Vec::new(),
+            weight: 1.0,
             fetches_per_s,
             ongoing_fetches_per_s: fetches_per_s,
         });
@@ -70,6 +71,7 @@ impl Model {
             has_restarted: false,
             zone_number: id as usize,
             warmed_shards: Default::default(),
+            unplanned_tables: Default::default(),
         };
         let mut model = Self {
             nodes: (0..node_count).map(build_node).collect(),

@@ -46,7 +46,9 @@ impl<T: Clone> ChunkedQueue<T> {
         }
         let chunk = Arc::make_mut(self.chunks.back_mut().expect("a chunk was added"));
         if chunk.len() == chunk.capacity() {
-            chunk.reserve_exact(GROWTH_ITEM_COUNT.min(CHUNK_ITEM_COUNT - chunk.len()));
+            chunk.reserve_exact(
+                chunk.len().clamp(1, GROWTH_ITEM_COUNT).min(CHUNK_ITEM_COUNT - chunk.len()),
+            );
         }
         chunk.push(item);
         self.item_count += 1;

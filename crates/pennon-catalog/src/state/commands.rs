@@ -172,6 +172,7 @@ impl CatalogState {
                 self.check_lease_permission(*table_id, *lease_id, context.api_key_hash)?;
                 let table = self.get_table_mut(*table_id)?;
                 table.leases.remove(lease_id).ok_or_else(|| build_lease_not_found(*lease_id))?;
+                table.free_empty_maps();
                 let is_paused = table.has_compaction_lease();
                 self.update_table_info(*table_id, |info| info.is_compaction_paused = is_paused);
             }
@@ -287,7 +288,7 @@ impl CatalogState {
             "the retention of version {} was checked before the transaction floor",
             pin.info.version
         );
-        self.get_table_mut(table_id)?.pins.insert(pin.info.version, pin);
+        self.get_table_mut(table_id)?.pins.insert(pin.info.version, pin.into());
         Ok(())
     }
 

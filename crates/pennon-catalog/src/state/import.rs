@@ -207,7 +207,11 @@ impl CatalogState {
         let mut table = TableRecord::new(head, import.retention, self.floors.clock_ms);
         table.archive = import.archive;
         table.import_tag_files(import.tag_files);
-        table.pins = import.pins.into_iter().map(|pin| (pin.info.version, pin)).collect();
+        table.pins = import
+            .pins
+            .into_iter()
+            .map(|pin| (pin.info.version, std::sync::Arc::new(pin)))
+            .collect();
         self.archive.needs_directory = true;
         if !self.is_replaying_version_1() && self.is_replaying_version_3() {
             self.restore_status = RestoreStatus::Importing;
@@ -224,6 +228,7 @@ impl CatalogState {
             return self.add_table(info, table).map(drop);
         };
         self.next_table_id += 1;
+        self.locations.insert(&info.location, id);
         let dropped_table = DroppedTable { info: info.into(), ..dropped_table };
         self.removed_tables.insert(id, RemovedTable::from_dropped_table(dropped_table, table));
         Ok(())

@@ -20,7 +20,7 @@ impl CatalogState {
             self.revoke_orphaned_api_keys();
             let clock_ms = self.floors.clock_ms;
             for table_id in self.tables.keys().copied().collect::<Vec<_>>() {
-                let table = Arc::make_mut(&mut self.tables[&table_id]);
+                let table = self.get_table_mut(table_id).expect("it was just listed");
                 table.garbage.migrate_from_version_1(clock_ms);
                 table.max_shared_lag_ms = None;
             }

@@ -19,6 +19,7 @@ mod import;
 mod inheritance;
 mod initial_placement;
 mod leases;
+mod locations;
 mod marking;
 mod migration;
 mod name_fingerprints;
@@ -31,6 +32,7 @@ mod removal;
 mod staging;
 mod stored_object;
 mod table;
+mod table_map;
 mod tag_files;
 mod version_1_cleanup;
 
@@ -178,7 +180,7 @@ pub(crate) struct CatalogState {
     pub metadata: ClusterMetadata,
     pub metadata_version: u64,
     pub incarnations: OrdMap<NodeId, u64>,
-    pub tables: OrdMap<TableId, Arc<TableRecord>>,
+    pub tables: table_map::TableMap,
     pub removed_tables: OrdMap<TableId, RemovedTable>,
     pub archive: ArchiveHead,
     outcomes: Outcomes,
@@ -197,6 +199,8 @@ pub(crate) struct CatalogState {
     removed_tick_cursor: TableId,
     default_retention_s: Option<u64>,
     forgotten_ids: forgotten_ids::ForgottenIds,
+    #[serde(skip)]
+    locations: locations::LocationIndex,
     #[serde(skip)]
     events: Vec<FeedEvent>,
     #[serde(skip)]
@@ -317,23 +321,8 @@ impl CatalogState {
         table.retention.get_horizon_ms(self.get_cleanup_time_ms())
     }
 
-    /// Takes time proportional to the number of tables.
     pub fn get_backlog(&self) -> Backlog {
-        let mut backlog = Backlog {
-            table_count: self.tables.len() as u64,
-            transaction_count: self.outcomes.len() as u64,
-            ..Backlog::default()
-        };
-        for table in self.tables.values() {
-            let status = table.get_status();
-            backlog.fragment_count += status.fragment_count;
-            let oldest_version = table.history.get_oldest_version();
-            backlog.recent_version_count += status.version.0 - oldest_version.0;
-            backlog.unarchived_version_count +=
-                status.version.0 - status.archived_version.max(oldest_version).0;
-            backlog.garbage_file_count += status.garbage_file_count;
-        }
-        backlog
+        Backlog { transaction_count: self.outcomes.len() as u64, ..self.tables.compute_backlog() }
     }
 
     fn get_first_table_id(&self) -> u64 {
@@ -346,10 +335,11 @@ impl CatalogState {
     }
 
     fn change_metadata(&mut self, change: MetadataChange) {
-        if let MetadataChange::Table(table_id, info) = &change
-            && self.log_format_version >= FormatVersion::V3
-        {
-            self.track_table_name(*table_id, info.as_deref());
+        if let MetadataChange::Table(table_id, info) = &change {
+            self.tables.mark_unsettled(*table_id);
+            if self.log_format_version >= FormatVersion::V3 {
+                self.track_table_name(*table_id, info.as_deref());
+            }
         }
         self.metadata_version += 1;
         change.clone().apply_to(&mut self.metadata);
@@ -412,8 +402,13 @@ impl CatalogState {
             }
         }
 
-        let mut table_ids = advance_cursor(&self.tables, &mut self.tick_cursor, tick.table_count);
-        table_ids.retain(|table_id| !self.expire_staged_table(*table_id));
+        let visited_ids = advance_cursor(&self.tables, &mut self.tick_cursor, tick.table_count);
+        let (Some(first_id), Some(last_id)) = (visited_ids.first(), visited_ids.last()) else {
+            return;
+        };
+        let unsettled_ids = self.tables.get_unsettled_ids().range(*first_id..=*last_id);
+        let mut table_ids = Vec::from_iter(unsettled_ids.copied());
+        table_ids.retain(|id| !self.expire_staged_table(*id) && self.check_expiring_entries(*id));
         let changed_pauses = self.update_tables(&table_ids, |state, index, table| {
             state.expire_table_entries(table_ids[index], table)
         });
@@ -424,6 +419,21 @@ impl CatalogState {
         }
     }
 
+    /// Whether the table has entries that expire now. If none ever will, it becomes settled.
+    fn check_expiring_entries(&mut self, table_id: TableId) -> bool {
+        let (table, Some(info)) = (&self.tables[&table_id], self.metadata.tables.get(&table_id))
+        else {
+            return false;
+        };
+        if table.has_expiring_entries(info, &self.floors) {
+            return true;
+        }
+        if table.is_settled(info) {
+            self.tables.mark_settled(table_id);
+        }
+        false
+    }
+
     /// Drops a table's old deltas, expired leases and unused pins. Returns whether its compaction is
     /// paused, if that has changed.
     fn expire_table_entries(
@@ -432,10 +442,6 @@ impl CatalogState {
         table: &mut Arc<TableRecord>,
     ) -> Option<bool> {
         let info = self.metadata.tables.get(&table_id)?;
-        // An unchanged table must not be copied: a snapshot may share it.
-        if !table.has_expiring_entries(info, &self.floors) {
-            return None;
-        }
         Arc::make_mut(table).expire_entries(info, &self.floors, self.get_cleanup_time_ms());
         Some(table.has_compaction_lease()).filter(|it| *it != info.is_compaction_paused)
     }

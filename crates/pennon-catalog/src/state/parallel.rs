@@ -39,11 +39,7 @@ impl CatalogState {
         let empty_state = TableState::new_uncommitted(TableId::default());
         let placeholder = Arc::new(TableRecord::new(empty_state, Retention::new(0, 0), 0));
         let take_table = |(index, table_id)| {
-            (
-                index,
-                std::mem::replace(&mut self.tables[table_id], placeholder.clone()),
-                T::default(),
-            )
+            (index, self.replace_table(table_id, placeholder.clone()), T::default())
         };
         let mut items: Vec<_> = table_ids.iter().enumerate().map(take_table).collect();
         let chunks = Mutex::new(items.chunks_mut(CHUNK_TABLE_COUNT));
@@ -60,10 +56,14 @@ impl CatalogState {
             None => update_chunks(),
         }
         let return_table = |(index, table, result): (usize, _, _)| {
-            self.tables[&table_ids[index]] = table;
+            self.replace_table(&table_ids[index], table);
             result
         };
         items.into_iter().map(return_table).collect()
+    }
+
+    fn replace_table(&mut self, table_id: &TableId, table: Arc<TableRecord>) -> Arc<TableRecord> {
+        std::mem::replace(self.tables.get_mut(table_id).expect("the table exists"), table)
     }
 }
 

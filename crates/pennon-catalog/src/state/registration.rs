@@ -85,7 +85,7 @@ impl CatalogState {
                 "the tagged versions are not ascending"
             );
             table.garbage.record_gap(state, successor);
-            table.pins.insert(state.version, Pin::from_state(state));
+            table.pins.insert(state.version, Pin::from_state(state).into());
             table.unarchived_excerpts.insert(state.version, import_state(state));
         }
         for delta in deltas {
@@ -128,7 +128,7 @@ impl CatalogState {
                     return Err(error!(VersionNotFound, "a tag names missing version {version}"));
                 }
             };
-            table.pins.insert(version, pin);
+            table.pins.insert(version, pin.into());
         }
         self.check_new_table_name(name)?;
         self.name_history.record_registration(table_id, registration);
@@ -181,24 +181,12 @@ impl CatalogState {
     pub(super) fn activate_table(&mut self, info: Arc<TableInfo>, table: Arc<TableRecord>) {
         let id = info.id;
         self.tables.insert(id, table);
+        self.locations.insert(&info.location, id);
         self.publish_name_epoch(id);
         self.change_metadata(MetadataChange::Table(id, Some(info)));
         let placement =
             Arc::new(build_initial_placement(id, &self.metadata, self.is_replaying_version_3()));
         self.change_metadata(MetadataChange::Placement(id, Some(placement)));
-    }
-
-    /// The live and dropped tables whose location is, contains or is inside `location`.
-    pub fn iter_overlapping_tables(&self, location: &str) -> impl Iterator<Item = TableId> {
-        let is_inside = |inner: &str, outer: &str| {
-            inner.strip_prefix(outer).is_some_and(|rest| rest.is_empty() || rest.starts_with('/'))
-        };
-        let dropped_tables = self.removed_tables.iter().filter(|(_, removed)| removed.is_dropped);
-        let live_tables = self.metadata.tables.iter().map(|(id, info)| (id, &info.location));
-        live_tables
-            .chain(dropped_tables.map(|(id, removed)| (id, &removed.location)))
-            .filter(move |(_, other)| is_inside(location, other) || is_inside(other, location))
-            .map(|(id, _)| *id)
     }
 
     /// Cleanup deletes under a location, so no two tables may share any part of one.

@@ -309,6 +309,7 @@ impl CatalogState {
 
     pub(super) fn forget_removed_table(&mut self, table_id: TableId) {
         let removed = self.removed_tables.remove(&table_id);
+        removed.iter().for_each(|removed| self.locations.remove(&removed.location, table_id));
         let Some(purged) = removed.and_then(|removed| removed.dropped_table) else { return };
         if !self.is_replaying_version_3() {
             self.update_dropped_tables(
@@ -359,6 +360,7 @@ impl CatalogState {
             timestamp_ms: import.head_timestamp_ms,
             ..TableState::new_uncommitted(table_id)
         };
+        self.locations.insert(&location, table_id);
         let removed_at_ms = self.floors.clock_ms;
         let table = Arc::new(TableRecord::new(head, retention, removed_at_ms));
         let removed =

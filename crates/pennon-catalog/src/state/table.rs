@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use imbl::{OrdMap, OrdSet};
 use pennon_core::{
-    Delta, FileLocation, FragmentId, LeaseId, Operation, Result, TableHistory, TableId, TableInfo,
-    TableState, Version,
+    Delta, FileLocation, FragmentId, LeaseId, Operation, RENUMBERING_FRAGMENT_ID, Result,
+    TableHistory, TableId, TableInfo, TableState, Version,
 };
 use pennon_proto::catalog::{LeaseKind, OperationKind, TableStatus, VersionInfo};
 use serde::{Deserialize, Serialize};
@@ -188,7 +188,8 @@ pub(crate) struct TableRecord {
     pub added_at_ms: u64,
     pub archive: TableArchive,
     pub garbage: Garbage,
-    pub pins: OrdMap<Version, Pin>,
+    /// A map allocates 16 entries at once.
+    pub pins: OrdMap<Version, Arc<Pin>>,
     /// The tagged versions from before a registered table's history, until they are archived.
     #[serde(with = "pennon_core::state_diffs::by_version")]
     pub unarchived_excerpts: OrdMap<Version, TableState>,
@@ -331,7 +332,7 @@ impl TableRecord {
         named_versions.sort_unstable();
         let pins =
             self.pins.iter().filter(|(version, _)| named_versions.binary_search(version).is_err());
-        pins.map(|(version, pin)| (*version, *pin)).collect()
+        pins.map(|(version, pin)| (*version, **pin)).collect()
     }
 
     pub(super) fn has_expiring_entries(&self, info: &TableInfo, floors: &Floors) -> bool {
@@ -340,6 +341,19 @@ impl TableRecord {
             || !self.list_unnamed_pins(info).is_empty()
             || self.garbage.has_orphan_marks()
             || self.garbage.marks.has_expired_marks(floors)
+    }
+
+    /// Whether no tick and no renumbering will change the table before another record does.
+    pub(super) fn is_settled(&self, info: &TableInfo) -> bool {
+        let final_floors =
+            Floors { clock_ms: u64::MAX, transaction_ms: u64::MAX, ..Floors::default() };
+        let head = self.history.get_head();
+        !info.name.is_staged()
+            && self.archive.get_last_version() >= head.version
+            && self.leases.is_empty()
+            && !self.has_expiring_entries(info, &final_floors)
+            && head.next_fragment_id < RENUMBERING_FRAGMENT_ID
+            && !head.has_unknown_numbering()
     }
 
     pub(super) fn expire_entries(
@@ -360,11 +374,22 @@ impl TableRecord {
             if *pin.unnamed_since_ms.get_or_insert(floors.clock_ms) < cleanup_time_ms {
                 self.pins.remove(&version);
             } else {
-                self.pins.insert(version, pin);
+                self.pins.insert(version, pin.into());
             }
         }
         self.garbage.expire_orphan_marks(floors.upload_ms);
         self.garbage.marks.remove_expired_marks(floors);
+        self.free_empty_maps();
+    }
+
+    /// A map keeps its last node, and each export uses these two.
+    pub(super) fn free_empty_maps(&mut self) {
+        if self.leases.is_empty() {
+            self.leases = OrdMap::new();
+        }
+        if self.protected_objects.is_empty() {
+            self.protected_objects = OrdMap::new();
+        }
     }
 
     pub(super) fn truncate_history(&mut self, version: Version) {
@@ -375,7 +400,7 @@ impl TableRecord {
     /// A new pin of a version whose delta may have been truncated, unless that takes the archive.
     pub fn find_known_pin(&self, version: Version) -> Option<Pin> {
         let pin = self.truncated_pin.filter(|pin| pin.info.version == version);
-        pin.or_else(|| Some(Pin { unnamed_since_ms: None, ..*self.pins.get(&version)? }))
+        pin.or_else(|| Some(Pin { unnamed_since_ms: None, ..**self.pins.get(&version)? }))
     }
 
     /// The newest archived version that is older than the conflict window, unless it is already the

@@ -1,6 +1,8 @@
 //! Cleanup's records of format version 1. They are only replayed, and must give the state that the
 //! voters of that version had, whose snapshots are at other log indexes.
 
+use std::sync::Arc;
+
 use imbl::OrdMap;
 use pennon_core::{Delta, Result, TableId, Version, error};
 
@@ -37,7 +39,7 @@ impl CatalogState {
 }
 
 impl GarbageEntry {
-    fn is_pinned(&self, pins: &OrdMap<Version, Pin>) -> bool {
+    fn is_pinned(&self, pins: &OrdMap<Version, Arc<Pin>>) -> bool {
         // Both bounds grow with the version, so the newest pin before the removal decides.
         let newest_pin = pins.range(..self.removed_version).next_back();
         newest_pin.is_some_and(|(version, pin)| match self.origin {
@@ -65,7 +67,7 @@ impl Garbage {
     fn release_entries(
         &mut self,
         horizon_ms: u64,
-        pins: &OrdMap<Version, Pin>,
+        pins: &OrdMap<Version, Arc<Pin>>,
         first_index: u64,
         spilled_entries: &[GarbageEntry],
     ) {

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use imbl::OrdMap;
 use pennon_core::{
-    ApiKeyHash, ApiKeyInfo, CacheNodeInfo, ClusterMetadata, Delta, NameEpoch, NamespacePath,
-    NodeId, TableHistory, TableId, TableInfo, TablePlacement, Version,
+    ApiKeyHash, ApiKeyInfo, CacheNodeInfo, ClusterMetadata, Delta, HistoryPart, NameEpoch,
+    NamespacePath, NodeId, TableId, TableInfo, TablePlacement, Version,
 };
 use serde::{Deserialize, Serialize};
 
@@ -51,8 +51,9 @@ pub enum FeedEvent {
         version: u64,
         changes: Arc<[MetadataChange]>,
     },
-    /// Replaces the history of a subscriber that is behind the oldest recent version.
-    InstallTable(Box<TableHistory>),
+    /// Replaces the history of a subscriber that is behind the oldest recent version. The parts of
+    /// one history are consecutive events.
+    InstallTable(TableId, HistoryPart),
     /// The earlier events have brought a new subscription up to the head.
     CaughtUp {
         table_id: TableId,
@@ -62,6 +63,8 @@ pub enum FeedEvent {
     Delta(Arc<Delta>),
     /// The table does not exist. The subscription has ended.
     DropTable(TableId),
+    /// A hint: a table that is placed on the node, and that it does not subscribe to, has a new version.
+    TableChanged(TableId),
 }
 
 /// Sets one entry of [`ClusterMetadata`], or removes it if the value is `None`.

@@ -94,7 +94,8 @@ async fn route_and_read(
         let shard_map = fetcher.cluster.find_shard_map(table_id);
         shard_map.is_some_and(|it| !it.get_replicas(0).contains(&fetcher.cluster.info.id))
     };
-    if fetcher.tables.read_table(table_id, is_warm) != Some(true)
+    let is_warm = fetcher.tables.read_table(table_id, is_warm);
+    if !(is_warm == Some(true) || fetcher.tables.closed_tables.is_warm(table_id))
         || origin != FetchOrigin::Peer
             && matches!(request.rows, RowSelector::Keys(_))
             && lacks_keys()

@@ -166,6 +166,23 @@ impl PageStore {
         Ok(Some(keys))
     }
 
+    /// As [`Self::read_keys_in_memory`], and also if a small fragment's rows are on this node's disk.
+    pub(crate) async fn read_cached_keys(
+        self: &Arc<Self>,
+        source: &RowSource,
+        run: &KeyRun,
+    ) -> Result<Option<KeyEntries>> {
+        match self.read_keys_in_memory(source, run)? {
+            None if run.fragment.get_size_bytes() < MIN_COLUMN_READ_BYTES
+                && let (_, pages) = source.find_key_group(&run.fragment)
+                && pages.iter_extent_keys().all(|key| self.cache.contains(key)) =>
+            {
+                self.load_row_keys(source, run).await
+            }
+            keys => Ok(keys),
+        }
+    }
+
     async fn build_key_run(
         self: &Arc<Self>,
         source: &RowSource,

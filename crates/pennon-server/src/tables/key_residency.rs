@@ -290,7 +290,7 @@ impl TableRegistry {
             let run = &runs[position].1;
             async move {
                 if run.fragment.physical_row_count < MIN_CACHED_RUN_ROW_COUNT
-                    && let Some(keys) = self.pages.read_keys_in_memory(source, run)?
+                    && let Some(keys) = self.pages.read_cached_keys(source, run).await?
                 {
                     return Ok((position, keys));
                 }

@@ -6,17 +6,19 @@ use arc_swap::{ArcSwap, ArcSwapOption};
 use foldhash::HashMap;
 use futures::FutureExt;
 use pennon_catalog_client::FeedSink;
-use pennon_core::{Delta, Error, Result, TableHistory, TableId, error};
+use pennon_core::{Delta, Error, Result, TableHistory, TableId, TableState, error};
 
-use super::{Table, history_budget::TableMemory, key_residency::KeyBudget};
+use super::{
+    Table, closed_tables::ClosedTables, history_budget::TableMemory, key_residency::KeyBudget,
+};
 use crate::{
     cluster::{ClusterView, build_not_found_error},
-    pages::{FragmentPages, PageStore, SchemaCache},
+    pages::{FragmentPages, PageStore, RowSource, SchemaCache},
     runtime::{NodeRuntime, catch_panic},
 };
 
 /// A change copies one shard.
-const SHARD_COUNT: usize = 16;
+const SHARD_COUNT: usize = 256;
 /// A subscription is repeated if the table was closed at the same time.
 const MAX_SUBSCRIBE_ATTEMPT_COUNT: usize = 3;
 
@@ -29,6 +31,7 @@ pub struct TableRegistry {
     pub(crate) cluster: Arc<ClusterView>,
     pub(crate) runtime: Arc<NodeRuntime>,
     pub(crate) pages: Arc<PageStore>,
+    pub(crate) closed_tables: ClosedTables,
     pub(super) key_budget: KeyBudget,
     pub(super) table_memory: TableMemory,
     schema_cache: Arc<SchemaCache>,
@@ -50,6 +53,7 @@ impl TableRegistry {
             cluster,
             runtime,
             pages,
+            closed_tables: ClosedTables::default(),
             key_budget,
             table_memory,
             schema_cache,
@@ -102,6 +106,25 @@ impl TableRegistry {
         Err(error!(Unavailable, "the subscription to table {table_id} is being restarted"))
     }
 
+    /// From now on the table is warm whenever it is open.
+    pub(crate) fn set_closed_table_warm(&self, table_id: TableId) {
+        self.closed_tables.set_warm(table_id, true);
+        self.read_table(table_id, |table| table.is_warm.store(true, Ordering::Relaxed));
+    }
+
+    /// For tables that need not be open. `None` if the schema cannot be parsed.
+    pub(crate) fn create_row_sources(&self, heads: &[TableState]) -> Vec<Option<RowSource>> {
+        let mut sources: Vec<Option<RowSource>> = Vec::new();
+        for TableState { table_id, definition, .. } in heads {
+            let previous_schemas = sources.last().and_then(|it| Some(it.as_ref()?.schemas.clone()));
+            let schemas = (previous_schemas.filter(|it| it.definition == **definition))
+                .or_else(|| self.schema_cache.create_schemas(definition).ok());
+            sources.push(schemas.map(|schemas| RowSource { table_id: *table_id, schemas }));
+        }
+        sources
+    }
+
+    /// A table that the caller holds counts as used, and is not closed.
     pub fn list_open_tables(&self) -> Vec<Arc<Table>> {
         let mut tables = Vec::new();
         self.shards.iter().for_each(|shard| tables.extend(shard.load().values().cloned()));
@@ -167,6 +190,7 @@ impl FeedSink for FeedReceiver {
         let table = registry.get_table(table_id).unwrap_or_else(|| {
             let table = Arc::new(Table::new(history.clone(), registry.schema_cache.clone()));
             registry.update_shard(table_id, |tables| drop(tables.insert(table_id, table.clone())));
+            table.is_warm.fetch_or(registry.closed_tables.is_warm(table_id), Ordering::Relaxed);
             table
         });
         table.install_history(&registry, history);
@@ -179,6 +203,12 @@ impl FeedSink for FeedReceiver {
         match catch_panic(apply_delta).now_or_never().expect("the future never waits") {
             Ok(()) => (registry.commit_listener)(&table, &delta),
             Err(error) => registry.restart_subscription("change feed", table, error),
+        }
+    }
+
+    fn record_change(&self, table_id: TableId) {
+        if let Some(registry) = &*self.0.load() {
+            registry.closed_tables.record_change(table_id);
         }
     }
 

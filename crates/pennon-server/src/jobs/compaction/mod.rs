@@ -23,6 +23,7 @@ use pennon_core::{
 use pennon_store::Store;
 use tokio::{task::JoinSet, time::Instant};
 
+pub use self::planner::find_next_merge_time_ms;
 use self::{
     cold_queue::{ColdQueue, Urgency, get_urgency},
     planner::{

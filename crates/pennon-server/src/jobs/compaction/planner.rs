@@ -82,6 +82,22 @@ impl Planner<'_> {
     }
 }
 
+/// The catalog time from which a table without further commits may have a merge to do.
+pub fn find_next_merge_time_ms(table: &TableState) -> Option<u64> {
+    let find_time_ms = |state: &FragmentState| {
+        let (fragment, live_row_count) = (&state.fragment, f64::from(state.get_live_row_count()));
+        let deleted_share = 1.0 - live_row_count / f64::from(fragment.physical_row_count.max(1));
+        let mut files = fragment.files.iter();
+        match files.find(|file| matches!(file.location, FileLocation::Shared { .. })) {
+            Some(file) => Some(file.id.get_timestamp_ms() + SHARED_FILE_AGES_MS.end as u64),
+            None => (deleted_share >= MAX_IDLE_DELETED_SHARE)
+                .then_some(table.timestamp_ms + IDLE_TIME_MS),
+        }
+    };
+    let time_ms = table.fragments.values().filter_map(find_time_ms).min();
+    time_ms.filter(|_| table.definition.has_stable_row_ids)
+}
+
 /// Plans merges among the fragments that are not `is_excluded`. The sources of a merge have the same
 /// result of `get_group`.
 pub fn create_planner<G: Ord>(

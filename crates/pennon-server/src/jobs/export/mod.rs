@@ -23,12 +23,11 @@ mod tags;
 mod tests;
 mod writer;
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use foldhash::HashMap;
-use pennon_core::TableId;
+use pennon_core::{TableId, Version};
 use pennon_store::Store;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 pub use self::{
     deregistration::deregister_table,
@@ -42,6 +41,10 @@ use self::{
 use crate::{cluster::ClusterView, runtime::NodeRuntime, tables::TableRegistry};
 
 const PASS_INTERVAL: Duration = Duration::from_secs(1);
+/// A small table that is opened this long after its last commit waits for the sweep.
+const RECENT_COMMIT_AGE_MS: u64 = 60_000;
+/// The sweep looks at no more tables in one pass.
+const MAX_SWEPT_TABLE_COUNT: usize = 1024;
 
 pub struct Exporter {
     pub cluster: Arc<ClusterView>,
@@ -60,36 +63,87 @@ pub async fn run(exporter: Arc<Exporter>) {
         return std::future::pending().await;
     };
     let Exporter { cluster, runtime, tables, interval, .. } = &*exporter;
-    let mut exports = HashMap::<TableId, (Schedule, ExportProgress)>::default();
+    let is_primary = |table_id: TableId| {
+        cluster.catalog.read_metadata(|metadata| {
+            let placement = metadata.placements.get(&table_id);
+            placement.is_some_and(|placement| placement.get_primary() == Some(cluster.info.id))
+        })
+    };
+    let (mut exports, mut sweep_cursor) = (BTreeMap::new(), TableId::default());
+    let export_table = async |table_id, (schedule, progress): &mut (Schedule, ExportProgress)| {
+        let export = export_archived_version(&exporter, table_id, progress);
+        let result = runtime.failures.run_table_job("export", table_id, export).await;
+        let request_count = std::mem::take(&mut progress.request_count).max(1);
+        metrics::counter!("pennon_export_store_requests_total").increment(request_count as u64);
+        metrics::counter!("pennon_failed_exports_total").increment(result.is_err().into());
+        schedule.record_attempt(result.ok());
+        sleep(request_interval.saturating_mul(request_count as u32)).await;
+    };
     loop {
         sleep(PASS_INTERVAL).await;
-        let is_primary = |table_id: TableId| {
-            cluster.catalog.read_metadata(|metadata| {
-                let placement = metadata.placements.get(&table_id);
-                placement.is_some_and(|placement| placement.get_primary() == Some(cluster.info.id))
-            })
-        };
-        exports.retain(|table_id, _| is_primary(*table_id));
-        for table in tables.list_open_tables() {
-            let (table_id, version) = (table.get_id(), table.get_version());
-            if !is_primary(table_id) {
-                continue;
+        schedule_open_tables(&exporter, &mut exports, is_primary);
+        let (mut table_ids, mut scanned_at) = (Vec::new(), Instant::now());
+        exports.retain(|&table_id, (schedule, progress)| {
+            if schedule.is_due(*interval) {
+                table_ids.push(table_id);
             }
-            let (schedule, progress) = exports
-                .entry(table_id)
-                .or_insert_with(|| (Schedule::new(version), Default::default()));
-            if !schedule.is_due(version, *interval) {
-                continue;
+            (tables.read_table(table_id, |_| ()).is_some()
+                || !schedule.is_exported()
+                || progress.is_forked)
+                && is_primary(table_id)
+        });
+        for table_id in table_ids {
+            // A pass over a backlog is long, and the tables that close meanwhile must not be missed.
+            if scanned_at.elapsed() >= PASS_INTERVAL {
+                schedule_open_tables(&exporter, &mut exports, is_primary);
+                scanned_at = Instant::now();
             }
-            let export = export_archived_version(&exporter, table_id, progress);
-            let result = runtime.failures.run_table_job("export", table_id, export).await;
-            let request_count = std::mem::take(&mut progress.request_count).max(1);
-            metrics::counter!("pennon_export_store_requests_total").increment(request_count as u64);
-            metrics::counter!("pennon_failed_exports_total").increment(result.is_err().into());
-            schedule.record_attempt(result.ok());
-            sleep(request_interval.saturating_mul(request_count as u32)).await;
+            if let Some(export) = exports.get_mut(&table_id).filter(|_| is_primary(table_id)) {
+                export_table(table_id, export).await;
+            }
+        }
+        // One small table for each pass. Its commit may have preceded the start of this process.
+        let (metadata, start_id) =
+            (cluster.catalog.get_metadata(), std::mem::take(&mut sweep_cursor));
+        let swept_ids = metadata.placements.range(start_id..).map(|(table_id, _)| *table_id);
+        let mut swept_id = None;
+        for table_id in swept_ids.take(MAX_SWEPT_TABLE_COUNT) {
+            sweep_cursor = TableId(table_id.0 + 1);
+            if tables.closed_tables.is_warm(table_id)
+                && !exports.contains_key(&table_id)
+                && is_primary(table_id)
+            {
+                swept_id = Some(table_id);
+                break;
+            }
+        }
+        drop(metadata);
+        if let Some(table_id) = swept_id {
+            let export =
+                exports.entry(table_id).or_insert((Schedule::new(Version(0)), Default::default()));
+            export_table(table_id, export).await;
         }
         let forked_count = exports.values().filter(|(_, progress)| progress.is_forked).count();
         metrics::gauge!("pennon_forked_tables").set(forked_count as f64);
+    }
+}
+
+/// A schedule outlasts the closing of its table until the export.
+fn schedule_open_tables(
+    Exporter { cluster, tables, .. }: &Exporter,
+    exports: &mut BTreeMap<TableId, (Schedule, ExportProgress)>,
+    is_primary: impl Fn(TableId) -> bool,
+) {
+    let min_commit_time_ms = cluster.catalog.get_time_ms().saturating_sub(RECENT_COMMIT_AGE_MS);
+    for table in tables.list_open_tables() {
+        let (table_id, version) = (table.get_id(), table.get_version());
+        if let Some((schedule, _)) = exports.get_mut(&table_id) {
+            schedule.observe_version(version);
+        } else if (table.read_history(|it| it.get_head().timestamp_ms) >= min_commit_time_ms
+            || !tables.closed_tables.is_warm(table_id))
+            && is_primary(table_id)
+        {
+            exports.insert(table_id, (Schedule::new(version), ExportProgress::default()));
+        }
     }
 }

@@ -31,16 +31,23 @@ impl Schedule {
         }
     }
 
-    /// `version` is the table's latest. Every table is due after `interval`.
-    pub fn is_due(&mut self, version: Version, interval: Duration) -> bool {
+    pub fn observe_version(&mut self, version: Version) {
         if version != self.seen_version.0 {
             self.seen_version = (version, Instant::now());
         }
+    }
+
+    /// Every table is due after `interval`.
+    pub fn is_due(&self, interval: Duration) -> bool {
         let delay = QUIET_DURATION * (1 << self.failure_count.min(16));
         let is_quiet =
             self.seen_version.1.elapsed() >= QUIET_DURATION && self.attempted_at.elapsed() >= delay;
-        is_quiet && self.exported_version != Some(version)
-            || self.attempted_at.elapsed() >= interval
+        is_quiet && !self.is_exported() || self.attempted_at.elapsed() >= interval
+    }
+
+    /// Whether the last attempt exported the newest version that this node has seen.
+    pub fn is_exported(&self) -> bool {
+        self.exported_version >= Some(self.seen_version.0)
     }
 
     /// `exported_version` is `None` after a failure.

@@ -188,7 +188,11 @@ async fn final_export_deletes_fences_and_exports_but_no_older_manifest() {
 /// The seconds until `schedule` is due, with the version that `get_version` gives for each second.
 async fn count_seconds_until_due(schedule: &mut Schedule, get_version: fn(u64) -> u64) -> u64 {
     let mut seconds = 0;
-    while !schedule.is_due(Version(get_version(seconds)), Duration::from_secs(300)) {
+    let mut is_due = |seconds| {
+        schedule.observe_version(Version(get_version(seconds)));
+        schedule.is_due(Duration::from_secs(300))
+    };
+    while !is_due(seconds) {
         advance(Duration::from_secs(1)).await;
         seconds += 1;
     }

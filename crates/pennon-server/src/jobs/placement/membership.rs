@@ -54,8 +54,9 @@ pub async fn drain_tables(cluster: &ClusterView, drain_timeout_s: u64) {
     let drain = async {
         cluster.catalog.execute(Command::SetDraining { node_id, is_draining: true }).await?;
         let mut metadata = cluster.catalog.watch_metadata();
-        let is_drained =
-            |metadata: &Arc<_>| super::list_placed_tables(metadata, node_id).is_empty();
+        let is_drained = |metadata: &Arc<pennon_core::ClusterMetadata>| {
+            !metadata.placements.values().any(|placement| super::is_placed(placement, node_id))
+        };
         metadata.wait_for(is_drained).await.map(drop).map_err(|cause| error!(Internal, "{cause}"))
     };
     match timeout(Duration::from_secs(drain_timeout_s), drain).await {

@@ -19,11 +19,18 @@ pub(super) struct PlacedTable {
     second_copy_shards: ShardIndexes,
     /// Whether `second_copy_shards` has changed since the pages got their eviction class.
     has_stale_classes: bool,
-    /// See [`super::WarmingEvent::NeedsStore`].
+    /// See [`super::warmer::WarmingEvent::NeedsStore`].
     pub needs_store: bool,
 }
 
 impl PlacedTable {
+    /// Whether the table has one shard, which is warmed and does not move.
+    pub fn is_whole_and_warm(&self) -> bool {
+        !self.placement.is_sharded()
+            && self.placement.warming_nodes.is_empty()
+            && self.warmed_shards.contains(&0)
+    }
+
     /// The share of the table's bytes that is in this node's shards, as the planner estimates it.
     pub fn estimate_share(&self, placer: &Placer, table_id: TableId) -> f32 {
         let table = self.placement.is_sharded().then(|| placer.tables.get_table(table_id));

@@ -1,5 +1,6 @@
-use std::time::Duration;
+use std::{sync::atomic::Ordering, time::Duration};
 
+use pennon_core::RowId;
 use tokio::time::sleep;
 
 use super::*;
@@ -7,17 +8,15 @@ use crate::{pages::LoadOptions, test_node::*};
 
 #[test]
 fn placed_shards_include_those_being_warmed() {
-    let mut metadata = ClusterMetadata::default();
     let (other, shards) = (NodeId(9), vec![vec![NODE_ID], vec![NodeId(9)], vec![NodeId(9)]]);
     let placement = TablePlacement {
         shards,
         warming_nodes: vec![(2, NODE_ID)],
         split_row_ids: vec![RowId(10), RowId(20)],
     };
-    metadata.placements.insert(TABLE_ID, Arc::new(placement));
-    let placement = TablePlacement::from_replicas(vec![other]);
-    metadata.placements.insert(TableId(8), Arc::new(placement));
-    assert_eq!(list_placed_tables(&metadata, NODE_ID), [(TABLE_ID, [0, 2].into())].into());
+    assert!(is_placed(&placement, NODE_ID));
+    assert_eq!(list_placed_shards(&placement, NODE_ID), [0, 2].into());
+    assert!(!is_placed(&TablePlacement::from_replicas(vec![other]), NODE_ID));
 }
 
 #[tokio::test]
@@ -30,6 +29,7 @@ async fn table_is_warm_while_it_is_placed_and_its_pages_go_when_it_moves() {
         runtime: runtime.clone(),
         pages: pages.clone(),
         tables: tables.clone(),
+        max_idle_table_count: 1,
         is_warm: Default::default(),
         is_cut_off_from_store: Default::default(),
     };

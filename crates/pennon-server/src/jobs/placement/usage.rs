@@ -1,0 +1,191 @@
+//! Measures the use of the open tables, closes the idle ones, and reports the load to the catalog.
+
+use std::{
+    sync::{Arc, atomic::Ordering},
+    time::{Duration, Instant},
+};
+
+use foldhash::HashMap;
+use pennon_core::{ClusterMetadata, NodeId, RowId, TableId, Version};
+use pennon_proto::catalog::{LoadReport, TableLoad};
+
+use super::{extents::list_retained_pages, follower::NodeTables};
+use crate::{pages::FragmentPages, tables::Table};
+
+/// A table that need not stay open is unsubscribed after this long without use.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+/// A node keeps no more than one idle small table open for each this much of its memory.
+const MEMORY_BYTES_PER_IDLE_TABLE: u64 = 128 << 10;
+
+/// What the previous measurement saw of an open table.
+struct TableUsage {
+    fetch_count: u64,
+    version: Option<Version>,
+    is_small: bool,
+    used_at: Instant,
+}
+
+pub(super) struct UsageMeter {
+    usages: HashMap<TableId, TableUsage>,
+    table_loads: Vec<TableLoad>,
+    /// The part of the small tables' cached bytes that `table_loads` has.
+    listed_small_bytes: u64,
+    fetch_samples: Vec<(TableId, Vec<RowId>)>,
+    measured_at: Instant,
+}
+
+impl UsageMeter {
+    pub fn new() -> Self {
+        let (usages, table_loads, fetch_samples) = Default::default();
+        let measured_at = Instant::now();
+        Self { usages, table_loads, listed_small_bytes: 0, fetch_samples, measured_at }
+    }
+
+    /// Computes each table's load, and closes the tables that need not stay open.
+    pub async fn measure_tables(&mut self, tables: &mut NodeTables) {
+        let (placer, now) = (tables.placer.clone(), Instant::now());
+        let elapsed_s =
+            (now - std::mem::replace(&mut self.measured_at, now)).as_secs_f32().max(0.001);
+        let mut previous_usages = std::mem::take(&mut self.usages);
+        self.table_loads.clear();
+        self.fetch_samples.clear();
+        self.listed_small_bytes = 0;
+        let fetch_counter = metrics::counter!("pennon_fetches_total");
+        let mut idle_small_tables = Vec::new();
+        for table in placer.tables.list_open_tables() {
+            let table_id = table.get_id();
+            let new_usage =
+                TableUsage { fetch_count: 0, version: None, is_small: false, used_at: now };
+            let mut usage = previous_usages.remove(&table_id).unwrap_or(new_usage);
+            let total_count = table.fetch_count.load(Ordering::Relaxed);
+            let fetch_count =
+                total_count.saturating_sub(std::mem::replace(&mut usage.fetch_count, total_count));
+            fetch_counter.increment(fetch_count);
+            // The planner needs the offered load: an overloaded table must get more copies.
+            let offered_count = fetch_count + table.refused_fetch_count.swap(0, Ordering::Relaxed);
+            let version = Some(table.get_version());
+            let is_changed = std::mem::replace(&mut usage.version, version) != version;
+            if is_changed {
+                usage.is_small = table.read_history(|history| history.get_head().is_small());
+            }
+            if !usage.is_small && tables.small_tables.contains(table_id) {
+                tables.keep_table_open(table_id);
+            }
+            let placed_table = tables.placed_tables.get(&table_id);
+            if let Some(placed_table) = placed_table.filter(|it| it.placement.is_sharded()) {
+                let row_ids = table.list_fetch_samples(total_count - fetch_count..total_count);
+                self.fetch_samples.extend((!row_ids.is_empty()).then_some((table_id, row_ids)));
+                if !placed_table.shards.contains(&0) {
+                    placer.tables.release_keys(&table);
+                }
+            }
+            if placed_table.is_some() && !table.is_warm.load(Ordering::Relaxed) {
+                tables.stale_ids.insert(table_id);
+            }
+            let small_bytes = tables.small_tables.get_cached_bytes(table_id);
+            let is_closable = placed_table.map_or(small_bytes.is_some(), |it| {
+                usage.is_small && tables.has_many_tables(0) && it.is_whole_and_warm()
+            });
+            if check_use(&table)
+                || (placed_table.is_some() || is_closable) && (offered_count > 0 || is_changed)
+            {
+                usage.used_at = now;
+            } else if is_closable {
+                idle_small_tables.push((usage.used_at, table.clone()));
+            } else if placed_table.is_none() && now - usage.used_at > IDLE_TIMEOUT {
+                placer.tables.close_table(&table);
+                continue;
+            }
+            self.usages.insert(table_id, usage);
+            if offered_count > 0 || small_bytes.is_none() {
+                self.listed_small_bytes += small_bytes.unwrap_or(0);
+                self.table_loads.push(TableLoad {
+                    table_id,
+                    fetches_per_s: offered_count as f32 / elapsed_s,
+                    cached_bytes: small_bytes.unwrap_or(table.cached_bytes.load(Ordering::Relaxed)),
+                    placed_share: 0.0,
+                });
+            }
+        }
+        // A subscription that failed has closed its table.
+        let closed_ids = tables.placed_tables.keys().filter(|id| !self.usages.contains_key(id));
+        tables.stale_ids.extend(closed_ids);
+        self.close_small_tables(tables, idle_small_tables).await;
+    }
+
+    /// Closes those that have reached the timeout, and the least recently used beyond the limit.
+    async fn close_small_tables(
+        &mut self,
+        tables: &mut NodeTables,
+        mut idle_tables: Vec<(Instant, Arc<Table>)>,
+    ) {
+        let placer = tables.placer.clone();
+        let memory_count = placer.runtime.memory.get_total_bytes() / MEMORY_BYTES_PER_IDLE_TABLE;
+        let max_count = placer.max_idle_table_count.min(memory_count as usize);
+        idle_tables.sort_unstable_by_key(|(used_at, _)| *used_at);
+        let expired_count = idle_tables.partition_point(|it| it.0.elapsed() > IDLE_TIMEOUT);
+        idle_tables.truncate(expired_count.max(idle_tables.len().saturating_sub(max_count)));
+        for (_, table) in idle_tables {
+            let fragments = list_retained_pages(&table).await;
+            let keys = fragments.iter().flat_map(FragmentPages::iter_extent_keys).collect();
+            tables.placed_tables.remove(&table.get_id());
+            tables.small_tables.record_open_table(&table, keys);
+            if !check_use(&table) {
+                placer.tables.close_table(&table);
+                self.usages.remove(&table.get_id());
+                metrics::counter!("pennon_closed_small_tables_total").increment(1);
+            }
+            tokio::task::coop::consume_budget().await;
+        }
+    }
+
+    pub fn report_load(&mut self, tables: &mut NodeTables, metadata: &ClusterMetadata) {
+        let (placer, small_tables) = (&tables.placer, &mut tables.small_tables);
+        let own_id = placer.cluster.info.id;
+        for load in &mut self.table_loads {
+            load.placed_share = match tables.placed_tables.get(&load.table_id) {
+                Some(placed_table) => placed_table.estimate_share(placer, load.table_id),
+                None => f32::from(small_tables.contains(load.table_id)),
+            };
+        }
+        small_tables.warmed_ids.retain(|table_id| {
+            let placement = metadata.placements.get(table_id);
+            placement.is_some_and(|it| it.warming_nodes.contains(&(0, own_id)))
+        });
+        let mut warmed_shards =
+            Vec::from_iter(small_tables.warmed_ids.iter().map(|table_id| (*table_id, RowId(0))));
+        for (&table_id, placed_table) in &tables.placed_tables {
+            let placement = &placed_table.placement;
+            let is_warmed = |entry: &&(u32, NodeId)| {
+                entry.1 == own_id && placed_table.warmed_shards.contains(&entry.0)
+            };
+            let entries = placement.warming_nodes.iter().filter(is_warmed);
+            let first_row_ids = entries.filter_map(|entry| placement.get_first_row_id(entry.0));
+            warmed_shards.extend(first_row_ids.map(|row_id| (table_id, row_id)));
+        }
+        let failures = &placer.runtime.failures;
+        if placer.pages.cache.is_disk_stalled() {
+            let error = pennon_core::error!(Internal, "the disk completes no read or no write");
+            failures.record_failure("cache disk", None, error);
+        }
+        failures.remove_stale_failures(|table_id| metadata.tables.contains_key(&table_id));
+        metrics::gauge!("pennon_failing_jobs").set(failures.list_failures().len() as f64);
+        let (capacity_bytes, live_bytes) = placer.measure_cache();
+        placer.cluster.catalog.report_load(LoadReport {
+            capacity_bytes,
+            live_bytes,
+            has_disk_tier: placer.pages.cache.get_statistics().disk_capacity_bytes > 0,
+            tables: self.table_loads.clone(),
+            warmed_shards,
+            fetch_samples: self.fetch_samples.clone(),
+            is_cut_off_from_store: *placer.is_cut_off_from_store.lock(),
+            unlisted_bytes: small_tables.cached_bytes.saturating_sub(self.listed_small_bytes),
+        });
+    }
+}
+
+/// Whether the table was opened since the last call, or is held by others than the registry and
+/// the caller.
+fn check_use(table: &Arc<Table>) -> bool {
+    table.was_opened.swap(false, Ordering::Relaxed) || Arc::strong_count(table) > 2
+}
