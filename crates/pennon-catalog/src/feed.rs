@@ -249,7 +249,7 @@ impl Feed {
     pub async fn wait_for_delivery(&self, table_ids: &[TableId]) {
         let mut targets = BTreeMap::new();
         {
-            let Sessions { sessions, subscribers } = &*self.0.lock();
+            let Sessions { sessions, subscribers, .. } = &*self.0.lock();
             for id in table_ids.iter().filter_map(|table_id| subscribers.get(table_id)).flatten() {
                 let Some(session) = sessions.get(id) else { continue };
                 let event_count = session.delivered_count + session.events.len() as u64;
@@ -369,7 +369,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn acknowledgement_waits_for_a_subscriber_until_it_is_late() {
         let (feed, table_ids) = (Feed::default(), [TableId(1)]);
-        let session_id = feed.open_session(&CatalogState::default(), None).unwrap();
+        let session_id = feed.open_session(&CatalogState::default(), None, None).unwrap();
         feed.0.lock().subscribers.insert(table_ids[0], vec![session_id]);
         let poll_feed = |event_count| feed.take_batch(SessionPosition { session_id, event_count });
         assert_eq!(poll_feed(0).unwrap().events.len(), 1);
@@ -378,7 +378,8 @@ mod tests {
         poll_feed(1).unwrap();
         assert!(futures::poll!(delivery).is_ready());
 
-        feed.publish_events(vec![FeedEvent::MetadataChanges { version: 1, changes: [].into() }]);
+        let events = vec![FeedEvent::MetadataChanges { version: 1, changes: [].into() }];
+        feed.publish_events(events, &ClusterMetadata::default());
         let started_at = Instant::now();
         feed.wait_for_delivery(&table_ids).await;
         feed.wait_for_delivery(&table_ids).await;
