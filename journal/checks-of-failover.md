@@ -70,7 +70,8 @@ Once listings were allowed, two voters exited. If the store refuses every listin
   precondition, and no check has changed. No mutation of the barrier was run.
 - `restore_repeats_name_epoch` is weaker. The table now remembers a million names, so the run takes the refusal branch, and no
   name is reused. It would pass if a restore repeated an epoch, which now only the unit test `table_with_a_new_id_repeats_no_epoch`
-  checks. It also takes any failure of the commit for the refusal, and waits 30 s for it. It should require that refusal.
+  checks. It also takes any failure of the commit for the refusal, and waits 30 s for it. It now requires that refusal, and reads the
+  epochs' numbers, of which none may repeat.
 - The `explain_plan` assertion in `test_indexer.py` is as strict in the last check, which requires coverage. Beside writers it is weaker, since
   nothing requires that any of those checks had coverage. A count of them above 0 would close that.
 

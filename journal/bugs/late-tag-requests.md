@@ -21,9 +21,19 @@ No client can cancel a DELETE that a store has authenticated, and then applies w
 was over. It now keeps the connection for up to an hour, and no deregistration on that node hands over the directory before the answer.
 The case's store used to apply the DELETE only after the call had returned, which no call that waits can pass. It now does so after 50 s, and answers.
 
-What remains needs a store that ignores the condition, and applies the request over 10 s after the connection or the node was lost. No server
+That knowledge was in one process, so a repeat on another node, or a purge, went ahead (`held_delete_outlives_repeated_deregistration`,
+`held_delete_outlives_drop`). The node's own retry also deleted the object beside the held request, which for a fence frees the key for Lance's next
+commit. Every conditional DELETE now has an intent in the bucket, and a key has one DELETE in flight at most.
+
+| Option | Result |
+|---|---|
+| A lease in the catalog | Not built. A restore ends it, and the DELETEs of a registration have no table |
+| An intent that its node renews | Not built. A paused node stops renewing, while its connection stays open |
+| An intent that outlasts the connection's timeout | Chosen. A crash within the four requests between its creation and its removal delays that table's deregistration or purge by 76 minutes |
+
+What remains needs a store that ignores the condition, and applies the request over 10 s after the connection was lost, or 76 minutes after the node was. No server
 can fix that: a lost request and a held one look the same, the tag must be absent, only a DELETE does that, and Lance may create the key at any later
-time. The manual's page for the bucket states it. The purge of a dropped table, and a call on another node, also rely on that time alone. A node whose clock is over 30 s ahead of the store's also cannot sign so short an expiry.
+time. The manual's page for the bucket states it. A node whose clock is over 30 s ahead of the store's also cannot sign so short an expiry.
 
 | Attempt | Result |
 |---|---|
@@ -38,4 +48,4 @@ it after the second call has returned. `test_late_creation_of_a_failed_deregistr
 `test_store_refuses_a_late_delete_whatever_its_condition` cover the later requests.
 
 **Cost.** Two more reads and one more write for each deleted tag, one tag at a time. A new tag takes three writes, a
-conditional DELETE one more listing, and a deregistration or the purge of a table with tag files lists the multipart uploads.
+conditional DELETE two more listings, a read and two writes, and a deregistration or the purge of a table with tag files lists the multipart uploads.

@@ -32,6 +32,10 @@ file. It refused the reused name, and the session's rows were right in a variant
 each deleted file, which must stay as long as the table. Each Lance commit also waited for the store while it held the commit lock, and names that were deleted
 before an upgrade have no tombstone. It was removed: it adds a stored format and unbounded growth to every table, for a name that Lance never reuses.
 
+So a fix exists, but none with a bound. Only a refusal helps, even if Pennon's manifests gave the file another name: the dataset that a commit returns
+keeps the client's own manifest. To refuse each of n random names and accept most others takes a few bits for each, wherever they are stored. The cheapest
+unbounded form, which was not built, writes the generations that the catalog evicts to the bucket, and reads them only for a table that has some.
+
 A node takes the epoch from its feed, so a commit can have [a stale one](commit-spans-two-name-epochs.md).
 
 **Tests.** The case `reused_generated_name_reads_old_file`, in which the fingerprints now refuse the name, and `each_generation_of_names_is_cached_under_another_epoch`.

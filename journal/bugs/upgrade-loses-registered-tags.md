@@ -17,6 +17,8 @@ again after the failure may keep another of them, and the metadata of a deleted 
 **Still open** (`restore_of_format_3_loses_registered_tags`): An archive of 16d2364 holds only the current tags. If they changed within one archive
 interval of the registration, or cleanup has deleted the older objects, nothing in the bucket has the registered ones, so no fix is possible.
 Refusing the restore would not help: that archive does not record the failed deregistration, and a restore by 16d2364 lacks the same tags.
+A search of every byte of the fixture's bucket confirmed it: the name of the deleted tag is in no object, and all five copies of the tables' metadata
+have the moved versions. The bucket is that of a table which was registered with those tags, so no rule can tell the two apart.
 
 **Test:** The case `upgrade_loses_registered_tags`, on the data of `tests/fault_fixture.py`.
 

@@ -1,14 +1,43 @@
 //! Changes of a key that another writer may reuse. Each request names the ETag of the contents
 //! that it was decided on, so one that arrives late changes no other contents.
 
+use std::sync::Arc;
+use std::time::Duration;
+
 use bytes::Bytes;
 use object_store::{ObjectStoreExt, PutMode, UpdateVersion};
 use pennon_core::{ErrorKind, Result, error};
+use tokio::sync::{Mutex, OwnedMutexGuard, oneshot};
+use tokio::time::{Instant, sleep, timeout_at};
 
+use crate::bucket_requests::BucketClient;
+use crate::delete_intents::{DELETE_WAIT_TIMEOUT, DeleteIntent};
 use crate::executor::{BodySize, Request};
-use crate::{Priority, Store};
+use crate::late_writes::may_be_in_flight;
+use crate::{LATE_WRITE_LIFETIME, Priority, Store};
 
 const MAX_UPDATE_ATTEMPT_COUNT: usize = 4;
+const DELETE_RETRY_DELAY: Duration = Duration::from_millis(200);
+
+/// Goes on waiting for the answer when the caller has timed out.
+async fn send_delete(
+    client: Arc<BucketClient>,
+    key: String,
+    e_tag: String,
+    intent: OwnedMutexGuard<DeleteIntent>,
+) -> object_store::Result<()> {
+    let (sender, receiver) = oneshot::channel();
+    tokio::spawn(async move {
+        let answer = timeout_at(intent.answer_deadline, client.delete_object(&key, &e_tag)).await;
+        let is_answered = answer.as_ref().is_ok_and(|it| !it.as_ref().is_err_and(may_be_in_flight));
+        let _ = answer.map(|result| sender.send(result));
+        if !is_answered {
+            sleep(LATE_WRITE_LIFETIME).await;
+        }
+        drop(intent);
+    });
+    receiver.await.map_err(|it| object_store::Error::Generic { store: "S3", source: it.into() })?
+}
 
 impl Store {
     /// Writes a key that may get other contents later, which a delayed attempt then cannot replace.
@@ -46,36 +75,56 @@ impl Store {
         Err(error!(Conflict, "another writer keeps changing {key:?} in the object store"))
     }
 
-    /// Deletes the object only while it has contents that `is_expected` accepts. A store that
-    /// ignores `If-Match` on a DELETE, as MinIO does, accepts the request for 20 s after that check,
-    /// so call [`Self::wait_for_open_deletes`] before another writer may reuse the key.
+    /// Deletes the object at `key`, in the table at `location`, only while it has contents that
+    /// `is_expected` accepts. A store may ignore `If-Match` on a DELETE, as MinIO does, so call
+    /// [`Self::wait_for_open_deletes`] before keeping or replacing an object that this may have failed to delete.
     pub async fn delete_if_matching(
         &self,
+        location: &str,
         key: &str,
         priority: Priority,
         is_expected: impl Fn(&Bytes) -> bool,
     ) -> Result<()> {
-        let object = self.find_versioned_object(key, priority).await?;
-        let Some((_, version)) = object.filter(|(contents, _)| is_expected(contents)) else {
-            return Ok(());
+        let find_expected_version = async || {
+            let object = self.find_versioned_object(key, priority).await?;
+            Result::Ok(object.filter(|(contents, _)| is_expected(contents)).map(|(_, it)| it))
         };
-        let (Some(client), Some(e_tag)) = (&self.bucket_client, version.e_tag) else {
+        let Some(version) = find_expected_version().await? else { return Ok(()) };
+        let (Some(client), Some(_)) = (&self.bucket_client, version.e_tag) else {
             return self.delete_many(&[key.to_owned()], priority).await;
         };
-        let send = || {
-            let (client, path, e_tag) = (client.clone(), key.to_owned(), e_tag.clone());
-            let attempt = async move { client.delete_object(&path, &e_tag).await };
-            self.late_writes.clone().track_delete(key.into(), attempt)
-        };
-        let (description, body_size) = (("DELETE", key), BodySize::default());
-        let request = Request { description, priority, body_size, is_hedgeable: false };
-        match self.writes.execute_request(request, None, send).await {
-            // The object is gone, or has other contents.
-            Err(error) if matches!(error.kind, ErrorKind::NotFound | ErrorKind::AlreadyExists) => {
-                Ok(())
+        // An attempt holds the lock for as long as it may take effect.
+        let intent =
+            Arc::new(Mutex::new(self.create_delete_intent(location, key, priority).await?));
+        let deadline = Instant::now() + DELETE_WAIT_TIMEOUT;
+        let retry_deadline = Instant::now()
+            + Duration::from_millis(self.config.retry_timeout_ms.min(u32::MAX.into()));
+        let mut result = Ok(());
+        while let Ok(mut guard) = timeout_at(deadline, intent.clone().lock_owned()).await {
+            let Some(e_tag) = find_expected_version().await?.and_then(|it| it.e_tag) else {
+                self.remove_delete_intent(&mut guard, priority).await;
+                return Ok(());
+            };
+            if result.is_err() && Instant::now() >= retry_deadline {
+                break;
             }
-            result => result,
+            let attempt = send_delete(client.clone(), key.to_owned(), e_tag, guard);
+            let (description, body_size) = (("DELETE", key), BodySize::default());
+            let request = Request { description, priority, body_size, is_hedgeable: false };
+            result = match self.writes.execute_once(request, attempt).await {
+                // The object is gone, or has other contents.
+                Err(it) if matches!(it.kind, ErrorKind::NotFound | ErrorKind::AlreadyExists) => {
+                    Ok(())
+                }
+                result => result,
+            };
+            if !result.as_ref().is_err_and(|error| error.kind.is_transient()) {
+                self.remove_delete_intent(&mut *intent.lock().await, priority).await;
+                break;
+            }
+            sleep(DELETE_RETRY_DELAY).await;
         }
+        result
     }
 
     pub(crate) async fn get_versioned_object(

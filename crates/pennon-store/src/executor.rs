@@ -129,7 +129,32 @@ impl Executor {
     pub async fn execute_request<T, F>(
         self: &Arc<Self>,
         request: Request<'_>,
+        permit: Option<Permit>,
+        send: impl Fn() -> F,
+    ) -> Result<T>
+    where
+        T: Send + 'static,
+        F: Future<Output = object_store::Result<T>> + Send + 'static,
+    {
+        self.retry_request(request, permit, self.retry_timeout, send).await
+    }
+
+    /// For a request that is not hedgeable, and that its caller retries.
+    pub async fn execute_once<T: Send + 'static>(
+        self: &Arc<Self>,
+        request: Request<'_>,
+        attempt: impl Future<Output = object_store::Result<T>> + Send + 'static,
+    ) -> Result<T> {
+        let attempt = Mutex::new(Some(attempt));
+        let send = || attempt.lock().take().expect("the request is neither hedged nor retried");
+        self.retry_request(request, None, Duration::ZERO, send).await
+    }
+
+    async fn retry_request<T, F>(
+        self: &Arc<Self>,
+        request: Request<'_>,
         mut permit: Option<Permit>,
+        retry_timeout: Duration,
         send: impl Fn() -> F,
     ) -> Result<T>
     where
@@ -160,7 +185,7 @@ impl Executor {
                 }
             };
             let retry_deadline =
-                *retry_deadline.get_or_insert_with(|| Instant::now() + self.retry_timeout);
+                *retry_deadline.get_or_insert_with(|| Instant::now() + retry_timeout);
             last_error = match self.run_hedged_attempt(&request, permit, &send).await {
                 Ok(value) => return Ok(value),
                 Err(error) => error,

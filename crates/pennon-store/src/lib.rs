@@ -3,6 +3,7 @@
 mod bucket_requests;
 mod conditional;
 mod config;
+mod delete_intents;
 mod deletion;
 mod error;
 mod executor;

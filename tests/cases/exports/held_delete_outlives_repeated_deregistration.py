@@ -1,10 +1,8 @@
-# expected-failure: strict
 """A store that ignores `If-Match` on a DELETE holds one of a deregistration, and its connection stays
-open. The call fails with `Unavailable`, and its repeat on another node hands over the directory.
-pylance creates the tag again, and the DELETE removes it.
+open. The call fails with `Unavailable`. If its repeat on another node hands over the directory, pylance
+creates the tag again, and the DELETE removes it.
 
-Broken: L17 (a repeat is safe), and catalog.md (the directory is not handed over before the answer).
-Cause: `wait_for_open_deletes` knows only the DELETEs of its own process.
+Promises: L17 (a repeat is safe), and catalog.md (the directory is not handed over before the answer).
 With --control the store applies and answers the DELETE before the repeat.
 """
 
@@ -46,7 +44,8 @@ with Cluster("--catalog-nodes", 1, "--cache-nodes", 2, *FAST_STORE) as cluster:
     assert response.status_code == 503, response.text
     if IS_CONTROL:
         release_deletion()
-    is_handed_over = cluster.post("/v1/table/t/deregister", {}, url=second_node["url"]).ok
+    response = cluster.post("/v1/table/t/deregister", {}, url=second_node["url"], timeout=200)
+    is_handed_over = response.ok
     if not is_handed_over:
         release_deletion()
         call_route(cluster, "deregister")

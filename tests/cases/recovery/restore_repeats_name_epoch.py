@@ -1,10 +1,10 @@
-"""A table is in name epoch 2 when a Lance client commits a file. `pennon restore` resets the epoch to
-0, but the file's id keeps the 2. The file is read, replaced and deleted. Two epochs later its name is
-forgotten, and a client commits other rows under it, with the same id. Reads return the old rows.
+"""A table is in name epoch 2 when a Lance client commits a file, whose id keeps the 2. After `pennon
+restore`, the file is read, replaced and deleted. No later epoch may be the file's: once its name is
+forgotten, a file of that name would get the same id, and reads would return the old rows. Two epochs
+later the table still remembers the name, and must refuse it.
 
 Promises: B2, R3; lance.md: "An older name may be reused".
-Cause: state/import.rs imports no `DeletedNames::epoch`, although the imported file ids include it.
---control leaves the restore out. It takes about 90 s, for 66,000 orphans.
+--control leaves the restore out. It takes about 60 s, for 66,000 orphans.
 """
 
 import dataclasses
@@ -22,7 +22,7 @@ from support.clocks import build_clock_prefix
 from support.deployment import Deployment, create_s3_client
 from support.harness import IS_CONTROL, attempt, finish, wait_until
 
-ORPHAN_COUNT = 33_000
+ORPHAN_COUNT = 16_500
 # The clocks start this far behind, and the voters' end this far ahead, so that deletion marks expire.
 OFFSET_S = 750
 SETTINGS = {
@@ -63,19 +63,34 @@ def wait_for_deletions():
     time.sleep(2)
 
 
+def read_name_epoch():
+    response = cluster.post("table/t/describe", {"vend_credentials": True})
+    return int(response.json()["storage_options"]["pennon_history_id"].rsplit("-", 1)[1])
+
+
 def advance_two_epochs():
-    names = [f"{index:024b}{secrets.token_hex(13)}.lance" for index in range(ORPHAN_COUNT)]
-    with ThreadPoolExecutor(8) as executor:
-        list(executor.map(lambda name: session.upload_file(new_path, name), names))
-    wait_for_deletions()
+    """Returns their numbers."""
+    epochs = [read_name_epoch()]
+    for _ in range(2):
+        names = [f"{index:024b}{secrets.token_hex(13)}.lance" for index in range(ORPHAN_COUNT)]
+        with ThreadPoolExecutor(8) as executor:
+            list(executor.map(lambda name: session.upload_file(new_path, name), names))
+        wait_for_deletions()
+        assert wait_until(lambda: read_name_epoch() != epochs[-1], 60), "the epoch is unchanged"
+        epochs.append(read_name_epoch())
+    return epochs[1:]
 
 
-def commit_reused_name():
+def is_reused_name_refused():
+    """Other failures, such as one for a file that cleanup has taken for an orphan, do not count."""
     session.upload_file(new_path, fragment.data_files()[0].path)
     dataset = lance.dataset(**table_options)
     append = lance.LanceOperation.Append([dataclasses.replace(fragment.metadata, id=0)])
     attempt(lambda: lance.LanceDataset.commit(dataset, append, dataset.version))
-    return lance.dataset(**table_options).count_rows() == 2
+    # pylance only logs the cause of that refusal.
+    table = cluster.connect().open_table("t")
+    result, _ = attempt(lambda: table.commit(lance.Transaction(dataset.version, append)))
+    return "a table cannot reuse a file name" in str(result)
 
 
 with (
@@ -92,7 +107,7 @@ with (
     )
     [new_fragment] = lance.write_dataset(pa.table({"id": [2]}), f"{directory}/t").get_fragments()
     new_path = f"{directory}/t/data/{new_fragment.data_files()[0].path}"
-    advance_two_epochs()
+    old_epochs = advance_two_epochs()
 
     dataset = lance.write_dataset(pa.table({"id": [1]}), mode="overwrite", **table_options)
     [fragment] = dataset.get_fragments()
@@ -108,9 +123,8 @@ with (
     cluster.start(cluster.simulator, prefix=())
     cluster.start(*cluster.voters, prefix=build_clock_prefix(directory, OFFSET_S))
     assert wait_until(has_time_advanced, 60), "the catalog's time has not advanced"
-    advance_two_epochs()
-
-    # A table that still remembers the name refuses it.
-    expected = [[0, 2] if wait_until(commit_reused_name, 30) else [0]] * 2
-    ids = read_ids()
-finish(ids == expected, expected, ids)
+    repeated_epochs = set(advance_two_epochs()) & set(old_epochs)
+    is_refused = wait_until(is_reused_name_refused, 30)
+    actual = {"repeated_epochs": repeated_epochs, "is_refused": is_refused, "ids": read_ids()}
+expected = {"repeated_epochs": set(), "is_refused": True, "ids": [[0], [0]]}
+finish(actual == expected, expected, actual)

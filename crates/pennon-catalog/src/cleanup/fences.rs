@@ -161,7 +161,14 @@ impl Cleaner<'_> {
         if let Some((_, object)) = find_manifest(Version::FIRST) {
             let is_placeholder =
                 |file: &Bytes| has_fence(file) && read_timestamp_ms(file).is_none();
-            store.delete_if_matching(&object.key, Priority::Maintenance, is_placeholder).await?;
+            store
+                .delete_if_matching(
+                    &removed.location,
+                    &object.key,
+                    Priority::Maintenance,
+                    is_placeholder,
+                )
+                .await?;
         }
         self.unfenced_table_ids.lock().insert(table_id);
         Ok(())

@@ -44,9 +44,13 @@ impl Cleaner<'_> {
                 Internal,
                 "location {location:?} of dropped table {table_id} overlaps that of another table"
             );
+            let store = &self.leader.context.store;
+            // It could remove a tag that the purge restores, or a file of the location's next table.
+            if store.find_open_delete(location, Priority::Maintenance).await?.is_some() {
+                return Ok(());
+            }
             self.delete_own_keys(state, removed).await?;
             self.delete_cleanup_guards(table_id, location).await?;
-            let store = &self.leader.context.store;
             if !store.get_late_write_duration(&format!("{location}/")).is_zero()
                 || self.inherited_purges.contains(&table_id)
                     && self.started_at.elapsed() < LATE_WRITE_LIFETIME
@@ -80,6 +84,7 @@ impl Cleaner<'_> {
         for key in &manifest_keys {
             let is_own = |file: &Bytes| is_exported_manifest(file);
             deletions.push(self.leader.context.store.delete_if_matching(
+                &removed.location,
                 key,
                 Priority::Maintenance,
                 is_own,

@@ -139,7 +139,9 @@ async fn withdraw_fence(source: &BucketTable, fence: &Fence, error: &Error) -> R
     let directory = Directory::list(store, &runtime.memory, &source.location, priority).await?;
     let may_arrive_late = error.is_from_store && error.kind.is_transient();
     if !fence.follows_writable_head || directory.get_newest_version() > Some(fence.version) {
-        return store.delete_if_matching(&fence.key, priority, |file| *file == fence.file).await;
+        return store
+            .delete_if_matching(&source.location, &fence.key, priority, |file| *file == fence.file)
+            .await;
     }
     // Lance would reuse a deleted key, which a late DELETE or PUT could then change. An empty,
     // writable version occupies it instead.

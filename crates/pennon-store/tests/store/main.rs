@@ -98,7 +98,7 @@ async fn conditional_delete_spares_contents_that_replaced_those_it_read() {
     store.replace(key, "first".into(), Demand).await.unwrap();
     simulator.set_behavior(Behavior { delete_error_rate: 1.0, ..Behavior::IDEAL }).unwrap();
     let has_read = std::cell::Cell::new(false);
-    let delete = store.delete_if_matching(key, Demand, |_| !has_read.replace(true));
+    let delete = store.delete_if_matching("table", key, Demand, |_| !has_read.replace(true));
     let replace = async {
         wait_until(|| has_read.get()).await;
         store.replace(key, "second".into(), Demand).await.unwrap();
@@ -106,7 +106,7 @@ async fn conditional_delete_spares_contents_that_replaced_those_it_read() {
     };
     tokio::join!(delete, replace).0.unwrap();
     assert_eq!(store.get(key, Demand).await.unwrap(), "second");
-    store.delete_if_matching(key, Demand, |contents| contents == "second").await.unwrap();
+    store.delete_if_matching("table", key, Demand, |contents| contents == "second").await.unwrap();
     assert_eq!(store.get_if_present(key, Demand).await, Ok(None));
     assert_eq!(store.get_late_write_duration("table"), Duration::ZERO);
 }

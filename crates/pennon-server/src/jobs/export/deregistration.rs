@@ -10,7 +10,8 @@
 //!
 //! A store request may arrive late. Those for a key that Lance reuses are conditional. For the
 //! creation of a guard, and for a store that ignores the condition of a DELETE, the call also waits
-//! for the node's unanswered requests, and the catalog delays an attempt that follows a change of tags.
+//! for the node's unanswered requests and for the DELETEs of all nodes, and the catalog delays an
+//! attempt that follows a change of tags.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
@@ -137,7 +138,9 @@ impl Deregistration {
         catalog.pass_read_barrier().await?;
         let mut export =
             TableExport::open(&self.exporter, self.table_id, None, Priority::Maintenance).await?;
-        export.writer.directory.read_listing().await?;
+        let directory = &mut export.writer.directory;
+        directory.store.wait_for_open_deletes(&directory.location, directory.priority).await?;
+        directory.read_listing().await?;
         export.check_no_fork().await?;
         let (head_version, tags) = (export.status.version, export.info.tags.clone());
         if head_version < Version::FIRST {
@@ -188,7 +191,7 @@ impl Deregistration {
             directory.write_tag(tag, *version, written_versions.contains(version)).await?;
         }
         directory.delete_tags(self.table_id, |name| !tags.contains_key(name)).await?;
-        directory.store.wait_for_open_deletes(&format!("{}/", directory.location)).await?;
+        directory.store.wait_for_open_deletes(&directory.location, directory.priority).await?;
         let refs_prefix = format!("{}/{REFS_DIRECTORY}", directory.location);
         sleep(directory.store.get_late_write_duration(&refs_prefix)).await;
 

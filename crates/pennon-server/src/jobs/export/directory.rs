@@ -313,7 +313,12 @@ impl Directory {
                 // The fence of a failed registration. Lance will reuse its key.
                 Ordering::Greater => {
                     self.store
-                        .delete_if_matching(&key, self.priority, is_read_only_manifest)
+                        .delete_if_matching(
+                            &self.location,
+                            &key,
+                            self.priority,
+                            is_read_only_manifest,
+                        )
                         .await?
                 }
             }

@@ -109,7 +109,9 @@ async fn put_placeholder(exporter: &Exporter, info: &TableInfo, priority: Priori
     match cluster.catalog.get_table_status(info.id).await {
         // A deregistration may have looked for the placeholder before this PUT.
         Err(error) if error.kind == ErrorKind::TableNotFound => {
-            store.delete_if_matching(&key, priority, |file| *file == placeholder).await
+            store
+                .delete_if_matching(&info.location, &key, priority, |file| *file == placeholder)
+                .await
         }
         result => result.map(drop),
     }

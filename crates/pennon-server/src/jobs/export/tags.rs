@@ -67,7 +67,7 @@ impl Directory {
             self.store.create_missing_object(&backup_key, file, self.priority).await?;
             let mark = self.mark_tag(&key).await?;
             let is_marked = |file: &Bytes| parse_fields(file).get(TAG_MARK_FIELD) == Some(&mark);
-            self.store.delete_if_matching(&key, self.priority, is_marked).await?;
+            self.store.delete_if_matching(&self.location, &key, self.priority, is_marked).await?;
         }
         Ok(())
     }
