@@ -28,6 +28,12 @@ to poll tokio's epoll descriptor, which tokio does not expose. Results reach the
 socket pair and a queue, not `call_soon_threadsafe`, so that no Rust thread takes the GIL: it would
 wait behind busy Python threads while holding up every other reply.
 
+## One implementation of both APIs
+
+`_sync.py` repeated every method of `_asyncio.py`, and the two had begun to differ. Now a native call is awaitable, and on a synchronous connection
+awaiting it blocks. Each synchronous method is one line that runs the coroutine to its end, and a `ParamSpec` carries its types.
+Generating the file from the other was not built: it needs a build step, and leaves both copies in the tree.
+
 ## A silent truncation
 
 `pyarrow.array([9.5], pyarrow.int64())` returns 9. With the table's types applied to lists of dicts,

@@ -343,14 +343,14 @@ def test_write_with_an_id_names_the_column_that_was_renamed_during_it(
 ):
     schema = pa.schema({"id": pa.int64(), "labels": pa.map_(pa.string(), pa.string())})
     table = database.create_table(unique_name, schema, primary_key="id")
-    dataset, prepare_write = table.snapshot().to_lance(), table._prepare_write
+    dataset, prepare_write = table.snapshot().to_lance(), table._delegate._prepare_write
 
     def rename_column_first(*arguments):
         if "labels" in dataset.schema.names:
             dataset.alter_columns({"path": "labels", "name": "tags"})
         return prepare_write(*arguments)
 
-    monkeypatch.setattr(table, "_prepare_write", rename_column_first)
+    monkeypatch.setattr(table._delegate, "_prepare_write", rename_column_first)
     with pytest.raises(pennon.InvalidInputError, match="labels"):
         table.append(
             [{"id": 1, "labels": {"a": "b"}}], transaction_id=database.create_transaction_id()

@@ -2,6 +2,7 @@
 
 import asyncio
 import datetime
+import inspect
 import multiprocessing
 import os
 import pickle
@@ -41,6 +42,17 @@ def database(cluster: Cluster) -> pennon.Database:
 @pytest.fixture
 def memories(database: pennon.Database, unique_name: str) -> pennon.Table:
     return database.create_table(unique_name, build_arrow_rows(0, 1, 2), primary_key="id")
+
+
+@pytest.mark.parametrize("name", ["Database", "Table", "Snapshot"])
+def test_both_apis_have_the_same_methods(name: str) -> None:
+    def describe_methods(api_class: type) -> dict[str, object]:
+        methods = inspect.getmembers(api_class, inspect.isfunction)
+        return {key: (inspect.signature(it), it.__doc__) for key, it in methods if key[0] != "_"}
+
+    assert describe_methods(getattr(pennon, name)) == describe_methods(
+        getattr(pennon, f"Async{name}")
+    )
 
 
 def test_snapshot_keeps_its_rows_while_the_table_changes(memories: pennon.Table) -> None:

@@ -1,4 +1,7 @@
-"""The asyncio API. Each method behaves as its namesake in the synchronous API.
+"""The asyncio API, whose methods also implement the synchronous one.
+
+On a synchronous connection, awaiting a native call blocks the thread, so no coroutine is suspended.
+Only under `is_asyncio` may a method await anything else.
 
 Cancelling a write does not cancel its commit, once its rows have been copied.
 """
@@ -10,14 +13,14 @@ import json
 import os
 import pickle
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
-from contextlib import AbstractAsyncContextManager, asynccontextmanager, suppress
+from collections.abc import Awaitable, Callable, Sequence
+from contextlib import AbstractAsyncContextManager, suppress
 from typing import TYPE_CHECKING, TypeVar
 
 import pyarrow as pa
 
 from . import _lance, _native
-from ._dispatcher import run_call, start_detached_call
+from ._dispatcher import start_detached_call
 from ._encoding import RowSource
 from ._errors import (
     InvalidInputError,
@@ -38,6 +41,7 @@ from ._inputs import (
 )
 from ._requests import (
     Consistency,
+    Credentials,
     DatabaseBase,
     PrefetchPlan,
     SnapshotBase,
@@ -68,14 +72,17 @@ async def connect_async(
     write_timeout_s: float = 60,
     zone: str | None = None,
 ) -> AsyncDatabase:
+    """As `connect`, for asyncio."""
     call, credentials = prepare_connect(
         url, api_key, ca_file, consistency, (read_timeout_s, write_timeout_s), zone, is_asyncio=True
     )
-    return AsyncDatabase(await run_call(call), credentials)
+    return AsyncDatabase(await call, credentials)
 
 
 @convert_method_errors
 class AsyncDatabase(DatabaseBase):
+    """A cluster. A table in a namespace is named `namespace$table`."""
+
     async def create_table(
         self,
         name: str,
@@ -85,40 +92,56 @@ class AsyncDatabase(DatabaseBase):
         schema: pa.Schema | None = None,
         retention_s: int | None = None,
     ) -> AsyncTable:
+        """Commits `data`, which may be only a schema, as version 1.
+
+        Without `schema`, the types of dicts and pandas columns are inferred, and float lists named
+        `vector` become fixed-size lists of float32.
+        """
         with convert_initial_rows(data, schema) as source:
-            rows = await source.encode_rows_async()
+            rows = await source.copy_rows(self._credentials.is_asyncio)
             call = self._client.create_table(name, rows, primary_key, retention_s)
-            return AsyncTable(name, await run_call(call), self._credentials)
+            return AsyncTable(name, await call, self._credentials)
 
     async def open_table(self, name: str) -> AsyncTable:
-        return AsyncTable(name, await run_call(self._client.open_table(name)), self._credentials)
+        return AsyncTable(name, await self._client.open_table(name), self._credentials)
 
     async def drop_table(self, name: str) -> None:
-        await run_call(self._client.drop_table(name))
+        await self._client.drop_table(name)
 
     async def undrop_table(self, name: str, *, table_id: int | None = None) -> None:
-        await run_call(self._client.undrop_table(name, table_id))
+        """Brings back the last table that was dropped as `name`, or the one with `table_id`."""
+        await self._client.undrop_table(name, table_id)
 
     async def list_tables(self, namespace: str = "") -> list[str]:
-        return await run_call(self._client.list_tables(split_namespace(namespace)))
+        """The names of the readable tables in and below `namespace`."""
+        return await self._client.list_tables(split_namespace(namespace))
 
     async def create_namespace(self, namespace: str) -> None:
-        await run_call(self._client.create_namespace(split_namespace(namespace)))
+        await self._client.create_namespace(split_namespace(namespace))
 
 
 @convert_method_errors
 class AsyncTable(TableBase):
+    """One table, even if its name is later dropped and created again."""
+
     async def append(self, data: Rows, *, transaction_id: str | None = None) -> CommitResult:
+        """An omitted column is null. Raises `DuplicateKeyError` if one of the keys is live."""
         return await self._write_rows(data, "append", None, transaction_id)
 
     async def upsert(
         self, data: Rows, base_version: int | None = None, *, transaction_id: str | None = None
     ) -> CommitResult:
+        """A column that a row omits keeps its value, and is null in a new row.
+
+        The last writer wins. To write values that derive from a read, use `Snapshot.upsert`.
+        Raises `ConflictError` if a commit after `base_version` wrote one of the keys.
+        """
         return await self._write_rows(data, "upsert", base_version, transaction_id)
 
     async def update(
         self, data: Rows, base_version: int | None = None, *, transaction_id: str | None = None
     ) -> CommitResult:
+        """Sets the given columns of the rows with these keys. An absent key is skipped."""
         return await self._write_rows(data, "update", base_version, transaction_id)
 
     async def _write_rows(
@@ -163,9 +186,11 @@ class AsyncTable(TableBase):
 
         async def write_rows(schema: pa.Schema) -> CommitResult:
             source = self._open_rows(schema, data, mode, transaction_id)
-            # Without an id, a refusal is followed by another attempt, but not once it is cancelled.
+            # A refusal would be the outcome of the id, so the schema must be right at once. Without
+            # an id, a refusal is followed by another attempt, but not once it is cancelled.
             needs_lookup = source.depends_on_schema if transaction_id else source.has_unknown_struct
-            if has_python_values(data) and needs_lookup(schema):
+            is_final = transaction_id or self._credentials.is_asyncio
+            if is_final and has_python_values(data) and needs_lookup(schema):
                 try:
                     new_schema = await self._find_schema(transaction_id, schema)
                 except asyncio.CancelledError:
@@ -176,9 +201,9 @@ class AsyncTable(TableBase):
                 if not new_schema.equals(schema, check_metadata=True):
                     source = self._open_rows(new_schema, data, mode, transaction_id)
             with source:
-                rows = await source.encode_rows_async()
+                rows = await source.copy_rows(self._credentials.is_asyncio)
                 call = self._prepare_write(rows, mode, base_version, transaction_id)
-                return CommitResult(*await run_call(call))
+                return CommitResult(*await call)
 
         if has_python_values(data):
             return await self._run_with_current_schema(write_rows, transaction_id)
@@ -187,6 +212,7 @@ class AsyncTable(TableBase):
     async def _run_with_current_schema(
         self, operation: Callable[[pa.Schema], Awaitable[T]], transaction_id: str | None = None
     ) -> T:
+        """Repeats an operation whose input was refused after a conversion with a stale schema."""
         schema = self._get_cached_schema()
         try:
             return await operation(schema)
@@ -200,7 +226,8 @@ class AsyncTable(TableBase):
                 return await operation(new_schema)
 
     async def _find_schema(self, transaction_id: str | None, default: pa.Schema) -> pa.Schema:
-        return pa.schema(await run_call(self._table.find_write_schema(transaction_id)) or default)
+        """The schema with which `transaction_id` has landed, or else the latest."""
+        return pa.schema(await self._table.find_write_schema(transaction_id) or default)
 
     async def delete(
         self,
@@ -210,10 +237,11 @@ class AsyncTable(TableBase):
         base_version: int | None = None,
         transaction_id: str | None = None,
     ) -> CommitResult:
+        """Raises `ConflictError` if a commit after `base_version` wrote one of the rows."""
         keys, row_ids = collect_iterator(keys), collect_iterator(row_ids)
         result = await self._run_with_current_schema(
-            lambda schema: run_call(
-                self._prepare_delete(schema, keys, row_ids, base_version, transaction_id)
+            lambda schema: self._prepare_delete(
+                schema, keys, row_ids, base_version, transaction_id
             ),
             transaction_id,
         )
@@ -222,78 +250,95 @@ class AsyncTable(TableBase):
     async def commit(
         self, transaction: lance.Transaction, *, transaction_id: str | None = None
     ) -> int:
+        """Commits uncommitted pylance work, which the server rebases. Returns the new version."""
         if call := _lance.prepare_rebased_commit(self._table, transaction, transaction_id):
-            return (await run_call(call))[0]
+            return (await call)[0]
         description = await self.describe()
-        return await LANCE_POOL.run_function(
+        return await _run_lance_function(
+            self._credentials,
             lambda: _lance.commit_transaction(
                 self._table, description, self._credentials, transaction
-            )
+            ),
         )
 
     async def snapshot(self, version: int | None = None) -> AsyncSnapshot:
-        return AsyncSnapshot(self, await run_call(self._prepare_snapshot(version)))
+        """Pins `version`, or the latest version."""
+        return AsyncSnapshot(self, await self._prepare_snapshot(version))
 
     async def take(
         self, row_ids: Values, columns: Sequence[str] | None = None, *, with_row_id: bool = False
     ) -> pa.Table:
-        return import_rows(
-            await run_call(self._table.fetch(convert_row_ids(row_ids), columns, with_row_id))
-        )
+        """As `Snapshot.take` at the latest version, in one request."""
+        return import_rows(await self._table.fetch(convert_row_ids(row_ids), columns, with_row_id))
 
     async def get(
         self, keys: Values, columns: Sequence[str] | None = None, *, with_row_id: bool = False
     ) -> pa.Table:
+        """As `Snapshot.get` at the latest version, in one request."""
         keys = collect_iterator(keys)
         rows = await self._run_with_current_schema(
-            lambda schema: run_call(self._prepare_get(schema, keys, columns, with_row_id))
+            lambda schema: self._prepare_get(schema, keys, columns, with_row_id)
         )
         return import_rows(rows)
 
     async def describe(self) -> TableDescription:
-        return TableDescription(**json.loads(await run_call(self._table.describe(None))))
+        return TableDescription(**json.loads(await self._table.describe(None)))
 
     async def list_versions(self, limit: int = 100, before: int | None = None) -> list[VersionInfo]:
-        return parse_versions(await run_call(self._table.list_versions(before, limit)))
+        """The retained versions below `before`, the newest first."""
+        return parse_versions(await self._table.list_versions(before, limit))
 
     async def create_index(
-        self, column: str, index_type: str, *, name: str | None = None, **options: IndexOption
+        self, /, column: str, index_type: str, *, name: str | None = None, **options: IndexOption
     ) -> str:
+        """Has the indexer build an index, and returns its name without waiting for the build.
+
+        It replaces an index of that name. `options`, such as `metric`, have pylance's names.
+        """
         request = encode_index_request(column, index_type, options)
-        return str(json.loads(await run_call(self._table.create_index(name, request))))
+        return str(json.loads(await self._table.create_index(name, request)))
 
     async def list_indexes(self) -> list[IndexInfo]:
-        return parse_indexes(await run_call(self._table.list_indexes()))
+        return parse_indexes(await self._table.list_indexes())
 
     async def drop_index(self, name: str) -> None:
-        await run_call(self._table.drop_index(name))
+        await self._table.drop_index(name)
 
     def pause_compaction(self) -> AbstractAsyncContextManager[None]:
-        return _hold_lease(self._table.pause_compaction())
+        """Suspends compaction and indexing, which would conflict with a long pylance operation."""
+        return _LeaseHolder(self._table.pause_compaction())
 
 
 @convert_method_errors
 class AsyncSnapshot(SnapshotBase[AsyncTable]):
+    """A table at one `version`, with its `schema`.
+
+    Its writes commit to the table, and leave the snapshot unchanged. They raise `ConflictError` if
+    a commit after `version` wrote one of their rows or keys.
+    """
+
     async def take(
         self, row_ids: Values, columns: Sequence[str] | None = None, *, with_row_id: bool = False
     ) -> pa.Table:
+        """The rows with these Lance `_rowid`s, in request order. Absent ones are left out."""
         return import_rows(
-            await run_call(self._snapshot.fetch(convert_row_ids(row_ids), columns, with_row_id))
+            await self._snapshot.fetch(convert_row_ids(row_ids), columns, with_row_id)
         )
 
     async def get(
         self, keys: Values, columns: Sequence[str] | None = None, *, with_row_id: bool = False
     ) -> pa.Table:
+        """The rows with these primary keys, in request order. Absent ones are left out."""
         return import_rows(
-            await run_call(
-                self._snapshot.fetch(convert_keys(keys, self._key_field), columns, with_row_id)
-            )
+            await self._snapshot.fetch(convert_keys(keys, self._key_field), columns, with_row_id)
         )
 
     async def upsert(self, data: Rows, *, transaction_id: str | None = None) -> CommitResult:
+        """As `Table.upsert`, with this version as the base version."""
         return await self._writer.upsert(data, self.version, transaction_id=transaction_id)
 
     async def update(self, data: Rows, *, transaction_id: str | None = None) -> CommitResult:
+        """As `Table.update`, with this version as the base version."""
         return await self._writer.update(data, self.version, transaction_id=transaction_id)
 
     async def delete(
@@ -303,10 +348,11 @@ class AsyncSnapshot(SnapshotBase[AsyncTable]):
         row_ids: Values | None = None,
         transaction_id: str | None = None,
     ) -> CommitResult:
+        """As `Table.delete`, with this version as the base version."""
         call = self._writer._prepare_delete(
             self.schema, keys, row_ids, self.version, transaction_id
         )
-        return CommitResult(*await run_call(call))
+        return CommitResult(*await call)
 
     async def prefetch(
         self,
@@ -317,30 +363,40 @@ class AsyncSnapshot(SnapshotBase[AsyncTable]):
         index: str | None = None,
         timeout_s: float = 600,
     ) -> PrefetchReport:
+        """Loads what a query will read into the cache. After `timeout_s`, reports the progress."""
         plan = PrefetchPlan(
             columns=columns, fragment_ids=fragment_ids, row_ids=row_ids, index=index
         )
-        return PrefetchReport(**json.loads(await run_call(self._prepare_prefetch(plan, timeout_s))))
+        return PrefetchReport(**json.loads(await self._prepare_prefetch(plan, timeout_s)))
 
     async def describe(self) -> TableDescription:
-        return TableDescription(**json.loads(await run_call(self._table.describe(self.version))))
+        return TableDescription(**json.loads(await self._table.describe(self.version)))
 
     async def to_lance(self) -> lance.LanceDataset:
+        """This version as a pylance dataset that reads and commits through Pennon."""
         description = await self.describe()
-        return await LANCE_POOL.run_function(
-            lambda: _lance.open_dataset(self._table, description, self._credentials)
+        return await _run_lance_function(
+            self._credentials,
+            lambda: _lance.open_dataset(self._table, description, self._credentials),
         )
 
     def retain_version(self) -> AbstractAsyncContextManager[None]:
-        return _hold_lease(self._snapshot.retain_version())
+        """Keeps this version readable beyond the table's retention."""
+        return _LeaseHolder(self._snapshot.retain_version())
 
 
-@asynccontextmanager
-async def _hold_lease(acquisition: _native.Call[_native.Lease]) -> AsyncIterator[None]:
-    lease = await run_call(acquisition)
-    try:
-        yield
-    finally:
+async def _run_lance_function(credentials: Credentials, function: Callable[[], T]) -> T:
+    return await LANCE_POOL.run_function(function) if credentials.is_asyncio else function()
+
+
+class _LeaseHolder(AbstractAsyncContextManager[None]):
+    def __init__(self, acquisition: _native.Call[_native.Lease]) -> None:
+        self._acquisition = acquisition
+
+    async def __aenter__(self) -> None:
+        self._lease = await self._acquisition
+
+    async def __aexit__(self, *_: object) -> None:
         # The lease expires by itself, so a failure must not hide the outcome of the block.
         with suppress(PennonError):
-            await run_call(lease.release())
+            await self._lease.release()

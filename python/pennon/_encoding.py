@@ -156,8 +156,11 @@ class RowSource:
             )
         return self._rows
 
-    async def encode_rows_async(self) -> _native.EncodedRows:
+    async def copy_rows(self, is_asyncio: bool) -> _native.EncodedRows:
+        """As `encode_rows`, on another thread if it could stall an event loop."""
         data = self._data
+        if not is_asyncio:
+            return self.encode_rows()
         if not isinstance(data, pa.Table):
             # A reader may wait for another one, so they share no threads.
             return await ThreadPool(1, idle_timeout_s=0).run_function(self.encode_rows)

@@ -1,5 +1,5 @@
-from collections.abc import Iterable, Sequence
-from typing import Generic, TypeAlias, TypeVar
+from collections.abc import Generator, Iterable, Sequence
+from typing import Any, Generic, TypeAlias, TypeVar
 
 import pyarrow as pa
 
@@ -12,6 +12,7 @@ _Json: TypeAlias = str
 
 class Call(Generic[_T]):
     def wait(self) -> _T: ...
+    def __await__(self) -> Generator[Any, None, _T]: ...
     def start(self, queue: CompletionQueue, call_id: int) -> None: ...
 
 class CompletionQueue:

@@ -35,6 +35,7 @@ class PrefetchPlan(TypedDict):
 class Credentials:
     api_key: str = field(repr=False)
     ca_file: str | None
+    is_asyncio: bool
     lance_session: SharedSession = field(default_factory=SharedSession, repr=False, compare=False)
 
 
@@ -50,7 +51,9 @@ def prepare_connect(
     url = _get_setting(None, "url") if url is None else url
     urls = url.split(",") if isinstance(url, str) else list(url)
     ca_file = ca_file or os.environ.get("PENNON_CA_FILE")
-    credentials = Credentials(_get_setting(api_key, "api_key"), os.fspath(ca_file or "") or None)
+    credentials = Credentials(
+        _get_setting(api_key, "api_key"), os.fspath(ca_file or "") or None, is_asyncio
+    )
     if consistency not in ("linearizable", "session"):
         raise InvalidInputError(f"consistency must be linearizable or session, not {consistency!r}")
     zone = os.environ.get("PENNON_ZONE") or None if zone is None else zone

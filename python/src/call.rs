@@ -12,7 +12,13 @@ use std::{
 use futures::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
 use pennon_core::{Error, Result, error};
-use pyo3::{IntoPyObjectExt, exceptions::PyRuntimeError, prelude::*};
+use pyo3::{
+    IntoPyObjectExt,
+    exceptions::{PyRuntimeError, PyStopIteration},
+    intern,
+    prelude::*,
+    sync::PyOnceLock,
+};
 use tokio::runtime::{Builder, Runtime};
 
 pyo3::import_exception!(pennon._errors, ForkError);
@@ -31,6 +37,7 @@ type Outcome = Box<dyn FnOnce(Python<'_>) -> PyResult<Py<PyAny>> + Send>;
 pub struct Executor {
     runtime: &'static Runtime,
     process_id: u32,
+    is_asyncio: bool,
 }
 
 impl Executor {
@@ -42,7 +49,7 @@ impl Executor {
             return Ok(executor);
         }
         let runtime = if is_asyncio { start_worker_runtime() } else { start_caller_runtime() }?;
-        Ok(*current.insert(Self { runtime, process_id: std::process::id() }))
+        Ok(*current.insert(Self { runtime, process_id: std::process::id(), is_asyncio }))
     }
 
     pub fn is_in_this_process(&self) -> bool {
@@ -173,6 +180,20 @@ impl Call {
                 Err(_) => python.check_signals()?,
             }
         }
+    }
+
+    /// On a synchronous connection, the iterator blocks and never yields.
+    fn __await__<'py>(call: Bound<'py, Self>) -> PyResult<Bound<'py, PyAny>> {
+        static RUN_CALL: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+        if !call.get().executor.is_asyncio {
+            return Ok(call.into_any());
+        }
+        let run_call = RUN_CALL.import(call.py(), "pennon._dispatcher", "run_call")?;
+        run_call.call1((&call,))?.call_method0(intern!(call.py(), "__await__"))
+    }
+
+    fn __next__(&self, python: Python<'_>) -> PyResult<Py<PyAny>> {
+        Err(PyStopIteration::new_err((self.wait(python)?,)))
     }
 
     /// Runs the request in the background. `queue` then returns its result under `call_id`.
