@@ -9,6 +9,7 @@ mod call;
 mod client;
 mod conversion;
 mod encoding;
+mod search;
 mod table;
 
 #[pyo3::pymodule]
@@ -20,6 +21,7 @@ mod _native {
         client::{Client, connect},
         conversion::{Keys, convert_keys},
         encoding::{EncodedRows, encode_rows},
+        search::{search_snapshot, search_table},
         table::{Lease, Snapshot, Table},
     };
 

@@ -210,7 +210,7 @@ impl Table {
 }
 
 #[pyclass(frozen)]
-pub struct Snapshot(Attached<pennon_client::Snapshot>);
+pub struct Snapshot(pub Attached<pennon_client::Snapshot>);
 
 #[pymethods]
 impl Snapshot {

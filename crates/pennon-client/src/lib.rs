@@ -28,6 +28,7 @@ mod node_queries;
 mod options;
 mod request;
 mod router;
+mod search;
 mod sent_writes;
 mod sharded_fetch;
 mod snapshot;
@@ -53,10 +54,12 @@ pub use pennon_core::{
     CommitResult, Error, ErrorKind, IndexRequest, IndexSummary, KeyList, NodeId, Result, RowId,
     TableId, TransactionId, Version,
 };
+pub use pennon_proto::search::SearchQuery;
 pub use pennon_proto::service::{
     PrefetchPlan, PrefetchReport, RowSelector, VersionSelector, WriteOperation,
 };
 pub use pennon_transport::TlsConfig;
+pub use search::FoundRows;
 pub use snapshot::Snapshot;
 pub use table::Table;
 pub use writer_ids::run_as_task;

@@ -129,7 +129,7 @@ impl Table {
         self.entry.unknown_version_count.fetch_add(1, Relaxed);
     }
 
-    fn count_unknown_versions(&self) -> u64 {
+    pub(crate) fn count_unknown_versions(&self) -> u64 {
         self.entry.unknown_version_count.load(Relaxed)
             + self.client.router.unknown_state_count.load(Relaxed)
     }
@@ -153,6 +153,18 @@ impl Table {
                 self.send_fetch(method::FETCH, &request, replicas, choice).await?
             }
         };
+        let schema = self.record_read(&reply, version, unknown_version_count, known_schema)?;
+        Ok(FetchedRows { reply, node_id, schema, columns: request.columns })
+    }
+
+    /// Returns the schema of `reply`. `unknown_version_count` is from before the request was sent.
+    pub(crate) fn record_read(
+        &self,
+        reply: &FetchReply,
+        version: VersionSelector,
+        unknown_version_count: u64,
+        known_schema: Option<Arc<TableSchema>>,
+    ) -> Result<Arc<TableSchema>> {
         let header = &reply.header;
         self.record_version(header.version);
         if version == VersionSelector::Latest
@@ -160,14 +172,11 @@ impl Table {
         {
             self.entry.linearized_count.fetch_max(unknown_version_count + 1, Release);
         }
-        let schema = match (known_schema, &header.schema) {
-            (Some(schema), _) if schema.hash == header.schema_hash => schema,
-            (_, Some(ipc_stream)) => self.record_schema(header.schema_hash, ipc_stream)?,
-            (_, None) => {
-                return Err(error!(Internal, "node {node_id} sent rows without their schema"));
-            }
-        };
-        Ok(FetchedRows { reply, node_id, schema, columns: request.columns })
+        match (known_schema, &header.schema) {
+            (Some(schema), _) if schema.hash == header.schema_hash => Ok(schema),
+            (_, Some(ipc_stream)) => self.record_schema(header.schema_hash, ipc_stream),
+            (_, None) => Err(error!(Internal, "a node sent rows without their schema")),
+        }
     }
 
     pub(crate) async fn send_fetch(

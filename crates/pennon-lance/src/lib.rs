@@ -18,6 +18,7 @@ mod index_summary;
 mod json_keys;
 mod jsonb;
 mod key_column;
+mod lancedb_schema;
 mod lineage;
 mod lz4_stream;
 mod manifest;
@@ -38,6 +39,7 @@ mod transaction;
 mod translate;
 mod utf8_stream;
 mod value_limit;
+mod vector_index;
 mod zstd_values;
 
 pub use barrier::{BarrierScope, UncheckedEdit, build_barrier_commit};
@@ -60,6 +62,7 @@ pub use key_column::find_key_column;
 pub use lance_namespace::{
     ErrorCode as NamespaceErrorCode, models as namespace_models, schema::arrow_schema_to_json,
 };
+pub use lancedb_schema::convert_to_lancedb_schema;
 pub use lineage::has_long_lineage;
 pub use manifest::{
     DECODED_MANIFEST_FACTOR, estimate_generation_memory_bytes, estimate_manifest_memory_bytes,
@@ -78,3 +81,4 @@ pub use translate::{
     check_unique_keys, find_new_file, translate_manifest, translate_row_transaction,
 };
 pub use value_limit::{LimitedSource, ValueLimit};
+pub use vector_index::{IvfFiles, IvfModel, IvfPartitions, VectorSegment, list_vector_segments};

@@ -15,8 +15,12 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, future::try_join_all, stream::BoxStream};
 use lance_core::cache::LanceCache;
-use lance_file::reader::FileReaderOptions;
-use lance_io::object_store::ObjectStore as LanceStore;
+use lance_file::reader::{FileReader, FileReaderOptions};
+use lance_io::{
+    object_store::ObjectStore as LanceStore,
+    scheduler::{ScanScheduler, SchedulerConfig},
+    utils::CachedFileSize,
+};
 use lance_table::{
     format::{Fragment as LanceFragment, pb},
     io::commit::{ConditionalPutCommitHandler, ManifestLocation, ManifestNamingScheme},
@@ -206,13 +210,41 @@ impl FragmentStore {
         .or_invalid("the fragment is not valid")?;
         let store = Arc::new(self);
         let fragment = FileFragment::new(build_table(schema, store.clone()), fragment);
+        store.report_outcome("cannot read a data file", operation(fragment)).await
+    }
+
+    /// Runs `operation` on a reader of the first file, whose own schema applies.
+    pub async fn run_file_operation<T>(
+        self,
+        operation: impl AsyncFnOnce(FileReader) -> lance_core::Result<T>,
+    ) -> Result<T> {
+        let (path, size_bytes) =
+            (Path::from(format_path(&self.files[0])), self.files[0].size_bytes);
+        let store = Arc::new(Self { metadata: None, ..self });
+        let lance_store = build_lance_store(store.clone(), MAX_BLOCK_BYTES);
+        let scheduler =
+            ScanScheduler::new(lance_store.clone(), SchedulerConfig::max_bandwidth(&lance_store));
+        let run_operation = async {
+            let file = scheduler.open_file(&path, &CachedFileSize::new(size_bytes)).await?;
+            let options = build_reader_options();
+            operation(FileReader::try_open(file, None, Arc::default(), &NO_CACHE, options).await?)
+                .await
+        };
+        store.report_outcome("cannot read a Lance file", run_operation).await
+    }
+
+    async fn report_outcome<T>(
+        &self,
+        action: &str,
+        operation: impl Future<Output = lance_core::Result<T>>,
+    ) -> Result<T> {
         // The files of a Lance client are untrusted, and the decoders assert.
-        let result = AssertUnwindSafe(operation(fragment)).catch_unwind().await;
-        match (result, store.source_error.get()) {
+        let result = AssertUnwindSafe(operation).catch_unwind().await;
+        match (result, self.source_error.get()) {
             (Ok(Ok(value)), _) => Ok(value),
             (_, Some(source_error)) => Err(source_error.clone()),
-            (Ok(result), None) => result.or_internal("cannot read a data file"),
-            (Err(_), None) => Err(error!(Internal, "cannot read a data file: it is corrupt")),
+            (Ok(result), None) => result.or_internal(action),
+            (Err(_), None) => Err(error!(Internal, "{action}: it is corrupt")),
         }
     }
 
@@ -338,10 +370,32 @@ fn format_path(file: &DataFile) -> String {
     format!("{}-{}", file.id, file.size_bytes)
 }
 
-fn build_table(schema: &TableSchema, store: Arc<FragmentStore>) -> Arc<Table> {
+static NO_CACHE: LazyLock<LanceCache> = LazyLock::new(LanceCache::no_cache);
+
+fn build_lance_store(store: Arc<FragmentStore>, block_bytes: usize) -> Arc<LanceStore> {
     static STORE_URL: LazyLock<Url> =
         LazyLock::new(|| Url::parse("memory:///").expect("the URL is valid"));
-    static NO_CACHE: LazyLock<LanceCache> = LazyLock::new(LanceCache::no_cache);
+    // The source retries by itself.
+    let retry_count = 0;
+    Arc::new(LanceStore::new(
+        store,
+        STORE_URL.clone(),
+        Some(block_bytes),
+        None,
+        false,
+        true,
+        READ_CONCURRENCY,
+        retry_count,
+        None,
+    ))
+}
+
+/// See [`disable_read_splitting`].
+fn build_reader_options() -> FileReaderOptions {
+    FileReaderOptions { read_chunk_size: u64::MAX, ..Default::default() }
+}
+
+fn build_table(schema: &TableSchema, store: Arc<FragmentStore>) -> Arc<Table> {
     let uri = store.source.get_table_id().to_string();
     let metadata_cache = match &store.metadata {
         Some(metadata) => LanceCache::with_backend(metadata.clone()),
@@ -355,19 +409,7 @@ fn build_table(schema: &TableSchema, store: Arc<FragmentStore>) -> Arc<Table> {
         false => (MAX_TOTAL_GAP_BYTES / column_count.max(1))
             .clamp(MIN_BLOCK_BYTES, store.max_block_bytes),
     };
-    // The source retries by itself.
-    let retry_count = 0;
-    let store = Arc::new(LanceStore::new(
-        store,
-        STORE_URL.clone(),
-        Some(block_bytes),
-        None,
-        false,
-        true,
-        READ_CONCURRENCY,
-        retry_count,
-        None,
-    ));
+    let store = build_lance_store(store, block_bytes);
     let commit_handler = Arc::new(ConditionalPutCommitHandler);
     let branch = BranchLocation { path: Path::default(), uri: uri.clone(), branch: None };
     let refs = Refs::new(store.clone(), commit_handler.clone(), branch);
@@ -391,8 +433,7 @@ fn build_table(schema: &TableSchema, store: Arc<FragmentStore>) -> Arc<Table> {
         metadata_cache,
         commit_handler,
         Arc::new(BranchIdentifier::main()),
-        // See `disable_read_splitting`.
-        Some(FileReaderOptions { read_chunk_size: u64::MAX, ..Default::default() }),
+        Some(build_reader_options()),
         None,
         None,
     );

@@ -4,4 +4,5 @@ pub mod admin;
 pub mod catalog;
 mod fetch_reply;
 pub mod indexing;
+pub mod search;
 pub mod service;

@@ -48,6 +48,8 @@ pub mod method {
     /// As [`FETCH`] with no columns, but it reads no row: it gives the version, and the row id of
     /// each key. The client then takes those from the nodes of their shards.
     pub const RESOLVE_KEYS: u8 = 14;
+    /// [`crate::search::SearchRequest`] to [`crate::search::SearchReply`].
+    pub const SEARCH: u8 = 20;
 }
 
 /// The version that a read pins.

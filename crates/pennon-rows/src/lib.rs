@@ -20,6 +20,7 @@ mod codec;
 mod convert;
 mod decode;
 mod dictionary;
+mod distances;
 mod encode;
 mod extension;
 mod hash;
@@ -38,6 +39,7 @@ pub use assemble::{RowAssembler, SlotSource};
 pub use batch_schema::check_batch_schema;
 pub use codec::{EncodedRows, Projection, RowCodec};
 pub use convert::MAX_JSON_DEPTH;
+pub use distances::{DISTANCE_COLUMN, append_distances};
 pub use hash::hash_rows;
 pub use ipc::{
     IpcMessageKind, IpcStreamDecoder, build_stream_error, describe_ipc_message,

@@ -49,6 +49,10 @@ pub struct CacheConfig {
     /// A busy RPC thread with many connections polls them this often instead of waiting for them,
     /// which saves wake-ups. 0 turns that off.
     pub rpc_poll_interval_us: u64,
+    /// The threads that run searches. The default is half the number of cores.
+    pub search_threads: Option<usize>,
+    /// The share of `memory_bytes` that searches may take from the page cache, mostly for indexes.
+    pub search_memory_share: f64,
     /// The most connections to `rpc_address`.
     pub max_connection_count: usize,
     /// How long a replaced version stays in memory. Older ones are read from the catalog.
@@ -92,6 +96,8 @@ impl Default for CacheConfig {
             use_io_uring: true,
             rpc_threads: None,
             rpc_poll_interval_us: 1000,
+            search_threads: None,
+            search_memory_share: 0.25,
             max_connection_count: 65_536,
             history_s: 125,
             max_idle_table_count: 4096,
@@ -113,6 +119,13 @@ impl CacheConfig {
         ensure!(self.node_id != NodeId(0), InvalidInput, "node_id must be set, and not to 0");
         ensure!(!self.catalog_addresses.is_empty(), InvalidInput, "catalog_addresses is empty");
         ensure!(self.rpc_threads != Some(0), InvalidInput, "rpc_threads must be at least 1");
+        ensure!(self.search_threads != Some(0), InvalidInput, "search_threads must be at least 1");
+        ensure!(
+            (0.05..=0.4).contains(&self.search_memory_share),
+            InvalidInput,
+            "search_memory_share is {}, and must be from 0.05 to 0.4",
+            self.search_memory_share
+        );
         ensure!(!self.cluster_secret.is_empty(), InvalidInput, "cluster_secret is empty");
         pennon_core::names::check_zone(self.zone.as_deref())?;
         ensure!(!self.root_api_key.is_empty(), InvalidInput, "root_api_key is empty");

@@ -1,5 +1,5 @@
 //! The cache node. Its layers import downward in the order `node`, `api`, `jobs`, `lance_commit`,
-//! `lance_files`, `write`, `fetch`, `tables`, `pages`, `cluster` and `runtime`.
+//! `lance_files`, `write`, `search`, `fetch`, `tables`, `pages`, `cluster` and `runtime`.
 
 mod api;
 mod cluster;
@@ -11,6 +11,7 @@ mod lance_files;
 mod node;
 mod pages;
 pub mod runtime;
+mod search;
 mod tables;
 #[cfg(test)]
 mod test_node;

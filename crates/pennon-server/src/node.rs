@@ -28,6 +28,7 @@ use crate::{
     lance_files::GeneratedFiles,
     pages::PageStore,
     runtime::{EventLoop, NodeRuntime},
+    search::Searcher,
     tables::{FeedAttachment, FeedReceiver, TableRegistry},
     write::Writer,
 };
@@ -158,6 +159,14 @@ impl Node {
             }),
         );
         let fetcher = Fetcher::new(cluster.clone(), runtime.clone(), pages.clone(), tables.clone());
+        let searcher = Searcher::new(
+            &config,
+            cluster.clone(),
+            runtime.clone(),
+            pages.clone(),
+            tables.clone(),
+            fetcher.clone(),
+        );
         let exporter = Arc::new(Exporter {
             cluster: cluster.clone(),
             runtime: runtime.clone(),
@@ -238,6 +247,7 @@ impl Node {
             pages,
             tables,
             fetcher,
+            searcher,
             writer,
             files,
             committer,

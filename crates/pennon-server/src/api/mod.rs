@@ -35,6 +35,7 @@ use crate::{
     lance_files::GeneratedFiles,
     pages::PageStore,
     runtime::NodeRuntime,
+    search::Searcher,
     tables::TableRegistry,
     write::Writer,
 };
@@ -48,6 +49,7 @@ pub struct Services {
     pub pages: Arc<PageStore>,
     pub tables: Arc<TableRegistry>,
     pub fetcher: Arc<Fetcher>,
+    pub searcher: Arc<Searcher>,
     pub writer: Arc<Writer>,
     pub files: Arc<GeneratedFiles>,
     pub committer: Arc<LanceCommitter>,

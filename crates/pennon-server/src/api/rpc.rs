@@ -444,6 +444,13 @@ impl RpcHandler {
                     false => services.runtime.background.run(build_map).await,
                 }
             }
+            method::SEARCH => {
+                let request: pennon_proto::search::SearchRequest = decode_request(&body)?;
+                let table_id = request.table_id;
+                self.check_table_permission(client, table_id, Permission::Read).await?;
+                let reply = services.searcher.answer_search(request).await?;
+                self.confirm_read(client, table_id).map(|()| reply)
+            }
             method::PREFETCH => {
                 let request: PrefetchRequest = decode_request(&body)?;
                 self.check_table_permission(client, request.table_id, Permission::Read).await?;

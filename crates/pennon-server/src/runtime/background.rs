@@ -18,31 +18,63 @@ const MAX_SMALL_MERGE_BYTES: u64 = 4 << 20;
 /// A small merge waits about ten times, for the store, the catalog and the change feed.
 const MAINTENANCE_POLL_INTERVAL: Duration = Duration::from_millis(8);
 
-pub struct BackgroundRuntime {
-    handle: Handle,
-    maintenance_thread: EventLoop,
+/// A runtime whose threads yield to those that answer fetches. Any thread may drop it.
+pub struct LowPriorityThreads {
+    pub handle: Handle,
     /// `None` only while it is dropped.
     runtime: Option<Runtime>,
 }
 
-impl BackgroundRuntime {
-    pub fn start(core_count: usize) -> Result<Self> {
+impl LowPriorityThreads {
+    pub fn start(name: &str, thread_count: usize, niceness: i32) -> Result<Self> {
         let runtime = Builder::new_multi_thread()
-            .worker_threads((core_count / 2).clamp(2, MAX_THREAD_COUNT))
-            .thread_name("background")
-            .on_thread_start(yield_to_fetches)
+            .worker_threads(thread_count)
+            .thread_name(name)
+            .on_thread_start(move || {
+                lower_thread_priority(niceness);
+                disable_wakeup_preemption();
+            })
             .enable_all()
             .build()
-            .map_err(|cause| error!(Internal, "cannot start the background threads: {cause}"))?;
+            .map_err(|cause| error!(Internal, "cannot start the {name} threads: {cause}"))?;
+        Ok(Self { handle: runtime.handle().clone(), runtime: Some(runtime) })
+    }
+
+    /// Dropping the returned future cancels `future`.
+    pub async fn run_until_dropped<T: Send + 'static>(
+        &self,
+        future: impl Future<Output = Result<T>> + Send + 'static,
+    ) -> Result<T> {
+        join_task(AbortOnDropHandle::new(self.handle.spawn(future))).await
+    }
+}
+
+impl Drop for LowPriorityThreads {
+    fn drop(&mut self) {
+        if let Some(runtime) = self.runtime.take() {
+            runtime.shutdown_background();
+        }
+    }
+}
+
+pub struct BackgroundRuntime {
+    threads: LowPriorityThreads,
+    maintenance_thread: EventLoop,
+}
+
+impl BackgroundRuntime {
+    pub fn start(core_count: usize) -> Result<Self> {
+        let thread_count = (core_count / 2).clamp(2, MAX_THREAD_COUNT);
+        let threads = LowPriorityThreads::start("background", thread_count, NICENESS)?;
         let maintenance_thread = EventLoop::start("maintenance", || {
-            lower_thread_priority();
+            lower_thread_priority(NICENESS);
             pennon_transport::set_poll_interval(MAINTENANCE_POLL_INTERVAL);
         })?;
-        Ok(Self { handle: runtime.handle().clone(), maintenance_thread, runtime: Some(runtime) })
+        Ok(Self { threads, maintenance_thread })
     }
 
     pub fn get_handle(&self) -> &Handle {
-        &self.handle
+        &self.threads.handle
     }
 
     /// One thread for short, frequent steps whose latency does not matter. It polls at intervals, so
@@ -56,7 +88,7 @@ impl BackgroundRuntime {
         if size_bytes <= MAX_SMALL_MERGE_BYTES {
             self.get_maintenance_handle()
         } else {
-            &self.handle
+            &self.threads.handle
         }
     }
 
@@ -66,7 +98,7 @@ impl BackgroundRuntime {
         T: Send + 'static,
         F: Future<Output = Result<T>> + Send + 'static,
     {
-        join_task(self.handle.spawn(future))
+        join_task(self.threads.handle.spawn(future))
     }
 
     /// As [`Self::run`], but dropping the returned future cancels `future`.
@@ -74,19 +106,11 @@ impl BackgroundRuntime {
         &self,
         future: impl Future<Output = Result<T>> + Send + 'static,
     ) -> Result<T> {
-        join_task(AbortOnDropHandle::new(self.handle.spawn(future))).await
+        self.threads.run_until_dropped(future).await
     }
 
     pub fn spawn(&self, future: impl Future<Output = ()> + Send + 'static) {
-        self.handle.spawn(future);
-    }
-}
-
-impl Drop for BackgroundRuntime {
-    fn drop(&mut self) {
-        if let Some(runtime) = self.runtime.take() {
-            runtime.shutdown_background();
-        }
+        self.threads.handle.spawn(future);
     }
 }
 
@@ -98,14 +122,14 @@ pub(super) async fn join_task<T>(
 
 /// Lets the threads that answer small fetches go before the calling thread.
 pub(super) fn yield_to_fetches() {
-    lower_thread_priority();
+    lower_thread_priority(NICENESS);
     disable_wakeup_preemption();
 }
 
-fn lower_thread_priority() {
+fn lower_thread_priority(niceness: i32) {
     if cfg!(target_os = "linux") {
         // SAFETY: `nice` takes no pointer. On Linux it changes only the calling thread.
-        unsafe { libc::nice(NICENESS) };
+        unsafe { libc::nice(niceness) };
     }
 }
 

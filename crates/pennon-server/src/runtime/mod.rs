@@ -19,7 +19,7 @@ use pennon_core::Result;
 
 pub(crate) use self::event_loop::EventLoop;
 pub use self::{
-    background::BackgroundRuntime,
+    background::{BackgroundRuntime, LowPriorityThreads},
     failures::{FailureLog, catch_panic},
     growing_reservation::GrowingReservation,
     memory_budget::{MemoryBudget, MemoryClass, Reservation, TrackedMemory, read_resident_bytes},

@@ -12,6 +12,7 @@ mod parameters;
 mod repeats;
 mod replacement;
 mod rows;
+mod search;
 mod tables;
 mod tags;
 mod versions;
@@ -55,7 +56,6 @@ const UNSUPPORTED_TABLE_ROUTES: &[&str] = &[
     "delete",
     "drop_columns",
     "explain_plan",
-    "query",
     "restore",
     "schema_metadata/update",
     "stats",
@@ -152,6 +152,11 @@ fn build_router(services: Arc<Services>) -> Router<Service> {
             accept_parameters(post(rows::commit_transaction), &[IDEMPOTENCY]),
         )
         .route("/take", post(rows::take_rows))
+        .route("/query", post(search::query_table))
+        // LanceDB's `db://` client ends its paths with a slash.
+        .route("/count_rows/", post(tables::count_rows))
+        .route("/describe/", post(tables::describe_table_for_lancedb))
+        .route("/query/", post(search::query_table))
         .route(
             "/version/create",
             post(versions::create_version).route_layer(manifest_layer.clone()),

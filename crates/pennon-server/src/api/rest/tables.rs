@@ -4,7 +4,7 @@ use std::{collections::HashMap, sync::Arc};
 
 use axum::{Json, http::HeaderMap};
 use pennon_core::{Permission, Result, TableInfo, TableName, TableState, error};
-use pennon_lance::{arrow_schema_to_json, namespace_models::*};
+use pennon_lance::{arrow_schema_to_json, convert_to_lancedb_schema, namespace_models::*};
 use pennon_proto::{
     catalog::Command,
     service::{PrefetchPlan, PrefetchReport, PrefetchRequest},
@@ -17,7 +17,7 @@ use super::{
     json::{EmptyRequest, JsonCall},
     parameters::COMMIT_LOCK_HEADER,
     tags::find_tag,
-    versions::{get_table_state, read_table_state},
+    versions::{get_schemas, get_table_state, read_table_state},
 };
 use crate::{
     api::s3::{BUCKET, acquire_commit_lock, format_table_uri, issue_storage_options},
@@ -94,6 +94,23 @@ pub(super) async fn describe_table(
     reply.map_err(ApiError::from_tag_error)
 }
 
+/// LanceDB's `db://` client needs the schema in every description, with Lance's names of the types.
+pub(super) async fn describe_table_for_lancedb(
+    JsonCall(call, request): JsonCall<DescribeTableRequest>,
+) -> ApiResult<TableReply<DescribeTableResponse>> {
+    refuse_branch(request.branch.as_deref())?;
+    let (call, request) = (&call, &request);
+    let describe = |info: Arc<TableInfo>| async move {
+        let (headers, Json(mut response)) =
+            build_description(call, request, info.clone(), false).await?;
+        let schemas =
+            get_schemas(call, &info, response.version.map(parse_version).transpose()?).await?;
+        response.schema = Some(convert_to_lancedb_schema(schemas.lance.get_arrow_schema())?.into());
+        Ok((headers, Json(response)))
+    };
+    call.read_table(describe).await.map_err(ApiError::from_tag_error)
+}
+
 async fn build_description(
     call: &Call,
     request: &DescribeTableRequest,
@@ -168,20 +185,19 @@ pub(super) async fn count_rows(
     JsonCall(call, request): JsonCall<CountTableRowsRequest>,
 ) -> ApiResult<Json<u64>> {
     refuse_branch(request.branch.as_deref())?;
-    if request.predicate.is_some() {
-        return Err(error!(
-            Unsupported,
-            "a predicate needs a query engine; open the table with a Lance client"
-        )
-        .into());
-    }
     let version = request.version.map(parse_version).transpose()?;
-    let call = &call;
+    let (call, predicate) = (&call, &request.predicate);
     let count_live_rows = |info: Arc<TableInfo>| async move {
         let state = get_table_state(call, &info, version).await?;
         call.check_pinned_version(&info, version)?;
+        let row_count = match predicate.clone() {
+            Some(filter) => {
+                call.services.searcher.count_matching_rows(info.id, state.version, filter).await?
+            }
+            None => state.count_live_rows(),
+        };
         call.services.authorizer.confirm_read(&call.principal, info.id)?;
-        Ok(state.count_live_rows())
+        Ok(row_count)
     };
     Ok(Json(call.read_table_version(version, count_live_rows).await?))
 }

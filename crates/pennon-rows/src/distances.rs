@@ -1,0 +1,24 @@
+//! The column that a search adds to its rows.
+
+use std::sync::Arc;
+
+use arrow::{
+    array::{Float32Array, RecordBatch},
+    datatypes::{DataType, Field, Schema},
+};
+use pennon_core::{Result, error};
+
+pub const DISTANCE_COLUMN: &str = "_distance";
+
+/// `distances` has one value for each row.
+pub fn append_distances(rows: RecordBatch, distances: &[f32]) -> Result<RecordBatch> {
+    let (schema, mut columns, _) = rows.into_parts();
+    columns.push(Arc::new(Float32Array::from(distances.to_vec())));
+    let mut fields = schema.fields().to_vec();
+    fields.push(Arc::new(Field::new(DISTANCE_COLUMN, DataType::Float32, true)));
+    RecordBatch::try_new(
+        Schema::new_with_metadata(fields, schema.metadata().clone()).into(),
+        columns,
+    )
+    .map_err(|cause| error!(Internal, "cannot add the {DISTANCE_COLUMN} column: {cause}"))
+}

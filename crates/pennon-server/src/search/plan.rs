@@ -1,0 +1,162 @@
+//! Decides which index segment stands for each fragment of the pinned version.
+//!
+//! A segment has the current vector of a live row only if it covers the row's fragment: an upsert
+//! keeps the row id, and moves the row to a new fragment. Coverage of an unchanged fragment stays true
+//! in other versions. So while the node loads a new segment, the segments that it replaces stand in
+//! for it, and no search waits for the store.
+
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use pennon_core::{FragmentId, FragmentState, Index, Result, TableState};
+use pennon_lance::VectorSegment;
+use pennon_search::{Metric, VectorColumn};
+
+use super::{
+    cache::Cached,
+    pinned_table::PinnedTable,
+    segment::{Segment, build_unknown_metric_error},
+};
+
+/// A search waits for a segment instead of reading more bytes of its rows' vectors than this.
+const MAX_SUBSTITUTED_BYTES: u64 = 32 << 20;
+
+/// The last version at which all segments of one column were loaded.
+pub struct LoadedIndex {
+    column_index: usize,
+    state: TableState,
+    /// Each with its position in the indexes of `state`.
+    segments: Vec<(usize, Cached<Segment>)>,
+}
+
+pub struct Plan<'a> {
+    /// Each has partitions, and the metric of the search.
+    pub segments: Vec<Cached<Segment>>,
+    /// A position in `segments` for each covered fragment.
+    pub covering_segments: HashMap<FragmentId, usize>,
+    pub uncovered_fragments: Vec<&'a FragmentState>,
+}
+
+fn covers_fragment(index: &Index, state: &FragmentState) -> bool {
+    index.fragment_ids.as_ref().is_some_and(|ids| ids.contains(state.fragment.id.0))
+}
+
+/// As in Lance, that of the column's index.
+pub async fn find_default_metric(
+    table: &PinnedTable,
+    column: VectorColumn,
+    segments: &[VectorSegment<'_>],
+) -> Result<Metric> {
+    match segments.first() {
+        None => Ok(Metric::default()),
+        Some(VectorSegment { metric: Some(name), .. }) => name.parse(),
+        Some(VectorSegment { index, .. }) => table
+            .open_segment(index, column)
+            .await?
+            .metric
+            .ok_or_else(|| build_unknown_metric_error(index)),
+    }
+}
+
+impl<'a> Plan<'a> {
+    pub fn new_exact(state: &'a TableState) -> Self {
+        let uncovered_fragments = state.fragments.values().collect();
+        Self { segments: Vec::new(), covering_segments: HashMap::default(), uncovered_fragments }
+    }
+
+    pub async fn new(
+        table: &'a Arc<PinnedTable>,
+        column: VectorColumn,
+        metric: Metric,
+        segments: &[VectorSegment<'_>],
+    ) -> Result<Self> {
+        let mut plan = Self::new_exact(&table.state);
+        let (mut loaded, mut loading) = (Vec::new(), Vec::new());
+        let may_be_usable = |segment: &&VectorSegment| {
+            segment.may_be_scannable && segment.metric.is_none_or(|name| name.parse() == Ok(metric))
+        };
+        for VectorSegment { index, .. } in segments.iter().filter(may_be_usable) {
+            match table.find_loaded_segment(index, column) {
+                Some(segment) => {
+                    plan.add_segment(&segment, metric, |state| covers_fragment(index, state));
+                    loaded.push((*index, segment));
+                }
+                None => loading.push(*index),
+            }
+        }
+        if loading.is_empty() {
+            record_loaded_index(table, column, loaded);
+            return Ok(plan);
+        }
+        let previous = (table.recent_versions.loaded_indexes.lock().iter())
+            .find(|it| {
+                it.column_index == column.index
+                    && it.state.definition.schema_hash == table.state.definition.schema_hash
+            })
+            .cloned();
+        for (previous, (position, segment)) in
+            previous.iter().flat_map(|it| std::iter::repeat(it).zip(&it.segments))
+        {
+            plan.add_segment(segment, metric, |state| {
+                covers_fragment(&previous.state.indices[*position], state)
+                    && (previous.state.fragments.get(&state.fragment.id))
+                        .is_some_and(|old| old.fragment == state.fragment)
+            });
+        }
+        let substituted_fragments = (plan.uncovered_fragments.iter())
+            .filter(|state| loading.iter().any(|index| covers_fragment(index, state)));
+        let row_count: u64 =
+            substituted_fragments.map(|state| u64::from(state.get_live_row_count())).sum();
+        if row_count * column.get_vector_bytes() as u64 > MAX_SUBSTITUTED_BYTES {
+            for index in loading {
+                let segment = table.open_segment(index, column).await?;
+                plan.add_segment(&segment, metric, |state| covers_fragment(index, state));
+            }
+        }
+        Ok(plan)
+    }
+
+    fn add_segment(
+        &mut self,
+        segment: &Cached<Segment>,
+        metric: Metric,
+        is_covered: impl Fn(&FragmentState) -> bool,
+    ) {
+        if segment.metric != Some(metric) || segment.partitions.is_none() {
+            return;
+        }
+        let known_position =
+            self.segments.iter().position(|other| std::ptr::eq(&**other, &**segment));
+        let (position, covered_count) =
+            (known_position.unwrap_or(self.segments.len()), self.covering_segments.len());
+        let covered_fragments = self.uncovered_fragments.extract_if(.., |state| is_covered(state));
+        self.covering_segments.extend(covered_fragments.map(|state| (state.fragment.id, position)));
+        if known_position.is_none() && self.covering_segments.len() > covered_count {
+            self.segments.push(segment.clone());
+        }
+    }
+}
+
+fn record_loaded_index(
+    table: &PinnedTable,
+    column: VectorColumn,
+    segments: Vec<(&Index, Cached<Segment>)>,
+) {
+    let (state, mut indexes) = (&table.state, table.recent_versions.loaded_indexes.lock());
+    let is_same_column = |it: &Arc<LoadedIndex>| it.column_index == column.index;
+    if segments.is_empty()
+        || indexes.iter().any(|it| is_same_column(it) && it.state.version >= state.version)
+    {
+        return;
+    }
+    let find_position =
+        |index| state.indices.element_offset(index).expect("the index is of this state");
+    let segments =
+        segments.into_iter().map(|(index, segment)| (find_position(index), segment)).collect();
+    indexes.retain(|it| !is_same_column(it));
+    indexes.push(Arc::new(LoadedIndex {
+        column_index: column.index,
+        state: state.clone(),
+        segments,
+    }));
+}

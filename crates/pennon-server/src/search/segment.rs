@@ -1,0 +1,294 @@
+//! One segment of a vector index: its model, and its entries in blocks that are loaded on demand.
+
+use std::{
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
+
+use arrow::{array::AsArray, datatypes::UInt8Type};
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use pennon_cache::Admission;
+use pennon_core::{
+    DataFile, ErrorKind, FileId, FileLocation, Index, Result, TableId, ensure, error,
+};
+use pennon_lance::{FileSource, IvfFiles, IvfModel, list_index_files};
+use pennon_search::{
+    Centroids, ENGINE_ADVICE, Metric, Quantizer, VectorColumn, Vectors, convert_to_floats,
+};
+use pennon_store::Priority;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
+
+use super::{
+    Searcher,
+    cache::{CacheKey, Cached, Item, SegmentId},
+    pinned_table::PinnedTable,
+};
+use crate::pages::{LoadOptions, PageStore};
+
+const BLOCK_BYTES: usize = 1 << 20;
+const LOAD_CONCURRENCY: usize = 16;
+/// A segment of up to this share of the search cache, as a divisor, is loaded whole at its first use.
+const LOADED_SIZE_DIVISOR: usize = 2;
+/// The files' bytes yield to the loads of fetches, and leave the page cache first.
+const LOAD_OPTIONS: LoadOptions =
+    LoadOptions { priority: Priority::Prefetch, admission: Admission::Scan };
+
+pub struct Segment {
+    key: SegmentId,
+    /// `None` if the segment has the legacy format, or a metric that a search does not have.
+    pub metric: Option<Metric>,
+    /// `None` for a type that a search cannot scan.
+    pub partitions: Option<Partitions>,
+    /// Whether its blocks have been loaded once, or are too many for that.
+    pub is_loaded: AtomicBool,
+}
+
+pub struct Partitions {
+    pub centroids: Cached<Centroids>,
+    /// Equal for the segments that share their centroids.
+    pub centroids_hash: u128,
+    pub entry_ranges: Vec<Range<u32>>,
+    entry_count: u32,
+    block_entry_count: u32,
+    quantizer: Option<Quantizer>,
+    files: IvfFiles,
+}
+
+pub struct SegmentBlock {
+    pub row_ids: Vec<u64>,
+    pub vectors: Vectors,
+}
+
+struct IndexFileSource {
+    pages: Arc<PageStore>,
+    table_id: TableId,
+}
+
+#[async_trait]
+impl FileSource for IndexFileSource {
+    fn get_table_id(&self) -> TableId {
+        self.table_id
+    }
+
+    async fn read_range(&self, file: &DataFile, range: Range<u64>) -> Result<Bytes> {
+        let key = file.get_identity().1.expect("an index file has a key");
+        let file = self.pages.resolve_object(self.table_id, key, file.size_bytes);
+        self.pages.read_stored_range(&file, range, LOAD_OPTIONS).await
+    }
+}
+
+impl SegmentId {
+    pub fn new(index: &Index) -> Self {
+        Self { uuid: index.uuid, metadata_hash: xxh3_64(&index.lance_metadata) }
+    }
+}
+
+impl Partitions {
+    /// The blocks that hold `entries`, each with the indexes of those entries in it.
+    pub fn split_entries(
+        &self,
+        entries: Range<u32>,
+    ) -> impl Iterator<Item = (u32, Range<usize>)> + use<> {
+        let size = self.block_entry_count;
+        let blocks = if entries.is_empty() {
+            0..0
+        } else {
+            entries.start / size..entries.end.div_ceil(size)
+        };
+        blocks.map(move |block| {
+            let first = block * size;
+            (
+                block,
+                entries.start.saturating_sub(first) as usize
+                    ..(entries.end - first).min(size) as usize,
+            )
+        })
+    }
+}
+
+impl Segment {
+    pub fn get_partitions(&self) -> &Partitions {
+        self.partitions.as_ref().expect("a plan has only segments with partitions")
+    }
+}
+
+impl PinnedTable {
+    /// The segment, if it has been loaded. Otherwise its load continues in the background.
+    pub fn find_loaded_segment(
+        self: &Arc<Self>,
+        index: &Index,
+        column: VectorColumn,
+    ) -> Option<Cached<Segment>> {
+        let key = self.build_key(Item::Segment(SegmentId::new(index)));
+        let segment =
+            self.searcher.cache.get::<Segment>(key).filter(|it| it.is_loaded.load(Relaxed));
+        if segment.is_none() {
+            self.searcher
+                .start_background_load(key, || self.clone().load_segment(index.clone(), column));
+        }
+        segment
+    }
+
+    async fn load_segment(self: Arc<Self>, index: Index, column: VectorColumn) -> Result<()> {
+        let segment = self.open_segment(&index, column).await?;
+        if let Some(partitions) = &segment.partitions {
+            let blocks = 0..partitions.entry_count.div_ceil(partitions.block_entry_count);
+            if blocks.len() * BLOCK_BYTES
+                <= self.searcher.cache.capacity_bytes / LOADED_SIZE_DIVISOR
+            {
+                let loads =
+                    stream::iter(blocks).map(|block| self.load_segment_block(&segment, block));
+                loads.buffer_unordered(LOAD_CONCURRENCY).map_ok(drop).try_collect::<()>().await?;
+            }
+        }
+        segment.is_loaded.store(true, Relaxed);
+        Ok(())
+    }
+
+    /// Reads only the model.
+    pub async fn open_segment(
+        &self,
+        index: &Index,
+        column: VectorColumn,
+    ) -> Result<Cached<Segment>> {
+        let key = SegmentId::new(index);
+        let read_segment = async {
+            let mut segment =
+                Segment { key, metric: None, partitions: None, is_loaded: false.into() };
+            if let Some(files) =
+                self.searcher.find_index_files(self.state.table_id, index, column).await?
+            {
+                let _permit = self.searcher.running_loads.acquire().await;
+                let model = files.read_model().await;
+                let model =
+                    model.map_err(|error| error.add_context(format!("index {:?}", index.name)))?;
+                segment.metric = model.metric.parse().ok();
+                segment.partitions = self.convert_model(model, files).await?;
+            }
+            let size_bytes =
+                segment.partitions.as_ref().map_or(0, |it| size_of_val(&it.entry_ranges[..]));
+            Ok((segment, size_bytes))
+        };
+        self.searcher.cache.get_or_load(self.build_key(Item::Segment(key)), read_segment).await
+    }
+
+    async fn convert_model(&self, model: IvfModel, files: IvfFiles) -> Result<Option<Partitions>> {
+        let Some(partitions) = model.partitions else { return Ok(None) };
+        let (values, dimension) = (&partitions.centroids, files.dimension);
+        let centroids_hash = xxh3_128_with_seed(&values.to_data().buffers()[0], dimension as u64);
+        let build_centroids = async {
+            let centroids = Centroids::new(convert_to_floats(values)?, dimension);
+            let size_bytes = centroids.get_size_bytes();
+            Ok((centroids, size_bytes))
+        };
+        let key = self.build_key(Item::Centroids(centroids_hash));
+        let quantizer = partitions.quantizer_bounds.map(Quantizer::from_lance_bounds);
+        let element_bytes = if quantizer.is_some() { size_of::<u8>() } else { size_of::<f32>() };
+        Ok(Some(Partitions {
+            centroids: self.searcher.cache.get_or_load(key, build_centroids).await?,
+            centroids_hash,
+            entry_ranges: partitions.entry_ranges,
+            entry_count: partitions.entry_count,
+            block_entry_count: BLOCK_BYTES
+                .div_ceil(dimension * element_bytes + 2 * size_of::<u64>())
+                as u32,
+            quantizer,
+            files,
+        }))
+    }
+
+    fn build_block_key(&self, segment: &Segment, block: u32) -> CacheKey {
+        self.build_key(Item::SegmentBlock(segment.key, block))
+    }
+
+    pub fn find_segment_block(
+        &self,
+        segment: &Segment,
+        block: u32,
+    ) -> Option<Cached<SegmentBlock>> {
+        self.searcher.cache.get(self.build_block_key(segment, block))
+    }
+
+    pub async fn load_segment_block(
+        &self,
+        segment: &Segment,
+        block: u32,
+    ) -> Result<Cached<SegmentBlock>> {
+        let Partitions { entry_count, block_entry_count, quantizer, files, .. } =
+            segment.get_partitions();
+        let read_block = async {
+            let _permit = self.searcher.running_loads.acquire().await;
+            // The bytes of the file, Lance's arrays and the block.
+            let _memory = self.searcher.runtime.memory.track(3 * BLOCK_BYTES);
+            metrics::counter!("pennon_search_block_loads_total").increment(1);
+            let first = block * block_entry_count;
+            let entries = first..first.saturating_add(*block_entry_count).min(*entry_count);
+            let (row_ids, values) = files.read_entries(entries).await?;
+            let vectors = match quantizer {
+                Some(quantizer) => {
+                    let codes = values.as_primitive::<UInt8Type>().values().to_vec();
+                    Vectors::from_codes(*quantizer, codes, files.dimension)
+                }
+                None => Vectors::Floats(convert_to_floats(&values)?),
+            };
+            let size_bytes = size_of_val(&row_ids[..]) + vectors.get_size_bytes();
+            Ok((SegmentBlock { row_ids, vectors }, size_bytes))
+        };
+        self.searcher.cache.get_or_load(self.build_block_key(segment, block), read_block).await
+    }
+}
+
+impl Searcher {
+    /// `None` for the legacy format, which has one file.
+    async fn find_index_files(
+        &self,
+        table_id: TableId,
+        index: &Index,
+        column: VectorColumn,
+    ) -> Result<Option<IvfFiles>> {
+        let (info, listed_files) =
+            (self.cluster.get_table_info(table_id).await?, list_index_files(index)?);
+        let find_file = async |name: &str| {
+            let path = format!("_indices/{}/{name}", index.uuid);
+            let key = format!("{}/{path}", info.location);
+            let size_bytes = match listed_files.iter().find(|file| file.0 == path) {
+                Some((_, size_bytes)) => *size_bytes,
+                None => self.pages.get_object_size(table_id, &key).await?,
+            };
+            let location = FileLocation::External { path: key };
+            Ok::<_, pennon_core::Error>(DataFile {
+                id: FileId(index.uuid),
+                location,
+                size_bytes,
+                lance_metadata: Bytes::new(),
+            })
+        };
+        let entry_file = match find_file(IvfFiles::ENTRY_FILE_NAME).await {
+            Err(error) if error.kind == ErrorKind::NotFound => return Ok(None),
+            file => file?,
+        };
+        let model_file = find_file(IvfFiles::MODEL_FILE_NAME).await?;
+        // The centroids are held as floats and as codes.
+        ensure!(
+            model_file.size_bytes <= self.cache.max_entry_bytes as u64 / 2,
+            LimitExceeded,
+            "the model of index {:?} has {} bytes, too many for the node's search memory; {ENGINE_ADVICE}",
+            index.name,
+            model_file.size_bytes
+        );
+        let source = Arc::new(IndexFileSource { pages: self.pages.clone(), table_id });
+        Ok(Some(IvfFiles { model_file, entry_file, dimension: column.dimension, source }))
+    }
+}
+
+pub fn build_unknown_metric_error(index: &Index) -> pennon_core::Error {
+    error!(
+        Unsupported,
+        "a search cannot use the metric of index {:?}; set metric, or {ENGINE_ADVICE}", index.name
+    )
+}

@@ -1,0 +1,152 @@
+//! The live rows that match a filter. It is evaluated on cached Arrow arrays of the filter's columns.
+
+use arrow::{
+    array::{Array, ArrayRef, UInt32Array},
+    compute::{concat, take},
+};
+use foldhash::HashMap;
+use pennon_cache::Admission;
+use pennon_core::{FragmentId, FragmentState, Result, ensure, error};
+use pennon_search::{ColumnPath, ENGINE_ADVICE, Filter, VectorColumn};
+use roaring::RoaringBitmap;
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::{
+    cache::Item,
+    fragment_blocks::{FragmentBlock, list_live_offsets},
+    pinned_table::PinnedTable,
+};
+use crate::runtime::TrackedMemory;
+
+/// Bounds the time of a filter, which is evaluated for every row.
+const MAX_FILTERED_ROW_COUNT: u64 = 32 << 20;
+/// If a filter selects at most this share of the rows, as a divisor, and their vectors take at most
+/// `MAX_SELECTIVE_BYTES`, they are all compared. An index would have few of them in each partition.
+const SELECTIVE_DIVISOR: u64 = 16;
+const MAX_SELECTIVE_BYTES: u64 = 64 << 20;
+
+pub struct Selection {
+    /// `None` selects every live row.
+    matches: Option<(HashMap<FragmentId, RoaringBitmap>, TrackedMemory)>,
+    pub row_count: u64,
+    live_row_count: u64,
+}
+
+impl Selection {
+    pub async fn new(table: &PinnedTable, filter: Option<&Filter>) -> Result<Self> {
+        let live_row_count = table.state.count_live_rows();
+        let Some(filter) = filter else {
+            return Ok(Self { matches: None, row_count: live_row_count, live_row_count });
+        };
+        ensure!(
+            live_row_count <= MAX_FILTERED_ROW_COUNT,
+            LimitExceeded,
+            "the table has {live_row_count} rows, and a filter is limited to {MAX_FILTERED_ROW_COUNT}; {ENGINE_ADVICE}"
+        );
+        let (paths, mut matches) = (filter.get_columns(), HashMap::default());
+        // The blocks are those of one row layout, in which a renamed column keeps its index.
+        let indexes: Vec<_> =
+            paths.iter().flat_map(ColumnPath::iter_indexes).flat_map(usize::to_le_bytes).collect();
+        let columns_hash = xxh3_128(&indexes);
+        for state in table.state.fragments.values() {
+            let mut offsets = RoaringBitmap::new();
+            for block in table.iter_blocks(state) {
+                let key = table.build_key(Item::FilterColumns(block.id, columns_hash));
+                let read_columns = |live_offsets| read_columns(table, &block, live_offsets, paths);
+                let columns = table.load_block_value(&block, key, read_columns).await?;
+                let is_match = filter.evaluate(&columns.value, block.offsets.len())?;
+                let mut block_offsets =
+                    RoaringBitmap::from_lsb0_bytes(block.offsets.start, &is_match.sliced());
+                // The padding of the last byte is undefined.
+                block_offsets.remove_range(block.offsets.end..);
+                offsets |= block_offsets;
+                tokio::task::coop::consume_budget().await;
+            }
+            state.deletions.iter().for_each(|deletions| offsets -= &deletions.offsets);
+            matches.insert(state.fragment.id, offsets);
+        }
+        let memory = table
+            .searcher
+            .runtime
+            .memory
+            .track(matches.values().map(RoaringBitmap::serialized_size).sum());
+        let row_count = matches.values().map(RoaringBitmap::len).sum();
+        Ok(Self { matches: Some((matches, memory)), row_count, live_row_count })
+    }
+
+    pub fn is_cheaper_than_index(&self, column: VectorColumn) -> bool {
+        self.row_count <= self.live_row_count / SELECTIVE_DIVISOR
+            && self.row_count * column.get_vector_bytes() as u64 <= MAX_SELECTIVE_BYTES
+    }
+
+    /// The live rows for each selected one.
+    pub fn get_inverse_selectivity(&self) -> f64 {
+        self.live_row_count as f64 / self.row_count.max(1) as f64
+    }
+
+    /// The row must be live.
+    pub fn contains_row(&self, fragment_id: FragmentId, offset: u32) -> bool {
+        self.matches.as_ref().is_none_or(|(matches, _)| matches[&fragment_id].contains(offset))
+    }
+
+    pub fn list_offsets(&self, state: &FragmentState) -> RoaringBitmap {
+        match &self.matches {
+            Some((matches, _)) => matches[&state.fragment.id].clone(),
+            None => list_live_offsets(state, 0..state.fragment.physical_row_count),
+        }
+    }
+}
+
+/// An array for each of `paths`, with a value for each offset of `block`, and their size.
+async fn read_columns(
+    table: &PinnedTable,
+    block: &FragmentBlock,
+    live_offsets: RoaringBitmap,
+    paths: &[ColumnPath],
+) -> Result<(Vec<ArrayRef>, usize)> {
+    if paths.is_empty() {
+        return Ok((Vec::new(), 0));
+    }
+    let codec = &table.source.schemas.codec;
+    let mut names: Vec<_> = paths.iter().map(|path| path.column_name.clone()).collect();
+    names.sort_unstable();
+    names.dedup();
+    let projection = codec.project(&names)?;
+    let (mut parts, mut size_bytes) = (vec![Vec::new(); paths.len()], 0);
+    let mut memory = table.searcher.runtime.memory.track(0);
+    let mut add_rows = |rows: &[bytes::Bytes]| {
+        let rows: Vec<_> =
+            rows.iter().map(|row| projection.project_row(row)).collect::<Result<_>>()?;
+        let batch = projection.get_codec().decode_rows(&rows)?;
+        for (path, parts) in paths.iter().zip(&mut parts) {
+            let values = path.extract_values(&batch)?;
+            size_bytes += values.get_array_memory_size();
+            parts.push(values);
+        }
+        // The parts are copied twice below.
+        memory.set_size_bytes(3 * size_bytes);
+        ensure!(
+            size_bytes <= table.searcher.cache.max_entry_bytes,
+            LimitExceeded,
+            "the filter's columns {names:?} are too large for the node's search memory; {ENGINE_ADVICE}"
+        );
+        Ok(())
+    };
+    add_rows(&[])?;
+    let references = table.iter_references(&block.state.fragment, live_offsets.clone());
+    table.read_rows(Box::new(references), Admission::Scan, |_, rows| add_rows(rows)).await?;
+    let mut positions = vec![None; block.offsets.len()];
+    for (position, offset) in (0..).zip(live_offsets) {
+        positions[(offset - block.offsets.start) as usize] = Some(position);
+    }
+    let positions = UInt32Array::from(positions);
+    let join_parts = |parts: &Vec<ArrayRef>| {
+        take(&concat(&Vec::from_iter(parts.iter().map(AsRef::as_ref)))?, &positions, None)
+    };
+    let columns: Vec<_> =
+        (parts.iter().map(join_parts).collect::<Result<_, _>>()).map_err(|cause| {
+            error!(Internal, "cannot join the values of the filter's columns: {cause}")
+        })?;
+    let size_bytes = columns.iter().map(|array| array.get_array_memory_size()).sum();
+    Ok((columns, size_bytes))
+}
