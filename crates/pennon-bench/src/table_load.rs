@@ -1,7 +1,7 @@
 //! `pennon bench table-load`: open-loop fetches of an existing table, which another program changes
 //! meanwhile. Each line of the standard input ends a phase, whose results are printed as JSON.
 //!
-//! The table's first column must be an `int64` primary key that equals the row id.
+//! The table's first column must be an `int64` primary key: the row id times `--key-multiplier`.
 
 use std::{cell::Cell, collections::BTreeMap, rc::Rc, sync::Arc};
 
@@ -37,6 +37,9 @@ pub struct TableLoadArguments {
     /// Fetches read rows from 0 to below this, uniformly
     #[arg(long)]
     row_count: u64,
+    /// The key of a row is its row id times this, wrapping. A large odd value scatters the keys
+    #[arg(long, default_value_t = 1)]
+    key_multiplier: u64,
     /// Fetches a second: half by key, and half at a pinned version
     #[arg(long, default_value_t = 50_000.0)]
     rate: f64,
@@ -112,20 +115,21 @@ async fn send_fetches(
         }
         let ids: [u64; FETCH_ROW_COUNT] =
             std::array::from_fn(|_| rand::random_range(0..arguments.row_count));
+        let keys = ids.map(|id| id.wrapping_mul(arguments.key_multiplier));
         let version = match rand::random() {
             true => VersionSelector::Pinned(pinned_version),
             false => VersionSelector::Latest,
         };
         let (table, phase, latest_version) = (table.clone(), phase.clone(), latest_version.clone());
         tokio::task::spawn_local(async move {
-            let result = table.fetch(version, select_rows(&ids), None).await;
+            let result = table.fetch(version, select_rows(&ids, &keys), None).await;
             drop(permit);
             let (mut latency_s, mut phase) = (clock.get_time_s() - arrival_s, phase.lock());
             match result {
                 Ok(rows) => {
                     latest_version.set(latest_version.get().max(rows.get_version()));
                     phase.miss_count += u64::from(rows.is_miss());
-                    phase.wrong_count += u64::from(!has_ids(&rows, &ids));
+                    phase.wrong_count += u64::from(!has_ids(&rows, &keys));
                 }
                 Err(error) => (latency_s, phase.last_error) = (f64::INFINITY, Some(error.message)),
             }
@@ -135,13 +139,13 @@ async fn send_fetches(
     }
 }
 
-fn select_rows(ids: &[u64]) -> RowSelector {
+fn select_rows(ids: &[u64], keys: &[u64]) -> RowSelector {
     if rand::random() {
         return RowSelector::RowIds(ids.iter().copied().map(RowId).collect());
     }
-    let mut keys = KeyList::default();
-    ids.iter().for_each(|&id| keys.push_integer(id));
-    RowSelector::Keys(keys)
+    let mut list = KeyList::default();
+    keys.iter().for_each(|&key| list.push_integer(key as i64));
+    RowSelector::Keys(list)
 }
 
 fn has_ids(rows: &FetchedRows, expected_ids: &[u64]) -> bool {

@@ -1,9 +1,11 @@
 //! A fetch from a table with several shards: one request to each node that has some of its rows.
+//! A get first turns its keys into row ids, on shard 0 or on each node that has some of them.
 //!
 //! The first reply names the version, and all other requests pin it.
 
 use futures::future::try_join_all;
-use pennon_core::{NodeId, Result, RowId, TablePlacement, error};
+use pennon_core::{KeyList, NodeId, Result, RowId, TablePlacement, error};
+use pennon_index::KeyDigest;
 use pennon_proto::service::{
     FetchReply, FetchReplyEncoder, FetchRequest, RowSelector, VersionSelector, method,
 };
@@ -17,7 +19,7 @@ type NodeReply = (FetchReply, NodeId);
 struct RowGroup {
     /// That node, then the other replicas of the first row. Those forward the rows that they lack.
     replicas: SmallVec<[NodeId; 4]>,
-    row_ids: Vec<RowId>,
+    rows: RowSelector,
 }
 
 impl Table {
@@ -35,9 +37,13 @@ impl Table {
                 let row_ids = row_ids.iter().copied().map(Some);
                 self.take_from_shards(request, request.version, row_ids, placement).await
             }
-            RowSelector::Keys(_) => {
-                let (reply, node_id) =
-                    self.send_fetch(method::RESOLVE_KEYS, request, key_replicas, choice).await?;
+            RowSelector::Keys(keys) => {
+                let (reply, node_id) = match placement.has_key_shards() && !keys.is_empty() {
+                    true => self.resolve_keys(request, keys, placement).await?,
+                    false => {
+                        self.send_fetch(method::RESOLVE_KEYS, request, key_replicas, choice).await?
+                    }
+                };
                 if reply.iter_rows().all(|row| row.is_none()) {
                     return Ok((reply, node_id));
                 }
@@ -48,21 +54,63 @@ impl Table {
         }
     }
 
+    /// `keys` is not empty.
+    async fn resolve_keys(
+        &self,
+        request: &FetchRequest,
+        keys: &KeyList,
+        placement: &TablePlacement,
+    ) -> Result<NodeReply> {
+        let mut groups = Vec::new();
+        let add_key = |key: &[u8]| {
+            let shard_index = placement.get_key_shard_index(KeyDigest::new(key).get_slice());
+            let empty_rows = RowSelector::Keys(KeyList::default());
+            let index =
+                self.assign_group(&mut groups, placement.get_replicas(shard_index), empty_rows);
+            if let RowSelector::Keys(keys) = &mut groups[index].rows {
+                keys.push_encoded(key);
+            }
+            Some(index)
+        };
+        let group_indexes: Vec<_> = keys.iter().map(add_key).collect();
+        self.fetch_groups(method::RESOLVE_KEYS, request, request.version, groups, &group_indexes)
+            .await
+    }
+
     /// At least one of `row_ids` is `Some`. The others are absent rows.
     async fn take_from_shards(
         &self,
         request: &FetchRequest,
-        mut version: VersionSelector,
+        version: VersionSelector,
         row_ids: impl Iterator<Item = Option<RowId>>,
         placement: &TablePlacement,
     ) -> Result<NodeReply> {
         let mut groups = Vec::new();
-        let group_indexes: Vec<_> =
-            row_ids.map(|id| Some(self.assign_group(&mut groups, id?, placement))).collect();
-        let fetch_group = |RowGroup { replicas, row_ids }, version| async move {
-            let (rows, columns) = (RowSelector::RowIds(row_ids), request.columns.clone());
+        let mut add_row_id = |row_id: RowId| {
+            let replicas = placement.get_replicas(placement.get_shard_index(row_id));
+            let index = self.assign_group(&mut groups, replicas, RowSelector::RowIds(Vec::new()));
+            if let RowSelector::RowIds(row_ids) = &mut groups[index].rows {
+                row_ids.push(row_id);
+            }
+            index
+        };
+        let group_indexes: Vec<_> = row_ids.map(|row_id| row_id.map(&mut add_row_id)).collect();
+        self.fetch_groups(method::FETCH, request, version, groups, &group_indexes).await
+    }
+
+    /// `group_indexes` names the group of each row of the result.
+    async fn fetch_groups(
+        &self,
+        method: u8,
+        request: &FetchRequest,
+        mut version: VersionSelector,
+        groups: Vec<RowGroup>,
+        group_indexes: &[Option<usize>],
+    ) -> Result<NodeReply> {
+        let fetch_group = |RowGroup { replicas, rows }, version| async move {
+            let columns = request.columns.clone();
             let request = FetchRequest { version, rows, columns, ..*request };
-            self.send_fetch(method::FETCH, &request, &replicas, ReplicaChoice::First).await
+            self.send_fetch(method, &request, &replicas, ReplicaChoice::First).await
         };
         let (mut groups, mut replies) = (groups.into_iter(), Vec::new());
         if !matches!(version, VersionSelector::Pinned(_))
@@ -72,20 +120,19 @@ impl Table {
             version = VersionSelector::Pinned(replies[0].0.header.version);
         }
         replies.extend(try_join_all(groups.map(|group| fetch_group(group, version))).await?);
-        Ok((merge_replies(&replies, &group_indexes)?, replies[0].1))
+        Ok((merge_replies(&replies, group_indexes)?, replies[0].1))
     }
 
-    /// Adds `row_id` to the group of a node that serves it, and returns that group's index. Among
+    /// The index of the group of one of `replicas`, which starts with `empty_rows` if it is new. Among
     /// equal replicas it prefers one that gets a request anyway.
     fn assign_group(
         &self,
         groups: &mut Vec<RowGroup>,
-        row_id: RowId,
-        placement: &TablePlacement,
+        replicas: &[NodeId],
+        empty_rows: RowSelector,
     ) -> usize {
         let router = &self.client.router;
         let nodes = router.nodes.load();
-        let replicas = placement.get_replicas(placement.get_shard_index(row_id));
         let is_asked = |id: &&NodeId| {
             groups.iter().any(|group| group.replicas.first() == Some(id))
                 && nodes.get(id).is_some_and(|node| node.is_healthy())
@@ -96,14 +143,12 @@ impl Table {
                 .map_or(replicas.first().copied(), |node| Some(node.id)),
         };
         let index = groups.iter().position(|group| group.replicas.first().copied() == node_id);
-        let index = index.unwrap_or_else(|| {
+        index.unwrap_or_else(|| {
             let other_ids = replicas.iter().copied().filter(|id| Some(*id) != node_id);
             let replicas = node_id.into_iter().chain(other_ids).collect();
-            groups.push(RowGroup { replicas, row_ids: Vec::new() });
+            groups.push(RowGroup { replicas, rows: empty_rows });
             groups.len() - 1
-        });
-        groups[index].row_ids.push(row_id);
-        index
+        })
     }
 }
 

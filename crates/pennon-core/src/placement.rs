@@ -2,12 +2,14 @@
 //!
 //! No page's key depends on the map, so a split invalidates none. See journal/shard-function.md.
 
-use std::ops::Range;
+use std::{ops::Range, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{NodeId, RowId, RowIdSequence, TableState};
+use crate::{
+    Fragment, FragmentState, KeySlice, KeySlices, NodeId, RowId, RowIdSequence, TableState,
+};
 
 const MIN_SAMPLE_COUNT: usize = 4096;
 const SAMPLES_PER_SHARD: usize = 64;
@@ -15,11 +17,35 @@ const SAMPLES_PER_SHARD: usize = 64;
 /// Consecutive offsets of a fragment whose rows are in one shard, each with the shard's index.
 pub type ShardRuns = SmallVec<[(u32, Range<u32>); 2]>;
 
+/// The bytes that one cached copy of a table takes for each byte of its files. Each is 0 unless a node
+/// has measured it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct PageRatios {
+    pub rows: f32,
+    pub keys: f32,
+}
+
+impl PageRatios {
+    pub fn get_total(self) -> f64 {
+        f64::from(self.rows.max(1.0) + self.keys)
+    }
+
+    /// The share of the cached bytes that are key pages.
+    pub fn get_key_share(self) -> f64 {
+        f64::from(self.keys) / self.get_total()
+    }
+
+    pub fn merge_maximum(self, other: Self) -> Self {
+        Self { rows: self.rows.max(other.rows), keys: self.keys.max(other.keys) }
+    }
+}
+
 /// The cache nodes that hold a table. It is a performance hint: any node answers correctly.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct TablePlacement {
-    /// The replicas of each shard, its primary first. Most tables have one shard. The replicas of
-    /// shard 0 also hold the table's keys, and its primary takes the table's writes.
+    /// The replicas of each shard, its primary first. Most tables have one shard. The primary of
+    /// shard 0 takes the table's writes. Its replicas hold the table's keys, unless the last shards
+    /// are those of [`KeySlice`]s.
     pub shards: Vec<Vec<NodeId>>,
     /// Nodes that are loading a shard before they take its traffic, with the shard's index.
     pub warming_nodes: Vec<(u32, NodeId)>,
@@ -42,6 +68,38 @@ impl TablePlacement {
     #[inline]
     pub fn get_shard_index(&self, row_id: RowId) -> u32 {
         self.split_row_ids.partition_point(|first_row_id| *first_row_id <= row_id) as u32
+    }
+
+    /// Whether the table's keys are partitioned.
+    #[inline]
+    pub fn has_key_shards(&self) -> bool {
+        self.split_row_ids.last() >= Some(&KeySlice::FIRST.get_row_id())
+    }
+
+    /// The shard that holds the keys of `slice`.
+    #[inline]
+    pub fn get_key_shard_index(&self, slice: KeySlice) -> u32 {
+        if self.has_key_shards() { self.get_shard_index(slice.get_row_id()) } else { 0 }
+    }
+
+    /// The shard that has what another map's shard starts with, be that a row or a slice of keys.
+    pub fn find_source_shard(&self, first_row_id: RowId) -> u32 {
+        let is_slice = first_row_id >= KeySlice::FIRST.get_row_id();
+        if is_slice && !self.has_key_shards() { 0 } else { self.get_shard_index(first_row_id) }
+    }
+
+    /// Whether the replicas of the shard hold keys.
+    pub fn is_key_shard(&self, shard_index: u32) -> bool {
+        match self.has_key_shards() {
+            true => shard_index >= self.get_key_shard_index(KeySlice::FIRST),
+            false => shard_index == 0,
+        }
+    }
+
+    /// The slices that `node_id` serves or warms.
+    pub fn list_key_slices(&self, node_id: NodeId) -> KeySlices {
+        let is_held = |slice: &KeySlice| self.is_holder(self.get_key_shard_index(*slice), node_id);
+        KeySlice::iter_all().filter(is_held).collect()
     }
 
     /// Unlike its index, this identifies a shard across splits. `None` if there is no such shard.
@@ -106,22 +164,27 @@ impl TablePlacement {
     /// The ids of the rows at equal intervals of the bytes of the files of `head`, ascending. A shard's
     /// share of them estimates its share of those bytes. It reads no other row id.
     pub fn sample_row_ids(&self, head: &TableState) -> Vec<RowId> {
-        let fragments = || head.fragments.values().map(|state| &state.fragment);
         let sample_count = MIN_SAMPLE_COUNT.max(SAMPLES_PER_SHARD * self.shards.len());
-        let total_bytes: f64 = fragments().map(|it| it.get_size_bytes() as f64).sum();
-        let step_bytes = (total_bytes / sample_count as f64).max(1.0);
-        let (mut row_ids, mut position_bytes) = (Vec::new(), step_bytes / 2.0);
-        for fragment in fragments() {
-            let size_bytes = fragment.get_size_bytes() as f64;
-            while position_bytes < size_bytes {
-                let offset = position_bytes / size_bytes * f64::from(fragment.physical_row_count);
-                row_ids.extend(fragment.row_ids.get_row_id(offset as u32));
-                position_bytes += step_bytes;
-            }
-            position_bytes -= size_bytes;
-        }
+        let total_bytes: u64 = head.fragments.values().map(|it| it.fragment.get_size_bytes()).sum();
+        let rows = head.sample_rows(total_bytes as f64 / sample_count as f64);
+        let mut row_ids: Vec<_> =
+            rows.filter_map(|(fragment, offset)| fragment.row_ids.get_row_id(offset)).collect();
         row_ids.sort_unstable();
         row_ids
+    }
+
+    /// The share of a table's cached bytes that is in the shards that are `is_selected`.
+    pub fn estimate_share(
+        &self,
+        head: &TableState,
+        key_share: f64,
+        is_selected: impl Fn(u32) -> bool,
+    ) -> f64 {
+        let row_ids = self.sample_row_ids(head);
+        let row_count = row_ids.iter().filter(|id| is_selected(self.get_shard_index(**id))).count();
+        let slices = KeySlice::iter_all().filter(|it| is_selected(self.get_key_shard_index(*it)));
+        (1.0 - key_share) * row_count as f64 / row_ids.len().max(1) as f64
+            + key_share * slices.count() as f64 / KeySlice::COUNT as f64
     }
 
     /// The shard that has all of `row_ids`, if there is one.
@@ -136,6 +199,24 @@ impl TablePlacement {
                 .all(|range| is_in_shard(RowId(range.start)) && is_in_shard(RowId(range.end - 1))),
         };
         has_all_rows.then_some(shard_index)
+    }
+}
+
+impl TableState {
+    /// The fragment and the offset of a row for each `step_bytes` of the files.
+    pub fn sample_rows(&self, step_bytes: f64) -> impl Iterator<Item = (&Arc<Fragment>, u32)> {
+        let (step_bytes, mut end_bytes) = (step_bytes.max(1.0), 0.0);
+        self.fragments.values().flat_map(move |FragmentState { fragment, .. }| {
+            let (start_bytes, size_bytes) = (end_bytes, fragment.get_size_bytes() as f64);
+            end_bytes += size_bytes;
+            let [start, end] =
+                [start_bytes, end_bytes].map(|it| (it / step_bytes - 0.5).ceil() as u64);
+            (start..end).map(move |number| {
+                let share = ((number as f64 + 0.5) * step_bytes - start_bytes) / size_bytes;
+                let offset = (share * f64::from(fragment.physical_row_count)) as u32;
+                (fragment, offset.min(fragment.physical_row_count.saturating_sub(1)))
+            })
+        })
     }
 }
 

@@ -1,6 +1,6 @@
 //! Primary keys in fixed size.
 
-use pennon_core::decode_integer_key;
+use pennon_core::{KeySlice, decode_integer_key};
 
 /// Two keys are treated as equal if their digests are.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -22,6 +22,11 @@ impl KeyDigest {
                 Self::Hash([words[0], words[1]].map(u64::from_le_bytes))
             }
         }
+    }
+
+    #[inline]
+    pub fn get_slice(self) -> KeySlice {
+        KeySlice::from_hash(self.get_hash())
     }
 
     /// Uniformly distributed. It selects buckets in cached pages, so it is part of their format.

@@ -57,6 +57,8 @@ pub(crate) struct PagingState {
     pub last_added_revision: u64,
     /// Whether compacted fragments are paged even if their sources are resident.
     pub is_paging_compactions: bool,
+    /// `is_paging_compactions` does not apply to a smaller fragment.
+    pub min_paged_row_count: u32,
     /// The resident keys after the last sweep.
     swept_key_count: usize,
 }
@@ -105,10 +107,12 @@ impl KeyIndex {
     pub fn apply_delta(&mut self, delta: &Delta, locator: &RowLocator) {
         let change = &delta.change;
         if delta.operation == Operation::Compaction {
-            let is_paged = self.paging.is_paging_compactions
-                || change.removed_fragment_ids.iter().any(|id| self.is_paged(*id));
-            for state in change.added_fragments.iter().filter(|_| is_paged) {
-                self.page_fragment(&state.fragment, false);
+            let has_paged_source = change.removed_fragment_ids.iter().any(|id| self.is_paged(*id));
+            for FragmentState { fragment, .. } in &change.added_fragments {
+                let is_large = fragment.physical_row_count >= self.paging.min_paged_row_count;
+                if has_paged_source || is_large && self.paging.is_paging_compactions {
+                    self.page_fragment(fragment, false);
+                }
             }
             return;
         }
@@ -150,6 +154,12 @@ impl KeyIndex {
     /// Pages every fragment of the head. The next sweep frees their keys.
     pub fn page_live_fragments(&mut self, locator: &RowLocator) {
         locator.iter_live_fragments().for_each(|fragment| self.page_fragment(fragment, true));
+        self.paging.swept_key_count = 0;
+    }
+
+    /// Pages one fragment of the head, which must be no source or output of a pending compaction.
+    pub fn page_live_fragment(&mut self, fragment: &Arc<Fragment>) {
+        self.page_fragment(fragment, true);
         self.paging.swept_key_count = 0;
     }
 

@@ -46,6 +46,10 @@ impl PagedRuns {
         self.revision
     }
 
+    pub fn is_sliced(&self) -> bool {
+        self.plan.is_sliced()
+    }
+
     pub fn get_size_bytes(&self) -> usize {
         self.plan.get_size_bytes() + size_of_val(self.ranges.as_slice())
     }
@@ -115,7 +119,8 @@ impl KeyLookup {
         let (digests, hits) = (&self.digests, &mut self.hits);
         if is_first_probe
             && GUESSED_KEY_COUNTS.contains(&keys.len())
-            && runs.plan.probe_common_runs(reader, digests, &keys, is_needed, hits).await?
+            && let Some(whole_runs) = runs.plan.get_whole_runs()
+            && whole_runs.probe_common_runs(reader, digests, &keys, is_needed, hits).await?
         {
             return Ok(());
         }

@@ -1,18 +1,23 @@
 //! Searches key runs for a list of keys: first the directories, then the runs that they name and
 //! the runs that no directory covers. Each step reads its records in parallel.
 
-use std::{ops::Range, sync::Arc};
+use std::{
+    ops::Range,
+    sync::{Arc, OnceLock},
+};
 
 use bytes::Bytes;
 use foldhash::HashMap;
 use futures::{StreamExt, TryStreamExt, stream};
-use pennon_core::{FragmentId, Result, error};
+use pennon_core::{FragmentId, KeySlice, Result, error};
 
-use crate::{KeyDigest, KeyDirectory, KeyRun, RecordAddress, Records, key_run::select_bucket};
+use crate::{KeyDigest, KeyDirectory, KeyRun, RecordAddress, Records, key_run::Buckets};
 
 /// Bounds the records that a probe holds, to about 1 MiB.
 const BATCH_RECORD_COUNT: usize = 512;
 const RUN_LOAD_CONCURRENCY: usize = 32;
+/// The slices that one lookup probes at a time.
+const SLICE_CONCURRENCY: usize = 8;
 
 /// The page cache, as a probe uses it.
 pub trait KeyPageReader: Sync {
@@ -55,8 +60,95 @@ impl ProbeKey {
     }
 }
 
-/// A set of runs, arranged by the directories that cover them.
-pub struct ProbePlan {
+/// The runs of some fragments. Those of a slice are arranged when a lookup first has a key of it.
+pub struct ProbePlan(PlanLayout);
+
+enum PlanLayout {
+    Whole(RunSet),
+    Sliced {
+        /// Of any one slice.
+        runs: Vec<KeyRun>,
+        directories: Vec<Arc<KeyDirectory>>,
+        sets: Vec<OnceLock<RunSet>>,
+    },
+}
+
+impl ProbePlan {
+    /// `runs` are whole, or all of one slice. The plan then stands for the runs of every slice.
+    pub fn new(runs: Vec<KeyRun>, directories: &[Arc<KeyDirectory>]) -> Self {
+        Self(match runs.first().and_then(|run| run.slice) {
+            None => PlanLayout::Whole(RunSet::new(runs, directories)),
+            Some(_) => PlanLayout::Sliced {
+                runs,
+                directories: directories.to_vec(),
+                sets: KeySlice::iter_all().map(|_| OnceLock::new()).collect(),
+            },
+        })
+    }
+
+    pub fn is_sliced(&self) -> bool {
+        matches!(self.0, PlanLayout::Sliced { .. })
+    }
+
+    pub fn get_size_bytes(&self) -> usize {
+        let run_count = match &self.0 {
+            PlanLayout::Whole(set) => set.runs.len(),
+            PlanLayout::Sliced { runs, sets, .. } => {
+                runs.len() * (1 + sets.iter().filter_map(OnceLock::get).count())
+            }
+        };
+        run_count * (size_of::<KeyRun>() + size_of::<Option<u32>>())
+    }
+
+    /// See [`RunSet::probe_keys`].
+    pub(crate) async fn probe_keys(
+        &self,
+        reader: &impl KeyPageReader,
+        digests: &[KeyDigest],
+        keys: &[ProbeKey],
+        is_needed: impl Fn(u32) -> bool + Sync,
+        loads_runs: bool,
+        hits: &mut Vec<KeyHit>,
+    ) -> Result<bool> {
+        let (runs, directories, sets) = match &self.0 {
+            PlanLayout::Whole(set) => {
+                return set.probe_keys(reader, digests, keys, is_needed, loads_runs, hits).await;
+            }
+            PlanLayout::Sliced { runs, directories, sets } => (runs, directories, sets),
+        };
+        let get_slice = |key: &ProbeKey| KeySlice::from_hash(key.hash);
+        let groups: Vec<_> =
+            keys.chunk_by(|left, right| get_slice(left) == get_slice(right)).collect();
+        let probe_slice = |group_index: usize| {
+            let (keys, is_needed) = (groups[group_index], &is_needed);
+            let slice = get_slice(&keys[0]);
+            let set = sets[slice.get_index()].get_or_init(|| {
+                RunSet::new(runs.iter().map(|run| run.select_slice(slice)).collect(), directories)
+            });
+            async move {
+                let mut hits = Vec::new();
+                let probe = set.probe_keys(reader, digests, keys, is_needed, loads_runs, &mut hits);
+                Result::Ok((probe.await?, hits))
+            }
+        };
+        let mut probes =
+            stream::iter(0..groups.len()).map(probe_slice).buffer_unordered(SLICE_CONCURRENCY);
+        let mut is_complete = true;
+        while let Some((is_slice_complete, slice_hits)) = probes.try_next().await? {
+            is_complete &= is_slice_complete;
+            hits.extend(slice_hits);
+        }
+        Ok(is_complete)
+    }
+
+    /// `None` for sliced runs, which keys that were written together do not share.
+    pub(crate) fn get_whole_runs(&self) -> Option<&RunSet> {
+        if let PlanLayout::Whole(set) = &self.0 { Some(set) } else { None }
+    }
+}
+
+/// Whole runs, or those of one slice, arranged by the directories that cover them.
+pub(crate) struct RunSet {
     runs: Vec<KeyRun>,
     /// For each run of a directory, its index in `runs` if it has one.
     directories: Vec<(Arc<KeyDirectory>, Vec<Option<u32>>)>,
@@ -70,14 +162,15 @@ struct BucketProbe {
     key_range: Range<usize>,
 }
 
-impl ProbePlan {
-    pub fn new(runs: Vec<KeyRun>, directories: &[Arc<KeyDirectory>]) -> Self {
+impl RunSet {
+    fn new(runs: Vec<KeyRun>, directories: &[Arc<KeyDirectory>]) -> Self {
+        let slice = runs.first().and_then(|run| run.slice);
         // Two fragments may share a file. The second one's runs stay uncovered.
         let mut run_indexes: HashMap<_, _> =
             runs.iter().map(|run| run.extent_key).zip(0..).collect();
         let mut is_covered = vec![false; runs.len()];
         let mut covering_directories = Vec::new();
-        for directory in directories {
+        for directory in directories.iter().filter(|directory| directory.get_slice() == slice) {
             let indexes: Vec<Option<u32>> =
                 directory.iter_run_keys().map(|key| run_indexes.remove(&key)).collect();
             indexes.iter().flatten().for_each(|&index| is_covered[index as usize] = true);
@@ -90,14 +183,10 @@ impl ProbePlan {
         Self { runs, directories: covering_directories, uncovered_run_indexes }
     }
 
-    pub fn get_size_bytes(&self) -> usize {
-        self.runs.len() * (size_of::<KeyRun>() + size_of::<Option<u32>>())
-    }
-
     /// Appends to `hits` every row with one of `keys`, which are in hash order and refer to
     /// `digests`, in the runs whose index `is_needed`. Returns false if it skipped a run that is
     /// not cached, which it does only without `loads_runs`.
-    pub(crate) async fn probe_keys(
+    async fn probe_keys(
         &self,
         reader: &impl KeyPageReader,
         digests: &[KeyDigest],
@@ -107,8 +196,9 @@ impl ProbePlan {
         hits: &mut Vec<KeyHit>,
     ) -> Result<bool> {
         let mut direct_run_indexes = self.uncovered_run_indexes.clone();
-        let mut candidates =
-            self.search_directories(reader, keys, &is_needed, &mut direct_run_indexes).await;
+        let mut candidates = self
+            .search_directories(reader, digests, keys, &is_needed, &mut direct_run_indexes)
+            .await;
         direct_run_indexes.retain(|&run_index| is_needed(run_index));
         candidates.sort_unstable_by_key(|(run_index, key)| (*run_index, key.hash));
         let candidate_keys: Vec<_> = candidates.iter().map(|candidate| candidate.1).collect();
@@ -163,6 +253,7 @@ impl ProbePlan {
     async fn search_directories(
         &self,
         reader: &impl KeyPageReader,
+        digests: &[KeyDigest],
         keys: &[ProbeKey],
         is_needed: &(impl Fn(u32) -> bool + Sync),
         direct_run_indexes: &mut Vec<u32>,
@@ -170,13 +261,18 @@ impl ProbePlan {
         let mut batcher = Batcher::default();
         let (mut candidates, mut is_incomplete) = (Vec::new(), vec![false; self.directories.len()]);
         loop {
-            let probes = batcher.list_probes(self.directories.len(), |index| {
+            let describe_directory = |index: usize| {
                 let (directory, run_indexes) = &self.directories[index];
                 let is_skipped = is_incomplete[index]
                     || !run_indexes.iter().flatten().any(|&run_index| is_needed(run_index));
                 let get_address = |bucket_index| directory.get_bucket_address(bucket_index);
-                (if is_skipped { &[] } else { keys }, directory.count_buckets(), get_address)
-            });
+                (if is_skipped { &[] } else { keys }, directory.get_buckets(), get_address)
+            };
+            let may_contain = |index: usize, key: &ProbeKey| {
+                self.directories[index].0.may_contain(digests[key.key_index as usize])
+            };
+            let probes =
+                batcher.list_probes(self.directories.len(), describe_directory, may_contain);
             if probes.is_empty() {
                 return candidates;
             }
@@ -190,7 +286,7 @@ impl ProbePlan {
                     continue;
                 };
                 for key in &keys[probe.key_range.clone()] {
-                    let found_indexes = KeyDirectory::find_runs(&record, key.hash)
+                    let found_indexes = (directory.find_runs(&record, key.hash))
                         .filter_map(|index| *run_indexes.get(index)?)
                         .filter(|&run_index| is_needed(run_index));
                     candidates.extend(found_indexes.map(|run_index| (run_index, *key)));
@@ -212,11 +308,12 @@ async fn search_cached_runs<'a>(
 ) -> Vec<RunTarget<'a>> {
     let (mut batcher, mut is_missing) = (Batcher::default(), vec![false; targets.len()]);
     loop {
-        let probes = batcher.list_probes(targets.len(), |index| {
+        let describe_run = |index: usize| {
             let (run, keys) = targets[index];
             let get_address = |bucket_index| run.get_bucket_address(bucket_index);
-            (if is_missing[index] { &[] } else { keys }, run.count_buckets(), get_address)
-        });
+            (if is_missing[index] { &[] } else { keys }, run.get_buckets(), get_address)
+        };
+        let probes = batcher.list_probes(targets.len(), describe_run, |_, _| true);
         if probes.is_empty() {
             break;
         }
@@ -245,7 +342,7 @@ async fn search_loaded_runs(
         .buffer_unordered(RUN_LOAD_CONCURRENCY);
     while let Some((index, records)) = TryStreamExt::try_next(&mut loads).await? {
         let (run, keys): (&KeyRun, &[ProbeKey]) = targets[index];
-        let get_bucket = |key: &ProbeKey| select_bucket(key.hash, run.count_buckets());
+        let get_bucket = |key: &ProbeKey| run.get_buckets().select_bucket(key.hash);
         for keys in keys.chunk_by(|left, right| get_bucket(left) == get_bucket(right)) {
             let record = records.get_record(get_bucket(&keys[0])).ok_or_else(|| {
                 error!(Internal, "a key run of fragment {} lacks a bucket", run.fragment.id)
@@ -264,6 +361,13 @@ fn join_keys(
     keys: &[ProbeKey],
     hits: &mut Vec<KeyHit>,
 ) {
+    // The usual bucket of a fetch has one key, and then no entry needs its hash.
+    if let [ProbeKey { key_index, .. }] = *keys {
+        let entries =
+            run.decode_keys(record).filter(|entry| entry.0 == digests[key_index as usize]);
+        let fragment_id = run.fragment.id;
+        return hits.extend(entries.map(|(_, offset)| KeyHit { key_index, fragment_id, offset }));
+    }
     for (digest, offset) in run.decode_keys(record) {
         let hash = digest.get_hash();
         let keys = &keys[keys.partition_point(|key| key.hash < hash)..];
@@ -288,20 +392,25 @@ struct Batcher {
 }
 
 impl Batcher {
-    /// `describe_target` gives a target's keys, its bucket count and the address of each bucket.
-    /// The result is empty after the last target.
+    /// `describe_target` gives a target's keys, its buckets and the address of each. A bucket is
+    /// read only if its target `may_contain` one of its keys. The result is empty after the last target.
     fn list_probes<'a, A: Fn(u32) -> RecordAddress>(
         &mut self,
         target_count: usize,
-        describe_target: impl Fn(usize) -> (&'a [ProbeKey], u32, A),
+        describe_target: impl Fn(usize) -> (&'a [ProbeKey], Buckets, A),
+        may_contain: impl Fn(usize, &ProbeKey) -> bool,
     ) -> Vec<BucketProbe> {
         let mut probes = Vec::new();
         while self.target_index < target_count {
-            let (keys, bucket_count, get_address) = describe_target(self.target_index);
-            let get_bucket = |key: &ProbeKey| select_bucket(key.hash, bucket_count);
+            let (keys, buckets, get_address) = describe_target(self.target_index);
+            let get_bucket = |key: &ProbeKey| buckets.select_bucket(key.hash);
             while let Some(first_key) = keys.get(self.key_position) {
                 if probes.len() == BATCH_RECORD_COUNT {
                     return probes;
+                }
+                if !may_contain(self.target_index, first_key) {
+                    self.key_position += 1;
+                    continue;
                 }
                 let (start, bucket_index) = (self.key_position, get_bucket(first_key));
                 let is_in_bucket = |key: &ProbeKey| get_bucket(key) == bucket_index;

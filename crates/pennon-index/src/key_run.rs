@@ -1,20 +1,23 @@
-//! The keys of up to 32,768 consecutive rows of a fragment, as one extent of the page cache.
+//! The keys of consecutive rows of a fragment, as one extent of the page cache. A **whole** run has
+//! all keys of up to 32,768 rows, and a **sliced** run those of one [`KeySlice`] of up to 2^20 rows.
 //!
 //! A run depends only on the file that holds the key column. It is therefore valid at every
 //! version that has the file, on every node, and after a restart. Each record is a hash bucket of
-//! entries: a tag byte, the row's index in the run, and the key's digest.
+//! entries: a tag bit, the row's index in the run in 23 bits, and the key's digest.
 
 use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use pennon_core::{ExtentKey, Fragment, TableId};
+use pennon_core::{ExtentKey, Fragment, KeySlice, KeySlices, TableId};
 
-use crate::{KeyDigest, RecordAddress, compute_extent_key};
+use crate::{KeyDigest, RecordAddress, compute_extent_key, layout::derive_extent_key};
 
 /// Part of every key. Change it with the format of a run, a directory or a digest.
 pub(crate) const KEY_PAGE_FORMAT: &[u8] = b"pennon key pages 1";
 /// A run of hashed keys then takes 608 KiB, and covers whole extents of rows.
 pub const MAX_RUN_ROW_COUNT: u32 = 1 << 15;
+/// The rows of the largest fragment that Pennon writes.
+const MAX_SLICED_RUN_ROW_COUNT: u32 = 1 << 20;
 /// A bucket then takes under 1 KiB, so most lie within one disk page.
 const BUCKET_ROW_COUNT: u32 = 48;
 const INTEGER_TAG: u8 = 0;
@@ -41,32 +44,60 @@ pub struct KeyRun {
     pub fragment: Arc<Fragment>,
     /// The run's rows in `fragment`.
     pub offsets: Range<u32>,
+    /// `None` for a whole run.
+    pub slice: Option<KeySlice>,
 }
 
 impl KeyRun {
-    /// The runs of a fragment. `column_id` identifies the stored values of its key column.
+    /// The whole runs of a fragment, or those of `slice`. `column_id` identifies the stored values
+    /// of its key column.
     pub fn list_for_fragment(
         table_id: TableId,
         column_id: &[u8],
         fragment: &Arc<Fragment>,
+        slice: Option<KeySlice>,
     ) -> Vec<Self> {
         let row_count = fragment.physical_row_count;
-        let ExtentKey(first_key) =
-            compute_extent_key(&(KEY_PAGE_FORMAT, table_id, row_count, column_id));
-        let name_run = |start: u32| Self {
-            extent_key: crate::layout::derive_extent_key(first_key, start / MAX_RUN_ROW_COUNT),
-            fragment: fragment.clone(),
-            offsets: start..row_count.min(start.saturating_add(MAX_RUN_ROW_COUNT)),
+        let identity = (KEY_PAGE_FORMAT, table_id, row_count, column_id);
+        let (ExtentKey(first_key), max_row_count, key_step) = match slice {
+            None => (compute_extent_key(&identity), MAX_RUN_ROW_COUNT, 1),
+            Some(_) => (
+                compute_extent_key(&("key slices", identity)),
+                MAX_SLICED_RUN_ROW_COUNT,
+                KeySlice::COUNT as u32,
+            ),
         };
-        (0..row_count).step_by(MAX_RUN_ROW_COUNT as usize).map(name_run).collect()
+        let slice_index = slice.map_or(0, KeySlice::get_index) as u32;
+        let name_run = |start: u32| Self {
+            extent_key: derive_extent_key(
+                first_key,
+                start / max_row_count * key_step + slice_index,
+            ),
+            fragment: fragment.clone(),
+            offsets: start..row_count.min(start.saturating_add(max_row_count)),
+            slice,
+        };
+        (0..row_count).step_by(max_row_count as usize).map(name_run).collect()
     }
 
-    pub fn get_row_count(&self) -> u32 {
-        self.offsets.end - self.offsets.start
+    /// The run of `slice` for the rows of this sliced run.
+    pub fn select_slice(&self, slice: KeySlice) -> Self {
+        let get_distance = |slice: KeySlice| derive_extent_key(0, slice.get_index() as u32).0;
+        let own_slice = self.slice.expect("a whole run has no other slices");
+        let first_key = self.extent_key.0.wrapping_sub(get_distance(own_slice));
+        let extent_key = ExtentKey(first_key.wrapping_add(get_distance(slice)));
+        Self { extent_key, slice: Some(slice), ..self.clone() }
     }
 
-    pub(crate) fn count_buckets(&self) -> u32 {
-        self.get_row_count().div_ceil(BUCKET_ROW_COUNT)
+    /// An estimate, for a sliced run.
+    pub fn get_key_count(&self) -> u32 {
+        let slice_count = if self.slice.is_some() { KeySlice::COUNT as u32 } else { 1 };
+        (self.offsets.end - self.offsets.start).div_ceil(slice_count)
+    }
+
+    pub(crate) fn get_buckets(&self) -> Buckets {
+        let count = self.get_key_count().div_ceil(BUCKET_ROW_COUNT);
+        Buckets { count, is_sliced: self.slice.is_some() }
     }
 
     pub(crate) fn get_bucket_address(&self, bucket_index: u32) -> RecordAddress {
@@ -74,29 +105,51 @@ impl KeyRun {
     }
 
     /// Encodes the keys of the run's rows, each with its offset in the fragment. A row that no
-    /// version reads may be left out.
+    /// version reads may be left out, and one of another slice must be.
     pub fn encode_keys(&self, keys: impl Iterator<Item = (KeyDigest, u32)>) -> Records {
-        let bucket_count = self.count_buckets();
+        let buckets = self.get_buckets();
         let mut entries: Vec<_> = keys
-            .map(|(key, offset)| (select_bucket(key.get_hash(), bucket_count), offset, key))
+            .map(|(key, offset)| (buckets.select_bucket(key.get_hash()), offset, key))
             .collect();
         entries.sort_unstable_by_key(|entry| (entry.0, entry.1));
         let (mut data, mut offsets) = (Vec::with_capacity(19 * entries.len()), vec![0]);
         let mut entries = entries.into_iter().peekable();
-        for bucket_index in 0..bucket_count {
+        for bucket_index in 0..buckets.count {
             while let Some((_, offset, key)) = entries.next_if(|entry| entry.0 == bucket_index) {
                 assert!(self.offsets.contains(&offset), "offset {offset} is outside the run");
                 let (tag, words) = match &key {
                     KeyDigest::Integer(value) => (INTEGER_TAG, &[*value as u64][..]),
                     KeyDigest::Hash(words) => (HASH_TAG, &words[..]),
                 };
-                data.push(tag);
-                data.extend(((offset - self.offsets.start) as u16).to_le_bytes());
+                let index = offset - self.offsets.start;
+                data.push(tag | (index >> 16 << 1) as u8);
+                data.extend((index as u16).to_le_bytes());
                 words.iter().for_each(|word| data.extend(word.to_le_bytes()));
             }
             offsets.push(data.len() as u32);
         }
         Records { data: data.into(), offsets }
+    }
+
+    /// Encodes the runs of `slices` for the rows of this sliced run, one at a time.
+    pub fn encode_slices(
+        &self,
+        slices: KeySlices,
+        keys: impl Iterator<Item = (KeyDigest, u32)>,
+    ) -> impl Iterator<Item = (Self, Records)> + Send {
+        let mut groups = vec![Vec::new(); KeySlice::COUNT];
+        for entry @ (key, _) in keys {
+            let slice = key.get_slice();
+            if slices.contains(slice) {
+                groups[slice.get_index()].push(entry);
+            }
+        }
+        slices.iter().map(move |slice| {
+            let run = self.select_slice(slice);
+            let records =
+                run.encode_keys(std::mem::take(&mut groups[slice.get_index()]).into_iter());
+            (run, records)
+        })
     }
 
     /// The key and the fragment offset of each entry of `data`, which is one or more records.
@@ -113,17 +166,28 @@ impl KeyRun {
                 (word, data) = data.split_first_chunk()?;
                 Some(u64::from_le_bytes(*word))
             };
-            let key = match tag {
+            let key = match tag & 1 {
                 INTEGER_TAG => KeyDigest::Integer(read_word()? as i64),
                 _ => KeyDigest::Hash([read_word()?, read_word()?]),
             };
-            Some((key, first_offset + u32::from(u16::from_le_bytes([low_byte, high_byte]))))
+            Some((key, first_offset + u32::from_le_bytes([low_byte, high_byte, tag >> 1, 0])))
         })
     }
 }
 
-/// Never decreases with `hash`, so keys in hash order visit each bucket once.
-#[inline]
-pub(crate) fn select_bucket(hash: u64, bucket_count: u32) -> u32 {
-    (((hash >> 32) * u64::from(bucket_count)) >> 32) as u32
+/// The hash buckets of a run or a directory.
+#[derive(Clone, Copy)]
+pub(crate) struct Buckets {
+    pub count: u32,
+    /// Whether they divide the hashes of one slice.
+    pub is_sliced: bool,
+}
+
+impl Buckets {
+    /// Never decreases with `hash`, so keys in hash order visit each bucket once.
+    #[inline]
+    pub fn select_bucket(self, hash: u64) -> u32 {
+        let hash = if self.is_sliced { hash << KeySlice::BITS } else { hash };
+        (((hash >> 32) * u64::from(self.count)) >> 32) as u32
+    }
 }

@@ -243,6 +243,12 @@ impl RowLocator {
         slots.map(|slot| &slot.fragment)
     }
 
+    /// Whether the head locates rows in the fragment, and no compaction is to move them.
+    pub(crate) fn is_settled(&self, fragment_id: FragmentId) -> bool {
+        let slot = self.slots_by_fragment.get(&fragment_id).map(|&slot| self.get_slot(slot));
+        slot.is_some_and(|slot| slot.reference_count > 0 && slot.successor.is_none())
+    }
+
     pub(crate) fn is_live(&self, fragment_id: FragmentId) -> bool {
         (self.slots_by_fragment.get(&fragment_id))
             .is_some_and(|&slot| self.get_slot(slot).reference_count > 0)

@@ -306,6 +306,10 @@ impl RowIndex {
         self.keys.as_ref().map_or(0, KeyIndex::get_resident_bytes)
     }
 
+    pub fn get_resident_key_count(&self) -> usize {
+        self.keys.as_ref().map_or(0, |keys| keys.resident_keys.get_key_count())
+    }
+
     /// The new fragments of an applied delta, whose live rows' keys start its `written_keys`.
     /// Empty if the index cannot tell which fragments those are.
     pub fn list_keyed_fragments<'a>(&self, delta: &'a Delta) -> Vec<&'a FragmentState> {
@@ -335,6 +339,32 @@ impl RowIndex {
             keys.paging.is_paging_compactions = true;
             keys.page_live_fragments(&self.locator);
         }
+    }
+
+    /// While keys are paged, a smaller output of resident fragments stays resident.
+    pub fn set_min_paged_row_count(&mut self, row_count: u32) {
+        self.keys.iter_mut().for_each(|keys| keys.paging.min_paged_row_count = row_count);
+    }
+
+    /// The resident fragments of the head that [`Self::page_fragment`] accepts.
+    pub fn list_resident_fragments(&self) -> Vec<Arc<Fragment>> {
+        let fragments = self.locator.iter_live_fragments();
+        fragments.filter(|it| !self.is_paged(it.id) && self.is_pageable(it.id)).cloned().collect()
+    }
+
+    /// Pages one fragment, unless a pending compaction moves rows from or to it: the keys of that
+    /// compaction's resident outputs must survive the next sweep.
+    pub fn page_fragment(&mut self, fragment: &Arc<Fragment>) {
+        if self.locator.find_fragment(fragment.id).is_some_and(|it| Arc::ptr_eq(it, fragment))
+            && self.is_pageable(fragment.id)
+            && let Some(keys) = &mut self.keys
+        {
+            keys.page_live_fragment(fragment);
+        }
+    }
+
+    fn is_pageable(&self, fragment_id: FragmentId) -> bool {
+        self.locator.is_settled(fragment_id) && !self.is_pending(fragment_id)
     }
 
     pub fn stop_paging_keys(&mut self) {

@@ -356,6 +356,8 @@ pub struct TableLoad {
     pub cached_bytes: u64,
     /// The share of the table's bytes in the shards that the node serves or warms.
     pub placed_share: f32,
+    #[serde(default)]
+    pub page_ratios: pennon_core::PageRatios,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

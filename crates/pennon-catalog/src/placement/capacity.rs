@@ -42,6 +42,7 @@ mod tests {
             fetches_per_s: 0.0,
             cached_bytes: 0,
             placed_share,
+            page_ratios: Default::default(),
         };
         let compute_capacity = |live_bytes| {
             let tables = vec![build_load(1, 0.5), build_load(2, 0.0)];

@@ -7,7 +7,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use pennon_core::{CacheNodeInfo, NodeId, Result, RowId, TableId, ensure, error};
+use pennon_core::{CacheNodeInfo, NodeId, PageRatios, Result, RowId, TableId, ensure, error};
 use pennon_proto::catalog::{CacheNodeUsage, Heartbeat, LoadReport, MetadataChange};
 use tokio::{
     sync::Notify,
@@ -378,17 +378,18 @@ impl Controller {
         reports: impl Iterator<Item = &'r NodeReport>,
         is_periodic: bool,
     ) -> Vec<TableInput> {
-        let mut usage: BTreeMap<TableId, (f64, u64)> = BTreeMap::new();
+        let mut usage: BTreeMap<TableId, (f64, u64, PageRatios)> = BTreeMap::new();
         for table in reports.flat_map(|report| &report.load.tables) {
-            let (fetches_per_s, cached_bytes) = usage.entry(table.table_id).or_default();
+            let (fetches_per_s, cached_bytes, ratios) = usage.entry(table.table_id).or_default();
             *fetches_per_s += f64::from(table.fetches_per_s.max(0.0));
             *cached_bytes = table.cached_bytes.max(*cached_bytes);
+            *ratios = ratios.merge_maximum(table.page_ratios);
         }
         let weight = if is_periodic { LOAD_SMOOTHING_WEIGHT } else { 0.0 };
         self.table_loads.values_mut().for_each(|load| *load *= 1.0 - weight);
         // A new leader has no smoothed rates, and must not take hot tables for cold ones.
         let is_new_leader = self.is_collecting_load();
-        for (&table_id, &(current_load, _)) in usage.iter().filter(|it| it.1.0 > 0.0) {
+        for (&table_id, &(current_load, ..)) in usage.iter().filter(|it| it.1.0 > 0.0) {
             let load = self.table_loads.entry(table_id).or_default();
             *load += weight * current_load;
             *load = if is_new_leader { load.max(current_load) } else { *load };
@@ -397,16 +398,20 @@ impl Controller {
 
         let min_major_load = MAJOR_SHARE * self.table_loads.values().sum::<f64>();
         let hot_tables = self.table_loads.iter().filter(|it| *it.1 > min_major_load);
-        let large_tables = usage.iter().filter(|it| self.selector.is_large(it.1.1));
+        let large_tables = usage
+            .iter()
+            .filter(|it| self.selector.is_large((it.1.1 as f64 * it.1.2.get_total()) as u64));
         let major_ids = hot_tables.map(|it| *it.0).chain(large_tables.map(|it| *it.0)).collect();
         let selected_tables = self.selector.select_tables(state, &major_ids, is_periodic);
         let describe_table = |(id, weight)| {
-            let (current_load, cached_bytes) = usage.get(&id).copied().unwrap_or_default();
+            let (current_load, cached_bytes, ratios) = usage.get(&id).copied().unwrap_or_default();
             let smoothed_load = self.table_loads.get(&id).copied().unwrap_or_default();
+            let file_bytes = state.tables.get(&id)?.size_bytes.max(cached_bytes);
             Some(TableInput {
                 id,
                 placement: state.metadata.placements.get(&id)?.clone(),
-                size_bytes: state.tables.get(&id)?.size_bytes.max(cached_bytes),
+                size_bytes: (file_bytes as f64 * ratios.get_total()) as u64,
+                key_share: ratios.get_key_share(),
                 weight,
                 fetch_samples: self.fetch_samples.get(&id).cloned().unwrap_or_default(),
                 fetches_per_s: smoothed_load,

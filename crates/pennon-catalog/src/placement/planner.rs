@@ -100,7 +100,10 @@ pub(super) struct UnplannedTables {
 pub(super) struct TableInput {
     pub id: TableId,
     pub placement: Arc<TablePlacement>,
+    /// Of one cached copy.
     pub size_bytes: u64,
+    /// The share of `size_bytes` that is key pages.
+    pub key_share: f64,
     /// The multiple of its bytes that a further copy is charged. It exceeds 1 for a table that
     /// stands for unplanned ones, which will get as many copies.
     pub weight: f64,
@@ -209,8 +212,9 @@ pub(super) fn plan_placements(
             || limits.is_some_and(|limits| limits.needs_first_split(size_bytes, load))
         {
             let (placement, fetch_samples) = (&*table.placement, &table.fetch_samples);
-            let rows = &sample_rows(table);
-            TableSplitter { placement, size_bytes, load, rows, fetch_samples }.plan_ranges(limits)
+            let (rows, key_share) = (&sample_rows(table), table.key_share);
+            TableSplitter { placement, size_bytes, key_share, load, rows, fetch_samples }
+                .plan_ranges(limits)
         } else {
             vec![ShardRange { bytes: size_bytes, load_share: 1.0, ..ShardRange::default() }]
         };
@@ -286,15 +290,17 @@ impl<'a> Planner<'a> {
 
     /// `None` if a split would gain nothing, because all shards would be on one node.
     fn compute_shard_limits(&self, tables: &[TableInput]) -> Option<ShardLimits> {
-        let capacities = || self.members.iter().map(|node| self.accounts[*node].capacity);
+        let mut capacities: Vec<_> =
+            self.members.iter().map(|node| self.accounts[*node].capacity).collect();
+        capacities.sort_by(f64::total_cmp);
         let total_load: f64 = tables.iter().map(|table| table.fetches_per_s).sum();
         let total_bytes: f64 = tables.iter().map(|table| table.size_bytes as f64).sum();
         let (total_load, total_bytes) =
             (total_load + self.unplanned_load, total_bytes + self.unplanned_bytes);
         let node_load = (total_load / self.members.len() as f64).max(MIN_FETCHES_PER_S);
-        let capacity: f64 = capacities().sum();
+        let capacity: f64 = capacities.iter().sum();
         (self.members.len() > 1).then(|| ShardLimits {
-            capacity_bytes: capacities().fold(f64::MAX, f64::min),
+            capacity_bytes: capacities[(capacities.len() - 1) / 2],
             node_load,
             max_shard_load: (PRIMARY_LOAD_SHARE * node_load).max(MIN_FETCHES_PER_S),
             spare_bytes: (ADD_UTILIZATION * capacity - total_bytes)

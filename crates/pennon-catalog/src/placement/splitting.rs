@@ -1,10 +1,10 @@
 //! Chooses the ranges of row ids that are a table's shards. It moves no copy: the parts of a split
 //! shard start on its nodes.
 
-use pennon_core::{RowId, TablePlacement, TableState};
+use pennon_core::{KeySlice, RowId, TablePlacement, TableState};
 
 /// A fetch costs a request for each node that has one of its rows. So a table keeps one shard until
-/// it takes this share of the smallest node.
+/// it takes this share of the median node.
 const FIRST_SPLIT_CAPACITY_SHARE: f64 = 0.5;
 /// Its shards then take about this share, and one of twice that size is split.
 const SHARD_CAPACITY_SHARE: f64 = 1.0 / 32.0;
@@ -13,6 +13,9 @@ const MAX_SHARD_COUNT: usize = 1024;
 /// A split for load leaves at least this share of the target size. A smaller shard is cheap to copy.
 const MIN_SHARD_SHARE: f64 = 1.0 / 8.0;
 const MIN_SHARD_BYTES: f64 = (1 << 20) as f64;
+/// Keys are partitioned once they take two shards of this size or of the rows' size, whichever is less.
+/// Their directories need RAM, and a lookup reads one for each 250 MB of keys that are not partitioned.
+const MAX_KEY_SHARD_BYTES: f64 = (256 << 20) as f64;
 
 /// Where a table's bytes are in the space of row ids, which may be sparse.
 #[derive(Clone, Debug, Default)]
@@ -25,7 +28,9 @@ pub(super) struct RowSamples {
 
 impl RowSamples {
     pub fn new(head: &TableState, placement: &TablePlacement) -> Self {
-        let row_ids = placement.sample_row_ids(head);
+        let mut row_ids = placement.sample_row_ids(head);
+        // A Lance client may choose any row id.
+        row_ids.retain(|row_id| *row_id < KeySlice::FIRST.get_row_id());
         let next_row_id = match head.definition.has_stable_row_ids {
             true => head.next_row_id,
             false => u64::from(head.next_fragment_id.0) << 32,
@@ -37,7 +42,7 @@ impl RowSamples {
 /// What the cluster allows one shard.
 #[derive(Clone, Copy)]
 pub(super) struct ShardLimits {
-    /// Of the smallest node.
+    /// Of the median node. One node's capacity dips with each burst of requests or merges.
     pub capacity_bytes: f64,
     /// The mean fetches a second of a node.
     pub node_load: f64,
@@ -71,6 +76,8 @@ pub(super) struct ShardRange {
 pub(super) struct TableSplitter<'a> {
     pub placement: &'a TablePlacement,
     pub size_bytes: f64,
+    /// The share of `size_bytes` that is key pages.
+    pub key_share: f64,
     pub load: f64,
     pub rows: &'a RowSamples,
     /// Row ids of recent fetches, each with the number of fetches that it stands for.
@@ -86,26 +93,74 @@ impl TableSplitter<'_> {
             source_index,
             ..ShardRange::default()
         };
-        let ranges = self.measure_ranges((0..).zip(first_row_ids).map(build_range).collect());
-        let Some(limits) = limits.filter(|_| !self.rows.row_ids.is_empty()) else { return ranges };
-        let target_bytes = (SHARD_CAPACITY_SHARE * limits.capacity_bytes)
-            .max(2.0 * self.size_bytes / MAX_SHARD_COUNT as f64)
-            .max(MIN_SHARD_BYTES);
-        let ranges = self.join_ranges(ranges, target_bytes, limits.max_shard_load);
-        self.measure_ranges(self.split_ranges(&ranges, target_bytes, limits.max_shard_load))
+        let ranges = (0..).zip(first_row_ids).map(build_range);
+        let ranges = ranges.take_while(|range| range.first_row_id < KeySlice::FIRST.get_row_id());
+        let mut ranges = self.measure_ranges(ranges.collect());
+        let mut max_key_shard_bytes = f64::INFINITY;
+        if let Some(limits) = limits.filter(|_| !self.rows.row_ids.is_empty()) {
+            let target_bytes = (SHARD_CAPACITY_SHARE * limits.capacity_bytes)
+                .max(2.0 * self.size_bytes / MAX_SHARD_COUNT as f64)
+                .max(MIN_SHARD_BYTES);
+            let max_load = limits.max_shard_load;
+            ranges = self.join_ranges(ranges, target_bytes, max_load);
+            ranges = self.measure_ranges(self.split_ranges(&ranges, target_bytes, max_load));
+            max_key_shard_bytes = 2.0 * target_bytes.min(MAX_KEY_SHARD_BYTES);
+        }
+        let key_ranges = self.plan_key_ranges(max_key_shard_bytes);
+        if key_ranges.is_empty() {
+            ranges[0].bytes += self.key_share * self.size_bytes;
+        }
+        ranges.extend(key_ranges);
+        ranges
+    }
+
+    /// Equal ranges of slices, which are halved until each has at most `max_bytes`, and never joined.
+    /// Empty if the keys stay with shard 0.
+    fn plan_key_ranges(&self, max_bytes: f64) -> Vec<ShardRange> {
+        let (placement, key_bytes) = (self.placement, self.key_share * self.size_bytes);
+        let shard_indexes = 0..=placement.split_row_ids.len() as u32;
+        let old_count = shard_indexes.filter(|index| placement.is_key_shard(*index)).count();
+        let needed_count = ((key_bytes / max_bytes).ceil() as usize).clamp(1, KeySlice::COUNT);
+        let shard_count = needed_count.max(old_count).next_power_of_two();
+        if shard_count == 1 {
+            return Vec::new();
+        }
+        let load_share = self.measure_key_load_share();
+        let build_range = |slice: KeySlice| ShardRange {
+            first_row_id: slice.get_row_id(),
+            source_index: placement.get_key_shard_index(slice),
+            bytes: key_bytes / shard_count as f64,
+            load_share: load_share / shard_count as f64,
+            is_new_tail: false,
+        };
+        KeySlice::iter_all().step_by(KeySlice::COUNT / shard_count).map(build_range).collect()
+    }
+
+    /// Whether a sampled fetch was a lookup in a key shard. Hashing spreads those evenly.
+    fn is_key_sample(&self, row_id: RowId) -> bool {
+        row_id == RowId(0) && self.placement.has_key_shards()
+    }
+
+    fn measure_key_load_share(&self) -> f64 {
+        let samples = self.fetch_samples.iter();
+        let total_count: f32 = samples.clone().map(|sample| sample.1).sum();
+        let count: f32 = samples.filter(|it| self.is_key_sample(it.0)).map(|it| it.1).sum();
+        f64::from(count / total_count.max(f32::MIN_POSITIVE))
     }
 
     fn measure_ranges(&self, mut ranges: Vec<ShardRange>) -> Vec<ShardRange> {
-        let mut fetch_counts = vec![0.0; ranges.len()];
-        for (row_id, fetch_count) in self.fetch_samples {
-            let index = ranges.partition_point(|range| range.first_row_id <= *row_id) - 1;
-            fetch_counts[index] += f64::from(*fetch_count);
+        let (mut fetch_counts, mut total_fetch_count) = (vec![0.0; ranges.len()], 0.0);
+        for &(row_id, fetch_count) in self.fetch_samples {
+            total_fetch_count += f64::from(fetch_count);
+            if !self.is_key_sample(row_id) {
+                let index = ranges.partition_point(|range| range.first_row_id <= row_id) - 1;
+                fetch_counts[index] += f64::from(fetch_count);
+            }
         }
-        let total_fetch_count: f64 = fetch_counts.iter().sum();
         for (index, fetch_count) in fetch_counts.into_iter().enumerate() {
             let sample_count = self.get_samples(&ranges, index).len();
             let share = sample_count as f64 / self.rows.row_ids.len().max(1) as f64;
-            ranges[index].bytes = share * self.size_bytes;
+            ranges[index].bytes = share * (1.0 - self.key_share) * self.size_bytes;
             ranges[index].load_share =
                 if total_fetch_count > 0.0 { fetch_count / total_fetch_count } else { share };
         }
@@ -186,6 +241,7 @@ impl TableSplitter<'_> {
         if tail.bytes >= target_bytes
             && parts.len() < MAX_SHARD_COUNT
             && self.rows.row_ids.last() < Some(&self.rows.next_row_id)
+            && self.rows.next_row_id < KeySlice::FIRST.get_row_id()
         {
             parts.push(ShardRange {
                 first_row_id: self.rows.next_row_id,

@@ -57,6 +57,7 @@ impl Model {
             id: TableId(id),
             placement: Arc::default(),
             size_bytes: bytes as u64,
+            key_share: 0.0,
             fetch_samples: Vec::new(),
             weight: 1.0,
             fetches_per_s,

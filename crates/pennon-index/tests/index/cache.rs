@@ -6,7 +6,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use pennon_core::{ExtentKey, Fragment, Result, TableId};
+use pennon_core::{ExtentKey, Fragment, KeySlice, Result, TableId};
 use pennon_index::*;
 
 use crate::model::{ModelTable, encode_keys};
@@ -15,6 +15,7 @@ use crate::model::{ModelTable, encode_keys};
 pub struct ModelCache {
     pub extents: HashMap<ExtentKey, Records>,
     pub directories: Vec<Arc<KeyDirectory>>,
+    pub is_sliced: bool,
     pub record_read_count: usize,
     pub run_build_count: usize,
     pub incomplete_directory_count: usize,
@@ -25,8 +26,8 @@ pub struct CacheReader<'a> {
     pub table: &'a ModelTable,
 }
 
-pub fn list_runs(fragment: &Arc<Fragment>) -> Vec<KeyRun> {
-    KeyRun::list_for_fragment(TableId(1), &fragment.id.0.to_le_bytes(), fragment)
+pub fn list_runs(fragment: &Arc<Fragment>, slice: Option<KeySlice>) -> Vec<KeyRun> {
+    KeyRun::list_for_fragment(TableId(1), &fragment.id.0.to_le_bytes(), fragment, slice)
 }
 
 impl CacheReader<'_> {
@@ -36,16 +37,35 @@ impl CacheReader<'_> {
             *run_build_count += 1;
             let values = &self.table.stored_rows[&run.fragment.id];
             let keys = encode_keys(run.offsets.clone().map(|offset| values[offset as usize].0));
-            run.encode_keys(keys.iter().map(KeyDigest::new).zip(run.offsets.clone()))
+            let entries = keys.iter().map(KeyDigest::new).zip(run.offsets.clone());
+            run.encode_keys(
+                entries.filter(|it| run.slice.is_none_or(|slice| slice == it.0.get_slice())),
+            )
         };
         extents.entry(run.extent_key).or_insert_with(build_run).clone()
     }
 
     /// Applies the merges that are due for the head's fragments.
     pub fn merge_directories(&self, max_row_count: u32) {
+        match self.get_plan_slice() {
+            None => self.merge_slice_directories(None, max_row_count),
+            Some(_) => KeySlice::iter_all()
+                .for_each(|it| self.merge_slice_directories(Some(it), max_row_count)),
+        }
+    }
+
+    pub fn get_plan_slice(&self) -> Option<KeySlice> {
+        self.cache.lock().unwrap().is_sliced.then_some(KeySlice::FIRST)
+    }
+
+    fn merge_slice_directories(&self, slice: Option<KeySlice>, max_row_count: u32) {
         let fragments = self.table.history.get_head().fragments.values();
-        let runs: Vec<_> = fragments.flat_map(|state| list_runs(&state.fragment)).collect();
-        let list_directories = || self.cache.lock().unwrap().directories.clone();
+        let runs: Vec<_> = fragments.flat_map(|state| list_runs(&state.fragment, slice)).collect();
+        let list_directories = || {
+            let mut directories = self.cache.lock().unwrap().directories.clone();
+            directories.retain(|directory| directory.get_slice() == slice);
+            directories
+        };
         while let Some(merge) =
             DirectoryMerge::plan(runs.iter(), &list_directories(), max_row_count)
         {

@@ -37,6 +37,41 @@ fn index_gives_the_rows_of_every_version_after_deltas_without_undo_entries() {
 }
 
 #[test]
+fn index_gives_the_rows_of_every_version_with_sliced_runs_and_mixed_residency() {
+    for seed in 0..12 {
+        println!("seed {seed}");
+        let mut simulation = Simulation::new(seed, seed % 4 != 0);
+        for step in 0..300 {
+            // As when the keys are partitioned while the table is in use.
+            simulation.cache.lock().unwrap().is_sliced = step >= 50 * (seed % 6);
+            if step % 5 == 0 {
+                simulation.mix_residency();
+            }
+            simulation.run_step();
+        }
+    }
+}
+
+#[test]
+fn lookup_in_slices_reads_one_directory_for_each_of_ascending_keys() {
+    let mut simulation = Simulation::new(1, true);
+    simulation.cache.lock().unwrap().is_sliced = true;
+    simulation.index.start_paging_keys();
+    // The offsets of the first fragment take more than 16 bits.
+    for keys in std::iter::once(0..70_000).chain((35..50).map(|it| 2000 * it..2000 * (it + 1))) {
+        let delta = simulation.table.write_rows(&Vec::from_iter(keys), &[], true);
+        simulation.apply_delta(&delta);
+        simulation.get_reader().merge_directories(1 << 20);
+    }
+    // Even keys are integers.
+    let keys = [4, 69_002, 80_002, 100_000];
+    let rows = simulation.look_up_keys(&keys, None, |_| {}).unwrap();
+    assert_eq!(rows, simulation.list_expected_rows(&keys, simulation.index.get_version()));
+    let cache = simulation.cache.lock().unwrap();
+    assert_eq!((cache.record_read_count, cache.run_build_count), (3 + 3, 0));
+}
+
+#[test]
 fn truncation_releases_exactly_the_fragments_that_left_the_head() {
     let mut simulation = Simulation::new(1, true);
     (0..300).for_each(|_| simulation.run_step());
@@ -99,8 +134,8 @@ fn load_large_table(commit_count: i64, row_count: i64) -> Simulation {
 
 #[test]
 fn lookup_reads_few_records_however_many_runs_the_table_has() {
-    let mut simulation = load_large_table(64, 1100);
-    let keys = [5, 20_001, 40_002, 70_399, 70_400];
+    let mut simulation = load_large_table(60, 1100);
+    let keys = [5, 20_001, 40_002, 65_999, 66_001];
     let rows = simulation.look_up_keys(&keys, None, |_| {}).unwrap();
     assert_eq!(rows, simulation.list_expected_rows(&keys, simulation.index.get_version()));
     // One bucket of one directory for each key, and one of a run for each key that is present.
@@ -110,7 +145,7 @@ fn lookup_reads_few_records_however_many_runs_the_table_has() {
 
 #[test]
 fn keys_that_were_written_together_are_found_without_the_directories() {
-    let mut simulation = load_large_table(64, 1100);
+    let mut simulation = load_large_table(60, 1100);
     let keys = Vec::from_iter((2100..2150).chain([60_000, 99_999]).chain(2150..2300));
     let rows = simulation.look_up_keys(&keys, None, |_| {}).unwrap();
     assert_eq!(rows, simulation.list_expected_rows(&keys, simulation.index.get_version()));

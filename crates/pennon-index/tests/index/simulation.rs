@@ -60,12 +60,18 @@ impl Simulation {
             false => self.index.apply_delta(delta),
         }
         let mut keys = delta.change.written_keys.iter().map(|key| KeyDigest::new(&key));
+        let slice = self.get_reader().get_plan_slice();
         for state in self.index.list_keyed_fragments(delta) {
-            for run in
-                list_runs(&state.fragment).iter().filter(|_| self.index.is_paged(state.fragment.id))
-            {
+            let runs = list_runs(&state.fragment, slice);
+            for run in runs.iter().filter(|_| self.index.is_paged(state.fragment.id)) {
                 let entries = run.offsets.clone().zip(&mut keys).map(|(offset, key)| (key, offset));
-                self.cache.lock().unwrap().extents.insert(run.extent_key, run.encode_keys(entries));
+                let extents = &mut self.cache.lock().unwrap().extents;
+                if slice.is_some() {
+                    let runs = run.encode_slices(KeySlice::iter_all().collect(), entries);
+                    extents.extend(runs.map(|(run, records)| (run.extent_key, records)));
+                } else {
+                    extents.insert(run.extent_key, run.encode_keys(entries));
+                }
             }
         }
     }
@@ -154,9 +160,14 @@ impl Simulation {
 
     pub fn start_key_loads(&mut self) {
         self.index.stop_paging_keys();
-        let (loads, mut steps) = (self.index.list_key_loads(), Vec::new());
+        self.start_selected_loads(|_| true);
+    }
+
+    fn start_selected_loads(&mut self, is_selected: fn(u32) -> bool) {
+        let (mut loads, mut steps) = (self.index.list_key_loads(), Vec::new());
+        loads.retain(|load| is_selected(load.fragment.physical_row_count));
         for (load_index, load) in loads.iter().enumerate() {
-            for run in list_runs(&load.fragment) {
+            for run in list_runs(&load.fragment, None) {
                 let entries: Vec<_> =
                     run.decode_keys(&self.get_reader().get_run(&run).data).collect();
                 steps.extend(entries.chunks(500).map(|chunk| (load_index, chunk.to_vec())));
@@ -167,6 +178,26 @@ impl Simulation {
             steps,
             self.index.start_staging_keys().filter(|_| self.random.random()),
         );
+    }
+
+    /// As a node does with a large table: small fragments are resident, and any other is paged.
+    pub fn mix_residency(&mut self) {
+        if !matches!(self.maintenance, Maintenance::Idle) {
+            return;
+        }
+        if self.random.random_bool(0.3) {
+            self.start_key_loads();
+            self.finish_maintenance();
+            self.index.start_paging_keys();
+            self.start_selected_loads(|row_count| row_count < 100);
+            return;
+        }
+        self.index.set_min_paged_row_count(self.random.random_range(0..2000));
+        let fragments = self.index.get_locator().iter_pages().map(|pages| pages.fragment);
+        for fragment in fragments.sample(&mut self.random, 2) {
+            self.index.page_fragment(&fragment);
+        }
+        self.maintenance = Maintenance::Sweeping(0);
     }
 
     pub fn finish_maintenance(&mut self) {
@@ -228,6 +259,8 @@ impl Simulation {
                 Err(_) => break,
             }
             let directories = self.cache.lock().unwrap().directories.clone();
+            let slice = self.get_reader().get_plan_slice();
+            let list_runs = |fragment: &_| list_runs(fragment, slice);
             let runs = PagedRuns::new(self.index.list_paged_fragments(), list_runs, &directories);
             block_on(lookup.probe_runs(&runs, version, &self.get_reader())).unwrap();
             between_rounds(self);
@@ -306,7 +339,8 @@ impl Simulation {
             };
             rows.into_iter().map(|row| row.map(read_row)).collect()
         };
-        let runs = state.fragments.values().flat_map(|state| list_runs(&state.fragment)).collect();
+        let slice = self.get_reader().get_plan_slice();
+        let runs = state.fragments.values().flat_map(|it| list_runs(&it.fragment, slice)).collect();
         let plan = ProbePlan::new(runs, &self.cache.lock().unwrap().directories.clone());
         let encoded_keys = encode_keys(keys.iter().copied());
         let rows = block_on(locate_snapshot_keys(&state, &plan, &encoded_keys, &self.get_reader()));

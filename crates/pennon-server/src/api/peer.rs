@@ -52,6 +52,7 @@ pub async fn handle_peer_method(services: &Arc<Services>, method: u8, body: Byte
             let table = services.tables.get_table(decode_message(&body)?);
             encode_message(&table.is_some_and(|table| table.has_used_keys()))
         }
+        LOOK_UP_KEYS => services.tables.serve_key_lookup(&body).await,
         HAS_EXTENTS => {
             let keys = decode_message::<Packed<Vec<u128>>>(&body)?.0.into_iter().map(ExtentKey);
             encode_message(&keys.map(|key| services.pages.cache.contains(key)).collect::<Vec<_>>())

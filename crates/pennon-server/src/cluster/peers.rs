@@ -47,6 +47,8 @@ pub mod method {
     pub const FORWARD_WRITE: u8 = 80;
     /// Served by `Writer::serve_claim_request`.
     pub const CLAIM_KEYS: u8 = 83;
+    /// Served by `TableRegistry::serve_key_lookup`.
+    pub const LOOK_UP_KEYS: u8 = 84;
     /// Served by `PageStore::serve_extent_copies`.
     pub const COPY_EXTENTS: u8 = 90;
     /// Served by `lance_commit::handle_peer_request`.

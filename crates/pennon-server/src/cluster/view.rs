@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use pennon_catalog_client::CatalogClient;
 use pennon_core::{
-    CacheNodeInfo, Error, FileId, NodeId, Result, RowId, TableId, TableInfo, TableName,
+    CacheNodeInfo, Error, FileId, KeySlices, NodeId, Result, RowId, TableId, TableInfo, TableName,
     TablePlacement, error, follow_table_name, layout::FileNamer,
 };
 
@@ -69,6 +69,12 @@ impl ClusterView {
         self.catalog.read_metadata(|metadata| {
             metadata.placements.get(&table_id).filter(|placement| placement.is_sharded()).cloned()
         })
+    }
+
+    /// The slices of keys that this node serves or warms. `None` unless the table has key shards.
+    pub fn find_key_slices(&self, table_id: TableId) -> Option<KeySlices> {
+        let placement = self.find_shard_map(table_id).filter(|it| it.has_key_shards())?;
+        Some(placement.list_key_slices(self.info.id))
     }
 
     /// The reachable replicas of the shard of `row_id`, or of shard 0, the primary first, then the

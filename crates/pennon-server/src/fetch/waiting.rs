@@ -89,10 +89,12 @@ async fn route_and_read(
 ) -> Result<Body> {
     let (table_id, row_count) = (request.table_id, count_rows(&request.rows));
     let is_warm = |table: &Arc<Table>| table.is_warm.load(Ordering::Relaxed);
-    // Only the nodes of shard 0 hold the keys.
+    // Only the nodes of shard 0 hold the keys, unless the table has key shards.
     let lacks_keys = || {
         let shard_map = fetcher.cluster.find_shard_map(table_id);
-        shard_map.is_some_and(|it| !it.get_replicas(0).contains(&fetcher.cluster.info.id))
+        shard_map.is_some_and(|it| {
+            !it.has_key_shards() && !it.get_replicas(0).contains(&fetcher.cluster.info.id)
+        })
     };
     let is_warm = fetcher.tables.read_table(table_id, is_warm);
     if !(is_warm == Some(true) || fetcher.tables.closed_tables.is_warm(table_id))

@@ -172,7 +172,7 @@ impl PageStore {
         }
     }
 
-    async fn send_extents(
+    pub(super) async fn send_extents(
         &self,
         node_id: NodeId,
         extents: &[(ExtentKey, Extent)],

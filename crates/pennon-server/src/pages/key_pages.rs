@@ -5,14 +5,15 @@ use std::{ops::Range, sync::Arc};
 
 use arrow::array::RecordBatch;
 use pennon_cache::{Admission, Extent};
-use pennon_core::{Fragment, Result, error};
+use pennon_core::{Fragment, KeySlice, Result, error};
 use pennon_index::{KeyDigest, KeyRun, Records};
 use pennon_lance::{FileSource, read_fragment_prefix};
 use pennon_rows::encode_valid_keys;
 use pennon_store::Priority;
 
 use super::{
-    FragmentPages, LoadOptions, PageStore, RowFill, RowSource, UNCOMMITTED_ROW, signal_miss,
+    FragmentPages, LoadOptions, MIN_SLICED_ROW_COUNT, PageStore, RowFill, RowSource,
+    UNCOMMITTED_ROW, signal_miss,
 };
 use crate::runtime::{MemoryClass, Reservation};
 
@@ -37,16 +38,35 @@ pub fn convert_to_extent(records: Records) -> Extent {
     Extent::new(records.data, records.offsets)
 }
 
+/// Those of a fragment's `keys` whose rows `run` covers.
+pub(super) fn select_run_keys<'a>(
+    run: &KeyRun,
+    keys: &'a KeyEntries,
+) -> impl Iterator<Item = (KeyDigest, u32)> + use<'a> {
+    let [start, end] = [run.offsets.start, run.offsets.end]
+        .map(|offset| keys.partition_point(|entry| entry.1 < offset));
+    keys[start..end].iter().copied()
+}
+
 impl RowSource {
-    /// Empty if the table has no primary key.
+    /// The whole runs. Empty if the table has no primary key.
     pub fn list_key_runs(&self, fragment: &Arc<Fragment>) -> Vec<KeyRun> {
+        self.list_slice_runs(fragment, None)
+    }
+
+    /// The runs of `slice`, or else the whole ones.
+    pub fn list_slice_runs(
+        &self,
+        fragment: &Arc<Fragment>,
+        slice: Option<KeySlice>,
+    ) -> Vec<KeyRun> {
         if self.schemas.definition.primary_key.is_none() {
             return Vec::new();
         }
         // A fragment without the column has null keys, so none of its runs is ever cached.
         let column = pennon_lance::find_key_column(&self.schemas.lance, fragment);
         let column_id = postcard::to_stdvec(&column).expect("ids and integers can be encoded");
-        KeyRun::list_for_fragment(self.table_id, &column_id, fragment)
+        KeyRun::list_for_fragment(self.table_id, &column_id, fragment, slice)
     }
 
     /// The keys of whole rows, the first of which is at `first_offset`.
@@ -106,8 +126,12 @@ impl PageStore {
             let (pages, source, run) = (self.clone(), source.clone(), run.clone());
             async move {
                 let runtime = pages.runtime.clone();
-                let build =
-                    async move { pages.build_key_run(&source, &run, options.priority).await };
+                let build = async move {
+                    match run.slice {
+                        None => pages.build_key_run(&source, &run, options.priority).await,
+                        Some(_) => pages.build_sliced_run(&source, &run, options.priority).await,
+                    }
+                };
                 runtime.background.run(build).await.map(|run| runtime.memory.track_extent(run))
             }
         };
@@ -124,10 +148,14 @@ impl PageStore {
         fragment: &Arc<Fragment>,
         keys: &KeyEntries,
     ) {
+        if fragment.physical_row_count >= MIN_SLICED_ROW_COUNT
+            && let Some(placement) = self.cluster.find_shard_map(source.table_id)
+            && placement.has_key_shards()
+        {
+            return self.fill_sliced_runs(&placement, source, fragment, keys).await;
+        }
         for run in source.list_key_runs(fragment) {
-            let [start, end] = [run.offsets.start, run.offsets.end]
-                .map(|offset| keys.partition_point(|entry| entry.1 < offset));
-            let extent = convert_to_extent(run.encode_keys(keys[start..end].iter().copied()));
+            let extent = convert_to_extent(run.encode_keys(select_run_keys(&run, keys)));
             let fill = RowFill::from_extent(source.table_id, run.extent_key, extent);
             self.fill_row_pages(fill, false, async {}).await;
         }
@@ -183,7 +211,7 @@ impl PageStore {
         }
     }
 
-    async fn build_key_run(
+    pub(super) async fn build_key_run(
         self: &Arc<Self>,
         source: &RowSource,
         run: &KeyRun,
@@ -191,7 +219,7 @@ impl PageStore {
     ) -> Result<Extent> {
         // A commit may wait for the run, so it must not queue behind the misses of fetches.
         let reserve_memory = async || {
-            let size_bytes = run.get_row_count() as usize * BUILD_BYTES_PER_ROW;
+            let size_bytes = run.offsets.len() * BUILD_BYTES_PER_ROW;
             tokio::select! {
                 biased;
                 memory = self.reserve_load(MemoryClass::Load, size_bytes, Priority::Demand) => memory,
@@ -231,7 +259,7 @@ impl PageStore {
         run: &KeyRun,
         files: Arc<dyn FileSource>,
     ) -> Result<Extent> {
-        let size_bytes = run.get_row_count() as usize * BUILD_BYTES_PER_ROW;
+        let size_bytes = run.offsets.len() * BUILD_BYTES_PER_ROW;
         let memory = self.reserve_load(MemoryClass::Load, size_bytes, Priority::Prefetch).await?;
         let keys = self.read_run_keys(source, run, files, memory, Priority::Prefetch).await?;
         Ok(convert_to_extent(run.encode_keys(keys.into_iter())))

@@ -11,6 +11,7 @@ mod extent_load;
 mod fill;
 mod fill_groups;
 mod key_pages;
+mod key_slices;
 mod large_values;
 mod miss_signal;
 mod partial_extents;
@@ -43,6 +44,7 @@ pub use self::{
     extent_load::LoadRowExtentRequest,
     fill::RowFill,
     key_pages::{KeyEntries, MIN_CACHED_RUN_ROW_COUNT, convert_to_extent},
+    key_slices::MIN_SLICED_ROW_COUNT,
     miss_signal::{signal_miss, watch_for_miss},
     partial_extents::{ExtentShards, select_admission},
     row_buffer::RowBuffer,
@@ -64,6 +66,7 @@ pub struct PageStore {
     fill_groups: fill_groups::FillGroups,
     staged_files: distribution::StagedFiles,
     extent_locks: partial_extents::ExtentLocks,
+    slicing_locks: key_slices::SlicingLocks,
     /// The node's worker threads.
     workers: tokio::runtime::Handle,
 
@@ -100,6 +103,7 @@ impl PageStore {
             fill_groups,
             staged_files: Default::default(),
             extent_locks: Default::default(),
+            slicing_locks: Default::default(),
             workers: tokio::runtime::Handle::current(),
             prefetch_tasks,
             loading_table_ids,

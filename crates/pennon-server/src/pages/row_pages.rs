@@ -97,7 +97,7 @@ impl RowReference {
         Self { address, fragment: pages.fragment.clone(), offset, records: None }
     }
 
-    pub(super) fn get_addresses(&self) -> &[RecordAddress] {
+    pub fn get_addresses(&self) -> &[RecordAddress] {
         self.records.as_ref().map_or(std::slice::from_ref(&self.address), |records| &records.1)
     }
 }

@@ -136,7 +136,10 @@ impl PageMover {
             || fragment.physical_row_count >= MIN_CACHED_RUN_ROW_COUNT
             || self.registry.cluster.find_shard_map(self.source.table_id).is_some()
         {
-            let runs = self.source.list_key_runs(fragment);
+            let mut runs = self.source.list_key_runs(fragment);
+            if was_paged && let slices @ Some(_) = self.table.keys.get_maintained_slices() {
+                runs.extend(self.source.list_held_runs(fragment, slices));
+            }
             runs.iter().for_each(|run| self.registry.pages.cache.demote(run.extent_key));
         }
     }
@@ -154,12 +157,13 @@ impl PageMover {
         if !(self.table.has_used_keys() && (is_paged || is_large)) {
             return Ok(());
         }
-        for run in self.source.list_key_runs(fragment) {
-            if is_paged {
+        let slices = self.registry.cluster.find_key_slices(self.source.table_id);
+        for run in self.source.list_held_runs(fragment, slices.filter(|_| is_paged)) {
+            if page_store.cache.contains(run.extent_key) {
+                continue;
+            } else if is_paged {
                 page_store.load_key_run(&self.source, &run, LoadOptions::PREFETCH).await?;
-            } else if !page_store.cache.contains(run.extent_key)
-                && let Some(keys) = page_store.read_keys_in_memory(&self.source, &run)?
-            {
+            } else if let Some(keys) = page_store.read_keys_in_memory(&self.source, &run)? {
                 page_store.insert_key_run(&run, keys.into_iter()).await;
             }
             tokio::task::yield_now().await;

@@ -8,10 +8,11 @@ use std::{
 };
 
 use bytes::Bytes;
+use foldhash::HashSet;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use pennon_cache::{Admission, Extent, PageCache};
-use pennon_core::{Result, TableId};
+use pennon_cache::{Admission, Extent, ExtentKey, PageCache};
+use pennon_core::{KeySlice, KeySlices, Result, TableId};
 use pennon_index::{
     DirectoryBuilder, DirectoryMerge, KeyDirectory, KeyPageReader, KeyRun, RecordAddress, Records,
 };
@@ -80,15 +81,17 @@ impl KeyDirectories {
         }
     }
 
-    /// The next merge of `live_runs`, unless a rebuild is being delayed.
+    /// The next merge of `live_runs`, which are those of `slice`, unless a rebuild is being delayed.
     pub async fn plan_merge(
         &self,
         cache: &PageCache,
         table_id: TableId,
+        slice: Option<KeySlice>,
         live_runs: &[KeyRun],
         max_row_count: u32,
     ) -> Option<DirectoryMerge> {
-        let list = self.get_list(cache, table_id).await;
+        let mut list = Vec::clone(&*self.get_list(cache, table_id).await);
+        list.retain(|directory| directory.get_slice() == slice);
         let mut state = self.0.lock();
         state.rebuild_at.take_if(|rebuild_at| *rebuild_at <= Instant::now());
         let is_delayed = state.rebuild_at.is_some();
@@ -124,6 +127,31 @@ impl KeyDirectories {
             remove_pages(&cache, &merge.replaced_directories);
         });
         Ok(())
+    }
+
+    /// Removes the directories of other slices than `slices`. `None` keeps those of whole runs.
+    pub async fn retain_slices(
+        &self,
+        cache: &PageCache,
+        table_id: TableId,
+        slices: Option<KeySlices>,
+    ) {
+        let is_lost = |directory: &mut Arc<KeyDirectory>| match directory.get_slice() {
+            Some(slice) => !slices.is_some_and(|slices| slices.contains(slice)),
+            None => slices.is_some(),
+        };
+        self.get_list(cache, table_id).await;
+        let lost_directories: Vec<_> = {
+            let mut state = self.0.lock();
+            Arc::make_mut(state.list.get_or_insert_default()).extract_if(.., is_lost).collect()
+        };
+        remove_pages(cache, &lost_directories);
+    }
+
+    /// The runs that a directory covers.
+    pub fn list_covered_runs(&self) -> HashSet<ExtentKey> {
+        let list = self.0.lock().list.clone().unwrap_or_default();
+        list.iter().flat_map(|directory| directory.iter_run_keys()).collect()
     }
 
     /// Removes all directories, with their pages.

@@ -13,11 +13,11 @@ use std::{
 
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use pennon_core::{Delta, Result, Version};
-use pennon_index::{DirectoryBuilder, KeyDigest, KeyLoad, KeyRun, RowIndex};
+use pennon_core::{Delta, KeySlice, KeySlices, Result, Version};
+use pennon_index::{DirectoryBuilder, KeyDigest, KeyLoad, KeyRun, PagedFragment, RowIndex};
 
 use super::{SharedRowIndex, Table, TableRegistry, key_directories::KeyDirectories};
-use crate::pages::{LoadOptions, MIN_CACHED_RUN_ROW_COUNT, RowSource};
+use crate::pages::{LoadOptions, MIN_CACHED_RUN_ROW_COUNT, MIN_SLICED_ROW_COUNT, RowSource};
 
 /// The most that a resident key takes: a 128-bit digest and a row id, at the lowest load factor.
 const RESIDENT_KEY_BYTES: usize = 36;
@@ -26,8 +26,8 @@ const NODE_MEMORY_DIVISOR: usize = 4;
 const TABLE_MEMORY_DIVISOR: usize = 16;
 /// Bounds the time that one table's keys take to load, to about a second.
 const MAX_RESIDENT_ROW_COUNT: usize = 1 << 22;
-/// In a table whose keys are paged, those of small fragments stay resident up to this size.
-const MAX_RECENT_KEY_BYTES: usize = 4 << 20;
+/// In a table whose keys are paged, this many of small fragments stay resident after a sweep.
+const MAX_RECENT_KEY_COUNT: usize = 1 << 16;
 /// A directory that is being built takes at most this share of the node's memory, as a divisor.
 const DIRECTORY_MEMORY_DIVISOR: usize = 24;
 /// A table with no fetch and no commit for this long gives up its resident keys to one in use.
@@ -64,6 +64,11 @@ impl KeyBudget {
         }
     }
 
+    /// Whether the keys of `index` are paged however much room the node has.
+    pub fn is_too_large(&self, index: &RowIndex) -> bool {
+        index.get_locator().get_live_row_count() as usize > self.max_table_row_count
+    }
+
     /// Whether all keys of `index` may be resident. A table that is paged must fit with a margin,
     /// so that one near a limit does not alternate.
     fn admit_table(&self, index: &RowIndex) -> bool {
@@ -98,6 +103,8 @@ pub(super) struct TableKeys {
     maintenance_lock: tokio::sync::Mutex<()>,
     /// The paging revision that the directories cover.
     maintained_revision: AtomicU64,
+    /// The slices that the key pages are of, or `None` for whole runs.
+    maintained_slices: Mutex<Option<KeySlices>>,
     /// The table's fetch count and version, and since when they are unchanged.
     last_activity: Mutex<((u64, Version), Instant)>,
 }
@@ -112,8 +119,15 @@ impl Default for TableKeys {
             is_scheduled: false.into(),
             maintenance_lock: Default::default(),
             maintained_revision: 0.into(),
+            maintained_slices: Mutex::default(),
             last_activity: Mutex::new((Default::default(), Instant::now())),
         }
+    }
+}
+
+impl TableKeys {
+    pub fn get_maintained_slices(&self) -> Option<KeySlices> {
+        *self.maintained_slices.lock()
     }
 }
 
@@ -133,11 +147,18 @@ impl TableRegistry {
         self.runtime.background.run(async move { registry.maintain_keys(&table).await }).await
     }
 
-    /// Frees the resident keys of a table whose lookups go to other nodes, and stops building its
-    /// key pages. The next lookup on this node undoes that.
-    pub(crate) fn release_keys(self: &Arc<Self>, table: &Arc<Table>) {
-        if table.keys.is_used.swap(false, Relaxed) {
-            table.keys.is_evicted.store(true, Relaxed);
+    /// Frees the resident keys of a table whose lookups go to other nodes, and stops building its key
+    /// pages, until the next lookup on this node. Follows the slices of a table with key shards.
+    fn follow_key_placement(self: &Arc<Self>, table: &Arc<Table>) {
+        let (keys, own_id) = (&table.keys, self.cluster.info.id);
+        let Some(placement) = self.cluster.find_shard_map(table.get_id()) else { return };
+        let slices = placement.list_key_slices(own_id);
+        if slices.is_empty() && keys.is_used.swap(false, Relaxed) {
+            keys.is_evicted.store(true, Relaxed);
+            self.schedule_key_maintenance(table);
+        }
+        if placement.has_key_shards() && keys.get_maintained_slices() != Some(slices) {
+            keys.is_used.fetch_or(!slices.is_empty(), Relaxed);
             self.schedule_key_maintenance(table);
         }
     }
@@ -160,6 +181,8 @@ impl TableRegistry {
     /// Call it about once a second for each table. Returns the size of its resident keys.
     pub(super) async fn check_keys(self: &Arc<Self>, table: &Arc<Table>) -> usize {
         let (keys, Some(index)) = (&table.keys, table.head_index.load_full()) else { return 0 };
+        self.follow_key_placement(table);
+        self.measure_page_ratios(table, &index).await;
         let activity = (table.fetch_count.load(Relaxed), table.get_version());
         if keys.last_activity.lock().0 != activity {
             *keys.last_activity.lock() = (activity, Instant::now());
@@ -168,8 +191,7 @@ impl TableRegistry {
             keys.directories.protect_pages(&self.pages.cache);
         }
         let inspect = |index: &RowIndex| {
-            let row_count = index.get_locator().get_live_row_count() as usize;
-            let is_small = row_count <= self.key_budget.max_table_row_count;
+            let is_small = !self.key_budget.is_too_large(index);
             let has_work = match index.is_paging_keys() {
                 true => {
                     keys.maintained_revision.load(Relaxed) != index.get_paging_revision()
@@ -224,16 +246,22 @@ impl TableRegistry {
     pub(super) async fn cache_written_keys(&self, index: &SharedRowIndex, delta: &Delta) {
         let Ok(source) = index.get_row_source(delta.table_id) else { return };
         let shard_map = self.cluster.find_shard_map(delta.table_id);
-        if shard_map.is_some_and(|placement| !placement.is_holder(0, self.cluster.info.id)) {
+        if shard_map.is_some_and(|it| it.list_key_slices(self.cluster.info.id).is_empty()) {
             return;
         }
+        let slices = self.cluster.find_key_slices(delta.table_id);
         let mut keys = delta.change.written_keys.iter();
         for state in index.read(|index| index.list_keyed_fragments(delta)).await {
-            for run in source.list_key_runs(&state.fragment) {
+            let slices =
+                slices.filter(|_| state.fragment.physical_row_count >= MIN_SLICED_ROW_COUNT);
+            for run in source.list_slice_runs(&state.fragment, slices.map(|_| KeySlice::FIRST)) {
                 let offsets = run.offsets.clone().filter(|&offset| !state.is_deleted(offset));
                 let mut entries = offsets.zip(&mut keys);
                 let digests = entries.by_ref().map(|(offset, key)| (KeyDigest::new(&key), offset));
-                self.pages.insert_key_run(&run, digests).await;
+                match slices {
+                    Some(slices) => self.pages.insert_sliced_runs(&run, slices, digests).await,
+                    None => self.pages.insert_key_run(&run, digests).await,
+                }
                 // A run that is cached already has not consumed its keys.
                 entries.for_each(drop);
                 tokio::task::yield_now().await;
@@ -249,37 +277,88 @@ impl TableRegistry {
         let source = index.get_row_source(table.get_id())?;
         let (is_evicted, was_probed) =
             (keys.is_evicted.swap(false, Relaxed), keys.was_probed.swap(false, Relaxed));
+        let (budget, slices) = (&self.key_budget, self.cluster.find_key_slices(table.get_id()));
+        let has_room = !is_evicted && budget.used_bytes.load(Relaxed) <= budget.max_bytes / 4 * 3;
         let choose_paging = |index: &mut RowIndex| {
-            let stays_paged = index.is_paging_keys() && !was_probed;
-            if !(is_evicted || stays_paged) && self.key_budget.admit_table(index) {
+            let stays_paged = index.is_paging_keys() && !was_probed || slices.is_some();
+            if !(is_evicted || stays_paged) && budget.admit_table(index) {
                 index.stop_paging_keys();
-            } else if !index.is_paging_keys()
-                || index.needs_key_sweep() && index.get_resident_key_bytes() > MAX_RECENT_KEY_BYTES
-            {
+            } else if !index.is_paging_keys() {
                 index.start_paging_keys();
             }
-            (index.is_paging_keys(), index.needs_key_sweep())
+            // The merges of small commits then build no run, and change no plan of a lookup.
+            let is_large = slices.is_some() || budget.is_too_large(index);
+            let keeps_small_fragments = is_large && has_room && table.has_used_keys();
+            index.set_min_paged_row_count(u32::from(keeps_small_fragments) * MIN_SLICED_ROW_COUNT);
+            (index.is_paging_keys(), index.needs_key_sweep(), keeps_small_fragments)
         };
-        let (is_paging, needs_sweep) = index.write(choose_paging).await;
-        let mut shard_index = 0;
-        while needs_sweep && index.write(|index| index.sweep_keys(shard_index)).await {
-            shard_index += 1;
-            tokio::task::yield_now().await;
+        let (is_paging, needs_sweep, keeps_small_fragments) = index.write(choose_paging).await;
+        if is_paging && keeps_small_fragments {
+            self.load_small_fragments(&index, &source).await?;
         }
-        match (table.has_used_keys(), is_paging) {
-            (false, _) => Ok(()),
-            (true, true) => self.merge_directories(table, &index, &source).await,
-            (true, false) => {
-                self.load_keys(&index, &source).await?;
-                keys.directories.clear(&self.pages.cache, table.get_id());
-                Ok(())
-            }
+        if needs_sweep {
+            sweep_keys(&index).await;
         }
+        let max_key_count = if is_evicted { 0 } else { MAX_RECENT_KEY_COUNT };
+        if is_paging && index.read(RowIndex::get_resident_key_count).await > max_key_count {
+            self.page_largest_fragments(table, &index, &source, max_key_count / 2).await?;
+        }
+        if is_paging {
+            self.maintain_key_pages(table, &index, &source, slices).await?;
+        } else if table.has_used_keys() {
+            self.load_keys(&index, &source, index.read(RowIndex::list_key_loads).await).await?;
+            keys.directories.clear(&self.pages.cache, table.get_id());
+        }
+        Ok(())
     }
 
-    /// Makes the keys of the head's paged fragments resident.
-    async fn load_keys(&self, index: &SharedRowIndex, source: &RowSource) -> Result<()> {
-        let loads = index.read(RowIndex::list_key_loads).await;
+    /// Pages the largest resident fragments, until the others have at most `max_key_count` rows.
+    async fn page_largest_fragments(
+        &self,
+        table: &Table,
+        index: &SharedRowIndex,
+        source: &RowSource,
+        max_key_count: usize,
+    ) -> Result<()> {
+        let mut fragments = index.read(RowIndex::list_resident_fragments).await;
+        fragments.sort_by_key(|fragment| fragment.physical_row_count);
+        let (mut key_count, slices) = (0, self.cluster.find_key_slices(source.table_id));
+        for fragment in fragments {
+            key_count += fragment.physical_row_count as usize;
+            if key_count <= max_key_count {
+                continue;
+            }
+            // No lookup then waits for a run.
+            if table.has_used_keys() && max_key_count > 0 {
+                self.cache_runs(source, source.list_held_runs(&fragment, slices)).await?;
+            }
+            index.write(|index| index.page_fragment(&fragment)).await;
+        }
+        sweep_keys(index).await;
+        Ok(())
+    }
+
+    /// Makes the smallest paged fragments resident, as after a restart. Their merges would otherwise
+    /// be paged too.
+    async fn load_small_fragments(&self, index: &SharedRowIndex, source: &RowSource) -> Result<()> {
+        let (mut loads, mut key_count) =
+            index.read(|index| (index.list_key_loads(), index.get_resident_key_count())).await;
+        loads.sort_by_key(|load| load.fragment.physical_row_count);
+        loads.retain(|KeyLoad { fragment, .. }| {
+            key_count += fragment.physical_row_count as usize;
+            fragment.physical_row_count < MIN_SLICED_ROW_COUNT
+                && key_count <= MAX_RECENT_KEY_COUNT / 4
+        });
+        if loads.is_empty() { Ok(()) } else { self.load_keys(index, source, loads).await }
+    }
+
+    /// Makes the keys of paged fragments resident.
+    async fn load_keys(
+        &self,
+        index: &SharedRowIndex,
+        source: &RowSource,
+        loads: Vec<KeyLoad>,
+    ) -> Result<()> {
         let mut staged_keys = index.read(RowIndex::start_staging_keys).await;
         let runs: Vec<(&KeyLoad, KeyRun)> = (loads.iter())
             .flat_map(|load| {
@@ -321,28 +400,96 @@ impl TableRegistry {
         Ok(())
     }
 
-    async fn merge_directories(
+    /// Builds the directories of the whole runs or of `slices`, and frees the pages of other slices.
+    async fn maintain_key_pages(
         &self,
         table: &Table,
         index: &SharedRowIndex,
         source: &RowSource,
+        slices: Option<KeySlices>,
     ) -> Result<()> {
         let (revision, fragments) = index.read(RowIndex::list_paged_fragments).await;
-        let live_fragments = fragments.iter().filter(|paged| paged.is_live());
-        let runs: Vec<_> =
-            live_fragments.flat_map(|paged| source.list_key_runs(&paged.fragment)).collect();
+        let (keys, cache) = (&table.keys, &self.pages.cache);
+        let old_slices = keys.get_maintained_slices();
+        if old_slices != slices {
+            keys.directories.retain_slices(cache, table.get_id(), slices).await;
+        }
+        if table.has_used_keys() {
+            let live_fragments = fragments.iter().filter(|paged| paged.is_live());
+            let list_runs = |paged: &PagedFragment| {
+                source.list_slice_runs(&paged.fragment, slices.map(|_| KeySlice::FIRST))
+            };
+            let runs: Vec<_> = live_fragments.flat_map(list_runs).collect();
+            match slices {
+                None => self.merge_directories(table, source, None, runs).await?,
+                Some(slices) => {
+                    for slice in slices.iter() {
+                        let runs = runs.iter().map(|run| run.select_slice(slice)).collect();
+                        self.merge_directories(table, source, Some(slice), runs).await?;
+                    }
+                }
+            }
+            keys.maintained_revision.store(revision, Relaxed);
+        }
+        if old_slices != slices {
+            let is_lost = |slice: &KeySlice| !slices.unwrap_or_default().contains(*slice);
+            let lost_slices = old_slices.map(|it| it.iter().filter(is_lost).collect());
+            // Other nodes cut their slices of a small fragment from its whole run.
+            let is_replaced = |paged: &&PagedFragment| {
+                old_slices.is_some() || paged.fragment.physical_row_count >= MIN_SLICED_ROW_COUNT
+            };
+            for paged in fragments.iter().filter(is_replaced) {
+                let runs = source.list_held_runs(&paged.fragment, lost_slices);
+                runs.iter().for_each(|run| cache.remove(run.extent_key));
+                tokio::task::coop::consume_budget().await;
+            }
+            *keys.maintained_slices.lock() = slices;
+        }
+        Ok(())
+    }
+
+    /// `runs` are the live ones of `slice`, or the whole ones.
+    async fn merge_directories(
+        &self,
+        table: &Table,
+        source: &RowSource,
+        slice: Option<KeySlice>,
+        mut runs: Vec<KeyRun>,
+    ) -> Result<()> {
         let (directories, budget) = (&table.keys.directories, &self.key_budget);
         let (cache, max_row_count) = (&self.pages.cache, budget.max_directory_row_count);
         while let Some(merge) =
-            directories.plan_merge(cache, table.get_id(), &runs, max_row_count).await
+            directories.plan_merge(cache, table.get_id(), slice, &runs, max_row_count).await
         {
             table.check_open()?;
             let _build_guard = budget.directory_build_lock.lock().await;
-            let row_count: usize = merge.runs.iter().map(|run| run.get_row_count() as usize).sum();
-            let _memory = self.runtime.memory.track(row_count * DirectoryBuilder::BYTES_PER_ROW);
+            let key_count: usize = merge.runs.iter().map(|run| run.get_key_count() as usize).sum();
+            let _memory = self.runtime.memory.track(key_count * DirectoryBuilder::BYTES_PER_ROW);
             directories.apply_merge(&self.pages, source, merge).await?;
         }
-        table.keys.maintained_revision.store(revision, Relaxed);
+        // A slice that has just been placed here has none of the runs that every lookup reads.
+        let old_slices = table.keys.get_maintained_slices().unwrap_or_default();
+        if slice.is_some_and(|slice| !old_slices.contains(slice)) {
+            let covered_keys = directories.list_covered_runs();
+            runs.retain(|run| !covered_keys.contains(&run.extent_key));
+            self.cache_runs(source, runs).await?;
+        }
         Ok(())
+    }
+
+    async fn cache_runs(&self, source: &RowSource, mut runs: Vec<KeyRun>) -> Result<()> {
+        runs.retain(|run| !self.pages.cache.contains(run.extent_key));
+        let load_run = |run: KeyRun| async move {
+            self.pages.load_key_run(source, &run, LoadOptions::DEMAND).await.map(drop)
+        };
+        stream::iter(runs).map(Ok).try_for_each_concurrent(RUN_LOAD_CONCURRENCY, load_run).await
+    }
+}
+
+async fn sweep_keys(index: &SharedRowIndex) {
+    let mut shard_index = 0;
+    while index.write(|index| index.sweep_keys(shard_index)).await {
+        shard_index += 1;
+        tokio::task::yield_now().await;
     }
 }

@@ -5,7 +5,9 @@ use std::{
     time::Instant,
 };
 
-use pennon_core::{DeletedRow, Error, KeyList, Result, RowId, TableState, Version, error};
+use pennon_core::{
+    DeletedRow, Error, KeyList, KeySlice, Result, RowId, TableState, Version, error,
+};
 use pennon_index::{
     IndexGap, KeyLookup, LocatedRows, PagedRuns, RowIndex, locate_snapshot_keys,
     locate_snapshot_row_ids,
@@ -13,7 +15,8 @@ use pennon_index::{
 use pennon_proto::service::{RowSelector, VersionSelector};
 
 use super::{
-    SharedRowIndex, Table, TableRegistry, key_directories::CachedKeyPages, snapshots::Snapshot,
+    SharedRowIndex, Table, TableRegistry, key_directories::CachedKeyPages,
+    key_shards::ABSENT_ROW_ID, snapshots::Snapshot,
 };
 use crate::pages::{RowReference, RowSource, signal_miss};
 
@@ -58,8 +61,30 @@ impl TableRegistry {
     }
 
     /// The id and address of each row that is present, all at the returned version, which is at
-    /// least [`Table::get_version`] at the time of the call.
+    /// least [`Table::get_version`] at the time of the call. If the table has key shards, an address
+    /// may be that of a later version.
     pub async fn resolve_rows(
+        self: &Arc<Self>,
+        table: &Arc<Table>,
+        rows: &RowSelector,
+    ) -> Result<(Version, Vec<Option<DeletedRow>>)> {
+        for _ in 0..MAX_PROBE_COUNT {
+            let version = table.select_version(VersionSelector::Latest)?;
+            let Some(row_ids) = Box::pin(self.resolve_foreign_keys(table, rows, version)).await?
+            else {
+                return self.resolve_own_rows(table, rows).await;
+            };
+            let present_count = row_ids.iter().filter(|id| **id != ABSENT_ROW_ID).count();
+            let (_, rows) = self.resolve_own_rows(table, &RowSelector::RowIds(row_ids)).await?;
+            // Otherwise a row has left the head since `version`, and its key may have another.
+            if rows.iter().flatten().count() == present_count {
+                return Ok((version, rows));
+            }
+        }
+        Err(error!(Unavailable, "the rows of table {} change faster than a lookup", table.get_id()))
+    }
+
+    async fn resolve_own_rows(
         self: &Arc<Self>,
         table: &Arc<Table>,
         rows: &RowSelector,
@@ -78,6 +103,18 @@ impl TableRegistry {
 
     /// The node must hold or have held `version`.
     pub(crate) async fn reference_rows(
+        self: &Arc<Self>,
+        table: &Arc<Table>,
+        rows: &RowSelector,
+        version: Version,
+    ) -> Result<ReferencedRows> {
+        let row_ids = Box::pin(self.resolve_foreign_keys(table, rows, version)).await?;
+        let row_ids = row_ids.map(RowSelector::RowIds);
+        self.reference_own_rows(table, row_ids.as_ref().unwrap_or(rows), version).await
+    }
+
+    /// As [`Self::reference_rows`], with this node's key index.
+    pub(super) async fn reference_own_rows(
         self: &Arc<Self>,
         table: &Arc<Table>,
         rows: &RowSelector,
@@ -119,6 +156,9 @@ impl TableRegistry {
         rows: &RowSelector,
         state: TableState,
     ) -> Result<ReferencedRows> {
+        let row_ids = self.resolve_foreign_keys(table, rows, state.version).await?;
+        let row_ids = row_ids.map(RowSelector::RowIds);
+        let rows = row_ids.as_ref().unwrap_or(rows);
         self.reference_snapshot_rows(table, &*self.create_snapshot(table, state).await?, rows).await
     }
 
@@ -144,7 +184,7 @@ impl TableRegistry {
                 self.record_probe(table);
                 let directories =
                     table.keys.directories.get_list(&self.pages.cache, table_id).await;
-                let plan = snapshot.get_plan(&source, directories);
+                let plan = snapshot.get_plan(&source, directories, self.select_plan_slice(table));
                 let reader = self.open_key_pages(table, &source, keys.len());
                 locate_snapshot_keys(state, &plan, keys, &reader).await?
             }
@@ -199,7 +239,9 @@ impl TableRegistry {
         let mut lookup = KeyLookup::new(keys.iter());
         for probe_count in 0..MAX_PROBE_COUNT {
             let directories = table.keys.directories.get_list(&self.pages.cache, table_id).await;
+            let slice = self.select_plan_slice(table);
             let cached_runs = index.get_paged_runs(&directories);
+            let cached_runs = cached_runs.filter(|runs| runs.is_sliced() == slice.is_some());
             let continue_lookup = |index: &RowIndex| {
                 let version = get_version(index);
                 let gap = match index.continue_lookup(&mut lookup, version) {
@@ -228,7 +270,7 @@ impl TableRegistry {
             }
             self.record_probe(table);
             let runs = runs.unwrap_or_else(|fragments| {
-                let list_runs = |fragment: &_| source.list_key_runs(fragment);
+                let list_runs = |fragment: &_| source.list_slice_runs(fragment, slice);
                 let runs = Arc::new(PagedRuns::new(fragments, list_runs, &directories));
                 index.set_paged_runs(directories, runs.clone());
                 runs
@@ -240,6 +282,12 @@ impl TableRegistry {
             Unavailable,
             "the fragments of table {table_id} change faster than a key lookup"
         ))
+    }
+
+    /// The slice whose runs stand for all in a plan, or `None` for a plan of whole runs.
+    fn select_plan_slice(&self, table: &Table) -> Option<KeySlice> {
+        let placement = self.cluster.find_shard_map(table.get_id())?;
+        placement.has_key_shards().then_some(KeySlice::FIRST)
     }
 
     fn record_probe(self: &Arc<Self>, table: &Arc<Table>) {

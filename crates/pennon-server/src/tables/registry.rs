@@ -227,9 +227,13 @@ impl FeedSink for FeedReceiver {
                 .for_each(|key| cache.remove(key));
             table.keys.directories.clear(&cache, table_id);
             let Ok(source) = table.get_row_source(&head.definition) else { return };
-            let runs =
-                head.fragments.values().flat_map(|state| source.list_key_runs(&state.fragment));
-            runs.for_each(|run| cache.remove(run.extent_key));
+            for slices in [None, table.keys.get_maintained_slices()] {
+                let runs = head
+                    .fragments
+                    .values()
+                    .flat_map(|it| source.list_held_runs(&it.fragment, slices));
+                runs.for_each(|run| cache.remove(run.extent_key));
+            }
         });
     }
 }

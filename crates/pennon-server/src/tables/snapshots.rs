@@ -8,7 +8,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use pennon_core::{Result, TableState, Version};
+use pennon_core::{KeySlice, Result, TableState, Version};
 use pennon_index::{FRAGMENT_BYTES, ProbePlan};
 use tokio::sync::OnceCell;
 
@@ -53,14 +53,17 @@ impl Snapshot {
         &self,
         source: &RowSource,
         directories: DirectoryList,
+        slice: Option<KeySlice>,
     ) -> Arc<ProbePlan> {
         if let Some((planned_directories, plan)) = &*self.plan.lock()
             && Arc::ptr_eq(planned_directories, &directories)
+            && plan.is_sliced() == slice.is_some()
         {
             return plan.clone();
         }
         let fragments = self.state.fragments.values();
-        let runs = fragments.flat_map(|state| source.list_key_runs(&state.fragment)).collect();
+        let runs =
+            fragments.flat_map(|state| source.list_slice_runs(&state.fragment, slice)).collect();
         let plan = Arc::new(ProbePlan::new(runs, &directories));
         *self.plan.lock() = Some((directories, plan.clone()));
         plan

@@ -21,6 +21,7 @@ use super::{
     SharedRowIndex,
     history_budget::{HistoryLimits, MemoryUsage},
     key_residency::TableKeys,
+    page_ratios::MeasuredRatios,
     snapshots::SnapshotCache,
     versions::StateQueries,
 };
@@ -89,6 +90,7 @@ pub struct Table {
     pub(crate) was_opened: AtomicBool,
     /// The size of the head's files times the share of their row pages that this node holds.
     pub(crate) cached_bytes: AtomicU64,
+    pub(super) page_ratios: Mutex<MeasuredRatios>,
 }
 
 impl Table {
@@ -118,6 +120,7 @@ impl Table {
             last_fetch: Mutex::new((0, Instant::now())),
             was_opened: AtomicBool::new(true),
             cached_bytes: AtomicU64::new(0),
+            page_ratios: Mutex::default(),
         }
     }
 

@@ -4,6 +4,7 @@ mod commands;
 mod configuration;
 mod failover;
 mod fixture;
+mod key_shards;
 mod sessions;
 mod shards;
 mod uploads;

@@ -1,7 +1,8 @@
 //! Tables with several shards.
 
 use pennon_core::{
-    DataFile, FileLocation, Fragment, FragmentId, FragmentState, RowIdSequence, TableState,
+    DataFile, FileLocation, Fragment, FragmentId, FragmentState, KeySlice, RowIdSequence,
+    TableState,
 };
 
 use super::*;
@@ -90,6 +91,38 @@ fn hot_table_is_split_only_if_its_copies_do_not_fit() {
         let max_load = model.measure_nodes().iter().map(|(_, load)| *load).fold(0.0, f64::max);
         assert!(max_load <= 1.25 * 10_000.0, "{max_load}");
     }
+}
+
+#[test]
+fn node_whose_capacity_dips_splits_no_shard() {
+    let mut model = Model::new(6, 4.0, 1, 1000.0);
+    let split_row_ids = model.tables[0].placement.split_row_ids.clone();
+    model.nodes[2].capacity_bytes /= 4;
+    model.run_step();
+    assert_eq!(model.tables[0].placement.split_row_ids, split_row_ids);
+}
+
+#[test]
+fn large_keys_leave_shard_0_for_shards_on_all_nodes() {
+    let mut model = Model::new(6, 2.5, 1, 1000.0);
+    assert!(!model.tables[0].placement.has_key_shards());
+    let home_ids = model.tables[0].placement.get_replicas(0).to_vec();
+    model.tables[0].key_share = 0.4;
+    model.run_step();
+    let placement = &model.tables[0].placement;
+    for shard_index in KeySlice::iter_all().map(|slice| placement.get_key_shard_index(slice)) {
+        assert_eq!(placement.get_replicas(shard_index).len(), 2);
+        assert!(home_ids.iter().all(|id| placement.is_holder(shard_index, *id)));
+    }
+    model.converge();
+    let placement = &model.tables[0].placement;
+    let measure_share = |node: &NodeInput| {
+        let shares = iter_shards(&model.tables[0]).filter(|it| it.1.contains(&node.id));
+        let slices = placement.list_key_slices(node.id);
+        0.6 * shares.map(|it| it.0).sum::<f64>() + 0.4 * slices.iter().count() as f64 / 64.0
+    };
+    assert_even(model.nodes.iter().map(measure_share), 0.25);
+    assert!(model.nodes.iter().all(|node| !placement.list_key_slices(node.id).is_empty()));
 }
 
 #[test]

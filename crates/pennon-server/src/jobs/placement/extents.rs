@@ -99,7 +99,7 @@ pub fn remap_shards(
 ) -> ShardIndexes {
     let starts_in_shards = |shard_index: &u32| {
         let first_row_id = new_placement.get_first_row_id(*shard_index);
-        first_row_id.is_some_and(|row_id| shards.contains(&placement.get_shard_index(row_id)))
+        first_row_id.is_some_and(|row_id| shards.contains(&placement.find_source_shard(row_id)))
     };
     (0..new_placement.shards.len() as u32).filter(starts_in_shards).collect()
 }

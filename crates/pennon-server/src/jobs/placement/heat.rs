@@ -97,6 +97,7 @@ mod tests {
     #[test]
     fn shards_are_ranked_by_their_fetches_for_each_byte() {
         let build_load = |id, cached_bytes| TableLoad {
+            page_ratios: Default::default(),
             table_id: TableId(id),
             fetches_per_s: 100.0,
             cached_bytes,

@@ -35,9 +35,8 @@ impl PlacedTable {
     pub fn estimate_share(&self, placer: &Placer, table_id: TableId) -> f32 {
         let table = self.placement.is_sharded().then(|| placer.tables.get_table(table_id));
         let Some(Some(table)) = table else { return 1.0 };
-        let row_ids = self.placement.sample_row_ids(&table.get_head());
-        let is_placed = |id: &&_| self.shards.contains(&self.placement.get_shard_index(**id));
-        row_ids.iter().filter(is_placed).count() as f32 / row_ids.len().max(1) as f32
+        let (head, key_share) = (table.get_head(), table.get_page_ratios().get_key_share());
+        self.placement.estimate_share(&head, key_share, |it| self.shards.contains(&it)) as f32
     }
 
     /// Frees the pages of the shards that have left, and changes the eviction class of those whose

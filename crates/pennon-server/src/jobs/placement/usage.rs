@@ -72,12 +72,9 @@ impl UsageMeter {
                 tables.keep_table_open(table_id);
             }
             let placed_table = tables.placed_tables.get(&table_id);
-            if let Some(placed_table) = placed_table.filter(|it| it.placement.is_sharded()) {
+            if placed_table.is_some_and(|it| it.placement.is_sharded()) {
                 let row_ids = table.list_fetch_samples(total_count - fetch_count..total_count);
                 self.fetch_samples.extend((!row_ids.is_empty()).then_some((table_id, row_ids)));
-                if !placed_table.shards.contains(&0) {
-                    placer.tables.release_keys(&table);
-                }
             }
             if placed_table.is_some() && !table.is_warm.load(Ordering::Relaxed) {
                 tables.stale_ids.insert(table_id);
@@ -100,6 +97,7 @@ impl UsageMeter {
             if offered_count > 0 || small_bytes.is_none() {
                 self.listed_small_bytes += small_bytes.unwrap_or(0);
                 self.table_loads.push(TableLoad {
+                    page_ratios: table.get_page_ratios(),
                     table_id,
                     fetches_per_s: offered_count as f32 / elapsed_s,
                     cached_bytes: small_bytes.unwrap_or(table.cached_bytes.load(Ordering::Relaxed)),

@@ -57,8 +57,11 @@ impl<'a> ShardWarming<'a> {
         is_complete: bool,
         report_store_reads: impl FnOnce(),
     ) -> Result<()> {
-        let Self { placer, table, shards: (_, shards), .. } = self;
-        if self.has_versions && shards.contains(&0) && is_key_index_used(placer, table).await {
+        let Self { placer, table, shards: (placement, shards), .. } = self;
+        if self.has_versions
+            && shards.iter().any(|shard_index| placement.is_key_shard(*shard_index))
+            && (placement.has_key_shards() || is_key_index_used(placer, table).await)
+        {
             if !is_complete {
                 report_store_reads();
             }
