@@ -7,7 +7,8 @@ use pennon_core::{RowId, prefetch_line};
 
 const BLOCK_BITS: u32 = 8;
 const BLOCK_ROW_COUNT: usize = 1 << BLOCK_BITS;
-const MAX_PATCH_COUNT: usize = 6;
+/// A block with more is an array, which saves the lookup of a replaced row one cache miss.
+const MAX_PATCH_COUNT: usize = BLOCK_ROW_COUNT / 2;
 /// The array of blocks grows to at most this many elements for each block.
 const MAX_DENSE_FACTOR: usize = 2;
 
@@ -37,37 +38,53 @@ enum Block {
     },
 }
 
-/// A run in which a few rows were replaced or deleted, in one cache line.
+/// A run in which some rows were replaced or deleted, in one cache line without `patches`.
 #[repr(align(64))]
 struct PatchedRun {
     first_location: Location,
-    patch_count: u8,
-    indexes: [u8; MAX_PATCH_COUNT],
-    locations: [Location; MAX_PATCH_COUNT],
+    /// One bit for each row.
+    is_patched: [u64; BLOCK_ROW_COUNT / 64],
+    /// The location of each row whose bit is set.
+    patches: Vec<Location>,
 }
 
 impl PatchedRun {
     #[inline]
-    fn find_patch(&self, index: usize) -> Option<usize> {
-        self.indexes[..self.patch_count.into()]
-            .iter()
-            .position(|patch| usize::from(*patch) == index)
+    fn has_patch(&self, index: usize) -> bool {
+        self.is_patched[index / 64] >> (index % 64) & 1 == 1
+    }
+
+    /// The position in `patches` that the row has, or would have.
+    #[inline]
+    fn find_patch(&self, index: usize) -> usize {
+        let earlier_count: u32 =
+            self.is_patched[..index / 64].iter().map(|it| it.count_ones()).sum();
+        (earlier_count + (self.is_patched[index / 64] & !(u64::MAX << (index % 64))).count_ones())
+            as usize
     }
 
     #[inline]
     fn get_location(&self, index: usize) -> Location {
-        (self.find_patch(index))
-            .map_or_else(|| self.first_location.advance(index), |patch| self.locations[patch])
+        match self.has_patch(index) {
+            true => self.patches[self.find_patch(index)],
+            false => self.first_location.advance(index),
+        }
     }
 
     /// Returns false if there is no room for another patch.
     fn set_location(&mut self, index: usize, location: Location) -> bool {
-        let patch = self.find_patch(index).unwrap_or(self.patch_count.into());
-        if patch < MAX_PATCH_COUNT {
-            (self.indexes[patch], self.locations[patch]) = (index as u8, location);
-            self.patch_count = self.patch_count.max(patch as u8 + 1);
+        let position = self.find_patch(index);
+        if self.has_patch(index) {
+            self.patches[position] = location;
+        } else if self.patches.len() < MAX_PATCH_COUNT {
+            // Most blocks of a large table have one or two, and `Vec` would start with four.
+            if self.patches.is_empty() {
+                self.patches.reserve_exact(2);
+            }
+            self.patches.insert(position, location);
+            self.is_patched[index / 64] |= 1 << (index % 64);
         }
-        patch < MAX_PATCH_COUNT
+        self.has_patch(index)
     }
 }
 
@@ -84,7 +101,9 @@ impl Block {
     fn get_heap_bytes(&self) -> usize {
         match self {
             Self::Run(_) => 0,
-            Self::Patched(run) => size_of_val(&**run),
+            Self::Patched(run) => {
+                size_of_val(&**run) + run.patches.capacity() * size_of::<Location>()
+            }
             Self::Array { locations, .. } => size_of_val(&**locations),
         }
     }
@@ -96,8 +115,8 @@ impl Block {
         get_location: impl Fn(usize) -> Location,
     ) {
         if let Self::Run(first_location) = *self {
-            let (indexes, locations) = ([0; MAX_PATCH_COUNT], [Location::ABSENT; MAX_PATCH_COUNT]);
-            let run = PatchedRun { first_location, patch_count: 0, indexes, locations };
+            let run =
+                PatchedRun { first_location, is_patched: Default::default(), patches: Vec::new() };
             *self = Self::Patched(Box::new(run));
         }
         if let Self::Patched(run) = self {
@@ -157,8 +176,8 @@ impl Blocks {
     }
 }
 
-/// A lookup reads one block and at most one more cache line. A row takes about 0.1 bytes in a run,
-/// 0.4 in a run with a few edits, and 8 in any other block.
+/// A lookup reads one block, at most one more cache line, and another for a replaced row of a run. A
+/// row takes about 0.1 bytes in a run, 0.4 in an edited run and 8 in any other block, and an edit 8 to 16.
 #[derive(Default)]
 pub struct LocationMap {
     blocks: Blocks,
@@ -288,7 +307,7 @@ mod tests {
     }
 
     #[test]
-    fn scattered_edit_of_a_run_takes_one_cache_line() {
+    fn scattered_edit_of_a_run_takes_one_cache_line_and_its_location() {
         let mut map = LocationMap::default();
         map.insert_run(0..1 << 20, Location { slot: 0, offset: 0 });
         let unedited_bytes = map.get_size_bytes();
@@ -296,9 +315,27 @@ mod tests {
             map.remove_row(RowId(row_id));
             map.insert_run(row_id + 1..row_id + 2, Location { slot: 1, offset: 7 });
         }
-        assert_eq!(map.get_size_bytes() - unedited_bytes, 1024 * 64);
+        assert_eq!(map.get_size_bytes() - unedited_bytes, 1024 * (64 + 2 * 8));
         let locations = [1024, 1025, 1026].map(|row_id| map.get_location(RowId(row_id)));
         let expected = [(1, 7), (0, 1026)].map(|(slot, offset)| Some(Location { slot, offset }));
         assert_eq!(locations, [None, expected[0], expected[1]]);
+    }
+
+    #[test]
+    fn memory_follows_the_edited_rows_and_every_location_is_kept() {
+        let (mut map, row_count) = (LocationMap::default(), 1 << 16);
+        map.insert_run(0..row_count, Location { slot: 0, offset: 0 });
+        let mut expected: Vec<_> =
+            (0..row_count as u32).map(|offset| Location { slot: 0, offset }).collect();
+        for edit_count in 1..=row_count {
+            let row_id = edit_count * 40_503 % row_count;
+            expected[row_id as usize] = Location { slot: 1, offset: edit_count as u32 };
+            map.insert_run(row_id..row_id + 1, expected[row_id as usize]);
+            assert!(map.get_size_bytes() as u64 <= row_count / 2 + 17 * edit_count);
+            if edit_count.is_multiple_of(4096) {
+                let locations = (0..row_count).map(|row_id| map.get_location(RowId(row_id)));
+                assert!(locations.eq(expected.iter().copied().map(Some)));
+            }
+        }
     }
 }
