@@ -75,7 +75,7 @@ impl PageStore {
             && self.cluster.find_shard_map(table_id).is_some()
             && let Some((first_key, _)) = extents.first()
         {
-            self.staged_files.add_file(*first_key, first_copy_admission);
+            self.staged_files.add_file(*first_key, first_copy_admission).await;
             return tokio::join!(upload, self.insert_extents(&extents, first_copy_admission)).0;
         }
         let mut node_ids = self.cluster.list_replicas(table_id, None);

@@ -36,10 +36,10 @@ pub fn warm_commit(
     }
     let definition = table.get_head_definition().clone();
     let Ok(source) = table.get_row_source(&definition) else { return };
-    if is_native && let Some(placement) = shard_map {
+    if is_native && shard_map.is_some() {
         let fragments = delta.change.added_fragments.iter();
         let fragments = fragments.map(|state| source.get_pages(&state.fragment));
-        return page_store.distribute_fragments(placement, fragments);
+        return page_store.distribute_fragments(table.get_id(), fragments);
     }
     let is_missing = |(_, pages): &(RowSource, FragmentPages)| {
         pages.iter_extent_keys().any(|key| !page_store.cache.contains(key))
