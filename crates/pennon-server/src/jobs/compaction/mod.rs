@@ -58,11 +58,6 @@ const RATE_WEIGHT: f64 = 0.02;
 const RETRY_DELAY: Duration = Duration::from_secs(2);
 /// The delay doubles up to this after each failure that a retry is not expected to cure.
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(128);
-/// An output is cached beside its sources until they are dropped, so it is at most this share of
-/// the node's cache, as a divisor.
-const OUTPUT_DIVISOR: u64 = 32;
-const MIN_OUTPUT_LIMIT_BYTES: u64 = 8 << 20;
-const MAX_OUTPUT_LIMIT_BYTES: u64 = 128 << 20;
 /// Large merges have their own limit, so that they do not hold up the merges of small commits.
 const LARGE_MERGE_BYTES: u64 = 8 << 20;
 const MAX_LARGE_MERGE_COUNT: usize = 2;
@@ -394,8 +389,7 @@ impl Scheduler {
     ) -> Option<CompactionPlan> {
         let admits_large_merge = self.large_merge_count < MAX_LARGE_MERGE_COUNT;
         let max_output_bytes = match admits_large_merge {
-            true => (self.compactor.cache_bytes / OUTPUT_DIVISOR)
-                .clamp(MIN_OUTPUT_LIMIT_BYTES, MAX_OUTPUT_LIMIT_BYTES),
+            true => planner.compute_max_output_bytes(self.compactor.cache_bytes),
             false => LARGE_MERGE_BYTES,
         };
         let limits = PlanLimits {

@@ -15,6 +15,14 @@ pub const MIN_SOURCE_COUNT: usize = 32;
 const MIN_OUTPUT_BYTES: u64 = 4 << 20;
 pub const MAX_SOURCE_COUNT: usize = 4096;
 const MAX_OUTPUT_ROW_COUNT: u64 = 1 << 20;
+/// An output is cached beside its sources until they are dropped, so it is at most this share of
+/// the node's cache, as a divisor. That is also the size of a shard.
+const CACHE_DIVISOR: u64 = 32;
+const MIN_OUTPUT_LIMIT_BYTES: u64 = 8 << 20;
+/// The limit is this share of the table, within the range. A larger output costs another rewrite of its
+/// rows, which pays only once the number of fragments makes manifests and the catalog large.
+const TABLE_DIVISOR: u64 = 256;
+const OUTPUT_LIMITS_BYTES: Range<u64> = 128 << 20..1 << 30;
 /// A fragment below this size joins any merge: rewriting it costs less than keeping it.
 const TINY_FRAGMENT_BYTES: u64 = 64 << 10;
 /// A file leaves its shared object at an age in this range, so that the object can be deleted. The
@@ -69,16 +77,27 @@ impl Candidate<'_> {
 
 /// The candidates of one table, in groups that may merge, each in the order of merging.
 #[derive(Default)]
-pub struct Planner<'a>(Vec<Vec<Candidate<'a>>>);
+pub struct Planner<'a> {
+    groups: Vec<Vec<Candidate<'a>>>,
+    table_bytes: u64,
+}
 
 impl Planner<'_> {
+    pub fn compute_max_output_bytes(&self, cache_bytes: u64) -> u64 {
+        let Range { start, end } = OUTPUT_LIMITS_BYTES;
+        let limit_bytes = (self.table_bytes / TABLE_DIVISOR).clamp(start, end);
+        (cache_bytes / CACHE_DIVISOR).clamp(MIN_OUTPUT_LIMIT_BYTES, limit_bytes)
+    }
+
     /// The next merge. Later ones do not have its sources.
     pub fn take_plan(&mut self, limits: PlanLimits) -> Option<CompactionPlan> {
-        self.0.iter_mut().find_map(|candidates| take_group_plan(candidates, limits))
+        self.groups.iter_mut().find_map(|candidates| take_group_plan(candidates, limits))
     }
 
     pub fn retain_fragments(&mut self, is_retained: impl Fn(&FragmentState) -> bool) {
-        self.0.iter_mut().for_each(|group| group.retain(|candidate| is_retained(candidate.state)));
+        self.groups
+            .iter_mut()
+            .for_each(|group| group.retain(|candidate| is_retained(candidate.state)));
     }
 }
 
@@ -166,7 +185,8 @@ pub fn create_planner<G: Ord>(
             (!candidate.is_forced, !candidate.is_required(), size_bytes)
         });
     }
-    Planner(groups.into_values().collect())
+    let table_bytes = table.fragments.values().map(|it| it.fragment.get_size_bytes()).sum();
+    Planner { groups: groups.into_values().collect(), table_bytes }
 }
 
 /// The shard whose primary merges `fragment`, with others of that shard alone. `None` for the
@@ -312,6 +332,23 @@ mod tests {
             assert!(table.fragments.len() < 64);
         }
         assert!(rewritten_row_count < 4 * commit_count * 4, "{rewritten_row_count}");
+    }
+
+    #[test]
+    fn only_a_large_table_on_large_nodes_merges_fragments_of_tens_of_megabytes() {
+        for (fragment_count, cache_gib, expected_count) in
+            [(100, 1024, 0), (5000, 8, 0), (5000, 1024, 15)]
+        {
+            let mut table = create_table();
+            (0..fragment_count).for_each(|_| add_fragment(&mut table, 16_384, false, 0));
+            let mut planner = create_planner(&table, |_| false, |_| (), 0, false);
+            let plan = planner.take_plan(PlanLimits {
+                min_source_count: MIN_SOURCE_COUNT,
+                max_source_count: MAX_SOURCE_COUNT,
+                max_output_bytes: planner.compute_max_output_bytes(cache_gib << 30),
+            });
+            assert_eq!(plan.map_or(0, |plan| plan.sources.len()), expected_count);
+        }
     }
 
     #[test]
