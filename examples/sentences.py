@@ -1,7 +1,7 @@
 """Searches real sentences at a pinned version while another process edits the table.
 
-It embeds sentences with all-MiniLM-L6-v2 (Sentence Transformers, Apache-2.0), loads them, builds a
-vector index with unmodified pylance, finds a query's top 10, and takes those rows through Pennon.
+It embeds sentences with all-MiniLM-L6-v2 (Sentence Transformers, Apache-2.0), loads them, has the
+indexer build a vector index, and repeats the search for a query's top 10 during the edits.
 The default sentences are those of the Python Language Reference (Python Software Foundation, PSF
 License), which every Python installation has.
 
@@ -37,7 +37,8 @@ BATCH_SIZE = 64
 MAX_TOKEN_COUNT = 256
 PARTITION_COUNT = 8
 HIT_COUNT = 10
-TAKE_COUNT = 1000
+SEARCH_COUNT = 1000
+INDEX_TIMEOUT_S = 120
 
 
 class Embedder:
@@ -100,10 +101,14 @@ def edit_rows(table_name: str, keys: list[int], has_edited: Event, stop: Event) 
             has_edited.set()
 
 
-def take_during_edits(
-    table: pennon.Table, snapshot: pennon.Snapshot, hits: pa.Table
+def find_nearest_rows(snapshot: pennon.Snapshot, query: pa.Array) -> pa.Table:
+    return snapshot.search(query, HIT_COUNT, columns=["id", "text"])
+
+
+def search_during_edits(
+    table: pennon.Table, snapshot: pennon.Snapshot, query: pa.Array, hits: pa.Table
 ) -> list[float]:
-    """Checks that the snapshot's rows do not change, and returns the latency of each take."""
+    """Checks that the snapshot's hits do not change, and returns the latency of each search."""
     context = multiprocessing.get_context("spawn")
     has_edited, stop = context.Event(), context.Event()
     editor = context.Process(
@@ -115,11 +120,11 @@ def take_during_edits(
         while not has_edited.wait(0.1):
             if not editor.is_alive():
                 raise RuntimeError("the editing process failed")
-        for _ in range(TAKE_COUNT):
+        for _ in range(SEARCH_COUNT):
             started_at = time.perf_counter()
-            rows = snapshot.take(hits["_rowid"], columns=["id", "text"])
+            rows = find_nearest_rows(snapshot, query)
             latencies_s.append(time.perf_counter() - started_at)
-            if rows.to_pylist() != hits.select(["id", "text"]).to_pylist():
+            if rows != hits:
                 raise RuntimeError(f"version {snapshot.version} changed: {rows}")
     finally:
         stop.set()
@@ -130,32 +135,32 @@ def take_during_edits(
 def print_rows(title: str, rows: pa.Table) -> None:
     print(f"\n{title}")
     for row in rows.to_pylist():
-        print(f"{row['id']:6}  {row['text'][:110]}")
+        print(f"{row['id']:6}  {row['_distance']:.3f}  {row['text'][:100]}")
 
 
-def search_table(table: pennon.Table, query_vector: object) -> None:
-    with table.pause_compaction():
-        table.snapshot().to_lance().create_index(
-            "vector", "IVF_FLAT", num_partitions=PARTITION_COUNT
-        )
+def build_index(table: pennon.Table) -> None:
+    """A search needs no index. Without one, it compares all rows."""
+    table.create_index("vector", "IVF_SQ", metric="cosine", num_partitions=PARTITION_COUNT)
+    deadline = time.monotonic() + INDEX_TIMEOUT_S
+    while (index := table.list_indexes()[0]).is_pending:
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"the index is not built: {index.error or 'no indexer is running'}")
+        time.sleep(0.1)
+
+
+def search_table(table: pennon.Table, query: pa.Array) -> None:
+    build_index(table)
     snapshot = table.snapshot()
-    nearest = {"column": "vector", "q": query_vector, "k": HIT_COUNT, "nprobes": PARTITION_COUNT}
-    hits = snapshot.to_lance().to_table(
-        columns=["id", "text", "_distance"], with_row_id=True, nearest=nearest
-    )
-
-    latencies_s = take_during_edits(table, snapshot, hits)
-    print_rows(
-        f"The top {HIT_COUNT} at the pinned version {snapshot.version}:",
-        snapshot.take(hits["_rowid"]),
-    )
+    hits = find_nearest_rows(snapshot, query)
+    latencies_s = search_during_edits(table, snapshot, query, hits)
+    print_rows(f"The top {HIT_COUNT} at the pinned version {snapshot.version}:", hits)
     latest = table.snapshot()
     print_rows(
-        f"The same row ids at version {latest.version}, after the edits:",
-        latest.take(hits["_rowid"]),
+        f"The top {HIT_COUNT} at version {latest.version}, after the edits:",
+        find_nearest_rows(latest, query),
     )
     median_ms = np.median(latencies_s) * 1000
-    print(f"\n{TAKE_COUNT} takes during the edits saw no change; median {median_ms:.2f} ms.")
+    print(f"\n{SEARCH_COUNT} searches during the edits saw no change; median {median_ms:.2f} ms.")
 
 
 def main() -> None:

@@ -73,7 +73,7 @@ Once listings were allowed, two voters exited. If the store refuses every listin
   checks. It also takes any failure of the commit for the refusal, and waits 30 s for it. It now requires that refusal, and reads the
   epochs' numbers, of which none may repeat.
 - The `explain_plan` assertion in `test_indexer.py` is as strict in the last check, which requires coverage. Beside writers it is weaker, since
-  nothing requires that any of those checks had coverage. A count of them above 0 would close that.
+  nothing required that any of those checks had coverage. The test now requires one such check for each index.
 
 ## Leads
 

@@ -7,6 +7,7 @@ import os
 import shutil
 import signal
 import subprocess
+import sys
 import time
 import urllib.error
 import urllib.parse
@@ -262,6 +263,17 @@ def start_cluster(directory: Path, *arguments: str) -> Iterator[Cluster]:
         yield Cluster(process, json.loads(ready_file.read_text()))
     finally:
         process.terminate()
+        process.wait()
+
+
+@contextmanager
+def run_indexer(cluster: Cluster) -> Iterator[subprocess.Popen[bytes]]:
+    command = [BINARY, "indexer", "--url", cluster.url, "--python", sys.executable]
+    process = subprocess.Popen(command, env={**os.environ, "PENNON_API_KEY": cluster.api_key})
+    try:
+        yield process
+    finally:
+        process.kill()
         process.wait()
 
 

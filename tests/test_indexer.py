@@ -15,7 +15,7 @@ import lance_namespace
 import numpy as np
 import pyarrow as pa
 import pytest
-from cluster import BINARY, ApiError, RemoteTable, start_cluster, wait_until
+from cluster import BINARY, ApiError, RemoteTable, run_indexer, start_cluster, wait_until
 
 import pennon
 
@@ -28,17 +28,6 @@ def cluster(tmp_path_factory):
     arguments = ["--store-set", "behavior.latency_ms=[2,5]"]
     with start_cluster(tmp_path_factory.mktemp("indexer"), *arguments) as running_cluster:
         yield running_cluster
-
-
-@contextmanager
-def run_indexer(cluster):
-    command = [BINARY, "indexer", "--url", cluster.url, "--python", sys.executable]
-    process = subprocess.Popen(command, env={**os.environ, "PENNON_API_KEY": cluster.api_key})
-    try:
-        yield process
-    finally:
-        process.kill()
-        process.wait()
 
 
 @contextmanager
@@ -135,6 +124,7 @@ def check_searches(dataset, generator, **options):
     has_word = [word in text.split() for text in rows["text"].to_pylist()]
     assert sorted(hits["id"].to_pylist()) == sorted(keys[has_word])
 
+    covered_columns = []
     for column, limit in [("number", 1000), ("category", CATEGORY_COUNT)]:
         bound = generator.integers(limit)
         scanner = dataset.scanner(columns=["id"], filter=f"{column} <= {bound}")
@@ -144,6 +134,8 @@ def check_searches(dataset, generator, **options):
         assert f"{column}_idx" in scanner.explain_plan() or not has_coverage
         expected_keys = keys[rows[column].to_numpy() <= bound]
         assert sorted(scanner.to_table()["id"].to_pylist()) == sorted(expected_keys)
+        covered_columns += [column] * has_coverage
+    return covered_columns
 
 
 def test_searches_equal_brute_force_beside_writes_compaction_and_indexer_kills(
@@ -159,8 +151,10 @@ def test_searches_equal_brute_force_beside_writes_compaction_and_indexer_kills(
     def count_commits():
         return cluster.sum_metric("pennon_index_commits_total")
 
+    covered_columns = set()
+
     def check_until_commit_count(commit_count):
-        check_searches(table.snapshot().to_lance(), generator)
+        covered_columns.update(check_searches(table.snapshot().to_lance(), generator))
         return count_commits() >= commit_count
 
     with run_writers(table, 6000):
@@ -170,6 +164,8 @@ def test_searches_equal_brute_force_beside_writes_compaction_and_indexer_kills(
                 wait_until(lambda n=commit_count: check_until_commit_count(n), "builds commit")
     operations = {it.operation for it in table.list_versions(1000) if it.version > first_version}
     assert "compaction" in operations
+    # The plan of each scalar index was checked beside the writers.
+    assert covered_columns == {"number", "category"}
 
     with run_indexer(cluster):
         wait_until_indexed(table)

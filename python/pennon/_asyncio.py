@@ -53,6 +53,7 @@ from ._requests import (
     split_namespace,
 )
 from ._results import CommitResult, IndexInfo, PrefetchReport, TableDescription, VersionInfo
+from ._search import build_search_query
 from ._threads import LANCE_POOL, compute_deferred_job_deadline, is_process_exiting
 
 if TYPE_CHECKING:
@@ -265,6 +266,22 @@ class AsyncTable(TableBase):
         """Pins `version`, or the latest version."""
         return AsyncSnapshot(self, await self._prepare_snapshot(version))
 
+    async def search(
+        self,
+        vector: Values,
+        k: int = 10,
+        column: str | None = None,
+        columns: Sequence[str] | None = None,
+        where: str | None = None,
+        metric: str | None = None,
+        nprobes: int | None = None,
+        *,
+        exact: bool = False,
+    ) -> pa.Table:
+        """As `Snapshot.search` at the latest version, in one request."""
+        query = build_search_query(vector, k, column, columns, where, metric, nprobes, exact)
+        return import_rows(await _native.search_table(self._table, query))
+
     async def take(
         self, row_ids: Values, columns: Sequence[str] | None = None, *, with_row_id: bool = False
     ) -> pa.Table:
@@ -316,6 +333,27 @@ class AsyncSnapshot(SnapshotBase[AsyncTable]):
     Its writes commit to the table, and leave the snapshot unchanged. They raise `ConflictError` if
     a commit after `version` wrote one of their rows or keys.
     """
+
+    async def search(
+        self,
+        vector: Values,
+        k: int = 10,
+        column: str | None = None,
+        columns: Sequence[str] | None = None,
+        where: str | None = None,
+        metric: str | None = None,
+        nprobes: int | None = None,
+        *,
+        exact: bool = False,
+    ) -> pa.Table:
+        """The `k` rows nearest to `vector`, nearest first, with `_rowid` and `_distance`.
+
+        `where` is a SQL condition, which is applied before the top k. `metric` is "l2", "cosine"
+        or "dot", by default that of the column's index, or else "l2". With an IVF_FLAT or IVF_SQ
+        index, `nprobes` partitions are scanned. With none, or with `exact`, all rows are compared.
+        """
+        query = build_search_query(vector, k, column, columns, where, metric, nprobes, exact)
+        return import_rows(await _native.search_snapshot(self._snapshot, query))
 
     async def take(
         self, row_ids: Values, columns: Sequence[str] | None = None, *, with_row_id: bool = False

@@ -94,3 +94,11 @@ class Snapshot:
 
 class Lease:
     def release(self) -> Call[object]: ...
+
+# The float32 bytes of the vector, k, column, columns, the filter, the metric, nprobes and exact.
+SearchQuery = tuple[
+    bytes, int, str | None, Sequence[str] | None, str | None, str | None, int | None, bool
+]
+
+def search_table(table: Table, query: SearchQuery) -> Call[ArrowBatch]: ...
+def search_snapshot(snapshot: Snapshot, query: SearchQuery) -> Call[ArrowBatch]: ...

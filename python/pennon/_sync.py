@@ -115,6 +115,7 @@ class Snapshot(_Wrapper[AsyncSnapshot]):
     def schema(self) -> pa.Schema:
         return self._delegate.schema
 
+    search = _derive_blocking_method(AsyncSnapshot.search)
     take = _derive_blocking_method(AsyncSnapshot.take)
     get = _derive_blocking_method(AsyncSnapshot.get)
     upsert = _derive_blocking_method(AsyncSnapshot.upsert)
@@ -141,6 +142,7 @@ class Table(_Wrapper[AsyncTable]):
     update = _derive_blocking_method(AsyncTable.update)
     delete = _derive_blocking_method(AsyncTable.delete)
     commit = _derive_blocking_method(AsyncTable.commit)
+    search = _derive_blocking_method(AsyncTable.search)
     take = _derive_blocking_method(AsyncTable.take)
     get = _derive_blocking_method(AsyncTable.get)
     describe = _derive_blocking_method(AsyncTable.describe)

@@ -1,0 +1,315 @@
+"""Vector search through the Python client, the Namespace API and LanceDB's `db://` client."""
+
+import asyncio
+import json
+
+import lancedb
+import numpy as np
+import pyarrow as pa
+import pytest
+from cluster import ApiError, RemoteTable, start_cluster, wait_until
+from lance_namespace import QueryTableRequest
+from search_model import FILTERS, METRICS, Rows
+
+import pennon
+
+DIMENSION, PARTITION_COUNT = 16, 20
+SCANNED_ENTRIES = "pennon_search_scanned_entries_total"
+COMPARED_ROWS = "pennon_search_compared_rows_total"
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    arguments = ["--store-set", "behavior.latency_ms=[2,5]"]
+    with start_cluster(tmp_path_factory.mktemp("search"), *arguments) as running_cluster:
+        yield running_cluster
+
+
+@pytest.fixture
+def database(cluster):
+    return pennon.connect(cluster.url, api_key=cluster.api_key)
+
+
+@pytest.fixture
+def generator():
+    return np.random.default_rng(1)
+
+
+@pytest.fixture
+def rows(generator):
+    return Rows.generate_rows(range(4000), DIMENSION, generator)
+
+
+@pytest.fixture
+def table(database, unique_name, rows):
+    return database.create_table(unique_name, rows.convert_to_arrow(), primary_key="id")
+
+
+def build_index(table, index_type, **options):
+    with table.pause_compaction():
+        dataset = table.snapshot().to_lance()
+        dataset.create_index(
+            "vector", index_type, num_partitions=PARTITION_COUNT, replace=True, **options
+        )
+
+
+def wait_for_index_scans(cluster, table, query):
+    """Until a node has loaded a small index, it compares all rows."""
+
+    def scan_index():
+        entry_count = cluster.sum_metric(SCANNED_ENTRIES)
+        table.search(query)
+        return cluster.sum_metric(SCANNED_ENTRIES) > entry_count
+
+    wait_until(lambda: all(scan_index() for _ in range(20)), "every replica scans the index")
+
+
+@pytest.mark.parametrize("metric", METRICS)
+def test_search_returns_the_rows_and_distances_of_lance(table, rows, metric):
+    snapshot, query = table.snapshot(), rows.vectors[5] + 0.1
+    for where in FILTERS:
+        hits = snapshot.search(query, 7, where=where, metric=metric)
+        rows.check_hits(hits, query, 7, metric, where)
+        nearest = {"column": "vector", "q": query, "k": 7, "metric": metric}
+        expected = snapshot.to_lance().to_table(
+            nearest=nearest, filter=where, prefilter=True, with_row_id=True
+        )
+        assert hits.column_names == ["id", "metadata", "vector", "score", "_rowid", "_distance"]
+        assert hits.drop("_distance").to_pylist() == expected.drop("_distance").to_pylist()
+        np.testing.assert_allclose(hits["_distance"], expected["_distance"], atol=1e-5)
+
+
+def test_snapshot_keeps_its_rows_and_table_sees_each_commit(cluster, table, rows):
+    query, snapshot = rows.vectors[5], table.snapshot()
+    table.delete(keys=[5])
+    assert table.search(query, 1, where="id < 10")["id"].to_pylist() != [5]
+    # The cached values of the filter's column lack the deleted row.
+    assert snapshot.search(query, 1, where="id < 10")["id"].to_pylist() == [5]
+    table.upsert([{"id": 9, "vector": query}])
+    assert table.search(query, 1, columns=["id"]).to_pylist() == [
+        {"id": 9, "_rowid": 9, "_distance": 0}
+    ]
+    assert table.search(query, 2, columns=[]).column_names == ["_rowid", "_distance"]
+
+    async def search_with_asyncio():
+        database = await pennon.connect_async(cluster.url, api_key=cluster.api_key)
+        async_table = await database.open_table(table.name)
+        pinned = await async_table.snapshot(snapshot.version)
+        return [(await it.search(query, 1))["id"][0].as_py() for it in (pinned, async_table)]
+
+    assert asyncio.run(search_with_asyncio()) == [5, 9]
+
+
+def test_query_may_be_any_sequence_of_numbers(table, rows):
+    vector = rows.vectors[3]
+    arrow_scalar = table.get([3])["vector"][0]
+    strided = np.repeat(vector, 2)[::2]
+    for query in [
+        vector.tolist(),
+        tuple(vector),
+        vector.astype(">f8"),
+        strided,
+        pa.array(vector),
+        arrow_scalar,
+    ]:
+        assert table.search(query, 1)["_distance"].to_pylist() == [0]
+
+
+def test_rows_with_no_distance_are_left_out(database, unique_name):
+    vectors = [[1, 0], None, [0, 0], [float("nan"), 1], [float("inf"), 1], [1, 0]]
+    data = pa.table({"id": range(6), "vector": pa.array(vectors, pa.list_(pa.float32(), 2))})
+    table = database.create_table(unique_name, data.schema)
+    assert table.search([1, 0]).num_rows == 0
+    table.append(data)
+    assert table.search([1, 0])["id"].to_pylist() == [0, 5, 2]
+    assert table.search([1, 0], metric="cosine")["id"].to_pylist() == [0, 5]
+
+
+INVALID_ARGUMENTS = [
+    ({"vector": [1.0]}, "dimension 1"),
+    ({"vector": [float("nan")] * DIMENSION}, "norm"),
+    ({"vector": [0] * DIMENSION, "metric": "cosine"}, "norm 0"),
+    ({"vector": np.zeros((2, DIMENSION), np.float32)}, "one dimension"),
+    ({"vector": "text"}, "list of numbers"),
+    ({"vector": [None] * DIMENSION}, "list of numbers"),
+    ({"k": 0}, "k must"),
+    ({"k": 10_001}, "to_lance"),
+    ({"nprobes": -1}, "nprobes must"),
+    ({"metric": "manhattan"}, "manhattan"),
+    ({"metric": "hamming"}, "to_lance"),
+    ({"column": "score"}, "to_lance"),
+    ({"column": "absent"}, "absent"),
+    ({"columns": ["absent"]}, "absent"),
+    ({"columns": "id"}, "list of names"),
+    ({"where": "absent = 1"}, "absent"),
+    ({"where": "metadata.user LIKE 'u%'"}, "to_lance"),
+    ({"where": "id = 'x'"}, "to_lance"),
+    ({"where": 1}, "where must"),
+]
+
+
+def test_invalid_search_gets_a_clear_error(table, rows):
+    for arguments, text in INVALID_ARGUMENTS:
+        with pytest.raises(pennon.PennonError, match=text) as caught:
+            table.search(**{"vector": rows.vectors[0], **arguments})
+        assert not caught.value.retryable
+
+
+@pytest.mark.parametrize(
+    ("index_type", "metric", "element_type", "has_stable_row_ids"),
+    [
+        ("IVF_SQ", "cosine", np.float32, True),
+        ("IVF_SQ", "dot", np.float64, True),
+        ("IVF_SQ", "l2", np.float32, False),
+        ("IVF_FLAT", "cosine", np.float64, False),
+        ("IVF_FLAT", "l2", np.float16, True),
+    ],
+)
+def test_index_is_scanned_with_its_metric(
+    cluster, database, unique_name, rows, index_type, metric, element_type, has_stable_row_ids
+):
+    rows.vectors[:] = rows.vectors.astype(element_type)
+    data = rows.convert_to_arrow(element_type)
+    options = {"enable_stable_row_ids": has_stable_row_ids, "max_rows_per_file": 1500}
+    RemoteTable(cluster.api, unique_name).write_lance(data, "create", **options)
+    table = database.open_table(unique_name)
+    build_index(table, index_type, metric=metric)
+    table.snapshot().to_lance().delete("id % 3 = 0")
+    rows, query = rows.select_rows(rows.keys % 3 != 0), rows.vectors[3]
+    wait_for_index_scans(cluster, table, query)
+    for where in FILTERS:
+        rows.check_hits(
+            table.search(query, where=where, nprobes=PARTITION_COUNT), query, 10, metric, where
+        )
+    # One partition has too few rows, so more are scanned.
+    assert table.search(query, 1000, nprobes=1).num_rows == 1000
+    other_metric = "l2" if metric != "l2" else "dot"
+    rows.check_hits(
+        table.search(query, metric=other_metric, nprobes=1), query, 10, other_metric, None
+    )
+    rows.check_hits(table.search(query, nprobes=1, exact=True), query, 10, metric, None)
+
+
+def test_index_of_another_type_only_sets_the_metric(table, rows):
+    build_index(table, "IVF_PQ", metric="dot", num_sub_vectors=2)
+    rows.check_hits(table.search(rows.vectors[0], nprobes=1), rows.vectors[0], 10, "dot", None)
+
+
+def test_unindexed_rows_are_found_and_then_read_by_partition(cluster, table, rows, generator):
+    build_index(table, "IVF_SQ")
+    wait_for_index_scans(cluster, table, rows.vectors[0])
+    written = Rows.generate_rows(range(2000, 6000), DIMENSION, generator)
+    table.upsert(written.convert_to_arrow())
+
+    def count_compared_rows(index):
+        row_count = cluster.sum_metric(COMPARED_ROWS)
+        assert (
+            table.search(written.vectors[index], 1, nprobes=1)["id"][0].as_py()
+            == written.keys[index]
+        )
+        return cluster.sum_metric(COMPARED_ROWS) - row_count
+
+    wait_until(
+        lambda: all(count_compared_rows(it) < 1000 for it in range(20)), "the rows are assigned"
+    )
+    rows, query = rows.upsert_rows(written), rows.vectors[3000]
+    rows.check_hits(table.search(query, nprobes=PARTITION_COUNT), query, 10, "l2", None)
+
+
+def test_search_needs_the_read_permission(cluster, database, unique_name, rows):
+    for namespace in (unique_name, f"{unique_name}_other"):
+        database.create_namespace(namespace)
+    name = f"{unique_name}$t"
+    database.create_table(name, rows.convert_to_arrow())
+    other_api = cluster.api.create_key(f"{unique_name}_other", [f"{unique_name}_other"], "admin")
+    with pytest.raises(ApiError, match="PermissionDenied"):
+        RemoteTable(other_api, name).post("query", {"k": 1, "vector": rows.vectors[0].tolist()})
+    api = cluster.api.create_key(unique_name, [unique_name], "read")
+    table = pennon.connect(cluster.url, api_key=api.api_key).open_table(name)
+    assert table.search(rows.vectors[0], 1)["id"].to_pylist() == [0]
+    RemoteTable(cluster.api, name).post(
+        "rename", {"new_table_name": "t", "new_namespace_id": [f"{unique_name}_other"]}
+    )
+    with pytest.raises(pennon.PennonError, match=r"permission|does not exist"):
+        table.search(rows.vectors[0], 1)
+
+
+def test_namespace_client_runs_query_table(cluster, table, rows):
+    query, version = rows.vectors[5], table.snapshot().version
+    table.delete(keys=[5])
+    request = QueryTableRequest(
+        id=[table.name],
+        k=2000,
+        vector={"single_vector": query.tolist()},
+        filter="score >= 0.5 AND id > 100",
+        distance_type="cosine",
+    )
+    hits = pa.ipc.open_file(cluster.api.connect_namespace().query_table(request).data).read_all()
+    rows.check_hits(hits, query, 2000, "cosine", request.filter)
+    body = {"k": 1, "vector": query.tolist(), "version": version, "columns": ["id", "_rowid"]}
+    file, headers = cluster.api.send(
+        "POST", f"/v1/table/{table.name}/query", json.dumps(body).encode()
+    )
+    assert pa.ipc.open_file(file).read_all().to_pylist() == [{"id": 5, "_rowid": 5, "_distance": 0}]
+    assert headers["x-pennon-version"] == str(version)
+    for change in [
+        {"vector": []},
+        {"vector": {"multi_vector": [query.tolist()]}},
+        {"full_text_query": {"string_query": {"query": "text"}}},
+        {"upper_bound": 1},
+        {"filter": "id > 1", "prefilter": False},
+        {"columns": {"column_aliases": {"key": "id"}}},
+    ]:
+        with pytest.raises(ApiError, match=r"Unsupported.*to_lance"):
+            RemoteTable(cluster.api, table.name).post("query", body | change)
+
+
+def test_remote_lancedb_client_searches_and_counts(cluster, table, rows):
+    options = {"api_key": cluster.api_key, "region": "us-east-1", "host_override": cluster.url}
+    remote_table = lancedb.connect("db://test", **options).open_table(table.name)
+    assert remote_table.schema.types == table.snapshot().schema.types
+    assert remote_table.count_rows() == len(rows.keys)
+    query = rows.vectors[5]
+    for where, is_match in FILTERS.items():
+        assert remote_table.count_rows(where) == is_match(rows).sum()
+        search = remote_table.search(query).distance_type("dot")
+        rows.check_hits(
+            (search.where(where) if where else search).to_arrow(), query, 10, "dot", where
+        )
+    hits = remote_table.search(query).select(["id"]).with_row_id(True).offset(2).limit(3).to_arrow()
+    assert hits.to_pylist() == table.search(query, 5, columns=["id"]).to_pylist()[2:]
+
+
+@pytest.mark.heavy
+def test_sharded_table_gives_the_right_answer(tmp_path, generator):
+    dimension, row_count = 1024, 28_000
+    sizes = ["--cache-nodes", "4", "--memory-bytes", "192MiB", "--disk-bytes", "112MiB"]
+    with start_cluster(tmp_path, *sizes, "--store-set", "behavior.latency_ms=[2,5]") as cluster:
+        rows = Rows.generate_rows(range(row_count), dimension, generator)
+        data = rows.convert_to_arrow()
+        database = pennon.connect(cluster.url, api_key=cluster.api_key)
+        table = database.create_table("t", data.schema, primary_key="id")
+        for start in range(0, row_count, 1000):
+            table.append(data.slice(start, 1000))
+
+        def check_searches():
+            fetch_count = cluster.sum_metric("pennon_forwarded_fetches_total")
+            for where in FILTERS:
+                query = rows.vectors[generator.integers(len(rows.keys))]
+                rows.check_hits(
+                    table.search(query, where=where, nprobes=PARTITION_COUNT),
+                    query,
+                    10,
+                    "l2",
+                    where,
+                )
+            return cluster.sum_metric("pennon_forwarded_fetches_total") > fetch_count
+
+        wait_until(check_searches, "a search reads the rows of other shards")
+        # The index is larger than the search memory of a node.
+        build_index(table, "IVF_SQ", sample_rate=16, max_iters=2)
+        written = Rows.generate_rows(range(0, row_count, 100), dimension, generator)
+        table.upsert(written.convert_to_arrow())
+        rows = rows.upsert_rows(written)
+        assert check_searches()
+        assert cluster.sum_metric(SCANNED_ENTRIES) > row_count
