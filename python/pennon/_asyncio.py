@@ -47,7 +47,6 @@ from ._requests import (
     SnapshotBase,
     TableBase,
     WriteMode,
-    import_rows,
     parse_versions,
     prepare_connect,
     split_namespace,
@@ -280,23 +279,27 @@ class AsyncTable(TableBase):
     ) -> pa.Table:
         """As `Snapshot.search` at the latest version, in one request."""
         query = build_search_query(vector, k, column, columns, where, metric, nprobes, exact)
-        return import_rows(await _native.search_table(self._table, query))
+        return await _native.search_table(self._table, query)
 
     async def take(
         self, row_ids: Values, columns: Sequence[str] | None = None, *, with_row_id: bool = False
     ) -> pa.Table:
         """As `Snapshot.take` at the latest version, in one request."""
-        return import_rows(await self._table.fetch(convert_row_ids(row_ids), columns, with_row_id))
+        return await self._table.fetch(convert_row_ids(row_ids), columns, with_row_id)
 
     async def get(
         self, keys: Values, columns: Sequence[str] | None = None, *, with_row_id: bool = False
     ) -> pa.Table:
         """As `Snapshot.get` at the latest version, in one request."""
+        if call := self._table.fetch_plain_keys(keys, columns, with_row_id):
+            try:
+                return await call
+            except InvalidInputError:
+                pass  # The cached key type may be stale.
         keys = collect_iterator(keys)
-        rows = await self._run_with_current_schema(
+        return await self._run_with_current_schema(
             lambda schema: self._prepare_get(schema, keys, columns, with_row_id)
         )
-        return import_rows(rows)
 
     async def describe(self) -> TableDescription:
         return TableDescription(**json.loads(await self._table.describe(None)))
@@ -353,23 +356,21 @@ class AsyncSnapshot(SnapshotBase[AsyncTable]):
         index, `nprobes` partitions are scanned. With none, or with `exact`, all rows are compared.
         """
         query = build_search_query(vector, k, column, columns, where, metric, nprobes, exact)
-        return import_rows(await _native.search_snapshot(self._snapshot, query))
+        return await _native.search_snapshot(self._snapshot, query)
 
     async def take(
         self, row_ids: Values, columns: Sequence[str] | None = None, *, with_row_id: bool = False
     ) -> pa.Table:
         """The rows with these Lance `_rowid`s, in request order. Absent ones are left out."""
-        return import_rows(
-            await self._snapshot.fetch(convert_row_ids(row_ids), columns, with_row_id)
-        )
+        return await self._snapshot.fetch(convert_row_ids(row_ids), columns, with_row_id)
 
     async def get(
         self, keys: Values, columns: Sequence[str] | None = None, *, with_row_id: bool = False
     ) -> pa.Table:
         """The rows with these primary keys, in request order. Absent ones are left out."""
-        return import_rows(
-            await self._snapshot.fetch(convert_keys(keys, self._key_field), columns, with_row_id)
-        )
+        if call := self._snapshot.fetch_plain_keys(keys, columns, with_row_id):
+            return await call
+        return await self._snapshot.fetch(convert_keys(keys, self._key_field), columns, with_row_id)
 
     async def upsert(self, data: Rows, *, transaction_id: str | None = None) -> CommitResult:
         """As `Table.upsert`, with this version as the base version."""

@@ -84,6 +84,8 @@ def collect_iterator(values: Any) -> Any:
 
 
 def convert_row_ids(row_ids: Values) -> list[int]:
+    if type(row_ids) is list:
+        return row_ids
     if isinstance(row_ids, (pa.Array, pa.ChunkedArray)):
         return row_ids.to_pylist()  # type: ignore[no-any-return]
     return _list_values(row_ids, "row_ids")

@@ -75,12 +75,6 @@ def split_namespace(namespace: str) -> list[str]:
     return namespace.split(DELIMITER) if namespace else []
 
 
-def import_rows(batch: _native.ArrowBatch) -> pa.Table:
-    return pa.Table.from_batches(
-        [pa.RecordBatch._import_from_c_capsule(*batch.__arrow_c_array__())]
-    )
-
-
 def parse_versions(text: str) -> list[VersionInfo]:
     return [VersionInfo(**version) for version in json.loads(text)]
 
@@ -119,7 +113,7 @@ class TableBase:
 
     def _prepare_get(
         self, schema: pa.Schema, keys: Values, columns: Sequence[str] | None, with_row_id: bool
-    ) -> _native.Call[_native.ArrowBatch]:
+    ) -> _native.Call[pa.Table]:
         return self._table.fetch(convert_keys(keys, find_key_field(schema)), columns, with_row_id)
 
     def _prepare_snapshot(self, version: int | None) -> _native.Call[_native.Snapshot]:

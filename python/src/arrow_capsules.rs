@@ -1,4 +1,6 @@
-//! Arrow data to Python without a copy, through the Arrow PyCapsule interface.
+//! Arrow data to Python without a copy, through Arrow's C data interface.
+
+use std::{hash::BuildHasher, sync::Arc};
 
 use arrow::{
     array::{Array, RecordBatch, StructArray},
@@ -6,32 +8,110 @@ use arrow::{
     error::ArrowError,
     ffi::{FFI_ArrowArray, FFI_ArrowSchema},
 };
+use foldhash::fast::FixedState;
+use parking_lot::Mutex;
 use pennon_core::error;
-use pyo3::{prelude::*, types::PyCapsule};
+use pyo3::{
+    prelude::*,
+    sync::PyOnceLock,
+    types::{PyCapsule, PyList},
+};
 
 use crate::call::convert_error;
 
 pub type Capsule<'py> = Bound<'py, PyCapsule>;
 
-#[pyclass(frozen)]
-pub struct ArrowBatch(pub RecordBatch);
+const CACHED_SCHEMA_COUNT: usize = 1024;
 
-#[pymethods]
-impl ArrowBatch {
-    /// The interface lets a producer ignore `requested_schema`.
-    #[pyo3(signature = (requested_schema=None))]
-    fn __arrow_c_array__<'py>(
+type CachedSchema = (SchemaRef, Py<PyAny>);
+
+/// Becomes a `pyarrow.Table`.
+pub struct ArrowTable {
+    schema: SchemaRef,
+    array: FFI_ArrowArray,
+}
+
+impl ArrowTable {
+    /// Needs no GIL.
+    pub fn export_batch(batch: RecordBatch) -> Self {
+        let schema = batch.schema();
+        Self { schema, array: FFI_ArrowArray::new(&StructArray::from(batch).into_data()) }
+    }
+}
+
+impl<'py> IntoPyObject<'py> for ArrowTable {
+    type Target = PyAny;
+    type Output = Bound<'py, PyAny>;
+    type Error = PyErr;
+
+    fn into_pyobject(mut self, python: Python<'py>) -> PyResult<Self::Output> {
+        let functions = PyarrowFunctions::get_functions(python)?;
+        let schema = functions.get_schema(python, &self.schema)?;
+        // pyarrow moves the array out of that address, and marks it as released.
+        let address = (&raw mut self.array).expose_provenance();
+        let batch = functions.import_batch.bind(python).call1((address, &schema))?;
+        functions.build_table.bind(python).call1((PyList::new(python, [batch])?, schema))
+    }
+}
+
+struct PyarrowFunctions {
+    import_batch: Py<PyAny>,
+    import_schema: Py<PyAny>,
+    build_table: Py<PyAny>,
+    /// Direct-mapped by the addresses of the fields, which all projections of a table's schema share.
+    schemas: Mutex<Vec<Option<CachedSchema>>>,
+}
+
+impl PyarrowFunctions {
+    fn get_functions(python: Python<'_>) -> PyResult<&'static Self> {
+        static FUNCTIONS: PyOnceLock<PyarrowFunctions> = PyOnceLock::new();
+        FUNCTIONS.get_or_try_init(python, || {
+            let pyarrow = python.import("pyarrow")?;
+            let get_method = |class: &str, name: &str| {
+                Ok::<_, PyErr>(pyarrow.getattr(class)?.getattr(name)?.unbind())
+            };
+            Ok(Self {
+                import_batch: get_method("RecordBatch", "_import_from_c")?,
+                import_schema: get_method("Schema", "_import_from_c_capsule")?,
+                build_table: get_method("Table", "from_batches")?,
+                schemas: Mutex::new((0..CACHED_SCHEMA_COUNT).map(|_| None).collect()),
+            })
+        })
+    }
+
+    fn get_schema<'py>(
         &self,
         python: Python<'py>,
-        requested_schema: Option<Bound<'py, PyAny>>,
-    ) -> PyResult<(Capsule<'py>, Capsule<'py>)> {
-        drop(requested_schema);
-        let array = FFI_ArrowArray::new(&StructArray::from(self.0.clone()).into_data());
-        Ok((
-            export_schema(python, self.0.schema_ref())?,
-            PyCapsule::new_with_value(python, array, c"arrow_array")?,
-        ))
+        schema: &SchemaRef,
+    ) -> PyResult<Bound<'py, PyAny>> {
+        // `Field::eq` ignores whether a dictionary is ordered.
+        fn iter_addresses(schema: &SchemaRef) -> impl Iterator<Item = usize> {
+            schema.fields().iter().map(|field| Arc::as_ptr(field).addr())
+        }
+        let hash =
+            iter_addresses(schema).fold(0, |hash, it| FixedState::default().hash_one((hash, it)));
+        let index = hash as usize % CACHED_SCHEMA_COUNT;
+        if let Some((cached_schema, object)) = &self.schemas.lock()[index]
+            && iter_addresses(cached_schema).eq(iter_addresses(schema))
+            && (Arc::ptr_eq(cached_schema, schema) || cached_schema.metadata() == schema.metadata())
+        {
+            return Ok(object.bind(python).clone());
+        }
+        let object = self.import_schema.bind(python).call1((export_schema(python, schema)?,))?;
+        // An extension type imports differently once the application has registered it.
+        if schema.flattened_fields().iter().any(|field| field.extension_type_name().is_some()) {
+            return Ok(object);
+        }
+        // Dropping a Python object can run any code, so the lock is released first.
+        let _evicted =
+            self.schemas.lock()[index].replace((schema.clone(), object.clone().unbind()));
+        Ok(object)
     }
+}
+
+/// Resolves pyarrow's functions. A fork during their first use would leave a lock held.
+pub fn import_pyarrow(python: Python<'_>) -> PyResult<()> {
+    PyarrowFunctions::get_functions(python).map(drop)
 }
 
 #[pyclass(frozen)]

@@ -1,15 +1,16 @@
 //! The connection to a cluster.
 
-use std::{path::PathBuf, time::Duration};
+use std::{path::PathBuf, sync::Arc, time::Duration};
 
-use pennon_client::{ClientOptions, Consistency, CreateTableOptions};
+use pennon_client::{ClientOptions, Consistency, CreateTableOptions, SocketObserver};
 use pennon_core::{Result, error};
 use pennon_proto::catalog::Command;
 use pyo3::{exceptions::PyValueError, prelude::*};
 
 use crate::{
-    call::{Attached, Call, Executor},
+    call::{Attached, Call},
     encoding::EncodedRows,
+    executor::Executor,
     table::Table,
 };
 
@@ -28,7 +29,10 @@ pub fn connect(
     is_asyncio: bool,
 ) -> PyResult<Call> {
     let (read_timeout_s, write_timeout_s) = timeouts_s;
+    let executor = Executor::get_current(python, is_asyncio)?;
+    let watch_socket: SocketObserver = Arc::new(|socket| executor.watch_socket(socket));
     let options = ClientOptions {
+        socket_observer: is_asyncio.then_some(watch_socket),
         ca_file,
         zone,
         consistency: if is_session_consistent {
@@ -40,7 +44,6 @@ pub fn connect(
         write_timeout: convert_timeout("write_timeout_s", write_timeout_s)?,
         ..ClientOptions::new(api_key)
     };
-    let executor = Executor::get_current(python, is_asyncio)?;
     Ok(executor.prepare_call(async move {
         Ok(Client(Attached::new(executor, pennon_client::Client::connect(&urls, options).await?)))
     }))

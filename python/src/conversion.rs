@@ -2,14 +2,14 @@
 
 use arrow::{
     array::RecordBatch,
-    datatypes::{Field, Schema},
+    datatypes::{DataType, Field, Schema},
 };
 use pennon_client::{RowSelector, WriteOperation};
 use pennon_core::{KeyList, Result, RowId, error};
-use pennon_rows::{encode_keys, is_key_field, read_ipc_stream, write_ipc_stream};
+use pennon_rows::{check_keys, encode_keys, is_key_field, read_ipc_stream, write_ipc_stream};
 use pyo3::{
     prelude::*,
-    types::{PyInt, PyList},
+    types::{PyBytes, PyInt, PyList, PyString},
 };
 
 use crate::{
@@ -73,6 +73,32 @@ pub fn convert_keys(
     // The request outlives this call, so it must not share Python's buffers.
     let copy_keys = || Ok(TickKeys(read_ipc_stream(write_ipc_stream(&schema, &batches)?)?.1));
     Ok(Keys { encoded, tick_keys: has_unit.then(copy_keys).transpose().map_err(convert_error)? })
+}
+
+/// Encodes a list of `int`, `str` or `bytes` values of the key type, without an Arrow array. `None`
+/// for all other input, which [`convert_keys`] converts or refuses.
+pub fn convert_plain_keys(keys: &Bound<'_, PyAny>, schema: &Schema) -> Option<RowSelector> {
+    let keys = keys.cast_exact::<PyList>().ok()?;
+    let field = schema.fields().iter().find(|field| is_key_field(field))?;
+    if field.extension_type_name().is_some() {
+        return None;
+    }
+    let mut encoded = KeyList::with_capacity(keys.len());
+    for key in keys {
+        match field.data_type() {
+            DataType::Utf8 | DataType::LargeUtf8 => {
+                encoded.push_bytes(key.cast_exact::<PyString>().ok()?.to_str().ok()?.as_bytes());
+            }
+            DataType::Binary | DataType::LargeBinary | DataType::FixedSizeBinary(_) => {
+                encoded.push_bytes(key.cast_exact::<PyBytes>().ok()?.as_bytes());
+            }
+            key_type if key_type.is_integer() => {
+                encoded.push_integer(key.cast_exact::<PyInt>().ok()?.extract::<i64>().ok()?);
+            }
+            _ => return None,
+        }
+    }
+    check_keys(&encoded, field).ok().map(|()| RowSelector::Keys(encoded))
 }
 
 /// `rows` is [`Keys`] or a list of row ids.

@@ -5,7 +5,7 @@ use pennon_core::Result;
 use pyo3::{prelude::*, pybacked::PyBackedBytes};
 
 use crate::{
-    arrow_capsules::ArrowBatch,
+    arrow_capsules::ArrowTable,
     call::Call,
     table::{Snapshot, Table},
 };
@@ -31,26 +31,23 @@ impl From<QueryFields> for SearchQuery {
     }
 }
 
-async fn export_rows(found: FoundRows) -> Result<ArrowBatch> {
-    run_computation(found.rows.reply.get_size(), move || found.to_record_batch())
-        .await
-        .map(ArrowBatch)
+async fn export_rows(found: FoundRows) -> Result<ArrowTable> {
+    let size_bytes = found.rows.reply.get_size();
+    run_computation(size_bytes, move || found.to_record_batch().map(ArrowTable::export_batch)).await
 }
 
 #[pyfunction]
 pub fn search_table(table: &Table, query: QueryFields) -> PyResult<Call> {
     let query = query.into();
-    let call = table.0.prepare_call(|table| async move {
+    table.0.prepare_call(|table| async move {
         export_rows(table.search(table.select_latest_version(), query).await?).await
-    })?;
-    Ok(call.allow_inline_start())
+    })
 }
 
 #[pyfunction]
 pub fn search_snapshot(snapshot: &Snapshot, query: QueryFields) -> PyResult<Call> {
     let query = query.into();
-    let call = snapshot
+    snapshot
         .0
-        .prepare_call(|snapshot| async move { export_rows(snapshot.search(query).await?).await })?;
-    Ok(call.allow_inline_start())
+        .prepare_call(|snapshot| async move { export_rows(snapshot.search(query).await?).await })
 }

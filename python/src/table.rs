@@ -1,18 +1,23 @@
 //! Tables, snapshots and leases.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use parking_lot::Mutex;
-use pennon_client::{FetchedRows, WriteOperation, run_as_task, run_computation};
+use pennon_client::{
+    FetchedRows, MAX_INLINE_BYTES, RowSelector, WriteOperation, run_as_task, run_computation,
+};
 use pennon_core::{CommitResult, ErrorKind, IndexSummary, Result, TransactionId, Version, error};
 use pennon_proto::{catalog::VersionRange, service::VersionSelector};
 use pyo3::prelude::*;
 use serde_json::json;
 
 use crate::{
-    arrow_capsules::{ArrowBatch, ArrowSchema},
+    arrow_capsules::{ArrowSchema, ArrowTable},
     call::{Attached, Call, convert_error},
     client::{convert_timeout, encode_json},
-    conversion::{get_tick_keys, import_row_selector},
+    conversion::{TickKeys, convert_plain_keys, get_tick_keys, import_row_selector},
     encoding::EncodedRows,
+    executor::Executor,
 };
 
 fn parse_transaction_id(text: &str) -> PyResult<TransactionId> {
@@ -23,18 +28,58 @@ fn parse_transaction_id(text: &str) -> PyResult<TransactionId> {
     })
 }
 
-async fn export_rows(rows: FetchedRows, with_row_id: bool) -> Result<ArrowBatch> {
+fn count_rows(rows: &RowSelector) -> usize {
+    match rows {
+        RowSelector::RowIds(row_ids) => row_ids.len(),
+        RowSelector::Keys(keys) => keys.len(),
+    }
+}
+
+async fn export_rows(
+    executor: &'static Executor,
+    rows: FetchedRows,
+    with_row_id: bool,
+) -> Result<ArrowTable> {
     let size_bytes = rows.reply.get_size();
+    if let Some(row_bytes) = size_bytes.checked_div(rows.reply.get_entry_count()) {
+        executor.row_bytes.store(row_bytes, Relaxed);
+    }
+    // The end of a computation on another thread does not wake an event loop.
+    let _background_call = (size_bytes > MAX_INLINE_BYTES).then(|| executor.require_driver());
     let decode = move || {
         if with_row_id { rows.to_record_batch_with_row_ids() } else { rows.to_record_batch() }
+            .map(ArrowTable::export_batch)
     };
-    run_computation(size_bytes, decode).await.map(ArrowBatch)
+    run_computation(size_bytes, decode).await
 }
 
 #[pyclass(frozen)]
 pub struct Table(pub Attached<pennon_client::Table>);
 
 impl Table {
+    fn prepare_fetch(
+        &self,
+        rows: RowSelector,
+        tick_keys: Option<TickKeys>,
+        columns: Option<Vec<String>>,
+        with_row_id: bool,
+    ) -> PyResult<Call> {
+        let (executor, row_count) = (self.0.executor, count_rows(&rows));
+        let call = self.0.prepare_call(|table| async move {
+            let retry = tick_keys.map(|keys| (keys, rows.clone(), columns.clone()));
+            let mut fetched = table.fetch(table.select_latest_version(), rows, columns).await?;
+            if let Some((keys, sent_rows, columns)) = retry {
+                let rows = keys.convert_for_schema(fetched.get_table_codec().get_schema())?;
+                if rows != sent_rows {
+                    let version = VersionSelector::Pinned(fetched.get_version());
+                    fetched = Box::pin(table.fetch(version, rows, columns)).await?;
+                }
+            }
+            export_rows(executor, fetched, with_row_id).await
+        })?;
+        Ok(call.mark_as_fetch(row_count))
+    }
+
     fn prepare_write<F: Future<Output = Result<CommitResult>> + Send>(
         &self,
         transaction_id: Option<&str>,
@@ -127,9 +172,10 @@ impl Table {
 
     fn open_snapshot(&self, version: Option<u64>) -> PyResult<Call> {
         let executor = self.0.executor;
-        self.0.prepare_call(|table| async move {
+        let call = self.0.prepare_call(|table| async move {
             Ok(Snapshot(Attached::new(executor, table.open_snapshot(version.map(Version)).await?)))
-        })
+        })?;
+        Ok(call.mark_as_fetch(0))
     }
 
     fn fetch(
@@ -139,19 +185,19 @@ impl Table {
         with_row_id: bool,
     ) -> PyResult<Call> {
         let (tick_keys, rows) = (get_tick_keys(rows), import_row_selector(rows)?);
-        let call = self.0.prepare_call(|table| async move {
-            let retry = tick_keys.map(|keys| (keys, rows.clone(), columns.clone()));
-            let mut fetched = table.fetch(table.select_latest_version(), rows, columns).await?;
-            if let Some((keys, sent_rows, columns)) = retry {
-                let rows = keys.convert_for_schema(fetched.get_table_codec().get_schema())?;
-                if rows != sent_rows {
-                    let version = VersionSelector::Pinned(fetched.get_version());
-                    fetched = Box::pin(table.fetch(version, rows, columns)).await?;
-                }
-            }
-            export_rows(fetched, with_row_id).await
-        })?;
-        Ok(call.allow_inline_start())
+        self.prepare_fetch(rows, tick_keys, columns, with_row_id)
+    }
+
+    /// `None` unless `keys` are plain values of the cached key type.
+    fn fetch_plain_keys(
+        &self,
+        keys: &Bound<'_, PyAny>,
+        columns: Option<Vec<String>>,
+        with_row_id: bool,
+    ) -> PyResult<Option<Call>> {
+        let schema = self.0.get_value()?.get_cached_schema();
+        let rows = schema.and_then(|schema| convert_plain_keys(keys, &schema));
+        rows.map(|rows| self.prepare_fetch(rows, None, columns, with_row_id)).transpose()
     }
 
     fn describe(&self, version: Option<u64>) -> PyResult<Call> {
@@ -212,6 +258,21 @@ impl Table {
 #[pyclass(frozen)]
 pub struct Snapshot(pub Attached<pennon_client::Snapshot>);
 
+impl Snapshot {
+    fn prepare_fetch(
+        &self,
+        rows: RowSelector,
+        columns: Option<Vec<String>>,
+        with_row_id: bool,
+    ) -> PyResult<Call> {
+        let (executor, row_count) = (self.0.executor, count_rows(&rows));
+        let call = self.0.prepare_call(|snapshot| async move {
+            export_rows(executor, snapshot.fetch(rows, columns).await?, with_row_id).await
+        })?;
+        Ok(call.mark_as_fetch(row_count))
+    }
+}
+
 #[pymethods]
 impl Snapshot {
     fn get_version(&self) -> PyResult<u64> {
@@ -228,11 +289,18 @@ impl Snapshot {
         columns: Option<Vec<String>>,
         with_row_id: bool,
     ) -> PyResult<Call> {
-        let rows = import_row_selector(rows)?;
-        let call = self.0.prepare_call(|snapshot| async move {
-            export_rows(snapshot.fetch(rows, columns).await?, with_row_id).await
-        })?;
-        Ok(call.allow_inline_start())
+        self.prepare_fetch(import_row_selector(rows)?, columns, with_row_id)
+    }
+
+    /// `None` unless `keys` are plain values of the key type.
+    fn fetch_plain_keys(
+        &self,
+        keys: &Bound<'_, PyAny>,
+        columns: Option<Vec<String>>,
+        with_row_id: bool,
+    ) -> PyResult<Option<Call>> {
+        let rows = convert_plain_keys(keys, self.0.get_value()?.get_schema());
+        rows.map(|rows| self.prepare_fetch(rows, columns, with_row_id)).transpose()
     }
 
     fn prefetch(&self, plan: &str, timeout_s: f64) -> PyResult<Call> {

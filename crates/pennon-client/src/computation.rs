@@ -3,7 +3,7 @@
 use pennon_core::{Result, error};
 
 /// Converting this much takes about as long as moving the work to another thread.
-const MAX_INLINE_BYTES: usize = 1 << 20;
+pub const MAX_INLINE_BYTES: usize = 1 << 20;
 
 /// Runs `compute`, which encodes or decodes `size_bytes`, on a blocking thread if that is much.
 pub async fn run_computation<T: Send + 'static>(

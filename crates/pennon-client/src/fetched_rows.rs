@@ -1,15 +1,18 @@
 //! The answer to a fetch, as encoded rows or as Arrow.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use arrow::{
     array::{RecordBatch, UInt64Array},
-    datatypes::{DataType, Field, Schema},
+    datatypes::{DataType, Field, FieldRef, Schema},
 };
 use bytes::Bytes;
 use pennon_core::{NodeId, Result, Version, error};
 use pennon_proto::service::FetchReply;
 use pennon_rows::{RowCodec, read_ipc_stream};
+
+static ROW_ID_FIELD: LazyLock<FieldRef> =
+    LazyLock::new(|| Arc::new(Field::new("_rowid", DataType::UInt64, true)));
 
 pub(crate) struct TableSchema {
     pub hash: u64,
@@ -61,7 +64,7 @@ impl FetchedRows {
         let row_ids = self.reply.iter_rows().flatten().map(|(row_id, _)| row_id.0);
         columns.push(Arc::new(UInt64Array::from_iter_values(row_ids)));
         let mut fields = schema.fields().to_vec();
-        fields.push(Arc::new(Field::new("_rowid", DataType::UInt64, true)));
+        fields.push(ROW_ID_FIELD.clone());
         let schema = Schema::new_with_metadata(fields, schema.metadata().clone());
         RecordBatch::try_new(Arc::new(schema), columns)
             .map_err(|cause| error!(Internal, "cannot add the _rowid column: {cause}"))

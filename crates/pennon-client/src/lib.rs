@@ -42,7 +42,7 @@ mod writer_ids;
 
 pub use bootstrap::fetch_cluster_status;
 pub use client::{Client, CreateTableOptions, ExtraAttemptCounts};
-pub use computation::run_computation;
+pub use computation::{MAX_INLINE_BYTES, run_computation};
 pub use encoding::{EncodedRows, RowEncoder, encode_rows};
 pub use fetched_rows::FetchedRows;
 #[doc(hidden)]
@@ -58,6 +58,7 @@ pub use pennon_proto::search::SearchQuery;
 pub use pennon_proto::service::{
     PrefetchPlan, PrefetchReport, RowSelector, VersionSelector, WriteOperation,
 };
+pub use pennon_transport::SocketObserver;
 pub use pennon_transport::TlsConfig;
 pub use search::FoundRows;
 pub use snapshot::Snapshot;

@@ -2,7 +2,7 @@
 
 use std::{path::PathBuf, time::Duration};
 
-use pennon_transport::TlsConfig;
+use pennon_transport::{SocketObserver, TlsConfig};
 
 /// A longer timeout, such as `Duration::MAX`, is reduced to this, so that no deadline overflows.
 pub(crate) const MAX_TIMEOUT: Duration = Duration::from_secs(365 * 86_400);
@@ -39,6 +39,8 @@ pub struct ClientOptions {
     pub hedges_fetches: bool,
     /// Fetches prefer a replica in this zone.
     pub zone: Option<String>,
+    /// For an application whose own event loop runs the client's runtime.
+    pub socket_observer: Option<SocketObserver>,
 }
 
 impl ClientOptions {
@@ -53,6 +55,7 @@ impl ClientOptions {
             write_timeout: Duration::from_secs(60),
             hedges_fetches: true,
             zone: None,
+            socket_observer: None,
         }
     }
 

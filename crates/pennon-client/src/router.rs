@@ -133,7 +133,9 @@ impl Router {
         options.write_timeout = options.write_timeout.min(MAX_TIMEOUT);
         let tls = seed_urls.uses_tls.then(|| options.build_tls_config());
         let router = Arc::new(Self {
-            connector: Arc::new(TcpConnector::new(tls.as_ref())?),
+            connector: Arc::new(
+                TcpConnector::new(tls.as_ref())?.with_observer(options.socket_observer.clone()),
+            ),
             options,
             seed_urls,
             nodes: ArcSwap::default(),

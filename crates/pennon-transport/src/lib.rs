@@ -40,7 +40,9 @@ pub use polling::{schedule_next_poll, set_poll_interval, wait_for_next_poll};
 pub use redaction::redact_url;
 pub use send_queue::FRAME_PAYLOAD_BYTES;
 pub use server::{Handler, ServerOptions, run_detached, serve, serve_connection};
-pub use socket::{BoxStream, Connector, Stream, TcpConnector, bind_listener, connect_socket};
+pub use socket::{
+    BoxStream, Connector, SocketObserver, Stream, TcpConnector, bind_listener, connect_socket,
+};
 pub use supervision::{catch_panic, supervise_task};
 pub use tls::{TlsConfig, check_listener_encryption};
 

@@ -1,6 +1,12 @@
 //! Byte streams, and TCP sockets as the transport configures them.
 
-use std::{io, net::SocketAddr, time::Duration};
+use std::{
+    io,
+    net::SocketAddr,
+    os::fd::{AsFd, BorrowedFd},
+    sync::Arc,
+    time::Duration,
+};
 
 use futures::future::BoxFuture;
 use pennon_core::{Result, error};
@@ -31,14 +37,23 @@ pub trait Connector: Send + Sync + 'static {
     fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<BoxStream>>;
 }
 
+/// Called with each new socket, before its first byte.
+pub type SocketObserver = Arc<dyn Fn(BorrowedFd<'_>) -> io::Result<()> + Send + Sync>;
+
 #[derive(Clone, Default)]
 pub struct TcpConnector {
+    observer: Option<SocketObserver>,
     tls: Option<TlsConnector>,
 }
 
 impl TcpConnector {
     pub fn new(tls: Option<&TlsConfig>) -> Result<Self> {
-        Ok(Self { tls: tls.map(TlsConfig::build_client_config).transpose()?.map(Into::into) })
+        let tls = tls.map(TlsConfig::build_client_config).transpose()?.map(Into::into);
+        Ok(Self { observer: None, tls })
+    }
+
+    pub fn with_observer(self, observer: Option<SocketObserver>) -> Self {
+        Self { observer, ..self }
     }
 }
 
@@ -46,6 +61,7 @@ impl Connector for TcpConnector {
     fn connect<'a>(&'a self, address: &'a str) -> BoxFuture<'a, io::Result<BoxStream>> {
         Box::pin(async move {
             let stream = connect_socket(address).await?;
+            self.observer.iter().try_for_each(|observe| observe(stream.as_fd()))?;
             let Some(tls) = &self.tls else { return Ok(Box::new(stream) as BoxStream) };
             let host = address.rsplit_once(':').map_or(address, |(host, _)| host);
             let host = host.trim_matches(['[', ']']).to_owned();
