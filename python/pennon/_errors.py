@@ -129,7 +129,7 @@ def keep_first_refusal(refusal: InvalidInputError) -> Iterator[None]:
         raise
 
 
-def _raise_if_input_error(function: Callable[..., Any], error: Exception) -> None:
+def raise_if_input_error(function: Callable[..., Any], error: Exception) -> None:
     # A subclass is a PennonError, or comes from the caller's own iterator.
     is_builtin = type(error) in (
         TypeError,
@@ -151,14 +151,14 @@ def convert_input_errors(function: Target) -> Target:
         try:
             return function(*arguments, **options)
         except Exception as error:
-            _raise_if_input_error(function, error)
+            raise_if_input_error(function, error)
             raise
 
     async def call_async(*arguments: Any, **options: Any) -> Any:
         try:
             return await function(*arguments, **options)
         except Exception as error:
-            _raise_if_input_error(function, error)
+            raise_if_input_error(function, error)
             raise
 
     wrapper: Any = call_async if inspect.iscoroutinefunction(function) else call

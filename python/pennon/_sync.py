@@ -6,6 +6,7 @@ Each method runs its namesake of the asyncio API, which a synchronous connection
 from __future__ import annotations
 
 import functools
+import inspect
 import os
 from collections.abc import Awaitable, Callable, Iterator, Sequence
 from contextlib import AbstractAsyncContextManager, AbstractContextManager, contextmanager
@@ -14,13 +15,16 @@ from typing import Any, Concatenate, Generic, ParamSpec, TypeVar
 import pyarrow as pa
 
 from ._asyncio import AsyncDatabase, AsyncSnapshot, AsyncTable
-from ._errors import convert_input_errors
+from ._errors import convert_input_errors, raise_if_input_error
 from ._requests import Consistency, prepare_connect
 
 Delegate = TypeVar("Delegate")
+Function = TypeVar("Function", bound=Callable[..., Any])
 Parameters = ParamSpec("Parameters")
 T = TypeVar("T")
 U = TypeVar("U")
+
+_SUSPENSION_MESSAGE = "a coroutine of a synchronous connection was suspended"
 
 
 def _run_coroutine(coroutine: Awaitable[T]) -> T:
@@ -28,7 +32,13 @@ def _run_coroutine(coroutine: Awaitable[T]) -> T:
         next(coroutine.__await__())
     except StopIteration as stop:
         return stop.value  # type: ignore[no-any-return]
-    raise AssertionError("a coroutine of a synchronous connection was suspended")
+    raise AssertionError(_SUSPENSION_MESSAGE)
+
+
+def _copy_metadata(function: Function, method: Callable[..., Any]) -> Function:
+    functools.update_wrapper(function, method)
+    function.__module__, function.__qualname__ = __name__, method.__qualname__.removeprefix("Async")
+    return function
 
 
 def _derive_method(
@@ -37,15 +47,26 @@ def _derive_method(
     def call(self: Any, /, *arguments: Parameters.args, **options: Parameters.kwargs) -> U:
         return convert_result(method(self._delegate, *arguments, **options))
 
-    functools.update_wrapper(call, method)
-    call.__module__, call.__qualname__ = __name__, method.__qualname__.removeprefix("Async")
-    return call
+    return _copy_metadata(call, method)
 
 
 def _derive_blocking_method(
     method: Callable[Concatenate[Any, Parameters], Awaitable[T]],
 ) -> Callable[Concatenate[Any, Parameters], T]:
-    return _derive_method(method, _run_coroutine)
+    """Does the work of `convert_input_errors` itself, which saves a fetch three calls."""
+    function = inspect.unwrap(method)
+
+    def call(self: Any, /, *arguments: Parameters.args, **options: Parameters.kwargs) -> T:
+        try:
+            function(self._delegate, *arguments, **options).send(None)
+        except StopIteration as stop:
+            return stop.value  # type: ignore[no-any-return]
+        except Exception as error:
+            raise_if_input_error(function, error)
+            raise
+        raise AssertionError(_SUSPENSION_MESSAGE)
+
+    return _copy_metadata(call, method)
 
 
 def _derive_opening_method(

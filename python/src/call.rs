@@ -14,7 +14,7 @@ use pyo3::{
 };
 use tokio::{sync::oneshot, time::timeout};
 
-use crate::{completion::CompletionQueue, executor::Executor};
+use crate::{completion::CompletionQueue, executor::Executor, wake_queue::Waiter};
 
 pyo3::import_exception!(pennon._errors, ForkError);
 
@@ -114,19 +114,25 @@ impl Call {
         &self,
         python: Python<'_>,
         future: BoxFuture<'static, Outcome>,
-    ) -> PyResult<Outcome> {
-        let ((sender, mut receiver), caller) = (oneshot::channel(), thread::current());
-        let background_call = self.executor.require_driver();
-        let task = self.executor.runtime.spawn(async move {
-            let _ = sender.send(future.await);
+    ) -> PyResult<Py<PyAny>> {
+        let ((sender, mut receiver), executor) = (oneshot::channel(), self.executor);
+        let mut waiter = Waiter { thread: thread::current(), sender };
+        let background_call = executor.require_driver();
+        executor.spawn_in_batch(Box::pin(async move {
+            let outcome = tokio::select! {
+                biased;
+                // A signal has interrupted the call.
+                () = waiter.sender.closed() => return,
+                outcome = future => outcome,
+            };
             drop(background_call);
-            caller.unpark();
-        });
+            executor.queue_waiter(waiter, outcome);
+        }));
         loop {
             python.detach(|| thread::park_timeout(SIGNAL_CHECK_INTERVAL));
             match receiver.try_recv() {
-                Ok(outcome) => return Ok(outcome),
-                Err(_) => python.check_signals().inspect_err(|_| task.abort())?,
+                Ok((outcome, _turn)) => return outcome(python),
+                Err(_) => python.check_signals()?,
             }
         }
     }
@@ -151,7 +157,7 @@ impl Call {
                 Err(_) => python.check_signals()?,
             }
         }
-        self.wait_for_task(python, future)?(python)
+        self.wait_for_task(python, future)
     }
 
     /// On a synchronous connection, the iterator blocks and never yields.

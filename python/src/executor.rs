@@ -24,6 +24,8 @@ use tokio::{
     sync::Notify,
 };
 
+use crate::wake_queue::WakeQueue;
+
 const BACKGROUND_INTERVAL: Duration = Duration::from_millis(50);
 const BACKGROUND_DURATION: Duration = Duration::from_millis(1);
 const MAX_EVENT_COUNT: usize = 256;
@@ -49,6 +51,7 @@ pub struct Executor {
     pub is_asyncio: bool,
     /// The mean size of the rows in the last reply that had some.
     pub row_bytes: AtomicUsize,
+    pub wake_queue: WakeQueue,
     process_id: u32,
     state: Mutex<DriverState>,
     background_condition: Condvar,
@@ -75,6 +78,7 @@ impl Executor {
                 .build()?,
             is_asyncio,
             row_bytes: AtomicUsize::new(4096),
+            wake_queue: WakeQueue::default(),
             process_id: std::process::id(),
             state: Mutex::default(),
             background_condition: Condvar::new(),

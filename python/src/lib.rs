@@ -13,6 +13,7 @@ mod encoding;
 mod executor;
 mod search;
 mod table;
+mod wake_queue;
 
 #[pyo3::pymodule]
 mod _native {
