@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use openraft::SnapshotPolicy;
-use pennon_core::{NodeId, Result, error};
+use pennon_core::{NodeId, Result, ensure, error};
+
+use crate::log_forwarding::PLACEHOLDER_NODE_ID;
 
 #[derive(Clone, Debug)]
 pub struct RaftConfig {
@@ -56,6 +58,8 @@ impl RaftConfig {
     }
 
     pub(crate) fn build_openraft_config(&self) -> Result<openraft::Config> {
+        let is_reserved = self.node_id.0 == PLACEHOLDER_NODE_ID;
+        ensure!(!is_reserved, InvalidInput, "node_id must be below {PLACEHOLDER_NODE_ID}");
         let config = openraft::Config {
             heartbeat_interval: self.heartbeat_interval_ms,
             election_timeout_min: self.election_timeout_ms * 2 / 3,

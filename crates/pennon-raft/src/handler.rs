@@ -13,6 +13,7 @@ use pennon_transport::{Body, decode_message, encode_message};
 use tokio::time::sleep;
 
 use crate::election_delay::{ANNOUNCEMENT_INTERVAL, ANNOUNCEMENT_LIFETIME, compute_deadline};
+use crate::log_forwarding::prepare_forwarded_append;
 use crate::messages::{Append, AppendKind, AppendRejection, Ballot, Probe, method};
 use crate::node::NodeState;
 use crate::peers::probe_quorum;
@@ -105,7 +106,7 @@ pub async fn handle_request(node: &Arc<NodeState>, method: u8, body: &Bytes) -> 
 }
 
 async fn handle_append(node: &NodeState, append: Append) -> Result<AppendResult<Types>> {
-    let Append { kind, request, leader_address } = append;
+    let Append { kind, mut request, leader_address } = append;
     // With its own committed vote, a node would lead without an election.
     let is_own_vote = request.vote.leader_id.node_id == node.get_id();
     ensure!(!is_own_vote, Unavailable, "this node takes no append with its own vote");
@@ -113,6 +114,10 @@ async fn handle_append(node: &NodeState, append: Append) -> Result<AppendResult<
         node.admission.record_leader(request.vote.leader_id.node_id, address);
     }
     let raft = node.get_raft()?;
+    if kind == AppendKind::Forwarded {
+        let _guard = prepare_forwarded_append(node, &mut request).await?;
+        return raft.append_entries(request).await.map_err(convert_error);
+    }
     let previous_log_id = request.prev_log_id;
     let (is_same_vote, has_previous_entry) = {
         let log = node.log.lock_state();

@@ -5,22 +5,32 @@
 //!
 //! A log is a prefix of the log that the leader of its last entry had. A request with that leader's
 //! vote is therefore one that this leader could have sent, and that the network has delayed. It commits
-//! nothing, its reply counts toward no quorum, and a voter with a higher vote refuses it as usual.
+//! nothing, and its reply counts toward no quorum.
+//!
+//! A voter with a later vote may take it too, if its log has no entry of a later leader: it has
+//! promised only not to acknowledge it. openraft appends only under a committed vote that is at least
+//! its own, so the voter uses one of [`PLACEHOLDER_NODE_ID`], with which no node can lead.
 
 use std::sync::Arc;
 
 use futures::future::join_all;
 use openraft::LogIdOptionExt;
 use openraft::raft::AppendEntriesRequest;
+use pennon_core::{Result, ensure};
+use tokio::sync::MutexGuard;
 
 use crate::Admission;
-use crate::messages::{Probe, Report};
+use crate::admission::raise_vote;
+use crate::messages::{AppendKind, Probe, Report};
 use crate::node::NodeState;
 use crate::peers::{PeerClient, probe_peers};
 use crate::types::{LogId, Raft, Types, Vote};
 
 /// An append restarts its receiver's election timer, so ordinary elections must have ended.
 const STALLED_TIMEOUT_COUNT: u32 = 6;
+
+/// No node has this id. Its vote is above that of every node in the same term.
+pub const PLACEHOLDER_NODE_ID: u64 = u64::MAX;
 
 /// Never returns.
 pub async fn forward_stalled_log(node: &Arc<NodeState>, raft: &Raft) {
@@ -65,7 +75,7 @@ async fn forward_entries(
     while matched_index < last_log_id.index {
         let request = build_request(node, matched_index, last_log_id)?;
         matched_index = request.entries.last()?.log_id.index;
-        peer.send_append(request, 0).await.ok()?.ok()?;
+        peer.send_append(request, AppendKind::Forwarded).await.ok()?.ok()?;
         tracing::info!(matched_index, "forwarded entries of a stalled log to a lagging voter");
     }
     Some(())
@@ -85,6 +95,32 @@ fn build_request(
         entries: log.read_batch(matched_index + 1..u64::MAX),
         leader_commit: None,
     })
+}
+
+/// Replaces the vote of a forwarded `request` that this node's vote would refuse. The caller holds the
+/// result until the request is appended, so that only a later leader can change the log meanwhile.
+pub async fn prepare_forwarded_append<'a>(
+    node: &'a NodeState,
+    request: &mut AppendEntriesRequest<Types>,
+) -> Result<MutexGuard<'a, ()>> {
+    let guard = node.forwarding_lock.lock().await;
+    let saved_vote = node.log.lock_state().checkpoint.vote;
+    let Some(saved_vote) = saved_vote.filter(|vote| *vote > request.vote) else { return Ok(guard) };
+    let leader_id = request.vote.leader_id;
+    let check_log = || {
+        let last_log_id = node.log.lock_state().get_last_log_id();
+        let is_earlier = last_log_id.is_none_or(|log_id| log_id.leader_id <= leader_id);
+        ensure!(is_earlier, Unavailable, "this node has entries of a later leader");
+        Ok(())
+    };
+    ensure!(node.admission.is_admitted(), Unavailable, "this node has restarted");
+    check_log()?;
+    let vote = Vote::new(saved_vote.leader_id.term, PLACEHOLDER_NODE_ID);
+    raise_vote(node, vote).await?;
+    // A leader of that term may have appended entries before the vote was raised.
+    check_log()?;
+    request.vote = Vote { committed: true, ..vote };
+    Ok(guard)
 }
 
 #[cfg(test)]

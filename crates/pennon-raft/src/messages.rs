@@ -94,6 +94,8 @@ pub enum AppendKind {
     First,
     /// The request continues one that the leader sent earlier, and that may arrive later.
     Continuation,
+    /// The sender is a follower: see `log_forwarding`.
+    Forwarded,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -198,7 +198,7 @@ impl PeerClient {
     pub async fn send_append(
         &self,
         request: AppendEntriesRequest<Types>,
-        position: usize,
+        kind: AppendKind,
     ) -> RpcResult<AppendResult<Types>> {
         let election_timeout = self.node.config.get_election_timeout();
         let entry_bytes: u64 = request.entries.iter().map(get_entry_bytes).sum();
@@ -207,7 +207,6 @@ impl PeerClient {
             (AppendKind::Heartbeat, election_timeout / 2)
         } else {
             let transfer_time = Duration::from_millis(entry_bytes / MIN_APPENDED_BYTES_PER_MS);
-            let kind = if position == 0 { AppendKind::First } else { AppendKind::Continuation };
             (kind, election_timeout * 2 + transfer_time)
         };
         let get_own_address = || self.node.get_addresses().remove(&self.node.get_id());
@@ -230,7 +229,7 @@ impl RaftNetworkV2<Types> for PeerClient {
         request: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> RpcResult<AppendResult<Types>> {
-        self.send_append(request, 0).await
+        self.send_append(request, AppendKind::First).await
     }
 
     fn stream_append<'s, S>(
@@ -247,7 +246,8 @@ impl RaftNetworkV2<Types> for PeerClient {
         let calls = requests.enumerate().filter_map(|(position, mut request)| {
             let is_needed = position == 0 || !request.entries.is_empty();
             request.leader_commit.take_if(|_| position > 0);
-            std::future::ready(is_needed.then(|| client.send_append(request, position)))
+            let kind = if position == 0 { AppendKind::First } else { AppendKind::Continuation };
+            std::future::ready(is_needed.then(|| client.send_append(request, kind)))
         });
         Box::pin(std::future::ready(Ok(calls.buffered(MAX_APPENDS_IN_FLIGHT).boxed())))
     }

@@ -255,7 +255,7 @@ async fn wait_for_admission(node: &Arc<NodeState>, applier: Applier) -> Result<(
 }
 
 /// Saves `vote` unless the node has a higher one, even if it follows a leader.
-async fn raise_vote(node: &NodeState, vote: Vote) -> Result<()> {
+pub async fn raise_vote(node: &NodeState, vote: Vote) -> Result<()> {
     loop {
         let saved_vote = node.log.lock_state().checkpoint.vote;
         if saved_vote >= Some(vote) {

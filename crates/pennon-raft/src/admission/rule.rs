@@ -16,6 +16,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::Admission;
+use crate::log_forwarding::PLACEHOLDER_NODE_ID;
 use crate::messages::Report;
 use crate::types::{LogId, Vote, has_quorum};
 
@@ -110,7 +111,8 @@ impl Evidence<'_> {
         let candidate_ids = (self.reports.values().filter_map(|report| report.vote))
             .filter(|vote| Some(vote.leader_id) > last_leader_id)
             .filter(|vote| Some(vote.leader_id.term) > membership_term)
-            .map(|vote| vote.leader_id.node_id);
+            .map(|vote| vote.leader_id.node_id)
+            .filter(|&node_id| node_id != PLACEHOLDER_NODE_ID);
         let missing_ids =
             self.find_missing(best_report.membership.voter_ids().chain(candidate_ids));
         if missing_ids.is_empty() {

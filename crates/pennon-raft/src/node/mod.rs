@@ -287,6 +287,7 @@ async fn start_node(
         unauthenticated_peer_ids: Default::default(),
         incompatible_peer_ids: Default::default(),
         membership_lock: Default::default(),
+        forwarding_lock: Default::default(),
         is_leader_silent: Default::default(),
         raft: Default::default(),
         failure: Default::default(),
