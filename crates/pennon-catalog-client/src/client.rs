@@ -37,6 +37,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::{
     CatalogClientConfig, FeedSink, commit_groups,
     discovery::Discovery,
+    follower_reads::FollowerReader,
     replica::Replica,
     session::{RETRY_DELAY, Session, SessionManager},
     timer::Timer,
@@ -84,6 +85,7 @@ struct Shared {
     lane_count: AtomicUsize,
     request_permits: Semaphore,
     version_read_limit: VersionReadLimit,
+    follower_reader: FollowerReader,
     /// By table id. One call at a time asks for a table's history.
     subscription_locks: Box<[tokio::sync::Mutex<()>]>,
     barrier_timeout: Duration,
@@ -137,6 +139,7 @@ impl CatalogClient {
             lane_count: AtomicUsize::new(1),
             request_permits: Semaphore::new(MAX_CONCURRENT_REQUEST_COUNT),
             version_read_limit: VersionReadLimit::new(),
+            follower_reader: FollowerReader::new(),
             subscription_locks: (0..SUBSCRIPTION_LOCK_COUNT).map(|_| Default::default()).collect(),
             barrier_timeout: config.barrier_timeout,
             request_timeout: config.request_timeout,
@@ -416,6 +419,13 @@ impl CatalogClient {
     pub async fn get_table_state(&self, table_id: TableId, version: Version) -> Result<TableState> {
         let _permit = self.shared.acquire_version_read_permit(table_id.0).await?;
         send_query!(self, TableState { table_id, version })
+    }
+
+    /// Runs beside a request to the leader. It returns only while the leader is late, with a
+    /// committed version that may have expired.
+    pub async fn wait_for_follower_state(&self, table_id: TableId, version: Version) -> TableState {
+        let Shared { follower_reader, sessions, .. } = &*self.shared;
+        follower_reader.wait_for_state(self, sessions, table_id, version).await
     }
 
     /// A committed `version` as the base of a write. Fails with `Expired` if it is neither retained

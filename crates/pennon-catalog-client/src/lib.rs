@@ -5,6 +5,7 @@ mod client;
 mod commit_groups;
 mod config;
 mod discovery;
+mod follower_reads;
 mod lost_commits;
 mod placement_log;
 mod replica;

@@ -51,7 +51,7 @@ const MIN_SESSION_WAIT: Duration = Duration::from_millis(200);
 pub(crate) struct Session {
     id: SessionId,
     pub connection: Connection,
-    leader_address: String,
+    pub leader_address: String,
     channel_factory: ChannelFactory,
     /// By the index of the lane.
     barrier_senders: Mutex<BTreeMap<usize, Arc<BarrierSender>>>,

@@ -6,15 +6,15 @@ use arc_swap::ArcSwapOption;
 use bytes::Bytes;
 use pennon_core::{Error, NodeId, Result, encoding::Packed, ensure, error};
 use pennon_proto::catalog::{
-    BucketTokenReply, CatalogMemberStatus, CatalogSettings, CatalogStatus, Clock, ClusterIdentity,
-    Command, Heartbeat, LeaderProbe, LeaderReply, method,
+    AppliedStateRequest, BucketTokenReply, CatalogMemberStatus, CatalogSettings, CatalogStatus,
+    Clock, ClusterIdentity, Command, Heartbeat, LeaderProbe, LeaderReply, method,
 };
 use pennon_raft::{
     Admission, FileSystem, MemberStatus, Network, RAFT_METHODS, RaftConfig, RaftNode,
 };
 use pennon_store::{Priority, Store};
 use pennon_transport::{
-    Body, Handler, RemoteIdentity, decode_message, encode_message, supervise_task,
+    Body, Handler, RemoteIdentity, decode_message, encode_message, run_detached, supervise_task,
 };
 use tokio::{
     runtime::Handle,
@@ -35,6 +35,7 @@ use crate::{
     isolation::find_successor_as_relay,
     leader::Leader,
     machine::{Machine, Replica},
+    queries::load_retained_state,
     recovery::incarnation::needs_recovery,
     state::MARK_LIFETIME_MS,
     threads::{RequestKinds, Threads},
@@ -159,6 +160,23 @@ impl NodeState {
             cluster: self.describe_cluster(),
             member_addresses: self.context.list_member_addresses(),
         }
+    }
+
+    async fn read_applied_state(self: Arc<Self>, request: AppliedStateRequest) -> Result<Body> {
+        let (context, epoch) = (&self.context, request.recovery_epoch);
+        self.check_cluster_id(request.cluster_id)?;
+        context.bucket.check_not_fenced()?;
+        let check_epoch = || {
+            let is_current = context.raft.get_recovery_epoch() == epoch && !needs_recovery(context);
+            ensure!(is_current, Unavailable, "the node's state is not of recovery epoch {epoch}");
+            Ok(())
+        };
+        ensure!(context.raft.is_admitted(), Unavailable, "the node has restarted");
+        check_epoch()?;
+        let state = load_retained_state(context, request.table_id, request.version).await?;
+        check_epoch()?;
+        metrics::counter!("pennon_catalog_follower_reads_total").increment(1);
+        context.run_blocking(move || encode_message(&state)).await?
     }
 
     fn is_ready(&self) -> bool {
@@ -446,6 +464,9 @@ impl Handler for CatalogNode {
             method::READ_CLOCKS => {
                 let leader_estimate_ms = self.state.decode_member_request(&body)?;
                 encode_message(&context.catalog_clock.read_clocks(leader_estimate_ms))
+            }
+            method::GET_APPLIED_STATE => {
+                run_detached(self.state.clone().read_applied_state(decode_message(&body)?)).await
             }
             method::GET_CONTACTS => {
                 self.state.decode_member_request::<()>(&body)?;

@@ -131,14 +131,7 @@ pub(crate) async fn answer_query(context: &Context, query: Query) -> Result<Quer
             QueryResult::Versions(TableView::new(context, table_id)?.list_versions(range).await?)
         }
         Query::TableState { table_id, version } => {
-            let view = TableView::new(context, table_id)?;
-            view.check_retained(version).await?;
-            let history = view.reader.load_history(&view.table, version).await?;
-            let state = match version == history.get_head().version {
-                true => history.get_state(version),
-                false => context.run_blocking(move || history.get_state(version)).await?,
-            };
-            QueryResult::TableState(state.expect("the history holds the version"))
+            QueryResult::TableState(load_retained_state(context, table_id, version).await?)
         }
         Query::BaseState { table_id, version } => QueryResult::BaseState(
             TableView::new(context, table_id)?.load_base_state(version).await?,
@@ -156,6 +149,21 @@ pub(crate) async fn answer_query(context: &Context, query: Query) -> Result<Quer
             })
         }
     })
+}
+
+pub(crate) async fn load_retained_state(
+    context: &Context,
+    table_id: TableId,
+    version: Version,
+) -> Result<TableState> {
+    let view = TableView::new(context, table_id)?;
+    view.check_retained(version).await?;
+    let history = view.reader.load_history(&view.table, version).await?;
+    let state = match version == history.get_head().version {
+        true => history.get_state(version),
+        false => context.run_blocking(move || history.get_state(version)).await?,
+    };
+    Ok(state.expect("the history holds the version"))
 }
 
 async fn count_deleted_rows(

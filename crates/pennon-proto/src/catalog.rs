@@ -59,6 +59,8 @@ pub mod method {
     pub const FIND_BUCKET_TOKEN: u8 = 152;
     /// A cluster id and the node's id, to when the node last had contact with cache nodes and the store.
     pub const GET_CONTACTS: u8 = 161;
+    /// Any node. `AppliedStateRequest` to `TableState`.
+    pub const GET_APPLIED_STATE: u8 = 162;
     /// As `FORCE_ADMISSION`, with the operator's assertion that no disk was rolled back.
     pub const FORCE_TRUSTED_ADMISSION: u8 = 139;
     /// The request of `GET_CONTACTS` and a link, to the id of an electable voter, if any, that the node
@@ -96,6 +98,16 @@ pub struct LeaderReply {
     /// `None` while the node cannot serve a cache node.
     pub cluster: Option<ClusterIdentity>,
     pub member_addresses: Vec<String>,
+}
+
+/// As [`Query::TableState`], from the state that the node has applied.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct AppliedStateRequest {
+    pub cluster_id: u64,
+    /// In another epoch, the version number may mean another commit.
+    pub recovery_epoch: u64,
+    pub table_id: TableId,
+    pub version: Version,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

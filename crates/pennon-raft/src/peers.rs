@@ -9,6 +9,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::{BoxStream, FuturesUnordered};
 use futures::{Stream, StreamExt};
+use openraft::async_runtime::WatchReceiver;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
 use openraft::raft::{
@@ -197,9 +198,13 @@ impl PeerClient {
 
     pub async fn send_append(
         &self,
-        request: AppendEntriesRequest<Types>,
+        mut request: AppendEntriesRequest<Types>,
         kind: AppendKind,
     ) -> RpcResult<AppendResult<Types>> {
+        // A read from a follower must not show an entry that a later read from the leader lacks.
+        let last_applied =
+            self.node.raft.get().and_then(|it| it.metrics().borrow_watched().last_applied);
+        request.leader_commit = request.leader_commit.min(last_applied);
         let election_timeout = self.node.config.get_election_timeout();
         let entry_bytes: u64 = request.entries.iter().map(get_entry_bytes).sum();
         let (kind, timeout) = if self.is_for_heartbeats {
@@ -241,7 +246,7 @@ impl RaftNetworkV2<Types> for PeerClient {
         S: Stream<Item = AppendEntriesRequest<Types>> + Send + Unpin + 'static,
     {
         let client = &*self;
-        // Nothing reads a follower's state, so it learns the commit index from heartbeats. That saves
+        // A follower's state is rarely read, so it learns the commit index from heartbeats. That saves
         // a request for each entry, and it applies the entries of one heartbeat interval together.
         let calls = requests.enumerate().filter_map(|(position, mut request)| {
             let is_needed = position == 0 || !request.entries.is_empty();

@@ -1,4 +1,3 @@
-# expected-failure: race
 """As `longer_log_blocks_election`, but the lagging voter has lost a campaign, because one of its
 supporters was killed. Its vote now refuses the entries that it lacks, so commits stop until the
 partition ends. With --control the other two running voters reach each other.

@@ -221,11 +221,16 @@ impl<S: StateMachine> RaftNode<S> {
         membership::transfer_leadership(&self.state).await;
         let mut tasks = std::mem::take(&mut *self.tasks.lock());
         tasks.others.shutdown().await;
-        self.state.proposer.end_period();
+        let is_clean = self.is_admitted() && self.state.check_running().is_ok();
+        self.state.stop_with_error(error!(
+            Unavailable,
+            "node {} has shut down",
+            self.state.get_id()
+        ));
         if let Some(raft) = self.state.raft.get() {
             let _ = raft.shutdown().await;
         }
-        if self.is_admitted() && self.state.check_running().is_ok() {
+        if is_clean {
             let write = write_shutdown_record(&self.state);
             let result = tokio::time::timeout(SHUTDOWN_RECORD_TIMEOUT, write).await;
             if let Err(error) = result.unwrap_or_else(|elapsed| Err(elapsed.into())) {

@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use pennon_core::{ErrorKind, Result, Version, ensure, error};
+use pennon_core::{ErrorKind, Result, TableState, Version, ensure, error};
 use pennon_proto::service::{FetchRequest, RowSelector};
 use pennon_transport::Body;
 use scopeguard::ScopeGuard;
@@ -26,7 +26,7 @@ use crate::{
     cluster::peers::method,
     pages::watch_for_miss,
     runtime::MemoryClass,
-    tables::{ReferencedRows, Table},
+    tables::{FetchTable, ReferencedRows, Table},
 };
 
 /// A forwarded fetch that takes longer counts against the limit on misses.
@@ -131,7 +131,13 @@ async fn route_and_read(
 
     // Before the key lookup, which can read more pages than the rows take.
     fetcher.check_disk_load(origin)?;
-    let table = fetcher.tables.open_table(table_id).await?;
+    let table = match fetcher.tables.open_table_for_fetch(table_id, request.version).await? {
+        FetchTable::Open(table) => table,
+        FetchTable::Detached(table) => {
+            let read = read_state_rows(fetcher, &table, request, origin, table.get_head(), permit);
+            return Box::pin(read).await;
+        }
+    };
     let version = match has_passed_barrier {
         true => table.select_version(request.version)?,
         false => fetcher.tables.resolve_version(&table, request.version).await?,
@@ -183,6 +189,19 @@ async fn read_from_own_files(
     permit: &FetchPermit<'_>,
 ) -> Result<Body> {
     let state = fetcher.cluster.catalog.get_table_state(table.get_id(), version).await?;
+    read_state_rows(fetcher, table, request, origin, state, permit).await
+}
+
+/// Reads the files of `state` alone.
+async fn read_state_rows(
+    fetcher: &Arc<Fetcher>,
+    table: &Arc<Table>,
+    request: &FetchRequest,
+    origin: FetchOrigin,
+    state: TableState,
+    permit: &FetchPermit<'_>,
+) -> Result<Body> {
+    let version = state.version;
     let read = async {
         let mut request = Cow::Borrowed(request);
         let tables = &fetcher.tables;

@@ -143,7 +143,7 @@ impl TableRegistry {
             }
         }
         let load_snapshot = async {
-            self.create_snapshot(table, self.get_table_state(table, version).await?).await
+            self.create_snapshot(table, self.get_pinned_state(table, version).await?).await
         };
         let snapshot = Box::pin(table.snapshots.get_or_load(version, load_snapshot)).await?;
         Box::pin(self.reference_snapshot_rows(table, &snapshot, rows)).await

@@ -10,6 +10,7 @@ mod key_shards;
 mod lookup;
 mod maintenance;
 mod page_ratios;
+mod pinned_reads;
 mod pruning;
 mod registry;
 mod schema_budget;
@@ -21,6 +22,7 @@ mod tests;
 mod versions;
 
 pub(crate) use lookup::ReferencedRows;
+pub(crate) use pinned_reads::FetchTable;
 pub(crate) use registry::{FeedAttachment, FeedReceiver, TableRegistry};
 pub(crate) use shared_index::{SharedRowIndex, locate_rows};
 pub use table::Table;

@@ -34,7 +34,7 @@ pub struct TableRegistry {
     pub(crate) closed_tables: ClosedTables,
     pub(super) key_budget: KeyBudget,
     pub(super) table_memory: TableMemory,
-    schema_cache: Arc<SchemaCache>,
+    pub(super) schema_cache: Arc<SchemaCache>,
     commit_listener: CommitListener,
 }
 

@@ -80,6 +80,8 @@ pub enum Scenario {
     /// Links of voters to each other, to the cache nodes and to the store are cut. Seeds below 512
     /// enumerate those of three voters, and the others sample those of five.
     LinkPartitions,
+    /// The only voter that reaches a majority lags, and has voted in a failed election.
+    LateForwarding,
     /// Random histories of tables, against a model of which objects are reachable.
     Lifecycle,
     /// The same, while leaders crash or pause and the store fails.
@@ -101,7 +103,7 @@ pub fn run_scenario(scenario: Scenario, seed: u64) -> Result<()> {
         return lifecycle::play_history(scenario);
     }
     let voter_count = match scenario {
-        Scenario::ForgottenVote | Scenario::UncommittedMembership => 5,
+        Scenario::ForgottenVote | Scenario::UncommittedMembership | Scenario::LateForwarding => 5,
         Scenario::LinkPartitions if seed < transfers::THREE_VOTER_PARTITION_COUNT => 3,
         Scenario::LinkPartitions => 5,
         Scenario::LeaderRemoval => 4,
@@ -151,6 +153,7 @@ pub fn run_scenario(scenario: Scenario, seed: u64) -> Result<()> {
         Scenario::LeaderTransfer => transfers::cut_leader_beside_faulty_follower(cluster),
         Scenario::LeaderRelay => transfers::cut_leader_off_from_successor(cluster),
         Scenario::LinkPartitions => transfers::cut_links(cluster, seed),
+        Scenario::LateForwarding => transfers::forward_log_after_failed_election(cluster),
         Scenario::CorruptMajority => directories::corrupt_majority(cluster),
         Scenario::Lifecycle | Scenario::LifecycleFaults | Scenario::Recoveries => {
             unreachable!("it has its own cluster")

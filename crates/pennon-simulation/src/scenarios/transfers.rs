@@ -8,7 +8,7 @@ use rand::{random, random_range};
 use super::failover::measure_failover;
 use crate::cluster::{CACHE_IDS, Cluster};
 use crate::environment::HostId;
-use crate::environment::network::NETWORK;
+use crate::environment::network::{MessageFaults, NETWORK};
 use crate::environment::store::CUT_OFF_HOSTS;
 use crate::history::{HISTORY, count_event};
 use crate::workload::LAGGING_NODE_MESSAGE;
@@ -108,5 +108,44 @@ pub fn cut_links(cluster: &mut Cluster, seed: u64) -> Result<()> {
         ensure!(failure.is_none(), "liveness: leader {leader:?} did not decide {failure:?}");
     }
     CUT_OFF_HOSTS.lock().clear();
+    Ok(())
+}
+
+/// Three of five voters lag and have voted in failed elections. Only one of them then reaches a
+/// majority, which includes the follower with the longest log. In half of the seeds messages are late
+/// and repeated, and the links change at random, so that forwarded entries meet later leaders.
+pub fn forward_log_after_failed_election(cluster: &mut Cluster) -> Result<()> {
+    let voter_ids = cluster.list_voters_from_leader()?;
+    let (current_ids, lagging_ids) = voter_ids.split_at(2);
+    let mut network = NETWORK.lock();
+    network.partition(current_ids, lagging_ids);
+    let links = lagging_ids.iter().flat_map(|&from| lagging_ids.iter().map(move |&to| (from, to)));
+    network.held_methods.extend(links.map(|link| (link, pennon_raft::method::VOTE)));
+    drop(network);
+    let mut candidate_id = None;
+    cluster.wait_until("a node campaigns", 20_000, |_| {
+        candidate_id = NETWORK.lock().find_held_sender();
+        candidate_id.is_some()
+    })?;
+    let (candidate_ids, supporter_ids): (Vec<_>, Vec<_>) =
+        lagging_ids.iter().partition(|&&id| Some(id) == candidate_id);
+    cluster.set_paused(current_ids[0], true);
+    let mut network = NETWORK.lock();
+    network.held_methods.clear();
+    network.blocked_links.clear();
+    network.partition(&supporter_ids[..1], &voter_ids);
+    network.partition(&supporter_ids, current_ids);
+    network.partition(&candidate_ids, &current_ids[..1]);
+    drop(network);
+    if random() {
+        return cluster.wait_for_commit();
+    }
+    NETWORK.lock().faults = MessageFaults { repeat: 0.5, long_delay: 0.2, ..Default::default() };
+    for _ in 0..6 {
+        cluster.run_for(random_range(0..8000))?;
+        NETWORK.lock().blocked_links.retain(|_| random());
+        let voter_id = voter_ids[random_range(0..voter_ids.len())];
+        cut_link(&[voter_id], &voter_ids[..random_range(0..voter_ids.len())]);
+    }
     Ok(())
 }

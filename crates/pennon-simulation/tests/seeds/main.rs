@@ -232,6 +232,11 @@ fn transfer_through_a_relay_meets_the_failover_bound() {
 }
 
 #[test]
+fn later_vote_does_not_block_a_forwarded_log() {
+    assert_seeds_pass("late-forwarding", 40);
+}
+
+#[test]
 fn leadership_settles_on_a_voter_that_can_serve() {
     let counters = assert_seeds_pass("link-partitions --first-seed=496", 64);
     assert!(counters["servable_partitions"] > 10, "{counters:?}");
