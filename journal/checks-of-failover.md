@@ -82,5 +82,4 @@ Once listings were allowed, two voters exited. If the store refuses every listin
 - No restart was shown to listen within 15 ms: each was detected as fast as a kill.
 - Ordinary load was not combined with clock faults, and no run had lost packets, or voters on separate machines.
 - `leader_without_store_uses_no_relay` passed in the full runs of 7a552d00 and aa94b9eb, and failed in that of 5156c592: the successor did not lead after 30 s.
-  It is not traced, and is now an expected failure with its assertions unchanged. The suspects are the failure detector, and the rule that a follower has no lease
-  until it has borrowed one, since the case cuts its links directly after the first create.
+  The suspects were the failure detector and the borrowed lease. The [cause](bugs/follower-without-claim.md) that could be reproduced is neither.

@@ -30,11 +30,11 @@ These parts were not measured separately:
   too, because a stalled leader's own lease has lapsed and it would grant one.
 - **Staggering.** Followers campaign 30 ms apart, the highest id first, since that id also wins within one term. A node that
   has granted a pre-vote starts no campaign for 150 ms. One that does not suspect the leader yet holds its reply for up to 50 ms.
-- **Discovery.** A cache node probes every 10 ms, not 50, for the first 200 ms of a search.
+- **Discovery.** A cache node probes every 10 ms, not 50, for the first 200 ms of a search. A long poll has since replaced that.
 
 ## Costs and limits
 
 - A leader that alone stalls for 700 ms is now replaced. Before, it took 1,150 ms.
 - A follower wakes every 15 ms, because it polls the state of its connection.
 - A leader that restarts before a follower sees a refusal is detected only by its silence.
-- A leader that is often late, but never for 690 ms, keeps its role.
+- A leader that is often late, but never for 690 ms, is the subject of [slow-leader.md](slow-leader.md).

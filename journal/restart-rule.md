@@ -100,3 +100,16 @@ because its log id was the highest. The other two voters then waited for it, and
 | Discard a snapshot whose cluster is unknown | Rejected: with a corrupt majority, `force-admit` may need that snapshot |
 | Put the id in the snapshot | A new snapshot format, and earlier snapshots would still lack it |
 | **An empty file whose name is the id** | Chosen. A directory gets it at its first start, and no flipped bit changes it |
+
+## A clean shutdown
+
+With 3 voters, a planned restart during a zone's outage stopped commits until the zone returned. A disk that was shut down
+cleanly is current unless a later process has run, so the proof must be destroyed by *every* later start, whatever its disk.
+
+| Option | Result |
+|---|---|
+| A one-time token in the store, consumed by a conditional PUT | Rejected on paper. A start with an empty or older disk must consume it too, so no voter could vote without the store |
+| Any running peer confirms that it has seen no later process | Fails on paper: the next process asks only A and helps it to commit, and a copy of the disk then asks only B |
+| **A recorded set of witnesses, which forms a majority with the voter, all confirm it** | Chosen. Every admission probes one of them, and they already count restarted processes for the vote tokens |
+
+It needs no store, no clock and no write on a witness. It fails, and the full rule applies, if a witness restarts or is lost while the voter is down.

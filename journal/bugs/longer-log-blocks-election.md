@@ -14,6 +14,8 @@ It carries no commit index, and no leader sees the reply. That leader itself get
 
 **Cost:** None while a leader writes its ticks.
 
-**Open:** It does not help a voter that has voted in a later term than that of the entries (`later_vote_blocks_log_forwarding`, an expected
-failure). openraft appends only under a committed vote that is at least its own, and one that no election produced could make its owner
-a leader. Nor does it help a voter that needs a snapshot: forwarding one was not tried.
+**A voter with a later vote** (`later_vote_blocks_log_forwarding`, and the scenario `late-forwarding`). openraft appends only under a committed vote that is at
+least its own, and one that no election produced could make its owner a leader. So the recipient raises its vote to one of the same term whose owner does not exist, checks that
+its log has no entry of a later leader than the sender's, and appends under that vote.
+
+**Open:** It does not help a voter that needs a snapshot: forwarding one was not tried.

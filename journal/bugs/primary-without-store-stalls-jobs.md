@@ -24,4 +24,4 @@ its load report says so, and the leader does not count its heartbeats.
 - A model testing the fix suspected that the leadership can alternate, and another reproduced it: 18 transfers in 20 s
   (`nodes_without_store_alternate_leader`). A follower counts the searches of such a node, though a leader ignores its heartbeats. It needs two
   such nodes at different voters, and no node with the store at either, so no write could land anyway. Ignoring the searches too
-  was rejected: a leader that no node reaches would keep its role, and `latest` reads would stop. Voters need a second count of contacts, which was not tried.
+  was rejected: a leader that no node reaches would keep its role, and `latest` reads would stop. Voters now record both kinds of contact, and one without the store counts only against a leader that has neither. That fixed it.

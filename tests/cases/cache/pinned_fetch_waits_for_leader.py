@@ -22,5 +22,5 @@ with start_cluster() as cluster:
         cluster.cut([client], cluster.caches, state=RESET)
         cluster.cut([client], [node], state=OPEN)
         for version in (1, 2):
-            values.append(attempt(lambda: table.get([1], version=version)["value"].to_pylist())[0])
+            values.append(attempt(lambda: table.snapshot(version).get([1])["value"].to_pylist())[0])
 finish(values == [["old"], ["new"]] * 3, "each node answers both versions", repr(values))

@@ -36,6 +36,22 @@ impl TableRegistry {
         }
     }
 
+    /// The table, which may be detached, and its state at `selector`.
+    pub(crate) async fn open_selected_state(
+        &self,
+        table_id: TableId,
+        selector: VersionSelector,
+    ) -> Result<(Arc<Table>, TableState)> {
+        match self.open_table_for_fetch(table_id, selector).await? {
+            FetchTable::Detached(table) => Ok((table.clone(), table.get_head())),
+            FetchTable::Open(table) => {
+                let version = self.resolve_version(&table, selector).await?;
+                let state = self.get_pinned_state(&table, version).await?;
+                Ok((table, state))
+            }
+        }
+    }
+
     /// As [`Self::get_table_state`], but the version may have expired.
     pub(super) async fn get_pinned_state(
         &self,

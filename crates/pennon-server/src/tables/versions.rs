@@ -196,9 +196,7 @@ impl TableRegistry {
         table_id: TableId,
         selector: VersionSelector,
     ) -> Result<TableDescription> {
-        let table = self.open_table(table_id).await?;
-        let version = self.resolve_version(&table, selector).await?;
-        let state = self.get_table_state(&table, version).await?;
+        let (table, state) = self.open_selected_state(table_id, selector).await?;
         let info = self.cluster.get_table_info(table_id).await?;
         let placement = self
             .cluster
@@ -207,7 +205,7 @@ impl TableRegistry {
         Ok(TableDescription {
             info: Arc::unwrap_or_clone(info),
             placement: Arc::unwrap_or_clone(placement.unwrap_or_default()),
-            version,
+            version: state.version,
             schema: table.get_schema(&state.definition)?.ipc.clone(),
             schema_hash: state.definition.schema_hash,
             primary_key: state.definition.primary_key.clone(),

@@ -59,6 +59,11 @@ pub(super) async fn get_schemas(
     info: &TableInfo,
     version: Option<Version>,
 ) -> Result<Arc<Schemas>> {
+    if let Some(version) = version.filter(|_| info.is_created) {
+        let selector = pennon_proto::service::VersionSelector::Pinned(version);
+        let (table, state) = call.services.tables.open_selected_state(info.id, selector).await?;
+        return table.get_schema(&state.definition);
+    }
     let state = get_table_state(call, info, version).await?;
     call.services.tables.open_table(info.id).await?.get_schema(&state.definition)
 }

@@ -1,0 +1,31 @@
+# Pinned fetches without a leader
+
+**Problem.** A fetch that pins a version waited for the election in three cases: the replica lacked the last
+acknowledged delta, it had not opened the table, or the version was older than its history. All three were found by reading.
+
+## The last acknowledged delta
+
+The leader sent the acknowledgement and the feed at the same time, so it could fail between them.
+
+| Option | Result |
+|---|---|
+| Take the delta from a follower's log | Not built. A follower learns of a commit with the next heartbeat, and a deposed leader's uncommitted delta has the same version and parent. The pin would have to carry a log id, and pins are plain numbers that programs pass on |
+| Let the followers prove the commit among themselves | Not built. With three voters an acknowledged entry may be on only one of them, and a read could show a version that `latest` on the old leader still lacks |
+| Take it from the node that got the acknowledgement | Not built. That node is in the lost zone one time in three |
+| **Acknowledge after the subscribers have applied it** | Chosen. The next poll of the feed is the receipt, so no message is added |
+
+It adds up to two round trips to a commit. The wait ends after 10 ms, and a node that has missed that limit is not waited for until it polls again.
+So it is no promise: such a node's fetches wait, as do those that pin a version which a `latest` read has seen in the instant before the failure.
+
+## Other tables and versions
+
+The node asks the leader, and after 2 ms tests it with a barrier. If that does not pass in 3 ms, it asks the followers for the version's state. A fixed delay
+alone would repeat every read of the archive on each follower.
+
+The state serves one fetch, through a table that is not in the registry. Installing it would break the rule that an open table holds
+everything before the last barrier.
+
+openraft may tell a follower of a commit before the leader has applied it. A read from that follower could then be newer than a later `latest`. So
+requests carry the leader's applied log id in place of the commit index.
+
+**Limits.** A follower lacks the last 100 ms of commits, and may still serve a version that has expired. Each such fetch transfers the table's state.

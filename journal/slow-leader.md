@@ -1,0 +1,60 @@
+# A slow leader
+
+**Problem.** A leader that was stopped for 30 or 80 of every 100 ms was never silent for 690 ms, so it kept its role.
+Each such event of `slow-nodes` had 15 degraded seconds, against a limit of 2.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A shorter election timeout | Not built. It would have to be under 30 ms, which a loaded machine exceeds all the time |
+| Followers time the leader's heartbeats | Not built. Arrival times do not show a constant delay, and a follower cannot tell whether it would do better |
+| Cache nodes report their barriers' latency | Not built. It says nothing about the candidates, and needs `latest` traffic |
+| **Every voter pings every other, and the leader compares** | Chosen. One figure covers stalls, delay and loss, and each candidate has it before it is needed |
+
+`crates/pennon-raft/src/latency_monitor.rs` has the rule. A round trip counts from when its ping was due, so a
+node sees its own stalls and no follower has to report on the leader. A node's lateness is that of its best quorum, so
+a slow follower changes nothing.
+
+The leader compares its present lateness with the candidate's *peak*, which decays ten times more slowly. That one
+asymmetry replaces a minimum tenure and a list of former leaders. Noise on a loaded machine raises every peak, and
+a node that gave way keeps its own.
+
+## Results
+
+Virtual time, 3 or 5 voters, 1 ms a message, 12 seeds of `slow-leader` and of `slow-voters`:
+
+| Fault | Result |
+|---|---|
+| The leader is stopped for 30 of every 100 ms | Another voter leads within 600 ms, and no transfer follows in 10 s |
+| For 80 of every 100 ms | 400 ms |
+| Its round trips take 20 ms longer | 600 ms |
+| All voters are stopped together for 5 s, and then at random for 15 s | No transfer |
+| After that, whichever voter leads is stopped for 30 of every 100 ms | At most 4 transfers in a minute |
+
+On real processes, with a load average of 160 on 32 cores and a fetch p99 of over 100 ms in most seconds, a run of
+50 s had no transfer but the two that its events called for. Those came after 3.4 s (30 ms) and 1.5 s (80 ms), because the load had raised the peaks.
+
+## Costs and limits
+
+- A voter sends 50 pings a second to each other voter.
+- Packet loss was not measured: the kernel had no `netem`, and the simulation does not model TCP's retransmissions. At 2%, about two
+  pings a second on each link should be late, which is close to the threshold.
+- If every round trip takes over 10 ms, all voters are equally late, and a slower leader is replaced late or never.
+- A leader with a slow disk, or whose threads other than Raft's are slow, is not detected.
+
+## The handover
+
+A transfer used to end the leader's period at the next proposal, which openraft refuses. Barriers then failed until the successor had
+collected its vote tokens, which takes 50 ms if any voter is silent, and had been elected. Cache nodes added up to 20 ms before they searched, 10 ms
+between probes, 10 ms for the new leader's first clock sample and 20 ms before they repeated a barrier.
+
+Now the leader holds its proposals during a transfer, and serves reads until it gets the successor's vote request. Voters hold a probe until they lead,
+and no sleep remains on that path but the clock's 1 ms. These parts were not measured separately. In `leader-shutdown` the slowest barrier
+takes 17 ms on average and at most 21 ms, with 1 ms a message and syncs of up to 2 ms. Two syncs remain in it: the voter's vote, and the first entry.
+
+## A leader that receives nothing
+
+Its heartbeats kept the followers from campaigning until it fell silent, so commits stopped for 1.9 to 2.5 s. A follower now also suspects a leader
+that answers no ping for 690 ms. In `zone-faults`, which has that fault, commits resumed within 792 ms in 12 seeds. The leader still falls silent without a quorum, because a
+follower whose own link works would otherwise refuse every pre-vote.
