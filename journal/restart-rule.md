@@ -113,3 +113,6 @@ cleanly is current unless a later process has run, so the proof must be destroye
 | **A recorded set of witnesses, which forms a majority with the voter, all confirm it** | Chosen. Every admission probes one of them, and they already count restarted processes for the vote tokens |
 
 It needs no store, no clock and no write on a witness. It fails, and the full rule applies, if a witness restarts or is lost while the voter is down.
+
+`repeated-shutdown` passes 40 of 40 seeds. It lost acknowledged commits with each of two mutations: no comparison of the witnesses' counts, and only one of
+the two witnesses of five voters. The comparison of the membership is argued, and was not mutated.

@@ -140,3 +140,4 @@ match. 5ee49d2 restored the limit of 819 but left the test, which would have pas
 | `lost_first_versions_are_reused`, `repack_plan_of_lost_first_versions_lands`, `recovery_skips_lost_versions` | their author | A registration with commits can no longer be lost, so the first two do not repeat it, and keep their expected rows. The third requires the exact step of a million, not one over 10^9 |
 | `restore_repeats_name_epoch`, `held_delete_outlives_repeated_deregistration` | their author | The first now requires the refusal and compares the epochs. The second allows its repeat 200 s, as it did the first call |
 | `lookup_reads_few_records_however_many_runs_the_table_has`, `keys_that_were_written_together_are_found_without_the_directories` | their editor | They load 60 runs instead of 64, since directories now merge into one at 60. The limits are the same. Not reviewed by another model |
+| The scenario `zone-faults` | its author | 2 of 30 seeds missed its bound of 2 s: they killed a zone while the previous one's voters still waited out an append that the cut had dropped. The next fault now follows their catching up, which must take under 5 s. Not reviewed by another model |

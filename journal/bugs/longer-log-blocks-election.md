@@ -16,6 +16,6 @@ It carries no commit index, and no leader sees the reply. That leader itself get
 
 **A voter with a later vote** (`later_vote_blocks_log_forwarding`, and the scenario `late-forwarding`). openraft appends only under a committed vote that is at
 least its own, and one that no election produced could make its owner a leader. So the recipient raises its vote to one of the same term whose owner does not exist, checks that
-its log has no entry of a later leader than the sender's, and appends under that vote.
+its log has no entry of a later leader than the sender's, and appends under that vote. That check is argued: 40 seeds also pass without it.
 
 **Open:** It does not help a voter that needs a snapshot: forwarding one was not tried.

@@ -13,6 +13,10 @@ impl CatalogNode {
         self.context.raft.is_admitted()
     }
 
+    pub fn get_applied_index(&self) -> Option<u64> {
+        self.context.raft.get_applied_index()
+    }
+
     pub fn get_leadership(&self) -> Leadership {
         self.context.raft.watch_leadership().borrow().clone()
     }

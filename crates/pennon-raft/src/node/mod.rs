@@ -119,6 +119,10 @@ impl<S: StateMachine> RaftNode<S> {
         result.map(drop).map_err(|_| error!(Unavailable, "the node has stopped"))
     }
 
+    pub fn get_applied_index(&self) -> Option<u64> {
+        *self.state.published_index.borrow()
+    }
+
     pub fn watch_leadership(&self) -> watch::Receiver<Leadership> {
         self.state.proposer.leadership.subscribe()
     }

@@ -17,6 +17,7 @@ use crate::history::{HISTORY, count_event};
 
 const ZONE_COUNT: u64 = 3;
 const MAX_OUTAGE_MS: u64 = 2000;
+const MAX_CATCH_UP_MS: u64 = 5000;
 
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]
 enum ZoneFault {
@@ -81,9 +82,22 @@ pub fn fail_zones(cluster: &mut Cluster) -> Result<()> {
         end_faults(cluster);
         cluster.wait_for_admission()?;
         cluster.wait_for_commit()?;
-        cluster.run_for(random_range(500..2000))?;
+        wait_for_all_replicas(cluster)?;
+        cluster.run_for(random_range(0..1500))?;
     }
     Ok(())
+}
+
+/// A zone has not recovered while its voters lag, since the next fault needs them for a majority.
+fn wait_for_all_replicas(cluster: &mut Cluster) -> Result<()> {
+    let list_indexes = |cluster: &Cluster| {
+        let get_index = |&host_id: &HostId| cluster.get_node(host_id)?.get_applied_index();
+        Vec::from_iter(cluster.catalog_ids.iter().map(get_index))
+    };
+    let max_index = list_indexes(cluster).into_iter().max().flatten();
+    cluster.wait_until("all voters have caught up", MAX_CATCH_UP_MS, |cluster| {
+        list_indexes(cluster).into_iter().all(|index| index >= max_index)
+    })
 }
 
 /// Runs until each cache node outside `zone` has had a commit decided that it sent after this call.
