@@ -5,6 +5,7 @@ use std::{
     time::Instant,
 };
 
+use futures::FutureExt;
 use pennon_core::{
     DeletedRow, Error, KeyList, KeySlice, Result, RowId, TableState, Version, error,
 };
@@ -70,7 +71,7 @@ impl TableRegistry {
     ) -> Result<(Version, Vec<Option<DeletedRow>>)> {
         for _ in 0..MAX_PROBE_COUNT {
             let version = table.select_version(VersionSelector::Latest)?;
-            let Some(row_ids) = Box::pin(self.resolve_foreign_keys(table, rows, version)).await?
+            let Some(row_ids) = self.resolve_foreign_keys(table, rows, version).boxed().await?
             else {
                 return self.resolve_own_rows(table, rows).await;
             };
@@ -108,9 +109,13 @@ impl TableRegistry {
         rows: &RowSelector,
         version: Version,
     ) -> Result<ReferencedRows> {
-        let row_ids = Box::pin(self.resolve_foreign_keys(table, rows, version)).await?;
-        let row_ids = row_ids.map(RowSelector::RowIds);
-        self.reference_own_rows(table, row_ids.as_ref().unwrap_or(rows), version).await
+        let reference_rows = async move {
+            let row_ids = self.resolve_foreign_keys(table, rows, version).await?;
+            let row_ids = row_ids.map(RowSelector::RowIds);
+            self.reference_own_rows(table, row_ids.as_ref().unwrap_or(rows), version).await
+        };
+        // The type of a caller's future would otherwise exceed the compiler's recursion limit.
+        reference_rows.boxed().await
     }
 
     /// As [`Self::reference_rows`], with this node's key index.
@@ -156,10 +161,12 @@ impl TableRegistry {
         rows: &RowSelector,
         state: TableState,
     ) -> Result<ReferencedRows> {
-        let row_ids = self.resolve_foreign_keys(table, rows, state.version).await?;
+        let row_ids = self.resolve_foreign_keys(table, rows, state.version).boxed().await?;
         let row_ids = row_ids.map(RowSelector::RowIds);
         let rows = row_ids.as_ref().unwrap_or(rows);
-        self.reference_snapshot_rows(table, &*self.create_snapshot(table, state).await?, rows).await
+        self.reference_snapshot_rows(table, &*self.create_snapshot(table, state).await?, rows)
+            .boxed()
+            .await
     }
 
     async fn create_snapshot(&self, table: &Table, state: TableState) -> Result<Arc<Snapshot>> {
