@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{check::Violations, deployment::ThreadTimes, latency::Latencies, workload::Workload};
 
-const MAX_ERROR_KIND_COUNT: usize = 16;
+/// Further errors are counted by their kind alone.
+const MAX_ERROR_CAUSE_COUNT: usize = 16;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Second {
@@ -20,12 +21,18 @@ pub struct Second {
     pub failure_count: u64,
     /// Requests that failed or took over `pass.fetch_p99_ms`, recovery windows included.
     pub late_count: u64,
+    /// The late fetches that were answered after a wait for a peer or the store.
+    pub late_miss_count: u64,
 }
 
 impl Second {
     /// Whether over 1% of the fetches are late.
     pub fn is_degraded(&self) -> bool {
-        100 * self.late_count > self.counted.get_count() + self.recovery.get_count()
+        100 * self.late_count > self.count_requests()
+    }
+
+    pub fn count_requests(&self) -> u64 {
+        self.counted.get_count() + self.recovery.get_count()
     }
 
     pub fn merge_latencies(&self) -> Latencies {
@@ -47,11 +54,19 @@ pub enum RequestResult {
     Failure,
 }
 
+/// The errors that have one cause. Times are counted from the start of the measured period.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ErrorGroup {
+    pub count: u64,
+    pub first_s: f64,
+    pub last_s: f64,
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Timeline {
     pub seconds: Vec<Second>,
-    /// The count and the first message of each kind of error, in all phases.
-    pub errors: BTreeMap<String, (u64, String)>,
+    /// The errors of all phases, by their kind and their message with `#` for each number.
+    pub errors: BTreeMap<String, ErrorGroup>,
 }
 
 impl Timeline {
@@ -67,11 +82,7 @@ impl Timeline {
         timing: Timing,
         result: RequestResult,
     ) -> bool {
-        let offset_s = timing.scheduled_s - workload.warmup_s;
-        let Some(second) = self.seconds.get_mut(offset_s as usize).filter(|_| offset_s >= 0.0)
-        else {
-            return false;
-        };
+        let Some(second) = self.find_second(workload, timing) else { return false };
         let latency_s = match result {
             RequestResult::Success => timing.finished_s - timing.scheduled_s,
             RequestResult::Stale | RequestResult::Failure => f64::INFINITY,
@@ -87,9 +98,37 @@ impl Timeline {
         true
     }
 
+    fn find_second(&mut self, workload: &Workload, timing: Timing) -> Option<&mut Second> {
+        let offset_s = timing.scheduled_s - workload.warmup_s;
+        self.seconds.get_mut(offset_s as usize).filter(|_| offset_s >= 0.0)
+    }
+
+    pub fn record_miss(&mut self, workload: &Workload, timing: Timing) {
+        let is_late = (timing.finished_s - timing.scheduled_s) * 1e3 > workload.pass.fetch_p99_ms;
+        if let Some(second) = self.find_second(workload, timing) {
+            second.late_miss_count += u64::from(is_late);
+        }
+    }
+
     pub fn record_error(&mut self, error: &pennon_core::Error, time_s: f64) {
-        let entry = self.errors.entry(format!("{:?}", error.kind));
-        entry.or_insert_with(|| (0, format!("at {time_s:.2} s: {error}"))).0 += 1;
+        let mut message: Vec<_> = error
+            .to_string()
+            .chars()
+            .map(|it| if it.is_ascii_digit() { '#' } else { it })
+            .collect();
+        message.dedup_by(|first, second| (*first, *second) == ('#', '#'));
+        let cause = format!("{:?}: {}", error.kind, String::from_iter(message));
+        self.add_errors(cause, ErrorGroup { count: 1, first_s: time_s, last_s: time_s });
+    }
+
+    fn add_errors(&mut self, mut cause: String, errors: ErrorGroup) {
+        if self.errors.len() >= MAX_ERROR_CAUSE_COUNT && !self.errors.contains_key(&cause) {
+            cause.truncate(cause.find(':').unwrap_or(cause.len()));
+        }
+        let group = self.errors.entry(cause).or_insert(ErrorGroup { count: 0, ..errors });
+        group.count += errors.count;
+        group.first_s = group.first_s.min(errors.first_s);
+        group.last_s = group.last_s.max(errors.last_s);
     }
 
     pub fn merge_from(&mut self, other: Self) {
@@ -100,10 +139,9 @@ impl Timeline {
             second.success_count += other_second.success_count;
             second.failure_count += other_second.failure_count;
             second.late_count += other_second.late_count;
+            second.late_miss_count += other_second.late_miss_count;
         }
-        for (kind, (count, message)) in other.errors.into_iter().take(MAX_ERROR_KIND_COUNT) {
-            self.errors.entry(kind).or_insert((0, message)).0 += count;
-        }
+        other.errors.into_iter().for_each(|(cause, errors)| self.add_errors(cause, errors));
     }
 
     pub fn sum_seconds(&self, get_count: impl Fn(&Second) -> u64) -> u64 {

@@ -18,22 +18,46 @@ pub struct EventReport {
     pub max_degraded_s: Option<usize>,
     pub pinned_degraded_s: usize,
     pub max_pinned_degraded_s: Option<usize>,
+    pub seconds: Vec<DegradedSecond>,
+    pub pinned_seconds: Vec<DegradedSecond>,
+}
+
+#[derive(Clone, Copy, Serialize)]
+pub struct DegradedSecond {
+    pub time_s: usize,
+    /// The shares of the second's fetches that were late, and that were late misses.
+    pub late_share: f64,
+    pub late_miss_share: f64,
+}
+
+/// Each degraded second, with the index of its event.
+type AttributedSeconds = Vec<(DegradedSecond, Option<usize>)>;
+
+/// An `event_index` of `None` selects the seconds that belong to no event.
+pub(super) fn list_seconds_of(
+    seconds: &AttributedSeconds,
+    event_index: Option<usize>,
+) -> Vec<DegradedSecond> {
+    seconds.iter().filter(|it| it.1 == event_index).map(|it| it.0).collect()
 }
 
 pub(super) struct Degradation {
-    /// Each degraded second, with the index of its event.
-    seconds: Vec<(usize, Option<usize>)>,
+    pub seconds: AttributedSeconds,
     /// The same among pinned fetches alone.
-    pinned_seconds: Vec<(usize, Option<usize>)>,
+    pinned_seconds: AttributedSeconds,
 }
 
 impl Degradation {
     pub fn new(workload: &Workload, timeline: &Timeline, pinned_timeline: &Timeline) -> Self {
         let list_seconds = |timeline: &Timeline, has_limit: fn(&Event) -> bool| {
             let seconds = timeline.seconds.iter().enumerate().filter(|it| it.1.is_degraded());
-            seconds
-                .map(|(index, _)| (index, workload.find_event_of_second(index, has_limit)))
-                .collect()
+            let seconds = seconds.map(|(time_s, second)| {
+                let [late_share, late_miss_share] = [second.late_count, second.late_miss_count]
+                    .map(|count| count as f64 / second.count_requests() as f64);
+                let second = DegradedSecond { time_s, late_share, late_miss_share };
+                (second, workload.find_event_of_second(time_s, has_limit))
+            });
+            seconds.collect()
         };
         Self {
             seconds: list_seconds(timeline, |event| event.degraded_s.is_some()),
@@ -43,21 +67,12 @@ impl Degradation {
         }
     }
 
-    pub fn count_seconds(&self) -> usize {
-        self.seconds.len()
-    }
-
-    /// The degraded seconds that belong to no event.
-    pub fn count_noise_seconds(&self) -> usize {
-        self.seconds.iter().filter(|(_, event_index)| event_index.is_none()).count()
-    }
-
     /// The latencies that count toward a p99, for each second of `timeline`. A degraded second of an
     /// event has none.
     pub fn list_counted_latencies<'a>(&self, timeline: &'a Timeline) -> Vec<Option<&'a Latencies>> {
         let mut latencies = Vec::from_iter(timeline.seconds.iter().map(|it| Some(&it.counted)));
-        for (index, _) in self.seconds.iter().filter(|(_, event_index)| event_index.is_some()) {
-            latencies[*index] = None;
+        for (second, _) in self.seconds.iter().filter(|(_, event_index)| event_index.is_some()) {
+            latencies[second.time_s] = None;
         }
         latencies
     }
@@ -67,9 +82,8 @@ impl Degradation {
         let events =
             workload.events.iter().enumerate().filter(|it| it.1.at_s < workload.duration_s);
         let report_event = |(index, event): (usize, &Event)| {
-            let count_seconds = |seconds: &[(usize, Option<usize>)]| {
-                seconds.iter().filter(|(_, event_index)| *event_index == Some(index)).count()
-            };
+            let [seconds, pinned_seconds] =
+                [&self.seconds, &self.pinned_seconds].map(|it| list_seconds_of(it, Some(index)));
             let duration_s = match event.action.is_permanent() {
                 true => 0.0,
                 false => event.duration_s.unwrap_or(workload.duration_s),
@@ -78,10 +92,12 @@ impl Degradation {
                 action: event.action,
                 start_s: event.at_s,
                 end_s: (event.at_s + duration_s).min(workload.duration_s),
-                degraded_s: count_seconds(&self.seconds),
+                degraded_s: seconds.len(),
                 max_degraded_s: event.degraded_s,
-                pinned_degraded_s: count_seconds(&self.pinned_seconds),
+                pinned_degraded_s: pinned_seconds.len(),
                 max_pinned_degraded_s: event.pinned_degraded_s,
+                seconds,
+                pinned_seconds,
             }
         };
         events.map(report_event).collect()
@@ -140,6 +156,7 @@ mod tests {
             report.series.iter().filter(|it| it.is_degraded).map(|it| it.time_s).eq(slow_seconds)
         );
         assert_eq!(report.failures, ["degraded s of DrainCache at 40 s: 2 (limit 1)"]);
+        assert!(report.to_string().contains("  DrainCache at 40 s: 2 [40:1 59:1], pinned 0\n"));
     }
 
     #[test]

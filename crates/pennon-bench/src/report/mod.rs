@@ -10,7 +10,7 @@ mod text;
 use std::collections::BTreeMap;
 
 pub use criteria::MAX_START_DELAY_SHARE;
-use degradation::{Degradation, EventReport};
+use degradation::{Degradation, DegradedSecond, EventReport, list_seconds_of};
 use serde::Serialize;
 pub use series::Point;
 
@@ -19,7 +19,7 @@ use crate::{
     deployment::{NodeRole, Sample, describe_hardware},
     latency::{Latencies, LatencySummary},
     protocol::ReadOptions,
-    statistics::{CommitStatistics, FetchStatistics, Timeline},
+    statistics::{CommitStatistics, ErrorGroup, FetchStatistics, Timeline},
     workload::Workload,
 };
 
@@ -78,6 +78,7 @@ pub struct Report {
     /// All degraded seconds, and those that belong to no event.
     pub degraded_s: usize,
     pub noise_degraded_s: usize,
+    pub noise_seconds: Vec<DegradedSecond>,
     pub commits_per_s: f64,
     pub commit_p99_ms: f64,
     pub fetches_per_cpu_s: f64,
@@ -107,8 +108,8 @@ pub struct RequestReport {
     /// The requests outside recovery windows, and the failures among them.
     pub counted_request_count: u64,
     pub failure_count: u64,
-    /// The count and the first message of each kind of error, in all phases.
-    pub errors: BTreeMap<String, (u64, String)>,
+    /// By cause, in all phases.
+    pub errors: BTreeMap<String, ErrorGroup>,
 }
 
 #[derive(Serialize)]
@@ -412,6 +413,7 @@ impl Report {
             violations.0.entry(Rule::NonLinearizableLatest).or_default().count +=
                 fetches.non_linearizable_count;
         }
+        let noise_seconds = list_seconds_of(&degradation.seconds, None);
         let mut report = Self {
             workload: name,
             passed: false,
@@ -425,8 +427,9 @@ impl Report {
             fetch_p99_ms: fetches.requests.latency.p99_ms,
             latest_p99_ms,
             pinned_p99_ms,
-            degraded_s: degradation.count_seconds(),
-            noise_degraded_s: degradation.count_noise_seconds(),
+            degraded_s: degradation.seconds.len(),
+            noise_degraded_s: noise_seconds.len(),
+            noise_seconds,
             commits_per_s: commit_count as f64 / duration_s,
             commit_p99_ms: commits.requests.latency.p99_ms,
             fetches_per_cpu_s: fetch_count as f64 / (resources.service_cores * duration_s),

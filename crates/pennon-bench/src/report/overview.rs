@@ -4,7 +4,7 @@
 use std::fmt::{Formatter, Result};
 
 use super::{
-    Point, Report, RequestReport, WINDOW_S,
+    DegradedSecond, Point, Report, WINDOW_S,
     text::{format_megabytes, format_optional},
 };
 
@@ -12,6 +12,9 @@ use super::{
 const MAX_LONG_SERIES_LENGTH: usize = 60;
 const MAX_SHORT_SERIES_LENGTH: usize = 12;
 const MAX_THREAD_CLASS_COUNT: usize = 12;
+const MAX_LISTED_SECOND_COUNT: usize = 8;
+const MAX_LISTED_CAUSE_COUNT: usize = 2;
+const MAX_CAUSE_LENGTH: usize = 150;
 
 /// Writes one line for `values`, which are `step_s` apart. NaN is a value that was not measured.
 fn write_series(
@@ -29,18 +32,50 @@ fn write_series(
     writeln!(formatter)
 }
 
-fn format_error_counts(requests: &RequestReport) -> String {
-    requests.errors.iter().map(|(kind, (count, _))| format!(", {count} {kind}")).collect()
+/// The count, and for the first seconds the percentage of late fetches and of late misses.
+fn format_seconds(seconds: &[DegradedSecond]) -> String {
+    let format_second = |second: &DegradedSecond| {
+        let [late, miss] =
+            [second.late_share, second.late_miss_share].map(|it| (it * 100.0).round());
+        let misses = if miss > 0.0 { format!("m{miss}") } else { String::new() };
+        format!("{}:{late}{misses}", second.time_s)
+    };
+    let items = Vec::from_iter(seconds.iter().take(MAX_LISTED_SECOND_COUNT).map(format_second));
+    match seconds.len() {
+        0 => "0".to_owned(),
+        count => format!("{count} [{}]", items.join(" ")),
+    }
 }
 
 impl Report {
+    pub(super) fn write_degradation(&self, formatter: &mut Formatter<'_>) -> Result {
+        let noise = format_seconds(&self.noise_seconds);
+        writeln!(formatter, "degraded s    [second:% late, m% late misses] noise {noise}")?;
+        for event in &self.events {
+            if event.max_degraded_s.or(event.max_pinned_degraded_s).is_some() {
+                let [all, pinned] =
+                    [&event.seconds, &event.pinned_seconds].map(|it| format_seconds(it));
+                let (action, start_s) = (event.action, event.start_s);
+                writeln!(formatter, "  {action:?} at {start_s} s: {all}, pinned {pinned}")?;
+            }
+        }
+        for (name, requests) in
+            [("fetch", &self.fetches.requests), ("commit", &self.commits.requests)]
+        {
+            for error in requests.describe_errors().take(MAX_LISTED_CAUSE_COUNT) {
+                writeln!(formatter, "  {name} errors: {error:.MAX_CAUSE_LENGTH$}")?;
+            }
+        }
+        Ok(())
+    }
+
     pub(super) fn write_overview(&self, formatter: &mut Formatter<'_>) -> Result {
         let Self { fetches, commits, resources, .. } = self;
         let (hits, misses) = (fetches.hit_latency, fetches.miss_latency);
         writeln!(
             formatter,
             "overview      fetch p50 {:.2} ms; p99 {:.2} pinned, {:.2} hits, {:.0} misses, {:.2} start \
-             delay; {:.3}% misses, {} hedges, {} retries, {} failed{}",
+             delay; {:.3}% misses, {} hedges, {} retries, {} failed",
             fetches.requests.latency.p50_ms,
             fetches.pinned_latency.p99_ms,
             hits.p99_ms,
@@ -50,14 +85,12 @@ impl Report {
             fetches.hedge_count,
             fetches.retry_count,
             fetches.requests.failure_count,
-            format_error_counts(&fetches.requests)
         )?;
         writeln!(
             formatter,
-            "  commit p50 {:.0} ms, max {:.0}{}; {} fragments; {:.0} store reads/s; RAM {} of {}",
+            "  commit p50 {:.0} ms, max {:.0}; {} fragments; {:.0} store reads/s; RAM {} of {}",
             commits.requests.latency.p50_ms,
             commits.max_latency_ms,
-            format_error_counts(&commits.requests),
             format_optional(resources.fragment_counts[1]),
             self.store_reads_per_s,
             format_megabytes(resources.peak_ram_bytes),

@@ -2,7 +2,8 @@
 
 use std::fmt::{Display, Formatter, Result};
 
-use super::{EventReport, Report, RequestReport, Topology};
+use super::{Report, RequestReport, Topology};
+use crate::statistics::ErrorGroup;
 
 impl Display for Topology {
     fn fmt(&self, formatter: &mut Formatter<'_>) -> Result {
@@ -20,10 +21,21 @@ impl Display for RequestReport {
         if self.recovery_latency.count > 0 {
             writeln!(formatter, "  in recovery {}", self.recovery_latency)?;
         }
-        for (kind, (count, message)) in &self.errors {
-            writeln!(formatter, "  error       {count} {kind}, first {message}")?;
+        for error in self.describe_errors() {
+            writeln!(formatter, "  error       {error}")?;
         }
         Ok(())
+    }
+}
+
+impl RequestReport {
+    /// One line for each cause, the most frequent first.
+    pub(super) fn describe_errors(&self) -> impl Iterator<Item = String> {
+        let mut groups = Vec::from_iter(&self.errors);
+        groups.sort_by_key(|(_, group)| std::cmp::Reverse(group.count));
+        groups.into_iter().map(|(cause, ErrorGroup { count, first_s, last_s })| {
+            format!("{count} at {first_s:.1}-{last_s:.1} s, {cause}")
+        })
     }
 }
 
@@ -91,17 +103,6 @@ impl Report {
             "  latest      {} of {} answers not linearizable (clocks within {:.2} ms)",
             fetches.non_linearizable_count, fetches.latest_count, fetches.clock_uncertainty_ms
         )
-    }
-
-    fn write_degraded_seconds(&self, formatter: &mut Formatter<'_>) -> Result {
-        write!(formatter, "  degraded s: {} noise", self.noise_degraded_s)?;
-        let has_limit =
-            |it: &&EventReport| it.max_degraded_s.or(it.max_pinned_degraded_s).is_some();
-        for event in self.events.iter().filter(has_limit) {
-            let EventReport { action, degraded_s, pinned_degraded_s, .. } = event;
-            write!(formatter, ", {degraded_s} {action:?} ({pinned_degraded_s} pinned)")?;
-        }
-        writeln!(formatter)
     }
 
     fn write_commits(&self, formatter: &mut Formatter<'_>) -> Result {
@@ -186,7 +187,7 @@ impl Display for Report {
             writeln!(formatter, "{failure}")?;
         }
         self.write_overview(formatter)?;
-        self.write_degraded_seconds(formatter)?;
+        self.write_degradation(formatter)?;
         formatter.write_str(&self.format_summary())
     }
 }

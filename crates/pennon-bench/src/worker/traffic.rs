@@ -405,7 +405,11 @@ impl Traffic {
         if let Some(timing) = timing.filter(|it| it.scheduled_s >= self.generator.workload.warmup_s)
         {
             let latencies = match &answer {
-                Answer::Pennon(rows) if rows.is_miss() => &mut state.statistics.miss_latencies,
+                Answer::Pennon(rows) if rows.is_miss() => {
+                    let timeline = state.statistics.select_timeline(pin.is_some());
+                    timeline.record_miss(&self.generator.workload, timing);
+                    &mut state.statistics.miss_latencies
+                }
                 _ => &mut state.statistics.hit_latencies,
             };
             latencies.record_latency(timing.finished_s - timing.scheduled_s);
