@@ -54,6 +54,12 @@ impl SeedUrls {
         Ok(Self { uses_tls: scheme == "https", urls })
     }
 
+    /// The status then lists only the cache nodes, and does not wait for a silent catalog node.
+    pub fn exclude_catalog(mut self) -> Self {
+        self.urls.iter_mut().for_each(|url| url.set_query(Some("include_catalog=false")));
+        self
+    }
+
     pub async fn fetch_status(&self, options: &ClientOptions) -> Result<ClusterStatus> {
         // A redirect or a proxy would send the API key to an address that was not configured.
         let builder = reqwest::Client::builder().no_proxy().redirect(Policy::none());

@@ -66,13 +66,21 @@ pub(crate) struct HedgePolicy {
 }
 
 impl HedgePolicy {
-    pub fn get_hedge_delay(&self) -> Duration {
+    /// Whether a fetch that has waited for `elapsed` is hedged now.
+    pub fn try_start_hedge(&self, elapsed: Duration) -> bool {
+        // The first check is due at the base delay, and a few hedges in flight must not defer it.
+        elapsed + self.get_base_delay() / 2 >= self.get_hedge_delay()
+            && self.budget.try_spend_attempt()
+    }
+
+    fn get_hedge_delay(&self) -> Duration {
         let factor = 1.0 + (MAX_DELAY_FACTOR - 1.0) * self.budget.get_spent_share();
         let delay_ns = self.get_base_delay().as_nanos() as f64 * factor;
         Duration::from_nanos(delay_ns as u64).min(MAX_HEDGE_DELAY)
     }
 
-    fn get_base_delay(&self) -> Duration {
+    /// The hedge delay with a full budget.
+    pub fn get_base_delay(&self) -> Duration {
         let delay_ns = HEDGE_LATENCY_FACTOR * self.mean_latency_ns.load(Relaxed);
         Duration::from_nanos(delay_ns).clamp(MIN_HEDGE_DELAY, MAX_HEDGE_DELAY)
     }

@@ -3,7 +3,7 @@
 use std::{
     pin::Pin,
     sync::{
-        Arc, Weak,
+        Arc, OnceLock, Weak,
         atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
     task::{Context, Poll, ready},
@@ -16,9 +16,10 @@ use futures::{
     future::{BoxFuture, OptionFuture},
     stream,
 };
-use pennon_core::{ErrorKind, NodeId, Result, TransactionId};
+use pennon_core::{NodeId, Result, TransactionId};
 use pennon_proto::service::{CacheNodeStatus, method};
-use pennon_transport::{Channel, Connector, Credential, PendingReply};
+use pennon_transport::{Channel, Connector, Credential, Health, HealthMonitor, PendingReply};
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     ClientOptions,
@@ -28,10 +29,7 @@ use crate::{
     write_window::WriteWindow,
 };
 
-/// A node that answers neither a ping nor anything else for this long is avoided.
-const PING_TIMEOUT: Duration = Duration::from_millis(300);
-const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(50);
-const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_PING_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Low enough that opening thousands of connections does not delay the node's requests.
 const CONNECT_CONCURRENCY: usize = 8;
 /// Between two connections to a node that has returned. All clients see its return at once.
@@ -69,11 +67,9 @@ pub(crate) struct Node {
     pub fetch_count: AtomicU64,
     /// The catalog's opinion. It changes the order of nodes, and never excludes one.
     is_reachable: AtomicBool,
-    is_down: AtomicBool,
-    is_probing: AtomicBool,
-    /// Whether a request has been answered since the last ping was sent.
-    has_answered: AtomicBool,
-    keeps_connections_open: AtomicBool,
+    pub monitor: Arc<HealthMonitor>,
+    /// Reopens the connections when the node returns.
+    reconnection_task: OnceLock<AbortOnDropHandle<()>>,
 }
 
 impl Node {
@@ -86,12 +82,16 @@ impl Node {
         let connection_count = options.connections_per_node;
         let build_channel =
             || Channel::new(&status.rpc_address, connector.clone(), credential.clone());
+        let read_channels =
+            Vec::from_iter(std::iter::repeat_with(build_channel).take(connection_count));
+        let monitor =
+            HealthMonitor::new(read_channels[0].clone(), method::PING, MAX_PING_RETRY_DELAY);
         Self {
             id: status.id,
             url: status.url.clone(),
             zone: status.zone.clone(),
             is_in_client_zone: options.zone.is_some() && status.zone == options.zone,
-            read_channels: std::iter::repeat_with(build_channel).take(connection_count).collect(),
+            read_channels,
             idle_channels: (!options.pipelines_reads).then(|| IndexPool::new(connection_count)),
             usable_channel_count: connection_count.into(),
             write_channel: WriteChannel::new(build_channel()),
@@ -100,10 +100,8 @@ impl Node {
             in_flight_count: 0.into(),
             fetch_count: 0.into(),
             is_reachable: status.is_reachable.into(),
-            is_down: false.into(),
-            is_probing: false.into(),
-            has_answered: false.into(),
-            keeps_connections_open: false.into(),
+            monitor,
+            reconnection_task: OnceLock::new(),
         }
     }
 
@@ -119,13 +117,24 @@ impl Node {
         self.is_reachable.store(is_reachable, Relaxed);
     }
 
+    pub fn get_health(&self) -> Health {
+        if self.is_reachable.load(Relaxed) { self.monitor.check_health() } else { Health::Down }
+    }
+
     pub fn is_healthy(&self) -> bool {
-        self.is_reachable.load(Relaxed) && !self.is_down.load(Relaxed)
+        self.get_health() < Health::Down
+    }
+
+    pub fn is_responsive(&self) -> bool {
+        self.get_health() == Health::Responsive
     }
 
     /// Opens every read connection, now and whenever the node returns after a failure.
-    pub async fn open_connections(&self) -> Result<()> {
-        self.keeps_connections_open.store(true, Relaxed);
+    pub async fn open_connections(self: &Arc<Self>) -> Result<()> {
+        self.reconnection_task.get_or_init(|| {
+            let task = reconnect_after_failures(Arc::downgrade(self), self.monitor.clone());
+            AbortOnDropHandle::new(tokio::spawn(task))
+        });
         stream::iter(0..self.read_channels.len())
             .map(|index| self.read_channels[index].get_connection())
             .buffer_unordered(CONNECT_CONCURRENCY)
@@ -134,19 +143,22 @@ impl Node {
     }
 
     /// Opens the read connections one at a time. Meanwhile reads use only those that are open.
-    async fn reopen_connections(self: Arc<Self>) {
+    async fn reopen_connections(&self) {
         let mut withheld_indexes = Vec::new();
         if let Some(pool) = &self.idle_channels {
             withheld_indexes.extend(std::iter::from_fn(|| pool.try_acquire_index()));
         }
         for (index, channel) in self.read_channels.iter().enumerate() {
+            let was_open = channel.get_open_connection().is_some();
             // The rest are opened by the first request that uses them.
             if channel.get_connection().await.is_err() {
                 break;
             }
             self.usable_channel_count.store(index + 1, Relaxed);
             withheld_indexes.retain(|guard| guard.index != index);
-            tokio::time::sleep(RECONNECT_INTERVAL).await;
+            if !was_open {
+                tokio::time::sleep(RECONNECT_INTERVAL).await;
+            }
         }
         self.usable_channel_count.store(self.read_channels.len(), Relaxed);
     }
@@ -207,12 +219,10 @@ impl Node {
         read_index.map_or(&self.write_channel.channel, |index| &self.read_channels[index])
     }
 
-    fn record_reply(self: &Arc<Self>, reply: &Result<Bytes>, is_disconnected: bool) {
-        if is_disconnected && reply.as_ref().is_err_and(|error| error.kind.is_transient()) {
-            self.is_down.store(true, Relaxed);
-            self.start_probe();
-        } else if !self.has_answered.load(Relaxed) {
-            self.has_answered.store(true, Relaxed);
+    fn record_reply(&self, reply: &Result<Bytes>, is_disconnected: bool) {
+        match is_disconnected && reply.as_ref().is_err_and(|error| error.kind.is_transient()) {
+            true => self.monitor.record_disconnection(),
+            false => self.monitor.record_answer(),
         }
     }
 
@@ -243,48 +253,14 @@ impl Node {
             in_flight_count
         }
     }
-
-    /// Pings the node until it answers, unless that is under way.
-    pub fn start_probe(self: &Arc<Self>) {
-        if !self.is_probing.load(Relaxed) && !self.is_probing.swap(true, Relaxed) {
-            tokio::spawn(run_probe(Arc::downgrade(self)));
-        }
-    }
-
-    async fn ping(self: &Arc<Self>, timeout: Duration) -> Result<()> {
-        self.has_answered.store(false, Relaxed);
-        match self.read_channels[0].call(method::PING, Bytes::new(), timeout).await {
-            // The ping is queued behind other requests. Failing over would add to the overload.
-            Err(error)
-                if error.kind == ErrorKind::OutcomeUnknown && self.has_answered.load(Relaxed) =>
-            {
-                return Ok(());
-            }
-            result => drop(result?),
-        }
-        if self.is_down.load(Relaxed) && self.keeps_connections_open.load(Relaxed) {
-            tokio::spawn(self.clone().reopen_connections());
-        }
-        Ok(())
-    }
 }
 
-async fn run_probe(node: Weak<Node>) {
-    let mut interval = MIN_PROBE_INTERVAL;
-    while let Some(node) = node.upgrade() {
-        let result = node.ping(PING_TIMEOUT.max(interval)).await;
-        // A refusal, such as that of a revoked key, is an answer.
-        let is_down = result.is_err_and(|error| error.kind.is_transient());
-        node.is_down.store(is_down, Relaxed);
-        tokio::time::sleep(interval).await;
-        if !node.is_down.load(Relaxed) {
-            node.is_probing.store(false, Relaxed);
-            // A call may have failed just before that store, and found the probe still running.
-            if !node.is_down.load(Relaxed) || node.is_probing.swap(true, Relaxed) {
-                return;
-            }
-        }
-        interval = MAX_PROBE_INTERVAL.min(interval * 2);
+async fn reconnect_after_failures(node: Weak<Node>, monitor: Arc<HealthMonitor>) {
+    loop {
+        monitor.wait_until(|health| health == Health::Down).await;
+        monitor.wait_until(|health| health < Health::Down).await;
+        let Some(node) = node.upgrade() else { return };
+        node.reopen_connections().await;
     }
 }
 
@@ -298,8 +274,8 @@ pub(crate) struct Call {
 
 impl Call {
     /// Checks in the background that the node answers, also on the connection of a write.
-    pub fn start_probe(&self) {
-        self.node.start_probe();
+    pub fn start_probe(&self, max_latency: Duration) {
+        self.node.monitor.start_probe(max_latency);
         self.write.iter().for_each(|write| write.channel.start_probe());
     }
 }

@@ -5,6 +5,7 @@
 //! is left running while another node is tried, and the first final answer counts.
 
 use std::{
+    cmp::Reverse,
     future::poll_fn,
     pin::{Pin, pin},
     sync::{
@@ -19,7 +20,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use pennon_core::{Error, ErrorKind, NodeId, Result, TransactionId, error};
 use pennon_proto::service::method;
-use pennon_transport::{decode_message, encode_message};
+use pennon_transport::{Health, decode_message, encode_message};
 use serde::{Serialize, de::DeserializeOwned};
 use smallvec::SmallVec;
 use tokio::time::{Instant, Sleep, sleep_until, timeout_at};
@@ -33,6 +34,10 @@ use crate::{
 
 /// How often a waiting request checks that its nodes still answer.
 const HEALTH_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// A read first checks this many times at the interval of the hedge delay, which finds a stall.
+const PROMPT_CHECK_COUNT: u32 = 5;
+/// A ping is late after this share of the hedge delay, so that the next check has its result.
+const PING_LATENCY_SHARE: f64 = 0.7;
 /// A write takes an upload, so it waits longer than a read before the first check.
 const MIN_WRITE_CHECK_DELAY: Duration = Duration::from_millis(250);
 const MAX_WRITE_CHECK_DELAY: Duration = Duration::from_secs(2);
@@ -76,6 +81,8 @@ pub(crate) enum ReplicaChoice {
     Default,
     LeastBusy,
     First,
+    /// As `First`, also if that is slow or stalled: one node should order the writes of a table.
+    Primary,
 }
 
 pub(crate) struct Request<'a> {
@@ -184,7 +191,7 @@ impl<'a> Request<'a> {
                     return Err(self.build_timeout_error(&attempts));
                 }
                 self.check_attempts(&mut attempts, now - started_at);
-                timer.as_mut().reset(deadline.min(now + self.get_check_interval()));
+                timer.as_mut().reset(deadline.min(now + self.get_check_interval(&attempts)));
                 continue;
             };
             match (&write_slot, &reply) {
@@ -196,6 +203,9 @@ impl<'a> Request<'a> {
                     slot.record_conflict();
                 }
                 _ => {}
+            }
+            if let Err(error) = &reply {
+                tracing::debug!(table_id = self.affinity, node_id = %attempt.call.node.id, %error, "an attempt failed");
             }
             let error = match reply {
                 Ok(reply) => {
@@ -251,18 +261,51 @@ impl<'a> Request<'a> {
         }
     }
 
+    /// A read that is no fetch may wait for the catalog too.
+    fn get_base_delay(&self) -> Duration {
+        self.hedging.unwrap_or(&self.router.retry_state.latest_hedging).get_base_delay()
+    }
+
     fn get_first_check_delay(&self) -> Duration {
-        match (self.traffic, self.get_enabled_hedging()) {
-            (Traffic::Write, _) => self.router.retry_state.get_write_check_delay(),
-            (Traffic::Read, Some(hedging)) => hedging.get_hedge_delay(),
-            (Traffic::Read, None) => HEALTH_CHECK_INTERVAL,
+        match self.traffic {
+            Traffic::Write => self.router.retry_state.get_write_check_delay(),
+            Traffic::Read if self.leaves_stalled_node() => self.get_base_delay(),
+            Traffic::Read => HEALTH_CHECK_INTERVAL,
         }
     }
 
-    fn get_check_interval(&self) -> Duration {
+    fn get_check_interval(&self, attempts: &Attempts) -> Duration {
+        let first_delay = self.get_first_check_delay();
+        let is_recent = |it: &Attempt| it.started_at.elapsed() < PROMPT_CHECK_COUNT * first_delay;
         match self.traffic {
-            Traffic::Write => self.router.retry_state.get_write_check_delay() / 2,
+            Traffic::Write => first_delay / 2,
+            Traffic::Read if attempts.pending.iter().any(is_recent) => first_delay,
             Traffic::Read => HEALTH_CHECK_INTERVAL,
+        }
+    }
+
+    /// Whether a second attempt is cheap enough to start before the first node counts as down.
+    fn leaves_stalled_node(&self) -> bool {
+        match self.hedging {
+            Some(_) => self.router.options.hedges_fetches,
+            None => self.traffic == Traffic::Read && !self.has_method(method::PREFETCH),
+        }
+    }
+
+    /// Whether the request no longer expects an answer from `node`, if `next_node` can replace it.
+    fn is_replaceable(&self, node: &Node, next_node: &Node) -> bool {
+        match (node.get_health(), self.traffic) {
+            (Health::Down, _) => true,
+            // Each writer finds a silent primary by itself, so the second check must do.
+            (Health::Stalled, Traffic::Write) => {
+                node.monitor.measure_silence() >= self.get_first_check_delay().mul_f64(0.4)
+            }
+            (Health::Stalled, Traffic::Read) => {
+                self.leaves_stalled_node()
+                    && self.is_healthy_replica(next_node)
+                    && next_node.get_health() < Health::Stalled
+            }
+            (Health::Responsive | Health::Slow, _) => false,
         }
     }
 
@@ -283,16 +326,37 @@ impl<'a> Request<'a> {
         let nodes = self.router.nodes.load();
         let is_eligible = |node: &&Arc<Node>| !excluded_ids.contains(&node.id);
         let choice = match self.traffic {
-            Traffic::Write => ReplicaChoice::First,
+            Traffic::Write => ReplicaChoice::Primary,
             Traffic::Read => self.replica_choice,
         };
         let replica = self.router.select_replica(&nodes, self.replicas, choice, excluded_ids);
         let get_rank = |node: &&Arc<Node>| {
             let hash =
                 xxhash_rust::xxh3::xxh3_64_with_seed(&node.id.0.to_le_bytes(), self.affinity);
-            (node.is_healthy(), self.replicas.contains(&node.id), hash)
+            // Clients differ on which nodes are slow, and should agree on the node that loads a table.
+            let min_health =
+                if self.replicas.is_empty() { Health::Responsive } else { Health::Slow };
+            (Reverse(node.get_health().max(min_health)), self.replicas.contains(&node.id), hash)
         };
         replica.or_else(|| nodes.values().filter(is_eligible).max_by_key(get_rank)).cloned()
+    }
+
+    /// The node of a further attempt. It prefers a replica outside the zones of the pending attempts.
+    fn select_next_node(&self, attempts: &Attempts) -> Option<Arc<Node>> {
+        let node = self.select_node(&attempts.tried_node_ids)?;
+        let is_in_tried_zone = |node: &Node| {
+            node.zone.is_some() && attempts.pending.iter().any(|it| it.call.node.zone == node.zone)
+        };
+        if !is_in_tried_zone(&node) {
+            return Some(node);
+        }
+        let nodes = self.router.nodes.load();
+        let excluded_ids = nodes.values().filter(|it| is_in_tried_zone(it)).map(|it| it.id);
+        let other_node = self.select_node(&Vec::from_iter(excluded_ids)).filter(|other_node| {
+            other_node.get_health() <= node.get_health()
+                && self.is_healthy_replica(other_node) == self.is_healthy_replica(&node)
+        });
+        other_node.or(Some(node))
     }
 
     fn start_attempt(
@@ -320,11 +384,14 @@ impl<'a> Request<'a> {
     fn check_attempts(&self, attempts: &mut Attempts, elapsed: Duration) {
         attempts.tried_node_ids =
             attempts.pending.iter().map(|attempt| attempt.call.node.id).collect();
-        attempts.pending.iter().for_each(|attempt| attempt.call.start_probe());
-        let Some(node) = self.select_node(&attempts.tried_node_ids) else { return };
+        let max_ping_latency = self.get_base_delay().mul_f64(PING_LATENCY_SHARE);
+        attempts.pending.iter().for_each(|attempt| attempt.call.start_probe(max_ping_latency));
+        let Some(node) = self.select_next_node(attempts) else { return };
         let has_room = attempts.pending.len() < MAX_CONCURRENT_ATTEMPT_COUNT;
-        let is_failover = attempts.pending.iter().all(|attempt| !attempt.call.node.is_healthy());
-        if is_failover {
+        // A failover is no hedge: it moves load and adds none, so it has no budget.
+        let is_failover =
+            attempts.pending.iter().all(|it| self.is_replaceable(&it.call.node, &node));
+        if attempts.pending.iter().all(|attempt| !attempt.call.node.is_healthy()) {
             self.router.start_refresh();
         }
         let may_load = elapsed >= UNCACHED_HEDGE_DELAY;
@@ -333,7 +400,8 @@ impl<'a> Request<'a> {
                 false
             } else if self.hedging.is_some() {
                 (may_load || !attempts.has_hedged)
-                    && self.get_enabled_hedging().is_some_and(|it| it.budget.try_spend_attempt())
+                    && node.get_health() < Health::Stalled
+                    && self.get_enabled_hedging().is_some_and(|it| it.try_start_hedge(elapsed))
             } else {
                 may_load && !self.has_method(method::PREFETCH)
             }
@@ -344,6 +412,7 @@ impl<'a> Request<'a> {
         } else if !has_room || !(is_failover || is_hedge()) {
             return;
         }
+        tracing::debug!(table_id = self.affinity, node_id = %node.id, ?elapsed, is_failover, "a further attempt");
         self.start_attempt(attempts, Some(node), !is_failover && !may_load);
     }
 

@@ -19,7 +19,8 @@ use pennon_proto::{
     catalog::{TimeEstimate, build_system_clock},
     service::{CacheNodeStatus, RoutingMap, RoutingMapRequest, method},
 };
-use pennon_transport::{Connector, Credential, TcpConnector};
+use pennon_transport::{Connector, Credential, Health, TcpConnector};
+use smallvec::SmallVec;
 use tokio::{
     sync::watch,
     time::{Instant, timeout},
@@ -137,7 +138,7 @@ impl Router {
                 TcpConnector::new(tls.as_ref())?.with_observer(options.socket_observer.clone()),
             ),
             options,
-            seed_urls,
+            seed_urls: seed_urls.exclude_catalog(),
             nodes: ArcSwap::default(),
             retry_state: RetryState::default(),
             sent_writes: Mutex::default(),
@@ -205,8 +206,8 @@ impl Router {
         replica_ids.len() == 2 && self.has_disk_tier.load(Relaxed)
     }
 
-    /// One of `replica_ids` that is healthy and not in `excluded_ids`. By default it is one in the
-    /// client's zone.
+    /// The healthiest of `replica_ids` that is neither down nor in `excluded_ids`. By default it is
+    /// one in the client's zone.
     pub fn select_replica<'a>(
         &self,
         nodes: &'a NodeMap,
@@ -215,25 +216,35 @@ impl Router {
         excluded_ids: &[NodeId],
     ) -> Option<&'a Arc<Node>> {
         let ids = replica_ids.iter().filter(|id| !excluded_ids.contains(id));
-        let mut replicas = ids.filter_map(|id| nodes.get(id)).filter(|node| node.is_healthy());
+        let replicas = ids.filter_map(|id| nodes.get(id)).map(|node| (node, node.get_health()));
+        let replicas: SmallVec<[_; 4]> = replicas.filter(|it| it.1 < Health::Down).collect();
+        let list_replicas = |max_health: Health| {
+            replicas.iter().filter(move |replica| replica.1 <= max_health).map(|replica| replica.0)
+        };
+        let best_health = replicas.iter().map(|replica| replica.1).min()?;
+        let mut best_replicas = list_replicas(best_health);
         let estimate_cost = |node: &&Arc<Node>| (node.estimate_read_cost(), rand::random::<u32>());
         let preferred_node = match choice {
-            ReplicaChoice::First => return replicas.next(),
+            ReplicaChoice::Primary => return list_replicas(Health::Stalled).next(),
+            ReplicaChoice::First => return best_replicas.next(),
             ReplicaChoice::Default => {
-                let local_replicas = replicas.clone().filter(|node| node.is_in_client_zone);
-                let primary = replicas.clone().next();
+                let local_replicas = best_replicas.clone().filter(|node| node.is_in_client_zone);
+                let primary = best_replicas.clone().next();
                 (local_replicas.min_by_key(estimate_cost))
                     .or(primary.filter(|_| self.is_second_copy_spared(replica_ids)))
             }
             ReplicaChoice::LeastBusy => None,
         };
+        // A slow replica still takes the load that would overwhelm the others.
+        let usable_replicas = list_replicas(best_health.max(Health::Slow));
         let has_short_queue = |node: &&Arc<Node>| {
             let count = node.get_in_flight_count();
-            replicas
-                .clone()
+            (usable_replicas.clone())
                 .all(|it| count <= 2 * it.get_in_flight_count() + PREFERRED_QUEUE_MARGIN)
         };
-        preferred_node.filter(has_short_queue).or_else(|| replicas.min_by_key(estimate_cost))
+        (preferred_node.or_else(|| best_replicas.min_by_key(estimate_cost)))
+            .filter(has_short_queue)
+            .or_else(|| usable_replicas.min_by_key(estimate_cost))
     }
 
     /// The monotonic clock stops while the host is suspended, so a lead of the wall clock counts.

@@ -135,7 +135,7 @@ impl Table {
         let nodes = router.nodes.load();
         let is_asked = |id: &&NodeId| {
             groups.iter().any(|group| group.replicas.first() == Some(id))
-                && nodes.get(id).is_some_and(|node| node.is_healthy())
+                && nodes.get(id).is_some_and(|node| node.is_responsive())
         };
         let node_id = match replicas.iter().find(is_asked) {
             Some(node_id) if !router.is_second_copy_spared(replicas) => Some(*node_id),

@@ -107,7 +107,16 @@ fn run_command(command: Command) -> Result<ExitCode> {
         #[cfg(feature = "dev-tools")]
         Command::StoreSim(arguments) => node::run_node(arguments),
         #[cfg(feature = "dev-tools")]
-        Command::Bench(command) => return pennon_bench::run_command(*command),
+        Command::Bench(command) => {
+            if let Ok(filter) = std::env::var("PENNON_BENCH_LOG") {
+                tracing_subscriber::fmt()
+                    .with_env_filter(filter)
+                    .with_writer(std::io::stderr)
+                    .with_ansi(false)
+                    .init();
+            }
+            return pennon_bench::run_command(*command);
+        }
         Command::Admin(command) => run_on_this_thread(admin::run_command(command)),
     }
     .map(|()| ExitCode::SUCCESS)

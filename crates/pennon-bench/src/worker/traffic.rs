@@ -404,6 +404,14 @@ impl Traffic {
         }
         if let Some(timing) = timing.filter(|it| it.scheduled_s >= self.generator.workload.warmup_s)
         {
+            let latency_ms = (timing.finished_s - timing.scheduled_s) * 1e3;
+            if let Answer::Pennon(rows) = &answer
+                && latency_ms > self.generator.workload.pass.fetch_p99_ms
+            {
+                let time_s = timing.scheduled_s - self.generator.workload.warmup_s;
+                let (node_id, is_miss, is_pinned) = (rows.node_id, rows.is_miss(), pin.is_some());
+                tracing::debug!(time_s, latency_ms, table, %node_id, is_miss, is_pinned, "late fetch");
+            }
             let latencies = match &answer {
                 Answer::Pennon(rows) if rows.is_miss() => {
                     let timeline = state.statistics.select_timeline(pin.is_some());

@@ -30,7 +30,7 @@ pub const TABLE_ID: TableId = TableId(9);
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Fault {
-    /// Answers nothing, not even a ping.
+    /// Answers nothing, not even a ping or a handshake.
     Paused,
     /// Answers everything but fetches and writes.
     Slow,
@@ -207,6 +207,9 @@ impl Handler for FakeNode {
 
     async fn authenticate(&self, _: RemoteIdentity) -> Result<()> {
         self.state.lock().connection_count += 1;
+        while self.state.lock().faults.get(&self.id) == Some(&Fault::Paused) {
+            tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+        }
         Ok(())
     }
 

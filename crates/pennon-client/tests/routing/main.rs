@@ -1,6 +1,7 @@
 //! Routing, failover, hedging and retries, against scripted nodes.
 
 mod fake_cluster;
+mod silent_nodes;
 mod writes;
 
 use std::{collections::BTreeSet, time::Duration};

@@ -5,48 +5,41 @@
 
 use std::{
     sync::{
-        Arc, Weak,
+        Arc,
         atomic::{AtomicUsize, Ordering},
     },
     time::Duration,
 };
 
 use bytes::Bytes;
-use pennon_core::{ClusterMetadata, Error, ErrorKind, NodeId, Result, ensure, error};
-use pennon_proto::service::method::PING;
-use pennon_transport::{Body, Channel};
+use pennon_core::{ClusterMetadata, NodeId, Result, ensure, error};
+use pennon_proto::service::method::{CANCEL_WRITE, PING};
+use pennon_transport::{Body, Channel, Health, HealthMonitor};
 use tokio::{runtime::Handle, sync::watch, time::sleep};
 
-use super::peers::{
-    is_fetch,
-    method::{CLAIM_KEYS, FORWARD_WRITE},
-};
+use super::peers::{is_fetch, method::*};
 
 /// One task drives a connection, which limits it to about one core.
 const CONNECTION_COUNT: usize = 4;
+/// A lookup in the peer's cache, or a ping, is late after this long.
+const MAX_PROMPT_LATENCY: Duration = Duration::from_millis(5);
 /// A waiting call probes the peer this often.
-pub(super) const PROBE_INTERVAL: Duration = Duration::from_millis(500);
-const PING_TIMEOUT: Duration = Duration::from_millis(1500);
-const CONNECTION_PING_INTERVAL: Duration = Duration::from_secs(2);
+const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 const PING_RETRY_DELAY: Duration = Duration::from_millis(50);
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Health {
-    Answering,
-    Probing,
-    /// Calls fail at once, until a ping is answered.
-    Silent,
-}
+/// A write waits this long for a silent peer that the catalog reaches. Its fallback bypasses the
+/// peer's key locks, and may conflict.
+const MAX_WRITE_SILENCE: Duration = Duration::from_millis(1500);
+const CONNECTION_PING_INTERVAL: Duration = Duration::from_secs(2);
+const CONNECTION_PING_TIMEOUT: Duration = Duration::from_millis(1500);
 
 pub(super) struct PeerLink {
     node_id: NodeId,
     channels: [Channel; CONNECTION_COUNT],
     /// The peer serves these on its RPC threads, where a fetch waits behind no fill.
     fetch_channels: [Channel; CONNECTION_COUNT],
-    /// A ping does not queue behind large requests.
-    probe_channel: Channel,
+    /// It has its own connection, so that a ping does not queue behind large requests.
+    pub monitor: Arc<HealthMonitor>,
     call_count: AtomicUsize,
-    health: watch::Sender<Health>,
     metadata: watch::Receiver<Arc<ClusterMetadata>>,
     /// Drives the connections, whichever thread opens them.
     runtime: Handle,
@@ -63,40 +56,38 @@ impl PeerLink {
             node_id,
             channels: std::array::from_fn(|_| create_channel()),
             fetch_channels: std::array::from_fn(|_| create_channel()),
-            probe_channel: create_channel(),
+            monitor: HealthMonitor::new(create_channel(), PING, PING_RETRY_DELAY),
             call_count: AtomicUsize::new(0),
-            health: watch::Sender::new(Health::Answering),
             metadata,
             runtime,
         })
     }
 
     pub fn get_address(&self) -> &str {
-        self.probe_channel.get_address()
+        self.channels[0].get_address()
     }
 
-    pub async fn call(
-        self: &Arc<Self>,
-        method: u8,
-        body: Body,
-        timeout: Duration,
-    ) -> Result<Bytes> {
+    pub async fn call(&self, method: u8, body: Body, timeout: Duration) -> Result<Bytes> {
         let node_id = self.node_id;
-        ensure!(
-            *self.health.borrow() != Health::Silent,
-            Unavailable,
-            "node {node_id} does not answer"
-        );
-        let started_at = tokio::time::Instant::now();
+        ensure!(!self.is_silent(method), Unavailable, "node {node_id} does not answer");
         let result = tokio::select! {
             biased;
             result = self.send_request(method, body, timeout) => result,
-            error = self.wait_for_silence() => Err(error),
+            () = self.wait_for_silence(method) => {
+                Err(error!(OutcomeUnknown, "node {node_id} has stopped answering"))
+            }
         };
-        if result.is_err() && started_at.elapsed() >= timeout {
-            self.start_probe();
+        if result.is_ok() {
+            self.monitor.record_answer();
         }
         result
+    }
+
+    fn is_silent(&self, method: u8) -> bool {
+        self.monitor.check_health() == Health::Down
+            && (!matches!(method, FORWARD_WRITE | CLAIM_KEYS | LANCE_COMMIT | CANCEL_WRITE)
+                || self.monitor.measure_silence() >= MAX_WRITE_SILENCE
+                || self.metadata.borrow().unreachable_nodes.contains(&self.node_id))
     }
 
     async fn send_request(&self, method: u8, body: Body, timeout: Duration) -> Result<Bytes> {
@@ -118,7 +109,8 @@ impl PeerLink {
         let ping_connection = async {
             loop {
                 sleep(CONNECTION_PING_INTERVAL).await;
-                let _ = Box::pin(channel.call(PING, Body::default(), PING_TIMEOUT)).await;
+                let _ =
+                    Box::pin(channel.call(PING, Body::default(), CONNECTION_PING_TIMEOUT)).await;
             }
         };
         tokio::select! {
@@ -128,44 +120,20 @@ impl PeerLink {
         }
     }
 
-    async fn wait_for_silence(self: &Arc<Self>) -> Error {
-        // A call that starts during a probe takes its verdict.
-        let mut has_probe = *self.health.borrow() != Health::Answering;
-        loop {
-            if !std::mem::take(&mut has_probe) {
-                sleep(PROBE_INTERVAL).await;
-                self.start_probe();
-            }
-            let mut health = self.health.subscribe();
-            let verdict = health.wait_for(|health| *health != Health::Probing).await;
-            if verdict.is_ok_and(|health| *health == Health::Silent) {
-                return error!(OutcomeUnknown, "node {} has stopped answering", self.node_id);
-            }
+    async fn wait_for_silence(&self, method: u8) {
+        let is_prompt = is_fetch(method)
+            || matches!(method, GET_EXTENTS | GET_RECORDS | LOOK_UP_KEYS | INSERT_EXTENTS);
+        sleep(if is_prompt { MAX_PROMPT_LATENCY } else { PROBE_INTERVAL }).await;
+        while !self.is_silent(method) {
+            self.start_probe();
+            let was_down = self.monitor.get_health() == Health::Down;
+            let failure = self.monitor.wait_until(|health| health == Health::Down && !was_down);
+            let _ = tokio::time::timeout(PROBE_INTERVAL, failure).await;
         }
     }
 
-    pub fn start_probe(self: &Arc<Self>) {
-        let start = |health: &mut Health| {
-            let is_idle = *health == Health::Answering;
-            *health = if is_idle { Health::Probing } else { *health };
-            is_idle
-        };
-        if self.health.send_if_modified(start) {
-            self.runtime.spawn(probe_peer(Arc::downgrade(self)));
-        }
-    }
-}
-
-/// Pings until the peer answers, or has left the cluster.
-async fn probe_peer(link: Weak<PeerLink>) {
-    while let Some(link) = link.upgrade() {
-        let reply = link.probe_channel.call(PING, Body::default(), PING_TIMEOUT).await;
-        let is_member = link.metadata.borrow().cache_nodes.contains_key(&link.node_id);
-        if !is_member || !reply.is_err_and(|error| error.kind != ErrorKind::Overloaded) {
-            link.health.send_replace(Health::Answering);
-            return;
-        }
-        link.health.send_replace(Health::Silent);
-        sleep(PING_RETRY_DELAY).await;
+    fn start_probe(&self) {
+        let _context = self.runtime.enter();
+        self.monitor.start_probe(MAX_PROMPT_LATENCY);
     }
 }

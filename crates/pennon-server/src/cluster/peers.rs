@@ -4,6 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use foldhash::HashMap;
+use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::RwLock;
 use pennon_cache::{Extent, ExtentKey};
 use pennon_catalog_client::CatalogClient;
@@ -12,10 +13,10 @@ use pennon_core::{
     encoding::{Packed, take_value},
     ensure, error,
 };
-use pennon_transport::{Body, Channel, Credential, TcpConnector, encode_message};
+use pennon_transport::{Body, Channel, Credential, Health, TcpConnector, encode_message};
 use tokio::runtime::Handle;
 
-use super::peer_link::{PROBE_INTERVAL, PeerLink};
+use super::peer_link::PeerLink;
 use crate::CacheConfig;
 
 /// The methods that cache nodes serve to each other.
@@ -51,6 +52,8 @@ pub mod method {
     pub const LOOK_UP_KEYS: u8 = 84;
     /// Served by `PageStore::serve_extent_copies`.
     pub const COPY_EXTENTS: u8 = 90;
+    /// The id of a node that is cut off from the store, to an empty body.
+    pub const REPORT_STORE_LOSS: u8 = 94;
     /// Served by `lance_commit::handle_peer_request`.
     pub const LANCE_COMMIT: u8 = 95;
 }
@@ -101,16 +104,55 @@ impl Peers {
         self.get_link(node_id)?.call(method, body.into(), timeout).await
     }
 
-    /// Runs `calls`, which try `node_ids` in turn. If that is slow, all of them are probed at once, so
-    /// that the waits for several silent peers overlap.
-    pub async fn probe_during<T>(&self, node_ids: &[NodeId], calls: impl Future<Output = T>) -> T {
-        let mut calls = std::pin::pin!(calls);
-        if let Ok(result) = tokio::time::timeout(PROBE_INTERVAL, &mut calls).await {
-            return result;
+    /// The first result that is `Some` among the other nodes in `node_ids`. They are called in turn,
+    /// the healthiest first. A node that stalls keeps its call, and the next one starts beside it.
+    pub async fn call_any<T, F: Future<Output = Option<T>>>(
+        &self,
+        node_ids: &[NodeId],
+        call: impl Fn(NodeId) -> F,
+    ) -> Option<T> {
+        let mut node_ids =
+            Vec::from_iter(node_ids.iter().copied().filter(|id| *id != self.node_id));
+        node_ids.sort_by_cached_key(|node_id| self.get_health(*node_id));
+        let mut calls = FuturesUnordered::new();
+        for node_id in node_ids {
+            let call = call(node_id);
+            calls.push(async move { (node_id, call.await) });
+            let mut stall = std::pin::pin!(self.wait_for_stall(node_id));
+            loop {
+                tokio::select! {
+                    biased;
+                    Some((finished_id, result)) = calls.next() => match result {
+                        Some(result) => return Some(result),
+                        None if finished_id == node_id => break,
+                        None => {}
+                    },
+                    () = &mut stall => break,
+                }
+            }
         }
-        let peer_ids = node_ids.iter().filter(|node_id| **node_id != self.node_id);
-        peer_ids.filter_map(|id| self.get_link(*id).ok()).for_each(|link| link.start_probe());
-        calls.await
+        while let Some((_, result)) = calls.next().await {
+            if result.is_some() {
+                return result;
+            }
+        }
+        None
+    }
+
+    fn get_health(&self, node_id: NodeId) -> Health {
+        let links = self.links.read();
+        links.get(&node_id).map_or(Health::Responsive, |link| link.monitor.check_health())
+    }
+
+    pub fn is_responsive(&self, node_id: NodeId) -> bool {
+        self.get_health(node_id) == Health::Responsive
+    }
+
+    /// Returns once a late call has found that `node_id` answers nothing.
+    pub(crate) async fn wait_for_stall(&self, node_id: NodeId) {
+        if let Ok(link) = self.get_link(node_id) {
+            link.monitor.wait_until(|health| health >= Health::Stalled).await;
+        }
     }
 
     /// Those of the extents that `node_id` has cached.
@@ -142,13 +184,10 @@ impl Peers {
 
     /// A cached copy from the first of the other nodes in `node_ids` that has one.
     pub(crate) async fn find_extent(&self, node_ids: &[NodeId], key: ExtentKey) -> Option<Extent> {
-        for &node_id in node_ids.iter().filter(|node_id| **node_id != self.node_id) {
-            let extents = self.get_extents(node_id, &[key], LOOKUP_TIMEOUT).await;
-            if let Some((_, extent)) = extents.ok().and_then(|mut extents| extents.pop()) {
-                return Some(extent);
-            }
-        }
-        None
+        let get_extent = |node_id| async move {
+            Some(self.get_extents(node_id, &[key], LOOKUP_TIMEOUT).await.ok()?.pop()?.1)
+        };
+        self.call_any(node_ids, get_extent).await
     }
 
     /// Asks a node to load one extent. `None` means that the caller must read the store itself.

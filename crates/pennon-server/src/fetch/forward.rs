@@ -1,6 +1,6 @@
 //! Asks other nodes for rows that are not placed on this one.
 
-use std::{collections::BTreeMap, pin::pin, time::Duration};
+use std::{collections::BTreeMap, pin::pin, sync::OnceLock, time::Duration};
 
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream};
@@ -37,26 +37,19 @@ pub async fn forward_fetch(
     request: &FetchRequest,
     is_scan: bool,
 ) -> Option<Result<Bytes>> {
-    let forward = async {
-        let mut refusal = None;
-        for &node_id in replicas.iter().filter(|node_id| **node_id != fetcher.cluster.info.id) {
-            metrics::counter!("pennon_forwarded_fetches_total").increment(1);
-            match fetcher
-                .cluster
-                .peers
-                .call(node_id, method, encode_message(request).ok()?, FORWARD_TIMEOUT)
-                .await
-            {
-                Err(error) if error.kind == ErrorKind::Overloaded && !is_scan => {
-                    refusal = Some(error)
-                }
-                Err(error) if error.kind.is_transient() => {}
-                result => return Some(result),
+    let (peers, refusal) = (&fetcher.cluster.peers, &OnceLock::new());
+    let forward = |node_id| async move {
+        metrics::counter!("pennon_forwarded_fetches_total").increment(1);
+        match peers.call(node_id, method, encode_message(request).ok()?, FORWARD_TIMEOUT).await {
+            Err(error) if error.kind == ErrorKind::Overloaded && !is_scan => {
+                refusal.get_or_init(|| error);
+                None
             }
+            Err(error) if error.kind.is_transient() => None,
+            result => Some(result),
         }
-        refusal.map(Err)
     };
-    fetcher.cluster.peers.probe_during(replicas, forward).await
+    peers.call_any(replicas, forward).await.or_else(|| refusal.get().cloned().map(Err))
 }
 
 /// Stores the missing rows of shards that this node does not hold, without caching them. `row_ids`

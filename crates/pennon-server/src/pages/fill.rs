@@ -14,7 +14,7 @@ use crate::cluster::peers::{decode_extents, encode_extents, method};
 
 /// A replica that misses a fill copies the pages from a peer when it sees the commit.
 const FILL_TIMEOUT: Duration = Duration::from_millis(500);
-/// A small commit waits this long after its upload for a replica. The fill continues without it.
+/// A small commit waits this long after its upload for a replica that has not stalled. The fill continues without it.
 const MAX_COMMIT_DELAY: Duration = Duration::from_millis(100);
 const MIN_BULK_BYTES: usize = 256 << 10;
 const MAX_FILL_EXTENT_COUNT: usize = 4;
@@ -106,10 +106,19 @@ impl PageStore {
                 let _memory = pages.runtime.memory.track(sizes.sum());
                 pages.send_message(node_id, &extents, admission).await;
             };
-            groups.push(self.fill_groups.add_extents((node_id, admission), &extents, send));
+            groups.push((
+                node_id,
+                self.fill_groups.add_extents((node_id, admission), &extents, send),
+            ));
         }
         let (output, _) = tokio::join!(upload, OptionFuture::from(local_fill));
-        let fills = join_all(groups.iter().map(|group| group.wait_until_finished()));
+        let fills = join_all(groups.iter().map(|(node_id, group)| async {
+            tokio::select! {
+                biased;
+                () = group.wait_until_finished() => {}
+                () = self.cluster.peers.wait_for_stall(*node_id) => {}
+            }
+        }));
         if tokio::time::timeout(MAX_COMMIT_DELAY, fills).await.is_err() {
             metrics::counter!("pennon_late_fills_total").increment(1);
         }

@@ -3,7 +3,7 @@
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicUsize, Ordering},
+        atomic::{AtomicBool, Ordering},
     },
     time::Duration,
 };
@@ -11,6 +11,7 @@ use std::{
 use bytes::Bytes;
 use pennon_catalog_client::{CatalogClient, CatalogClientConfig};
 use pennon_core::{CacheNodeInfo, ErrorKind, NodeId, Result};
+use pennon_proto::service::method::PING;
 use pennon_transport::{Body, Handler, RemoteIdentity, ServerOptions, bind_listener, serve};
 use tokio_util::sync::CancellationToken;
 
@@ -19,7 +20,6 @@ use crate::cluster::{Cluster, NODE_IDS, wait_until};
 #[derive(Default)]
 struct SilentHandler {
     is_answering: AtomicBool,
-    request_count: AtomicUsize,
 }
 
 impl Handler for SilentHandler {
@@ -30,7 +30,6 @@ impl Handler for SilentHandler {
     }
 
     async fn handle(&self, (): &(), _: u8, _: Bytes) -> Result<Body> {
-        self.request_count.fetch_add(1, Ordering::Relaxed);
         if !self.is_answering.load(Ordering::Relaxed) {
             std::future::pending::<()>().await;
         }
@@ -75,9 +74,15 @@ async fn call_to_a_silent_peer_does_not_wait_for_its_timeout() {
     let recovery = async { while call_peer().await.is_err() {} };
     tokio::time::timeout(Duration::from_secs(60), recovery).await.unwrap();
 
-    // A slow call to another peer has this one probed before its turn.
+    // A silent peer delays the call to the next one only until it counts as stalled.
+    let peers = &node.cluster.peers;
+    wait_until(|| peers.is_responsive(id)).await;
     handler.is_answering.store(false, Ordering::Relaxed);
-    handler.request_count.store(0, Ordering::Relaxed);
-    let slow_call = wait_until(|| handler.request_count.load(Ordering::Relaxed) > 0);
-    node.cluster.peers.probe_during(&[id], slow_call).await;
+    let ping_node = |node_id| async move {
+        if peers.call(node_id, PING, Body::default(), Duration::from_secs(3600)).await.is_err() {
+            std::future::pending::<()>().await;
+        }
+        Some(node_id)
+    };
+    assert_eq!(peers.call_any(&[id, NODE_IDS[1]], ping_node).await, Some(NODE_IDS[1]));
 }

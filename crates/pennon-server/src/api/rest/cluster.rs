@@ -19,17 +19,20 @@ use super::{
 };
 use crate::api::auth;
 
-/// Clients start from the status, so it does not wait long for the catalog.
+/// Set to false, it leaves out the leader and the catalog nodes, which may be slow to answer.
+pub(super) const INCLUDE_CATALOG: &str = "include_catalog";
 const CATALOG_STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 
-pub(super) async fn get_cluster_status(Call { services, .. }: Call) -> Json<ClusterStatus> {
+pub(super) async fn get_cluster_status(call: Call) -> ApiResult<Json<ClusterStatus>> {
+    let services = &call.services;
     let mut status = ClusterStatus {
         node_id: services.cluster.info.id,
         has_disk_tier: services.config.disk_bytes > 0,
         ..Default::default()
     };
-    if let Ok(Ok(catalog)) =
-        timeout(CATALOG_STATUS_TIMEOUT, services.cluster.catalog.get_status()).await
+    if call.get_flag(INCLUDE_CATALOG)? != Some(false)
+        && let Ok(Ok(catalog)) =
+            timeout(CATALOG_STATUS_TIMEOUT, services.cluster.catalog.get_status()).await
     {
         status.leader_id = catalog.leader_id;
         status.catalog_nodes.extend(catalog.members.into_iter().map(|member| CatalogNodeStatus {
@@ -46,7 +49,7 @@ pub(super) async fn get_cluster_status(Call { services, .. }: Call) -> Json<Clus
     if status.cache_nodes.is_empty() {
         status.cache_nodes.push(CacheNodeStatus::new(services.cluster.info.clone(), false));
     }
-    Json(status)
+    Ok(Json(status))
 }
 
 pub(super) async fn create_transaction_id(

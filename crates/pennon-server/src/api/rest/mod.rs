@@ -193,7 +193,10 @@ fn build_router(services: Arc<Services>) -> Router<Service> {
     Router::new()
         .route("/health", get("ok\n"))
         .route("/ready", get(check_ready))
-        .route("/v1/cluster", get(cluster::get_cluster_status))
+        .route(
+            "/v1/cluster",
+            accept_parameters(get(cluster::get_cluster_status), &[&[cluster::INCLUDE_CATALOG]]),
+        )
         .route("/v1/transaction-id", post(cluster::create_transaction_id))
         .route("/v1/api-keys", get(cluster::list_api_keys).post(cluster::create_api_key))
         .route(
