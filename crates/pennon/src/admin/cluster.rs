@@ -14,6 +14,7 @@ use serde_json::json;
 use super::{
     Target,
     output::{print_json, print_line, print_rows},
+    zones::list_zone_losses,
 };
 
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -47,16 +48,23 @@ pub async fn print_status(target: &Target) -> Result<()> {
     let status = fetch_cluster_status(&target.url, &target.build_options()?).await?;
     // A node that has not reached the catalog accepts only the root key on its other port.
     let (mut failures, mut dropped_indices) = (Vec::new(), Vec::new());
+    let mut placements = None;
     if let Ok(client) = target.connect().await {
         failures = client.list_job_failures().await.unwrap_or_default();
         if status.leader_id.is_some() {
             dropped_indices = client.list_dropped_indices().await.unwrap_or_default();
+            if status.cache_nodes.iter().any(|node| node.zone.is_some()) {
+                let tables = client.list_tables(Vec::new()).await.ok();
+                placements = tables.map(|it| Vec::from_iter(it.into_iter().map(|it| it.placement)));
+            }
         }
     }
+    let zone_losses = list_zone_losses(&status, placements.as_deref());
     if target.json {
         let mut report = json!(status);
         report["job_failures"] = json!(failures);
         report["dropped_indices"] = json!(dropped_indices);
+        report["zone_losses"] = json!(zone_losses);
         return print_json(&report);
     }
     let catalog_rows = status.catalog_nodes.iter().map(|node| {
@@ -96,6 +104,20 @@ pub async fn print_status(target: &Target) -> Result<()> {
         ["id", "role", "state", "rpc_address", "url", "zone"],
         catalog_rows.chain(cache_rows),
     )?;
+    if !zone_losses.is_empty() {
+        print_line("")?;
+        let rows = zone_losses.iter().map(|loss| {
+            [
+                json!(loss.zone),
+                json!(loss.remaining_voter_count),
+                json!(if loss.keeps_majority { "continue" } else { "stop" }),
+                json!(loss.remaining_cache_node_count),
+                json!(loss.uncached_table_count),
+            ]
+        });
+        let columns = ["without_zone", "voters", "commits", "cache_nodes", "uncached_tables"];
+        print_rows(target, columns, rows)?;
+    }
     for node in &status.catalog_nodes {
         if let Some(reason) = &node.waiting_reason {
             print_line(&format!("\nNode {} waits: {reason}", node.id))?;

@@ -4,6 +4,7 @@ mod cluster;
 mod keys;
 mod output;
 mod tables;
+mod zones;
 
 use std::path::PathBuf;
 
