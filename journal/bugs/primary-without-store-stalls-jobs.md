@@ -16,11 +16,13 @@ its load report says so, and the leader does not count its heartbeats.
 
 **Cost:** A field in the load report, a method between cache nodes, and a few reads a second from each node during an outage.
 
-**Open**, each with an expected failure:
+**Fix of the jobs:** Giving the tables other primaries [lost cached rows](store-partition-moves-cached-tables.md) and was undone. The node
+now reports its loss to every peer, which remembers it for 15 s. A shard's jobs run on its first replica with the store, or else on every node
+that has the table open, as the one that took its writes does. Two exports or merges of one table were safe already, so the owner needs no consensus
+and no stored field. The test is `primary_without_store_stalls_export`.
 
-- The jobs still stall (`primary_without_store_stalls_export`). Giving the tables other primaries fixed that, but
-  [lost cached rows](store-partition-moves-cached-tables.md) and was undone. Reordering warm replicas cannot help a table with one copy.
-  The jobs need an owner apart from the placement, in the replicated metadata, which was not tried.
+**Open**, with an expected failure:
+
 - A model testing the fix suspected that the leadership can alternate, and another reproduced it: 18 transfers in 20 s
   (`nodes_without_store_alternate_leader`). A follower counts the searches of such a node, though a leader ignores its heartbeats. It needs two
   such nodes at different voters, and no node with the store at either, so no write could land anyway. Ignoring the searches too

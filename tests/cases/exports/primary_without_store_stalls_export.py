@@ -1,6 +1,5 @@
-# expected-failure: strict
-"""A table's primary is cut off from the store. Writes land through the other cache nodes, but it stays
-the primary, so the table is neither exported nor compacted until the partition ends.
+"""A table's primary is cut off from the store. Writes land through the other cache nodes. It stays the
+primary, so another node must export the table.
 With --control the primary is not cut off.
 """
 

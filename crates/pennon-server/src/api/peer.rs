@@ -68,6 +68,10 @@ pub async fn handle_peer_method(services: &Arc<Services>, method: u8, body: Byte
                     .await?,
             )
         }
+        REPORT_STORE_LOSS => {
+            services.cluster.record_store_loss(decode_message(&body)?);
+            Ok(Body::default())
+        }
         CLAIM_KEYS => {
             encode_message(&services.writer.serve_claim_request(decode_message(&body)?).await?)
         }

@@ -1,7 +1,12 @@
 //! Names, tables and placement, as this node's copy of the catalog's metadata has them.
 
-use std::sync::Arc;
+use std::{
+    collections::BTreeMap,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
+use parking_lot::Mutex;
 use pennon_catalog_client::CatalogClient;
 use pennon_core::{
     CacheNodeInfo, Error, FileId, KeySlices, NodeId, Result, RowId, TableId, TableInfo, TableName,
@@ -11,12 +16,17 @@ use pennon_core::{
 use super::peers::Peers;
 use crate::CacheConfig;
 
+/// A node repeats the report of its loss of the store several times within this.
+const STORE_LOSS_LIFETIME: Duration = Duration::from_secs(15);
+
 pub struct ClusterView {
     /// This node's id and advertised addresses.
     pub info: CacheNodeInfo,
     pub catalog: CatalogClient,
     pub peers: Peers,
     pub(crate) secret: String,
+    /// When each peer last reported that it is cut off from the store.
+    store_losses: Mutex<BTreeMap<NodeId, Instant>>,
 }
 
 impl ClusterView {
@@ -26,7 +36,8 @@ impl ClusterView {
         catalog: CatalogClient,
     ) -> Result<Arc<Self>> {
         let peers = Peers::new(config, catalog.clone())?;
-        Ok(Arc::new(Self { info, catalog, peers, secret: config.cluster_secret.clone() }))
+        let (secret, store_losses) = (config.cluster_secret.clone(), Mutex::default());
+        Ok(Arc::new(Self { info, catalog, peers, secret, store_losses }))
     }
 
     /// Linearizable: it passes a read barrier.
@@ -114,6 +125,21 @@ impl ClusterView {
             (!metadata.unreachable_nodes.contains(&primary)).then_some(primary)
         });
         primary.unwrap_or(self.info.id)
+    }
+
+    pub(crate) fn record_store_loss(&self, node_id: NodeId) {
+        let mut losses = self.store_losses.lock();
+        losses.retain(|_, reported_at| reported_at.elapsed() < STORE_LOSS_LIFETIME);
+        losses.insert(node_id, Instant::now());
+    }
+
+    /// Whether this node compacts and exports a shard with `replicas`. That is the first one that
+    /// reaches the store, or else any node that has the table open. It is safe if several do.
+    pub(crate) fn runs_jobs_of(&self, replicas: &[NodeId]) -> bool {
+        let losses = self.store_losses.lock();
+        let has_store =
+            |id: &&NodeId| losses.get(id).is_none_or(|it| it.elapsed() >= STORE_LOSS_LIFETIME);
+        replicas.iter().find(has_store).map_or(!replicas.is_empty(), |id| *id == self.info.id)
     }
 
     /// A new id whose upload epoch is the catalog's time.

@@ -144,7 +144,7 @@ impl TableSchedule {
             let replicas = placement.get_replicas(find_shard(fragment).unwrap_or(0));
             self.busy_ids.contains(&fragment.id)
                 || self.full_fragments.contains_key(&fragment.id)
-                || replicas.first() != Some(&cluster.info.id)
+                || !cluster.runs_jobs_of(replicas)
         };
         // The merge reports a schema that cannot be parsed.
         let schemas = table.get_schema(&state.definition).ok();
@@ -211,7 +211,7 @@ impl Compactor {
     fn is_responsible(&self, table_id: TableId) -> bool {
         self.cluster.catalog.read_metadata(|metadata| {
             let shards = metadata.placements.get(&table_id).map_or(&[][..], |it| &it.shards);
-            shards.iter().any(|replicas| replicas.first() == Some(&self.cluster.info.id))
+            shards.iter().any(|replicas| self.cluster.runs_jobs_of(replicas))
                 && metadata.tables.get(&table_id).is_some_and(|info| !info.is_compaction_paused)
         })
     }

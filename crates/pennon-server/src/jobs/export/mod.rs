@@ -63,10 +63,10 @@ pub async fn run(exporter: Arc<Exporter>) {
         return std::future::pending().await;
     };
     let Exporter { cluster, runtime, tables, interval, .. } = &*exporter;
-    let is_primary = |table_id: TableId| {
+    let is_responsible = |table_id: TableId| {
         cluster.catalog.read_metadata(|metadata| {
             let placement = metadata.placements.get(&table_id);
-            placement.is_some_and(|placement| placement.get_primary() == Some(cluster.info.id))
+            placement.is_some_and(|placement| cluster.runs_jobs_of(placement.get_replicas(0)))
         })
     };
     let (mut exports, mut sweep_cursor) = (BTreeMap::new(), TableId::default());
@@ -81,7 +81,7 @@ pub async fn run(exporter: Arc<Exporter>) {
     };
     loop {
         sleep(PASS_INTERVAL).await;
-        schedule_open_tables(&exporter, &mut exports, is_primary);
+        schedule_open_tables(&exporter, &mut exports, is_responsible);
         let (mut table_ids, mut scanned_at) = (Vec::new(), Instant::now());
         exports.retain(|&table_id, (schedule, progress)| {
             if schedule.is_due(*interval) {
@@ -90,15 +90,15 @@ pub async fn run(exporter: Arc<Exporter>) {
             (tables.read_table(table_id, |_| ()).is_some()
                 || !schedule.is_exported()
                 || progress.is_forked)
-                && is_primary(table_id)
+                && is_responsible(table_id)
         });
         for table_id in table_ids {
             // A pass over a backlog is long, and the tables that close meanwhile must not be missed.
             if scanned_at.elapsed() >= PASS_INTERVAL {
-                schedule_open_tables(&exporter, &mut exports, is_primary);
+                schedule_open_tables(&exporter, &mut exports, is_responsible);
                 scanned_at = Instant::now();
             }
-            if let Some(export) = exports.get_mut(&table_id).filter(|_| is_primary(table_id)) {
+            if let Some(export) = exports.get_mut(&table_id).filter(|_| is_responsible(table_id)) {
                 export_table(table_id, export).await;
             }
         }
@@ -111,7 +111,7 @@ pub async fn run(exporter: Arc<Exporter>) {
             sweep_cursor = TableId(table_id.0 + 1);
             if tables.closed_tables.is_warm(table_id)
                 && !exports.contains_key(&table_id)
-                && is_primary(table_id)
+                && is_responsible(table_id)
             {
                 swept_id = Some(table_id);
                 break;
@@ -132,7 +132,7 @@ pub async fn run(exporter: Arc<Exporter>) {
 fn schedule_open_tables(
     Exporter { cluster, tables, .. }: &Exporter,
     exports: &mut BTreeMap<TableId, (Schedule, ExportProgress)>,
-    is_primary: impl Fn(TableId) -> bool,
+    is_responsible: impl Fn(TableId) -> bool,
 ) {
     let min_commit_time_ms = cluster.catalog.get_time_ms().saturating_sub(RECENT_COMMIT_AGE_MS);
     for table in tables.list_open_tables() {
@@ -141,7 +141,7 @@ fn schedule_open_tables(
             schedule.observe_version(version);
         } else if (table.read_history(|it| it.get_head().timestamp_ms) >= min_commit_time_ms
             || !tables.closed_tables.is_warm(table_id))
-            && is_primary(table_id)
+            && is_responsible(table_id)
         {
             exports.insert(table_id, (Schedule::new(version), ExportProgress::default()));
         }

@@ -1,14 +1,16 @@
 //! Detects that this node is cut off from a store that other cache nodes reach.
 //!
 //! The leader then counts no contact from it, since it cannot write. In an outage of the whole store
-//! no node can, so a peer has to confirm that the store answers. Placement ignores the result.
+//! no node can, so a peer has to confirm that the store answers. Placement ignores the result, but the
+//! other nodes take over its compactions and exports.
 
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::future::join_all;
+use pennon_core::NodeId;
 use pennon_store::{IDENTITY_KEY, Priority, Store};
-use pennon_transport::decode_message;
+use pennon_transport::{decode_message, encode_message};
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -45,6 +47,9 @@ pub async fn watch_store_link(placer: Arc<Placer>, store: Arc<Store>, writer: Ar
         if is_cut_off && !was_cut_off {
             tracing::warn!("only other cache nodes reach the store");
         }
+        if is_cut_off {
+            report_store_loss(&placer.cluster).await;
+        }
         if !is_linked && probe_store_from_peers(&placer.cluster).await {
             let now = Instant::now();
             confirmation_times.get_or_insert((now, now)).1 = now;
@@ -63,10 +68,23 @@ pub async fn probe_store(store: &Arc<Store>, probe_timeout: Duration) -> bool {
     }
 }
 
+/// The next check repeats a report that fails.
+async fn report_store_loss(cluster: &ClusterView) {
+    let report = |peer_id| async move {
+        let body = encode_message(&cluster.info.id)?;
+        cluster.peers.call(peer_id, method::REPORT_STORE_LOSS, body, PROBE_TIMEOUT).await
+    };
+    join_all(list_peers(cluster).into_iter().map(report)).await;
+}
+
+/// A peer that the leader does not reach counts too.
+fn list_peers(cluster: &ClusterView) -> Vec<NodeId> {
+    let metadata = cluster.catalog.get_metadata();
+    metadata.cache_nodes.keys().copied().filter(|node_id| *node_id != cluster.info.id).collect()
+}
+
 async fn probe_store_from_peers(cluster: &ClusterView) -> bool {
-    // A peer that the leader does not reach counts too.
-    let mut peer_ids = Vec::from_iter(cluster.catalog.get_metadata().cache_nodes.keys().copied());
-    peer_ids.retain(|node_id| *node_id != cluster.info.id);
+    let mut peer_ids = list_peers(cluster);
     peer_ids.shuffle(&mut rand::rng());
     let probes = peer_ids.into_iter().take(PROBED_PEER_COUNT).map(|peer_id| {
         cluster.peers.call(peer_id, method::PROBE_STORE, Bytes::new(), 2 * PROBE_TIMEOUT)
