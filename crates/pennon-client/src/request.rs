@@ -10,7 +10,7 @@ use std::{
     pin::{Pin, pin},
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     task::Poll,
     time::Duration,
@@ -58,6 +58,8 @@ pub(crate) struct RetryState {
     pub latest_hedging: HedgePolicy,
     /// For fetches that a node has refused with `Overloaded`.
     pub retry_budget: RetryBudget,
+    /// Whether a node has refused a fetch with `Overloaded` since the last answer.
+    is_overloaded: AtomicBool,
     mean_write_latency_us: AtomicU64,
 }
 
@@ -256,6 +258,9 @@ impl<'a> Request<'a> {
             attempt.call.node.fetch_count.fetch_add(1, Relaxed);
             hedging.record_answer(latency, attempt.is_cached_hedge);
             state.retry_budget.record_answer();
+            if state.is_overloaded.load(Relaxed) {
+                state.is_overloaded.store(false, Relaxed);
+            }
         } else if self.has_method(method::WRITE) {
             state.record_write(latency);
         }
@@ -302,6 +307,7 @@ impl<'a> Request<'a> {
             }
             (Health::Stalled, Traffic::Read) => {
                 self.leaves_stalled_node()
+                    && !self.router.retry_state.is_overloaded.load(Relaxed)
                     && self.is_healthy_replica(next_node)
                     && next_node.get_health() < Health::Stalled
             }
@@ -388,7 +394,6 @@ impl<'a> Request<'a> {
         attempts.pending.iter().for_each(|attempt| attempt.call.start_probe(max_ping_latency));
         let Some(node) = self.select_next_node(attempts) else { return };
         let has_room = attempts.pending.len() < MAX_CONCURRENT_ATTEMPT_COUNT;
-        // A failover is no hedge: it moves load and adds none, so it has no budget.
         let is_failover =
             attempts.pending.iter().all(|it| self.is_replaceable(&it.call.node, &node));
         if attempts.pending.iter().all(|attempt| !attempt.call.node.is_healthy()) {
@@ -412,6 +417,10 @@ impl<'a> Request<'a> {
         } else if !has_room || !(is_failover || is_hedge()) {
             return;
         }
+        // No budget limits a failover. A stalled node may still do the work, so it displaces a retry.
+        if is_failover && attempts.pending.iter().any(|attempt| attempt.call.node.is_healthy()) {
+            self.router.retry_state.retry_budget.try_spend_attempt();
+        }
         tracing::debug!(table_id = self.affinity, node_id = %node.id, ?elapsed, is_failover, "a further attempt");
         self.start_attempt(attempts, Some(node), !is_failover && !may_load);
     }
@@ -429,13 +438,16 @@ impl<'a> Request<'a> {
         if !is_overloaded {
             self.router.start_refresh();
         }
+        let is_fetch = self.has_method(method::FETCH);
+        if is_overloaded && is_fetch {
+            self.router.retry_state.is_overloaded.store(true, Relaxed);
+        }
         if attempts.pending.iter().any(|attempt| attempt.call.node.is_healthy()) {
             return Ok(true);
         }
         if error.is_transaction_forgotten() {
             return Err(error.clone());
         }
-        let is_fetch = self.has_method(method::FETCH);
         if is_overloaded && is_fetch && !self.router.retry_state.retry_budget.try_spend_attempt() {
             return Err(error.clone());
         }

@@ -113,6 +113,7 @@ fn run_command(command: Command) -> Result<ExitCode> {
                     .with_env_filter(filter)
                     .with_writer(std::io::stderr)
                     .with_ansi(false)
+                    .log_internal_errors(false)
                     .init();
             }
             return pennon_bench::run_command(*command);
