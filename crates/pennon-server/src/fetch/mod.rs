@@ -4,6 +4,7 @@
 //! allocates nothing for a row and holds only the read lock of one table's index. If some
 //! are on the disk, `disk_hit` continues from that lookup. Everything else is in `waiting`.
 
+mod backlog;
 mod batches;
 mod collect;
 mod disk_hit;
@@ -32,6 +33,7 @@ use smallvec::SmallVec;
 pub use self::batches::EncodedBatch;
 pub use self::fairness::Tenant;
 use self::{
+    backlog::BacklogPacer,
     disk_hit::{DiskHit, MAX_DISK_HIT_BYTES},
     limits::FetchLimits,
     reply::{OmittedRows, ReplySchemas},
@@ -131,6 +133,7 @@ pub struct Fetcher {
     pages: Arc<PageStore>,
     tables: Arc<TableRegistry>,
     limits: FetchLimits,
+    backlog: BacklogPacer,
 }
 
 impl Fetcher {
@@ -141,7 +144,7 @@ impl Fetcher {
         tables: Arc<TableRegistry>,
     ) -> Arc<Self> {
         let limits = FetchLimits::new(runtime.memory.get_total_bytes());
-        Arc::new(Self { cluster, runtime, pages, tables, limits })
+        Arc::new(Self { cluster, runtime, pages, tables, limits, backlog: BacklogPacer::default() })
     }
 
     /// The caller must have checked the permission.
@@ -183,8 +186,10 @@ impl Fetcher {
                 }
                 InlineFetch::NeedsWait => break,
             }
+            let arrived_at = tokio::time::Instant::now();
             rpc_threads::pass_read_barrier(&self.cluster.catalog).await?;
             has_passed_barrier = true;
+            self.backlog.wait_for_turn(arrived_at).await;
             // Nearly all the work is still ahead, and a barrier releases many fetches at once.
             self.admit_fetch(request, tenant).await?;
         }
