@@ -448,7 +448,11 @@ impl<'a> Request<'a> {
         if error.is_transaction_forgotten() {
             return Err(error.clone());
         }
-        if is_overloaded && is_fetch && !self.router.retry_state.retry_budget.try_spend_attempt() {
+        if is_overloaded
+            && is_fetch
+            && !error.is_from_restart()
+            && !self.router.retry_state.retry_budget.try_spend_attempt()
+        {
             return Err(error.clone());
         }
         // Load is not shed to a node that would first have to load the table.

@@ -56,6 +56,7 @@ impl ErrorKind {
 
 /// Part of the protocol, because released clients cannot decode a new kind or field of an error.
 const FORGOTTEN_TRANSACTION_TEXT: &str = "is older than the transaction floor";
+const RESTART_TEXT: &str = "the node has just restarted";
 
 /// The commit that won a conflict.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -117,6 +118,19 @@ impl Error {
     /// Whether no repeat can learn the outcome. See [`Self::from_forgotten_transaction`].
     pub fn is_transaction_forgotten(&self) -> bool {
         self.kind == ErrorKind::OutcomeUnknown && self.message.contains(FORGOTTEN_TRANSACTION_TEXT)
+    }
+
+    /// Marks an `Overloaded` refusal as one that ends by itself, since the node's disk is warm.
+    pub fn attribute_to_restart(self) -> Self {
+        match self.kind == ErrorKind::Overloaded && !self.is_from_restart() {
+            true => Self { message: format!("{RESTART_TEXT}: {}", self.message), ..self },
+            false => self,
+        }
+    }
+
+    /// See [`Self::attribute_to_restart`].
+    pub fn is_from_restart(&self) -> bool {
+        self.kind == ErrorKind::Overloaded && self.message.starts_with(RESTART_TEXT)
     }
 
     pub fn from_conflict(conflict: Conflict, message: impl Into<String>) -> Self {

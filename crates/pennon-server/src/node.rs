@@ -33,6 +33,9 @@ use crate::{
     write::Writer,
 };
 
+/// For this long after a node with a warm disk is ready, clients repeat the fetches that it refuses.
+const RESTART_BACKLOG_DURATION: Duration = Duration::from_secs(10);
+
 /// Runs a cache node until `shutdown`. It counts all memory of the process in `memory_bytes`.
 pub async fn run(config: CacheConfig, shutdown: CancellationToken) -> Result<()> {
     let store = Arc::new(Store::new(config.store.clone())?);
@@ -64,6 +67,7 @@ async fn run_node(
     let node = Node::open(config, info, store).await?;
     let services = &node.services;
     let Services { config, cluster, runtime, .. } = &**services;
+    services.readiness.set_restarting(services.pages.cache.get_statistics().disk_live_bytes > 0);
 
     let listener_shutdown = CancellationToken::new();
     let rpc_server = rpc::serve(services.clone(), rpc_listener, listener_shutdown.clone());
@@ -84,6 +88,8 @@ async fn run_node(
             on_ready(services);
             let warming = wait_until_warm(&node.placer, config.warming_timeout_s);
             services.readiness.set_ready(shutdown.run_until_cancelled(warming).await.is_some());
+            shutdown.run_until_cancelled(tokio::time::sleep(RESTART_BACKLOG_DURATION)).await;
+            services.readiness.set_restarting(false);
             shutdown.cancelled().await;
             services.readiness.set_ready(false);
             drain_tables(cluster, config.drain_timeout_s).await;

@@ -35,6 +35,9 @@ const ELECTION_GRACE: Duration = Duration::from_secs(1);
 /// After `ELECTION_GRACE`, a new leader collects load reports for this long before it rebalances.
 /// The first ones cover the election, during which linearizable fetches waited.
 const LOAD_COLLECTION_DURATION: Duration = Duration::from_secs(2);
+/// After all nodes were silent, the first to return waits this long for the others, whose disks may
+/// be warm, before it gets their shards.
+const FULL_RESTART_GRACE: Duration = Duration::from_secs(3);
 /// The weight of the newest second in a table's smoothed fetch rate.
 const LOAD_SMOOTHING_WEIGHT: f64 = 0.2;
 /// A lower smoothed fetch rate is forgotten.
@@ -153,6 +156,7 @@ impl NodeMonitor {
             started_at,
             listening_since: started_at + ELECTION_GRACE,
             planned_at: started_at,
+            all_silent_at: None,
             selector: TableSelector::default(),
             table_loads: BTreeMap::new(),
             fetch_samples: BTreeMap::new(),
@@ -189,6 +193,8 @@ struct Controller {
     /// Silence before this time does not count against a node.
     listening_since: Instant,
     planned_at: Instant,
+    /// When no node had sent a heartbeat for half of `node_timeout_ms`.
+    all_silent_at: Option<Instant>,
     selector: TableSelector,
     /// Smoothed fetches a second, of the tables that have some.
     table_loads: BTreeMap<TableId, f64>,
@@ -242,16 +248,24 @@ impl Controller {
                 changes.push(MetadataChange::CacheNode(info.id, Some(info)));
             }
         }
+        let (mut shortest_silence, mut longest_silence) = (Duration::MAX, Duration::ZERO);
         for &node_id in metadata.cache_nodes.keys() {
             let heard_at = reports.get(&node_id).map_or(self.listening_since, |report| {
                 report.received_at.max(self.listening_since)
             });
+            shortest_silence = shortest_silence.min(heard_at.elapsed());
+            longest_silence = longest_silence.max(heard_at.elapsed());
             if heard_at.elapsed() >= node_timeout && !metadata.unreachable_nodes.contains(&node_id)
             {
                 tracing::warn!(%node_id, "a cache node has stopped reporting");
                 changes.push(MetadataChange::Reachability { node_id, is_reachable: false });
             }
         }
+        if (node_timeout / 2..=longest_silence).contains(&shortest_silence) {
+            self.all_silent_at = Some(Instant::now());
+        }
+        let awaits_nodes = longest_silence >= node_timeout
+            && self.all_silent_at.is_some_and(|time| time.elapsed() < FULL_RESTART_GRACE);
 
         let is_periodic = self.planned_at.elapsed() >= PLAN_INTERVAL;
         let is_warmed = |report: &NodeReport| {
@@ -263,10 +277,11 @@ impl Controller {
                 })
             })
         };
-        if is_periodic
-            || !changes.is_empty()
-            || !incarnations.is_empty()
-            || fresh_reports().any(is_warmed)
+        if !awaits_nodes
+            && (is_periodic
+                || !changes.is_empty()
+                || !incarnations.is_empty()
+                || fresh_reports().any(is_warmed))
         {
             changes.iter().for_each(|change| change.clone().apply_to(&mut metadata));
             let state = context.replica.clone_state();

@@ -23,6 +23,7 @@ use std::sync::{
     atomic::{AtomicBool, Ordering},
 };
 
+use pennon_core::Error;
 use pennon_store::Store;
 
 pub use self::authorize::Authorizer;
@@ -59,17 +60,34 @@ pub struct Services {
     pub readiness: Readiness,
 }
 
-/// True from the end of the first warming until the node starts to stop.
 #[derive(Default)]
-pub struct Readiness(AtomicBool);
+pub struct Readiness {
+    /// True from the end of the first warming until the node starts to stop.
+    is_ready: AtomicBool,
+    /// True from a start with a warm disk until the backlog of its outage has had time to clear.
+    is_restarting: AtomicBool,
+}
 
 impl Readiness {
     pub fn is_ready(&self) -> bool {
-        self.0.load(Ordering::Relaxed)
+        self.is_ready.load(Ordering::Relaxed)
     }
 
     pub fn set_ready(&self, is_ready: bool) {
-        self.0.store(is_ready, Ordering::Relaxed);
+        self.is_ready.store(is_ready, Ordering::Relaxed);
         metrics::gauge!("pennon_ready").set(u8::from(is_ready));
+    }
+
+    pub(crate) fn set_restarting(&self, is_restarting: bool) {
+        self.is_restarting.store(is_restarting, Ordering::Relaxed);
+    }
+
+    /// Tells the client of a node that is restarting to repeat a refused fetch.
+    fn qualify_refusal(&self, error: Error) -> Error {
+        if self.is_restarting.load(Ordering::Relaxed) {
+            error.attribute_to_restart()
+        } else {
+            error
+        }
     }
 }

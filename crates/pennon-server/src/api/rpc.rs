@@ -197,7 +197,8 @@ impl Handler for RpcHandler {
                 .await?;
         }
         let tenant = client.tenant.as_ref();
-        let reply = self.services.fetcher.answer_fetch(&request, origin, tenant).await?;
+        let reply = self.services.fetcher.answer_fetch(&request, origin, tenant).await;
+        let reply = reply.map_err(|error| self.services.readiness.qualify_refusal(error))?;
         self.confirm_read(client, request.table_id)?;
         tenant.inspect(|tenant| tenant.record_reply(count_rows(&request.rows), reply.get_size()));
         Ok(reply)
