@@ -33,6 +33,7 @@ pub(crate) fn is_small_result(result: &QueryResult) -> bool {
         QueryResult::Delta(BoundedDelta::Loaded(it)) => {
             it.get_size_bytes() <= MAX_SMALL_HISTORY_BYTES
         }
+        QueryResult::Versions(infos) => size_of_val(&infos[..]) <= MAX_SMALL_HISTORY_BYTES,
         result => matches!(result, QueryResult::TableStatus(_)),
     }
 }

@@ -284,8 +284,11 @@ impl SequencerTask {
             has_access_change_in_flight: false,
             ticked_at: None,
         };
-        let default_retention = Record::SetDefaultRetention(context.config.default_retention_s);
-        pipeline.add_record(&default_retention, None, None);
+        // Applying it visits every table.
+        let retention_s = context.config.default_retention_s;
+        if context.replica.state.lock().default_retention_s != Some(retention_s) {
+            pipeline.add_record(&Record::SetDefaultRetention(retention_s), None, None);
+        }
         // Requests are resolved against the applied clock, so the first tick must be applied first.
         pipeline.decide_requests(Vec::new());
         pipeline.is_speculation_void = true;

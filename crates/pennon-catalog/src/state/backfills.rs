@@ -8,9 +8,10 @@ use pennon_core::{TableId, Version};
 use super::CatalogState;
 
 impl CatalogState {
-    /// Takes time proportional to the number of tables.
     pub fn list_undated_backfills(&self) -> Vec<(TableId, Version)> {
-        let backfills = self.iter_archived_tables().filter_map(|(table_id, table)| {
+        let live_tables = self.tables.get_unsettled_ids().iter().map(|id| (*id, &self.tables[id]));
+        let dropped_tables = self.iter_dropped_tables().map(|(it, table)| (it.info.id, table));
+        let backfills = live_tables.chain(dropped_tables).filter_map(|(table_id, table)| {
             let backfill = table.history.get_last_backfill()?;
             backfill.visible_at_ms.is_none().then_some((table_id, backfill.version))
         });

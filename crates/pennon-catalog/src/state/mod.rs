@@ -197,7 +197,7 @@ pub(crate) struct CatalogState {
     pub recovery: recovery::RecoveryState,
     /// As `tick_cursor`, among the removed tables.
     removed_tick_cursor: TableId,
-    default_retention_s: Option<u64>,
+    pub default_retention_s: Option<u64>,
     forgotten_ids: forgotten_ids::ForgottenIds,
     #[serde(skip)]
     locations: locations::LocationIndex,

@@ -351,6 +351,7 @@ impl TableRecord {
         !info.name.is_staged()
             && self.archive.get_last_version() >= head.version
             && self.leases.is_empty()
+            && self.history.get_last_backfill().is_none_or(|it| it.visible_at_ms.is_some())
             && !self.has_expiring_entries(info, &final_floors)
             && head.next_fragment_id < RENUMBERING_FRAGMENT_ID
             && !head.has_unknown_numbering()

@@ -116,12 +116,12 @@ async fn create_table_from_input(
             }
             None => (definition, schemas.clone()),
         };
-        let is_single_segment = input.get_only_segment().is_some();
         let stager = FileStager {
             writer,
             info: &info,
             schemas: &schemas,
-            is_single_segment,
+            // The export of version 1 would copy a file out of a shared object, and so would a merge.
+            may_share_object: false,
             is_append: true,
         };
         let (staged, _memory) = stager.stage_input(&mut input, false).await?;

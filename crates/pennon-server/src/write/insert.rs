@@ -67,9 +67,9 @@ impl Write<'_> {
         schemas: &Arc<Schemas>,
     ) -> Result<CommitResult> {
         let info = self.writer.cluster.get_table_info(self.options.table_id).await?;
-        let is_single_segment = input.get_only_segment().is_some();
+        let may_share_object = input.get_only_segment().is_some();
         let (writer, is_append) = (self.writer, mode == WriteMode::Append);
-        let stager = FileStager { writer, info: &info, schemas, is_single_segment, is_append };
+        let stager = FileStager { writer, info: &info, schemas, may_share_object, is_append };
         let effect = if is_append { Effect::Refuse } else { Effect::Replace };
         if !is_append {
             get_key_field(schemas, "an upsert or update")?;

@@ -51,9 +51,9 @@ pub struct FileStager<'a> {
     pub writer: &'a Arc<Writer>,
     pub info: &'a TableInfo,
     pub schemas: &'a Arc<Schemas>,
-    /// Whether the commit follows the first segment, so that its last file may be in a shared
-    /// object. The catalog refuses a shared object that is minutes old.
-    pub is_single_segment: bool,
+    /// Whether the last file may be in a shared object. The commit must then follow the first
+    /// segment, because the catalog refuses a shared object that is minutes old.
+    pub may_share_object: bool,
     /// Whether all rows are new. Many new rows are a bulk load, which nobody may read soon.
     pub is_append: bool,
 }
@@ -289,13 +289,13 @@ impl FileBuilder<'_> {
         let files = self.encode_files().await?;
         let file_bytes: usize = files.iter().map(|it| it.data.len() + it.rows.data.len()).sum();
         memory.shrink_to(file_bytes + commit_bytes);
-        self.upload_files(files, stager.is_single_segment).await?;
+        self.upload_files(files, stager.may_share_object).await?;
         memory.shrink_to(commit_bytes);
         Ok(self.staged)
     }
 
     pub async fn finish(mut self) -> Result<StagedRows> {
-        self.upload_rows(self.stager.is_single_segment).await.map(|()| self.staged)
+        self.upload_rows(self.stager.may_share_object).await.map(|()| self.staged)
     }
 
     async fn upload_rows(&mut self, may_share: bool) -> Result<()> {

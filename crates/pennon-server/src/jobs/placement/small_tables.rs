@@ -26,7 +26,7 @@ const MAX_RUNNING_BATCH_COUNT: usize = 4;
 /// The pages of a replaced fragment stay this long, for the reads of older versions.
 const REPLACED_PAGE_LIFETIME: Duration = Duration::from_secs(60);
 /// For each call of [`SmallTables::run_periodic_work`].
-const MAX_OPENED_TABLE_COUNT: usize = 64;
+const MAX_OPENED_TABLE_COUNT: usize = 256;
 const SWEPT_TABLE_COUNT: usize = 256;
 
 pub(super) struct SmallTables {

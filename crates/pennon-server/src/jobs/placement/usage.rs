@@ -9,7 +9,7 @@ use foldhash::HashMap;
 use pennon_core::{ClusterMetadata, NodeId, RowId, TableId, Version};
 use pennon_proto::catalog::{LoadReport, TableLoad};
 
-use super::{extents::list_retained_pages, follower::NodeTables};
+use super::{extents::list_retained_pages, follower::NodeTables, placed_table::PlacedTable};
 use crate::{pages::FragmentPages, tables::Table};
 
 /// A table that need not stay open is unsubscribed after this long without use.
@@ -80,12 +80,12 @@ impl UsageMeter {
                 tables.stale_ids.insert(table_id);
             }
             let small_bytes = tables.small_tables.get_cached_bytes(table_id);
-            let is_closable = placed_table.map_or(small_bytes.is_some(), |it| {
-                usage.is_small && tables.has_many_tables(0) && it.is_whole_and_warm()
-            });
-            if check_use(&table)
-                || (placed_table.is_some() || is_closable) && (offered_count > 0 || is_changed)
-            {
+            let is_placed = placed_table.is_some() || small_bytes.is_some();
+            let is_closable = small_bytes.is_some()
+                || usage.is_small
+                    && tables.has_many_tables(0)
+                    && placed_table.is_none_or(PlacedTable::is_whole_and_warm);
+            if check_use(&table) || is_placed && (offered_count > 0 || is_changed) {
                 usage.used_at = now;
             } else if is_closable {
                 idle_small_tables.push((usage.used_at, table.clone()));
@@ -94,7 +94,7 @@ impl UsageMeter {
                 continue;
             }
             self.usages.insert(table_id, usage);
-            if offered_count > 0 || small_bytes.is_none() {
+            if offered_count > 0 || placed_table.is_some() || !is_closable {
                 self.listed_small_bytes += small_bytes.unwrap_or(0);
                 self.table_loads.push(TableLoad {
                     page_ratios: table.get_page_ratios(),
@@ -124,10 +124,13 @@ impl UsageMeter {
         let expired_count = idle_tables.partition_point(|it| it.0.elapsed() > IDLE_TIMEOUT);
         idle_tables.truncate(expired_count.max(idle_tables.len().saturating_sub(max_count)));
         for (_, table) in idle_tables {
-            let fragments = list_retained_pages(&table).await;
-            let keys = fragments.iter().flat_map(FragmentPages::iter_extent_keys).collect();
-            tables.placed_tables.remove(&table.get_id());
-            tables.small_tables.record_open_table(&table, keys);
+            if tables.placed_tables.remove(&table.get_id()).is_some()
+                || tables.small_tables.get_cached_bytes(table.get_id()).is_some()
+            {
+                let fragments = list_retained_pages(&table).await;
+                let keys = fragments.iter().flat_map(FragmentPages::iter_extent_keys).collect();
+                tables.small_tables.record_open_table(&table, keys);
+            }
             if !check_use(&table) {
                 placer.tables.close_table(&table);
                 self.usages.remove(&table.get_id());
