@@ -1,4 +1,4 @@
-# A stalled cold merge delays the cold merges of other tables (open)
+# A stalled cold merge delays the cold merges of other tables
 
 **Found by:** a model reading the code.
 
@@ -13,7 +13,13 @@
 **Cause:** No cold merge starts while the outputs of the running ones exceed 1/16 of the memory for merges. A stalled one keeps its
 share until `store.retry_timeout_ms`, 10 s by default. Tables merge in turn, so the others are delayed and not stopped.
 
-**Not fixed:** No fix was built. That limit leaves memory to the merges of cached rows, which busy tables need, and a stalled
-merge does hold its memory. A shorter timeout would fail merges that only wait for a throttled store.
+**Rejected:** That limit leaves memory to the merges of cached rows, which busy tables need, and a stalled merge does hold its
+memory. So it cannot be raised. A shorter timeout would fail merges that only wait for a throttled store.
 
-**Test:** The case `stalled_merge_delays_other_table` is an expected failure.
+**Fix:** While another table waits for the limit, a merge ends once one round of its reads has taken 2 s. The table's timeout then
+doubles, up to 128 s, so a merge whose reads are only slow finishes after a few attempts. It shrinks by an eighth with each merge that succeeds.
+
+**Cost:** With a store that takes over 2 s for every read, each table loses the reads of its first attempts.
+
+**Tests:** The case `stalled_merge_delays_other_table`, and
+`slow_reads_yield_only_to_another_table_and_only_until_the_timeout_covers_them`.

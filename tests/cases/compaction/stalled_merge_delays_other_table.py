@@ -1,6 +1,5 @@
-# expected-failure: strict
 """The store does not answer reads of one table's data files. That table's cold merge takes the node's whole
-allowance for cold merges, so that of another table waits for `store.retry_timeout_ms`, here 120 s.
+allowance for cold merges, and must not keep it from another table for `store.retry_timeout_ms`, here 120 s.
 
 Promise: A12. With --control the store answers.
 """

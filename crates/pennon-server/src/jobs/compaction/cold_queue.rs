@@ -5,7 +5,10 @@ use std::{collections::VecDeque, time::Duration};
 use pennon_core::TableId;
 use tokio::time::Instant;
 
-use super::planner::{CompactionPlan, MIN_SOURCE_COUNT};
+use super::{
+    planner::{CompactionPlan, MIN_SOURCE_COUNT},
+    stalled_reads::WaitingTables,
+};
 
 /// A cold merge of a few files waits this long, in which a fetch may load its table.
 const DELAY: Duration = Duration::from_secs(600);
@@ -42,6 +45,7 @@ pub fn get_urgency(plan: &CompactionPlan, cold_duration: Duration) -> Urgency {
 /// The tables that wait for a paced merge, in the order of their arrival.
 pub struct ColdQueue {
     table_ids: VecDeque<TableId>,
+    pub waiting_tables: WaitingTables,
     /// The running merges that are paced, and those that are not.
     merge_count: usize,
     urgent_count: usize,
@@ -54,6 +58,7 @@ impl ColdQueue {
     pub fn new(now: Instant, pool_bytes: u64) -> Self {
         Self {
             table_ids: VecDeque::new(),
+            waiting_tables: WaitingTables::default(),
             merge_count: 0,
             urgent_count: 0,
             output_bytes: 0,
@@ -72,7 +77,12 @@ impl ColdQueue {
 
     /// The next table, if a merge may start.
     pub fn pop_table(&mut self, now: Instant) -> Option<TableId> {
-        self.has_budget(now).then(|| self.table_ids.pop_front())?
+        let table_id = self.has_budget(now).then(|| self.table_ids.pop_front()).flatten();
+        // A table that waits only for its turn in time needs no other merge to end.
+        let is_blocked = !self.has_budget(self.next_start);
+        *self.waiting_tables.lock() =
+            [0, 1].map(|index| self.table_ids.get(index).copied().filter(|_| is_blocked));
+        table_id
     }
 
     /// Whether a merge may start without entering the queue.

@@ -8,6 +8,7 @@ mod cold_queue;
 mod output_copy;
 mod planner;
 mod rewrite;
+mod stalled_reads;
 mod store_rows;
 
 use std::{
@@ -100,6 +101,7 @@ struct TableSchedule {
     max_source_count: usize,
     retry_at: Instant,
     retry_delay: Duration,
+    stall_timeout: stalled_reads::StallTimeout,
     /// The fragments that a build holds merge only with each other.
     index_builds: Vec<Weak<RunningBuild>>,
 }
@@ -117,6 +119,7 @@ impl TableSchedule {
             max_source_count: MAX_SOURCE_COUNT,
             retry_at: now,
             retry_delay: RETRY_DELAY,
+            stall_timeout: Default::default(),
             index_builds: Vec::new(),
         }
     }
@@ -423,13 +426,17 @@ impl Scheduler {
         let schedule = self.get_schedule(table_id);
         schedule.busy_ids.extend(&source_ids);
         schedule.merge_count += 1;
+        let timeout = schedule.stall_timeout.clone();
+        let waiting_tables = self.cold_queue.waiting_tables.clone();
+        let stall_policy = stalled_reads::StallPolicy { table_id, timeout, waiting_tables };
         self.merges_per_s += RATE_WEIGHT / PLANNING_INTERVAL.as_secs_f64();
         let estimated_bytes = plan.estimated_bytes;
         self.large_merge_count += usize::from(estimated_bytes > LARGE_MERGE_BYTES);
         let (compactor, table, state) = (self.compactor.clone(), table.clone(), state.clone());
         let handle = compactor.runtime.background.select_merge_handle(plan.estimated_bytes).clone();
         let merge = async move {
-            let merge = rewrite::merge_fragments(&compactor, &table, &state, plan);
+            let merge =
+                stall_policy.run_merge(rewrite::merge_fragments(&compactor, &table, &state, plan));
             let result =
                 compactor.runtime.failures.run_table_job("compaction", table_id, merge).await;
             FinishedMerge { table_id, source_ids, estimated_bytes, urgency, result }

@@ -9,7 +9,10 @@ use pennon_lance::{LimitedSource, read_fragment_prefix};
 use pennon_rows::EncodedRows;
 use pennon_store::Priority;
 
-use super::chunks::{CHUNK_BYTES, SourceRow};
+use super::{
+    chunks::{CHUNK_BYTES, SourceRow},
+    stalled_reads::run_reads,
+};
 use crate::{
     pages::{PageStore, RowSource, estimate_row_bytes},
     runtime::{MemoryBudget, MemoryClass},
@@ -88,7 +91,7 @@ impl<'a> StoreRows<'a> {
         let missing_rows = rows.iter().zip(&*values).filter(|row| row.1.is_none());
         let reads = self.plan_reads(missing_rows.map(|row| row.0));
         let buffers = (0..).zip(&reads).map(|(index, read)| self.read_range(read, index == 0));
-        let buffers = try_join_all(buffers).await?;
+        let buffers = run_reads(try_join_all(buffers)).await?;
         for (read, buffer) in reads.iter().zip(buffers) {
             let Some(buffer) = buffer else { continue };
             self.size_bytes += buffer.data.len();
