@@ -80,6 +80,7 @@ impl RpcThreads {
                     let elapsed = FETCHES_COUNTED_SINCE.replace(Instant::now()).elapsed();
                     adapt_polling(poll_interval, connection_count, elapsed);
                     IS_ONLY_THREAD.set(thread_count == 1);
+                    super::shedding::set_thread_count(thread_count);
                 });
             }
         };
