@@ -1,6 +1,6 @@
 //! Measures the cache alone, with rows of 4.3 KB and fetches of 10 rows.
 //!
-//! `cargo run --release -p pennon-cache --example cache_benchmark -- [ram|churn|disk|pread]`
+//! `cargo run --release -p pennon-cache --example cache_benchmark -- [ram|churn|disk|pread|restart]`
 //!
 //! The disk modes use 4 GiB in the temporary directory.
 
@@ -25,6 +25,7 @@ async fn main() {
     match std::env::args().nth(1).as_deref() {
         Some("disk") => measure_disk(true).await,
         Some("pread") => measure_disk(false).await,
+        Some("restart") => measure_restart().await,
         Some("churn") => measure_churn().await,
         _ => measure_ram().await,
     }
@@ -158,6 +159,29 @@ async fn measure_disk(use_io_uring: bool) {
             (get_cpu_s() - cpu_before_s) * 1e6 / read_count,
         );
     }
+}
+
+/// Opens a disk tier that holds the extents of many small tables.
+async fn measure_restart() {
+    const SMALL_EXTENT_COUNT: u128 = 500_000;
+    let directory = tempfile::tempdir().unwrap();
+    let config = CacheConfig {
+        disk_bytes: 3 << 30,
+        directory: directory.path().into(),
+        ..Default::default()
+    };
+    let cache = PageCache::open(config.clone()).await.unwrap();
+    let extent = Extent::from_chunks(vec![1; 3200].into(), 50);
+    for key in (0..SMALL_EXTENT_COUNT).map(ExtentKey) {
+        cache.insert_with_backpressure(key, extent.clone(), Admission::SecondCopy).await;
+    }
+    cache.flush().await;
+    drop(cache);
+    let started_at = Instant::now();
+    let cache = PageCache::open(config).await.unwrap();
+    let duration = started_at.elapsed();
+    let found_count = (0..SMALL_EXTENT_COUNT).filter(|key| cache.contains(ExtentKey(*key))).count();
+    println!("found {found_count} of {SMALL_EXTENT_COUNT} extents in {duration:?}");
 }
 
 /// The user and system time of this process, counted in ticks of 10 ms.

@@ -309,8 +309,8 @@ impl Writer {
             // Checksums do not depend on the position, so pages are copied as they are.
             self.append_extent(source, pages, None, |pacer, buffer| {
                 let read_count = &shared.counters.read_count;
-                pacer.transfer_chunks(first_page, buffer.len(), read_count, |page, bytes| {
-                    shared.device.read_pages(page, &mut buffer[bytes])
+                pacer.transfer_chunks(first_page, buffer, read_count, |page, chunk| {
+                    shared.device.read_pages(page, chunk)
                 })
             });
         }
@@ -349,12 +349,12 @@ impl Writer {
 
     /// Writes the batch, and only then points the index at it.
     fn write_batch(&mut self) {
-        let (shared, batch) = (&*self.shared, &self.batch);
+        let shared = &*self.shared;
         let result = self.pacer.transfer_chunks(
             self.batch_first_page,
-            self.batch_page_count * PAGE_BYTES,
+            &mut self.batch[..self.batch_page_count * PAGE_BYTES],
             &shared.counters.read_count,
-            |page, bytes| shared.write_pages(page, &batch[bytes]),
+            |page, chunk| shared.write_pages(page, chunk),
         );
         self.batch_first_page += std::mem::take(&mut self.batch_page_count) as u64;
         if self.batch.len() > BATCH_PAGE_COUNT * PAGE_BYTES {

@@ -3,7 +3,15 @@
 //! Each source has one queue, in the order of the copies' ranks, and several requests in flight. A
 //! request takes the extents of any number of callers, so small tables share one. Both nodes pace it.
 
-use std::{cmp::Reverse, collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    cmp::Reverse,
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use bytes::Bytes;
 use foldhash::HashMap;
@@ -92,6 +100,7 @@ pub(super) struct ExtentCopies {
     queues: Mutex<HashMap<NodeId, SourceQueue>>,
     request_permits: Semaphore,
     reply_permits: Semaphore,
+    received_bytes: AtomicU64,
 }
 
 impl ExtentCopies {
@@ -100,6 +109,7 @@ impl ExtentCopies {
             (memory_bytes / MEMORY_BYTES_PER_REQUEST).clamp(MIN_REQUEST_COUNT, MAX_REQUEST_COUNT);
         Self {
             queues: Mutex::default(),
+            received_bytes: 0.into(),
             request_permits: Semaphore::new(request_count as usize),
             reply_permits: Semaphore::new(request_count as usize),
         }
@@ -132,6 +142,11 @@ impl PageStore {
         drop(errors);
         let Some(cause) = first_error.recv().await else { return Ok(()) };
         Err(error!(Unavailable, "cannot copy pages from node {source_id}: {cause}"))
+    }
+
+    /// The bytes that [`Self::copy_extents`] has received since the node started.
+    pub fn get_copied_bytes(&self) -> u64 {
+        self.extent_copies.received_bytes.load(Relaxed)
     }
 
     /// Returns once the queue of `source_id` is empty.
@@ -185,6 +200,7 @@ impl PageStore {
                 self.cache.insert_with_backpressure(key, extent, queued.copy.admission).await;
             }
         }
+        self.extent_copies.received_bytes.fetch_add(size_bytes, Relaxed);
         metrics::counter!("pennon_warmed_bytes_total").increment(size_bytes);
         Ok(answered_count)
     }

@@ -6,7 +6,7 @@
 use std::{
     collections::{BTreeMap, BinaryHeap},
     sync::Arc,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use foldhash::HashMap;
@@ -26,6 +26,8 @@ const MAX_SUBSCRIPTION_COUNT: usize = 8;
 const MAX_COPY_COUNT: usize = 64;
 /// Fewer new shards than this are subscribed in any order.
 const MIN_RANKED_SHARD_COUNT: usize = 64;
+/// A smaller refill is not logged.
+const MIN_LOGGED_BYTES: u64 = 64 << 20;
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 
 pub(super) enum WarmingEvent {
@@ -57,6 +59,8 @@ struct State {
     /// They have no rank yet.
     new_jobs: Vec<Job>,
     last_job_id: u64,
+    /// When `tables` stopped being empty, and the node's copied bytes at that time.
+    refill_start: Option<(Instant, u64)>,
 }
 
 #[derive(Default)]
@@ -135,7 +139,10 @@ impl Warmer {
         if shards.is_empty() {
             return self.cancel_table(table_id);
         }
-        let State { tables, new_jobs, last_job_id } = &mut *self.shared.state.lock();
+        let State { tables, new_jobs, last_job_id, refill_start } = &mut *self.shared.state.lock();
+        if tables.is_empty() {
+            *refill_start = Some((Instant::now(), self.shared.placer.pages.get_copied_bytes()));
+        }
         let request = tables.entry(table_id).or_default();
         // After a split the jobs start again, and find what they had copied.
         let has_same_indexes = request.placement.split_row_ids == placement.split_row_ids;
@@ -250,6 +257,15 @@ impl Shared {
                 state.tables.remove(&job.table_id);
             }
             self.events.send(WarmingEvent::Warmed(job.table_id, shards)).ok();
+        }
+        if state.tables.is_empty()
+            && let Some((started_at, earlier_bytes)) = state.refill_start.take()
+            && let copied_bytes @ MIN_LOGGED_BYTES.. =
+                self.placer.pages.get_copied_bytes() - earlier_bytes
+        {
+            let duration_ms = started_at.elapsed().as_millis() as u64;
+            let megabytes_per_s = copied_bytes / 1000 / duration_ms.max(1);
+            tracing::info!(copied_bytes, duration_ms, megabytes_per_s, "a refill has finished");
         }
     }
 }
