@@ -262,7 +262,7 @@ impl MemoryBudget {
         self.get_pool(self.select_pool(class, usize::MAX)).queue.count_waiters()
     }
 
-    /// How long the first waiter for a large reservation of `class` has waited.
+    /// How long a large reservation of `class` waits at present.
     pub fn get_queueing_delay(&self, class: MemoryClass) -> Duration {
         self.get_pool(self.select_pool(class, usize::MAX)).queue.get_delay()
     }
