@@ -113,6 +113,19 @@ impl PageCache {
         self.insert_waiting(key, extent, admission, WritePriority::Background).await;
     }
 
+    /// As [`Self::insert_with_backpressure`], but with a disk tier the extent displaces nothing from
+    /// RAM. Use it for copies that no request has asked for.
+    pub async fn insert_copy(&self, key: ExtentKey, extent: Extent, admission: Admission) {
+        match &self.disk {
+            Some(disk) if !self.ram.has_unused_room() && !self.ram.contains_extent(key) => {
+                if let Some(permit) = disk.reserve_write(&extent, WritePriority::Background).await {
+                    disk.insert_extent(key, extent, admission.into(), permit);
+                }
+            }
+            _ => self.insert_with_backpressure(key, extent, admission).await,
+        }
+    }
+
     /// As [`Self::insert_with_backpressure`], but never behind those inserts, and a small extent
     /// does not wait for the disk at all. Use it for the extents that a commit waits for.
     pub async fn insert_with_priority(&self, key: ExtentKey, extent: Extent, admission: Admission) {

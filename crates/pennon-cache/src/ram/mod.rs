@@ -127,6 +127,12 @@ impl RamTier {
         self.get_only_copy_share().max(load_factor) < MAX_FREE_ROOM_UTILIZATION
     }
 
+    /// Whether a new entry would evict nothing that is live.
+    pub fn has_unused_room(&self) -> bool {
+        let space = self.space.lock();
+        space.queues.get_live_bytes() + (self.segment_bytes as u64) < space.get_capacity_bytes()
+    }
+
     pub fn get_only_copy_share(&self) -> f64 {
         let space = self.space.lock();
         space.queues.get_only_copy_share(space.get_capacity_bytes())

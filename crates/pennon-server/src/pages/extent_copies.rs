@@ -197,7 +197,7 @@ impl PageStore {
             let Some(queued) = copies.find(|queued| queued.copy.key == key) else { break };
             // The shard may have left this node.
             if !queued.errors.is_closed() {
-                self.cache.insert_with_backpressure(key, extent, queued.copy.admission).await;
+                self.cache.insert_copy(key, extent, queued.copy.admission).await;
             }
         }
         self.extent_copies.received_bytes.fetch_add(size_bytes, Relaxed);

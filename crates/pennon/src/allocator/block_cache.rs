@@ -111,6 +111,11 @@ unsafe impl GlobalAlloc for CachingAllocator {
             return unsafe { System.alloc_zeroed(layout) };
         }
         let class = find_class(layout.size(), layout.align());
+        if let Some(block) = LARGE_BLOCKS.take_block(layout.size(), layout.align()) {
+            // SAFETY: the block has at least this size.
+            unsafe { block.write_bytes(0, layout.size()) };
+            return block;
+        }
         // SAFETY: neither layout is empty.
         unsafe { MiMalloc.alloc_zeroed(class.map_or(layout, get_class_layout)) }
     }
