@@ -23,5 +23,6 @@ pub use api::{
 };
 pub use config::CacheConfig;
 pub use node::{run, run_with_store};
+pub use pages::{CopyOptions, ExtentCopy};
 pub use pennon_lance::disable_read_splitting;
 pub use runtime::{count_usable_cores, read_resident_bytes};

@@ -333,3 +333,19 @@ async fn reads_continue_after_the_runtime_of_a_ring_stops() {
     };
     std::thread::spawn(read_records).join().unwrap();
 }
+
+#[tokio::test]
+async fn copies_fill_free_ram_and_then_only_the_disk() {
+    let directory = tempfile::tempdir().unwrap();
+    let config =
+        CacheConfig { memory_bytes: 24 * MIB, ..build_config(directory.path(), 128 * MIB) };
+    let cache = open_cache(&config).await;
+    for number in 0..300 {
+        cache.insert_copy(get_key(number), generate_extent(number, RECORD_COUNT), Normal).await;
+        cache.flush().await;
+    }
+    assert!((0..10).all(|number| is_in_ram(&cache, number, 0)));
+    assert!(!is_in_ram(&cache, 299, 0));
+    let records: Vec<_> = (0..300).map(|number| (number, 1)).collect();
+    assert_eq!(count_readable_records(&cache, &records).await, 300);
+}

@@ -95,7 +95,7 @@ pub(super) fn enable_shedding() {
 /// earlier passes then no longer count.
 pub(super) fn set_thread_count(thread_count: usize) {
     if thread_count > THREAD_COUNT.replace(thread_count) {
-        PROBE.update(|probe| Some(Probe { congestion: Congestion::default(), ..probe? }));
+        PROBE.set(PROBE.get().map(|probe| Probe { congestion: Congestion::default(), ..probe }));
     }
 }
 

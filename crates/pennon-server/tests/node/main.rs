@@ -2,6 +2,7 @@
 
 mod cluster;
 mod commit_groups;
+mod extent_copies;
 mod faults;
 mod limits;
 mod overload;
