@@ -26,14 +26,14 @@ pub fn prefetch_value<T>(value: &T) {
     (0..size_of::<T>()).step_by(64).for_each(|offset| prefetch_line(start.wrapping_add(offset)));
 }
 
-/// Starts loading bytes that will be read once. The CPU evicts them before other lines.
+/// Starts loading `bytes` into the L2 cache, which can have more loads in flight than L1.
 #[inline]
-pub fn prefetch_transient_bytes(bytes: &[u8]) {
+pub fn prefetch_bytes(bytes: &[u8]) {
     #[cfg(target_arch = "x86_64")]
     for line in bytes.chunks(64) {
         // SAFETY: a prefetch has no effect but on the CPU's caches.
         unsafe {
-            std::arch::x86_64::_mm_prefetch(line.as_ptr().cast(), std::arch::x86_64::_MM_HINT_NTA)
+            std::arch::x86_64::_mm_prefetch(line.as_ptr().cast(), std::arch::x86_64::_MM_HINT_T1)
         };
     }
     let _ = bytes;

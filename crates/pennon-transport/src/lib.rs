@@ -15,6 +15,8 @@
 mod body;
 mod channel;
 mod connection;
+mod executor;
+mod executor_socket;
 mod frame;
 mod handshake;
 mod health;
@@ -34,14 +36,18 @@ mod tls;
 pub use body::{Body, decode_message, encode_message};
 pub use channel::Channel;
 pub use connection::{Connection, PendingReply};
+pub use executor::Executor;
 pub use frame::MAX_MESSAGE_BYTES;
 pub use handshake::{Credential, RemoteIdentity, parse_hello_node_id};
 pub use health::{Health, HealthMonitor};
 pub use memory::{MemoryGuard, MemoryLimiter};
-pub use polling::{schedule_next_poll, set_poll_interval, wait_for_next_poll};
+pub use polling::{get_poll_interval, schedule_next_poll, set_poll_interval, wait_for_next_poll};
 pub use redaction::redact_url;
 pub use send_queue::FRAME_PAYLOAD_BYTES;
-pub use server::{Handler, ServerOptions, run_detached, serve, serve_connection};
+pub use server::{
+    ExecutorSelector, Handler, ServerOptions, run_detached, serve, serve_connection,
+    serve_on_executors,
+};
 pub use socket::{
     BoxStream, Connector, SocketObserver, Stream, TcpConnector, bind_listener, connect_socket,
 };

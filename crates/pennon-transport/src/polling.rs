@@ -19,6 +19,11 @@ pub fn set_poll_interval(interval: Duration) {
     SCHEDULE.set((!interval.is_zero()).then_some((interval, next_poll_at)));
 }
 
+/// `None` while the calling thread does not poll.
+pub fn get_poll_interval() -> Option<Duration> {
+    SCHEDULE.get().map(|(interval, _)| interval)
+}
+
 /// Moves the next poll, so that the polls keep the phase of the thread's own periodic work.
 pub fn schedule_next_poll(delay: Duration) {
     SCHEDULE.set(SCHEDULE.get().map(|(interval, _)| (interval, Instant::now() + delay)));

@@ -1,6 +1,7 @@
 //! The accepting side: listeners, limits and the handler's contract.
 
 use std::{
+    net::SocketAddr,
     pin::Pin,
     sync::{Arc, OnceLock},
     task::{Context, Poll},
@@ -8,18 +9,23 @@ use std::{
 };
 
 use bytes::Bytes;
-use pennon_core::{Error, Result, ensure, error, prefetch_value};
+use pennon_core::{Error, Result, ensure, error};
 use tokio::{
     net::{TcpListener, TcpStream},
     runtime::Handle,
-    sync::Semaphore,
+    sync::{OwnedSemaphorePermit, Semaphore},
     time::{sleep, timeout},
 };
 use tokio_rustls::TlsAcceptor;
-use tokio_util::{sync::CancellationToken, task::TaskTracker};
+use tokio_util::{
+    sync::CancellationToken,
+    task::{TaskTracker, task_tracker::TaskTrackerToken},
+};
 
 use super::{
     Body, MemoryLimiter, RemoteIdentity, Stream, TlsConfig,
+    executor::{Executor, Job},
+    executor_socket::ExecutorSocket,
     frame::Reservation,
     handshake::{perform_server_handshake, refuse_handshake},
     migration::{MigratingSocket, MigratingTask, spawn_migrating},
@@ -67,6 +73,16 @@ pub trait Handler: Send + Sync + 'static {
     ) -> Option<&Handle> {
         None
     }
+}
+
+/// For [`serve_on_executors`].
+pub trait ExecutorSelector: Handler {
+    /// As [`Handler::select_runtime`].
+    fn select_executor(
+        &self,
+        connection_index: u32,
+        state: Option<&Self::ConnectionState>,
+    ) -> &Executor;
 }
 
 /// Runs `future` on its own task, which continues if the returned future is dropped.
@@ -129,6 +145,42 @@ pub async fn serve<H: Handler>(
     options: ServerOptions,
     shutdown: CancellationToken,
 ) {
+    let start_connection = |stream: TcpStream, acceptance: Acceptance| {
+        let connection = acceptance.create_connection(&handler, ());
+        let (shared, stream) = (connection.clone(), MigratingSocket::new(stream));
+        let future = Box::pin(async move { acceptance.serve_socket(stream, &shared).await });
+        spawn_migrating(ConnectionTask { future, connection });
+        Ok(())
+    };
+    accept_connections(listener, options, shutdown, start_connection).await;
+}
+
+/// As [`serve`], but a connection is no task of a runtime.
+pub async fn serve_on_executors<H: ExecutorSelector>(
+    listener: TcpListener,
+    handler: Arc<H>,
+    options: ServerOptions,
+    shutdown: CancellationToken,
+) {
+    let start_connection = |stream: TcpStream, acceptance: Acceptance| {
+        let connection =
+            acceptance.create_connection(&handler, ExecutorSocket::new(stream.into_std()?));
+        let (shared, executor) =
+            (connection.clone(), handler.select_executor(connection.index, None));
+        let future =
+            Box::pin(async move { acceptance.serve_socket(&shared.socket, &shared).await });
+        executor.spawn_job(Box::new(ConnectionTask { future, connection }));
+        Ok(())
+    };
+    accept_connections(listener, options, shutdown, start_connection).await;
+}
+
+async fn accept_connections(
+    listener: TcpListener,
+    options: ServerOptions,
+    shutdown: CancellationToken,
+    start_connection: impl Fn(TcpStream, Acceptance) -> std::io::Result<()>,
+) {
     let options = Arc::new(options);
     let connection_permits = Arc::new(Semaphore::new(options.max_connection_count));
     let refusal_permits = Arc::new(Semaphore::new(MAX_REFUSED_CONNECTION_COUNT));
@@ -148,19 +200,20 @@ pub async fn serve<H: Handler>(
         let Ok(permit) = permit.or_else(|_| refusal_permits.clone().try_acquire_owned()) else {
             continue;
         };
-        let connection =
-            Arc::new(AcceptedConnection { handler: handler.clone(), state: OnceLock::new() });
-        let (shared, options, shutdown) = (connection.clone(), options.clone(), shutdown.clone());
-        // The socket leaves this runtime's event loop and joins that of its task.
-        let stream = stream.into_std();
-        let future = Box::pin(tasks.track_future(async move {
-            let result = serve_socket(stream, is_admitted, &shared, &options, &shutdown).await;
-            if let Err(error) = result {
-                tracing::debug!(%remote_address, %error, "closed a connection");
-            }
-            drop(permit);
-        }));
-        spawn_migrating(ConnectionTask { future, connection, connection_index });
+        let acceptance = Acceptance {
+            connection_index,
+            remote_address,
+            is_admitted,
+            options: options.clone(),
+            shutdown: shutdown.clone(),
+            _permit: permit,
+            _task_token: tasks.token(),
+        };
+        if let Err(cause) =
+            configure_socket(&stream).and_then(|()| start_connection(stream, acceptance))
+        {
+            tracing::debug!(%remote_address, %cause, "cannot set up a connection");
+        }
         connection_index = connection_index.wrapping_add(1);
     }
     drop(listener);
@@ -168,25 +221,75 @@ pub async fn serve<H: Handler>(
     tasks.wait().await;
 }
 
-struct AcceptedConnection<H: Handler> {
+/// What the listener gives to a connection, which counts as open until this is dropped.
+struct Acceptance {
+    connection_index: u32,
+    remote_address: SocketAddr,
+    is_admitted: bool,
+    options: Arc<ServerOptions>,
+    shutdown: CancellationToken,
+    _permit: OwnedSemaphorePermit,
+    _task_token: TaskTrackerToken,
+}
+
+impl Acceptance {
+    fn create_connection<H: Handler, S>(
+        &self,
+        handler: &Arc<H>,
+        socket: S,
+    ) -> Arc<AcceptedConnection<H, S>> {
+        let (handler, index) = (handler.clone(), self.connection_index);
+        Arc::new(AcceptedConnection { handler, index, socket, state: OnceLock::new() })
+    }
+
+    async fn serve_socket<H: Handler, S>(
+        &self,
+        stream: impl Stream,
+        connection: &AcceptedConnection<H, S>,
+    ) {
+        let Self { remote_address, is_admitted, options, shutdown, .. } = self;
+        let result = match &options.tls {
+            None => serve_or_refuse(stream, *is_admitted, connection, options, shutdown).await,
+            Some(tls) => {
+                let convert_error =
+                    |cause| error!(Unavailable, "cannot set up the connection: {cause}");
+                // Boxed, so that a connection without TLS does not pay for the size of its state.
+                let accept =
+                    || async { tls.accept(stream).await.map(Box::new).map_err(convert_error) };
+                match run_handshake(accept, shutdown).await {
+                    Ok(stream) => {
+                        serve_or_refuse(stream, *is_admitted, connection, options, shutdown).await
+                    }
+                    Err(error) => Err(error),
+                }
+            }
+        };
+        if let Err(error) = result {
+            tracing::debug!(%remote_address, %error, "closed a connection");
+        }
+    }
+}
+
+/// `S` is the socket, or `()` if the connection's future owns it.
+struct AcceptedConnection<H: Handler, S> {
     handler: Arc<H>,
+    index: u32,
+    socket: S,
     /// Set by the handshake.
     state: OnceLock<H::ConnectionState>,
 }
 
-struct ConnectionTask<H: Handler, F> {
+struct ConnectionTask<H: Handler, S, F> {
     future: Pin<Box<F>>,
-    connection: Arc<AcceptedConnection<H>>,
-    connection_index: u32,
+    connection: Arc<AcceptedConnection<H, S>>,
 }
 
-impl<H: Handler, F: Future<Output = ()> + Send + 'static> MigratingTask for ConnectionTask<H, F> {
+impl<H: Handler, F: Future<Output = ()> + Send + 'static> MigratingTask
+    for ConnectionTask<H, (), F>
+{
     fn select_runtime(&self) -> Option<&Handle> {
-        // Among thousands of connections, neither is still in the CPU's cache at a wake-up.
-        prefetch_value(&*self.connection);
-        prefetch_value(&*self.future);
-        let AcceptedConnection { handler, state } = &*self.connection;
-        handler.select_runtime(self.connection_index, state.get())
+        let AcceptedConnection { handler, index, state, .. } = &*self.connection;
+        handler.select_runtime(*index, state.get())
     }
 
     fn poll_task(&mut self, context: &mut Context<'_>) -> Poll<()> {
@@ -194,35 +297,39 @@ impl<H: Handler, F: Future<Output = ()> + Send + 'static> MigratingTask for Conn
     }
 }
 
-async fn serve_socket<H: Handler>(
-    stream: std::io::Result<std::net::TcpStream>,
-    is_admitted: bool,
-    connection: &AcceptedConnection<H>,
-    options: &ServerOptions,
-    shutdown: &CancellationToken,
-) -> Result<()> {
-    let convert_error = |cause| error!(Unavailable, "cannot set up the connection: {cause}");
-    let stream = stream.and_then(TcpStream::from_std).map_err(convert_error)?;
-    configure_socket(&stream).map_err(convert_error)?;
-    let stream = MigratingSocket::new(stream);
-    let Some(tls) = &options.tls else {
-        return serve_or_refuse(stream, is_admitted, connection, options, shutdown).await;
-    };
-    // Boxed, so that a connection without TLS does not pay for the size of its state.
-    let accept = || async { tls.accept(stream).await.map(Box::new).map_err(convert_error) };
-    let stream = run_handshake(accept, shutdown).await?;
-    serve_or_refuse(stream, is_admitted, connection, options, shutdown).await
+impl<H: ExecutorSelector, F: Future<Output = ()> + Send + 'static> Job
+    for ConnectionTask<H, ExecutorSocket, F>
+{
+    fn get_socket(&self) -> Option<&ExecutorSocket> {
+        Some(&self.connection.socket)
+    }
+
+    fn select_executor(&self) -> Option<&Executor> {
+        let AcceptedConnection { handler, index, state, .. } = &*self.connection;
+        Some(handler.select_executor(*index, state.get()))
+    }
+
+    fn list_memory_ranges(&self) -> [(usize, usize); 2] {
+        [
+            ((&raw const *self.future).addr(), size_of::<F>()),
+            (Arc::as_ptr(&self.connection).addr(), size_of_val(&*self.connection)),
+        ]
+    }
+
+    fn poll_job(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        self.future.as_mut().poll(context)
+    }
 }
 
-async fn serve_or_refuse<H: Handler>(
+async fn serve_or_refuse<H: Handler, S>(
     mut stream: impl Stream,
     is_admitted: bool,
-    connection: &AcceptedConnection<H>,
+    connection: &AcceptedConnection<H, S>,
     options: &ServerOptions,
     shutdown: &CancellationToken,
 ) -> Result<()> {
     if is_admitted {
-        let AcceptedConnection { handler, state } = connection;
+        let AcceptedConnection { handler, state, .. } = connection;
         return serve_stream(stream, &**handler, state, options, shutdown).await;
     }
     let limit = options.max_connection_count;

@@ -16,7 +16,7 @@ use proptest::{collection::vec, prelude::*};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, duplex},
     net::TcpStream,
-    runtime::{Builder, Handle},
+    runtime::{Builder, Handle, Runtime},
     sync::Semaphore,
     task::JoinHandle,
 };
@@ -34,6 +34,13 @@ const TIMEOUT: Duration = Duration::from_secs(60);
 struct TestHandler {
     gate: Semaphore,
     request_sizes: Mutex<Vec<usize>>,
+    executor: Executor,
+}
+
+impl ExecutorSelector for TestHandler {
+    fn select_executor(&self, _: u32, _: Option<&()>) -> &Executor {
+        &self.executor
+    }
 }
 
 impl Handler for TestHandler {
@@ -75,7 +82,8 @@ impl TestServer {
         let listener = bind_listener(address.parse().unwrap()).unwrap();
         let address = listener.local_addr().unwrap().to_string();
         let (handler, shutdown) = (build_handler(), CancellationToken::new());
-        let task = tokio::spawn(serve(listener, handler.clone(), options, shutdown.clone()));
+        let task =
+            tokio::spawn(serve_on_executors(listener, handler.clone(), options, shutdown.clone()));
         Self { address, handler, shutdown, task }
     }
 
@@ -93,7 +101,8 @@ impl TestServer {
 }
 
 fn build_handler() -> Arc<TestHandler> {
-    Arc::new(TestHandler { gate: Semaphore::new(0), request_sizes: Mutex::default() })
+    let executor = Executor::start(&Handle::current(), || false).unwrap();
+    Arc::new(TestHandler { gate: Semaphore::new(0), request_sizes: Mutex::default(), executor })
 }
 
 fn build_api_key() -> Credential {
@@ -381,6 +390,7 @@ async fn unread_replies_stay_within_the_budget_and_lose_it_when_it_is_exhausted(
 /// Answers with the index of the runtime that finished the request, and then its body.
 struct MovingHandler {
     runtimes: [Handle; 2],
+    executors: [Executor; 2],
     runtime_index: AtomicUsize,
     gate: Semaphore,
 }
@@ -406,12 +416,26 @@ impl Handler for MovingHandler {
     }
 }
 
-#[tokio::test]
-async fn connection_moves_between_runtimes_with_its_requests_and_still_drains() {
+impl ExecutorSelector for MovingHandler {
+    fn select_executor(&self, _: u32, _: Option<&()>) -> &Executor {
+        &self.executors[self.runtime_index.load(Ordering::SeqCst)]
+    }
+}
+
+struct MovingServer {
+    runtimes: [Runtime; 2],
+    handler: Arc<MovingHandler>,
+    shutdown: CancellationToken,
+    server: JoinHandle<()>,
+    connection: Connection,
+}
+
+async fn start_moving_server(uses_executors: bool) -> MovingServer {
     let runtimes = [(); 2]
         .map(|()| Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap());
     let handler = Arc::new(MovingHandler {
         runtimes: runtimes.each_ref().map(|runtime| runtime.handle().clone()),
+        executors: runtimes.each_ref().map(|it| Executor::start(it.handle(), || false).unwrap()),
         runtime_index: AtomicUsize::new(0),
         gate: Semaphore::new(0),
     });
@@ -419,9 +443,56 @@ async fn connection_moves_between_runtimes_with_its_requests_and_still_drains() 
     let stream = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
     let (options, shutdown) =
         (ServerOptions::new("secret", None).unwrap(), CancellationToken::new());
-    let server = tokio::spawn(serve(listener, handler.clone(), options, shutdown.clone()));
+    let server = match uses_executors {
+        true => {
+            tokio::spawn(serve_on_executors(listener, handler.clone(), options, shutdown.clone()))
+        }
+        false => tokio::spawn(serve(listener, handler.clone(), options, shutdown.clone())),
+    };
     let connection = Connection::open(stream, &build_api_key()).await.unwrap();
+    MovingServer { runtimes, handler, shutdown, server, connection }
+}
 
+#[tokio::test]
+async fn another_thread_answers_the_requests_of_a_blocked_executor() {
+    let MovingServer { runtimes, handler, connection, .. } = start_moving_server(true).await;
+    let (blocked_sender, blocked) = tokio::sync::oneshot::channel();
+    let (release, released) = std::sync::mpsc::channel::<()>();
+    runtimes[0].spawn(async move { blocked_sender.send(()).map(|()| released.recv()) });
+    blocked.await.unwrap();
+    let executor = handler.executors[0].clone();
+    assert_eq!(executor.help_while_late(TIMEOUT * 100), 0);
+    let helper = runtimes[1].spawn(async move {
+        loop {
+            executor.help_while_late(Duration::ZERO);
+            tokio::task::yield_now().await;
+        }
+    });
+
+    let gated_reply = connection.send(ECHO_AFTER_GATE, build_bytes(8 << 20)).unwrap();
+    assert_eq!(connection.call(ECHO, Bytes::new()).await.unwrap(), [1][..]);
+    handler.gate.add_permits(1);
+    assert_eq!(gated_reply.await.unwrap(), [&[1], &build_bytes(8 << 20)[..]].concat());
+
+    helper.abort();
+    assert!(helper.await.is_err());
+    drop(release);
+    assert_eq!(connection.call(ECHO, Bytes::new()).await.unwrap(), [0][..]);
+    runtimes.into_iter().for_each(Runtime::shutdown_background);
+}
+
+#[tokio::test]
+async fn connection_moves_between_runtimes_with_its_requests_and_still_drains() {
+    move_connection_and_drain(start_moving_server(false).await).await;
+}
+
+#[tokio::test]
+async fn connection_moves_between_executors_with_its_requests_and_still_drains() {
+    move_connection_and_drain(start_moving_server(true).await).await;
+}
+
+async fn move_connection_and_drain(server: MovingServer) {
+    let MovingServer { runtimes, handler, shutdown, server, connection } = server;
     let send_gated = |size| connection.send(ECHO_AFTER_GATE, build_bytes(size)).unwrap();
     let gated_replies: Vec<_> = (0..10).map(send_gated).collect();
     for index in [0, 1, 0, 1] {

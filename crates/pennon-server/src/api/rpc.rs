@@ -15,7 +15,9 @@ use pennon_proto::service::{
     PrefetchRequest, RoutingMap, RoutingMapRequest, TableSelector, UploadRequest, UploadTarget,
     WriteRequest, method,
 };
-use pennon_transport::{Body, Handler, RemoteIdentity, ServerOptions, encode_message};
+use pennon_transport::{
+    Body, Executor, ExecutorSelector, Handler, RemoteIdentity, ServerOptions, encode_message,
+};
 use tokio::{net::TcpListener, runtime::Handle};
 use tokio_util::sync::CancellationToken;
 
@@ -79,7 +81,7 @@ pub async fn serve(
         connection_count
     };
     tokio::select! {
-        () = pennon_transport::serve(listener, handler.clone(), options, shutdown) => Ok(()),
+        () = pennon_transport::serve_on_executors(listener, handler.clone(), options, shutdown) => Ok(()),
         never = handler.threads.follow_load(poll_interval, get_connection_count) => match never {},
     }
 }
@@ -118,6 +120,22 @@ impl ClientState {
     }
 }
 
+impl ExecutorSelector for RpcHandler {
+    #[inline]
+    fn select_executor(&self, index: u32, client: Option<&ClientState>) -> &Executor {
+        match client.filter(|client| client.is_in_peer_pool.load(Ordering::Relaxed)) {
+            Some(peer) => self.threads.peer_pool.select_executor(peer.peer_index),
+            None if client
+                .and_then(|client| client.tenant.as_ref())
+                .is_some_and(Tenant::is_bulk) =>
+            {
+                self.threads.bulk_pool.select_executor(index)
+            }
+            None => self.threads.fetch_pool.select_executor(index),
+        }
+    }
+}
+
 impl Handler for RpcHandler {
     type ConnectionState = ClientState;
 
@@ -142,20 +160,6 @@ impl Handler for RpcHandler {
             _connection: self.connections.clone(),
             _memory: self.services.runtime.memory.track(CONNECTION_BYTES),
         })
-    }
-
-    #[inline]
-    fn select_runtime(&self, index: u32, client: Option<&ClientState>) -> Option<&Handle> {
-        match client.filter(|client| client.is_in_peer_pool.load(Ordering::Relaxed)) {
-            Some(peer) => self.threads.peer_pool.select_runtime(peer.peer_index),
-            None if client
-                .and_then(|client| client.tenant.as_ref())
-                .is_some_and(Tenant::is_bulk) =>
-            {
-                self.threads.bulk_pool.select_runtime(index)
-            }
-            None => self.threads.fetch_pool.select_runtime(index),
-        }
     }
 
     async fn handle(&self, client: &ClientState, method: u8, body: Bytes) -> Result<Body> {

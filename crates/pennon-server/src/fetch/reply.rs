@@ -3,9 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use pennon_core::{
-    Result, RowId, Version, ensure, limits::MAX_FETCH_REPLY_BYTES, prefetch_transient_bytes,
-};
+use pennon_core::{Result, RowId, Version, ensure, limits::MAX_FETCH_REPLY_BYTES, prefetch_bytes};
 use pennon_proto::service::{FetchHeader, FetchReplyEncoder, FetchRequest};
 use pennon_rows::Projection;
 use pennon_transport::Body;
@@ -13,10 +11,8 @@ use pennon_transport::Body;
 use super::Fetcher;
 use crate::pages::Schemas;
 
-/// A copy alternates with the prefetches of this many bytes, which the CPU can have in flight.
-const COPY_STEP_BYTES: usize = 512;
-/// For a next row that is longer than the copied one. The CPU's own prefetcher follows the rest.
-const MAX_EXTRA_STEP_COUNT: usize = 8;
+/// The copy of each part of this size follows the prefetch of the next.
+const COPY_STEP_BYTES: usize = 8 << 10;
 
 /// The rows of a reply, each whole.
 pub trait ReplyRows {
@@ -42,11 +38,10 @@ impl ReplyRows for std::slice::Iter<'_, &[u8]> {
         let row = *self.next().expect("each present row id has a row");
         let Some(projection) = projection else {
             let next_row = self.as_slice().first().copied().unwrap_or_default();
-            let mut next_parts = next_row.chunks(COPY_STEP_BYTES);
-            let prefetch_next_part =
-                |_: &_| prefetch_transient_bytes(next_parts.next().unwrap_or_default());
+            let later_parts = row.chunks(COPY_STEP_BYTES).skip(1);
+            let mut next_parts = later_parts.chain(next_row.chunks(COPY_STEP_BYTES));
+            let prefetch_next_part = |_: &_| prefetch_bytes(next_parts.next().unwrap_or_default());
             encoder.copy_row_parts(row_id, row.chunks(COPY_STEP_BYTES).inspect(prefetch_next_part));
-            next_parts.take(MAX_EXTRA_STEP_COUNT).for_each(prefetch_transient_bytes);
             return Ok(());
         };
         encoder.copy_row_parts(

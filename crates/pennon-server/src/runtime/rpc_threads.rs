@@ -14,7 +14,7 @@ use std::{
 use pennon_catalog_client::CatalogClient;
 use pennon_core::Result;
 use pennon_proto::catalog::RoundLane;
-use pennon_transport::set_poll_interval;
+use pennon_transport::{Executor, set_poll_interval};
 use tokio::sync::SetOnce;
 
 pub use super::shedding::is_thread_overloaded;
@@ -127,7 +127,8 @@ pub async fn pass_read_barrier(catalog: &CatalogClient) -> Result<()> {
             });
             let result = BarrierResult::default();
             let shared_result = result.clone();
-            tokio::spawn(async move { shared_result.set(round.await).ok() });
+            let executor = Executor::get_current().expect("an RPC thread runs an executor");
+            executor.spawn(async move { drop(shared_result.set(round.await)) });
             (barrier_count, result)
         };
         next_barrier.get_or_insert_with(join_barrier).1.clone()

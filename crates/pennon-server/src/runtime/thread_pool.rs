@@ -6,14 +6,14 @@
 use std::{
     convert::Infallible,
     sync::{
-        OnceLock,
+        Arc, OnceLock,
         atomic::{AtomicUsize, Ordering},
     },
     time::{Duration, Instant},
 };
 
-use pennon_core::Result;
-use tokio::runtime::Handle;
+use pennon_core::{Result, error};
+use pennon_transport::{Executor, get_poll_interval};
 
 use super::{EventLoop, event_loop::ThreadTimes};
 
@@ -29,29 +29,53 @@ const TARGET_UTILIZATION: f64 = 0.65;
 /// lengthen the run queues and shrink the batches, so the pool keeps no more than get this share.
 const MIN_CPU_SHARE: f64 = 0.6;
 const SAMPLES_BEFORE_SHRINKING: u32 = 20;
+/// A polling thread that has no work helps another that has had some for this many poll intervals.
+const LATE_POLL_COUNT: u32 = 2;
 
 pub struct ThreadPool {
     name: &'static str,
     initialize: fn(),
     /// A thread starts when it is first active, and then stays.
     threads: Box<[OnceLock<EventLoop>]>,
+    executors: Arc<Executors>,
+}
+
+/// One for each thread that has started.
+struct Executors {
+    slots: Box<[OnceLock<Executor>]>,
     active_count: AtomicUsize,
+}
+
+impl Executors {
+    /// Returns whether it ran a task. A thread that waits for its sockets would seem late while it is
+    /// idle, so only polling threads help each other.
+    fn help_late_thread(&self, own_index: usize) -> bool {
+        let Some(poll_interval) = get_poll_interval() else { return false };
+        let active_count = self.active_count.load(Ordering::Acquire);
+        let indexes = (own_index + 1..active_count).chain(0..own_index);
+        let mut executors = indexes.filter_map(|index| self.slots[index].get());
+        own_index < active_count
+            && executors.any(|other| other.help_while_late(LATE_POLL_COUNT * poll_interval) > 0)
+    }
 }
 
 impl ThreadPool {
     /// `initialize` runs on each new thread before any task.
     pub fn start(name: &'static str, max_thread_count: usize, initialize: fn()) -> Result<Self> {
         let threads = (0..max_thread_count).map(|_| OnceLock::new()).collect();
-        let pool = Self { name, initialize, threads, active_count: AtomicUsize::new(0) };
+        let slots = (0..max_thread_count).map(|_| OnceLock::new()).collect();
+        let executors = Arc::new(Executors { slots, active_count: AtomicUsize::new(0) });
+        let pool = Self { name, initialize, threads, executors };
         pool.set_active_count(1)?;
         Ok(pool)
     }
 
     #[inline]
-    pub fn select_runtime(&self, connection_index: u32) -> Option<&Handle> {
-        let active_count = self.active_count.load(Ordering::Acquire);
-        let thread_index = select_thread(connection_index, active_count as u32);
-        self.threads[thread_index as usize].get().map(|thread| &thread.handle)
+    pub fn select_executor(&self, connection_index: u32) -> &Executor {
+        let Executors { slots, active_count } = &*self.executors;
+        let thread_index =
+            select_thread(connection_index, active_count.load(Ordering::Acquire) as u32);
+        slots[thread_index as usize].get().expect("an active thread has started")
     }
 
     /// Adjusts the number of active threads, and passes them to `on_sample` after each sample.
@@ -61,7 +85,8 @@ impl ThreadPool {
         let gauge = metrics::gauge!("pennon_active_threads", "class" => self.name);
         let mut scaler = Scaler::default();
         loop {
-            let active_threads = &self.threads[..self.active_count.load(Ordering::Relaxed)];
+            let active_count = self.executors.active_count.load(Ordering::Relaxed);
+            let active_threads = &self.threads[..active_count];
             let threads: Vec<_> = active_threads.iter().filter_map(OnceLock::get).collect();
             gauge.set(threads.len() as f64);
             let started_at = Instant::now();
@@ -86,12 +111,24 @@ impl ThreadPool {
     }
 
     fn set_active_count(&self, thread_count: usize) -> Result<()> {
-        for slot in self.threads[..thread_count].iter().filter(|slot| slot.get().is_none()) {
-            let _ = slot.set(EventLoop::start(self.name, self.initialize)?);
+        for index in (0..thread_count).filter(|index| self.threads[*index].get().is_none()) {
+            self.start_thread(index)?;
         }
-        if self.active_count.load(Ordering::Relaxed) != thread_count {
-            self.active_count.store(thread_count, Ordering::Release);
+        let active_count = &self.executors.active_count;
+        if active_count.load(Ordering::Relaxed) != thread_count {
+            active_count.store(thread_count, Ordering::Release);
         }
+        Ok(())
+    }
+
+    fn start_thread(&self, index: usize) -> Result<()> {
+        let (thread, executors) =
+            (EventLoop::start(self.name, self.initialize)?, self.executors.clone());
+        let executor = Executor::start(&thread.handle, move || executors.help_late_thread(index))
+            .map_err(|cause| {
+            error!(Internal, "cannot start a {} thread: {cause}", self.name)
+        })?;
+        let _ = (self.threads[index].set(thread), self.executors.slots[index].set(executor));
         Ok(())
     }
 }
