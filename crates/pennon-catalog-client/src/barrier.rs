@@ -56,13 +56,14 @@ impl BarrierSender {
         }
     }
 
-    pub async fn send_barrier(&self) -> Result<BarrierReply> {
+    pub async fn send_barrier(&self, applied_event_count: u64) -> Result<BarrierReply> {
         let voters = self.voters.lock().clone();
         let confirmations = voters.as_deref().and_then(Voters::request_confirmations);
         let request = BarrierRequest {
             session_id: self.session_id,
             quorum_id: voters.as_ref().map(|voters| voters.quorum.id),
             asks_voters: confirmations.is_some(),
+            applied_event_count,
         };
         let reply = self.ask_leader(request).await?;
         let Some(mut confirmations) = confirmations.filter(|_| !reply.is_confirmed) else {

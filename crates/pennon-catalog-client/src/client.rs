@@ -35,7 +35,7 @@ use tokio::{
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    CatalogClientConfig, FeedSink, commit_groups,
+    BarrierOutcome, CatalogClientConfig, FeedLag, FeedSink, commit_groups,
     discovery::Discovery,
     follower_reads::FollowerReader,
     replica::Replica,
@@ -79,7 +79,7 @@ pub struct CatalogClient {
 
 struct Shared {
     sessions: SessionManager,
-    barrier_rounds: SharedRounds<()>,
+    barrier_rounds: SharedRounds<BarrierOutcome>,
     barrier_spacing: parking_lot::Mutex<BarrierSpacing>,
     /// Includes the default lane, which has index 0.
     lane_count: AtomicUsize,
@@ -197,11 +197,27 @@ impl CatalogClient {
 
     /// Afterwards the sink and the metadata hold everything committed before the call.
     pub async fn pass_read_barrier(&self) -> Result<()> {
-        self.shared.barrier_rounds.join_next_round(None).await
+        self.shared.pass_read_barrier().await
     }
 
-    /// Joining a round is the same as [`Self::pass_read_barrier`].
-    pub fn get_barrier_rounds(&self) -> &SharedRounds<()> {
+    /// As [`Self::pass_read_barrier`], but of the sink's tables it covers only `table_id`.
+    pub async fn pass_table_barrier(&self, table_id: TableId) -> Result<()> {
+        let outcome = self.shared.barrier_rounds.join_next_round(None).await?;
+        self.wait_for_table(&outcome, table_id).await
+    }
+
+    /// Completes [`Self::pass_table_barrier`] for a caller of [`Self::get_barrier_rounds`].
+    #[inline]
+    pub async fn wait_for_table(&self, outcome: &BarrierOutcome, table_id: TableId) -> Result<()> {
+        match outcome {
+            Some(lag) if lag.concerns_table(table_id) => {
+                Box::pin(self.shared.wait_for_feed(lag.clone())).await
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub fn get_barrier_rounds(&self) -> &SharedRounds<BarrierOutcome> {
         &self.shared.barrier_rounds
     }
 
@@ -695,22 +711,53 @@ impl Shared {
     async fn refresh_metadata(&self) -> Result<Infallible> {
         let interval = (self.max_metadata_age / REFRESHES_PER_METADATA_AGE).max(RETRY_DELAY);
         loop {
-            let has_passed = self.barrier_rounds.join_next_round(None).await.is_ok();
+            let has_passed = self.pass_read_barrier().await.is_ok();
             sleep(if has_passed { interval } else { RETRY_DELAY }).await;
         }
     }
 
-    async fn run_barrier_round(&self, lane_index: usize) -> Result<()> {
-        let offset_ns = self.started_at.elapsed().as_nanos() as u64;
-        let pass_barrier =
-            |session: Arc<Session>| async move { session.pass_read_barrier(lane_index).await };
-        let result = self.retry_on_leader(self.barrier_timeout, Duration::ZERO, pass_barrier).await;
-        let leader_interval_us = result.map_err(convert_read_error)?;
+    async fn pass_read_barrier(&self) -> Result<()> {
+        match self.barrier_rounds.join_next_round(None).await? {
+            Some(lag) => self.wait_for_feed(lag).await,
+            None => Ok(()),
+        }
+    }
+
+    /// If the session ends first, a barrier of the next one takes the place of `lag`.
+    async fn wait_for_feed(&self, mut lag: Arc<FeedLag>) -> Result<()> {
+        let wait = async {
+            while !lag.wait_until_applied().await {
+                match self.barrier_rounds.join_next_round(None).await? {
+                    Some(next_lag) => lag = next_lag,
+                    None => return Ok(()),
+                }
+            }
+            self.record_passed_barrier(lag.sent_at);
+            Ok(())
+        };
+        let max_wait = self.barrier_timeout;
+        timeout(max_wait, wait).await.unwrap_or_else(|_| {
+            Err(error!(Unavailable, "the change feed did not catch up within {max_wait:?}"))
+        })
+    }
+
+    fn record_passed_barrier(&self, sent_at: Instant) {
+        let offset_ns = (sent_at - self.started_at).as_nanos() as u64;
+        self.last_barrier_offset_ns.fetch_max(offset_ns + 1, Ordering::Release);
+    }
+
+    async fn run_barrier_round(&self, lane_index: usize) -> Result<BarrierOutcome> {
+        let started_at = Instant::now();
+        let send_barrier = |session: Arc<Session>| session.send_barrier(lane_index);
+        let result = self.retry_on_leader(self.barrier_timeout, Duration::ZERO, send_barrier).await;
+        let (outcome, leader_interval_us) = result.map_err(convert_read_error)?;
         let read_count = self.barrier_rounds.take_concurrent_caller_count();
         let node_interval_us = self.barrier_spacing.lock().record_concurrent_reads(read_count);
         self.barrier_rounds.set_min_interval_us(leader_interval_us.max(node_interval_us));
-        self.last_barrier_offset_ns.fetch_max(offset_ns + 1, Ordering::Release);
-        Ok(())
+        if outcome.is_none() {
+            self.record_passed_barrier(started_at);
+        }
+        Ok(outcome)
     }
 
     async fn decide_operation(&self, operation: CommitOperation) -> Result<Vec<CommitResult>> {

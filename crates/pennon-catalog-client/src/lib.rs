@@ -5,6 +5,7 @@ mod client;
 mod commit_groups;
 mod config;
 mod discovery;
+mod feed_lag;
 mod follower_reads;
 mod lost_commits;
 mod placement_log;
@@ -15,3 +16,4 @@ mod version_read_limit;
 
 pub use client::CatalogClient;
 pub use config::{CatalogClientConfig, ClusterVerifier, FeedSink};
+pub use feed_lag::{BarrierOutcome, FeedLag};

@@ -16,8 +16,8 @@ use std::{
 use parking_lot::Mutex;
 use pennon_core::{CacheNodeInfo, Error, ErrorKind, Result, TableId, Version, error};
 use pennon_proto::catalog::{
-    ChangeSubscriptions, Clock, ClusterIdentity, FeedBatch, Heartbeat, HeartbeatReply, LoadReport,
-    SessionId, SessionPosition, TimeEstimate, method,
+    BarrierReply, ChangeSubscriptions, Clock, ClusterIdentity, FeedBatch, Heartbeat,
+    HeartbeatReply, LoadReport, SessionId, SessionPosition, TimeEstimate, method,
 };
 use pennon_transport::{Connection, PendingReply, encode_message};
 use tokio::{
@@ -27,7 +27,7 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    ClusterVerifier,
+    BarrierOutcome, ClusterVerifier, FeedLag,
     barrier::BarrierSender,
     discovery::{ChannelFactory, Discovery, Leader},
     lost_commits::find_lost_commit,
@@ -55,7 +55,7 @@ pub(crate) struct Session {
     channel_factory: ChannelFactory,
     /// By the index of the lane.
     barrier_senders: Mutex<BTreeMap<usize, Arc<BarrierSender>>>,
-    applied_event_count: watch::Sender<u64>,
+    pub applied_event_count: watch::Sender<u64>,
     /// The subscription changes that have been queued.
     change_count: AtomicU64,
     /// The outcomes of those changes, in order. The connection bounds their number.
@@ -86,19 +86,23 @@ impl Session {
         change_count
     }
 
-    /// Returns the least interval between barriers that the leader asks for, in microseconds.
-    pub async fn pass_read_barrier(&self, lane_index: usize) -> Result<u32> {
+    /// Also returns the least interval between barriers that the leader asks for, in microseconds.
+    pub async fn send_barrier(self: Arc<Self>, lane_index: usize) -> Result<(BarrierOutcome, u32)> {
+        let (sent_at, applied_count) = (Instant::now(), *self.applied_event_count.borrow());
         let create_sender = || {
             let (connection, factory) = (self.connection.clone(), self.channel_factory.clone());
             Arc::new(BarrierSender::new(self.id, connection, &self.leader_address, factory))
         };
         let sender =
             self.barrier_senders.lock().entry(lane_index).or_insert_with(create_sender).clone();
-        let reply = sender.send_barrier().await?;
-        let mut applied_event_count = self.applied_event_count.subscribe();
-        // `self` holds the sender, so the wait cannot fail.
-        let _ = applied_event_count.wait_for(|count| *count >= reply.event_count).await;
-        Ok(reply.min_interval_us)
+        let BarrierReply { event_count, pending_table_ids: mut table_ids, min_interval_us, .. } =
+            sender.send_barrier(applied_count).await?;
+        if *self.applied_event_count.borrow() >= event_count {
+            return Ok((None, min_interval_us));
+        }
+        table_ids.iter_mut().for_each(|ids| ids.sort_unstable());
+        let lag = FeedLag { session: self, event_count, table_ids, sent_at };
+        Ok((Some(Arc::new(lag)), min_interval_us))
     }
 }
 

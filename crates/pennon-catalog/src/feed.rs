@@ -22,7 +22,7 @@ use tokio::{
     time::{Instant, timeout, timeout_at},
 };
 
-use crate::state::CatalogState;
+use crate::{event_tables::EventTables, state::CatalogState};
 
 /// A session that is not polled for this long is closed, which bounds its queue.
 const SESSION_TIMEOUT: Duration = Duration::from_secs(10);
@@ -48,10 +48,12 @@ struct Session {
     change_count: u64,
     polled_at: Instant,
     has_events: Arc<Notify>,
+    event_tables: EventTables,
 }
 
 impl Session {
     fn push_event(&mut self, event: FeedEvent) {
+        self.event_tables.record_event(&event);
         self.events.push_back(event);
         if self.events.len() == 1 {
             self.has_events.notify_one();
@@ -142,6 +144,7 @@ impl Feed {
             change_count: 0,
             polled_at: Instant::now(),
             has_events,
+            event_tables: EventTables::default(),
         };
         let version = state.metadata_version;
         if known_metadata_version != Some(version) {
@@ -222,14 +225,21 @@ impl Feed {
         }
     }
 
-    /// The number of events that the session has been given, delivered or not.
+    /// The number of events that the session has been given, delivered or not, and the tables of
+    /// those after `applied_count`.
     ///
     /// A barrier waits for all of them. Raft's read index is not a sufficient bound: it advances
     /// after a batch of entries, and another session may already have served their events.
-    pub fn count_events(&self, id: SessionId) -> Result<u64> {
+    pub fn count_events(
+        &self,
+        id: SessionId,
+        applied_count: u64,
+    ) -> Result<(u64, Option<Vec<TableId>>)> {
         let mut feed = self.0.lock();
         let session = feed.get_session(id)?;
-        Ok(session.delivered_count + session.events.len() as u64)
+        let event_count = session.delivered_count + session.events.len() as u64;
+        let pending_count = event_count.checked_sub(applied_count);
+        Ok((event_count, pending_count.and_then(|count| session.event_tables.list_tables(count))))
     }
 
     /// A reply is lost only with its connection, which ends the session, so events are sent once.

@@ -573,20 +573,25 @@ impl Leader {
     }
 
     async fn pass_read_barrier(&self, request: BarrierRequest) -> Result<BarrierReply> {
-        let Context { raft, replica, .. } = &*self.context;
+        let Context { raft, replica, threads, .. } = &*self.context;
         let has_current_quorum = request.quorum_id == Some(raft.get_read_quorum_id()?);
         let is_confirmed = !(has_current_quorum && request.asks_voters);
         if is_confirmed {
             self.handle.confirm_leadership().await?;
         }
         let new_quorum = (!has_current_quorum).then(|| raft.describe_read_quorum().map(Box::new));
-        let min_interval_us =
-            self.barrier_spacing.lock().record_request(|| replica.feed.count_sessions());
+        let min_interval_us = self
+            .barrier_spacing
+            .lock()
+            .record_request(threads.count_barrier_threads(), || replica.feed.count_sessions());
+        let (event_count, pending_table_ids) =
+            replica.feed.count_events(request.session_id, request.applied_event_count)?;
         Ok(BarrierReply {
-            event_count: replica.feed.count_events(request.session_id)?,
+            event_count,
             is_confirmed,
             new_quorum: new_quorum.transpose()?,
             min_interval_us,
+            pending_table_ids,
         })
     }
 

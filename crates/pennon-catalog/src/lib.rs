@@ -12,6 +12,7 @@ mod command_order;
 mod config;
 mod contacts;
 mod context;
+mod event_tables;
 mod feed;
 mod history_budget;
 mod history_transfers;

@@ -435,7 +435,11 @@ impl Handler for CatalogNode {
         }
     }
 
-    fn select_runtime(&self, _: u32, connection: Option<&ConnectionState>) -> Option<&Handle> {
+    fn select_runtime<'a>(
+        &'a self,
+        _: u32,
+        connection: Option<&'a ConnectionState>,
+    ) -> Option<&'a Handle> {
         connection?.request_kinds.select_thread(&self.context.threads)
     }
 

@@ -4,7 +4,10 @@
 //! cache nodes, with their queries and commands, remain on the process's runtime. See
 //! journal/catalog-threads.md.
 
-use std::sync::atomic::{AtomicU8, Ordering};
+use std::sync::{
+    Arc, OnceLock,
+    atomic::{AtomicU8, Ordering},
+};
 
 use pennon_core::{Result, error};
 use pennon_proto::catalog::method;
@@ -12,10 +15,16 @@ use pennon_raft::{RAFT_METHODS, method::CONFIRM_LEADER};
 use tokio::runtime::{Builder, Handle};
 use tokio_util::sync::CancellationToken;
 
+const CORES_PER_BARRIER_THREAD: usize = 4;
+const MAX_BARRIER_THREAD_COUNT: usize = 4;
+/// A thread takes this many connections before the next gets any, since their requests share wake-ups.
+const MIN_BARRIER_CONNECTION_COUNT: usize = 24;
+
 #[derive(Clone)]
 pub struct Threads {
-    /// Answers read barriers. It never takes the lock of the state.
-    pub(crate) barriers: Handle,
+    /// They answer read barriers, and never take the lock of the state. Each of a thread's
+    /// connections holds a clone of its `Arc`.
+    barriers: Arc<[Arc<Handle>]>,
     /// Replicates the log and sends heartbeats. It never takes the lock of the state.
     pub(crate) raft: Handle,
     /// Decides commits.
@@ -31,7 +40,7 @@ impl Threads {
     pub fn share_current_runtime() -> Self {
         let [barriers, raft, sequencer, applier, background] =
             std::array::from_fn(|_| Handle::current());
-        Self { barriers, raft, sequencer, applier, background }
+        Self { barriers: [barriers.into()].into(), raft, sequencer, applier, background }
     }
 
     /// The threads run until `stop` is cancelled.
@@ -47,19 +56,36 @@ impl Threads {
             let builder = std::thread::Builder::new().name(name.into());
             builder.spawn(move || runtime.block_on(stopped)).map(|_| handle).map_err(convert_error)
         };
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        let barrier_thread_count =
+            (core_count / CORES_PER_BARRIER_THREAD).clamp(1, MAX_BARRIER_THREAD_COUNT);
+        let barriers = (0..barrier_thread_count).map(|_| start_thread("barriers").map(Arc::new));
         Ok(Self {
-            barriers: start_thread("barriers")?,
+            barriers: barriers.collect::<Result<_>>()?,
             raft: start_thread("raft")?,
             sequencer: start_thread("sequencer")?,
             applier: start_thread("applier")?,
             background: start_thread("background")?,
         })
     }
+
+    pub(crate) fn count_barrier_threads(&self) -> usize {
+        self.barriers.len()
+    }
+
+    fn assign_barrier_thread(&self) -> Arc<Handle> {
+        // Of several equal minima, the first is returned.
+        let get_rank = |it: &&Arc<_>| Arc::strong_count(it).max(MIN_BARRIER_CONNECTION_COUNT);
+        self.barriers.iter().min_by_key(get_rank).expect("there is a thread").clone()
+    }
 }
 
 /// The kinds of request that a connection has carried, which select its thread.
 #[derive(Default)]
-pub(crate) struct RequestKinds(AtomicU8);
+pub(crate) struct RequestKinds {
+    kinds: AtomicU8,
+    barrier_thread: OnceLock<Arc<Handle>>,
+}
 
 impl RequestKinds {
     const BARRIER: u8 = 1;
@@ -72,13 +98,15 @@ impl RequestKinds {
             _ if RAFT_METHODS.contains(&method) => Self::RAFT,
             _ => Self::OTHER,
         };
-        self.0.fetch_or(kind, Ordering::Relaxed);
+        self.kinds.fetch_or(kind, Ordering::Relaxed);
     }
 
     /// `None` for the process's runtime.
-    pub fn select_thread<'a>(&self, threads: &'a Threads) -> Option<&'a Handle> {
-        match self.0.load(Ordering::Relaxed) {
-            Self::BARRIER => Some(&threads.barriers),
+    pub fn select_thread<'a>(&'a self, threads: &'a Threads) -> Option<&'a Handle> {
+        match self.kinds.load(Ordering::Relaxed) {
+            Self::BARRIER => {
+                Some(self.barrier_thread.get_or_init(|| threads.assign_barrier_thread()))
+            }
             kinds if kinds & Self::RAFT != 0 => Some(&threads.raft),
             _ => None,
         }

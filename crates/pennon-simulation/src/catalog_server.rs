@@ -151,6 +151,7 @@ impl Handler for FrontEnd {
                 is_confirmed: true,
                 new_quorum: None,
                 min_interval_us: 0,
+                pending_table_ids: None,
             });
         }
         if method == method::READ_BARRIER && is_planted(PlantedBug::AcceptOldQuorum) {

@@ -23,7 +23,7 @@ use std::{
 };
 
 use futures::task::AtomicWaker;
-use mio::{Events, Interest, Token, unix::SourceFd};
+use mio::{Events, Interest, Token, event::Event, unix::SourceFd};
 use parking_lot::Mutex;
 use pennon_core::{prefetch_line, prefetch_value};
 use slab::Slab;
@@ -246,8 +246,8 @@ impl Executor {
                 let iter_tasks =
                     || events.iter().filter_map(|event| Some((tasks.get(event.token().0)?, event)));
                 iter_tasks().for_each(|(task, _)| prefetch_value(&**task));
-                let must_queue = |(task, event): &(&Arc<Task>, _)| {
-                    task.mark_woken(Readiness::from_event(*event))
+                let must_queue = |(task, event): &(&Arc<Task>, &Event)| {
+                    task.mark_woken(Readiness::from_event(event))
                 };
                 woken_tasks.extend(iter_tasks().filter(must_queue).map(|(task, _)| task.clone()));
             }

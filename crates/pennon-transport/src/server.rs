@@ -3,7 +3,7 @@
 use std::{
     net::SocketAddr,
     pin::Pin,
-    sync::{Arc, OnceLock},
+    sync::{Arc, OnceLock, atomic::Ordering},
     task::{Context, Poll},
     time::Duration,
 };
@@ -29,7 +29,7 @@ use super::{
     frame::Reservation,
     handshake::{perform_server_handshake, refuse_handshake},
     migration::{MigratingSocket, MigratingTask, spawn_migrating},
-    server_connection::answer_requests,
+    server_connection::{Shutdown, answer_requests},
     socket::configure_socket,
 };
 
@@ -66,11 +66,11 @@ pub trait Handler: Send + Sync + 'static {
     /// asked at each wake-up, and the connection moves with its requests in flight if the answer
     /// changes. `connection_index` counts the accepted connections, and `state` is `None` during the
     /// handshake.
-    fn select_runtime(
-        &self,
+    fn select_runtime<'a>(
+        &'a self,
         _connection_index: u32,
-        _state: Option<&Self::ConnectionState>,
-    ) -> Option<&Handle> {
+        _state: Option<&'a Self::ConnectionState>,
+    ) -> Option<&'a Handle> {
         None
     }
 }
@@ -185,6 +185,12 @@ async fn accept_connections(
     let connection_permits = Arc::new(Semaphore::new(options.max_connection_count));
     let refusal_permits = Arc::new(Semaphore::new(MAX_REFUSED_CONNECTION_COUNT));
     let tasks = TaskTracker::new();
+    let drain = Shutdown::default();
+    // It also runs if this future is dropped.
+    let drain_guard = scopeguard::guard((), |()| {
+        drain.may_have_begun.store(true, Ordering::Release);
+        drain.token.cancel();
+    });
     let mut connection_index = 0u32;
     while let Some(accepted) = shutdown.run_until_cancelled(listener.accept()).await {
         let (stream, remote_address) = match accepted {
@@ -205,7 +211,7 @@ async fn accept_connections(
             remote_address,
             is_admitted,
             options: options.clone(),
-            shutdown: shutdown.clone(),
+            shutdown: drain.clone(),
             _permit: permit,
             _task_token: tasks.token(),
         };
@@ -216,7 +222,7 @@ async fn accept_connections(
         }
         connection_index = connection_index.wrapping_add(1);
     }
-    drop(listener);
+    drop((listener, drain_guard));
     tasks.close();
     tasks.wait().await;
 }
@@ -227,7 +233,7 @@ struct Acceptance {
     remote_address: SocketAddr,
     is_admitted: bool,
     options: Arc<ServerOptions>,
-    shutdown: CancellationToken,
+    shutdown: Shutdown,
     _permit: OwnedSemaphorePermit,
     _task_token: TaskTrackerToken,
 }
@@ -326,7 +332,7 @@ async fn serve_or_refuse<H: Handler, S>(
     is_admitted: bool,
     connection: &AcceptedConnection<H, S>,
     options: &ServerOptions,
-    shutdown: &CancellationToken,
+    shutdown: &Shutdown,
 ) -> Result<()> {
     if is_admitted {
         let AcceptedConnection { handler, state, .. } = connection;
@@ -344,7 +350,8 @@ pub async fn serve_connection<H: Handler>(
     options: &ServerOptions,
     shutdown: &CancellationToken,
 ) -> Result<()> {
-    serve_stream(stream, handler, &OnceLock::new(), options, shutdown).await
+    let shutdown = Shutdown { token: shutdown.clone(), may_have_begun: Arc::new(true.into()) };
+    serve_stream(stream, handler, &OnceLock::new(), options, &shutdown).await
 }
 
 async fn serve_stream<H: Handler>(
@@ -352,15 +359,14 @@ async fn serve_stream<H: Handler>(
     handler: &H,
     state_slot: &OnceLock<H::ConnectionState>,
     options: &ServerOptions,
-    shutdown: &CancellationToken,
+    shutdown: &Shutdown,
 ) -> Result<()> {
     let secret = &options.cluster_secret;
     let state =
         run_handshake(|| perform_server_handshake(&mut stream, handler, secret), shutdown).await?;
     let state = state_slot.get_or_init(|| state);
     let handle = |method, body| handler.handle(state, method, body);
-    // Polling a token locks it, so each connection polls its own.
-    answer_requests(stream, handle, options, &shutdown.child_token())
+    answer_requests(stream, handle, options, shutdown)
         .await
         .map_err(|cause| error!(Unavailable, "the connection failed: {cause}"))
 }
@@ -368,9 +374,9 @@ async fn serve_stream<H: Handler>(
 /// Builds the handshake's future on the heap, so that an idle connection does not hold its state.
 async fn run_handshake<T, F: Future<Output = Result<T>>>(
     start_handshake: impl FnOnce() -> F,
-    shutdown: &CancellationToken,
+    shutdown: &Shutdown,
 ) -> Result<T> {
-    Box::pin(shutdown.run_until_cancelled(timeout(HANDSHAKE_TIMEOUT, start_handshake())))
+    Box::pin(shutdown.token.run_until_cancelled(timeout(HANDSHAKE_TIMEOUT, start_handshake())))
         .await
         .ok_or_else(|| error!(Unavailable, "the node is shutting down"))?
         .map_err(|_| error!(Unavailable, "no handshake within {HANDSHAKE_TIMEOUT:?}"))?

@@ -7,6 +7,10 @@ use std::{
     future::poll_fn,
     io,
     pin::{Pin, pin},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
     task::{Context, Poll, Waker},
 };
 
@@ -35,11 +39,19 @@ const MAX_UNRESERVED_BYTES: usize = 2 * SEND_THRESHOLD_BYTES;
 /// A smaller reply takes about as much memory as the error that would replace it.
 const MIN_DROPPED_REPLY_BYTES: usize = 1 << 10;
 
+/// Reading a token locks it, so the connections of a listener first read a flag that they share.
+#[derive(Clone, Default)]
+pub(super) struct Shutdown {
+    pub token: CancellationToken,
+    /// Set before `token` is cancelled.
+    pub may_have_begun: Arc<AtomicBool>,
+}
+
 pub(super) async fn answer_requests<F: Future<Output = Result<Body>>>(
     stream: impl Stream,
     handle: impl Fn(u8, Bytes) -> F,
     options: &ServerOptions,
-    shutdown: &CancellationToken,
+    shutdown: &Shutdown,
 ) -> io::Result<()> {
     let mut connection = ServerConnection {
         stream,
@@ -54,11 +66,14 @@ pub(super) async fn answer_requests<F: Future<Output = Result<Body>>>(
         reply_monitor: None,
         is_draining: false,
     };
-    let mut cancelled = pin!(shutdown.cancelled());
+    // Polling a token locks it, so each connection polls its own.
+    let mut cancelled = pin!(shutdown.token.child_token().cancelled_owned());
     let mut registered_waker = Waker::noop().clone();
     let result = poll_fn(|context| {
         // The waker changes only when the connection moves, so most polls need no registration.
-        if !registered_waker.will_wake(context.waker()) || shutdown.is_cancelled() {
+        if !registered_waker.will_wake(context.waker())
+            || shutdown.may_have_begun.load(Ordering::Acquire)
+        {
             if cancelled.poll_unpin(context).is_ready() {
                 return Poll::Ready(None);
             }

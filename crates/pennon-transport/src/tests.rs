@@ -348,7 +348,7 @@ async fn stalled_request_releases_its_memory() {
     client.write_all(&header.encode()).await.unwrap();
 
     let handle = |_, body: Bytes| async { Ok(body.into()) };
-    let shutdown = CancellationToken::new();
+    let shutdown = server_connection::Shutdown::default();
     let mut answer =
         Box::pin(server_connection::answer_requests(server, handle, &options, &shutdown));
     assert!(futures::poll!(&mut answer).is_pending());
@@ -411,7 +411,7 @@ impl Handler for MovingHandler {
         Ok(vec![Bytes::from(vec![index as u8]), body].into())
     }
 
-    fn select_runtime(&self, _: u32, _: Option<&()>) -> Option<&Handle> {
+    fn select_runtime<'a>(&'a self, _: u32, _: Option<&'a ()>) -> Option<&'a Handle> {
         Some(&self.runtimes[self.runtime_index.load(Ordering::SeqCst)])
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use pennon_core::NodeId;
+use pennon_core::{NodeId, TableId};
 use serde::{Deserialize, Serialize};
 
 use super::SessionId;
@@ -18,6 +18,9 @@ pub struct BarrierRequest {
     pub quorum_id: Option<QuorumId>,
     /// Whether the client asks the followers of that quorum to confirm the leader.
     pub asks_voters: bool,
+    /// The events of the session that the client has applied.
+    #[serde(default)]
+    pub applied_event_count: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,6 +35,10 @@ pub struct BarrierReply {
     pub new_quorum: Option<Box<ReadQuorum>>,
     /// The time that the node should leave between two barrier requests.
     pub min_interval_us: u32,
+    /// The tables that the events from the request's `applied_event_count` to `event_count` concern.
+    /// `None` if the events may concern any.
+    #[serde(default)]
+    pub pending_table_ids: Option<Vec<TableId>>,
 }
 
 /// What a client needs to confirm a leader with the other voters.

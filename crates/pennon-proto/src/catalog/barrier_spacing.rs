@@ -8,6 +8,10 @@ use tokio::time::Instant;
 
 /// The leader aims at one request in this time, which is 17,000 a second. A follower gets no more.
 const LEADER_REQUEST_INTERVAL_US: u32 = 60;
+/// That aim saves CPU time, and justifies no longer interval than this.
+const MAX_ECONOMY_INTERVAL_US: u32 = 1350;
+/// A longer interval keeps each of the leader's threads under one request in this time.
+const THREAD_REQUEST_INTERVAL_US: usize = 18;
 /// Above this multiple of its target rate, the leader returns the longest interval at once.
 const LEADER_OVERLOAD_RATIO: f64 = 1.25;
 /// The least rate of concurrent reads a second for each interval in microseconds. The intervals
@@ -32,12 +36,20 @@ impl Default for BarrierSpacing {
 
 impl BarrierSpacing {
     /// For the leader. Returns the least interval in microseconds that keeps the requests of all
-    /// nodes at the target rate.
-    pub fn record_request(&mut self, count_sessions: impl FnOnce() -> usize) -> u32 {
+    /// nodes at the target rate, or else within the capacity of its `thread_count` threads.
+    pub fn record_request(
+        &mut self,
+        thread_count: usize,
+        count_sessions: impl FnOnce() -> usize,
+    ) -> u32 {
         if let Some(requests_per_s) = self.measure_rate(1) {
             let load = requests_per_s * f64::from(LEADER_REQUEST_INTERVAL_US) / 1e6;
-            // It meets the target rate even if every node is busy.
-            let max_interval_us = count_sessions() as u32 * LEADER_REQUEST_INTERVAL_US;
+            // Each meets its rate even if every node is busy.
+            let session_count = count_sessions();
+            let economy_us =
+                (session_count as u32 * LEADER_REQUEST_INTERVAL_US).min(MAX_ECONOMY_INTERVAL_US);
+            let capacity_us = session_count * THREAD_REQUEST_INTERVAL_US / thread_count;
+            let max_interval_us = economy_us.max(capacity_us as u32);
             let scaled_us = f64::from(self.interval_us.max(LEADER_REQUEST_INTERVAL_US)) * load;
             self.interval_us = match scaled_us as u32 {
                 _ if load > LEADER_OVERLOAD_RATIO => max_interval_us,
@@ -85,7 +97,7 @@ mod tests {
             let max_rate = 1e6 / f64::from(spacing.interval_us);
             let rates = groups.iter().map(|(count, rate)| *count as f64 * rate.min(max_rate));
             for _ in 0..(rates.sum::<f64>() / 100.0) as u32 {
-                spacing.record_request(|| session_count);
+                spacing.record_request(4, || session_count);
                 total_count += 1;
             }
         }
@@ -94,12 +106,18 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn leader_limits_busy_nodes_and_does_not_space_light_load() {
-        for groups in [&[(100, 555.0)][..], &[(300, 3000.0)], &[(20, 2000.0), (280, 5.0)]] {
+        for (groups, expected_counts) in [
+            (&[(20, 2000.0), (280, 5.0)][..], 15_000..18_000),
+            // At `MAX_ECONOMY_INTERVAL_US`.
+            (&[(100, 3000.0)], 73_000..75_000),
+            // At the capacity of the threads.
+            (&[(1000, 3000.0)], 220_000..223_000),
+        ] {
             let mut spacing = BarrierSpacing::default();
             simulate_second(&mut spacing, groups).await;
             for _ in 0..3 {
                 let request_count = simulate_second(&mut spacing, groups).await;
-                assert!((15_000..18_000).contains(&request_count), "{request_count}, {groups:?}");
+                assert!(expected_counts.contains(&request_count), "{request_count}, {groups:?}");
             }
             simulate_second(&mut spacing, &[(300, 10.0)]).await;
             assert_eq!(spacing.interval_us, 0);

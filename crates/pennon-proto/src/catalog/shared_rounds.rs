@@ -66,6 +66,10 @@ impl<T: Clone> SharedRounds<T> {
         self.min_interval_us.store(min_interval_us, Ordering::Relaxed);
     }
 
+    pub fn get_min_interval(&self) -> Duration {
+        Duration::from_micros(self.min_interval_us.load(Ordering::Relaxed).into())
+    }
+
     /// It grows before each round starts. While it has the value that a caller saw before it
     /// joined, that caller's round has not started, and others may share its result.
     pub fn get_round_count(&self) -> u64 {

@@ -187,7 +187,7 @@ impl Fetcher {
                 InlineFetch::NeedsWait => break,
             }
             let arrived_at = tokio::time::Instant::now();
-            rpc_threads::pass_read_barrier(&self.cluster.catalog).await?;
+            rpc_threads::pass_table_barrier(&self.cluster.catalog, request.table_id).await?;
             has_passed_barrier = true;
             self.backlog.wait_for_turn(arrived_at).await;
             // Nearly all the work is still ahead, and a barrier releases many fetches at once.
@@ -210,8 +210,8 @@ impl Fetcher {
         Err(self.limits.refuse_fetch("the node has more fetches than it can answer"))
     }
 
-    /// With `has_passed_barrier`, a barrier has passed since the request arrived. Any open table
-    /// then holds everything committed before the request, however recently it was subscribed.
+    /// With `has_passed_barrier`, its table's barrier has passed since the request arrived. If open,
+    /// the table then holds everything committed before the request, however recently it was subscribed.
     fn try_fetch(
         &self,
         request: &FetchRequest,

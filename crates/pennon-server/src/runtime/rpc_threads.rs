@@ -11,8 +11,8 @@ use std::{
     time::{Duration, Instant},
 };
 
-use pennon_catalog_client::CatalogClient;
-use pennon_core::Result;
+use pennon_catalog_client::{BarrierOutcome, CatalogClient};
+use pennon_core::{Result, TableId};
 use pennon_proto::catalog::RoundLane;
 use pennon_transport::{Executor, set_poll_interval};
 use tokio::sync::SetOnce;
@@ -28,7 +28,19 @@ use super::{
 const MIN_POLLED_CONNECTION_COUNT: u64 = 256;
 const MIN_POLLED_FETCHES_PER_S: f64 = 3000.0;
 
-type BarrierResult = Arc<SetOnce<Result<()>>>;
+/// An RPC thread starts a round itself if the catalog client's thread is this late with it.
+const MAX_ROUND_DELAY: Duration = Duration::from_millis(1);
+
+type BarrierResult = Arc<SetOnce<Result<BarrierOutcome>>>;
+
+/// The round that a thread's requests wait for, until it starts.
+struct NextBarrier {
+    /// The rounds that had started when the thread joined it.
+    round_count: u64,
+    /// `None` if the thread's own lane starts it.
+    late_at: Option<Instant>,
+    result: BarrierResult,
+}
 
 thread_local! {
     static FETCHES_COUNTED_SINCE: Cell<Instant> = Cell::new(Instant::now());
@@ -41,8 +53,7 @@ thread_local! {
     static IS_ONLY_THREAD: Cell<bool> = const { Cell::new(true) };
     /// Starts with the first barrier that the thread sends.
     static BARRIER_LANE: OnceCell<Arc<RoundLane>> = const { OnceCell::new() };
-    /// The barrier count that this thread last saw, and the result of the barrier after it.
-    static NEXT_BARRIER: RefCell<Option<(u64, BarrierResult)>> = const { RefCell::new(None) };
+    static NEXT_BARRIER: RefCell<Option<NextBarrier>> = const { RefCell::new(None) };
 }
 
 pub struct RpcThreads {
@@ -105,33 +116,41 @@ pub fn count_fetch() {
     FETCH_COUNT.set(FETCH_COUNT.get().wrapping_add(1));
 }
 
-/// As [`CatalogClient::pass_read_barrier`]. The requests of one RPC thread wait as one caller, so a
+/// As [`CatalogClient::pass_table_barrier`]. The requests of one RPC thread wait as one caller, so a
 /// barrier costs one wake-up from another thread for each thread, and not for each request.
-pub async fn pass_read_barrier(catalog: &CatalogClient) -> Result<()> {
+pub async fn pass_table_barrier(catalog: &CatalogClient, table_id: TableId) -> Result<()> {
     if !IS_RPC_THREAD.get() {
-        return catalog.pass_read_barrier().await;
+        return Box::pin(catalog.pass_table_barrier(table_id)).await;
     }
+    let result = share_next_round(catalog);
+    catalog.wait_for_table(result.wait().await.as_ref().map_err(Clone::clone)?, table_id).await
+}
+
+fn share_next_round(catalog: &CatalogClient) -> BarrierResult {
     let rounds = catalog.get_barrier_rounds();
-    let barrier_count = rounds.get_round_count();
-    let result = NEXT_BARRIER.with_borrow_mut(|next_barrier| {
+    let round_count = rounds.get_round_count();
+    NEXT_BARRIER.with_borrow_mut(|next_barrier| {
         // A barrier that failed without starting has a result and leaves the count unchanged.
-        next_barrier.take_if(|(count, result)| *count != barrier_count || result.initialized());
+        next_barrier.take_if(|next| next.round_count != round_count || next.result.initialized());
+        let is_late = |next: &mut NextBarrier| next.late_at.is_some_and(|at| at < Instant::now());
+        let uses_own_lane = next_barrier.take_if(is_late).is_some() || IS_ONLY_THREAD.get();
         if next_barrier.is_some() {
             SHARING_REQUEST_COUNT.set(SHARING_REQUEST_COUNT.get().wrapping_add(1));
         }
-        let join_barrier = || {
+        let join_round = || {
             rounds.report_concurrent_callers(SHARING_REQUEST_COUNT.take());
             let round = BARRIER_LANE.with(|lane| {
                 let get_lane = || &**lane.get_or_init(|| catalog.start_barrier_lane());
-                rounds.join_next_round(IS_ONLY_THREAD.get().then(get_lane))
+                rounds.join_next_round(uses_own_lane.then(get_lane))
             });
             let result = BarrierResult::default();
             let shared_result = result.clone();
             let executor = Executor::get_current().expect("an RPC thread runs an executor");
             executor.spawn(async move { drop(shared_result.set(round.await)) });
-            (barrier_count, result)
+            let late_at = (!uses_own_lane)
+                .then(|| Instant::now() + rounds.get_min_interval() + MAX_ROUND_DELAY);
+            NextBarrier { round_count, late_at, result }
         };
-        next_barrier.get_or_insert_with(join_barrier).1.clone()
-    });
-    result.wait().await.clone()
+        next_barrier.get_or_insert_with(join_round).result.clone()
+    })
 }

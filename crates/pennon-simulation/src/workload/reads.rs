@@ -12,7 +12,7 @@ use crate::history::{HISTORY, Read, Snapshot, get_timestamp};
 async fn read_latest(node: &CacheNode, table_id: TableId) -> Result<Snapshot> {
     let start = get_timestamp();
     let state = async {
-        node.catalog.pass_read_barrier().await?;
+        node.catalog.pass_table_barrier(table_id).await?;
         let table_ids: Vec<_> = node.catalog.get_metadata().tables.keys().copied().collect();
         let (span, is_listed) = (node.end_span(start), table_ids.contains(&table_id));
         HISTORY.lock().listings.push((span, table_ids));
