@@ -16,10 +16,13 @@ impl EventTables {
     pub fn record_event(&mut self, event: &FeedEvent) {
         let table_id = match event {
             FeedEvent::Delta(delta) => delta.table_id,
-            FeedEvent::CaughtUp { table_id, .. } | FeedEvent::DropTable(table_id) => *table_id,
-            FeedEvent::Metadata { .. }
-            | FeedEvent::MetadataChanges { .. }
-            | FeedEvent::InstallTable(..) => return self.0.clear(),
+            FeedEvent::CaughtUp { table_id, .. }
+            | FeedEvent::DropTable(table_id)
+            | FeedEvent::InstallTable(table_id, _)
+            | FeedEvent::TableChanged(table_id) => *table_id,
+            FeedEvent::Metadata { .. } | FeedEvent::MetadataChanges { .. } => {
+                return self.0.clear();
+            }
         };
         if self.0.len() == MAX_EVENT_COUNT {
             self.0.pop_front();

@@ -48,6 +48,8 @@ pub struct FetchReplyEncoder {
     parts: Vec<Bytes>,
     /// The unused end of this thread's buffer, after the parts that were copied to it.
     buffer: BytesMut,
+    /// Whether `buffer` is one that the thread does not keep.
+    has_own_buffer: bool,
 }
 
 impl FetchReplyEncoder {
@@ -70,7 +72,18 @@ impl FetchReplyEncoder {
         prefix.put_slice(schema);
         let mut parts = Vec::with_capacity(2);
         parts.push(Bytes::new());
-        Self { prefix, entry_count: 0, parts, buffer: row_buffer }
+        Self { prefix, entry_count: 0, parts, buffer: row_buffer, has_own_buffer: false }
+    }
+
+    /// Makes room for copies of `size_bytes`. Call it before the first row.
+    #[inline]
+    pub fn reserve_copied_bytes(&mut self, size_bytes: usize) {
+        if size_bytes <= self.buffer.capacity() {
+            return;
+        }
+        self.has_own_buffer = size_bytes > BUFFER_BYTES;
+        let buffer = BytesMut::with_capacity(size_bytes.max(BUFFER_BYTES));
+        BUFFER.set(std::mem::replace(&mut self.buffer, buffer));
     }
 
     pub fn push_absent(&mut self) {
@@ -106,7 +119,9 @@ impl FetchReplyEncoder {
 
     pub fn finish(mut self) -> Body {
         self.flush_copied_parts();
-        BUFFER.set(self.buffer);
+        if !self.has_own_buffer {
+            BUFFER.set(self.buffer);
+        }
         self.prefix[HEADER_BYTES - 4..HEADER_BYTES]
             .copy_from_slice(&self.entry_count.to_le_bytes());
         self.parts[0] = self.prefix.freeze();
@@ -279,6 +294,19 @@ mod tests {
     use proptest::{collection::vec, option, prelude::*};
 
     use super::*;
+
+    #[test]
+    fn thread_keeps_no_buffer_of_a_large_reply() {
+        for size_bytes in [100, BUFFER_BYTES, 100, 4 * BUFFER_BYTES, 100] {
+            let row = vec![size_bytes as u8; size_bytes];
+            let mut encoder = FetchReplyEncoder::new(&FetchHeader::default(), 1);
+            encoder.reserve_copied_bytes(size_bytes);
+            encoder.copy_row_parts(RowId(7), [&row[..]]);
+            let reply = FetchReply::decode(encoder.finish().into_bytes()).unwrap();
+            assert!(reply.iter_rows().eq([Some((RowId(7), &row[..]))]));
+            assert!(!BUFFER.take().try_reclaim(BUFFER_BYTES + 1));
+        }
+    }
 
     proptest! {
         #[test]

@@ -42,16 +42,16 @@ use crate::{
     cluster::ClusterView,
     pages::PageStore,
     pages::{RecordAddress, RowAssemblies, Schemas},
-    runtime::NodeRuntime,
     runtime::rpc_threads,
+    runtime::{MemoryClass, NodeRuntime},
     tables::TableRegistry,
     tables::{Table, locate_rows},
 };
 
 /// A larger fetch runs on a background thread.
 const MAX_INLINE_ROW_COUNT: usize = 1024;
-/// Larger rows would not stay in the CPU's cache, and are sent from the page cache with no copy.
-const MAX_COPIED_BYTES: usize = 192 << 10;
+/// The copy of a larger reply would delay the thread's other connections for milliseconds.
+const MAX_COPIED_BYTES: usize = 8 << 20;
 
 /// Who sent a fetch, which decides whether it may be forwarded.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -269,14 +269,23 @@ impl Fetcher {
         }
         let encode_reply = |rows: &[&[u8]]| {
             let row_ids = located_rows.iter().map(|row| row.map(|row| row.0));
+            let size_bytes: usize = rows.iter().map(|row| row.len()).sum();
             // A pruned row is an empty record.
-            (rows.iter().all(|row| !row.is_empty())
-                && rows.iter().map(|row| row.len()).sum::<usize>() <= MAX_COPIED_BYTES)
-                .then(|| {
-                    assemblies.with_rows(rows, |rows| {
-                        self.encode_reply(request, &schemas, version, row_ids, rows.iter())
-                    })
-                })
+            if size_bytes > MAX_COPIED_BYTES || rows.iter().any(|row| row.is_empty()) {
+                return None;
+            }
+            // The transport accounts for a reply of one frame.
+            let reservation = (size_bytes > MAX_DISK_HIT_BYTES)
+                .then(|| self.runtime.memory.try_reserve(MemoryClass::Reply, size_bytes));
+            let reservation = reservation.transpose().ok()?;
+            let mut reply = assemblies.with_rows(rows, |rows| {
+                self.encode_reply(request, &schemas, version, row_ids, rows.iter())
+            });
+            if let (Ok(Body { parts }), Some(reservation)) = (&mut reply, reservation) {
+                let last_part = parts.pop().unwrap_or_default();
+                parts.push(reservation.attach(last_part));
+            }
+            Some(reply)
         };
         let fetch = match self.pages.cache.locate_records(&addresses, encode_reply) {
             RecordLookup::InRam(reply) => InlineFetch::Done(reply?),

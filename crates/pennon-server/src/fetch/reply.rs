@@ -16,6 +16,11 @@ const COPY_STEP_BYTES: usize = 8 << 10;
 
 /// The rows of a reply, each whole.
 pub trait ReplyRows {
+    /// A bound on the bytes that [`Self::push_row`] copies, apart from small parts.
+    fn count_copied_bytes(&self) -> usize {
+        0
+    }
+
     /// Adds the next row.
     fn push_row(
         &mut self,
@@ -28,6 +33,11 @@ pub trait ReplyRows {
 /// Rows in the cache's memory are copied. Prefetching the next row meanwhile makes the copy and the
 /// send together cheaper than a send from cold memory: see journal/fetch-hit-path.md.
 impl ReplyRows for std::slice::Iter<'_, &[u8]> {
+    #[inline]
+    fn count_copied_bytes(&self) -> usize {
+        self.clone().map(|row| row.len()).sum()
+    }
+
     #[inline]
     fn push_row(
         &mut self,
@@ -139,6 +149,7 @@ impl Fetcher {
         };
         let encode = |projection: Option<&Projection>| {
             let mut encoder = FetchReplyEncoder::new(&header, row_ids.len());
+            encoder.reserve_copied_bytes(rows.count_copied_bytes());
             for row_id in row_ids {
                 match row_id {
                     Some(row_id) => rows.push_row(&mut encoder, row_id, projection)?,
