@@ -370,12 +370,13 @@ async fn unread_replies_stay_within_the_budget_and_lose_it_when_it_is_exhausted(
         client.write_all(&header.encode()).await.unwrap();
     }
     // Each queued reply holds a reference to `data`.
-    let (data, gate) = (Arc::<[u8]>::from(vec![0; REPLY_BYTES]), CancellationToken::new());
+    let (data, gate) =
+        (Arc::<[u8]>::from(vec![0; REPLY_BYTES]), server_connection::Shutdown::default());
     let handle = |_, _| async {
         gate.cancelled().await;
         Ok(Bytes::from_owner(data.clone()).into())
     };
-    let shutdown = CancellationToken::new();
+    let shutdown = server_connection::Shutdown::default();
     let answer = server_connection::answer_requests(server, handle, &options, &shutdown);
     let mut answer = Box::pin(tokio::task::unconstrained(answer));
     assert!(futures::poll!(&mut answer).is_pending());

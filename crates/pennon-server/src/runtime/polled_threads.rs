@@ -14,7 +14,7 @@ use std::{
 
 use pennon_core::Result;
 use pennon_transport::{run_detached, set_poll_interval};
-use tokio::runtime::Handle;
+use tokio::{runtime::Handle, sync::Notify};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{EventLoop, background::join_task};
@@ -38,6 +38,7 @@ struct ThreadLoad {
     /// The tasks that have finished in this `RATE_INTERVAL`, and the sum of their durations.
     finished_count: AtomicU32,
     finished_duration_us: AtomicU64,
+    has_finished_task: Notify,
 }
 
 /// Counts as a running task until it is dropped.
@@ -50,7 +51,9 @@ impl Drop for RunningTask {
     fn drop(&mut self) {
         let Self { load, started_at } = self;
         load.running_count.fetch_sub(1, Relaxed);
-        load.finished_count.fetch_add(1, Relaxed);
+        if load.finished_count.fetch_add(1, Relaxed) == 0 {
+            load.has_finished_task.notify_one();
+        }
         load.finished_duration_us.fetch_add(started_at.elapsed().as_micros() as u64, Relaxed);
     }
 }
@@ -121,6 +124,10 @@ async fn adapt_polling(load: Arc<ThreadLoad>) {
         let total_duration = Duration::from_micros(load.finished_duration_us.swap(0, Relaxed));
         let task_count = load.finished_count.swap(0, Relaxed);
         set_poll_interval(compute_poll_interval(task_count, total_duration));
+        if task_count == 0 {
+            // Most threads of a node are idle, and each wake-up costs as much as a fetch.
+            load.has_finished_task.notified().await;
+        }
     }
 }
 
