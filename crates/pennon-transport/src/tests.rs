@@ -370,8 +370,7 @@ async fn unread_replies_stay_within_the_budget_and_lose_it_when_it_is_exhausted(
         client.write_all(&header.encode()).await.unwrap();
     }
     // Each queued reply holds a reference to `data`.
-    let (data, gate) =
-        (Arc::<[u8]>::from(vec![0; REPLY_BYTES]), server_connection::Shutdown::default());
+    let (data, gate) = (Arc::<[u8]>::from(vec![0; REPLY_BYTES]), CancellationToken::new());
     let handle = |_, _| async {
         gate.cancelled().await;
         Ok(Bytes::from_owner(data.clone()).into())

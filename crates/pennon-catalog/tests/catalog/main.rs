@@ -1,5 +1,6 @@
 //! The catalog and its client over TCP, with real disks and a store in memory.
 
+mod barriers;
 mod cleanup;
 mod cluster;
 mod commands;
