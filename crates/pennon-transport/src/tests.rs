@@ -1,7 +1,7 @@
 use std::{
     io,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicUsize, Ordering},
     },
     task::{Context, Poll, Waker},
@@ -34,12 +34,12 @@ const TIMEOUT: Duration = Duration::from_secs(60);
 struct TestHandler {
     gate: Semaphore,
     request_sizes: Mutex<Vec<usize>>,
-    executor: Executor,
+    executor: OnceLock<Executor>,
 }
 
 impl ExecutorSelector for TestHandler {
     fn select_executor(&self, _: u32, _: Option<&()>) -> &Executor {
-        &self.executor
+        self.executor.get_or_init(|| Executor::start(&Handle::current(), || false).unwrap())
     }
 }
 
@@ -101,7 +101,7 @@ impl TestServer {
 }
 
 fn build_handler() -> Arc<TestHandler> {
-    let executor = Executor::start(&Handle::current(), || false).unwrap();
+    let executor = OnceLock::new();
     Arc::new(TestHandler { gate: Semaphore::new(0), request_sizes: Mutex::default(), executor })
 }
 
