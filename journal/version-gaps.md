@@ -72,6 +72,8 @@ File times cannot refuse a transaction that names no file, such as the deletion 
 | The catalog adds a version 2 without a transaction to a restored declaration | Chosen for version 1. A transaction of the lost version 1 equals one of the new, so both must fail. The creator's own handle fails too, until it opens the table again |
 
 The first attempt delayed the renumbering that follows a registration by up to 2 s, which five tests showed. It now waits for its archive.
+It also took any archive since a declaration for one that lacks version 1. A leader without the store always has one running, so it refused the second commit
+of every new table, which the simulation's `link-partitions` showed (seeds 497, 513 and 521). The leader now records the declarations that its copies really hold.
 
 ## A Lance commit across the gap
 

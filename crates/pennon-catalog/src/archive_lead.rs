@@ -11,9 +11,10 @@
 //!
 //! The leader alone checks this. Its applied state only lags the archive. See journal/version-gaps.md.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use pennon_core::{
     Change, CommitRequest, Delta, ErrorKind, Intent, Operation, RequestDigest, Result, TableId,
     VERSION_STEP, Version, ensure, error,
@@ -30,21 +31,52 @@ use crate::{
 const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_DELAY: Duration = Duration::from_millis(20);
 
-pub(crate) struct ArchiveLead<'a> {
-    backlog: &'a ArchiveBacklog,
-    /// No archive object lists a table that was added after this time with no version.
-    last_copied_at_ms: u64,
+/// The tables that an archive object may list as only declared. Lock it after the state.
+#[derive(Default)]
+pub(crate) struct CopiedDeclarations {
+    /// The last reservation of an earlier leader. An object's id is at least the time of its copy.
+    inherited_object_id: u64,
+    /// A table with a lower id has been in a copy of this leader.
+    next_table_id: TableId,
+    table_ids: BTreeSet<TableId>,
 }
 
-impl<'a> ArchiveLead<'a> {
-    /// The caller holds the lock of `state`, so an archive that starts later copies at least `state`.
-    pub fn new(state: &CatalogState, backlog: &'a ArchiveBacklog) -> Self {
-        // An object's id is at least the time of its reservation, which follows the copy.
-        let last_copied_at_ms =
-            if backlog.is_archiving() { u64::MAX } else { state.archive.reserved_object_id };
-        Self { backlog, last_copied_at_ms }
+impl CopiedDeclarations {
+    /// For a new leader, which has applied every earlier reservation.
+    pub fn new(state: &CatalogState) -> Self {
+        Self { inherited_object_id: state.archive.reserved_object_id, ..Self::default() }
     }
 
+    /// Call it while `state` is locked for an archive's copy. A table with no version has had none in
+    /// any earlier copy, so only the new tables are visited.
+    pub fn record_copy(&mut self, state: &CatalogState) {
+        self.table_ids.retain(|id| {
+            state.find_table_info(*id).is_some()
+                && !state.get_table(*id).is_ok_and(|it| it.archive.open_span.is_some())
+        });
+        let live_ids = state.metadata.tables.range(self.next_table_id..).map(|(id, _)| *id);
+        let removed_ids = state.removed_tables.range(self.next_table_id..).map(|(id, _)| *id);
+        self.table_ids.extend(live_ids.chain(removed_ids).filter(|id| {
+            state
+                .find_table_info(*id)
+                .is_some_and(|info| !info.is_created && !info.name.is_staged())
+        }));
+        self.next_table_id = state.get_next_table_id();
+    }
+
+    fn contains(&self, table: &TableRecord) -> bool {
+        table.added_at_ms <= self.inherited_object_id
+            || self.table_ids.contains(&table.history.get_head().table_id)
+    }
+}
+
+pub(crate) struct ArchiveLead<'a> {
+    pub backlog: &'a ArchiveBacklog,
+    /// Read after the applied tables. A later copy has every version of those.
+    pub copied_declarations: &'a Mutex<CopiedDeclarations>,
+}
+
+impl ArchiveLead<'_> {
     /// Fails with `Overloaded`, and starts an archive, if `delta` must wait for one. `table` is applied.
     pub fn check_delta(&self, table: &TableRecord, delta: &Delta) -> Result<()> {
         let (table_id, version) = (delta.table_id, delta.version);
@@ -69,12 +101,14 @@ impl<'a> ArchiveLead<'a> {
 
     /// Whether a recovery could lose `version` of a table with no archived version, and reuse its number.
     fn may_be_reused(&self, table: &TableRecord, version: Version) -> bool {
-        let is_declaration_archived =
-            table.get_version() < Version::FIRST || table.added_at_ms <= self.last_copied_at_ms;
+        // While version 1 is in flight, a copy may still precede it.
+        let is_declaration_archived = || {
+            table.get_version() < Version::FIRST || self.copied_declarations.lock().contains(table)
+        };
         table.retention.is_registered()
             || version > Version::FIRST
                 && table.origin != TableOrigin::Staging
-                && is_declaration_archived
+                && is_declaration_archived()
     }
 }
 
@@ -146,7 +180,7 @@ mod tests {
     }
 
     /// Whether `version` waits for an archive, which the check must then have requested.
-    fn is_delayed(table: &TableRecord, version: u64, last_copied_at_ms: u64) -> bool {
+    fn is_delayed(table: &TableRecord, version: u64, inherited_object_id: u64) -> bool {
         let transaction_id = TransactionId::new(0, 0);
         let delta = Delta {
             table_id: TableId(1),
@@ -158,7 +192,9 @@ mod tests {
             change: Change::default(),
         };
         let backlog = &ArchiveBacklog::default();
-        let result = ArchiveLead { backlog, last_copied_at_ms }.check_delta(table, &delta);
+        let copied_declarations =
+            &Mutex::new(CopiedDeclarations { inherited_object_id, ..Default::default() });
+        let result = ArchiveLead { backlog, copied_declarations }.check_delta(table, &delta);
         assert_eq!(backlog.wait_for_demand().now_or_never().is_some(), result.is_err());
         result.is_err()
     }

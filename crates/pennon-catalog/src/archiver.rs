@@ -54,7 +54,11 @@ pub(crate) async fn archive_state(leader: &LeaderHandle) -> Result<()> {
     record_earlier_archive(leader).await?;
     let max_span_age_ms = context.config.archive_interval_ms * MAX_SPAN_INTERVAL_COUNT;
     // The reservation follows this state, so a log that has the reservation has all of the object.
-    let state = context.replica.clone_state();
+    let state = {
+        let state = context.replica.state.lock();
+        context.copied_declarations.lock().record_copy(&state);
+        state.clone()
+    };
     let mut writer = None;
     let is_changed =
         state.metadata_version != state.archive.metadata_version || state.archive.needs_directory;

@@ -11,6 +11,7 @@ use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
     archive::ArchiveReader,
+    archive_lead::CopiedDeclarations,
     archived_conflicts::ArchivedConflicts,
     bucket_state::BucketState,
     clock::CatalogClock,
@@ -35,6 +36,7 @@ pub(crate) struct Context {
     pub bucket: BucketState,
     pub archive: ArchiveReader,
     pub archived_conflicts: ArchivedConflicts,
+    pub copied_declarations: parking_lot::Mutex<CopiedDeclarations>,
     pub replica: Arc<Replica>,
     pub raft: Arc<RaftNode<Machine>>,
     pub threads: Threads,

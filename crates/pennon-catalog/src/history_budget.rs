@@ -8,10 +8,7 @@ use std::{
     collections::BTreeMap,
     sync::{
         Arc,
-        atomic::{
-            AtomicBool, AtomicUsize,
-            Ordering::{Relaxed, SeqCst},
-        },
+        atomic::{AtomicUsize, Ordering::Relaxed},
     },
 };
 
@@ -59,7 +56,6 @@ pub(crate) struct ArchiveBacklog {
     /// Of all commit requests that have been decided since then.
     decided_bytes: AtomicUsize,
     needs_archive: Notify,
-    is_archiving: AtomicBool,
 }
 
 impl Default for ArchiveBacklog {
@@ -73,7 +69,6 @@ impl Default for ArchiveBacklog {
             decided_permits: Mutex::default(),
             decided_bytes: AtomicUsize::new(0),
             needs_archive: Notify::new(),
-            is_archiving: AtomicBool::new(false),
         }
     }
 }
@@ -135,11 +130,6 @@ impl ArchiveBacklog {
         self.needs_archive.notify_one();
     }
 
-    /// Whether an archive may have copied the state. If not, the state has every reservation of an object.
-    pub fn is_archiving(&self) -> bool {
-        self.is_archiving.load(SeqCst)
-    }
-
     /// Returns when an archive should start before its interval has passed.
     pub async fn wait_for_demand(&self) {
         self.needs_archive.notified().await
@@ -149,10 +139,7 @@ impl ArchiveBacklog {
     pub async fn run_archive(&self, archive: impl Future<Output = Result<()>>) -> Result<()> {
         let permit_count = self.decided_permits.lock().len();
         self.decided_bytes.store(0, Relaxed);
-        self.is_archiving.store(true, SeqCst);
-        let result = archive.await;
-        self.is_archiving.store(false, SeqCst);
-        result?;
+        archive.await?;
         self.decided_permits.lock().drain(..permit_count);
         Ok(())
     }

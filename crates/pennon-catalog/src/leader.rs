@@ -26,7 +26,7 @@ use tokio::{
 };
 
 use crate::{
-    archive_lead::commit_separator_if_due,
+    archive_lead::{CopiedDeclarations, commit_separator_if_due},
     archiver::archive_state,
     cleanup::{check_registration, record_registered_tags, run_cleanup},
     clock::sample_voter_clocks,
@@ -79,6 +79,7 @@ impl Leader {
     pub fn start(context: Arc<Context>, term: Term) -> (Arc<Self>, JoinSet<()>) {
         let (sequencer, queue) = Sequencer::new();
         let (clock, state) = (&context.catalog_clock, context.replica.clone_state());
+        *context.copied_declarations.lock() = CopiedDeclarations::new(&state);
         clock.observe_committed_time(state.floors.clock_ms);
         clock.start_leading(context.list_other_members().into_keys().collect(), &state.metadata);
         let mut tasks = JoinSet::new();

@@ -374,6 +374,7 @@ impl CatalogNode {
             raft,
             threads,
             archived_conflicts: Default::default(),
+            copied_declarations: Default::default(),
             contact_log: Default::default(),
             relay_plan: Default::default(),
             log_check: Default::default(),

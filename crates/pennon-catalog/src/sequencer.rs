@@ -136,8 +136,6 @@ impl Pipeline {
         let floors = state.floors;
         let now_ms = self.context.get_unix_time_ms().max(floors.clock_ms);
         let tick = self.build_tick(&state);
-        let backlog = self.backlog.clone();
-        let archive_lead = ArchiveLead::new(&state, &backlog);
         drop(state);
 
         if let Some(tick) = tick {
@@ -153,7 +151,10 @@ impl Pipeline {
                         &tables,
                         prepared_delta,
                         &floors,
-                        &archive_lead,
+                        &ArchiveLead {
+                            backlog: &self.backlog,
+                            copied_declarations: &self.context.copied_declarations,
+                        },
                         now_ms,
                     ) {
                         Ok(deltas) => {
