@@ -67,6 +67,17 @@ impl Generator {
         self.tables[table as usize].row_count
     }
 
+    /// The share of the fetches that go to tables of at least `min_row_count` initial rows.
+    pub fn estimate_fetch_share(&self, min_row_count: u64) -> f64 {
+        const QUANTILE_COUNT: u32 = 1000;
+        let is_large =
+            |table: u64| f64::from(self.tables[table as usize].row_count >= min_row_count);
+        let quantiles = (0..QUANTILE_COUNT).map(|it| f64::from(it) / f64::from(QUANTILE_COUNT));
+        let count: f64 = quantiles.map(|it| is_large(self.table_popularity[0].get_rank(it))).sum();
+        let hot_share = self.workload.read.hot_table_share;
+        hot_share * is_large(0) + (1.0 - hot_share) * count / f64::from(QUANTILE_COUNT)
+    }
+
     /// The table's initial ids in consecutive ranges of at most `max_id_count`.
     pub fn split_initial_ids(
         &self,

@@ -4,6 +4,7 @@ use pennon_store_sim::Behavior;
 
 use crate::{
     deployment::LocalSettings,
+    generator::Generator,
     workload::{Action, IntegerRange, Workload},
 };
 
@@ -14,6 +15,10 @@ const WORKER_FETCH_COST_S: f64 = 11e-6;
 const WORKER_BYTE_COST_S: f64 = 0.25e-9;
 /// The further cost of a fetch that shares no system call and no packet.
 const WORKER_UNPIPELINED_COST_S: f64 = 12e-6;
+/// The cost of each further request of a fetch from a table with several shards.
+const WORKER_REQUEST_COST_S: f64 = 9e-6;
+/// The service splits a table that takes this share of a node's cache.
+const SHARDED_TABLE_NODE_SHARE: f64 = 0.5;
 /// Low enough that queueing in a worker stays far below the limit on the start delay.
 const WORKER_UTILIZATION: f64 = 0.5;
 /// Applies once the workers would take a third of the cores. Fewer workers send larger batches.
@@ -106,11 +111,25 @@ pub fn count_client_connections_per_node(
     (count_connections_per_node(workload, node_count) as usize).div_ceil(client_count)
 }
 
+/// The mean requests of a fetch after its first. One of a split table resolves its keys, and then asks
+/// each node that has one of its rows.
+fn estimate_further_request_count(workload: &Workload, node_count: usize) -> f64 {
+    let cache_bytes = workload.get_disk_budget_bytes().max(workload.get_ram_budget_bytes());
+    let node_count = node_count as f64;
+    let min_row_count =
+        SHARDED_TABLE_NODE_SHARE * cache_bytes as f64 / node_count / workload.get_mean_row_bytes();
+    let row_count = workload.read.k.compute_mean(IntegerRange::get_mean);
+    Generator::new(workload.clone()).estimate_fetch_share(min_row_count as u64)
+        * node_count
+        * (1.0 - (1.0 - 1.0 / node_count).powf(row_count))
+}
+
 pub fn count_workers(workload: &Workload, node_count: usize, core_count: usize) -> usize {
     let answer_bytes =
         workload.read.k.compute_mean(IntegerRange::get_mean) * workload.get_mean_row_bytes();
     let fetch_cost_s = WORKER_FETCH_COST_S
         + WORKER_BYTE_COST_S * answer_bytes
+        + WORKER_REQUEST_COST_S * estimate_further_request_count(workload, node_count)
         + if workload.read.pipelining { 0.0 } else { WORKER_UNPIPELINED_COST_S };
     let busy_core_count =
         get_peak_rate(workload, workload.read.rate, Action::ReadRate) * fetch_cost_s;
@@ -141,6 +160,15 @@ pub fn count_writer_threads(workload: &Workload, is_closed_loop: bool, core_coun
 mod tests {
     use super::*;
     use crate::workload::WorkloadSource;
+
+    #[test]
+    fn table_larger_than_a_node_needs_more_workers_for_its_fan_out() {
+        let count_for_tables = |table_count: u32| {
+            let text = format!("[data]\ntables = {table_count}\n[read]\nrate = 60000");
+            count_workers(&WorkloadSource(text).parse_workload().unwrap(), 6, 32)
+        };
+        assert_eq!([2400, 1].map(count_for_tables), [3, 9]);
+    }
 
     #[test]
     fn connections_fit_the_nodes_that_remain_after_a_loss() {
