@@ -13,7 +13,7 @@ use std::{
 
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use pennon_core::{Delta, KeySlice, KeySlices, Result, Version};
+use pennon_core::{Delta, KeySlice, KeySlices, Result, TablePlacement, Version};
 use pennon_index::{DirectoryBuilder, KeyDigest, KeyLoad, KeyRun, PagedFragment, RowIndex};
 
 use super::{SharedRowIndex, Table, TableRegistry, key_directories::KeyDirectories};
@@ -24,6 +24,9 @@ const RESIDENT_KEY_BYTES: usize = 36;
 /// Resident keys take at most these shares of the node's memory, as divisors.
 const NODE_MEMORY_DIVISOR: usize = 4;
 const TABLE_MEMORY_DIVISOR: usize = 16;
+/// A table with several shards may take this many times as much. A node has the keys of few such
+/// tables, and the lookup is a hop of its own, whose disk reads would precede those of the rows.
+const SHARDED_TABLE_FACTOR: usize = 3;
 /// Bounds the time that one table's keys take to load, to about a second.
 const MAX_RESIDENT_ROW_COUNT: usize = 1 << 22;
 /// In a table whose keys are paged, this many of small fragments stay resident after a sweep.
@@ -56,7 +59,7 @@ impl KeyBudget {
             memory_bytes / DIRECTORY_MEMORY_DIVISOR / DirectoryBuilder::BYTES_PER_ROW;
         Self {
             max_bytes: memory_bytes / NODE_MEMORY_DIVISOR,
-            max_table_row_count: table_row_count.min(MAX_RESIDENT_ROW_COUNT),
+            max_table_row_count: table_row_count,
             max_directory_row_count: directory_row_count.try_into().unwrap_or(u32::MAX),
             used_bytes: AtomicUsize::new(0),
             has_refused: AtomicBool::new(false),
@@ -64,18 +67,23 @@ impl KeyBudget {
         }
     }
 
-    /// Whether the keys of `index` are paged however much room the node has.
-    pub fn is_too_large(&self, index: &RowIndex) -> bool {
-        index.get_locator().get_live_row_count() as usize > self.max_table_row_count
+    /// The keys of a table with more rows are paged, however much room the node has.
+    fn get_max_row_count(&self, shard_map: Option<&TablePlacement>) -> usize {
+        let row_count = match shard_map {
+            None => self.max_table_row_count,
+            Some(placement) if placement.has_key_shards() => 0,
+            Some(_) => SHARDED_TABLE_FACTOR * self.max_table_row_count,
+        };
+        row_count.min(MAX_RESIDENT_ROW_COUNT)
     }
 
     /// Whether all keys of `index` may be resident. A table that is paged must fit with a margin,
     /// so that one near a limit does not alternate.
-    fn admit_table(&self, index: &RowIndex) -> bool {
+    fn admit_table(&self, index: &RowIndex, max_row_count: usize) -> bool {
         let apply_margin =
             |limit: usize| if index.is_paging_keys() { limit / 4 * 3 } else { limit };
         let row_count = index.get_locator().get_live_row_count() as usize;
-        if row_count > apply_margin(self.max_table_row_count) {
+        if row_count > apply_margin(max_row_count) {
             return false;
         }
         let added_bytes =
@@ -149,9 +157,8 @@ impl TableRegistry {
 
     /// Frees the resident keys of a table whose lookups go to other nodes, and stops building its key
     /// pages, until the next lookup on this node. Follows the slices of a table with key shards.
-    fn follow_key_placement(self: &Arc<Self>, table: &Arc<Table>) {
+    fn follow_key_placement(self: &Arc<Self>, table: &Arc<Table>, placement: &TablePlacement) {
         let (keys, own_id) = (&table.keys, self.cluster.info.id);
-        let Some(placement) = self.cluster.find_shard_map(table.get_id()) else { return };
         let slices = placement.list_key_slices(own_id);
         if slices.is_empty() && keys.is_used.swap(false, Relaxed) {
             keys.is_evicted.store(true, Relaxed);
@@ -181,7 +188,9 @@ impl TableRegistry {
     /// Call it about once a second for each table. Returns the size of its resident keys.
     pub(super) async fn check_keys(self: &Arc<Self>, table: &Arc<Table>) -> usize {
         let (keys, Some(index)) = (&table.keys, table.head_index.load_full()) else { return 0 };
-        self.follow_key_placement(table);
+        let shard_map = self.cluster.find_shard_map(table.get_id());
+        shard_map.iter().for_each(|placement| self.follow_key_placement(table, placement));
+        let max_row_count = self.key_budget.get_max_row_count(shard_map.as_deref());
         self.measure_page_ratios(table, &index).await;
         let activity = (table.fetch_count.load(Relaxed), table.get_version());
         if keys.last_activity.lock().0 != activity {
@@ -191,7 +200,7 @@ impl TableRegistry {
             keys.directories.protect_pages(&self.pages.cache);
         }
         let inspect = |index: &RowIndex| {
-            let is_small = !self.key_budget.is_too_large(index);
+            let is_small = index.get_locator().get_live_row_count() as usize <= max_row_count;
             let has_work = match index.is_paging_keys() {
                 true => {
                     keys.maintained_revision.load(Relaxed) != index.get_paging_revision()
@@ -278,16 +287,18 @@ impl TableRegistry {
         let (is_evicted, was_probed) =
             (keys.is_evicted.swap(false, Relaxed), keys.was_probed.swap(false, Relaxed));
         let (budget, slices) = (&self.key_budget, self.cluster.find_key_slices(table.get_id()));
+        let max_row_count =
+            budget.get_max_row_count(self.cluster.find_shard_map(table.get_id()).as_deref());
         let has_room = !is_evicted && budget.used_bytes.load(Relaxed) <= budget.max_bytes / 4 * 3;
         let choose_paging = |index: &mut RowIndex| {
             let stays_paged = index.is_paging_keys() && !was_probed || slices.is_some();
-            if !(is_evicted || stays_paged) && budget.admit_table(index) {
+            if !(is_evicted || stays_paged) && budget.admit_table(index, max_row_count) {
                 index.stop_paging_keys();
             } else if !index.is_paging_keys() {
                 index.start_paging_keys();
             }
             // The merges of small commits then build no run, and change no plan of a lookup.
-            let is_large = slices.is_some() || budget.is_too_large(index);
+            let is_large = index.get_locator().get_live_row_count() as usize > max_row_count;
             let keeps_small_fragments = is_large && has_room && table.has_used_keys();
             index.set_min_paged_row_count(u32::from(keeps_small_fragments) * MIN_SLICED_ROW_COUNT);
             (index.is_paging_keys(), index.needs_key_sweep(), keeps_small_fragments)

@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::future::try_join_all;
+use futures::{FutureExt, future::try_join_all};
 use pennon_core::{
     KeyList, KeySlice, NodeId, Result, RowId, TableId, Version, encoding::Packed, ensure, error,
 };
@@ -150,12 +150,15 @@ impl TableRegistry {
     ) -> Result<Vec<RowId>> {
         let (peers, body) = (&self.cluster.peers, encode_message(request)?.into_bytes());
         metrics::counter!("pennon_forwarded_key_lookups_total").increment(1);
-        for &node_id in node_ids {
-            match peers.call(node_id, method::LOOK_UP_KEYS, body.clone(), LOOKUP_TIMEOUT).await {
-                Err(error) if error.kind.is_transient() => {}
-                reply => return decode_message(&reply?).map(|Packed(row_ids)| row_ids),
-            }
-        }
-        Err(error!(Unavailable, "no holder of some keys of table {} answers", request.table_id))
+        let call = |node_id| {
+            let reply = peers.call(node_id, method::LOOK_UP_KEYS, body.clone(), LOOKUP_TIMEOUT);
+            reply.map(|reply| {
+                Some(reply).filter(|it| !it.as_ref().is_err_and(|it| it.kind.is_transient()))
+            })
+        };
+        let reply = peers.call_any(node_ids, call).await.unwrap_or_else(|| {
+            Err(error!(Unavailable, "no holder of some keys of table {} answers", request.table_id))
+        });
+        decode_message(&reply?).map(|Packed(row_ids)| row_ids)
     }
 }
