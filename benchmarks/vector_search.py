@@ -10,12 +10,15 @@ import asyncio
 import itertools
 import json
 import multiprocessing
+import shlex
+import subprocess
 import sys
 import tempfile
 import time
 from collections import Counter
 from collections.abc import Awaitable, Callable
 from concurrent.futures import ProcessPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -29,12 +32,12 @@ import pennon
 REPOSITORY_ROOT = Path(__file__).resolve().parent.parent
 sys.path[:0] = [str(REPOSITORY_ROOT / "tests"), str(REPOSITORY_ROOT / "examples")]
 
-from cluster import Cluster, RemoteTable, run_indexer, start_cluster, wait_until  # noqa: E402
+from cluster import BINARY, Cluster, RemoteTable, run_indexer, start_cluster, wait_until  # noqa: E402
 
 TABLE_NAME, COLUMNS, K = "memories", ["id", "text", "metadata"], 10
 DIMENSION, CENTER_COUNT, USER_COUNT = 768, 1000, 2000
 BATCH_ROW_COUNT, RECALL_QUERY_COUNT, SPARE_VECTOR_COUNT = 10_000, 300, 4000
-SEARCHES_PER_PROCESS_S = 400
+SEARCHES_PER_PROCESS_S, SATURATING_TASK_COUNT = 400, 64
 MEMORY_BYTES_PER_ROW, BASE_MEMORY_BYTES = 9000, 1 << 30
 COUNTERS = [
     "search_scanned_entries",
@@ -53,11 +56,17 @@ def generate_vectors(count: int, generator: np.random.Generator) -> np.ndarray:
 
 
 def embed_text(path: Path, max_count: int) -> np.ndarray:
+    """In random order. The vectors are kept in a file beside the text, for the next run."""
     from sentences import Embedder, embed_rows, split_sentences
 
-    sentences = split_sentences(path.read_text())
-    order = np.random.default_rng(0).permutation(len(sentences))[:max_count]
-    return convert_vectors(embed_rows(Embedder(), [sentences[index] for index in order])["vector"])
+    generator, vector_file = np.random.default_rng(0), path.with_suffix(f".{max_count}.npy")
+    if not vector_file.exists():
+        sentences = split_sentences(path.read_text())
+        sentences = [sentences[it] for it in generator.permutation(len(sentences))[:max_count]]
+        # A batch is padded to its longest sentence.
+        vectors = convert_vectors(embed_rows(Embedder(), sorted(sentences, key=len))["vector"])
+        np.save(vector_file, generator.permutation(vectors))
+    return np.load(vector_file)
 
 
 def convert_vectors(column: pa.ChunkedArray) -> np.ndarray:
@@ -139,6 +148,28 @@ def send_searches(
     return run_at_rate(connection, rate, lambda: time.time() > end_time, search_table)
 
 
+def saturate_searches(connection: tuple[str, str], queries: np.ndarray, stop_file: Path) -> int:
+    """Returns the number of answers. Each search scans much, so few processes saturate nodes."""
+
+    async def repeat_searches(table: pennon.AsyncTable) -> int:
+        answer_count = 0
+        while not stop_file.exists():
+            with suppress(pennon.UnavailableError):
+                await table.search(
+                    queries[answer_count % len(queries)], columns=COLUMNS, nprobes=100
+                )
+                answer_count += 1
+        return answer_count
+
+    async def run_tasks() -> int:
+        table = await (await pennon.connect_async(*connection)).open_table(TABLE_NAME)
+        return sum(
+            await asyncio.gather(*(repeat_searches(table) for _ in range(SATURATING_TASK_COUNT)))
+        )
+
+    return asyncio.run(run_tasks())
+
+
 def report(phase: str, **figures: Any) -> None:
     rounded = {
         name: float(f"{it:.4g}") if isinstance(it, float) else it for name, it in figures.items()
@@ -206,6 +237,16 @@ class Benchmark:
     def read_cpu_s(self) -> float:
         return sum(sum(node.cpu_times()[:2]) for node in self.nodes)
 
+    def read_search_cpu_s(self) -> float:
+        """That of the search threads alone."""
+        paths = [path for node in self.nodes for path in Path(f"/proc/{node.pid}/task").iterdir()]
+        total_ns = 0
+        for path in paths:
+            with suppress(OSError):
+                if (path / "comm").read_text() == "search\n":
+                    total_ns += int((path / "schedstat").read_text().split()[0])
+        return total_ns / 1e9
+
     def run_agent_loop(
         self, duration_s: float, build_filter: Callable[[int], str | None]
     ) -> dict[str, float]:
@@ -243,14 +284,14 @@ class Benchmark:
 
         def read_counters() -> np.ndarray:
             counts = [self.cluster.sum_metric(f"pennon_{name}_total") for name in COUNTERS]
-            return np.array([self.read_cpu_s(), *counts])
+            return np.array([self.read_cpu_s(), self.read_search_cpu_s(), *counts])
 
         cpu_s = self.read_cpu_s()
         time.sleep(5)
         write_cores = (self.read_cpu_s() - cpu_s) / 5
         run_load(5)
         counters, results = read_counters(), run_load(duration_s)
-        cpu_s, entry_count, row_count, load_count, refusal_count = (
+        cpu_s, search_cpu_s, entry_count, row_count, load_count, refusal_count = (
             read_counters() - counters
         ).tolist()
         latencies_s = [latency for result in results for latency in result[0]]
@@ -262,12 +303,36 @@ class Benchmark:
             errors=sum((result[1] for result in results), Counter()),
             refusals=int(refusal_count),
             cpu_ms=(cpu_s - write_cores * duration_s) / count * 1000,
+            search_cpu_ms=search_cpu_s / count * 1000,
             entries=entry_count / count,
             rows=row_count / count,
             block_loads=int(load_count),
             segments=index.segment_count,
             unindexed=index.unindexed_row_count,
             fragments=self.table.describe().fragment_count,
+        )
+
+    def run_workload(self, executor: ProcessPoolExecutor, stop_file: Path) -> None:
+        urls = ",".join(node["url"] for node in self.cluster.get_nodes("cache"))
+        command = [BINARY, "bench", "run", "--url", urls, "--api-key", self.cluster.api_key]
+        loads = [
+            executor.submit(saturate_searches, self.connection, it, stop_file)
+            for it in np.split(self.queries, 2)
+        ]
+        started_at, cpu_s = time.time(), self.read_search_cpu_s()
+        try:
+            result = subprocess.run(
+                [*command, *shlex.split(self.arguments.workload)], stdout=subprocess.PIPE, text=True
+            )
+        finally:
+            stop_file.touch()
+        duration_s = time.time() - started_at
+        print(*result.stdout.splitlines()[-8:], sep="\n")
+        report(
+            "workload",
+            passed=result.returncode == 0,
+            searches_per_s=sum(load.result() for load in loads) / duration_s,
+            search_cores=(self.read_search_cpu_s() - cpu_s) / duration_s,
         )
 
     def find_nearest_keys(
@@ -305,14 +370,11 @@ class Benchmark:
             expected = self.find_nearest_keys(snapshot.to_lance(), lambda *_: None)
         report("recall beside writes", recall=compute_recall(found, expected))
 
-    def compare_engines(self) -> None:
+    def compare_engines(self, probe_counts: list[int]) -> None:
         """With no writer and one segment. pylance and Faiss return row ids, and do not refine."""
         import faiss
 
-        remote_table, nprobes = (
-            RemoteTable(self.cluster.api, TABLE_NAME),
-            self.arguments.nprobes or 20,
-        )
+        remote_table = RemoteTable(self.cluster.api, TABLE_NAME)
         with self.table.pause_compaction():
             remote_table.open_lance().optimize.optimize_indices(num_indices_to_merge=100)
         dataset = lance.dataset(
@@ -331,35 +393,44 @@ class Benchmark:
             False,
         )
         index.train(self.written_vectors)
-        index.nprobe = nprobes
         expected = self.find_nearest_keys(
             dataset, lambda ids, vectors: index.add_with_ids(vectors, ids)
         )
         faiss.omp_set_num_threads(1)
         snapshot = self.table.snapshot(dataset.version)
 
-        def search_lance(query: np.ndarray) -> list[int]:
+        def search_lance(query: np.ndarray, nprobes: int) -> list[int]:
             nearest = {"column": "vector", "q": query, "k": K, "nprobes": nprobes}
-            return dataset.to_table(columns=["_distance"], with_row_id=True, nearest=nearest)[
-                "_rowid"
-            ].to_pylist()
+            hits = dataset.to_table(columns=["_distance"], with_row_id=True, nearest=nearest)
+            return hits["_rowid"].to_pylist()
 
-        engines = {
-            "pylance": search_lance,
-            "faiss": lambda query: index.search(query[None], K)[1][0].tolist(),
-            "pennon": lambda query: self.search_snapshot(snapshot, query)["_rowid"].to_pylist(),
-        }
-        for name, search in engines.items():
-            # Only Pennon's searches take CPU time in the cache nodes, and its client's counts too.
-            def read_cpu_s(has_nodes: bool = name == "pennon") -> float:
-                return time.process_time() + (self.read_cpu_s() if has_nodes else 0)
+        def search_faiss(query: np.ndarray, nprobes: int) -> list[int]:
+            index.nprobe = nprobes
+            return index.search(query[None], K)[1][0].tolist()
 
-            for query in self.queries[:1000]:
-                search(query)
-            time.sleep(5)
-            cpu_s, found = read_cpu_s(), [search(query) for query in self.queries[:1000]]
+        def search_pennon(query: np.ndarray, nprobes: int | None) -> list[int]:
+            return snapshot.search(query, K, columns=COLUMNS, nprobes=nprobes)["_rowid"].to_pylist()
+
+        def measure_engine(search: Callable[..., list[int]], nprobes: int | None) -> list[float]:
+            """The CPU time in ms, with that of the cache nodes for Pennon, and the recall."""
+
+            def read_cpu_s() -> float:
+                return time.process_time() + (self.read_cpu_s() if search is search_pennon else 0)
+
+            cpu_s, found = read_cpu_s(), [search(query, nprobes) for query in self.queries[:1000]]
             cpu_ms = (read_cpu_s() - cpu_s) / len(found) * 1000
-            report(name, cpu_ms=cpu_ms, recall=compute_recall(found[:RECALL_QUERY_COUNT], expected))
+            return [
+                round(cpu_ms, 2),
+                round(compute_recall(found[:RECALL_QUERY_COUNT], expected), 3),
+            ]
+
+        engines = {"pennon": search_pennon, "pylance": search_lance, "faiss": search_faiss}
+        for search in engines.values():
+            measure_engine(search, max(probe_counts))
+        for nprobes in probe_counts:
+            figures = {name: measure_engine(search, nprobes) for name, search in engines.items()}
+            report("CPU ms and recall", nprobes=nprobes, **figures)
+        report("CPU ms and recall", nprobes=None, pennon=measure_engine(search_pennon, None))
 
 
 def main() -> None:
@@ -373,17 +444,28 @@ def main() -> None:
     parser.add_argument("--load-s", type=float, default=60, help="the duration of the load")
     parser.add_argument("--text-file", type=Path, help="embed its sentences with all-MiniLM-L6-v2")
     parser.add_argument("--skip-engines", action="store_true")
+    parser.add_argument(
+        "--workload", help="only run `pennon bench run` with these arguments, beside searches"
+    )
+    parser.add_argument("--dev-arguments", default="", help="further ones for `pennon dev`")
     arguments = parser.parse_args()
-    memory_bytes = BASE_MEMORY_BYTES + MEMORY_BYTES_PER_ROW * arguments.rows
+    dev_arguments = shlex.split(arguments.dev_arguments)
+    if "--memory-bytes" not in dev_arguments:
+        dev_arguments += [
+            "--memory-bytes",
+            str(BASE_MEMORY_BYTES + MEMORY_BYTES_PER_ROW * arguments.rows),
+        ]
     process_count = int(np.ceil(arguments.rate / SEARCHES_PER_PROCESS_S))
     with (
         tempfile.TemporaryDirectory() as directory,
-        start_cluster(Path(directory), "--memory-bytes", str(memory_bytes)) as cluster,
+        start_cluster(Path(directory), *dev_arguments) as cluster,
         ProcessPoolExecutor(process_count + 1, multiprocessing.get_context("spawn")) as executor,
     ):
         benchmark, stop_file = Benchmark(cluster, arguments), Path(directory) / "stop"
         with run_indexer(cluster):
             benchmark.load_table()
+            if arguments.workload:
+                return benchmark.run_workload(executor, stop_file)
             writer = executor.submit(
                 write_rows,
                 benchmark.connection,
@@ -403,7 +485,7 @@ def main() -> None:
                 "writes", count=len(latencies_s), **summarize_latencies(latencies_s), errors=errors
             )
         if not arguments.skip_engines:
-            benchmark.compare_engines()
+            benchmark.compare_engines([arguments.nprobes] if arguments.nprobes else [5, 20])
 
 
 if __name__ == "__main__":
