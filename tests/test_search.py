@@ -1,6 +1,7 @@
 """Vector search through the Python client, the Namespace API and LanceDB's `db://` client."""
 
 import asyncio
+import itertools
 import json
 
 import lancedb
@@ -9,6 +10,7 @@ import pyarrow as pa
 import pytest
 from cluster import ApiError, RemoteTable, start_cluster, wait_until
 from lance_namespace import QueryTableRequest
+from node_process import read_metric
 from search_model import FILTERS, METRICS, Rows
 
 import pennon
@@ -313,3 +315,33 @@ def test_sharded_table_gives_the_right_answer(tmp_path, generator):
         rows = rows.upsert_rows(written)
         assert check_searches()
         assert cluster.sum_metric(SCANNED_ENTRIES) > row_count
+
+
+def test_only_replicas_search_and_default_probes_follow_the_data(
+    cluster, database, unique_name, generator
+):
+    rows = Rows.generate_rows(range(8000), DIMENSION, generator)
+    # Half of the rows are in tight clusters far from the others.
+    rows.vectors[:4000] = 0.01 * rows.vectors[:4000] + np.repeat(3 * rows.vectors[-40:], 100, 0)
+    table = database.create_table(unique_name, rows.convert_to_arrow())
+    table.snapshot().to_lance().create_index("vector", "IVF_FLAT", num_partitions=100)
+    wait_for_index_scans(cluster, table, rows.vectors[0])
+
+    def count_scanned_entries(queries):
+        entry_count = cluster.sum_metric(SCANNED_ENTRIES)
+        for api, query in zip(itertools.cycle(cluster.get_node_apis()), queries):
+            body = json.dumps({"k": 1, "vector": query.tolist()}).encode()
+            file, _ = api.send("POST", f"/v1/table/{unique_name}/query", body)
+            rows.check_hits(pa.ipc.open_file(file).read_all(), query, 1, "l2", None)
+        return cluster.sum_metric(SCANNED_ENTRIES) - entry_count
+
+    def count_searches():
+        return np.array(
+            [read_metric(it, "pennon_searches_total") for it in cluster.get_nodes("cache")]
+        )
+
+    search_counts = count_searches()
+    assert count_scanned_entries(rows.vectors[4000:4030]) > 2 * count_scanned_entries(
+        rows.vectors[:3000:100]
+    )
+    assert np.count_nonzero(count_searches() - search_counts) == 2

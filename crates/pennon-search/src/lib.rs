@@ -10,7 +10,7 @@ mod vectors;
 
 pub use centroids::Centroids;
 pub use column::{VectorColumn, convert_to_floats};
-pub use filter::{ColumnPath, Filter};
+pub use filter::{ColumnPath, ColumnValues, Filter};
 pub use query::{Metric, Query};
 pub use top_k::{Neighbor, TopK};
 pub use vectors::{Quantizer, Vectors};

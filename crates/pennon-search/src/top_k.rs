@@ -41,6 +41,11 @@ impl<Id: Ord> TopK<Id> {
         Self { capacity, heap: BinaryHeap::new(), max_distance: f32::MAX }
     }
 
+    /// Sets the first value of [`Self::get_max_distance`].
+    pub fn limit_distance(self, max_distance: f32) -> Self {
+        Self { max_distance: max_distance.min(f32::MAX), ..self }
+    }
+
     pub fn is_full(&self) -> bool {
         self.heap.len() == self.capacity
     }
@@ -52,7 +57,7 @@ impl<Id: Ord> TopK<Id> {
     }
 
     pub fn insert(&mut self, neighbor: Neighbor<Id>) {
-        if !neighbor.distance.is_finite() {
+        if !(f32::MIN..=self.max_distance).contains(&neighbor.distance) {
             return;
         }
         if !self.is_full() {

@@ -9,8 +9,8 @@ use pennon_core::{Error, Result, ensure, error};
 use sqlparser::ast::{BinaryOperator, Expr, Ident, InTarget, UnaryOperator};
 
 use super::{
-    ColumnPath, Filter, Operator, Predicate, convert_error, get_compared_type, literal::Literal,
-    parsing::build_syntax_error,
+    ColumnPath, Filter, Operator, Predicate, columns::get_compared_type, convert_error,
+    literal::Literal, parsing::build_syntax_error,
 };
 use crate::ENGINE_ADVICE;
 

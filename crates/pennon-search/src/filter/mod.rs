@@ -1,74 +1,24 @@
 //! SQL filters, bound to a schema and evaluated on Arrow arrays with three-valued logic.
 
 mod binding;
+mod columns;
 mod literal;
 mod parsing;
 #[cfg(test)]
 mod tests;
 
-use std::sync::Arc;
-
 use arrow::{
-    array::{Array, ArrayRef, AsArray, BooleanArray, Datum, RecordBatch, Scalar},
+    array::{Array, ArrayRef, BooleanArray, Datum, Scalar},
     buffer::{BooleanBuffer, NullBuffer},
-    compute::{and_kleene, cast, is_null, kernels::cmp, not, nullif, or_kleene},
-    datatypes::{DataType, Float32Type, Float64Type, Schema},
+    compute::{and_kleene, cast, is_null, kernels::cmp, not, or_kleene},
+    datatypes::Schema,
     error::ArrowError,
     row::RowConverter,
 };
 use foldhash::HashSet;
 use pennon_core::{Error, Result, error};
 
-/// A top-level column, or a field of its structs.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct ColumnPath {
-    pub column_name: String,
-    column_index: usize,
-    /// The index of the child at each level of structs.
-    child_indexes: Vec<usize>,
-}
-
-impl ColumnPath {
-    /// Identifies the path within a schema, also among other paths: it starts with its length.
-    pub fn iter_indexes(&self) -> impl Iterator<Item = usize> {
-        [self.child_indexes.len(), self.column_index]
-            .into_iter()
-            .chain(self.child_indexes.iter().copied())
-    }
-
-    /// The values in `batch`, which has the top-level column, as [`Filter::evaluate`] needs them.
-    pub fn extract_values(&self, batch: &RecordBatch) -> Result<ArrayRef> {
-        let extract_values = || {
-            let mut array = batch.column(batch.schema_ref().index_of(&self.column_name)?).clone();
-            for &index in &self.child_indexes {
-                array = nullif(array.as_struct().column(index), &is_null(&array)?)?;
-            }
-            let array = cast(&array, &get_compared_type(array.data_type()))?;
-            // Arrow orders -0 before 0, and this sum is 0.
-            Ok::<ArrayRef, _>(match array.data_type() {
-                DataType::Float32 => Arc::new(
-                    array.as_primitive::<Float32Type>().unary::<_, Float32Type>(|it| it + 0.0),
-                ),
-                DataType::Float64 => Arc::new(
-                    array.as_primitive::<Float64Type>().unary::<_, Float64Type>(|it| it + 0.0),
-                ),
-                _ => array,
-            })
-        };
-        extract_values().map_err(convert_error)
-    }
-}
-
-/// The type in which the values of a column of `data_type` are compared.
-fn get_compared_type(data_type: &DataType) -> DataType {
-    match data_type {
-        DataType::Dictionary(_, value_type) => get_compared_type(value_type),
-        DataType::Float16 => DataType::Float32,
-        DataType::LargeUtf8 | DataType::Utf8View => DataType::Utf8,
-        DataType::BinaryView | DataType::FixedSizeBinary(_) => DataType::Binary,
-        other => other.clone(),
-    }
-}
+pub use self::columns::{ColumnPath, ColumnValues};
 
 fn convert_error(cause: ArrowError) -> Error {
     error!(Internal, "cannot evaluate the filter: {cause}")
@@ -139,7 +89,11 @@ enum Predicate {
 }
 
 impl Predicate {
-    fn evaluate(&self, columns: &[ArrayRef], row_count: usize) -> Result<BooleanArray, ArrowError> {
+    fn evaluate(
+        &self,
+        columns: &[ColumnValues],
+        row_count: usize,
+    ) -> Result<BooleanArray, ArrowError> {
         let combine = |operands: &[Self], identity, kernel: fn(&_, &_) -> Result<_, ArrowError>| {
             let identity = Self::Constant(Some(identity));
             let first = operands.first().unwrap_or(&identity).evaluate(columns, row_count)?;
@@ -150,18 +104,26 @@ impl Predicate {
             Self::Constant(None) => Ok(BooleanArray::new_null(row_count)),
             Self::Constant(Some(true)) => Ok(BooleanBuffer::new_set(row_count).into()),
             Self::Constant(Some(false)) => Ok(BooleanBuffer::new_unset(row_count).into()),
-            Self::IsNull(column) => is_null(&columns[*column]),
-            Self::CompareLiteral { column, operator, literal } => operator.compare_values(
-                &cast(&columns[*column], literal.data_type())?,
-                &Scalar::new(literal),
-            ),
+            Self::IsNull(column) => is_null(&columns[*column].array),
+            Self::CompareLiteral { column, operator, literal } => {
+                let column = &columns[*column];
+                let is_equality = *operator == Operator::Equal;
+                match is_equality.then(|| column.find_equal_strings(literal)).flatten() {
+                    Some(is_equal) => Ok(is_equal),
+                    None => operator.compare_values(
+                        &cast(&column.array, literal.data_type())?,
+                        &Scalar::new(literal),
+                    ),
+                }
+            }
             Self::CompareColumns { left, operator, right } => {
-                operator.compare_values(&columns[*left], &columns[*right])
+                operator.compare_values(&columns[*left].array, &columns[*right].array)
             }
             Self::IsInSet { column, converter, values } => {
-                let rows = converter.convert_columns(&columns[*column..=*column])?;
+                let rows =
+                    converter.convert_columns(std::slice::from_ref(&columns[*column].array))?;
                 let is_member = rows.iter().map(|row| values.contains(row.data())).collect();
-                Ok(BooleanArray::new(is_member, columns[*column].logical_nulls()))
+                Ok(BooleanArray::new(is_member, columns[*column].array.logical_nulls()))
             }
             Self::Not(operand) => not(&operand.evaluate(columns, row_count)?),
             Self::All(operands) => combine(operands, true, and_kleene),
@@ -187,8 +149,8 @@ impl Filter {
     }
 
     /// Whether the filter is true for each row. `columns` has `row_count` values for each of
-    /// [`Self::get_columns`], from [`ColumnPath::extract_values`].
-    pub fn evaluate(&self, columns: &[ArrayRef], row_count: usize) -> Result<BooleanBuffer> {
+    /// [`Self::get_columns`].
+    pub fn evaluate(&self, columns: &[ColumnValues], row_count: usize) -> Result<BooleanBuffer> {
         let (values, nulls) =
             self.predicate.evaluate(columns, row_count).map_err(convert_error)?.into_parts();
         Ok(nulls.map(NullBuffer::into_inner).map_or(values.clone(), |is_valid| &values & &is_valid))

@@ -3,7 +3,7 @@ use std::sync::Arc;
 use arrow::{array::*, datatypes::*};
 use pennon_core::{ErrorKind, Result};
 
-use super::Filter;
+use super::{ColumnValues, Filter};
 
 fn build_batch() -> RecordBatch {
     let names: ArrayRef =
@@ -41,8 +41,11 @@ fn build_batch() -> RecordBatch {
 fn select_rows(text: &str) -> Result<Vec<usize>> {
     let batch = build_batch();
     let filter = Filter::parse(text, batch.schema_ref())?;
-    let columns: Vec<_> =
-        filter.get_columns().iter().map(|it| it.extract_values(&batch).unwrap()).collect();
+    let columns: Vec<_> = filter
+        .get_columns()
+        .iter()
+        .map(|it| ColumnValues::new(it.extract_values(&batch).unwrap()))
+        .collect();
     Ok(filter.evaluate(&columns, batch.num_rows()).unwrap().set_indices().collect())
 }
 
@@ -68,6 +71,7 @@ fn null_follows_three_valued_logic() {
         ("NOT flag", &[1]),
         ("metadata.user IS NULL", &[1, 3]),
         ("metadata.user = 'a'", &[0]),
+        ("NOT metadata.user = ''", &[0, 2]),
         ("true", &[0, 1, 2, 3]),
     ]);
 }
@@ -141,4 +145,13 @@ fn other_expressions_are_refused_with_the_way_through_lance() {
     let long_chain = format!("flag{}", " OR flag".repeat(20_000));
     assert_eq!(select_rows(&long_chain).unwrap_err().kind, ErrorKind::LimitExceeded);
     assert_eq!(select_rows(&format!("flag{}", " OR flag".repeat(512))).unwrap(), [0, 3]);
+}
+
+#[test]
+fn strings_with_one_hash_are_distinguished() {
+    let strings = StringArray::from_iter_values((0..1 << 20).map(|number| number.to_string()));
+    let batch = RecordBatch::try_from_iter([("text", Arc::new(strings) as ArrayRef)]).unwrap();
+    let filter = Filter::parse("text = '77'", batch.schema_ref()).unwrap();
+    let is_match = filter.evaluate(&[ColumnValues::new(batch.column(0).clone())], batch.num_rows());
+    assert_eq!(Vec::from_iter(is_match.unwrap().set_indices()), [77]);
 }

@@ -453,7 +453,8 @@ impl RpcHandler {
                 let request: pennon_proto::search::SearchRequest = decode_request(&body)?;
                 let table_id = request.table_id;
                 self.check_table_permission(client, table_id, Permission::Read).await?;
-                let reply = services.searcher.answer_search(request).await?;
+                let reply =
+                    services.searcher.answer_search(request, client.principal.is_none()).await?;
                 self.confirm_read(client, table_id).map(|()| reply)
             }
             method::PREFETCH => {

@@ -12,7 +12,6 @@ use std::{
 };
 
 use foldhash::HashMap;
-use pennon_cache::ExtentKey;
 use pennon_core::{FragmentId, Result, TableId, TableState};
 use quick_cache::{OptionsBuilder, Weighter, sync::Cache};
 use uuid::Uuid;
@@ -63,8 +62,8 @@ pub struct SegmentId {
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct BlockId {
     pub fragment_id: FragmentId,
-    /// Identifies the fragment's files and the schema.
-    pub contents: ExtentKey,
+    /// Of the fragment's files and the layout of its rows.
+    pub contents_hash: u128,
     pub first_offset: u32,
 }
 

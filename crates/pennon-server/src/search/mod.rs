@@ -20,13 +20,13 @@ use std::{
 
 use foldhash::HashSet;
 use parking_lot::Mutex;
-use pennon_core::{Result, RowId, TableId, Version, ensure, error};
+use pennon_core::{ErrorKind, NodeId, Result, RowId, TableId, Version, ensure, error};
 use pennon_proto::{
     search::{SearchQuery, SearchReply, SearchRequest},
-    service::{FetchRequest, RowSelector, VersionSelector},
+    service::{FetchRequest, RowSelector, VersionSelector, method},
 };
 use pennon_search::{ENGINE_ADVICE, Filter, Query, VectorColumn};
-use pennon_transport::Body;
+use pennon_transport::{Body, encode_message};
 use tokio::{sync::Semaphore, time::timeout};
 
 use self::{
@@ -119,16 +119,65 @@ impl Searcher {
     }
 
     /// Returns an encoded [`SearchReply`]. The caller must have checked the permission.
-    pub async fn answer_search(self: &Arc<Self>, request: SearchRequest) -> Result<Body> {
-        self.run_search(request, async |fetcher, hits| {
+    pub async fn answer_search(
+        self: &Arc<Self>,
+        request: SearchRequest,
+        is_from_peer: bool,
+    ) -> Result<Body> {
+        let build_reply = async |fetcher: Arc<Fetcher>, hits: SearchHits| {
             let rows = fetcher.answer_fetch(&hits.fetch, FetchOrigin::Client, None).await?;
             Ok(SearchReply::encode(&hits.distances, rows))
-        })
-        .await
+        };
+        match is_from_peer {
+            true => self.run_local_search(request, build_reply).await,
+            false => self.run_search(request, build_reply).await,
+        }
     }
 
-    /// Runs the search and `build_reply` on a search thread.
-    pub async fn run_search<T: Send + 'static, F: Future<Output = Result<T>> + Send>(
+    /// Runs the search on a replica of the table if one answers, and `build_reply` on a search thread.
+    pub async fn run_search<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
+        self: &Arc<Self>,
+        request: SearchRequest,
+        build_reply: impl FnOnce(Arc<Fetcher>, SearchHits) -> F + Send + 'static,
+    ) -> Result<T> {
+        let replicas = self.cluster.list_replicas(request.table_id, None);
+        if !replicas.contains(&self.cluster.info.id)
+            && let Some(hits) = Box::pin(self.forward_search(&replicas, &request)).await
+        {
+            let reply = Box::pin(build_reply(self.fetcher.clone(), hits?));
+            return self.get_threads()?.run_until_dropped(reply).await;
+        }
+        self.run_local_search(request, build_reply).await
+    }
+
+    /// Spares this node the table's index. `None` means that it must search by itself.
+    async fn forward_search(
+        &self,
+        replicas: &[NodeId],
+        request: &SearchRequest,
+    ) -> Option<Result<SearchHits>> {
+        let mut message = request.clone();
+        let columns = message.query.columns.replace(Vec::new());
+        let SearchRequest { table_id, known_schema_hash, .. } = *request;
+        let convert_reply = |SearchReply { distances, rows }| {
+            let version = VersionSelector::Pinned(rows.header.version);
+            let rows = RowSelector::RowIds(rows.iter_rows().flatten().map(|row| row.0).collect());
+            SearchHits {
+                fetch: FetchRequest { table_id, version, rows, columns, known_schema_hash },
+                distances,
+            }
+        };
+        for &node_id in replicas {
+            let body = encode_message(&message).ok()?;
+            match self.cluster.peers.call(node_id, method::SEARCH, body, SEARCH_TIMEOUT).await {
+                Err(error) if error.kind.is_transient() && error.kind != ErrorKind::Overloaded => {}
+                reply => return Some(reply.and_then(SearchReply::decode).map(convert_reply)),
+            }
+        }
+        None
+    }
+
+    async fn run_local_search<T: Send + 'static, F: Future<Output = Result<T>> + Send>(
         self: &Arc<Self>,
         request: SearchRequest,
         build_reply: impl FnOnce(Arc<Fetcher>, SearchHits) -> F + Send + 'static,

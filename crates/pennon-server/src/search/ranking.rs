@@ -13,17 +13,19 @@ use pennon_search::{Neighbor, Query, TopK, VectorColumn};
 use super::{
     pinned_table::{PinnedTable, get_row_id},
     plan::Plan,
-    segment::SegmentBlock,
+    segment::{Partitions, SegmentBlock},
     selection::Selection,
     uncovered_rows::{FragmentRows, UncoveredRows},
 };
 use crate::pages::RowReference;
 
-/// As in Lance.
-const DEFAULT_PROBE_COUNT: usize = 20;
-/// A filter multiplies the default by its inverse selectivity, up to this. A search that lacks rows
-/// multiplies its probes or its candidates by this, too.
-const GROWTH_FACTOR: usize = 4;
+/// With no `nprobes`, a search scans this many partitions, and doubles that number while the last ones
+/// have held any of the nearest rows. See journal/search.md.
+const FIRST_PROBE_COUNT: usize = 4;
+const MAX_DEFAULT_PROBE_COUNT: usize = 64;
+/// Those nearest rows are twice k, and at least this many.
+const MIN_WATCHED_ROW_COUNT: usize = 20;
+const CANDIDATE_GROWTH_FACTOR: usize = 4;
 /// The first scan keeps this many candidates beyond twice k, since some are outdated.
 const EXTRA_CANDIDATE_COUNT: usize = 32;
 const MAX_CANDIDATE_COUNT: usize = 1 << 15;
@@ -46,6 +48,9 @@ struct Ranking<'a> {
     plan: &'a Plan<'a>,
     k: usize,
     nearest_rows: TopK<RowId>,
+    /// By their estimates, or by their distances if no segment covers them.
+    watched_rows: TopK<RowId>,
+    has_new_watched_row: bool,
     /// A segment may have several entries of one row.
     ranked_candidates: HashSet<RowId>,
     max_estimate_error: f32,
@@ -63,7 +68,6 @@ pub async fn rank_rows(
     let plan_name = if plan.segments.is_empty() { "exact" } else { "index" };
     metrics::counter!("pennon_searches_total", "plan" => plan_name).increment(1);
     let mut uncovered = UncoveredRows::new(table, column, query.get_metric(), selection, plan)?;
-    let (nearest_rows, ranked_candidates) = (TopK::new(k), HashSet::default());
     let mut ranking = Ranking {
         table,
         column,
@@ -71,51 +75,86 @@ pub async fn rank_rows(
         selection,
         plan,
         k,
-        nearest_rows,
-        ranked_candidates,
+        nearest_rows: TopK::new(k),
+        watched_rows: TopK::new(MIN_WATCHED_ROW_COUNT.max(2 * k)),
+        has_new_watched_row: false,
+        ranked_candidates: HashSet::default(),
         max_estimate_error: 0.0,
     };
     ranking.rank_fragment_rows(std::mem::take(&mut uncovered.unassigned_rows)).await?;
-    let filter_factor = selection.get_inverse_selectivity().min(GROWTH_FACTOR as f64);
-    let mut probes = 0..nprobes.unwrap_or((DEFAULT_PROBE_COUNT as f64 * filter_factor) as usize);
+    let max_probe_count = nprobes.unwrap_or(MAX_DEFAULT_PROBE_COUNT);
+    let (mut probes, mut order) = (0..nprobes.unwrap_or(FIRST_PROBE_COUNT), ProbeOrder::new(plan));
     loop {
-        let partitions = ranking.list_partitions(probes.clone());
-        if partitions.iter().all(Vec::is_empty) {
+        order.extend_lists(query, probes.end.max(max_probe_count));
+        let partitions = order.list_partitions(probes.clone());
+        if partitions.iter().all(|list| list.is_empty()) {
             break;
         }
+        ranking.has_new_watched_row = probes.start == 0;
         ranking.rank_partitions(&partitions).await?;
-        ranking
-            .rank_fragment_rows(uncovered.list_assigned_rows(table, selection, &partitions[0]))
-            .await?;
-        if ranking.nearest_rows.is_full() {
+        ranking.rank_fragment_rows(uncovered.list_assigned_rows(selection, partitions[0])).await?;
+        let may_improve = ranking.has_new_watched_row && probes.end < max_probe_count;
+        if ranking.nearest_rows.is_full() && !may_improve {
             break;
         }
-        probes = probes.end..probes.end.saturating_mul(GROWTH_FACTOR);
+        probes = probes.end..probes.end.saturating_mul(2);
     }
     Ok(ranking.nearest_rows.into_sorted_neighbors())
 }
 
-impl<'a> Ranking<'a> {
-    /// For each segment, the partitions at the positions `probes` in the order of their distances.
-    fn list_partitions(&self, probes: Range<usize>) -> Vec<Vec<u32>> {
-        let (segments, mut lists) = (&self.plan.segments, Vec::<Vec<u32>>::new());
-        for partitions in segments.iter().map(|segment| segment.get_partitions()) {
-            let same_model = (segments.iter().zip(&lists)).find(|(other, _)| {
-                other.get_partitions().centroids_hash == partitions.centroids_hash
-            });
-            lists.push(match same_model {
-                Some((_, list)) => list.clone(),
-                None => {
-                    let mut list =
-                        partitions.centroids.find_nearest_partitions(self.query, probes.end);
-                    list.split_off(probes.start.min(list.len()))
-                }
-            });
-        }
-        lists
+/// The nearest partitions of each segment of a plan.
+struct ProbeOrder<'a> {
+    /// Each distinct set of centroids, with its partitions.
+    lists: Vec<(&'a Partitions, Vec<u32>)>,
+    /// A position in `lists` for each segment.
+    list_positions: Vec<usize>,
+}
+
+impl<'a> ProbeOrder<'a> {
+    fn new(plan: &'a Plan<'_>) -> Self {
+        let mut lists = Vec::<(&Partitions, _)>::new();
+        let find_list = |model: &'a Partitions| {
+            let position = lists.iter().position(|it| it.0.centroids_hash == model.centroids_hash);
+            position.unwrap_or_else(|| {
+                lists.push((model, Vec::new()));
+                lists.len() - 1
+            })
+        };
+        let list_positions =
+            plan.segments.iter().map(|it| it.get_partitions()).map(find_list).collect();
+        Self { lists, list_positions }
     }
 
-    async fn rank_partitions(&mut self, partitions: &[Vec<u32>]) -> Result<()> {
+    /// A longer list may order partitions differently, so those that are listed keep their positions.
+    fn extend_lists(&mut self, query: &Query, count: usize) {
+        for (model, list) in &mut self.lists {
+            if list.len() < count.min(model.entry_ranges.len()) {
+                let listed: HashSet<_> = list.iter().copied().collect();
+                let nearest = model.centroids.find_nearest_partitions(query, count);
+                list.extend(nearest.into_iter().filter(|partition| !listed.contains(partition)));
+            }
+        }
+    }
+
+    /// For each segment, the partitions at the positions `probes`.
+    fn list_partitions(&self, probes: Range<usize>) -> Vec<&[u32]> {
+        let slice_list = |position: &usize| {
+            let list = &self.lists[*position].1;
+            &list[probes.start.min(list.len())..probes.end.min(list.len())]
+        };
+        self.list_positions.iter().map(slice_list).collect()
+    }
+}
+
+impl<'a> Ranking<'a> {
+    fn watch_row(&mut self, row: Neighbor<RowId>) {
+        if row.distance < self.watched_rows.get_max_distance() {
+            self.watched_rows.insert(row);
+            self.has_new_watched_row = true;
+        }
+    }
+
+    async fn rank_partitions(&mut self, partitions: &[&[u32]]) -> Result<()> {
         let batch_size = self.k + EXTRA_RANKED_COUNT;
         let candidate_count =
             (2 * self.k + EXTRA_CANDIDATE_COUNT) as f64 * self.selection.get_inverse_selectivity();
@@ -124,7 +163,11 @@ impl<'a> Ranking<'a> {
         loop {
             let candidates =
                 self.scan_partitions(partitions, candidate_count, last_candidate).await?;
-            let mut current_rows = self.locate_current_rows(&candidates).into_iter().peekable();
+            let current_rows = self.locate_current_rows(&candidates);
+            for (Neighbor { distance, id }, ..) in &current_rows {
+                self.watch_row(Neighbor { distance: *distance, id: id.0 });
+            }
+            let mut current_rows = current_rows.into_iter().peekable();
             while current_rows.peek().is_some() {
                 let max_estimate = self.get_max_estimate();
                 let batch = current_rows
@@ -154,7 +197,7 @@ impl<'a> Ranking<'a> {
             if last_candidate.is_none_or(|last| last.distance > self.get_max_estimate()) {
                 return Ok(());
             }
-            candidate_count = MAX_CANDIDATE_COUNT.min(candidate_count * GROWTH_FACTOR);
+            candidate_count = MAX_CANDIDATE_COUNT.min(candidate_count * CANDIDATE_GROWTH_FACTOR);
         }
     }
 
@@ -170,11 +213,12 @@ impl<'a> Ranking<'a> {
     /// The `count` nearest entries after `last_candidate`, nearest first.
     async fn scan_partitions(
         &self,
-        partitions: &[Vec<u32>],
+        partitions: &[&[u32]],
         count: usize,
         last_candidate: Option<Candidate>,
     ) -> Result<Vec<Candidate>> {
-        let (mut candidates, mut entry_count) = (TopK::new(count), 0);
+        let max_distance = self.get_max_estimate().max(self.watched_rows.get_max_distance());
+        let (mut candidates, mut entry_count) = (TopK::new(count).limit_distance(max_distance), 0);
         let mut scan_block = |position: usize, block: &SegmentBlock, entries: Range<usize>| {
             entry_count += entries.len() as u64;
             block.vectors.estimate_distances(self.query, entries, |index, distance| {
@@ -192,7 +236,7 @@ impl<'a> Ranking<'a> {
             self.plan.segments.iter().zip(partitions).enumerate()
         {
             let model = segment.get_partitions();
-            for &partition in partitions {
+            for &partition in *partitions {
                 for (block_index, entries) in
                     model.split_entries(model.entry_ranges[partition as usize].clone())
                 {
@@ -226,6 +270,9 @@ impl<'a> Ranking<'a> {
         &self,
         candidates: &[Candidate],
     ) -> Vec<(Candidate, &'a Arc<Fragment>, u32)> {
+        if candidates.is_empty() {
+            return Vec::new();
+        }
         let row_ids: Vec<_> = candidates.iter().map(|candidate| candidate.id.0).collect();
         let rows = locate_snapshot_row_ids(&self.table.state, &row_ids);
         let mut current_rows = Vec::new();
@@ -268,6 +315,8 @@ impl<'a> Ranking<'a> {
                 if let Some(estimate) = estimate {
                     self.max_estimate_error =
                         self.max_estimate_error.max((estimate - distance).abs());
+                } else if distance < self.watched_rows.get_max_distance() {
+                    self.watch_row(Neighbor { distance, id: get_row_id(reference) });
                 }
                 if distance <= self.nearest_rows.get_max_distance() {
                     self.nearest_rows.insert(Neighbor { distance, id: get_row_id(reference) });

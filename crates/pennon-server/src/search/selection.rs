@@ -7,7 +7,7 @@ use arrow::{
 use foldhash::HashMap;
 use pennon_cache::Admission;
 use pennon_core::{FragmentId, FragmentState, Result, ensure, error};
-use pennon_search::{ColumnPath, ENGINE_ADVICE, Filter, VectorColumn};
+use pennon_search::{ColumnPath, ColumnValues, ENGINE_ADVICE, Filter, VectorColumn};
 use roaring::RoaringBitmap;
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -52,8 +52,9 @@ impl Selection {
             let mut offsets = RoaringBitmap::new();
             for block in table.iter_blocks(state) {
                 let key = table.build_key(Item::FilterColumns(block.id, columns_hash));
-                let read_columns = |live_offsets| read_columns(table, &block, live_offsets, paths);
-                let columns = table.load_block_value(&block, key, read_columns).await?;
+                let read_columns =
+                    |live_offsets| read_columns(table, state, &block, live_offsets, paths);
+                let columns = table.load_block_value(state, &block, key, read_columns).await?;
                 let is_match = filter.evaluate(&columns.value, block.offsets.len())?;
                 let mut block_offsets =
                     RoaringBitmap::from_lsb0_bytes(block.offsets.start, &is_match.sliced());
@@ -100,10 +101,11 @@ impl Selection {
 /// An array for each of `paths`, with a value for each offset of `block`, and their size.
 async fn read_columns(
     table: &PinnedTable,
+    state: &FragmentState,
     block: &FragmentBlock,
     live_offsets: RoaringBitmap,
     paths: &[ColumnPath],
-) -> Result<(Vec<ArrayRef>, usize)> {
+) -> Result<(Vec<ColumnValues>, usize)> {
     if paths.is_empty() {
         return Ok((Vec::new(), 0));
     }
@@ -133,7 +135,7 @@ async fn read_columns(
         Ok(())
     };
     add_rows(&[])?;
-    let references = table.iter_references(&block.state.fragment, live_offsets.clone());
+    let references = table.iter_references(&state.fragment, live_offsets.clone());
     table.read_rows(Box::new(references), Admission::Scan, |_, rows| add_rows(rows)).await?;
     let mut positions = vec![None; block.offsets.len()];
     for (position, offset) in (0..).zip(live_offsets) {
@@ -142,11 +144,12 @@ async fn read_columns(
     let positions = UInt32Array::from(positions);
     let join_parts = |parts: &Vec<ArrayRef>| {
         take(&concat(&Vec::from_iter(parts.iter().map(AsRef::as_ref)))?, &positions, None)
+            .map(ColumnValues::new)
     };
     let columns: Vec<_> =
         (parts.iter().map(join_parts).collect::<Result<_, _>>()).map_err(|cause| {
             error!(Internal, "cannot join the values of the filter's columns: {cause}")
         })?;
-    let size_bytes = columns.iter().map(|array| array.get_array_memory_size()).sum();
+    let size_bytes = columns.iter().map(ColumnValues::get_size_bytes).sum();
     Ok((columns, size_bytes))
 }

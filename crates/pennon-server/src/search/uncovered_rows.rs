@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use pennon_cache::Admission;
-use pennon_core::{Fragment, Result, ensure};
+use pennon_core::{Fragment, FragmentState, Result, ensure};
 use pennon_search::{ENGINE_ADVICE, Metric, Query, VectorColumn};
 use roaring::RoaringBitmap;
 use xxhash_rust::xxh3::xxh3_128_with_seed;
@@ -30,7 +30,7 @@ pub type FragmentRows<'a> = Vec<(&'a Arc<Fragment>, RoaringBitmap)>;
 pub struct UncoveredRows<'a> {
     pub unassigned_rows: FragmentRows<'a>,
     /// Each with the first offset of its block. The partitions are those of the plan's first segment.
-    assigned_blocks: Vec<(&'a Arc<Fragment>, u32, Assignments)>,
+    assigned_blocks: Vec<(&'a FragmentState, u32, Assignments)>,
 }
 
 impl<'a> UncoveredRows<'a> {
@@ -57,13 +57,22 @@ impl<'a> UncoveredRows<'a> {
             let mut unassigned_offsets = RoaringBitmap::new();
             for block in table.iter_blocks(state) {
                 let key = table.build_key(Item::Assignments(block.id, model_hash));
-                if let Some(assignments) = table.find_block_value(&block, key) {
-                    rows.assigned_blocks.push((&state.fragment, block.offsets.start, assignments));
+                if let Some(assignments) = table.find_block_value(state, key) {
+                    rows.assigned_blocks.push((state, block.offsets.start, assignments));
                     continue;
                 }
                 unassigned_offsets.insert_range(block.offsets.clone());
-                let assign =
-                    || assign_rows(table.clone(), block, key, column, metric, segment.clone());
+                let assign = || {
+                    assign_rows(
+                        table.clone(),
+                        (*state).clone(),
+                        block,
+                        key,
+                        column,
+                        metric,
+                        segment.clone(),
+                    )
+                };
                 table.searcher.start_background_load(key, assign);
             }
             if !unassigned_offsets.is_empty() {
@@ -83,40 +92,43 @@ impl<'a> UncoveredRows<'a> {
     /// The assigned rows in `partitions` that are live and selected.
     pub fn list_assigned_rows(
         &self,
-        table: &PinnedTable,
         selection: &Selection,
         partitions: &[u32],
     ) -> FragmentRows<'a> {
         let mut is_probed = vec![false; partitions.iter().max().map_or(0, |it| *it as usize + 1)];
         partitions.iter().for_each(|partition| is_probed[*partition as usize] = true);
-        let list_rows =
-            |(fragment, first_offset, assignments): &(&'a Arc<Fragment>, u32, Assignments)| {
-                let is_selected = |(offset, partition): &(u32, &u32)| {
-                    is_probed.get(**partition as usize) == Some(&true)
-                        && !table.state.fragments[&fragment.id].is_deleted(*offset)
-                        && selection.contains_row(fragment.id, *offset)
-                };
-                let rows = (*first_offset..).zip(&assignments.value).filter(is_selected);
-                let offsets: RoaringBitmap = rows.map(|(offset, _)| offset).collect();
-                (!offsets.is_empty()).then_some((*fragment, offsets))
-            };
-        self.assigned_blocks.iter().filter_map(list_rows).collect()
+        let mut rows = FragmentRows::new();
+        for (state, first_offset, assignments) in &self.assigned_blocks {
+            let mut offsets = RoaringBitmap::new();
+            for (offset, partition) in (*first_offset..).zip(&assignments.value) {
+                if is_probed.get(*partition as usize) == Some(&true)
+                    && !state.is_deleted(offset)
+                    && selection.contains_row(state.fragment.id, offset)
+                {
+                    offsets.insert(offset);
+                }
+            }
+            rows.extend((!offsets.is_empty()).then_some((&state.fragment, offsets)));
+        }
+        rows
     }
 }
 
 async fn assign_rows(
     table: Arc<PinnedTable>,
+    state: FragmentState,
     block: FragmentBlock,
     key: CacheKey,
     column: VectorColumn,
     metric: Metric,
     segment: Cached<Segment>,
 ) -> Result<()> {
-    let (table, block, centroids) = (&*table, &block, &*segment.get_partitions().centroids);
+    let (table, state, block, centroids) =
+        (&*table, &state, &block, &*segment.get_partitions().centroids);
     let compute_assignments = |live_offsets| async move {
         let _permit = table.searcher.running_loads.acquire().await;
         let mut partitions = vec![NO_PARTITION; block.offsets.len()];
-        let references = Box::new(table.iter_references(&block.state.fragment, live_offsets));
+        let references = Box::new(table.iter_references(&state.fragment, live_offsets));
         let read = table.read_rows(references, Admission::Scan, |references, rows| {
             for (reference, row) in references.iter().zip(rows) {
                 let Some(bytes) = table.source.schemas.codec.get_column(row, column.index) else {
@@ -135,5 +147,5 @@ async fn assign_rows(
         let size_bytes = size_of_val(&partitions[..]);
         Ok((partitions, size_bytes))
     };
-    table.load_block_value(block, key, compute_assignments).await.map(drop)
+    table.load_block_value(state, block, key, compute_assignments).await.map(drop)
 }
