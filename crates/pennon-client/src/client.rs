@@ -40,11 +40,11 @@ pub struct CreateTableOptions {
     pub retention_s: Option<u64>,
 }
 
-/// The fetch attempts beyond the first, other than failovers, since the client connected.
+/// The fetch attempts beyond the first, other than those after a node is down, since the client connected.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ExtraAttemptCounts {
     pub hedge_count: u64,
-    /// Attempts after `Overloaded`.
+    /// Attempts after `Overloaded`, and in place of one on a stalled node.
     pub retry_count: u64,
 }
 

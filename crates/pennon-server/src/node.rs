@@ -61,10 +61,18 @@ async fn run_node(
     on_ready: impl FnOnce(&Arc<Services>),
 ) -> Result<()> {
     config.validate()?;
+    // Until the disk is read, clients get a refused connection and not a silent one.
+    let cache = PageCache::open(pennon_cache::CacheConfig {
+        memory_bytes: config.memory_bytes,
+        disk_bytes: config.disk_bytes,
+        directory: config.data_dir.clone(),
+        use_io_uring: config.use_io_uring,
+    })
+    .await?;
     let http_listener = bind_listener(config.http_address)?;
     let rpc_listener = bind_listener(config.rpc_address)?;
     let info = build_node_info(&config, get_address(&http_listener)?, get_address(&rpc_listener)?);
-    let node = Node::open(config, info, store).await?;
+    let node = Node::open(config, info, store, cache)?;
     let services = &node.services;
     let Services { config, cluster, runtime, .. } = &**services;
     services.readiness.set_restarting(services.pages.cache.get_statistics().disk_live_bytes > 0);
@@ -121,15 +129,13 @@ struct Node {
 }
 
 impl Node {
-    /// Opens the cache and starts connecting to the catalog. It opens no listener.
-    async fn open(config: CacheConfig, info: CacheNodeInfo, store: Arc<Store>) -> Result<Self> {
-        let cache = PageCache::open(pennon_cache::CacheConfig {
-            memory_bytes: config.memory_bytes,
-            disk_bytes: config.disk_bytes,
-            directory: config.data_dir.clone(),
-            use_io_uring: config.use_io_uring,
-        })
-        .await?;
+    /// Starts connecting to the catalog. It opens no listener.
+    fn open(
+        config: CacheConfig,
+        info: CacheNodeInfo,
+        store: Arc<Store>,
+        cache: Arc<PageCache>,
+    ) -> Result<Self> {
         let runtime = NodeRuntime::start(config.memory_bytes, cache.clone())?;
         let feed_receiver = Arc::new(FeedReceiver::default());
         let max_file_check_age =

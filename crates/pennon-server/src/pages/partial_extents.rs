@@ -285,10 +285,12 @@ impl PageStore {
         }
     }
 
-    /// The other reachable nodes that hold a shard, its primary first.
+    /// The other reachable nodes that hold a shard. The responsive ones come first, in their order.
     fn list_peers(&self, placement: &TablePlacement, shard_index: u32) -> Vec<NodeId> {
         let is_peer = |id: &NodeId| *id != self.cluster.info.id && self.cluster.is_reachable(*id);
-        placement.iter_holders(shard_index).filter(is_peer).collect()
+        let mut peer_ids = Vec::from_iter(placement.iter_holders(shard_index).filter(is_peer));
+        peer_ids.sort_by_key(|id| !self.cluster.peers.is_responsive(*id));
+        peer_ids
     }
 }
 
