@@ -143,3 +143,4 @@ match. 5ee49d2 restored the limit of 819 but left the test, which would have pas
 | The scenario `zone-faults` | its author | 2 of 30 seeds missed its bound of 2 s: they killed a zone while the previous one's voters still waited out an append that the cut had dropped. The next fault now follows their catching up, which must take under 5 s. Not reviewed by another model |
 | `leader_limits_busy_nodes_and_does_not_space_light_load`, and the transport's tests | their author | The first follows the new limit on the interval, with an exact range for each case. The others now serve on an executor; the test of moves covers both kinds of server |
 | `test_old_versions_and_a_restart_rebuild_no_keys` | its editor | A restart may now load the 11 keys of the two small commits, and still none of the table's others. Not reviewed by another model |
+| `call_to_a_silent_peer_does_not_wait_for_its_timeout` | its editor | `probe_during` is gone. Its last phase now requires that the next peer answers while the call to the silent one never ends. Not reviewed by another model |
