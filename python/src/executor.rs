@@ -24,7 +24,7 @@ use tokio::{
     sync::Notify,
 };
 
-use crate::wake_queue::WakeQueue;
+use crate::{allocator::run_block_cleanup, wake_queue::WakeQueue};
 
 const BACKGROUND_INTERVAL: Duration = Duration::from_millis(50);
 const BACKGROUND_DURATION: Duration = Duration::from_millis(1);
@@ -87,6 +87,7 @@ impl Executor {
             selector: Mutex::new((poll, Events::with_capacity(MAX_EVENT_COUNT))),
         }));
         thread::Builder::new().name("pennon".into()).spawn(|| executor.run_background_driver())?;
+        executor.runtime.spawn(run_block_cleanup());
         Ok(current.insert(executor))
     }
 

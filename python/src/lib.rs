@@ -3,6 +3,7 @@
 //! Each method that sends a request returns a [`call::Call`], which Python awaits.
 //! No thread of this module ever takes the GIL.
 
+mod allocator;
 mod arrow_capsules;
 mod arrow_import;
 mod call;

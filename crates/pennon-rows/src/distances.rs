@@ -1,6 +1,6 @@
 //! The column that a search adds to its rows.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use arrow::{
     array::{Float32Array, RecordBatch},
@@ -9,13 +9,15 @@ use arrow::{
 use pennon_core::{Result, error};
 
 pub const DISTANCE_COLUMN: &str = "_distance";
+static DISTANCE_FIELD: LazyLock<Arc<Field>> =
+    LazyLock::new(|| Arc::new(Field::new(DISTANCE_COLUMN, DataType::Float32, true)));
 
 /// `distances` has one value for each row.
 pub fn append_distances(rows: RecordBatch, distances: &[f32]) -> Result<RecordBatch> {
     let (schema, mut columns, _) = rows.into_parts();
     columns.push(Arc::new(Float32Array::from(distances.to_vec())));
     let mut fields = schema.fields().to_vec();
-    fields.push(Arc::new(Field::new(DISTANCE_COLUMN, DataType::Float32, true)));
+    fields.push(DISTANCE_FIELD.clone());
     RecordBatch::try_new(
         Schema::new_with_metadata(fields, schema.metadata().clone()).into(),
         columns,
