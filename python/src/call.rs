@@ -104,9 +104,8 @@ pub struct Call {
 
 impl Call {
     /// Lets an event loop run the call on its own thread, unless the reply is likely to be large.
-    pub fn mark_as_fetch(self, row_count: usize) -> Self {
-        let is_small_fetch = self.executor.estimate_reply_bytes(row_count) <= MAX_INLINE_BYTES;
-        Self { is_small_fetch, ..self }
+    pub fn mark_as_fetch(self, expected_bytes: usize) -> Self {
+        Self { is_small_fetch: expected_bytes <= MAX_INLINE_BYTES, ..self }
     }
 
     /// Waits while another thread runs the runtime.

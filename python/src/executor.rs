@@ -10,7 +10,6 @@ use std::{
     future::poll_fn,
     io,
     os::fd::{AsRawFd, BorrowedFd, RawFd},
-    sync::atomic::{AtomicUsize, Ordering::Relaxed},
     task::{Poll, Waker},
     thread,
     time::Duration,
@@ -49,8 +48,6 @@ struct DriverState {
 pub struct Executor {
     pub runtime: Runtime,
     pub is_asyncio: bool,
-    /// The mean size of the rows in the last reply that had some.
-    pub row_bytes: AtomicUsize,
     pub wake_queue: WakeQueue,
     process_id: u32,
     state: Mutex<DriverState>,
@@ -77,7 +74,6 @@ impl Executor {
                 .on_thread_park(wake_idle_waiter)
                 .build()?,
             is_asyncio,
-            row_bytes: AtomicUsize::new(4096),
             wake_queue: WakeQueue::default(),
             process_id: std::process::id(),
             state: Mutex::default(),
@@ -93,10 +89,6 @@ impl Executor {
 
     pub fn is_in_this_process(&self) -> bool {
         self.process_id == std::process::id()
-    }
-
-    pub fn estimate_reply_bytes(&self, row_count: usize) -> usize {
-        self.row_bytes.load(Relaxed).saturating_mul(row_count)
     }
 
     pub fn watch_socket(&self, socket: BorrowedFd<'_>) -> io::Result<()> {

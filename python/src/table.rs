@@ -1,7 +1,5 @@
 //! Tables, snapshots and leases.
 
-use std::sync::atomic::Ordering::Relaxed;
-
 use parking_lot::Mutex;
 use pennon_client::{
     FetchedRows, MAX_INLINE_BYTES, RowSelector, WriteOperation, run_as_task, run_computation,
@@ -28,22 +26,12 @@ fn parse_transaction_id(text: &str) -> PyResult<TransactionId> {
     })
 }
 
-fn count_rows(rows: &RowSelector) -> usize {
-    match rows {
-        RowSelector::RowIds(row_ids) => row_ids.len(),
-        RowSelector::Keys(keys) => keys.len(),
-    }
-}
-
 async fn export_rows(
     executor: &'static Executor,
     rows: FetchedRows,
     with_row_id: bool,
 ) -> Result<ArrowTable> {
     let size_bytes = rows.reply.get_size();
-    if let Some(row_bytes) = size_bytes.checked_div(rows.reply.get_entry_count()) {
-        executor.row_bytes.store(row_bytes, Relaxed);
-    }
     // The end of a computation on another thread does not wake an event loop.
     let _background_call = (size_bytes > MAX_INLINE_BYTES).then(|| executor.require_driver());
     let decode = move || {
@@ -64,7 +52,8 @@ impl Table {
         columns: Option<Vec<String>>,
         with_row_id: bool,
     ) -> PyResult<Call> {
-        let (executor, row_count) = (self.0.executor, count_rows(&rows));
+        let (executor, expected_bytes) =
+            (self.0.executor, self.0.get_value()?.estimate_reply_bytes(&rows));
         let call = self.0.prepare_call(|table| async move {
             let retry = tick_keys.map(|keys| (keys, rows.clone(), columns.clone()));
             let mut fetched = table.fetch(table.select_latest_version(), rows, columns).await?;
@@ -77,7 +66,7 @@ impl Table {
             }
             export_rows(executor, fetched, with_row_id).await
         })?;
-        Ok(call.mark_as_fetch(row_count))
+        Ok(call.mark_as_fetch(expected_bytes))
     }
 
     fn prepare_write<F: Future<Output = Result<CommitResult>> + Send>(
@@ -265,11 +254,12 @@ impl Snapshot {
         columns: Option<Vec<String>>,
         with_row_id: bool,
     ) -> PyResult<Call> {
-        let (executor, row_count) = (self.0.executor, count_rows(&rows));
+        let (executor, expected_bytes) =
+            (self.0.executor, self.0.get_value()?.get_table().estimate_reply_bytes(&rows));
         let call = self.0.prepare_call(|snapshot| async move {
             export_rows(executor, snapshot.fetch(rows, columns).await?, with_row_id).await
         })?;
-        Ok(call.mark_as_fetch(row_count))
+        Ok(call.mark_as_fetch(expected_bytes))
     }
 }
 

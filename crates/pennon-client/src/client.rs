@@ -80,7 +80,7 @@ impl Client {
 
     pub fn count_extra_attempts(&self) -> ExtraAttemptCounts {
         let state = &self.router.retry_state;
-        let hedge_policies = [&state.pinned_hedging, &state.latest_hedging];
+        let hedge_policies = [&state.pinned_hedging, &state.latest_hedging, &state.large_hedging.0];
         ExtraAttemptCounts {
             hedge_count: hedge_policies.iter().map(|it| it.budget.get_attempt_count()).sum(),
             retry_count: state.retry_budget.get_attempt_count(),

@@ -99,6 +99,21 @@ impl HedgePolicy {
     }
 }
 
+/// For fetches whose transfer takes longer than the usual delay. A hedge would double their cost, so
+/// the delay starts at its maximum.
+pub(crate) struct LargeFetchHedging(pub HedgePolicy);
+
+impl LargeFetchHedging {
+    pub const MIN_REPLY_BYTES: usize = 2 << 20;
+}
+
+impl Default for LargeFetchHedging {
+    fn default() -> Self {
+        let mean_latency_ns = (MAX_HEDGE_DELAY.as_nanos() as u64 / HEDGE_LATENCY_FACTOR).into();
+        Self(HedgePolicy { mean_latency_ns, ..HedgePolicy::default() })
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -26,7 +26,7 @@ use smallvec::SmallVec;
 use tokio::time::{Instant, Sleep, sleep_until, timeout_at};
 
 use crate::{
-    hedging::{HedgePolicy, RetryBudget},
+    hedging::{HedgePolicy, LargeFetchHedging, RetryBudget},
     node::{Call, Node, Payload, Traffic},
     router::Router,
     write_window::WriteSlot,
@@ -56,6 +56,7 @@ pub(crate) struct RetryState {
     /// Also covers session reads, which need no read barrier either.
     pub pinned_hedging: HedgePolicy,
     pub latest_hedging: HedgePolicy,
+    pub large_hedging: LargeFetchHedging,
     /// For fetches that a node has refused with `Overloaded`.
     pub retry_budget: RetryBudget,
     /// Whether a node has refused a fetch with `Overloaded` since the last answer.

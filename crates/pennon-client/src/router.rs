@@ -93,6 +93,8 @@ pub(crate) struct TableEntry {
     /// Whether the table's id is in `Router::external_table_ids`.
     pub has_external_client: AtomicBool,
     pub writer_ids: WriterIds,
+    /// About the mean size of the rows in the last reply that had some, or 0.
+    pub row_bytes: AtomicU64,
 }
 
 pub(crate) struct Router {

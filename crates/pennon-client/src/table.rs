@@ -15,6 +15,7 @@ use pennon_proto::service::{
 use crate::{
     Client, Consistency, FetchedRows, Snapshot,
     fetched_rows::TableSchema,
+    hedging::LargeFetchHedging,
     request::{ReplicaChoice, Request},
     router::TableEntry,
 };
@@ -38,6 +39,24 @@ impl Table {
     /// The schema of the version that was last read, if any was.
     pub fn get_cached_schema(&self) -> Option<SchemaRef> {
         Some(self.entry.schema.load().as_ref()?.codec.get_schema().clone())
+    }
+
+    /// By the size of the rows that were last fetched.
+    pub fn estimate_reply_bytes(&self, rows: &RowSelector) -> usize {
+        let row_count = match rows {
+            RowSelector::RowIds(row_ids) => row_ids.len(),
+            RowSelector::Keys(keys) => keys.len(),
+        };
+        row_count.saturating_mul(self.entry.row_bytes.load(Relaxed) as usize)
+    }
+
+    fn record_row_size(&self, reply: &FetchReply) {
+        // Most fetches write nothing to the shared cache line.
+        if let Some(row_bytes) = reply.get_size().checked_div(reply.get_entry_count())
+            && self.entry.row_bytes.load(Relaxed).abs_diff(row_bytes as u64) > row_bytes as u64 / 2
+        {
+            self.entry.row_bytes.store(row_bytes as u64, Relaxed);
+        }
     }
 
     /// The URL of the healthy node that is best for this table's REST and gateway requests.
@@ -188,7 +207,10 @@ impl Table {
     ) -> Result<(FetchReply, NodeId)> {
         let router = &self.client.router;
         let request = Request::new_read(router, method, message)?;
+        let is_large =
+            self.estimate_reply_bytes(&message.rows) >= LargeFetchHedging::MIN_REPLY_BYTES;
         let hedging = Some(match message.version {
+            _ if is_large => &router.retry_state.large_hedging.0,
             VersionSelector::Latest => &router.retry_state.latest_hedging,
             _ => &router.retry_state.pinned_hedging,
         });
@@ -197,6 +219,7 @@ impl Table {
                 .send()
                 .await?;
         let reply = FetchReply::decode(reply)?;
+        self.record_row_size(&reply);
         router.observe_epoch(reply.header.placement_epoch);
         Ok((reply, node_id))
     }
