@@ -185,6 +185,22 @@ async fn hedges_continue_past_the_budget_while_one_replica_stalls() {
 }
 
 #[tokio::test]
+async fn large_fetch_is_not_hedged_at_the_delay_of_a_small_one() {
+    let cluster = FakeCluster::start(&[&[1, 2]]);
+    let table = cluster.open_table(|_| {}).await;
+    fetch_rows(&table, &[1]).await.unwrap();
+    cluster.set_fault(1, Fault::Slow);
+    cluster.set_fault(2, Fault::Slow);
+    let row_ids = Vec::from_iter(0..120_000);
+    let hedge_count = table.get_client().count_extra_attempts().hedge_count;
+    let mut fetch = Box::pin(fetch_rows(&table, &row_ids));
+    // Timers fire in order, so this one precedes the hedge however late both are.
+    let timer = tokio::time::sleep(std::time::Duration::from_millis(50));
+    tokio::select! { biased; () = timer => {}, _ = &mut fetch => panic!("a slow node answered") }
+    assert_eq!(table.get_client().count_extra_attempts().hedge_count, hedge_count);
+}
+
+#[tokio::test]
 async fn only_a_late_hedge_makes_the_other_replica_load_rows() {
     let cluster = FakeCluster::start(&[&[1, 2]]);
     let table = cluster.open_table(|_| {}).await;
