@@ -20,7 +20,7 @@ use crate::runtime::{MemoryClass, Reservation};
 /// The rows of one read of the cache.
 const CHUNK_ROW_COUNT: usize = 1024;
 /// Loading all rows of a smaller fragment costs about as much as reading its key column.
-const MIN_COLUMN_READ_BYTES: u64 = 1 << 20;
+pub const MIN_COLUMN_READ_BYTES: u64 = 1 << 20;
 /// With less of the memory for loads free, the rows would queue behind misses.
 const MIN_FREE_LOAD_SHARE: f32 = 0.25;
 /// The memory of one key while its run is built: the column, the encoded key and two entries.

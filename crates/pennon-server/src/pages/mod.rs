@@ -43,7 +43,7 @@ pub use self::{
     extent_copies::{CopyOptions, ExtentCopy},
     extent_load::LoadRowExtentRequest,
     fill::RowFill,
-    key_pages::{KeyEntries, MIN_CACHED_RUN_ROW_COUNT, convert_to_extent},
+    key_pages::{KeyEntries, MIN_CACHED_RUN_ROW_COUNT, MIN_COLUMN_READ_BYTES, convert_to_extent},
     key_slices::MIN_SLICED_ROW_COUNT,
     miss_signal::{signal_miss, watch_for_miss},
     partial_extents::{ExtentShards, select_admission},

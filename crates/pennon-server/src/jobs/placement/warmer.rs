@@ -227,10 +227,9 @@ impl Shared {
                 Stage::Subscription => warming.check_pages().await,
                 Stage::Copy => Some(warming.copy_pages().await?),
             };
-            drop(permit);
             let Some(is_complete) = is_complete else { return Ok(false) };
             let report_store_reads = || drop(self.events.send(WarmingEvent::NeedsStore(table_id)));
-            warming.finish_warming(is_complete, report_store_reads).await.map(|()| true)
+            warming.finish_warming(is_complete, permit, report_store_reads).await.map(|()| true)
         };
         match placer.runtime.failures.run_table_job("warming", table_id, warm_shard).await {
             Ok(true) => self.finish_job(job, shards),

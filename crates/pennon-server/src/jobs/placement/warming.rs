@@ -1,18 +1,28 @@
 //! Prepares one shard before this node serves it: its table's subscription, row pages and indexes.
 
-use std::sync::{Arc, atomic::Ordering};
+use std::{
+    pin::pin,
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
 
 use pennon_core::{Result, TableId, Version};
 use pennon_transport::{decode_message, encode_message};
+use tokio::{sync::OwnedSemaphorePermit, time::timeout};
 
 use super::{
     Placer, ShardSet,
     copying::{PEER_TIMEOUT, TableCopy},
 };
-use crate::{cluster::peers::method, tables::Table};
+use crate::{cluster::peers::method, pages::MIN_COLUMN_READ_BYTES, tables::Table};
 
 /// A subscription is paced as a copy of this size.
 const SUBSCRIPTION_BYTES: u64 = 64 << 10;
+/// A read of the node's own disk is paced as a copy of this share of its size, as a divisor.
+const LOCAL_READ_DIVISOR: u64 = 4;
+const MAX_PACED_KEY_BYTES: u64 = 16 << 20;
+/// A key index that takes longer is large or waits for the store, and the next shard starts beside it.
+const KEY_PERMIT_TIMEOUT: Duration = Duration::from_millis(20);
 
 pub struct ShardWarming<'a> {
     placer: &'a Arc<Placer>,
@@ -51,10 +61,12 @@ impl<'a> ShardWarming<'a> {
         self.build_copy().copy_missing_extents().await
     }
 
-    /// Unless `is_complete`, it calls `report_store_reads` before it builds a key index.
+    /// Unless `is_complete`, it calls `report_store_reads` before it builds a key index. `permit`
+    /// bounds the builds that read the disk at a time.
     pub async fn finish_warming(
         &self,
         is_complete: bool,
+        permit: OwnedSemaphorePermit,
         report_store_reads: impl FnOnce(),
     ) -> Result<()> {
         let Self { placer, table, shards: (placement, shards), .. } = self;
@@ -65,10 +77,27 @@ impl<'a> ShardWarming<'a> {
             if !is_complete {
                 report_store_reads();
             }
-            placer.tables.prepare_keys(table).await?;
+            if !table.has_used_keys() {
+                placer.pages.copy_pacer.pace_bytes(self.estimate_key_read_bytes()).await;
+            }
+            let mut build = pin!(placer.tables.prepare_keys(table));
+            let early_result = timeout(KEY_PERMIT_TIMEOUT, &mut build).await;
+            drop(permit);
+            match early_result {
+                Ok(result) => result?,
+                Err(_) => build.await?,
+            }
         }
         table.is_warm.store(true, Ordering::Relaxed);
         Ok(())
+    }
+
+    /// The keys of a small fragment are read from its rows.
+    fn estimate_key_read_bytes(&self) -> u64 {
+        let head = self.table.get_head();
+        let sizes = head.fragments.values().map(|state| state.fragment.get_size_bytes());
+        let size_bytes: u64 = sizes.filter(|size_bytes| *size_bytes < MIN_COLUMN_READ_BYTES).sum();
+        MAX_PACED_KEY_BYTES.min(size_bytes / LOCAL_READ_DIVISOR)
     }
 
     fn build_copy(&self) -> TableCopy<'_> {
