@@ -27,13 +27,19 @@ pub async fn handle_peer_method(services: &Arc<Services>, method: u8, body: Byte
             encode_extents(&extents)
         }
         COPY_EXTENTS => services.pages.serve_extent_copies(&body).await,
-        GET_RECORDS => {
+        GET_RECORDS | COPY_RECORDS => {
             let addresses = decode_message::<Packed<Vec<(u128, u32)>>>(&body)?.0.into_iter();
             let addresses: Vec<_> = addresses.map(|(key, index)| (ExtentKey(key), index)).collect();
             let records = services.pages.cache.read_admitted_records(&addresses, Admission::Scan);
             let records: Vec<_> =
                 records.await.into_iter().map(Option::unwrap_or_default).collect();
-            encode_extents(&[(ExtentKey::default(), Extent::from_records(&records))])
+            let extent = Extent::from_records(&records);
+            drop(records);
+            if method == COPY_RECORDS {
+                let _memory = services.runtime.memory.track(extent.get_data().len());
+                services.pages.copy_pacer.pace_bytes(extent.get_data().len() as u64).await;
+            }
+            encode_extents(&[(ExtentKey::default(), extent)])
         }
         INSERT_EXTENTS => services.pages.serve_fill(body).await.map(|()| Body::default()),
         LOAD_ROW_EXTENT => {

@@ -52,6 +52,8 @@ pub mod method {
     pub const LOOK_UP_KEYS: u8 = 84;
     /// Served by `PageStore::serve_extent_copies`.
     pub const COPY_EXTENTS: u8 = 90;
+    /// As `GET_RECORDS`, at the rate that the node allows for copies.
+    pub const COPY_RECORDS: u8 = 91;
     /// The id of a node that is cut off from the store, to an empty body.
     pub const REPORT_STORE_LOSS: u8 = 94;
     /// Served by `lance_commit::handle_peer_request`.
@@ -66,6 +68,8 @@ pub(crate) fn is_fetch(method: u8) -> bool {
 const LOOKUP_TIMEOUT: Duration = Duration::from_millis(250);
 /// Scattered records take a disk read each, behind those of the peer's fetches.
 const RECORDS_TIMEOUT: Duration = Duration::from_secs(1);
+/// A source may pace the copies of many nodes. A silent one is detected much sooner.
+pub(crate) const COPY_TIMEOUT: Duration = Duration::from_secs(30);
 /// A load may queue behind many others. The wait ends sooner if the peer becomes unreachable.
 const LOAD_TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -171,11 +175,16 @@ impl Peers {
         &self,
         node_id: NodeId,
         addresses: &[(ExtentKey, u32)],
+        is_paced: bool,
     ) -> Vec<Option<Bytes>> {
+        let (method, timeout) = match is_paced {
+            true => (method::COPY_RECORDS, COPY_TIMEOUT),
+            false => (method::GET_RECORDS, RECORDS_TIMEOUT),
+        };
         let request: Vec<_> = addresses.iter().map(|(key, index)| (key.0, *index)).collect();
         let call = async {
             let request = encode_message(&Packed(&request))?;
-            decode_extents(self.call(node_id, method::GET_RECORDS, request, RECORDS_TIMEOUT).await?)
+            decode_extents(self.call(node_id, method, request, timeout).await?)
         };
         let extent = call.await.ok().and_then(|mut extents| extents.pop());
         let get_record = |index| extent.as_ref()?.1.get_record(index).filter(|it| !it.is_empty());

@@ -10,7 +10,6 @@ use std::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
-    time::Duration,
 };
 
 use bytes::Bytes;
@@ -24,7 +23,7 @@ use tokio::sync::{Semaphore, mpsc};
 
 use super::PageStore;
 use crate::{
-    cluster::peers::{decode_extents, encode_extents, method},
+    cluster::peers::{COPY_TIMEOUT, decode_extents, encode_extents, method},
     runtime::catch_panic,
 };
 
@@ -40,8 +39,6 @@ const MIN_REQUEST_COUNT: u64 = 4;
 const MAX_REQUEST_COUNT: u64 = 32;
 /// The disk takes as long for one more request as for this many bytes.
 const EXTENT_OVERHEAD_BYTES: u64 = 16 << 10;
-/// A source may pace the requests of many nodes. A silent one is detected much sooner.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy)]
 pub struct ExtentCopy {
@@ -185,7 +182,7 @@ impl PageStore {
         let keys: Vec<_> = batch.iter().map(|(_, queued)| queued.copy.key.0).collect();
         let request = encode_message(&Packed((is_urgent, keys)))?;
         let peers = &self.cluster.peers;
-        let reply = peers.call(source_id, method::COPY_EXTENTS, request, REQUEST_TIMEOUT).await?;
+        let reply = peers.call(source_id, method::COPY_EXTENTS, request, COPY_TIMEOUT).await?;
         let _memory = self.runtime.memory.track(reply.len());
         let (answered_count, extents) = decode_reply(reply, batch.len())?;
         let size_bytes: u64 = extents.iter().map(|it| it.1.get_data().len() as u64).sum();

@@ -238,7 +238,9 @@ impl PageStore {
                 break;
             }
             let addresses: Vec<_> = offsets.iter().map(|offset| (key, offset - start)).collect();
-            let mut records = self.cluster.peers.get_records(node_id, &addresses).await.into_iter();
+            let is_paced = priority != Priority::Demand;
+            let mut records =
+                self.cluster.peers.get_records(node_id, &addresses, is_paced).await.into_iter();
             offsets.retain(|&offset| {
                 records.next().flatten().map(|record| rows.push((offset, record))).is_none()
             });
@@ -277,7 +279,7 @@ impl PageStore {
                 let rows: Vec<_> = positions.iter().map(|it| references[*it].clone()).collect();
                 let addresses: Vec<_> =
                     rows.iter().flat_map(RowReference::get_addresses).copied().collect();
-                let records = self.cluster.peers.get_records(node_id, &addresses).await;
+                let records = self.cluster.peers.get_records(node_id, &addresses, false).await;
                 positions.into_iter().zip(assemble_rows(&rows, records))
             };
             let replies = join_all(positions_by_node.into_iter().map(read_rows)).await;
