@@ -14,7 +14,7 @@ use std::{
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use futures::future::join_all;
+use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use pennon_cache::{Admission, Extent, ExtentKey};
 use pennon_core::{Error, NodeId, Result, encoding::Packed, ensure, error};
@@ -37,6 +37,8 @@ const MAX_REQUEST_COUNT_PER_SOURCE: usize = 6;
 const MEMORY_BYTES_PER_REQUEST: u64 = 96 << 20;
 const MIN_REQUEST_COUNT: u64 = 4;
 const MAX_REQUEST_COUNT: u64 = 32;
+/// For one reply. The reads of compactions share the queue, and a long wait in it counts as a hung disk.
+const READ_CONCURRENCY: usize = 4;
 /// The disk takes as long for one more request as for this many bytes.
 const EXTENT_OVERHEAD_BYTES: u64 = 16 << 10;
 
@@ -225,9 +227,10 @@ impl PageStore {
         let read_extents = async move {
             let _permit = pages.extent_copies.reply_permits.acquire().await;
             let _memory = pages.runtime.memory.track(size_bytes as usize);
-            let read = async |&key: &ExtentKey| Some((key, pages.cache.get_extent(key).await?));
-            let extents: Vec<_> =
-                join_all(keys.iter().map(read)).await.into_iter().flatten().collect();
+            let cache = &pages.cache;
+            let read = |key| async move { Some((key, cache.get_extent(key).await?)) };
+            let reads = stream::iter(keys).map(read).buffered(READ_CONCURRENCY);
+            let extents: Vec<_> = reads.filter_map(std::future::ready).collect().await;
             let mut reply = encode_extents(&extents)?;
             reply.parts.push(Bytes::copy_from_slice(&answered_count.to_le_bytes()));
             Ok(reply)
