@@ -6,7 +6,7 @@ mod record_reads;
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -35,6 +35,8 @@ const MIN_FULL_SHARE: f64 = 0.85;
 pub struct PageCache {
     ram: Arc<RamTier>,
     disk: Option<Arc<DiskTier>>,
+    /// Otherwise the disk may evict what RAM has room for, so RAM does not rely on its copies.
+    is_disk_larger: AtomicBool,
     admission_filter: AdmissionFilter,
     threads: ThreadSupervisor,
     loads: Mutex<HashMap<EntryId, Load>>,
@@ -60,6 +62,7 @@ impl PageCache {
         let ram = RamTier::new(memory_bytes as usize, disk.clone(), &threads)?;
         let cache = Arc::new(Self {
             admission_filter: AdmissionFilter::new(if disk.is_some() { memory_bytes } else { 0 }),
+            is_disk_larger: false.into(),
             ram,
             disk,
             threads,
@@ -117,7 +120,11 @@ impl PageCache {
     /// RAM. Use it for copies that no request has asked for.
     pub async fn insert_copy(&self, key: ExtentKey, extent: Extent, admission: Admission) {
         match &self.disk {
-            Some(disk) if !self.ram.has_unused_room() && !self.ram.contains_extent(key) => {
+            Some(disk)
+                if self.is_disk_larger.load(Relaxed)
+                    && !self.ram.has_unused_room()
+                    && !self.ram.contains_extent(key) =>
+            {
                 if let Some(permit) = disk.reserve_write(&extent, WritePriority::Background).await {
                     disk.insert_extent(key, extent, admission.into(), permit);
                 }
@@ -243,7 +250,7 @@ impl PageCache {
     }
 
     fn set_queue(&self, key: ExtentKey, queue: Queue) {
-        self.ram.set_queue(key, queue, self.is_on_disk(key));
+        self.ram.set_queue(key, queue, self.is_disk_larger.load(Relaxed) && self.is_on_disk(key));
         self.disk.iter().for_each(|disk| disk.set_queue(key, queue));
     }
 
@@ -302,7 +309,7 @@ impl PageCache {
             extent.get_offsets(),
             extent.get_data(),
             admission.into(),
-            permit.is_some(),
+            permit.is_some() && self.is_disk_larger.load(Relaxed),
         );
         if let (Some(disk), Some(permit)) = (&self.disk, permit) {
             disk.insert_extent(key, extent, admission.into(), permit);
@@ -317,6 +324,8 @@ impl PageCache {
         self.ram.set_reserved_bytes(
             self.reserved_bytes.load(Relaxed).saturating_add(disk_tier_bytes) as usize,
         );
+        let disk_capacity_bytes = self.disk.as_ref().map_or(0, |disk| disk.get_capacity_bytes());
+        self.is_disk_larger.store(disk_capacity_bytes >= self.ram.get_capacity_bytes(), Relaxed);
         self.admission_filter.has_free_memory.store(self.ram.has_free_room(), Relaxed);
     }
 }

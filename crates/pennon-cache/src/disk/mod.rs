@@ -157,9 +157,12 @@ impl DiskTier {
         &self.shared.recent_evictions
     }
 
+    pub fn get_capacity_bytes(&self) -> u64 {
+        compute_capacity_bytes(&self.shared.index, self.shared.index.regions.len())
+    }
+
     pub fn get_only_copy_share(&self) -> f64 {
-        let index = &self.shared.index;
-        index.queues.lock().get_only_copy_share(compute_capacity_bytes(index, index.regions.len()))
+        self.shared.index.queues.lock().get_only_copy_share(self.get_capacity_bytes())
     }
 
     pub fn contains_extent(&self, key: ExtentKey) -> bool {
@@ -252,7 +255,7 @@ impl DiskTier {
         CacheStatistics {
             memory_used_bytes: self.get_memory_bytes(),
             disk_live_bytes,
-            disk_capacity_bytes: compute_capacity_bytes(index, index.regions.len()),
+            disk_capacity_bytes: self.get_capacity_bytes(),
             disk_index_bytes: index.get_size_bytes(),
             disk_eviction_count: counters.eviction_count.load(Relaxed),
             disk_record_count: counters.record_count.load(Relaxed),

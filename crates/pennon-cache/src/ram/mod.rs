@@ -127,6 +127,10 @@ impl RamTier {
         self.get_only_copy_share().max(load_factor) < MAX_FREE_ROOM_UTILIZATION
     }
 
+    pub fn get_capacity_bytes(&self) -> u64 {
+        self.space.lock().get_capacity_bytes()
+    }
+
     /// Whether a new entry would evict nothing that is live.
     pub fn has_unused_room(&self) -> bool {
         let space = self.space.lock();

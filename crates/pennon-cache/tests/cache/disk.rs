@@ -349,3 +349,13 @@ async fn copies_fill_free_ram_and_then_only_the_disk() {
     let records: Vec<_> = (0..300).map(|number| (number, 1)).collect();
     assert_eq!(count_readable_records(&cache, &records).await, 300);
 }
+
+#[tokio::test]
+async fn second_copies_that_exceed_a_small_disk_stay_in_a_larger_ram() {
+    let directory = tempfile::tempdir().unwrap();
+    let config =
+        CacheConfig { memory_bytes: 256 * MIB, ..build_config(directory.path(), 32 * MIB) };
+    let cache = open_cache(&config).await;
+    insert_extents(&cache, 0..300, Admission::SecondCopy).await;
+    assert!((0..300).all(|number| is_in_ram(&cache, number, 0)));
+}
