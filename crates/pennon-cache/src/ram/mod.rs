@@ -134,7 +134,8 @@ impl RamTier {
     /// Whether a new entry would evict nothing that is live.
     pub fn has_unused_room(&self) -> bool {
         let space = self.space.lock();
-        space.queues.get_live_bytes() + (self.segment_bytes as u64) < space.get_capacity_bytes()
+        (space.queues.get_live_bytes() as f64)
+            < MAX_FREE_ROOM_UTILIZATION * space.get_capacity_bytes() as f64
     }
 
     pub fn get_only_copy_share(&self) -> f64 {
