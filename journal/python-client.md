@@ -3,7 +3,7 @@
 ## Problem
 
 The Python client should add under 100 µs to a take of 10 rows.
-`python/benchmarks/take_overhead.py` alternates the Rust client, the synchronous API and the asyncio
+A benchmark, since replaced, alternated the Rust client, the synchronous API and the asyncio
 API on one local cluster. Each figure is the median over 9 rounds of the added microseconds, for
 each run, on a shared 32-core VM. The Rust take was 118 to 138 µs. The last row was measured under a
 higher load than the others, and its step does not change the asyncio path.
@@ -23,10 +23,53 @@ reads its own reply, as the Rust client does. That has two costs. A background t
 runtime for 1 ms in every 50 so that leases are renewed between calls. And a long conversion would
 stall other threads' replies, so conversions over 1 MiB move to a blocking thread.
 
-On an idle machine the last row was later 48 and 179 µs. The asyncio API still has both wake-ups, and misses the target. Removing them needs the event loop
-to poll tokio's epoll descriptor, which tokio does not expose. Results reach the loop through a
+On an idle machine the last row was later 48 and 179 µs. The asyncio API then still had both wake-ups. Results of other threads reach the loop through a
 socket pair and a queue, not `call_soon_threadsafe`, so that no Rust thread takes the GIL: it would
 wait behind busy Python threads while holding up every other reply.
+
+## CPU time against redis-py
+
+The goal is twice the fetches per CPU-second of redis-py with hiredis on Valkey. `benchmarks/python_client.py` ran for 10 rows of 4 KB, alternately with
+the package of 3ec456d5, on a VM that ran nothing else. Its speed varied twofold between runs, so these are ratios to the peer in the same run.
+
+| Mode | `take` before | `take` after | `get` before | `get` after |
+|---|---|---|---|---|
+| One thread | 1.14, 1.86, 0.96 | 1.33, 1.32, 1.21 | 0.66, 0.90, 0.45 | 1.28, 1.25, 1.35 |
+| One asyncio task | 0.79, 0.83, 0.73 | 0.97, 1.26, 1.16 | 0.50, 0.60, 0.33 | 0.72, 1.21, 1.18 |
+| 64 tasks | 0.97, 1.57, 1.03 | 2.07, 2.42, 3.58 | 0.52, 0.87, 0.61 | 2.55, 2.38, 3.48 |
+| 8 threads | 1.53, 1.30, 1.14 | 3.37, 7.31, 3.05 | 0.62, 0.48, 0.48 | 3.45, 6.73, 3.08 |
+
+The steps were measured on a busy machine, where counts are more exact than times.
+
+| Step | Its own effect |
+|---|---|
+| Keys that are plain `int`, `str` or `bytes` values are encoded without an Arrow array | `get` cost 1.7 to 2.1 times a `take` from one thread, and now costs the same |
+| The event loop runs the runtime. A second selector watches the same sockets, since tokio does not expose its own | Context switches for a fetch: 3.9 to 0.9 with one task, and 2.2 to 0.0 with 64 |
+| A thread that finds another one running the runtime spawns a task and sleeps | None: 4 to 12 switches, as before. I had blamed tokio's hand-over of its scheduler. The cause is pyarrow, which releases the GIL in `_import_from_c` and in `from_batches` |
+| Those threads are woken one at a time, and their next fetches are sent together | 4.2 and 5.0 switches to 2.0, and 199 and 227 µs to 104 and 145 |
+| pyarrow's schema is cached | Under 1 µs in the import, which I had expected to halve. It also saves the export |
+| Freed blocks of over 512 KiB are reused | For 1,000 rows of 4 KB, 785 page faults to 64 and 80, and 9.0 and 10.1 ms to 6.1 and 7.0. For 50 MB, 158 and 202 ms to 98 and 101 |
+| A fetch of over 2 MiB has its own hedge delay | It was hedged after 6 ms, and received twice. With the step before, 4.8 and 6.3 ms to 3.8. A reply that takes over 100 ms is still hedged |
+
+Only one event loop of a process runs the runtime, since a reply would wake every loop that watches the sockets. Writes, large fetches and other
+loops use the background thread, and while it runs, it reads all replies. A queued thread waits at most 1 to 2 ms for one that cannot get the GIL: without that
+limit, each would wait for a switch interval in turn beside a busy thread. mimalloc was not tried: its default build needs static thread-local storage, which
+can fail in a module that is loaded late, and pyarrow brings another copy.
+
+### What remains for one thread
+
+In three interleaved runs the medians were 77 to 101 µs for redis-py, 55 to 78 for `take`, and 13 to 16 for a bare `send` and `recv_into` of the same bytes.
+
+| Part of a `take`, by `perf` | Share | Avoidable |
+|---|---|---|
+| `send`, `epoll_wait` and `recv` | 41% | One `epoll_wait` without a timeout, which tokio adds |
+| pyarrow's import of the table | 12% | No. C++ symbols of libarrow would avoid the wrappers, and have no stable ABI |
+| Copying the rows to columns, and checking UTF-8 | 4% | No |
+| Building and exporting arrow-rs arrays | 9% | Yes |
+| Python, the call, routing, timers and freeing the result | 34% | Perhaps half |
+
+The fixed parts are 57%, so the ratio can rise from 1.3 to about 2.2 at most. For one row the fixed cost of a table decides, and the ratio is 0.5 to 1.0.
+An HTTP `take` costs 230 to 370 µs for up to 10 small rows in most runs, and no code of Pennon runs in that client.
 
 ## One implementation of both APIs
 

@@ -34,6 +34,10 @@ the reading thread does get the generator's frame first, but too late to change 
 already executing", and an exception from the hook ends the generator, after which the reader gave 0 of 3 rows. Moving the loop to
 another thread instead would break the thread-bound objects of every other task.
 
+The three cases need the reader on the loop's thread, the loop running while the reader blocks, and no knowledge of the reader before its first batch.
+Only a signal handler that runs the loop inside the blocked call meets all three, and only on the main thread. Lending the caller's `threading.local` values to
+the reading thread would pass the case, but not with `sqlite3`, and would let two threads use such objects at once. Neither was built.
+
 ## Tests
 
 Those cases, `test_retry_never_takes_the_next_page_of_a_stream` and `test_asyncio_reader_may_wait_for_the_default_executor`.
