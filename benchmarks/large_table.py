@@ -37,6 +37,7 @@ CACHE_NODE_COUNT = 6
 NODE_DISK_BYTES_PER_ROW = 20
 NODE_MEMORY_BYTES_PER_ROW = 5
 ROWS_PER_UPSERT = 4
+FIRST_KEY_ROW_ID = 2**64 - 2**32
 SCATTERING_MULTIPLIER = 0x9E37_79B9_7F4A_7C15
 
 
@@ -80,11 +81,11 @@ class Benchmark:
     def sum_metric(self, name: str) -> int:
         return round(sum(read_metric(node, f"pennon_{name}") for node in self.caches))
 
-    def get_placement(self) -> list[tuple[int, int, str]]:
-        """The shard, the node and the role of each copy, the primary of shard 0 first."""
+    def get_placement(self) -> list[tuple[int, int, str, int]]:
+        """The shard, node, role and first row id of each copy, the primary of shard 0 first."""
         command = [str(BINARY), "placement", TABLE_NAME, "--json"]
         copies = json.loads(subprocess.check_output(command, env=self.environment))
-        return [(copy["shard"], copy["node_id"], copy["role"]) for copy in copies]
+        return [(it["shard"], it["node_id"], it["role"], it["first_row_id"]) for it in copies]
 
     def wait_until_placed(self) -> float:
         """Returns the time until the last change of the placement."""
@@ -218,8 +219,10 @@ class Benchmark:
 
     def report_usage(self) -> None:
         disk_bytes = [read_metric(node, "pennon_cache_disk_live_bytes") for node in self.caches]
+        key_node_ids = [copy[1] for copy in self.get_placement() if copy[3] >= FIRST_KEY_ROW_ID]
         report(
             "usage",
+            key_shards=[key_node_ids.count(node["id"]) for node in self.caches],
             ram_mib=[read_resident_mib(node) for node in self.caches],
             disk_mib=[int(size_bytes) >> 20 for size_bytes in disk_bytes],
             index_mib=self.sum_metric("index_bytes") // CACHE_NODE_COUNT >> 20,
