@@ -51,6 +51,7 @@ pub async fn handle_request(node: &Arc<NodeState>, method: u8, body: &Bytes) -> 
             encode_message(&node.build_report())
         }
         method::APPEND => {
+            let _guard = node.append_lock.read().await;
             let message = body.slice_ref(message);
             let append = node.run_codec(body.len() as u64, move || decode_message(&message));
             let result = handle_append(node, append.await?).await?;

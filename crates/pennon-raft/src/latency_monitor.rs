@@ -23,6 +23,10 @@ use crate::peers::PeerClient;
 use crate::types::{StoredMembership, has_quorum};
 
 const PING_INTERVAL: Duration = Duration::from_millis(20);
+/// Used for `SHORT_INTERVAL_DURATION` after a round trip of the highest weight. A stall recurs with time
+/// and packet loss with the number of packets, so only more pings show that loss soon.
+const SHORT_PING_INTERVAL: Duration = Duration::from_millis(2);
+const SHORT_INTERVAL_DURATION: Duration = Duration::from_millis(500);
 const MAX_TIMELY_LATENCY: Duration = Duration::from_millis(10);
 /// A late round trip adds its latency in this unit to the lateness, within `1..=MAX_WEIGHT`.
 const WEIGHT_UNIT: Duration = Duration::from_millis(15);
@@ -82,9 +86,25 @@ struct State {
     /// 0 while no quorum answers.
     lateness: f64,
     peak: DecayingValue,
+    short_interval_until: Option<Instant>,
 }
 
 impl State {
+    fn record_ping(&mut self, peer_id: u64, latency: Duration, peer_peak: Option<f64>) {
+        let link = self.links.entry(peer_id).or_default();
+        link.record_latency(latency);
+        link.reply_count += u64::from(peer_peak.is_some());
+        link.peer_peak = peer_peak;
+        if latency >= WEIGHT_UNIT.mul_f64(MAX_WEIGHT) {
+            self.short_interval_until = Some(Instant::now() + SHORT_INTERVAL_DURATION);
+        }
+    }
+
+    fn get_ping_interval(&self) -> Duration {
+        let is_short = self.short_interval_until > Some(Instant::now());
+        if is_short { SHORT_PING_INTERVAL } else { PING_INTERVAL }
+    }
+
     fn update_lateness(&mut self, own_id: u64, membership: &StoredMembership) {
         let answering_links = self.links.iter().filter(|(_, link)| link.peer_peak.is_some());
         let mut values: BTreeMap<_, _> =
@@ -95,6 +115,7 @@ impl State {
         };
         self.lateness =
             values.values().copied().filter(is_sufficient).reduce(f64::min).unwrap_or(0.0);
+        metrics::gauge!("pennon_raft_lateness").set(self.lateness);
         if self.lateness > self.peak.get_value(PEAK_DECAY_TIME) {
             self.peak = DecayingValue::new(self.lateness);
         }
@@ -158,18 +179,45 @@ async fn ping_voter(node: &Arc<NodeState>, peer_id: u64) -> u64 {
         let peer = PeerClient::new(node, peer_id, node.resolve_address(peer_id, member));
         let sent_at = Instant::now();
         let peer_peak = peer.call(method::PING, &(), timeout).await.ok();
-        {
+        // A peer that is down is left out of the quorum, and returns with no history.
+        let latency = if peer_peak.is_some() { Instant::now() } else { sent_at } - due_at;
+        let interval = {
             let mut state = monitor.0.lock();
-            let link = state.links.entry(peer_id).or_default();
-            // A peer that is down is left out of the quorum, and returns with no history.
-            link.record_latency(
-                if peer_peak.is_some() { Instant::now() } else { sent_at } - due_at,
-            );
-            link.reply_count += u64::from(peer_peak.is_some());
-            link.peer_peak = peer_peak;
+            state.record_ping(peer_id, latency, peer_peak);
             state.update_lateness(node.get_id(), &membership);
-        }
-        due_at = Instant::now().max(sent_at + PING_INTERVAL);
+            state.get_ping_interval()
+        };
+        due_at = Instant::now().max(sent_at + interval);
         sleep_until(due_at).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::types::Membership;
+
+    /// Node 1 of three, with the latencies of its pings to nodes 2 and 3, whose peaks are `peer_peak`.
+    async fn list_faster_voters(rounds_ms: &[[u64; 2]], peer_peak: f64) -> Vec<u64> {
+        let membership = Membership::new_with_defaults(vec![BTreeSet::from([1, 2, 3])], []);
+        let (membership, monitor) =
+            (StoredMembership::new(None, membership), LatencyMonitor::default());
+        for latencies_ms in rounds_ms {
+            sleep(Duration::from_millis(100)).await;
+            let mut state = monitor.0.lock();
+            for (peer_id, &latency_ms) in (2..).zip(latencies_ms) {
+                state.record_ping(peer_id, Duration::from_millis(latency_ms), Some(peer_peak));
+            }
+            state.update_lateness(1, &membership);
+        }
+        monitor.list_faster_voters()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_repeated_lateness_of_every_quorum_makes_others_faster() {
+        assert_eq!(list_faster_voters(&[[20, 20]; 8], 0.0).await, [2, 3]);
+        assert!(list_faster_voters(&[[600, 600]; 2], 0.0).await.is_empty(), "two stalls");
+        assert!(list_faster_voters(&[[600, 1]; 50], 0.0).await.is_empty(), "a slow follower");
+        assert!(list_faster_voters(&[[20, 20]; 50], 10.0).await.is_empty(), "late peers");
     }
 }

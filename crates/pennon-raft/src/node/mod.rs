@@ -231,6 +231,9 @@ impl<S: StateMachine> RaftNode<S> {
             "node {} has shut down",
             self.state.get_id()
         ));
+        // The successor's first entry may need this node's acknowledgement.
+        let timeout = self.state.config.get_heartbeat_interval();
+        let _ = tokio::time::timeout(timeout, self.state.append_lock.write()).await;
         if let Some(raft) = self.state.raft.get() {
             let _ = raft.shutdown().await;
         }
@@ -296,6 +299,7 @@ async fn start_node(
         unauthenticated_peer_ids: Default::default(),
         incompatible_peer_ids: Default::default(),
         membership_lock: Default::default(),
+        append_lock: Default::default(),
         forwarding_lock: Default::default(),
         is_leader_silent: Default::default(),
         raft: Default::default(),

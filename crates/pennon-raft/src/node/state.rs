@@ -44,6 +44,8 @@ pub struct NodeState {
     pub incompatible_peer_ids: parking_lot::Mutex<BTreeSet<u64>>,
     /// Held from the check of a membership change until it has committed.
     pub membership_lock: tokio::sync::Mutex<()>,
+    /// Shared by the appends in progress, for which a shutdown waits.
+    pub append_lock: tokio::sync::RwLock<()>,
     /// Held while a forwarded request is checked and appended.
     pub forwarding_lock: tokio::sync::Mutex<()>,
     /// Set while a leader without a quorum sends nothing, so that its followers campaign.
