@@ -27,7 +27,7 @@ Virtual time, 3 or 5 voters, 1 ms a message, 12 seeds of `slow-leader` and of `s
 | Fault | Result |
 |---|---|
 | The leader is stopped for 30 of every 100 ms | Another voter leads within 600 ms, and no transfer follows in 10 s |
-| For 80 of every 100 ms | 400 ms |
+| For 80 of every 100 ms | 400 ms, and 300 ms with the short interval below |
 | Its round trips take 20 ms longer | 600 ms |
 | All voters are stopped together for 5 s, and then at random for 15 s | No transfer |
 | After that, whichever voter leads is stopped for 30 of every 100 ms | At most 4 transfers in a minute |
@@ -35,11 +35,26 @@ Virtual time, 3 or 5 voters, 1 ms a message, 12 seeds of `slow-leader` and of `s
 On real processes, with a load average of 160 on 32 cores and a fetch p99 of over 100 ms in most seconds, a run of
 50 s had no transfer but the two that its events called for. Those came after 3.4 s (30 ms) and 1.5 s (80 ms), because the load had raised the peaks.
 
+A later run had the machine to itself, but was disturbed by 1.4 stolen cores, and its binary was built at `opt-level=1`. With 1,200 tables and 3,500 fetches a second,
+the leader gave way 0.58 s (30 ms) and 0.79 s (80 ms) after the start of its event. In those transfers and one on SIGTERM, no node led for 6, 3 and 6 ms.
+
+## Packet loss
+
+The first guess was that the same pings would show a loss of 2%. They did not: a link lost one about every 0.6 s, which keeps its lateness near the
+threshold. Loss recurs with packets and not with time, so a node now pings every 2 ms for 0.5 s after a round trip of 45 ms.
+
+`benchmarks/impaired_zone.py --has-leader`, shortened to a fault of 10 s and 1,000 fetches a second. The six runs shared an otherwise idle machine, so their fetch latencies mean little.
+
+| The leader's zone has | Until it gives way, with pings every 20 ms | With the short interval |
+|---|---|---|
+| 2% loss in each direction | Not within the fault, in 2 of 2 runs | 1.0, 1.4 and 3.3 s |
+| 20 ms more in each round trip | | 0.64 s |
+
+At a load average of about 75, the leader left that zone before the fault in 4 of 4 runs, probably because the script's packet relay was itself often late.
+
 ## Costs and limits
 
-- A voter sends 50 pings a second to each other voter.
-- Packet loss was not measured: the kernel had no `netem`, and the simulation does not model TCP's retransmissions. At 2%, about two
-  pings a second on each link should be late, which is close to the threshold.
+- A voter sends 50 pings a second to each other voter, and up to 500 while one of its links is very late.
 - If every round trip takes over 10 ms, all voters are equally late, and a slower leader is replaced late or never.
 - A leader with a slow disk, or whose threads other than Raft's are slow, is not detected.
 
@@ -56,5 +71,5 @@ takes 17 ms on average and at most 21 ms, with 1 ms a message and syncs of up to
 ## A leader that receives nothing
 
 Its heartbeats kept the followers from campaigning until it fell silent, so commits stopped for 1.9 to 2.5 s. A follower now also suspects a leader
-that answers no ping for 690 ms. In `zone-faults`, which has that fault, commits resumed within 792 ms in 12 seeds. The leader still falls silent without a quorum, because a
+that answers no ping for 690 ms. In `zone-faults`, which has that fault, commits resumed within 1.4 s in 100 seeds. The leader still falls silent without a quorum, because a
 follower whose own link works would otherwise refuse every pre-vote.
