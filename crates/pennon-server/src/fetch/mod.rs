@@ -227,10 +227,11 @@ impl Fetcher {
             {
                 return InlineFetch::NeedsBarrier;
             }
-            table.prefetch_index();
             self.try_fetch_rows(table, request, origin).unwrap_or(InlineFetch::NeedsWait)
         };
-        self.tables.read_table(request.table_id, fetch).unwrap_or(InlineFetch::NeedsWait)
+        let needs_index = has_passed_barrier || request.version != VersionSelector::Latest;
+        let fetch = self.tables.read_fetched_table(request.table_id, needs_index, fetch);
+        fetch.unwrap_or(InlineFetch::NeedsWait)
     }
 
     #[inline]

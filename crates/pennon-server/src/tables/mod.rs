@@ -1,5 +1,6 @@
 //! The tables that this node follows: their recent versions, and the indexes that find their rows.
 
+mod address_hints;
 mod closed_tables;
 mod compacted_pages;
 mod history_budget;

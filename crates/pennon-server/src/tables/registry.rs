@@ -9,7 +9,8 @@ use pennon_catalog_client::FeedSink;
 use pennon_core::{Delta, Error, Result, TableHistory, TableId, TableState, error};
 
 use super::{
-    Table, closed_tables::ClosedTables, history_budget::TableMemory, key_residency::KeyBudget,
+    Table, address_hints::AddressHints, closed_tables::ClosedTables, history_budget::TableMemory,
+    key_residency::KeyBudget,
 };
 use crate::{
     cluster::{ClusterView, build_not_found_error},
@@ -28,6 +29,7 @@ pub type CommitListener = Box<dyn Fn(&Arc<Table>, &Arc<Delta>) + Send + Sync>;
 pub struct TableRegistry {
     /// A copy-on-write map, so that a lookup writes no shared memory.
     shards: [ArcSwap<HashMap<TableId, Arc<Table>>>; SHARD_COUNT],
+    address_hints: AddressHints,
     pub(crate) cluster: Arc<ClusterView>,
     pub(crate) runtime: Arc<NodeRuntime>,
     pub(crate) pages: Arc<PageStore>,
@@ -50,6 +52,7 @@ impl TableRegistry {
         let (table_memory, schema_cache) = (TableMemory::new(&runtime.memory), Arc::default());
         Arc::new(Self {
             shards,
+            address_hints: AddressHints::new(),
             cluster,
             runtime,
             pages,
@@ -68,6 +71,26 @@ impl TableRegistry {
         read: impl FnOnce(&Arc<Table>) -> T,
     ) -> Option<T> {
         self.get_shard(table_id).load().get(&table_id).map(read)
+    }
+
+    /// As [`Self::read_table`], with the cache misses of the lookup overlapped. With `needs_index`,
+    /// that includes those of the head index.
+    #[inline]
+    pub(crate) fn read_fetched_table<T>(
+        &self,
+        table_id: TableId,
+        needs_index: bool,
+        read: impl FnOnce(&Arc<Table>) -> T,
+    ) -> Option<T> {
+        let hint = self.address_hints.prefetch_table(table_id, needs_index);
+        let tables = self.get_shard(table_id).load();
+        let table = tables.get(&table_id)?;
+        let entry_address = std::ptr::from_ref(table).addr();
+        hint.record_table(Arc::as_ptr(&tables).addr(), entry_address, Arc::as_ptr(table).addr());
+        if needs_index && let Some(index) = &*table.head_index.load() {
+            hint.record_index(index);
+        }
+        Some(read(table))
     }
 
     /// The table, unless it is not subscribed or is closing.

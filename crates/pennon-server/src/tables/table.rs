@@ -12,7 +12,6 @@ use std::{
 
 use arc_swap::{ArcSwap, ArcSwapOption, Guard};
 use parking_lot::Mutex;
-use pennon_cache::prefetch_line;
 use pennon_core::{Error, Result, TableDefinition, TableHistory, TableId, TableState, Version};
 use pennon_index::{FRAGMENT_BYTES, FragmentPages, have_same_rows};
 use tokio::sync::Notify;
@@ -131,17 +130,6 @@ impl Table {
     /// The newest version that this node holds. It is 0 for a table that is only declared.
     pub fn get_version(&self) -> Version {
         Version(self.version.load(Ordering::Acquire))
-    }
-
-    /// Starts loading the head index's fields into the CPU cache.
-    #[inline]
-    pub(crate) fn prefetch_index(&self) {
-        if let Some(index) = &*self.head_index.load() {
-            let start = Arc::as_ptr(index).cast::<u8>();
-            (0..size_of::<SharedRowIndex>())
-                .step_by(64)
-                .for_each(|offset| prefetch_line(start.wrapping_add(offset)));
-        }
     }
 
     /// Counts a fetch that this node answers. `select_row_id` gets a counter, by which it should vary
