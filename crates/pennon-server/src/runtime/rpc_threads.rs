@@ -14,7 +14,7 @@ use std::{
 use pennon_catalog_client::{BarrierOutcome, CatalogClient};
 use pennon_core::{Result, TableId};
 use pennon_proto::catalog::RoundLane;
-use pennon_transport::{Executor, set_poll_interval};
+use pennon_transport::{Executor, get_poll_interval, set_poll_interval};
 use tokio::sync::SetOnce;
 
 pub use super::shedding::is_thread_overloaded;
@@ -30,6 +30,10 @@ const MIN_POLLED_FETCHES_PER_S: f64 = 3000.0;
 
 /// An RPC thread starts a round itself if the catalog client's thread is this late with it.
 const MAX_ROUND_DELAY: Duration = Duration::from_millis(1);
+
+/// A polling thread's reads count this many times towards the spacing of barriers. It sees a round's
+/// result only at its next poll, so frequent rounds would save it little time.
+const POLLED_READ_WEIGHT: u32 = 4;
 
 type BarrierResult = Arc<SetOnce<Result<BarrierOutcome>>>;
 
@@ -138,7 +142,8 @@ fn share_next_round(catalog: &CatalogClient) -> BarrierResult {
             SHARING_REQUEST_COUNT.set(SHARING_REQUEST_COUNT.get().wrapping_add(1));
         }
         let join_round = || {
-            rounds.report_concurrent_callers(SHARING_REQUEST_COUNT.take());
+            let weight = get_poll_interval().map_or(1, |_| POLLED_READ_WEIGHT);
+            rounds.report_concurrent_callers(SHARING_REQUEST_COUNT.take().saturating_mul(weight));
             let round = BARRIER_LANE.with(|lane| {
                 let get_lane = || &**lane.get_or_init(|| catalog.start_barrier_lane());
                 rounds.join_next_round(uses_own_lane.then(get_lane))
