@@ -192,13 +192,18 @@ impl Client {
     /// Lets a restarted catalog node vote without its peers' confirmation. Acknowledged commits
     /// that only the missing nodes hold are then lost, and every table gets a new id.
     pub async fn force_admission(&self, node_id: NodeId) -> Result<()> {
-        self.query(AdminRequest::ForceAdmission(node_id)).await
+        self.send_admission(AdminRequest::ForceAdmission(node_id)).await
     }
 
     /// As [`Self::force_admission`], and asserts that no voter's disk was rolled back. The tables
     /// keep their ids if a majority of the disks is intact.
     pub async fn force_trusted_admission(&self, node_id: NodeId) -> Result<()> {
-        self.query(AdminRequest::ForceTrustedAdmission(node_id)).await
+        self.send_admission(AdminRequest::ForceTrustedAdmission(node_id)).await
+    }
+
+    async fn send_admission(&self, request: AdminRequest) -> Result<()> {
+        let request = Request::new_read(&self.router, method::ADMINISTER, &request)?;
+        Request { leaves_stalled_node: false, ..request }.send_and_decode().await
     }
 
     async fn query<T: DeserializeOwned>(&self, request: AdminRequest) -> Result<T> {

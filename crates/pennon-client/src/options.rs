@@ -35,7 +35,8 @@ pub struct ClientOptions {
     /// How long a write is retried under its transaction id, from the last progress of its upload.
     /// The catalog keeps an id for 120 s.
     pub write_timeout: Duration,
-    /// Whether a slow fetch is also sent to another replica. Failover does not depend on it.
+    /// Whether a slow fetch, or a read on a stalled node, is also sent to another replica. Failover
+    /// from a node that is down does not depend on it.
     pub hedges_fetches: bool,
     /// Fetches prefer a replica in this zone.
     pub zone: Option<String>,

@@ -101,6 +101,8 @@ pub(crate) struct Request<'a> {
     pub timeout: Duration,
     /// `None` unless the request is a fetch.
     pub hedging: Option<&'a HedgePolicy>,
+    /// Whether a read is cheap enough to repeat before its node counts as down.
+    pub leaves_stalled_node: bool,
     /// The id of a write that a node should cancel when its attempt is dropped.
     pub transaction_id: Option<TransactionId>,
 }
@@ -137,6 +139,7 @@ impl<'a> Request<'a> {
             affinity,
             timeout,
             hedging: None,
+            leaves_stalled_node: router.options.hedges_fetches && method != method::PREFETCH,
             transaction_id: None,
         })
     }
@@ -275,7 +278,7 @@ impl<'a> Request<'a> {
     fn get_first_check_delay(&self) -> Duration {
         match self.traffic {
             Traffic::Write => self.router.retry_state.get_write_check_delay(),
-            Traffic::Read if self.leaves_stalled_node() => self.get_base_delay(),
+            Traffic::Read if self.leaves_stalled_node => self.get_base_delay(),
             Traffic::Read => HEALTH_CHECK_INTERVAL,
         }
     }
@@ -290,14 +293,6 @@ impl<'a> Request<'a> {
         }
     }
 
-    /// Whether a second attempt is cheap enough to start before the first node counts as down.
-    fn leaves_stalled_node(&self) -> bool {
-        match self.hedging {
-            Some(_) => self.router.options.hedges_fetches,
-            None => self.traffic == Traffic::Read && !self.has_method(method::PREFETCH),
-        }
-    }
-
     /// Whether the request no longer expects an answer from `node`, if `next_node` can replace it.
     fn is_replaceable(&self, node: &Node, next_node: &Node) -> bool {
         match (node.get_health(), self.traffic) {
@@ -307,7 +302,7 @@ impl<'a> Request<'a> {
                 node.monitor.measure_silence() >= self.get_first_check_delay().mul_f64(0.4)
             }
             (Health::Stalled, Traffic::Read) => {
-                self.leaves_stalled_node()
+                self.leaves_stalled_node
                     && !self.router.retry_state.is_overloaded.load(Relaxed)
                     && self.is_healthy_replica(next_node)
                     && next_node.get_health() < Health::Stalled
