@@ -145,3 +145,42 @@ def test_each_projection_has_its_own_schema(cluster: Cluster, unique_name: str) 
         assert snapshot.get([1], columns).schema.equals(snapshot.get([1]).select(columns).schema)
         rows = snapshot.get([1, 2], columns, with_row_id=True)
         assert (rows.column_names, rows.num_rows) == ([*columns, "_rowid"], 2)
+
+
+@pytest.mark.parametrize(
+    "extra_values",
+    [
+        pa.array([[1.5, 2], None, [3, 4]], pa.list_(pa.float32(), 2)),
+        # These are not flat, so the whole reply is decoded into arrow-rs arrays.
+        pa.array([[1.5, None], None, [3, 4]], pa.list_(pa.float32(), 2)),
+        pa.array([[True, False], None, [False, True]], pa.list_(pa.bool_(), 2)),
+        pa.array([[1], None, []]),
+    ],
+)
+def test_flat_columns_keep_their_values(
+    cluster: Cluster, unique_name: str, extra_values: pa.Array
+) -> None:
+    samples = [
+        (pa.bool_(), True, False),
+        (pa.int8(), -1, 2),
+        (pa.timestamp("us", "UTC"), 1, 2**50),
+        (pa.decimal128(20, 2), 1, -(10**17)),
+        (pa.string(), "é", ""),
+        (pa.large_string(), "", "text"),
+        (pa.binary(), b"\xff", b""),
+        (pa.large_binary(), b"\0", b"\xfe\xff"),
+        (pa.binary(3), b"abc", b"\0\0\xff"),
+    ]
+    arrays = [pa.array([first, None, last], data_type) for data_type, first, last in samples]
+    rows = pa.table({f"c{index}": it for index, it in enumerate([*arrays, extra_values])})
+    rows = pa.concat_tables([rows] * 7).combine_chunks()
+    snapshot = (
+        pennon.connect(cluster.url, cluster.api_key).create_table(unique_name, rows).snapshot()
+    )
+    for row_ids in [[], [0], [1], [2, 0], list(range(8)), list(range(20, -1, -1))]:
+        for columns in [None, ["c9", "c4", "c0"]]:
+            actual = snapshot.take(row_ids, columns, with_row_id=True)
+            actual.validate(full=True)
+            expected = rows.take(pa.array(row_ids, pa.int64())).select(columns or rows.column_names)
+            assert actual["_rowid"].to_pylist() == row_ids
+            assert actual.drop_columns("_rowid").to_pylist() == expected.to_pylist()

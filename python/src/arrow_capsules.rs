@@ -10,14 +10,15 @@ use arrow::{
 };
 use foldhash::fast::FixedState;
 use parking_lot::Mutex;
-use pennon_core::error;
+use pennon_client::FetchedRows;
+use pennon_core::{Result, error};
 use pyo3::{
     prelude::*,
     sync::PyOnceLock,
     types::{PyCapsule, PyList},
 };
 
-use crate::call::convert_error;
+use crate::{call::convert_error, flat_export::export_flat_batch};
 
 pub type Capsule<'py> = Bound<'py, PyCapsule>;
 
@@ -32,6 +33,15 @@ pub struct ArrowTable {
 }
 
 impl ArrowTable {
+    /// Needs no GIL.
+    pub fn export_rows(rows: &FetchedRows, with_row_ids: bool) -> Result<Self> {
+        if let Some((schema, batch)) = rows.to_flat_batch(with_row_ids) {
+            return Ok(Self { schema, array: export_flat_batch(batch) });
+        }
+        if with_row_ids { rows.to_record_batch_with_row_ids() } else { rows.to_record_batch() }
+            .map(Self::export_batch)
+    }
+
     /// Needs no GIL.
     pub fn export_batch(batch: RecordBatch) -> Self {
         let schema = batch.schema();

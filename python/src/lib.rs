@@ -12,6 +12,7 @@ mod completion;
 mod conversion;
 mod encoding;
 mod executor;
+mod flat_export;
 mod search;
 mod table;
 mod wake_queue;

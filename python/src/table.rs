@@ -34,11 +34,7 @@ async fn export_rows(
     let size_bytes = rows.reply.get_size();
     // The end of a computation on another thread does not wake an event loop.
     let _background_call = (size_bytes > MAX_INLINE_BYTES).then(|| executor.require_driver());
-    let decode = move || {
-        if with_row_id { rows.to_record_batch_with_row_ids() } else { rows.to_record_batch() }
-            .map(ArrowTable::export_batch)
-    };
-    run_computation(size_bytes, decode).await
+    run_computation(size_bytes, move || ArrowTable::export_rows(&rows, with_row_id)).await
 }
 
 #[pyclass(frozen)]

@@ -23,6 +23,7 @@ mod dictionary;
 mod distances;
 mod encode;
 mod extension;
+mod flat;
 mod hash;
 mod ipc;
 mod keys;
@@ -40,6 +41,7 @@ pub use batch_schema::check_batch_schema;
 pub use codec::{EncodedRows, Projection, RowCodec};
 pub use convert::MAX_JSON_DEPTH;
 pub use distances::{DISTANCE_COLUMN, append_distances};
+pub use flat::{FlatBatch, FlatColumn};
 pub use hash::hash_rows;
 pub use ipc::{
     IpcMessageKind, IpcStreamDecoder, build_stream_error, describe_ipc_message,
