@@ -39,6 +39,8 @@ the package of 3ec456d5, on a VM that ran nothing else. Its speed varied twofold
 | 64 tasks | 0.97, 1.57, 1.03 | 2.07, 2.42, 3.58 | 0.52, 0.87, 0.61 | 2.55, 2.38, 3.48 |
 | 8 threads | 1.53, 1.30, 1.14 | 3.37, 7.31, 3.05 | 0.62, 0.48, 0.48 | 3.45, 6.73, 3.08 |
 
+One run on another idle machine, before the last three steps below, gave 1.19 for one thread, 1.26 for one task, 3.93 for 64 tasks and 4.32 for 8 threads.
+
 The steps were measured on a busy machine, where counts are more exact than times.
 
 | Step | Its own effect |
@@ -50,6 +52,7 @@ The steps were measured on a busy machine, where counts are more exact than time
 | pyarrow's schema is cached | Under 1 µs in the import, which I had expected to halve. It also saves the export |
 | Freed blocks of over 512 KiB are reused | For 1,000 rows of 4 KB, 785 page faults to 64 and 80, and 9.0 and 10.1 ms to 6.1 and 7.0. For 50 MB, 158 and 202 ms to 98 and 101 |
 | A fetch of over 2 MiB has its own hedge delay | It was hedged after 6 ms, and received twice. With the step before, 4.8 and 6.3 ms to 3.8. A reply that takes over 100 ms is still hedged |
+| Columns without nested values are decoded into one allocation, and exported without arrow-rs arrays | The best round of a `take` from one thread: 40, 46 and 45 µs to 34, 38 and 35, with the peer at 51 to 53. It came after the table above, and is a second decoder for those types |
 
 Only one event loop of a process runs the runtime, since a reply would wake every loop that watches the sockets. Writes, large fetches and other
 loops use the background thread, and while it runs, it reads all replies. A queued thread waits at most 1 to 2 ms for one that cannot get the GIL: without that
@@ -65,10 +68,10 @@ In three interleaved runs the medians were 77 to 101 µs for redis-py, 55 to 78 
 | `send`, `epoll_wait` and `recv` | 41% | One `epoll_wait` without a timeout, which tokio adds |
 | pyarrow's import of the table | 12% | No. C++ symbols of libarrow would avoid the wrappers, and have no stable ABI |
 | Copying the rows to columns, and checking UTF-8 | 4% | No |
-| Building and exporting arrow-rs arrays | 9% | Yes |
+| Building and exporting arrow-rs arrays | 9% | Yes, and since removed for flat columns |
 | Python, the call, routing, timers and freeing the result | 34% | Perhaps half |
 
-The fixed parts are 57%, so the ratio can rise from 1.3 to about 2.2 at most. For one row the fixed cost of a table decides, and the ratio is 0.5 to 1.0.
+The fixed parts are 57%, so the ratio could rise from 1.3 to about 2.2 at most, and less on an idle VM, where both clients pay more to wake a halted CPU. The goal is missed here. For one row the fixed cost of a table decides, and the ratio is 0.5 to 1.0.
 An HTTP `take` costs 230 to 370 µs for up to 10 small rows in most runs, and no code of Pennon runs in that client.
 
 ## One implementation of both APIs

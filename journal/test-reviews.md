@@ -144,3 +144,4 @@ match. 5ee49d2 restored the limit of 819 but left the test, which would have pas
 | `leader_limits_busy_nodes_and_does_not_space_light_load`, and the transport's tests | their author | The first follows the new limit on the interval, with an exact range for each case. The others now serve on an executor; the test of moves covers both kinds of server |
 | `test_old_versions_and_a_restart_rebuild_no_keys` | its editor | A restart may now load the 11 keys of the two small commits, and still none of the table's others. Not reviewed by another model |
 | `call_to_a_silent_peer_does_not_wait_for_its_timeout` | its editor | `probe_during` is gone. Its last phase now requires that the next peer answers while the call to the silent one never ends. Not reviewed by another model |
+| `conditional_delete_spares_contents_that_replaced_those_it_read` | its author | Each attempt now reads the object again, so the test replaces it after a failed DELETE. `test_late_delete_of_a_failed_deregistration_removes_no_tag` covers `If-Match` |

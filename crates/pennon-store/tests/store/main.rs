@@ -97,10 +97,14 @@ async fn conditional_delete_spares_contents_that_replaced_those_it_read() {
     let key = "table é+%20&?/tag.json";
     store.replace(key, "first".into(), Demand).await.unwrap();
     simulator.set_behavior(Behavior { delete_error_rate: 1.0, ..Behavior::IDEAL }).unwrap();
-    let has_read = std::cell::Cell::new(false);
-    let delete = store.delete_if_matching("table", key, Demand, |_| !has_read.replace(true));
+    let read_count = std::cell::Cell::new(0);
+    let delete = store.delete_if_matching("table", key, Demand, |contents| {
+        read_count.set(read_count.get() + 1);
+        contents == "first"
+    });
     let replace = async {
-        wait_until(|| has_read.get()).await;
+        // The third read follows a failed DELETE.
+        wait_until(|| read_count.get() >= 3).await;
         store.replace(key, "second".into(), Demand).await.unwrap();
         simulator.set_behavior(Behavior::IDEAL).unwrap();
     };
@@ -109,6 +113,7 @@ async fn conditional_delete_spares_contents_that_replaced_those_it_read() {
     store.delete_if_matching("table", key, Demand, |contents| contents == "second").await.unwrap();
     assert_eq!(store.get_if_present(key, Demand).await, Ok(None));
     assert_eq!(store.get_late_write_duration("table"), Duration::ZERO);
+    assert_eq!(store.find_open_delete("table", Demand).await, Ok(None));
 }
 
 #[tokio::test]
