@@ -19,7 +19,7 @@ one run each. Its stalls degrade seconds by themselves, so counts and traces are
 | Late pings add to a penalty, and a node with a high one is avoided | Slow cache node: 9,075 hedges, p99 10 to 15 ms in each of its seconds | 483 hedges, and no degraded second. Two more runs were disturbed by 8 stolen cores |
 | The fetches that an election releases run at three times their arrival rate (`fetch/backlog.rs`) | 132 late pinned fetches, all within 110 ms of the release | That second was not degraded among pinned fetches |
 | A node with a warm disk marks its refusals after a start, and clients repeat them. The planner waits 3 s for the other nodes | `full_restart_refuses_fetches`: 7,927 refused | None. The two parts were not measured separately |
-| The listeners open after the disk is read | Commit p99 of 380 to 590 ms in the second of each restart | See below |
+| The listeners open after the disk is read | Commit p99 of 380 to 590 ms in the second of each restart | 370 to 470 ms: little or no gain |
 
 ## Wrong guesses
 
@@ -28,7 +28,9 @@ one run each. Its stalls degrade seconds by themselves, so counts and traces are
 - **The 1,500 failed fetches** of the first `zone-loss` runs did not repeat. Their number fits the `latest` fetches that waited over the
   timeout of 1 s during the earlier election of 1.2 to 1.4 s.
 - **A stopping cache node needs no message to the catalog.** It finishes its requests and refuses new ones, which costs a client one
-  round trip. The slow commits of a rolling restart waited in the accept queue of the starting process.
+  round trip.
+- **The accept queue was not the main cause of the slow commits in a rolling restart.** The process listens about 300 ms before it has
+  joined the cluster, and writes that arrive then probably wait for that. Refusing them was not tried.
 - **Failovers with no limit at all** broke the bound of 1,200 attempts for 1,000 refused fetches, by one. They now stop while the last
   answer was `Overloaded`, and each displaces a retry.
 
@@ -46,12 +48,24 @@ one run each. Its stalls degrade seconds by themselves, so counts and traces are
 
 | Zone | Before: degraded s, hedges | After |
 |---|---|---|
-| 20 ms of delay | 1, 12,989 | |
-| 2% loss | 0, 1,272 | |
+| 20 ms of delay | 1, 12,989 | 3, 170 |
+| 2% loss | 0, 1,272 | 2, 370 |
 | 20 ms of delay, with the leader | 20, 6,075 | 3, 455 |
 | 2% loss, with the leader | 10, 1,963 | 1, 318 |
 
-The later build also moves [a slow leader](failover.md), which is what removes those degraded seconds.
+The later build also moves [a slow leader](failover.md), which is what removes the degraded seconds with the leader. It was
+compiled at optimization level 1. Both of its runs with delay **miss** the limit of 2. In the first row's run, the late fetches of each
+degraded second were on all four unimpaired nodes in the same 20 ms, which points to a stall of the machine. No run was on an idle one.
+
+## Whole workloads
+
+One run each on the idle machine, on `d53cd7a3`, which also has the catalog's changes. No fetch failed.
+
+| Workload | Degraded seconds |
+|---|---|
+| `zone-loss` (its first 90 s) | 1 for each event, and none among pinned fetches. At the kill 14 pinned fetches were late, where about 17 would degrade the second |
+| `slow-nodes` | None for the slow cache node, and 1 for each other event |
+| `rolling-restart` (its first event) | None |
 
 ## Limits
 
