@@ -62,6 +62,16 @@ impl PageStore {
         self.staged_files.find_admission(pages).is_some()
     }
 
+    /// Call it with the `fragments` of a commit to a table of one shard, whose replicas have their rows.
+    pub fn forget_staged_files(&self, fragments: impl Iterator<Item = FragmentPages>) {
+        let mut files = self.staged_files.files.lock();
+        if !files.is_empty() {
+            for pages in fragments {
+                files.remove(&pages.layout.get_extent_key(0));
+            }
+        }
+    }
+
     /// Starts to send the rows of those of a commit's `fragments` that this node has staged.
     pub fn distribute_fragments(
         self: &Arc<Self>,

@@ -71,12 +71,15 @@ impl PageStore {
             (true, false) => Admission::Normal,
             (false, _) => Admission::Unmerged,
         };
-        if is_own_file
-            && self.cluster.find_shard_map(table_id).is_some()
-            && let Some((first_key, _)) = extents.first()
-        {
-            self.staged_files.add_file(*first_key, first_copy_admission).await;
-            return tokio::join!(upload, self.insert_extents(&extents, first_copy_admission)).0;
+        if is_own_file && let Some((first_key, _)) = extents.first() {
+            let is_sharded = self.cluster.find_shard_map(table_id).is_some();
+            // The table may be split before the commit of a large file, which then is for other nodes.
+            if is_sharded || is_bulk {
+                self.staged_files.add_file(*first_key, first_copy_admission).await;
+            }
+            if is_sharded {
+                return tokio::join!(upload, self.insert_extents(&extents, first_copy_admission)).0;
+            }
         }
         let mut node_ids = self.cluster.list_replicas(table_id, None);
         if node_ids.is_empty() {

@@ -36,10 +36,13 @@ pub fn warm_commit(
     }
     let definition = table.get_head_definition().clone();
     let Ok(source) = table.get_row_source(&definition) else { return };
-    if is_native && shard_map.is_some() {
+    if is_native {
         let fragments = delta.change.added_fragments.iter();
         let fragments = fragments.map(|state| source.get_pages(&state.fragment));
-        return page_store.distribute_fragments(table.get_id(), fragments);
+        if shard_map.is_some() {
+            return page_store.distribute_fragments(table.get_id(), fragments);
+        }
+        page_store.forget_staged_files(fragments);
     }
     let is_missing = |(_, pages): &(RowSource, FragmentPages)| {
         pages.iter_extent_keys().any(|key| !page_store.cache.contains(key))
