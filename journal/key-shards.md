@@ -26,6 +26,9 @@ A sliced run has one slice of the keys of up to 2^20 rows, so 500 million rows h
 cover them. Neither page depends on the shard map. A node that lacks a slice asks its holder at the same version, and never builds it:
 that would read the whole key column because one peer was slow.
 
+At first key shards moved only for the balance of bytes. They start on two nodes and are halved in place, so six nodes had 12, 4, 4, 0, 4 and 8
+of their copies, and of the lookups. They are now spread by their number.
+
 A `get` now has two rounds of requests, and a third at `latest`, whose first request fixes the version.
 
 ## Fewer reads for each key
@@ -49,6 +52,9 @@ to file bytes, for rows and for keys. Shards are sized by the median node and no
 The writer sent a commit's rows by the map that it had at the commit. A new tail moves at once, so rows could reach only nodes that
 were about to drop them, after their successors had finished warming. Each extent is now sent until all holders in the current map have
 confirmed it, and a large file is not staged while more than two commits are being sent.
+
+One load still left a whole commit cold. The likely cause is the table's first split between the commit's fill and its delta, so a
+large file of a table with one shard now counts as staged too.
 
 ## The row locator stays whole
 

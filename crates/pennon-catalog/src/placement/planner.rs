@@ -10,7 +10,7 @@ use std::{
     sync::Arc,
 };
 
-use pennon_core::{NodeId, RowId, TableId, TablePlacement};
+use pennon_core::{KeySlice, NodeId, RowId, TableId, TablePlacement};
 
 use super::{
     splitting::{RowSamples, ShardLimits, ShardRange, TableSplitter},
@@ -153,6 +153,10 @@ impl Shard {
         self.has_siblings && self.first_row_id == RowId(0)
     }
 
+    fn has_key_slices(&self) -> bool {
+        self.first_row_id >= KeySlice::FIRST.get_row_id()
+    }
+
     fn is_moving(&self) -> bool {
         !self.warming.is_empty() || !self.promoted.is_empty()
     }
@@ -236,6 +240,7 @@ pub(super) fn plan_placements(
     }
     if is_rebalancing && planner.members.iter().all(|&node| nodes[node].state == NodeState::Serving)
     {
+        planner.spread_key_shards(&mut shards);
         planner.balance_primaries(&mut shards);
         planner.transfer_first_copies(&mut shards, |shard| shard.bytes);
         planner.move_shards(&mut shards);
@@ -620,8 +625,10 @@ impl<'a> Planner<'a> {
     /// Moves shards from the nodes of highest cost to those of lowest, by their gain for each byte moved.
     fn move_shards(&mut self, shards: &mut [Shard]) {
         let mut movable_shards = vec![Vec::new(); self.nodes.len()];
-        for (index, shard) in
-            shards.iter().enumerate().filter(|(_, shard)| !shard.is_moving() && !shard.is_home())
+        for (index, shard) in shards
+            .iter()
+            .enumerate()
+            .filter(|(_, shard)| !(shard.is_moving() || shard.is_home() || shard.has_key_slices()))
         {
             shard.planned.iter().for_each(|node| movable_shards[*node].push(index));
         }

@@ -108,6 +108,39 @@ impl Planner<'_> {
         }
     }
 
+    /// Gives the nodes equal numbers of each table's key shards, which need more RAM and CPU time than
+    /// their bytes show. Only the shards of rows move for the balance of bytes.
+    pub(super) fn spread_key_shards(&mut self, shards: &mut [Shard]) {
+        let is_sibling = |left: &Shard, right: &Shard| {
+            left.table_id == right.table_id && left.has_key_slices() == right.has_key_slices()
+        };
+        for shards in shards.chunk_by_mut(is_sibling).filter(|shards| shards[0].has_key_slices()) {
+            let mut counts = vec![0; self.nodes.len()];
+            shards.iter().flat_map(|shard| &shard.planned).for_each(|node| counts[*node] += 1);
+            for shard in shards.iter_mut().filter(|shard| !shard.is_moving()) {
+                let Some(source) = shard.planned.iter().copied().max_by_key(|node| counts[*node])
+                else {
+                    continue;
+                };
+                let is_eligible = |node: usize, account: &Account| {
+                    let other_copies = shard.planned.iter().copied().filter(|it| *it != source);
+                    counts[node] + 1 < counts[source]
+                        && account.warming_count < MAX_WARMING_SHARDS_PER_NODE
+                        && account.has_room_for(shard)
+                        && self.compare_zones(shard, source, node).is_le()
+                        && self.has_primary_room(shard, other_copies.chain([node]))
+                };
+                let target = self.iter_candidates(shard, &is_eligible).min_by_key(|it| counts[*it]);
+                if let Some(target) = target {
+                    self.unplan_copy(shard, source);
+                    self.start_warming(shard, target);
+                    counts[source] -= 1;
+                    counts[target] += 1;
+                }
+            }
+        }
+    }
+
     /// Exchanges the roles of the two copies of shards of large tables, which copies nothing. It
     /// balances the load, or the bytes of those primaries while the load is light.
     pub(super) fn balance_primaries(&mut self, shards: &mut [Shard]) {

@@ -104,7 +104,9 @@ fn node_whose_capacity_dips_splits_no_shard() {
 
 #[test]
 fn large_keys_leave_shard_0_for_shards_on_all_nodes() {
-    let mut model = Model::new(6, 2.5, 1, 1000.0);
+    let mut model = Model::new(6, 6.0, 1, 1000.0);
+    (0..).zip(&mut model.nodes).for_each(|(index, node)| node.zone_number = index % 3);
+    model.converge();
     assert!(!model.tables[0].placement.has_key_shards());
     let home_ids = model.tables[0].placement.get_replicas(0).to_vec();
     model.tables[0].key_share = 0.4;
@@ -122,7 +124,8 @@ fn large_keys_leave_shard_0_for_shards_on_all_nodes() {
         0.6 * shares.map(|it| it.0).sum::<f64>() + 0.4 * slices.iter().count() as f64 / 64.0
     };
     assert_even(model.nodes.iter().map(measure_share), 0.25);
-    assert!(model.nodes.iter().all(|node| !placement.list_key_slices(node.id).is_empty()));
+    let count_slices = |node: &NodeInput| placement.list_key_slices(node.id).iter().count() as f64;
+    assert_even(model.nodes.iter().map(count_slices), 0.3);
 }
 
 #[test]
