@@ -142,4 +142,4 @@ Three parts, each in order. They share no file.
 2. Send a placement change as a difference. Each one now carries the table's whole map, and clients reload it.
 3. Keep a table's shards on as few nodes as its bytes and load need, and join shards on different nodes by warming. A table that
    shrinks keeps at least two shards, and so its second hop.
-4. Plan only tables that changed, and sample a table's rows only after its bytes changed.
+4. Sample a table's rows only after its bytes changed.

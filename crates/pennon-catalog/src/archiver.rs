@@ -36,6 +36,7 @@ const SEGMENT_COST_BYTES: u64 = 4 << 10;
 /// an idle table does not keep old objects.
 const MAX_SPAN_INTERVAL_COUNT: u64 = 360;
 const DIRECTORY_INTERVAL_OBJECT_COUNT: u32 = 64;
+const SETTLED_TABLES_PER_TURN: usize = 16_384;
 const MAX_RECORD_TABLE_COUNT: usize = 128;
 const PAUSE_INTERVAL_BYTES: u64 = 256 << 10;
 /// Parts that are uploaded together fill the leader's network queue, which commits and read barriers
@@ -52,7 +53,7 @@ pub(crate) async fn archive_state(leader: &LeaderHandle) -> Result<()> {
         verify_log(context, false).await?;
     }
     record_earlier_archive(leader).await?;
-    let max_span_age_ms = context.config.archive_interval_ms * MAX_SPAN_INTERVAL_COUNT;
+    let interval_ms = context.config.archive_interval_ms;
     // The reservation follows this state, so a log that has the reservation has all of the object.
     let state = {
         let state = context.replica.state.lock();
@@ -64,10 +65,8 @@ pub(crate) async fn archive_state(leader: &LeaderHandle) -> Result<()> {
         state.metadata_version != state.archive.metadata_version || state.archive.needs_directory;
     if has_claimed_bucket
         && (is_changed
-            || is_cleanup_due_after_last_object(&state)
-            || state
-                .iter_archived_tables()
-                .any(|(_, table)| TablePlan::new(&state, table, max_span_age_ms).has_work()))
+            || iter_table_plans(&state, interval_ms).next().is_some()
+            || is_cleanup_due_after_last_object(&state))
     {
         let Output::ArchiveObjectId(object_id) =
             leader.sequencer.submit_record(Record::ReserveArchiveObject).await?
@@ -93,13 +92,8 @@ pub(crate) async fn archive_state(leader: &LeaderHandle) -> Result<()> {
         let (trailer_update, cluster_id) = (update.clone(), context.get_cluster_id()?);
         let hashes = leader.metadata_hashes.lock().take();
         let plan_object = move || {
-            let plans = state
-                .iter_archived_tables()
-                .map(|(_, table)| TablePlan::new(&state, table, max_span_age_ms));
-            (
-                plans.filter(TablePlan::has_work).collect::<Vec<_>>(),
-                build_trailer(&state, trailer_update, cluster_id, hashes),
-            )
+            let plans = Vec::from_iter(iter_table_plans(&state, interval_ms));
+            (plans, build_trailer(&state, trailer_update, cluster_id, hashes))
         };
         let (plans, (mut trailer, hashes)) = context.run_blocking(plan_object).await?;
         *leader.metadata_hashes.lock() = hashes;
@@ -127,6 +121,19 @@ pub(crate) async fn archive_state(leader: &LeaderHandle) -> Result<()> {
         }
     }
     leader.sequencer.submit_record(Record::Archive(update)).await.map(drop)
+}
+
+/// The tables that have something to write. A settled one has no new version, so its old spans wait
+/// for its turn.
+fn iter_table_plans(state: &CatalogState, interval_ms: u64) -> impl Iterator<Item = TablePlan> {
+    let turn_count = state.tables.len().div_ceil(SETTLED_TABLES_PER_TURN).max(1) as u64;
+    let turn = state.floors.clock_ms / interval_ms % turn_count;
+    let live_tables = state.tables.iter().filter(move |(table_id, _)| {
+        table_id.0 % turn_count == turn || state.tables.get_unsettled_ids().contains(*table_id)
+    });
+    (live_tables.map(|it| it.1).chain(state.iter_dropped_tables().map(|it| it.1)))
+        .map(move |table| TablePlan::new(state, table, interval_ms * MAX_SPAN_INTERVAL_COUNT))
+        .filter(TablePlan::has_work)
 }
 
 /// Whether this archive lets cleanup delete a version that was retained at the time of the last

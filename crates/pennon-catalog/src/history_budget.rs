@@ -149,6 +149,10 @@ impl ArchiveBacklog {
 pub(crate) async fn truncate_histories(leader: &LeaderHandle) -> Result<()> {
     let state = leader.context.replica.clone_state();
     leader.context.archived_conflicts.remove_expired_segments(state.floors.transaction_ms);
+    // A settled table holds at most the small delta of its head.
+    if state.tables.get_unsettled_ids().is_empty() && state.removed_tables.is_empty() {
+        return Ok(());
+    }
     let versions = leader.context.run_blocking(move || plan_truncation(&state)).await?;
     if !versions.is_empty() {
         leader.sequencer.submit_record(Record::TruncateHistories(versions)).await?;

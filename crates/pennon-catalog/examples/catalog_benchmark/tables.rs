@@ -19,6 +19,7 @@ const VOTER_IDS: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
 const CREATE_CONCURRENCY: usize = 512;
 /// Short, so that the outcomes of the creates expire before the measurements.
 const TRANSACTION_LIFETIME: Duration = Duration::from_secs(20);
+const KILL_DELAY: Duration = Duration::from_millis(20);
 /// Two archive intervals.
 const IDLE_DURATION: Duration = Duration::from_secs(20);
 
@@ -65,8 +66,11 @@ pub async fn run(Options { table_count, cache_node_count }: Options) -> Result<(
     println!("peak memory in GB: {}", format_values(|id| voters.read_peak_memory_gb(id))?);
     println!("log and snapshot in GB: {}", format_values(|id| voters.measure_disk_gb(id))?);
 
-    voters.kill_voter(leader_id).await?;
+    voters.kill_voter(leader_id)?;
+    // A barrier that starts at once could still be answered.
+    sleep(KILL_DELAY).await;
     let (barrier_s, create_s) = measure_recovery(client, table_count).await?;
+    let [barrier_s, create_s] = [barrier_s, create_s].map(|it| it + KILL_DELAY.as_secs_f64());
     println!("failover: a barrier after {barrier_s:.2} s, a create after {create_s:.2} s");
     voters.restart().await?;
     let (barrier_s, _) = measure_recovery(client, table_count + 1).await?;

@@ -91,8 +91,9 @@ impl Voters {
         Ok(())
     }
 
-    pub async fn kill_voter(&mut self, node_id: NodeId) -> Result<()> {
-        Ok(self.processes[node_id.0 as usize - 1].kill().await?)
+    /// It does not wait for the exit, which takes longer than a failover.
+    pub fn kill_voter(&mut self, node_id: NodeId) -> Result<()> {
+        Ok(self.processes[node_id.0 as usize - 1].start_kill()?)
     }
 
     pub fn measure_disk_gb(&self, node_id: NodeId) -> Result<f64> {

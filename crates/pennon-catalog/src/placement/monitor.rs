@@ -336,6 +336,7 @@ impl Controller {
             let placements =
                 plan_placements(&nodes, &tables, sample_rows, &mut self.departures, is_rebalancing)
                     .into_iter();
+            self.selector.is_idle = placements.len() == 0;
             changes.extend(
                 placements.map(|(id, placement)| {
                     MetadataChange::Placement(id, Some(Arc::new(placement)))

@@ -16,6 +16,8 @@ use super::planner::{SHARD_OVERHEAD_BYTES, UnplannedTables};
 use crate::state::CatalogState;
 
 const WINDOW_TABLE_COUNT: usize = 4096;
+/// The window over more tables than that, after a step that changed no placement.
+const IDLE_WINDOW_TABLE_COUNT: usize = 1024;
 /// A table with this share of the bytes or of the fetches of all tables is major.
 pub(super) const MAJOR_SHARE: f64 = 1.0 / 2048.0;
 
@@ -40,6 +42,8 @@ pub(super) struct TableSelector {
     next_window_start: TableId,
     /// No table with this id or a higher one has been seen.
     next_table_id: TableId,
+    /// Whether the last step changed no placement.
+    pub is_idle: bool,
 }
 
 impl TableSelector {
@@ -106,7 +110,9 @@ impl TableSelector {
         let start = self.window_start;
         let tables = state.tables.range(start..).chain(state.tables.range(..start));
         let mut table_ids = tables.map(|(table_id, _)| *table_id);
-        let window_ids = table_ids.by_ref().take(WINDOW_TABLE_COUNT).collect();
+        let is_narrow = self.is_idle && state.tables.len() > WINDOW_TABLE_COUNT;
+        let table_count = if is_narrow { IDLE_WINDOW_TABLE_COUNT } else { WINDOW_TABLE_COUNT };
+        let window_ids = table_ids.by_ref().take(table_count).collect();
         let end = table_ids.next().unwrap_or(start);
         self.next_window_start = end;
         let ranges = match start < end {

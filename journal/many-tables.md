@@ -1,0 +1,81 @@
+# 100,000 tables
+
+All runs were on a 32-core VM that other builds kept saturated, without LTO, and are single runs unless stated.
+So CPU time, memory and counts hold, and rates and latencies are only bounds.
+
+## The problem
+
+Every job visited every table. With 50,000 tables of 16 rows on each of two cache nodes (`benchmarks/many_tables.py`):
+
+| | Before | Closed tables, planner window, settled tables | And no shared object for a create, with **100,000** tables |
+|---|---|---|---|
+| Idle cores of a cache node | 0.81 | 0.13 | 0.04 |
+| Idle cores of the leader, and of a follower | 0.34, 0.13 | 0.12, 0.04 | 0.11, 0.05 |
+| MB of a cache node, of the leader, of a follower | 433, 985, 540 | 342, 526, 388 | 307, 759, 650 |
+| Restart from a warm disk | Over 60 s, 27 CPU-s | 4.4 s, 1.4 CPU-s | 1.9 s, 1.5 CPU-s, 124 MB |
+| Restart with an empty disk | | 4.5 s, 1.0 CPU-s | 2.7 s, 3.8 CPU-s |
+| CPU for a create, over all nodes | 3.6 ms | 3.0 ms | 2.6 ms |
+| A table's first `get`, p50 | 1.1 ms | 1.8 ms | 0.9 ms |
+
+The changes of the middle column were not measured one by one. The first two columns' idle period still had merges of the new tables.
+
+## A cache node closes its idle small tables
+
+| Option | Verdict |
+|---|---|
+| Keep every table open, and give each job a dirty set | Not built. Seven jobs would each need one. An open table still takes 13 kB, and a restart would subscribe to and index each |
+| Subscribe to all, and build indexes on demand | Not built. It keeps the histories, and a new leader would renew a million subscriptions |
+| **Close them, and keep only the keys of their pages** | Chosen. The jobs visit open tables as before, and those are the ones in use |
+
+The cost is that a closed table needs the leader to open, also for a pinned version. So a node closes nothing up to 4,096 tables,
+and never a table whose index would take long to build.
+
+A second copy does not open for a commit. The leader sends it the table's id, and it reads the head in a batch and copies what the fill did not
+bring. The same check warms a node: 256 heads for one request, and no subscription. A sweep repeats it, because that hint is lost with a leader.
+
+- A job that held the list of open tables through a slow pass kept all of them in use. The export now holds ids.
+- The first `get` of a table whose rows were on the disk asked a peer for their keys, and then cached them as a run. It now reads its own rows.
+- A table that was only described stayed open for 30 s on any node, beyond the limit on idle tables. It now counts.
+
+## The planner takes a window
+
+| Option | Verdict |
+|---|---|
+| Plan only tables that changed or were fetched | Not built. In `many-tables.toml` nearly half of all tables are fetched within 30 s, and a lost node's tables do not change |
+| Derive the primary from the set of unreachable nodes | Not built. Every reader of a placement would need that set, and lost copies would still need a pass |
+| **Plan the large and hot tables, and a rotating window of the rest** | Chosen. Up to 4,096 tables nothing changes |
+
+Tables outside the window count as sums for each node. A table in it is charged for those that it stands for. Otherwise a full cluster would take every second
+copy in the window, hot ones included. The planner's 16 KiB for each copy would have been a quarter of the disks of `many-tables.toml`, and is now 1 KiB.
+
+## Ticks skip settled tables
+
+A stored deadline queue would have been a new apply rule, with a migration. Instead a tick still covers the same range of ids, and visits only those in a
+derived set. A table leaves it when no time can change it, and every mutable access puts it back. A visit to any other table has no effect, so replicas
+need not agree on the set, and old entries replay as before. The same set serves the backlog's metrics, renumbering and a new leader's backfills.
+
+The leader finds the metadata to archive by a hash for each table. Marks at each change would be cheaper, but a missed one would lose a retention in a restore.
+
+## Creates
+
+The 800 a second of the last release match its client: 256 creates in flight, each with four store round trips in a row. A new table's rows went to a shared object,
+which its first export read and copied, and which a merge rewrote 30 to 120 s later. That merge was exported again. They now go to the table's directory, so a create is two PUTs, and
+nothing follows it. It still makes 13 requests to the catalog, and its profile is flat. The lease around the first export could go.
+
+## The catalog alone
+
+`catalog_benchmark tables`: three voters, and tables of one fragment.
+
+| Tables | Declared and committed a second | Peak GB of a voter | Log and snapshot | Idle cores: leader, follower | Restart of all voters |
+|---|---|---|---|---|---|
+| 100,000 | 5,800 | 0.62 to 0.80 | 0.11 GB | 0.08, 0.04 | |
+| 1,000,000 | 7,100 | 5.1 to 5.6 | 0.8 to 0.9 GB | 0.25, 0.06 | 22 s |
+
+Raft's own timers take 0.03 cores of each. A table's 5 kB have no large part: about 2 kB are the record's own fields.
+
+## Open
+
+- The archiver and cleanup still walk all tables, every 10 and 30 s. A tick walks their ids.
+- A node that starts gets the whole metadata as one message, and holds about 1 kB for each table of the cluster.
+- The planner moves no table that is under about 1/10,000 of a node, so a new node gets such tables only as they are created.
+- The export takes 8 store requests a second on each node, so it falls behind when thousands of tables change each minute.
