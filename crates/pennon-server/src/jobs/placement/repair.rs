@@ -40,7 +40,8 @@ async fn repair_tables(
     let mut next_fragment_ids = BTreeMap::new();
     // A sweep must keep no table open.
     let table_ids = Vec::from_iter(placer.tables.list_open_tables().iter().map(|it| it.get_id()));
-    for table_id in table_ids {
+    // The small tables have a sweep of their own.
+    for table_id in table_ids.into_iter().filter(|id| !placer.tables.closed_tables.is_warm(*id)) {
         let placement = cluster.catalog.read_metadata(|it| it.placements.get(&table_id).cloned());
         let Some((table, placement)) = placer.tables.get_table(table_id).zip(placement) else {
             continue;
