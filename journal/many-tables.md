@@ -23,7 +23,7 @@ The changes of the middle column were not measured one by one. The first two col
 
 | Option | Verdict |
 |---|---|
-| Keep every table open, and give each job a dirty set | Not built. Seven jobs would each need one. An open table still takes 13 kB, and a restart would subscribe to and index each |
+| Keep every table open, and give each job a dirty set | Not built. Seven jobs would each need one. An open table still takes 14 kB, and a restart would subscribe to and index each |
 | Subscribe to all, and build indexes on demand | Not built. It keeps the histories, and a new leader would renew a million subscriptions |
 | **Close them, and keep only the keys of their pages** | Chosen. The jobs visit open tables as before, and those are the ones in use |
 
@@ -72,6 +72,18 @@ nothing follows it. It still makes 13 requests to the catalog, and its profile i
 | 1,000,000 | 7,100 | 5.1 to 5.6 | 0.8 to 0.9 GB | 0.25, 0.06 | 22 s |
 
 Raft's own timers take 0.03 cores of each. A table's 5 kB have no large part: about 2 kB are the record's own fields.
+
+## `many-tables.toml`
+
+One run of 60 s on an idle 32-core machine passed: a p99 of 8.3 ms, 0 degraded seconds for the shift and 1 for the node's loss, and 7,874 of 8,909 MB.
+The first `get` of a closed table counts as a miss: 3.6% of the fetches, at a p99 of 12 ms. The service still takes 7.9 cores, 1.7 of them the leader's, in a flat profile
+of wake-ups and requests. The narrower window of an idle planner and the archive's turns came after that run, and the columns above.
+
+- Building a small table's index on the feed's thread, and loading its keys on the fetch's, would avoid two waits for a background thread. It was built and not kept:
+  its only run was on a saturated machine, where 39% of the fetches failed, so no gain is known.
+- That run reported 5,204 stale `latest` answers and one wrong conflict, all after one instant. The likely cause, read from the code and not reproduced, is the checker:
+  a commit of 65 s held its watermark for longer than the 45 s of history that its model keeps, and it then requires a later version than was acknowledged.
+- `bench history --tables 400 --writers 8 --readers 2 --config cache.max_idle_table_count=0` closes and opens tables all the time. Two seeds, with 47 faults, had no violation.
 
 ## Open
 
