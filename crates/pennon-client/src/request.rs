@@ -434,7 +434,7 @@ impl<'a> Request<'a> {
         if !is_overloaded {
             self.router.start_refresh();
         }
-        let is_fetch = self.has_method(method::FETCH);
+        let is_fetch = self.has_method(method::FETCH) || self.has_method(method::RESOLVE_KEYS);
         if is_overloaded && is_fetch {
             self.router.retry_state.is_overloaded.store(true, Relaxed);
         }

@@ -224,7 +224,7 @@ impl Handler for FakeNode {
             _ => method,
         };
         let reply = self.answer_request(method, &body);
-        match (fault, matches!(method, method::FETCH | method::WRITE)) {
+        match (fault, matches!(method, method::FETCH | method::RESOLVE_KEYS | method::WRITE)) {
             (Some(Fault::Paused), _) | (Some(Fault::Slow), true) => std::future::pending().await,
             (Some(Fault::Refusing(kind)), true) => Err(Error::new(kind, "refused by the test")),
             _ => reply,

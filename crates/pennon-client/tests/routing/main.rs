@@ -160,6 +160,20 @@ async fn overload_is_reported_after_few_retries_and_spares_other_nodes() {
 }
 
 #[tokio::test]
+async fn overloaded_key_lookup_of_a_sharded_table_is_reported_before_the_timeout() {
+    let cluster = FakeCluster::start(&[&[1, 2], &[3]]);
+    let table = cluster.open_table(|_| {}).await;
+    (1..=2).for_each(|id| cluster.set_fault(id, Fault::Refusing(ErrorKind::Overloaded)));
+    let mut keys = KeyList::default();
+    keys.push_integer(1);
+    let get_key =
+        |_| table.fetch(table.select_latest_version(), RowSelector::Keys(keys.clone()), None);
+    for result in futures::future::join_all((0..1000).map(get_key)).await {
+        assert_eq!(result.err().map(|error| error.kind), Some(ErrorKind::Overloaded));
+    }
+}
+
+#[tokio::test]
 async fn refused_writes_queue_in_the_client_and_land_after_the_overload() {
     let cluster = FakeCluster::start(&[&[1]]);
     let table = cluster.open_table(|options| options.write_timeout = Duration::from_secs(2)).await;

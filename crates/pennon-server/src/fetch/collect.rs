@@ -21,7 +21,7 @@ use super::{
     reply::ProjectedRows,
 };
 use crate::{
-    pages::{LoadOptions, LoadUnit, RowBuffer, RowReference, measure_chunk},
+    pages::{LoadOptions, LoadUnit, MissKind, RowBuffer, RowReference, measure_chunk},
     runtime::MemoryClass,
     tables::{ReferencedRows, Table},
 };
@@ -37,6 +37,7 @@ const MAX_LOAD_QUEUEING_DELAY: Duration = Duration::from_millis(500);
 /// up to this many. The store then serves the misses that need the fewest reads, and few time out.
 const MAX_DELAY_DIVISOR: usize = 5;
 const MIN_OVERLOAD_WAITER_COUNT: usize = 128;
+const LOAD_REFUSAL: &str = "too many loads are waiting for the object store";
 /// Cached rows up to this size are sent with no copy. The transport copies a reply of one frame if
 /// the client does not read it, so that it does not keep the cache's memory from reuse.
 const MAX_UNCOPIED_BYTES: usize = pennon_transport::FRAME_PAYLOAD_BYTES / 16 * 15;
@@ -49,6 +50,18 @@ impl Fetcher {
             _ => MAX_DELAY_DIVISOR.min(1 + missing_row_count) as u32,
         };
         memory.get_queueing_delay(MemoryClass::Load) <= MAX_LOAD_QUEUEING_DELAY / divisor
+    }
+
+    /// A few lookups or builds of key directories can fill the queue of loads, and refuse no other.
+    pub(super) fn admit_key_miss(&self, permit: &FetchPermit, kind: MissKind) -> Result<()> {
+        if kind == MissKind::KeyRun
+            && !permit.is_admitted
+            && self.runtime.memory.count_waiters(MemoryClass::Load) >= MIN_OVERLOAD_WAITER_COUNT
+            && !self.can_admit_loads(1)
+        {
+            return Err(permit.refuse_miss(LOAD_REFUSAL));
+        }
+        permit.record_miss()
     }
 }
 
@@ -80,7 +93,7 @@ pub async fn collect_reply(
         }
         metrics::counter!("pennon_fetch_misses_total").increment(1);
         if !permit.is_admitted && !fetcher.can_admit_loads(missing_row_count) {
-            return Err(permit.refuse_miss("too many loads are waiting for the object store"));
+            return Err(permit.refuse_miss(LOAD_REFUSAL));
         }
         permit.record_miss().map(|()| unit)
     };

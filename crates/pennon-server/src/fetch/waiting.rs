@@ -152,11 +152,12 @@ async fn route_and_read(
         // A version that only compactions have replaced thus outlasts its retention and its files.
         let source_version = table.read_history(|history| history.find_equivalent_version(version));
         let mut request = Cow::Borrowed(request);
+        let admit_miss = |kind| fetcher.admit_key_miss(permit, kind);
         let rows = fetcher.tables.reference_rows(&table, &request.rows, source_version);
-        let mut rows = watch_for_miss(rows, || permit.record_miss()).await?;
+        let mut rows = watch_for_miss(rows, admit_miss).await?;
         if normalize_absent_keys(&mut request, &rows)? {
             let lookup = fetcher.tables.reference_rows(&table, &request.rows, source_version);
-            rows = Box::pin(watch_for_miss(lookup, || permit.record_miss())).await?;
+            rows = Box::pin(watch_for_miss(lookup, admit_miss)).await?;
         }
         read_rows(fetcher, &table, &request, origin, version, rows, permit).await
     };

@@ -136,7 +136,7 @@ impl PageStore {
             }
         };
         if !self.cache.contains(run.extent_key) {
-            signal_miss();
+            signal_miss(super::MissKind::KeyRun);
         }
         self.cache.get_or_load(run.extent_key, options.admission, start_load).await
     }

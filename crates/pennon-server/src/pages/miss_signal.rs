@@ -4,27 +4,37 @@ use std::{cell::Cell, future::poll_fn, pin::pin};
 
 use pennon_core::Result;
 
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum MissKind {
+    /// It may need only cached pages.
+    KeyIndex,
+    /// It waits in the queue of loads.
+    KeyRun,
+}
+
 tokio::task_local! {
-    static HAS_MISSED: Cell<bool>;
+    static MISS: Cell<Option<MissKind>>;
 }
 
 /// Call it before waiting for a load. It does nothing outside [`watch_for_miss`].
-pub fn signal_miss() {
-    HAS_MISSED.try_with(|has_missed| has_missed.set(true)).ok();
+pub fn signal_miss(kind: MissKind) {
+    MISS.try_with(|miss| miss.set(miss.get().max(Some(kind)))).ok();
 }
 
-/// Runs `future`, and calls `on_miss` whenever it has signalled a miss. An error cancels `future`.
+/// Runs `future`, and calls `on_miss` when it first signals each greater kind of miss. An error
+/// cancels `future`.
 pub async fn watch_for_miss<T>(
     future: impl Future<Output = Result<T>>,
-    on_miss: impl Fn() -> Result<()>,
+    on_miss: impl Fn(MissKind) -> Result<()>,
 ) -> Result<T> {
-    let mut future = pin!(future);
+    let (mut future, mut reported_kind) = (pin!(future), None);
     let watch = poll_fn(|context| {
         let poll = future.as_mut().poll(context);
-        if HAS_MISSED.with(Cell::take) {
-            on_miss()?;
+        if let Some(kind) = MISS.with(Cell::get).filter(|kind| reported_kind < Some(*kind)) {
+            reported_kind = Some(kind);
+            on_miss(kind)?;
         }
         poll
     });
-    HAS_MISSED.scope(Cell::new(false), watch).await
+    MISS.scope(Cell::new(None), watch).await
 }

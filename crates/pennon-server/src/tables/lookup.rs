@@ -271,7 +271,7 @@ impl TableRegistry {
             };
             let source = index.get_row_source(table_id)?;
             if is_loadable && probe_count == 0 && table.is_head_index(index) {
-                signal_miss();
+                signal_miss(crate::pages::MissKind::KeyIndex);
                 self.prepare_keys(table).await?;
                 continue;
             }
