@@ -123,3 +123,20 @@ So paged keys are fast while their pages stay on the disk, and collapse when the
 | Build a compacted fragment's directory before rows move to it | In the second run's build. It showed no gain, and was left out |
 | Probe the runs outside directories only for keys that were not found | Not built: of a key that a Lance client wrote twice, it could return the older row |
 | Let the disk evict key pages after all rows | Done for directories: see [the bug](bugs/overloaded-shard-causes-loads.md) |
+
+## Why the disk path cannot reach four times the best peer
+
+That needs 8,800 fetches a CPU-second, against 5,100. `perf` on `disk-tier.toml` with 300,000 rows, on a busy machine, in percent of the whole service's samples:
+
+| Work | Share |
+|---|---|
+| Submitting reads: ext4, the block layer and notifying the device | 10 |
+| Checksums, the disk's index, the second lookup in RAM and admission | About 4 |
+| The reclaim and writer threads | 3 |
+| The RPC threads' TCP, for replies and barriers | 18 |
+| Their context switches | 9 |
+| The catalog, commits and the change feed | 33 |
+
+So the disk's own part is under a fifth, and without all of it the figure would be about 6,200. The rest is what any light load costs: a wake-up for
+nearly each fetch, barrier and commit, with cold CPU caches. The RPC threads woke 0.7 times a fetch, since a fetch's reads complete together. Waiting in the
+ring for all of them would therefore save no wake-up, and was not built. The kernel's side of the completions is not in these samples if it ran on an idle core.

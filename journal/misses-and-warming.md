@@ -38,6 +38,8 @@ off the threads that answer clients.
 
 ## Warming order and pace
 
+[refills.md](refills.md) has the later design, which replaced this pace.
+
 The window that failed in the full `hubline.toml` was the node's return. Each table queued behind all others
 for every pass, so 983 of 1,100 shards were still warming after 8 s. A table now keeps its turn until it is
 complete, and tables start by their fetches for each byte, which the node reads from its peers' load reports.

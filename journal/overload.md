@@ -1,0 +1,37 @@
+# Refusing an overload
+
+## RPC threads
+
+A thread refused only after 400 ms of long passes, of which each counted for at most 100 ms. At twice its capacity the passes double, so that
+took 750 ms or more (computed). It then kept passes of 50 ms, and three short ones ended the refusals. A fetch with paged keys waits for up to seven passes:
+on a machine with no idle core, `narrow-rows.toml` had a median of 709 ms.
+
+After a stall the passes shrink, and in an overload they grow. So from the third growing pass on, a pass counts four times. The limit then falls
+to 10 ms, and the congestion ends only with time. A pool that adds a thread starts again, since that is the better remedy.
+
+`smoke.toml` on two nodes with one RPC thread each, with 4,000 fetches/s and 60,000 for 5 of 14 s. It is one simultaneous pair of runs at a load
+average of about 100, so the generator was late too, and the builds also differ in other changes:
+
+| | Answered a second | Timeouts | Refusals | Worst commit p99, ms |
+|---|---|---|---|---|
+| Before | 2,629 | 278,154 | 4,272 | 10,093 |
+| After | 7,259 | 50,982 | 178,225 | 2,064 |
+
+At a load average of 190, that build refused a third of 6,000 fetches/s while its threads ran for a tenth of the time. A refusal gains little there.
+The faster start and the lower limit now apply only to a pass of 32 fetches or more.
+
+## The disk
+
+It was left as it is. Its queue has a bound of 4,096 reads from the start, which an overload of twice the capacity reaches within about 100 ms.
+
+## Misses
+
+Four earlier attempts are in [small-node-under-misses.md](bugs/small-node-under-misses.md). Three more causes:
+
+| Cause | Change |
+|---|---|
+| The first hop of a `get` of a sharded table had no retry budget. A client repeated it until its timeout, which multiplied the load: one run had 59,000 timeouts of 102,000 fetches, and 540,000 refusals with its preload | It counts as a fetch |
+| Admission saw the first load's wait, which shows an overload only after all that arrived meanwhile has been admitted | It also computes a new load's wait, from the queued bytes and the recent rate of grants. A first burst has no rate, and is admitted as before |
+| A lookup that lacked a key run joined the queue without admission | It is refused while 128 loads wait and the delay is over its limit |
+
+Not built: refusing any fetch that has waited for 700 ms. The node does not know the client's timeout, so with a slow store it would answer no miss.
