@@ -17,8 +17,10 @@ average of about 100, so the generator was late too, and the builds also differ 
 | Before | 2,629 | 278,154 | 4,272 | 10,093 |
 | After | 7,259 | 50,982 | 178,225 | 2,064 |
 
-At a load average of 190, that build refused a third of 6,000 fetches/s while its threads ran for a tenth of the time. A refusal gains little there.
-The faster start and the lower limit now apply only to a pass of 32 fetches or more.
+That build measured the limit in elapsed time, which was wrong. At a load average of 190 it refused a third of 6,000 fetches/s while its threads ran for
+a tenth of the time. With the settings of `sustained_misses_time_out`, at about 120, it answered 119 fetches/s beside the old build's 1,044, and its RPC threads took
+0.7 cores against 1.7. A thread that had waited for a core refused its backlog, and was then idle. Sparing the first 32 fetches of a pass did not help.
+The limit is now in the thread's CPU time. No run on an idle machine has measured either form.
 
 ## The disk
 
@@ -33,5 +35,8 @@ Four earlier attempts are in [small-node-under-misses.md](bugs/small-node-under-
 | The first hop of a `get` of a sharded table had no retry budget. A client repeated it until its timeout, which multiplied the load: one run had 59,000 timeouts of 102,000 fetches, and 540,000 refusals with its preload | It counts as a fetch |
 | Admission saw the first load's wait, which shows an overload only after all that arrived meanwhile has been admitted | It also computes a new load's wait, from the queued bytes and the recent rate of grants. A first burst has no rate, and is admitted as before |
 | A lookup that lacked a key run joined the queue without admission | It is refused while 128 loads wait and the delay is over its limit |
+
+With all three, one run of that case's settings had 3,258 timeouts, against 42,000 to 76,000 in three runs without the first and the last. All were at load averages over 75, and that
+run answered almost nothing, for the reason above. So the case remains an expected failure.
 
 Not built: refusing any fetch that has waited for 700 ms. The node does not know the client's timeout, so with a slow store it would answer no miss.

@@ -3,13 +3,15 @@
 //! Requests wait in sockets, so the queueing delay is the duration of one pass over the ready
 //! connections. After a stall the passes get shorter by themselves, and a refusal would only turn a
 //! delay into a failure. A thread therefore refuses only once long passes have followed each other,
-//! and soonest if they grow. See journal/overload.md.
+//! and soonest if they grow. Its limit on a pass is in CPU time: a thread that has only waited for a
+//! core would otherwise refuse its backlog, and then be idle. See journal/overload.md.
 
 use std::{
     cell::Cell,
     time::{Duration, Instant},
 };
 
+use nix::time::ClockId;
 use pennon_cache::{DelayCounter, DelayCounts};
 
 /// A congested thread refuses the fetches that remain after this much of a pass. As the congestion
@@ -24,15 +26,14 @@ const MAX_CONGESTION: Duration = Duration::from_millis(800);
 const MAX_COUNTED_PASS_DURATION: Duration = Duration::from_millis(100);
 /// A pass counts this many times if it and the pass before it were each longer than the previous one.
 const GROWING_PASS_WEIGHT: u32 = 4;
-/// A long pass with fewer fetches may only have waited for a core, and refusing them would gain
-/// little. It does not count as growing, and has the limit `MAX_PASS_DURATION`.
-const MIN_BUSY_FETCH_COUNT: u32 = 32;
 const PROBE_INTERVAL: Duration = Duration::from_millis(2);
 
 /// A probe is a task at the end of the thread's run queue. Its age is the duration of the pass.
 #[derive(Clone, Copy)]
 struct Probe {
     queued_at: Instant,
+    /// The thread's CPU time at `queued_at`. It is read only while the thread is congested.
+    cpu_time: Duration,
     has_run: bool,
     congestion: Congestion,
 }
@@ -48,12 +49,10 @@ struct Congestion {
 
 impl Congestion {
     /// `interval` is the time between the starts of the previous sampled pass and this one.
-    fn add_pass(self, pass_duration: Duration, fetch_count: u32, interval: Duration) -> Self {
+    fn add_pass(self, pass_duration: Duration, interval: Duration) -> Self {
         let is_long = pass_duration > TARGET_PASS_DURATION;
         let counted_duration = pass_duration.min(MAX_COUNTED_PASS_DURATION);
-        let is_growing = is_long
-            && fetch_count >= MIN_BUSY_FETCH_COUNT
-            && counted_duration > self.last_pass_duration;
+        let is_growing = is_long && counted_duration > self.last_pass_duration;
         let growing_pass_count = if is_growing { self.growing_pass_count + 1 } else { 0 };
         let weight = if growing_pass_count > 2 { GROWING_PASS_WEIGHT } else { 1 };
         let total = match is_long {
@@ -68,12 +67,9 @@ impl Congestion {
         Self { total, last_pass_duration: pass_duration, growing_pass_count }
     }
 
-    /// For a pass that has had `fetch_count` fetches. `None` unless the thread is congested.
-    fn get_pass_limit(self, fetch_count: u32) -> Option<Duration> {
+    /// `None` unless the thread is congested.
+    fn get_pass_limit(self) -> Option<Duration> {
         let excess = self.total.checked_sub(SUSTAINED_DURATION)?;
-        if fetch_count < MIN_BUSY_FETCH_COUNT {
-            return Some(MAX_PASS_DURATION);
-        }
         let share = excess.div_duration_f32(MAX_CONGESTION - SUSTAINED_DURATION);
         Some(MAX_PASS_DURATION - (MAX_PASS_DURATION - TARGET_PASS_DURATION).mul_f32(share))
     }
@@ -90,15 +86,18 @@ pub fn get_pass_delays() -> DelayCounts {
 thread_local! {
     /// `None` on other threads.
     static PROBE: Cell<Option<Probe>> = const { Cell::new(None) };
-    /// The checks since the probe was queued.
-    static PASS_FETCH_COUNT: Cell<u32> = const { Cell::new(0) };
     static THREAD_COUNT: Cell<usize> = const { Cell::new(1) };
 }
 
 /// Applies to the calling thread.
 pub(super) fn enable_shedding() {
     let congestion = Congestion::default();
-    PROBE.set(Some(Probe { queued_at: Instant::now(), has_run: true, congestion }));
+    PROBE.set(Some(Probe {
+        queued_at: Instant::now(),
+        cpu_time: Duration::ZERO,
+        has_run: true,
+        congestion,
+    }));
 }
 
 /// Tells the calling thread the size of its pool. New threads take some of its connections, so its
@@ -112,26 +111,32 @@ pub(super) fn set_thread_count(thread_count: usize) {
 /// Whether the calling thread has more work than it can do, and should refuse a fetch.
 #[inline]
 pub fn is_thread_overloaded() -> bool {
-    let Some(Probe { queued_at, has_run, congestion }) = PROBE.get() else { return false };
+    let Some(Probe { queued_at, cpu_time, has_run, congestion }) = PROBE.get() else {
+        return false;
+    };
     if !has_run {
-        let fetch_count = PASS_FETCH_COUNT.replace(PASS_FETCH_COUNT.get().saturating_add(1));
-        return congestion
-            .get_pass_limit(fetch_count)
-            .is_some_and(|limit| queued_at.elapsed() > limit);
+        return congestion.get_pass_limit().is_some_and(|limit| {
+            queued_at.elapsed() > limit && read_cpu_time().saturating_sub(cpu_time) > limit
+        });
     }
     let now = Instant::now();
     if now - queued_at > PROBE_INTERVAL {
-        PROBE.set(Some(Probe { queued_at: now, has_run: false, congestion }));
+        let cpu_time = congestion.get_pass_limit().map_or(Duration::ZERO, |_| read_cpu_time());
+        PROBE.set(Some(Probe { queued_at: now, cpu_time, has_run: false, congestion }));
         tokio::spawn(async move {
             let pass_duration = now.elapsed();
             PASS_DELAYS.record_delay(pass_duration);
             let congestion = PROBE.get().map_or(congestion, |probe| probe.congestion);
-            let congestion =
-                congestion.add_pass(pass_duration, PASS_FETCH_COUNT.take(), now - queued_at);
-            PROBE.set(Some(Probe { queued_at: now, has_run: true, congestion }));
+            let congestion = congestion.add_pass(pass_duration, now - queued_at);
+            PROBE.set(Some(Probe { queued_at: now, cpu_time, has_run: true, congestion }));
         });
     }
     false
+}
+
+/// Of the calling thread.
+fn read_cpu_time() -> Duration {
+    ClockId::CLOCK_THREAD_CPUTIME_ID.now().map_or(Duration::ZERO, Duration::from)
 }
 
 #[cfg(test)]
@@ -139,18 +144,14 @@ mod tests {
     use super::*;
     use crate::runtime::EventLoop;
 
+    /// In milliseconds, after consecutive passes. A short one is sampled every 2 ms.
     fn compute_limit_ms(passes_ms: &[u64]) -> Option<u128> {
-        compute_limit_by_count_ms(passes_ms, MIN_BUSY_FETCH_COUNT)
-    }
-
-    /// After consecutive passes with `fetch_count` fetches each. A short one is sampled every 2 ms.
-    fn compute_limit_by_count_ms(passes_ms: &[u64], fetch_count: u32) -> Option<u128> {
         let add_pass = |congestion: Congestion, pass_ms: &u64| {
             let interval = congestion.last_pass_duration.max(PROBE_INTERVAL);
-            congestion.add_pass(Duration::from_millis(*pass_ms), fetch_count, interval)
+            congestion.add_pass(Duration::from_millis(*pass_ms), interval)
         };
         let congestion = passes_ms.iter().fold(Congestion::default(), add_pass);
-        congestion.get_pass_limit(fetch_count).map(|limit| (limit.as_micros() + 500) / 1000)
+        congestion.get_pass_limit().map(|limit| (limit.as_micros() + 500) / 1000)
     }
 
     #[test]
@@ -165,12 +166,6 @@ mod tests {
     fn growing_passes_are_congestion_within_200_ms() {
         assert!(compute_limit_ms(&[12, 24, 48, 96]).is_some());
         assert!(compute_limit_ms(&[11, 13, 16, 19, 23, 27, 33]).is_some());
-    }
-
-    #[test]
-    fn long_passes_with_few_fetches_neither_count_as_growing_nor_lower_the_limit() {
-        assert_eq!(compute_limit_by_count_ms(&[12, 24, 48, 96], 3), None);
-        assert_eq!(compute_limit_by_count_ms(&[55; 30], 3), Some(50));
     }
 
     #[test]
@@ -191,6 +186,9 @@ mod tests {
                 std::thread::sleep(2 * PROBE_INTERVAL);
                 assert!(!is_thread_overloaded());
                 std::thread::sleep(MAX_COUNTED_PASS_DURATION);
+                assert!(!is_thread_overloaded(), "the thread has not run in this pass");
+                let cpu_time = read_cpu_time();
+                while read_cpu_time() - cpu_time <= MAX_PASS_DURATION {}
                 refusals.push(is_thread_overloaded());
                 tokio::spawn(async {}).await.unwrap();
             }
