@@ -164,3 +164,73 @@ The targets of 30 µs a fetch and of 90% of the bare server are missed. `bench p
 |---|---|---|---|
 | Pipelined | 49,800, 44,400, 43,800 | 27,600, 29,900, 26,400 | 0.62 |
 | Not pipelined | 32,100, 30,900, 29,600 | 19,700, 20,400, 20,800 | 0.66 |
+
+## Prefetching into L2
+
+The copy read 6 GB/s, which is what about 24 outstanding lines give at 250 ns each. A C program copied 10 random rows of 4,300 bytes on a busy Zen 4 VM,
+alternating the variants. Median microseconds, in two runs:
+
+| Variant | Run 1 | Run 2 |
+|---|---|---|
+| No prefetch | 7.4 | 4.6 |
+| Non-temporal prefetches of the next row, 512 bytes at a time (the old code) | 7.5 | 4.9 |
+| The same into L1 | 7.5 | 4.8 |
+| The same into L2 | 5.9 | 3.7 |
+| **The whole next row into L2** | 5.2 | 3.1 |
+| Two rows ahead | 5.5 | 3.2 |
+| All rows first | 7.2 | 4.3 |
+| Interleaving the ten copies, 64 bytes at a time | 5.9 | 3.1 |
+
+In the [side-by-side runs](connection-executor.md#results) the copy's samples fell by a quarter, relative to those of the kernel's network code, and the lookup's rose by 5 to 9%.
+Other CPUs were not tried.
+
+## From the table's id to its index
+
+By instruction, a third of the lookup's samples fell on six single loads before the first key: the registry's map, its control bytes, its entry, the table, the index and the schema.
+Each fetch streams about 130 KB through L2, so even the map, which every 16th fetch used, was cold. One cache line for each table now remembers those addresses, and they are
+prefetched together. Side by side at 60,000 fetches/s, in one run, the lookup's samples fell by 17% and the RPC threads took 3.55 cores against 3.62.
+
+## Other sizes
+
+`bench peers --modes saturated` on 8 tables, for 2 s each on a busy machine, before these changes. Microseconds of the service for a fetch, one run each:
+
+| Row | Rows | Bare | Valkey | `get` |
+|---|---|---|---|---|
+| 200 B | 1 | 2.7 | 2.7 | 28.5, and 9.3 in a quieter run |
+| 200 B | 10 | 8.4 | 10.0 | 32.0 |
+| 200 B | 1,000 | 495 | 1,709 | 1,035 |
+| 4 KB | 1 | 4.5 | 5.9 | 14.8 |
+| 4 KB | 10 | 23.5 | 32.7 | 45.2 |
+| 4 KB | 1,000 | 2,326 | 4,902 | None answered within 1 s, and 17,000 in a second run |
+| 50 KB | 1 | 26.3 | 27.2 | 47.3 |
+| 50 KB | 10 | 211 | 290 | 439 |
+
+With 1,000 rows of 50 KB, no server answered more than two fetches a second within the timeout. `take` and TLS were not run.
+
+A reply over 192 KiB was looked up twice, and over 480 KiB each row got an allocation of its own. A hit of up to 8 MiB is now copied into one buffer from its first lookup.
+Side by side, 1,000 rows of 200 B went from 832 to 573 µs, and 10 of 50 KB from 364 to 347. **1,000 rows of 4 KB did not improve** (20 and 22 ms): with 32 such fetches in flight on a node of 1.5 GB,
+the profile is still that of the slower path, presumably because some always wait for reply memory. Page faults take much of it, since so small a node returns freed memory at once. Nodes of 4 GB took 9 and 11 ms, and runs with
+larger ones were starved of CPU time. The next step is to wait for the memory and then repeat the fast path. Sending such replies from the cache was rejected: together they would keep every segment from reuse.
+
+## What remains
+
+The samples of an RPC thread with pipelining, scaled to the 45 µs that a fetch took on an idle machine before these changes. The bare server takes 29.
+
+| Part | µs | Could it shrink? |
+|---|---|---|
+| The kernel zeroes new socket pages | 7 | Only by sending the cache's own pages |
+| The kernel's copy, TCP and the receiver's side on loopback | 11.5 | No |
+| Wake-ups | 2 | By half, with polls 2 ms apart |
+| The copy | 6.5 | No: the bare server pays for the same cold reads in the kernel |
+| The lookup | 6 | To about 2, with one table from key to address |
+| The event loop, transport, decoding and the rest | 7.5 | By about half |
+
+So the goals of 0.9 times the bare server and of 1.4 times 37f4610 are missed, by far: these changes gain about 6%. Two designs were not built.
+
+- **Splicing the cache's pages into the socket** would save the zeroing and both copies. But the kernel does not say when a spliced page has been read, and the cache reuses freed ranges
+  inside pages, so a slow client could get another table's bytes. It would also do nothing with TLS.
+- **A table of hot rows** saves its five steps of 0.6 µs only if all ten rows hit. Deltas name row ids and not keys, and the cache moves entries, so each hit needs validation in two places.
+
+Outside the RPC threads, `hubline.toml` spends 3.6 of 12.6 cores: commits 0.94, the catalog client 0.50, first touches of new cache segments 0.42, and 0.2 each in maintenance and four kinds of catalog
+thread. The commit threads' profile is flat. The only change there is that idle commit and load threads no longer wake every 100 ms, which was 0.5 wake-ups a millisecond for each kind on three nodes.
+The loss of 7% against 37f4610 is still not traced. CBOR takes about 1.5% of an RPC thread, and the Raft threads take 0.05 to 0.17 cores with few or no commits.

@@ -145,3 +145,47 @@ encoding, the shards and the failure detector, so the change's own share is not 
 | Seconds that the machine waited for its host's CPUs | 10, 10, 189 | 131, 10, 86 |
 
 So the goal of 1.5 ms is missed, and light load costs half a core more. The 7% that `hubline.toml` loses in its one undisturbed run is not traced.
+
+## The p50 of 1.85 ms was the generator's
+
+One worker sends all of 5,000 fetches/s, and from 4,000 a second a worker polls every 1.2 ms. A fetch then starts 0.6 ms late on average, and its
+answer is read a whole poll later. With `--workers 2` neither polls, and the p50 was 0.31 to 0.39 ms in three runs, old build and new alike. The generator is unchanged,
+since other workloads' figures depend on it. The one run that had the machine to itself gave a p99 of 3.3 ms for `latest` and 2.0 for pinned fetches, on a host that delayed the generator's
+own starts by 0.6 ms. So the goal of 1.5 ms is not shown. That run had 2,997 fetches a CPU-second: the voters' barrier threads took 0.22 of 1.67 cores,
+and the Raft threads 0.17.
+
+## Waiting for one table
+
+A barrier waited for the node's whole feed, so one table's bulk commit, or a stall of the catalog client's thread, delayed every `latest` fetch.
+
+- The request carries the node's count of applied events, and the reply names the tables of the later ones. The leader keeps the table of each session's last
+  1,024 events for that, back to the last change of the metadata. A round now ends with its reply, and only the callers that need the feed wait for it.
+- Only a barrier whose events have all been applied counts for session consistency and for the age of the metadata.
+- If the catalog client's thread has not started a round 1 ms after it was due, an RPC thread sends it.
+
+The simulation's `latest` reads use the table's barrier. No run measured either change by itself.
+
+| Option, not built | Reason |
+|---|---|
+| Reading rows while the barrier is in flight | The lookup and the copy take 15 µs, against 200 µs for the round trip. The reply would be cold again when it is sent |
+| Every RPC thread sends its own rounds | "Who sends" above found no gain in CPU time |
+
+## What a round costs
+
+A round costs about 300 µs of CPU time, half in the kernel. It wakes the sender three times and two voters once each, and a wake-up takes 50 to 100 µs
+on these VMs. Aligning the rounds merged almost none of the voters' wake-ups: 3.6 a millisecond for 3.3 requests. CBOR is not among the 15 largest symbols of either thread.
+At 60,000 fetches/s on three nodes, just under the threshold for 1.8 ms, barriers and the feed took 0.98 of 6.3 cores. So the reads of a polling thread now count four times,
+which was not measured. Lower thresholds for all threads would hold eight closed-loop readers at 1.8 ms for good.
+
+## Many nodes
+
+The leader's target of 17,000 requests a second meant 6 ms for 100 busy nodes and 18 ms for 300. It now justifies at most 1.35 ms. Beyond that only capacity
+counts: 18 µs for each request on each of up to four threads. `catalog_benchmark commits` with three voters, 1,000 commits/s and 50,000 barriers/s, for 4 s, one run each:
+
+| Feeds | p50 (ms) | p99 (ms) | Leader's cores |
+|---|---|---|---|
+| 100 | 1.6 | 9.9 | 2.1 |
+| 300 | 1.4 | 12.5 | 2.3 |
+
+**The goal of 3 ms is missed.** The tail is not traced. All feeds share the benchmark's one runtime, whose timer adds up to 2 ms, and the host delayed another generator by 18 ms
+in the same minute. 100 cache nodes as processes were not run.
