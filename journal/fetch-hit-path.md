@@ -209,12 +209,12 @@ With 1,000 rows of 50 KB, no server answered more than two fetches a second with
 
 A reply over 192 KiB was looked up twice, and over 480 KiB each row got an allocation of its own. A hit of up to 8 MiB is now copied into one buffer from its first lookup.
 Side by side, 1,000 rows of 200 B went from 832 to 573 µs, and 10 of 50 KB from 364 to 347. **1,000 rows of 4 KB did not improve** (20 and 22 ms): with 32 such fetches in flight on a node of 1.5 GB,
-the profile is still that of the slower path, presumably because some always wait for reply memory. Page faults take much of it, since so small a node returns freed memory at once. Nodes of 4 GB took 9 and 11 ms, and runs with
+the profile is still that of the slower path, presumably because some always wait for reply memory. Page faults take much of it, since so small a node returns freed memory at once. With nodes of 4 GB the two builds took 9 and 11 ms, in an order that was not recorded, and runs with
 larger ones were starved of CPU time. The next step is to wait for the memory and then repeat the fast path. Sending such replies from the cache was rejected: together they would keep every segment from reuse.
 
 ## What remains
 
-The samples of an RPC thread with pipelining, scaled to the 45 µs that a fetch took on an idle machine before these changes. The bare server takes 29.
+The samples of an RPC thread with pipelining, scaled to 41 µs: a fetch took 45 on an idle machine before these changes, and they save about 9%. The bare server takes 29.
 
 | Part | µs | Could it shrink? |
 |---|---|---|
