@@ -59,6 +59,17 @@ loops use the background thread, and while it runs, it reads all replies. A queu
 limit, each would wait for a switch interval in turn beside a busy thread. mimalloc was not tried: its default build needs static thread-local storage, which
 can fail in a module that is loaded late, and pyarrow brings another copy.
 
+With all steps, one run of `get` on a busy machine gave these ratios for 1, 10 and 1,000 rows:
+
+| Rows of | One thread | With TLS | 64 tasks | With TLS |
+|---|---|---|---|---|
+| 200 B | 0.78, 0.83, 2.38 | 0.77, 0.79, 4.03 | 3.71, 3.92, 5.87 | 2.76, 4.86, 4.15 |
+| 4 KB | 1.18, 2.11, 0.58 | 0.98, 1.06, 1.12 | 3.68, 2.74, 2.05 | 5.92, 3.04, 2.45 |
+| 50 KB | 1.43, 1.00, 0.56 | 1.21, 2.55, 1.00 | 3.93, 1.61 | 3.80, 3.77 |
+
+The worst gap is now one thread's reply of several MB. It was not profiled again. Such a reply is received whole and then decoded on another thread, so both copies
+probably miss the CPU's cache. Decoding each frame as it arrives would avoid that. A single asyncio task still takes 2.7 times the CPU of a synchronous call.
+
 ### What remains for one thread
 
 In three interleaved runs the medians were 77 to 101 µs for redis-py, 55 to 78 for `take`, and 13 to 16 for a bare `send` and `recv_into` of the same bytes.
