@@ -21,7 +21,7 @@ now reports its loss to every peer, which remembers it for 15 s. A shard's jobs 
 that has the table open, as the one that took its writes does. Two exports or merges of one table were safe already, so the owner needs no consensus
 and no stored field. The test is `primary_without_store_stalls_export`.
 
-**Open**, with an expected failure:
+**A later fault of that fix:**
 
 - A model testing the fix suspected that the leadership can alternate, and another reproduced it: 18 transfers in 20 s
   (`nodes_without_store_alternate_leader`). A follower counts the searches of such a node, though a leader ignores its heartbeats. It needs two
