@@ -29,3 +29,7 @@ openraft may tell a follower of a commit before the leader has applied it. A rea
 requests carry the leader's applied log id in place of the commit index.
 
 **Limits.** A follower lacks the last 100 ms of commits, and may still serve a version that has expired. Each such fetch transfers the table's state.
+
+One run of `zone-loss` on d53cd7a3 had no pinned degraded second, against one for each event before. It also has the spreading of the fetches that a failover
+releases, so the gain of these changes alone is not known. In `slow-nodes`, a paused leader still degrades one second of pinned fetches. They probably wait for
+unpipelined connections that `latest` fetches hold.

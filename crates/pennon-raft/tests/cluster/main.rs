@@ -50,6 +50,8 @@ async fn restarted_voter_waits_for_a_missing_peer_until_the_operator_overrides()
     cluster.check_commands().await;
     cluster.stop_node(3).await;
     cluster.stop_node(2).await;
+    // A crash would have left no record of a shutdown.
+    std::fs::remove_file(cluster.directory.path().join("2/shutdown")).unwrap();
     cluster.start_node(2, false).await;
     cluster.wait_for_reason(2, "voters {3} do not answer").await;
     cluster.nodes[&2].raft.force_admission(false).unwrap();
