@@ -26,6 +26,9 @@ The limit is now in the thread's CPU time. No run on an idle machine has measure
 
 It was left as it is. Its queue has a bound of 4,096 reads from the start, which an overload of twice the capacity reaches within about 100 ms.
 
+The variant of `narrow-rows.toml` passed one run of 20 s on an idle machine at `146fe1b3`, before the changes in this file, at a p99 of 5.1 ms.
+Its warm-up had 6,334 refusals and 668 timeouts.
+
 ## Misses
 
 Four earlier attempts are in [small-node-under-misses.md](bugs/small-node-under-misses.md). Three more causes:

@@ -32,6 +32,28 @@ share this disk, a refill from disk to disk can reach about 1 / (1/1,951 + 1/1,4
 | Signal | The share of waits over 5 ms, for the disk and for an RPC thread | A fetch's whole latency, which includes a barrier whose round trip no refill changes |
 | A copy that replaces a lost one | It has the class of a second copy until it is complete | Stopping at a utilization, which leaves the shard warming for ever |
 
+## Results
+
+**The goal of 70% of the disk's write rate is not shown.** These runs alternated at a load average of 53 to 73 on 32 cores, where the background
+threads mostly wait for a core. An empty node copied 700 to 750 MB of 400 tables, with no fetches, and all nodes shared one disk:
+
+| Build | From its start until it is warm, s | `dd` just before, MB/s |
+|---|---|---|
+| Before | 7.2, 2.5 | 663, 955 |
+| After | 4.2, 2.2 | 1,400, 755 |
+
+A node logs the rate of each refill of 64 MiB or more:
+
+```sh
+pennon bench run workloads/disk-tier.toml --set data.rows=1400000 --set cache.disk_ratio=2.7 --set read.rate=0 --set write.rate=0 \
+    --set warmup_s=1 --set duration_s=25 --set 'event=[{at_s=1,action="kill_cache",duration_s=2}]' --log-dir logs
+grep "refill has finished" logs/*.log
+```
+
+On an idle machine at `d53cd7a3`, one run each, `zone-loss.toml` had no degraded second while the dead zone refilled, and the restarts of
+`rolling-restart.toml` had none. At `146fe1b3`, with the first form of this design, its added and its drained node had none, and the node's
+return in `large-table.toml` had two. Other changes lie between those commits, and no part's gain was measured by itself.
+
 ## What was wrong at first
 
 - **Key indexes.** A restarted node copies nothing, but reads all rows of its small fragments for their keys. Those reads had a fetch's
