@@ -345,3 +345,60 @@ def test_only_replicas_search_and_default_probes_follow_the_data(
         rows.vectors[:3000:100]
     )
     assert np.count_nonzero(count_searches() - search_counts) == 2
+
+
+def test_search_follows_column_changes_and_expired_versions(tmp_path, rows):
+    arguments = ["--cache-set", "history_s=1", "--catalog-set", "default_retention_s=2"]
+    with start_cluster(tmp_path, *arguments) as cluster:
+        database = pennon.connect(cluster.url, api_key=cluster.api_key)
+        table = database.create_table("t", rows.convert_to_arrow(), primary_key="id")
+        build_index(table, "IVF_SQ", metric="dot")
+        query, where, old_snapshot = rows.vectors[0], "score < 0.5", table.snapshot()
+        expected = old_snapshot.search(query, where=where, exact=True).select(["id", "_distance"])
+
+        def search_snapshot(snapshot, where):
+            return snapshot.search(query, columns=["id"], where=where, nprobes=100).drop("_rowid")
+
+        with old_snapshot.retain_version():
+            table.snapshot().to_lance().alter_columns(
+                {"path": "score", "name": "former"}, {"path": "vector", "name": "embedding"}
+            )
+            table.snapshot().to_lance().add_columns({"score": "1 - former"})
+            assert search_snapshot(table.snapshot(), "former < 0.5") == expected
+            assert search_snapshot(table.snapshot(), "score > 0.5") == expected
+            table.delete(keys=expected["id"])
+            assert search_snapshot(old_snapshot, where) == expected
+
+        def is_expired():
+            try:
+                assert search_snapshot(old_snapshot, where) == expected
+            except pennon.PennonError as error:
+                assert error.kind == "VersionNotFound"
+                return True
+
+        wait_until(is_expired, "the old version has expired")
+
+
+def test_saturated_node_refuses_searches_and_no_fetch(tmp_path, generator):
+    with start_cluster(
+        tmp_path, "--cache-nodes", "1", "--cache-set", "search_threads=1"
+    ) as cluster:
+        rows = Rows.generate_rows(range(20_000), 256, generator)
+        pennon.connect(cluster.url, api_key=cluster.api_key).create_table(
+            "t", rows.convert_to_arrow()
+        )
+
+        async def search_beside_fetches():
+            database = await pennon.connect_async(
+                cluster.url, api_key=cluster.api_key, read_timeout_s=300
+            )
+            table = await database.open_table("t")
+            searches = asyncio.gather(*(table.search(vector, 1) for vector in rows.vectors[:1000]))
+            while not searches.done():
+                assert (await table.take([7]))["id"].to_pylist() == [7]
+                await asyncio.sleep(0.01)
+            return [hits["id"][0].as_py() for hits in await searches]
+
+        assert asyncio.run(search_beside_fetches()) == list(range(1000))
+        assert cluster.sum_metric("pennon_refused_searches_total") > 0
+        assert cluster.sum_metric("pennon_refused_fetches_total") == 0

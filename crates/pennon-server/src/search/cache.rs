@@ -12,7 +12,7 @@ use std::{
 };
 
 use foldhash::HashMap;
-use pennon_core::{FragmentId, Result, TableId, TableState};
+use pennon_core::{FragmentId, Result, TableId, TableState, Version};
 use quick_cache::{OptionsBuilder, Weighter, sync::Cache};
 use uuid::Uuid;
 
@@ -41,6 +41,8 @@ pub struct CacheKey {
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Item {
     RecentVersions,
+    /// Of a version that has left the table's history.
+    OldState(Version),
     Segment(SegmentId),
     SegmentBlock(SegmentId, u32),
     /// With a hash of the columns.
@@ -71,8 +73,8 @@ impl Item {
     fn is_needed_by(&self, head: &TableState) -> bool {
         match self {
             Self::RecentVersions => true,
-            // Its segments hold it.
-            Self::Centroids(_) => false,
+            // The segments hold their centroids.
+            Self::OldState(_) | Self::Centroids(_) => false,
             Self::Segment(id) | Self::SegmentBlock(id, _) => {
                 head.indices.iter().any(|it| it.uuid == id.uuid)
             }
@@ -201,7 +203,14 @@ impl SearchCache {
             };
             let mut heads = HashMap::default();
             for (key, entry) in self.entries.iter() {
-                if count_idle_intervals(&entry) >= OUTDATED_INTERVAL_COUNT {
+                // A segment that stands in for another keeps all of its blocks.
+                let segment = match key.item {
+                    Item::SegmentBlock(id, _) => {
+                        self.entries.peek(&CacheKey { item: Item::Segment(id), ..key })
+                    }
+                    _ => None,
+                };
+                if count_idle_intervals(&segment.unwrap_or(entry)) >= OUTDATED_INTERVAL_COUNT {
                     let head = heads
                         .entry(key.table_id)
                         .or_insert_with(|| find_searched_head(key.table_id));

@@ -49,15 +49,15 @@ const MAX_K: u32 = 10_000;
 const NICENESS: i32 = 10;
 /// Some running searches wait for loads.
 const RUNNING_COUNT_PER_THREAD: usize = 4;
-/// A bound on the rows and the candidates that one running search holds.
-const RUNNING_SEARCH_BYTES: usize = 8 << 20;
+/// A bound on the rows and the candidates that one running search or one load holds.
+const RUNNING_SEARCH_BYTES: usize = 3 << 20;
 /// The running searches, and the loads, each take at most this share of the search memory, as a
 /// divisor. The cache has the remainder.
 const WORKING_MEMORY_DIVISOR: usize = 8;
 const MAX_LOAD_COUNT: usize = 32;
 const MAX_QUEUED_COUNT: usize = 4096;
 const MAX_QUEUEING_DELAY: Duration = Duration::from_millis(250);
-const SEARCH_TIMEOUT: Duration = Duration::from_secs(30);
+const SEARCH_TIMEOUT: Duration = Duration::from_secs(20);
 const MAX_BACKGROUND_LOAD_COUNT: usize = 1024;
 
 /// The rows that a search has found.
@@ -79,7 +79,7 @@ pub struct Searcher {
     threads: OnceLock<Result<LowPriorityThreads>>,
     queued_searches: Semaphore,
     running_searches: Semaphore,
-    /// The loads of index entries, and the assignments of rows to partitions.
+    /// The loads of index entries, the reads ahead of rows, and the assignments of rows to partitions.
     running_loads: Semaphore,
     background_load_keys: Mutex<HashSet<CacheKey>>,
 }
@@ -187,7 +187,12 @@ impl Searcher {
             size_of_val(&query.vector[..]) + query.filter.as_ref().map_or(0, String::len);
         let _memory = self.runtime.memory.track(size_bytes);
         let search = move |table: Arc<PinnedTable>| async move {
-            let (row_ids, distances) = find_nearest_rows(&table, &query).await?;
+            let (row_ids, distances) = match find_nearest_rows(&table, &query).await {
+                Err(error) if error.kind == ErrorKind::NotFound => {
+                    return Err(table.explain_missing_file(error).await);
+                }
+                rows => rows?,
+            };
             let (version, rows) =
                 (VersionSelector::Pinned(table.state.version), RowSelector::RowIds(row_ids));
             let fetch =
@@ -227,15 +232,22 @@ impl Searcher {
         }
         let _queue_permit = self.queued_searches.try_acquire().map_err(|_| refuse("searches"))?;
         let table = self.tables.open_table(table_id).await?;
-        let version = self.tables.resolve_version(&table, version).await?;
+        if self.tables.needs_read_barrier(version, table.get_version()) {
+            rpc_threads::pass_table_barrier(&self.cluster.catalog, table_id).await?;
+        }
         let permit = timeout(MAX_QUEUEING_DELAY, self.running_searches.acquire()).await;
         let (_permit, searcher) = (permit.map_err(|_| refuse("searches"))?, self.clone());
-        let read =
-            Box::pin(async move { read(PinnedTable::open(searcher, table, version).await?).await });
+        let read = Box::pin(async move {
+            let version = table.select_version(version)?;
+            read(PinnedTable::open(searcher, table, version).await?).await
+        });
         match timeout(SEARCH_TIMEOUT, self.get_threads()?.run_until_dropped(read)).await {
             Ok(Err(error)) => Err(confirm_drop(&self.cluster.catalog, table_id, error).await),
             Ok(reply) => reply,
-            Err(_) => Err(error!(Unavailable, "the search has not finished in {SEARCH_TIMEOUT:?}")),
+            Err(_) => Err(error!(
+                Unavailable,
+                "the search has not finished in {SEARCH_TIMEOUT:?}; repeat it, or {ENGINE_ADVICE}"
+            )),
         }
     }
 

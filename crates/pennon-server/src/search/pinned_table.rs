@@ -3,17 +3,21 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use bytes::Bytes;
-use futures::{StreamExt, stream::FuturesOrdered};
+use foldhash::HashMap;
+use futures::{FutureExt, StreamExt, TryFutureExt, stream::FuturesOrdered};
 use parking_lot::Mutex;
 use pennon_cache::Admission;
-use pennon_core::{Fragment, Result, RowId, TableState, Version, error};
+use pennon_core::{
+    Error, ErrorKind, Fragment, FragmentState, Result, RowId, TableHistory, TableState, Version,
+    error,
+};
+use pennon_index::FRAGMENT_BYTES;
 use pennon_proto::service::{FetchReply, FetchRequest, RowSelector, VersionSelector};
 use roaring::RoaringBitmap;
 
 use super::{
     Searcher,
     cache::{CacheKey, Cached, Item},
-    plan::LoadedIndex,
 };
 use crate::{
     fetch::FetchOrigin,
@@ -27,44 +31,58 @@ const MAX_APPLIED_DELTA_COUNT: u64 = 256;
 /// An estimate of what the recent states do not share with the table's history.
 const RECENT_VERSIONS_BYTES: usize = 16 << 10;
 const REFERENCE_BATCH_SIZE: usize = 256;
-/// Chunks of about 2 MiB.
-const READ_CONCURRENCY: usize = 3;
+/// Chunks of about 2 MiB. All but the first need a permit of a load.
+const READ_CONCURRENCY: usize = 8;
 
 /// What the next searches of a table are likely to need again.
 #[derive(Default)]
 pub struct RecentVersions {
     /// The table's history builds a state from a checkpoint, which takes longer than a search.
     states: Mutex<VecDeque<TableState>>,
-    /// For each vector column.
-    pub loaded_indexes: Mutex<Vec<Arc<LoadedIndex>>>,
+    /// For each vector column, the last version at which all of its segments were loaded.
+    loaded_states: Mutex<HashMap<usize, TableState>>,
 }
 
 impl RecentVersions {
-    fn find_state(&self, table: &Table, version: Version) -> Option<TableState> {
-        let states = self.states.lock();
-        let is_near = |state: &&TableState| {
-            version
-                .0
-                .checked_sub(state.version.0)
-                .is_some_and(|count| count <= MAX_APPLIED_DELTA_COUNT)
-        };
-        let mut state = states.iter().filter(is_near).max_by_key(|state| state.version)?.clone();
-        drop(states);
-        while state.version < version {
-            let delta =
-                table.read_history(|history| history.get_delta(state.version.get_next()))?;
-            state.apply_delta(&delta).ok()?;
-        }
-        Some(state)
+    pub fn find_loaded_state(&self, column_index: usize) -> Option<TableState> {
+        self.loaded_states.lock().get(&column_index).cloned()
     }
 
-    fn add_state(&self, state: &TableState) {
-        let mut states = self.states.lock();
-        if states.iter().all(|other| other.version != state.version) {
-            states.push_front(state.clone());
-            states.truncate(MAX_RECENT_STATE_COUNT);
+    pub fn record_loaded_state(&self, column_index: usize, state: &TableState) {
+        let mut states = self.loaded_states.lock();
+        if states.get(&column_index).is_none_or(|known| known.version < state.version) {
+            states.insert(column_index, state.clone());
         }
     }
+
+    /// `None` if `history` does not have `version`.
+    fn build_state(&self, history: &TableHistory, version: Version) -> Option<TableState> {
+        let first_version = Version(version.0.saturating_sub(MAX_APPLIED_DELTA_COUNT));
+        let near_versions = history.get_oldest_version().max(first_version)..=version;
+        let base = (self.states.lock().iter())
+            .filter(|state| near_versions.contains(&state.version))
+            .max_by_key(|state| state.version)
+            .cloned();
+        let state = match base {
+            Some(state) if state.version == version => return Some(state),
+            Some(mut state) if version < history.get_head().version => {
+                while state.version < version {
+                    state.apply_delta(&*history.get_delta(state.version.get_next())?).ok()?;
+                }
+                state
+            }
+            _ => history.get_state(version)?,
+        };
+        let mut states = self.states.lock();
+        states.push_front(state.clone());
+        states.truncate(MAX_RECENT_STATE_COUNT);
+        Some(state)
+    }
+}
+
+fn estimate_fragment_bytes(state: &FragmentState) -> usize {
+    let deleted_bytes = state.deletions.as_ref().map_or(0, |it| it.offsets.serialized_size());
+    FRAGMENT_BYTES + deleted_bytes + size_of::<u64>() * state.fragment.row_ids.iter_ranges().len()
 }
 
 pub struct PinnedTable {
@@ -88,14 +106,34 @@ impl PinnedTable {
         let key = CacheKey { table_id: table.get_id(), item: Item::RecentVersions };
         let create_versions = async { Ok((RecentVersions::default(), RECENT_VERSIONS_BYTES)) };
         let recent_versions = searcher.cache.get_or_load(key, create_versions).await?;
-        let head = Some(table.get_head()).filter(|head| head.version == version);
-        let state = match head.or_else(|| recent_versions.find_state(&table, version)) {
+        let history = table.get_history();
+        let state = match recent_versions.build_state(&history, version) {
             Some(state) => state,
-            None => searcher.tables.get_table_state(&table, version).await?,
+            None => {
+                let load_state = async {
+                    let state = searcher.tables.get_table_state(&table, version).await?;
+                    let size_bytes = state.fragments.values().map(estimate_fragment_bytes).sum();
+                    Ok((state, size_bytes))
+                };
+                let key = CacheKey { item: Item::OldState(version), ..key };
+                TableState::clone(&*searcher.cache.get_or_load(key, load_state).await?)
+            }
         };
-        recent_versions.add_state(&state);
         let source = table.get_row_source(&state.definition)?;
         Ok(Arc::new(Self { searcher, state, source, recent_versions }))
+    }
+
+    /// The error for a search that has missed an index file. The version may have expired, or a segment
+    /// of an expired version may have stood in.
+    pub async fn explain_missing_file(&self, error: Error) -> Error {
+        let TableState { table_id, version, .. } = self.state;
+        if let Err(error) = self.searcher.cluster.catalog.get_table_state(table_id, version).await {
+            return error;
+        }
+        let loaded_states = std::mem::take(&mut *self.recent_versions.loaded_states.lock());
+        let kind =
+            if loaded_states.is_empty() { ErrorKind::Internal } else { ErrorKind::Unavailable };
+        Error::new(kind, format!("cannot read an index of version {version}: {error}"))
     }
 
     pub fn build_key(&self, item: Item) -> CacheKey {
@@ -125,17 +163,28 @@ impl PinnedTable {
         let (mut references, mut pending) = (references.fuse(), Vec::new());
         let mut reads = FuturesOrdered::new();
         loop {
+            let mut next_read = None;
             while reads.len() < READ_CONCURRENCY {
                 pending.extend(references.by_ref().take(REFERENCE_BATCH_SIZE - pending.len()));
                 if pending.is_empty() {
                     break;
                 }
+                let Ok(permit) =
+                    self.searcher.running_loads.try_acquire_many((!reads.is_empty()).into())
+                else {
+                    break;
+                };
                 let remainder = pending.split_off(measure_chunk(&pending).0);
-                reads.push_back(
-                    self.read_chunk(std::mem::replace(&mut pending, remainder), admission),
-                );
+                let read = self.read_chunk(std::mem::replace(&mut pending, remainder), admission);
+                reads.push_back(read.map_ok(|rows| (rows, permit)));
+                // Only rows that are not in RAM are read ahead.
+                if let Some(read) = reads.next().now_or_never() {
+                    next_read = read;
+                    break;
+                }
             }
-            let Some((chunk, rows)) = reads.next().await.transpose()? else { return Ok(()) };
+            let read = if next_read.is_some() { next_read } else { reads.next().await };
+            let Some(((chunk, rows), _permit)) = read.transpose()? else { return Ok(()) };
             let _memory = self.searcher.runtime.memory.track(rows.iter().map(Bytes::len).sum());
             visit(&chunk, &rows)?;
             tokio::task::coop::consume_budget().await;

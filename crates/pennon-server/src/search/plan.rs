@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use pennon_core::{FragmentId, FragmentState, Index, Result, TableState};
-use pennon_lance::VectorSegment;
+use pennon_lance::{VectorSegment, list_vector_segments};
 use pennon_search::{Metric, VectorColumn};
 
 use super::{
@@ -20,14 +20,6 @@ use super::{
 
 /// A search waits for a segment instead of reading more bytes of its rows' vectors than this.
 const MAX_SUBSTITUTED_BYTES: u64 = 32 << 20;
-
-/// The last version at which all segments of one column were loaded.
-pub struct LoadedIndex {
-    column_index: usize,
-    state: TableState,
-    /// Each with its position in the indexes of `state`.
-    segments: Vec<(usize, Cached<Segment>)>,
-}
 
 pub struct Plan<'a> {
     /// Each has partitions, and the metric of the search.
@@ -71,37 +63,45 @@ impl<'a> Plan<'a> {
         segments: &[VectorSegment<'_>],
     ) -> Result<Self> {
         let mut plan = Self::new_exact(&table.state);
-        let (mut loaded, mut loading) = (Vec::new(), Vec::new());
+        let mut loading = Vec::new();
         let may_be_usable = |segment: &&VectorSegment| {
             segment.may_be_scannable && segment.metric.is_none_or(|name| name.parse() == Ok(metric))
         };
         for VectorSegment { index, .. } in segments.iter().filter(may_be_usable) {
-            match table.find_loaded_segment(index, column) {
+            match table.find_loaded_segment(index) {
                 Some(segment) => {
-                    plan.add_segment(&segment, metric, |state| covers_fragment(index, state));
-                    loaded.push((*index, segment));
+                    plan.add_segment(&segment, metric, |it| covers_fragment(index, it))
                 }
-                None => loading.push(*index),
+                None => {
+                    table.start_segment_load(index, column);
+                    loading.push(*index);
+                }
             }
         }
         if loading.is_empty() {
-            record_loaded_index(table, column, loaded);
+            if !plan.segments.is_empty() {
+                table.recent_versions.record_loaded_state(column.index, &table.state);
+            }
             return Ok(plan);
         }
-        let previous = (table.recent_versions.loaded_indexes.lock().iter())
-            .find(|it| {
-                it.column_index == column.index
-                    && it.state.definition.schema_hash == table.state.definition.schema_hash
-            })
-            .cloned();
-        for (previous, (position, segment)) in
-            previous.iter().flat_map(|it| std::iter::repeat(it).zip(&it.segments))
+        if let Some(previous) = table.recent_versions.find_loaded_state(column.index)
+            && previous.definition.schema_hash == table.state.definition.schema_hash
         {
-            plan.add_segment(segment, metric, |state| {
-                covers_fragment(&previous.state.indices[*position], state)
-                    && (previous.state.fragments.get(&state.fragment.id))
-                        .is_some_and(|old| old.fragment == state.fragment)
-            });
+            let is_unchanged = |state: &FragmentState| {
+                previous
+                    .fragments
+                    .get(&state.fragment.id)
+                    .is_some_and(|it| it.fragment == state.fragment)
+            };
+            let segments =
+                list_vector_segments(&previous, &table.source.schemas.lance, column.index)?;
+            for VectorSegment { index, .. } in segments.iter().filter(may_be_usable) {
+                if let Some(segment) = table.find_loaded_segment(index) {
+                    plan.add_segment(&segment, metric, |it| {
+                        covers_fragment(index, it) && is_unchanged(it)
+                    });
+                }
+            }
         }
         let substituted_fragments = (plan.uncovered_fragments.iter())
             .filter(|state| loading.iter().any(|index| covers_fragment(index, state)));
@@ -135,28 +135,4 @@ impl<'a> Plan<'a> {
             self.segments.push(segment.clone());
         }
     }
-}
-
-fn record_loaded_index(
-    table: &PinnedTable,
-    column: VectorColumn,
-    segments: Vec<(&Index, Cached<Segment>)>,
-) {
-    let (state, mut indexes) = (&table.state, table.recent_versions.loaded_indexes.lock());
-    let is_same_column = |it: &Arc<LoadedIndex>| it.column_index == column.index;
-    if segments.is_empty()
-        || indexes.iter().any(|it| is_same_column(it) && it.state.version >= state.version)
-    {
-        return;
-    }
-    let find_position =
-        |index| state.indices.element_offset(index).expect("the index is of this state");
-    let segments =
-        segments.into_iter().map(|(index, segment)| (find_position(index), segment)).collect();
-    indexes.retain(|it| !is_same_column(it));
-    indexes.push(Arc::new(LoadedIndex {
-        column_index: column.index,
-        state: state.clone(),
-        segments,
-    }));
 }

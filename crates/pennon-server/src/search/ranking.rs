@@ -85,7 +85,12 @@ pub async fn rank_rows(
     let max_probe_count = nprobes.unwrap_or(MAX_DEFAULT_PROBE_COUNT);
     let (mut probes, mut order) = (0..nprobes.unwrap_or(FIRST_PROBE_COUNT), ProbeOrder::new(plan));
     loop {
-        order.extend_lists(query, probes.end.max(max_probe_count));
+        // Each extension scans all centroids, and each listed partition costs an exact distance.
+        let listed_count = match nprobes {
+            None if probes.end <= 2 * FIRST_PROBE_COUNT => 2 * FIRST_PROBE_COUNT,
+            _ => probes.end.max(max_probe_count),
+        };
+        order.extend_lists(query, listed_count);
         let partitions = order.list_partitions(probes.clone());
         if partitions.iter().all(|list| list.is_empty()) {
             break;

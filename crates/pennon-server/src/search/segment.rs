@@ -118,20 +118,15 @@ impl Segment {
 }
 
 impl PinnedTable {
-    /// The segment, if it has been loaded. Otherwise its load continues in the background.
-    pub fn find_loaded_segment(
-        self: &Arc<Self>,
-        index: &Index,
-        column: VectorColumn,
-    ) -> Option<Cached<Segment>> {
+    pub fn find_loaded_segment(&self, index: &Index) -> Option<Cached<Segment>> {
         let key = self.build_key(Item::Segment(SegmentId::new(index)));
-        let segment =
-            self.searcher.cache.get::<Segment>(key).filter(|it| it.is_loaded.load(Relaxed));
-        if segment.is_none() {
-            self.searcher
-                .start_background_load(key, || self.clone().load_segment(index.clone(), column));
-        }
-        segment
+        self.searcher.cache.get::<Segment>(key).filter(|it| it.is_loaded.load(Relaxed))
+    }
+
+    pub fn start_segment_load(self: &Arc<Self>, index: &Index, column: VectorColumn) {
+        let key = self.build_key(Item::Segment(SegmentId::new(index)));
+        self.searcher
+            .start_background_load(key, || self.clone().load_segment(index.clone(), column));
     }
 
     async fn load_segment(self: Arc<Self>, index: Index, column: VectorColumn) -> Result<()> {
