@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import json
+import time
 
 import lancedb
 import numpy as np
@@ -370,11 +371,12 @@ def test_search_follows_column_changes_and_expired_versions(tmp_path, rows):
             assert search_snapshot(old_snapshot, where) == expected
 
         def is_expired():
+            # A node keeps the row index of a version while it is read within `history_s`.
+            time.sleep(3)
             try:
                 assert search_snapshot(old_snapshot, where) == expected
             except pennon.PennonError as error:
-                assert error.kind == "VersionNotFound"
-                return True
+                return error.kind == "VersionNotFound"
 
         wait_until(is_expired, "the old version has expired")
 
