@@ -145,5 +145,6 @@ match. 5ee49d2 restored the limit of 819 but left the test, which would have pas
 | `test_old_versions_and_a_restart_rebuild_no_keys` | its editor | A restart may now load the 11 keys of the two small commits, and still none of the table's others. Not reviewed by another model |
 | `call_to_a_silent_peer_does_not_wait_for_its_timeout` | its editor | `probe_during` is gone. Its last phase now requires that the next peer answers while the call to the silent one never ends. Not reviewed by another model |
 | `conditional_delete_spares_contents_that_replaced_those_it_read` | its author | Each attempt now reads the object again, so the test replaces it after a failed DELETE. `test_late_delete_of_a_failed_deregistration_removes_no_tag` covers `If-Match` |
+| `concurrent_copies_bring_every_cached_extent_although_their_estimates_are_too_low` | its author | It failed once at a load average of 90, when the source missed a ping. It now repeats a copy after that error alone, as the warmer does, and compares the same extents. Not reviewed by another model |
 | `backlog_that_drains_after_a_stall_is_no_congestion`, `pause_grows_with_the_busy_share_and_is_bounded` | their editor | The first keeps its stalls, and adds one. Congestion no longer ends after three short passes, so those two assertions became `limit_falls_to_the_target_and_lasts_until_passes_stay_short`. `thread_refuses_only_after_several_long_passes_and_until_its_pass_ends` now uses CPU time in its passes, and requires no refusal before that. The second went with its mechanism, and `copy_pacer.rs` tests the new one. Not reviewed by another model |
 | `restarted_voter_waits_for_a_missing_peer_until_the_operator_overrides` | its author | It stopped the voter cleanly, which now lets it rejoin. It deletes the record of that shutdown, and keeps every assertion. Not reviewed by another model |

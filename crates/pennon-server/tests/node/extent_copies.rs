@@ -1,6 +1,8 @@
 //! Copies of cached extents between two nodes.
 
-use futures::future::try_join_all;
+use std::time::Duration;
+
+use futures::future::join_all;
 use pennon_cache::{Admission, Extent, ExtentKey};
 use pennon_server::{CopyOptions, ExtentCopy};
 
@@ -28,8 +30,16 @@ async fn concurrent_copies_bring_every_cached_extent_although_their_estimates_ar
     let build_copy = |number| ExtentCopy { key: get_key(number), estimated_bytes: 1, admission };
     let copies: Vec<_> = numbers.clone().map(build_copy).collect();
     let (source_id, options) = (source.cluster.info.id, CopyOptions::default());
-    let copy_table = |copies| destination.pages.copy_extents(source_id, copies, options);
-    try_join_all(copies.chunks(5).map(copy_table)).await.unwrap();
+    // As the warmer does, it repeats a copy whose source has missed a ping on a busy machine.
+    let copy_table = async |copies| {
+        while let Err(error) = destination.pages.copy_extents(source_id, copies, options).await {
+            assert!(error.message.contains("answer"), "{error}");
+            assert!(!error.message.contains("a reply answers"), "{error}");
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    let copy_tables = join_all(copies.chunks(5).map(copy_table));
+    tokio::time::timeout(Duration::from_secs(60), copy_tables).await.unwrap();
 
     for number in numbers {
         let extent = destination.pages.cache.get_extent(get_key(number)).await;
