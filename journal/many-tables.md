@@ -69,9 +69,11 @@ nothing follows it. It still makes 13 requests to the catalog, and its profile i
 | Tables | Declared and committed a second | Peak GB of a voter | Log and snapshot | Idle cores: leader, follower | Restart of all voters |
 |---|---|---|---|---|---|
 | 100,000 | 5,800 | 0.62 to 0.80 | 0.11 GB | 0.08, 0.04 | |
-| 1,000,000 | 7,100 | 5.1 to 5.6 | 0.8 to 0.9 GB | 0.25, 0.06 | 22 s |
+| 1,000,000, two runs | 7,100 and 4,300 | 5.1 to 5.6 | 0.8 to 0.9 GB | 0.25 and 0.16, 0.06 | 22 s |
+| The same, with the idle planner's window and the archive's turns | 8,700 | 5.0 to 5.6 | 0.8 to 0.9 GB | 0.13, 0.06 | 25 s |
 
-Raft's own timers take 0.03 cores of each. A table's 5 kB have no large part: about 2 kB are the record's own fields.
+In the last run a barrier passed 0.67 s after the leader's kill, and a create 0.01 s later. The earlier runs showed 0.00 s, because they started the clock only when the
+killed process had exited. Raft's own timers take 0.03 cores of each. A table's 5 kB have no large part: about 2 kB are the record's own fields.
 
 ## `many-tables.toml`
 
