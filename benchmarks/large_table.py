@@ -2,7 +2,8 @@
 
 It starts its own `pennon dev` with three voters and six cache nodes in three zones, and prints one
 line for each phase. Fetches read 10 uniformly random rows, half by key and half at `latest`. For
-each row it needs about 80 bytes of disk for the caches, and 20 for the store.
+each row it needs about 80 bytes of disk for the caches, and 20 for the store. One writer loads
+about a million rows a second.
 """
 
 import argparse
@@ -37,6 +38,7 @@ CACHE_NODE_COUNT = 6
 NODE_DISK_BYTES_PER_ROW = 20
 NODE_MEMORY_BYTES_PER_ROW = 5
 ROWS_PER_UPSERT = 4
+PROGRESS_ROW_COUNT = 100_000_000
 FIRST_KEY_ROW_ID = 2**64 - 2**32
 SCATTERING_MULTIPLIER = 0x9E37_79B9_7F4A_7C15
 
@@ -111,6 +113,8 @@ class Benchmark:
             started_at = time.monotonic()
             self.table.append(rows)
             durations_s.append(time.monotonic() - started_at)
+            if (start + step) // PROGRESS_ROW_COUNT > start // PROGRESS_ROW_COUNT:
+                report("loading", rows=start + step, total_s=sum(durations_s))
         first_s, *_, last_s = [1000 * float(it.mean()) for it in np.array_split(durations_s, 10)]
         report(
             "load",

@@ -117,12 +117,9 @@ Three parts, each in order. They share no file.
 
 ### Indexes: `pennon-index`, `server/tables`, `server/fetch`, `client/sharded_fetch.rs`
 
-1. A row locator for each held shard. Every node still builds one for the whole table, and applies every delta. Give `RowLocator`
-   a set of row id ranges, skip other runs in `add_fragment` and `move_rows`, and extend it when a shard starts to warm. A node
-   then routes a foreign row by its id, before it locates it. The writer resolves keys to addresses, so it keeps the whole locator
-   until an intent may name a row by id alone.
-2. Partition keys by hash, once they exceed a shard's bytes. A key run then holds row ids and one range of hashes, and is stored.
-   `RESOLVE_KEYS` already separates the lookup from the read.
+1. A row locator for each held shard. Every node still builds one for the whole table, and applies every delta. The holders of
+   [key shards](key-shards.md) and the writer use it for rows of every shard, so a key run must first name row ids, and an intent a row by its id alone.
+2. Keep key runs in the store.
 3. Let a reply say since which version its rows are unchanged. A `latest` take can then ask all nodes at once, and repeat
    only the requests whose rows changed.
 4. Group a node's own fan-out by node, and give it a hit path.
@@ -131,15 +128,14 @@ Three parts, each in order. They share no file.
 
 1. Push the files of a long write to the tail before its commit. A streamed write or a Lance client's upload is now staged whole on
    one or two nodes, so one that exceeds a node arrives partly cold.
-2. Slow a bulk writer down while its distribution lags, and group the pushes of concurrent commits as `fill_groups.rs` does.
+2. Group the pushes of concurrent commits as `fill_groups.rs` does.
 3. Warm each shard as a task of its own, hottest first, from all peers at once. A task now lists all fragments of the table.
 4. Tell the primaries of shards when Lance clients write. Only the table's primary delays its merges for them.
 5. Let a miss in an extent of several shards be loaded once in the cluster, and not once for each node.
 
 ### Placement: `catalog/placement`, `core/placement.rs`, `proto/catalog.rs`
 
-1. Size shards by decoded bytes. The planner uses file sizes, and sees larger rows only as up to half of a node's capacity.
-2. Send a placement change as a difference. Each one now carries the table's whole map, and clients reload it.
-3. Keep a table's shards on as few nodes as its bytes and load need, and join shards on different nodes by warming. A table that
+1. Send a placement change as a difference. Each one now carries the table's whole map, and clients reload it.
+2. Keep a table's shards on as few nodes as its bytes and load need, and join shards on different nodes by warming. A table that
    shrinks keeps at least two shards, and so its second hop.
-4. Sample a table's rows only after its bytes changed.
+3. Sample a table's rows only after its bytes changed.
