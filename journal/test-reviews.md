@@ -135,6 +135,7 @@ match. 5ee49d2 restored the limit of 819 but left the test, which would have pas
 | 37f4610 to 1a14dcab | a model | Five are weaker: see [the checks](checks-after-fixes.md) |
 | 1a14dcab: `released_client_reads_and_must_upgrade_to_write`, and the unit tests of old layouts in `pennon-core` | its author | Removed, since earlier clients are refused and the layouts have moved. The release fixtures cover the layouts, and a test the refusal |
 | `restore_repeats_name_epoch`, the plan assertion of `test_indexer.py`, and `removed-voter-reads` | a model | The first two are [weaker](checks-of-failover.md#reviews-of-changed-tests), and the third is as strict |
+| `test_sentence_example_finds_relevant_sentences` | its author | As strict. The example now needs an indexer, and its second list is a search, not a take |
 | The case `query` of `test_rest.py`'s errors | its author | As strict. `query` is now served, so the case calls `update`, which still needs a query engine |
 | `commit_across_version_gap_exhausts_client`, `rounds_wait_only_for_the_interval_and_count_concurrent_callers` | their authors | Rewritten, and not reviewed by another model |
 | `lost_first_versions_are_reused`, `repack_plan_of_lost_first_versions_lands`, `recovery_skips_lost_versions` | their author | A registration with commits can no longer be lost, so the first two do not repeat it, and keep their expected rows. The third requires the exact step of a million, not one over 10^9 |

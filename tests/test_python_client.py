@@ -19,7 +19,7 @@ import pandas as pd
 import polars as pl
 import pyarrow as pa
 import pytest
-from cluster import REPOSITORY_ROOT, Cluster, start_cluster
+from cluster import REPOSITORY_ROOT, Cluster, run_indexer, start_cluster
 
 import pennon
 
@@ -331,9 +331,14 @@ print(table.get([1]).to_pylist(), table.snapshot().to_lance().to_table().to_pyli
     assert output == "[{'id': 1}] [{'id': 1}]\n"
 
 
-def test_sentence_example_finds_relevant_sentences(cluster: Cluster, tmp_path: Path) -> None:
-    output = run_python(cluster, tmp_path, str(REPOSITORY_ROOT / "examples/sentences.py"))
-    pinned, edited = output.split("The top 10")[1].split("The same row ids")
+def test_sentence_example_finds_relevant_sentences(
+    private_cluster: Cluster, tmp_path: Path
+) -> None:
+    with run_indexer(private_cluster):
+        output = run_python(
+            private_cluster, tmp_path, str(REPOSITORY_ROOT / "examples/sentences.py")
+        )
+    _, pinned, edited = output.split("The top 10")
     assert "exception" in pinned
     assert (pinned.count("[revision"), edited.count("[revision")) == (0, 9)
 
