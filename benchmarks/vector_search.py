@@ -375,8 +375,7 @@ class Benchmark:
         import faiss
 
         remote_table = RemoteTable(self.cluster.api, TABLE_NAME)
-        with self.table.pause_compaction():
-            remote_table.open_lance().optimize.optimize_indices(num_indices_to_merge=100)
+        remote_table.open_lance().optimize.optimize_indices(num_indices_to_merge=100)
         dataset = lance.dataset(
             index_cache_size_bytes=8 << 30, **remote_table.get_lance_arguments()
         )
@@ -485,7 +484,9 @@ def main() -> None:
                 "writes", count=len(latencies_s), **summarize_latencies(latencies_s), errors=errors
             )
         if not arguments.skip_engines:
-            benchmark.compare_engines([arguments.nprobes] if arguments.nprobes else [5, 20])
+            # A merge would add to the CPU time of the cache nodes.
+            with benchmark.table.pause_compaction():
+                benchmark.compare_engines([arguments.nprobes] if arguments.nprobes else [5, 20])
 
 
 if __name__ == "__main__":

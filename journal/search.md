@@ -53,6 +53,26 @@ That commit also made the keys of fragments cheaper, which the profile puts at a
 
 A filter `user_id = 'u7'` on 200,000 rows compared every string. It now compares 16-bit hashes first. Its median went from 3.3 to 2.7 ms, within the noise of that machine.
 
+## Results
+
+200,000 clustered rows of 768 dimensions in 447 partitions, beside 200 commits a second, at a load of about 35:
+
+| Measure | Result |
+|---|---|
+| Pin and search, p50 in four periods of 3 s | 2.9, 2.1, 3.1 and 1.5 ms |
+| The same with a filter of 0.05%, and of 50% | 1.6 and 5.3 ms |
+| 400 searches a second | p50 2.4 ms, p99 14.9 ms, 1.9 ms of CPU, recall@10 1.0 |
+
+With no writer, the CPU time of a search in ms, and its recall. Pennon's includes its client, its rows and all work of the cache nodes, which were still allowed to compact. The others return only row ids.
+
+| Probes | Pennon | pylance | Faiss |
+|---|---|---|---|
+| Default | 0.94, 1.0 | | |
+| 5 | 1.79, 1.0 | 4.1, 0.97 | 0.25, 0.976 |
+| 20 | 2.43, 1.0 | 4.6, 0.97 | 1.15, 0.976 |
+
+So a third of pylance's CPU time was reached with the default, and missed at equal probes.
+
 ## Wrong guesses
 
 - The model test first passed the requested number of partitions as `nprobes`, and missed rows. A retraining had raised 12 partitions to 16, and a segment of 16 had stood in for one of 12.
