@@ -42,4 +42,13 @@ Four earlier attempts are in [small-node-under-misses.md](bugs/small-node-under-
 With all three, one run of that case's settings had 3,258 timeouts, against 42,000 to 76,000 in three runs without the first and the last. All were at load averages over 75, and that
 run answered almost nothing, for the reason above. So the case remains an expected failure.
 
+One simultaneous pair with the limit in CPU time, on the disk, at a load average of about 35. The new build had `opt-level=1`, and also has key shards:
+
+| | Answered a second | Timeouts of 102,000 | Commit p99, ms | RAM of 1,174 MB |
+|---|---|---|---|---|
+| `3ec456d5` | 294 | 54,416 | 1,270 | 979 |
+| Now | 2,212 | 13,325 | **9,765** | 1,119 |
+
+The slow commits are not traced. A commit's key lookup may wait for runs behind the misses, and a peer's `LOOK_UP_KEYS` has no admission.
+
 Not built: refusing any fetch that has waited for 700 ms. The node does not know the client's timeout, so with a slow store it would answer no miss.
