@@ -3,7 +3,7 @@
 **Problem.** An agent's search through `to_lance()` opened a dataset for each version, made about 90 requests for the newest small files, and
 took 80 ms or more beside 200 commits a second. The fetch after it took under 1 ms. See [the indexer](indexer.md).
 
-All figures are from single runs of `benchmarks/vector_search.py` on 32 cores with a load of 40 to 170, so CPU times are high and latencies say little.
+All figures are from single runs of `benchmarks/vector_search.py` on 32 cores with a load of 20 to 170, so CPU times are high and latencies say little.
 None was timed alternately.
 
 ## What is cached
@@ -62,16 +62,19 @@ A filter `user_id = 'u7'` on 200,000 rows compared every string. It now compares
 | Pin and search, p50 in four periods of 3 s | 2.9, 2.1, 3.1 and 1.5 ms |
 | The same with a filter of 0.05%, and of 50% | 1.6 and 5.3 ms |
 | 400 searches a second | p50 2.4 ms, p99 14.9 ms, 1.9 ms of CPU, recall@10 1.0 |
+| A second run, at a load of about 20: pin and search | 1.4, 1.1, 2.4 and 1.2 ms |
+| That run, 2,000 searches a second | p50 2.2 ms, p99 12.3 ms, 1.55 ms of CPU, recall@10 0.9997, none refused |
 
-With no writer, the CPU time of a search in ms, and its recall. Pennon's includes its client, its rows and all work of the cache nodes, which were still allowed to compact. The others return only row ids.
+With no writer, the CPU time of a search in ms, in those two runs. Pennon's includes its client, its rows and all other work of the cache nodes. The others return only row ids.
 
-| Probes | Pennon | pylance | Faiss |
+| Probes | Pennon, recall 0.998 to 1 | pylance, 0.97 | Faiss, 0.975 |
 |---|---|---|---|
-| Default | 0.94, 1.0 | | |
-| 5 | 1.79, 1.0 | 4.1, 0.97 | 0.25, 0.976 |
-| 20 | 2.43, 1.0 | 4.6, 0.97 | 1.15, 0.976 |
+| Default | 0.94, 2.15 | | |
+| 5 | 1.79, 1.50 | 4.1, 3.2 | 0.25, 0.22 |
+| 20 | 2.43, 1.96 | 4.6, 4.7 | 1.15, 1.12 |
 
-So a third of pylance's CPU time was reached with the default, and missed at equal probes.
+So a third of pylance's CPU time is **missed** at equal probes, with 0.42 to 0.53, and so is a p99 of 10 ms on that busy machine. The spread of the default has not been traced.
+Beyond the scan, the profile has wake-ups, the candidates' rows and their location among over 100 fragments. A million rows have not been run.
 
 ## Wrong guesses
 
