@@ -193,6 +193,11 @@ impl<T> FetchChecker<T> {
         self.fetches.is_empty()
     }
 
+    /// When the oldest unchecked answer arrived.
+    pub fn find_oldest_answer_s(&self) -> Option<f64> {
+        self.fetches.front().map(|(fetch, ..)| fetch.max_received_s)
+    }
+
     pub fn push_answer<'a>(
         &mut self,
         fetch: AnsweredFetch,

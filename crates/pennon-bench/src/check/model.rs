@@ -17,7 +17,7 @@ use crate::{
 
 /// The length of R in `workloads/README.md`.
 const RECENT_ROW_COUNT: usize = 256;
-/// How long a check can be deferred: a commit's 30 s timeout, and some slack.
+/// How long before the watermark an unchecked request can have started: its 30 s timeout, and some slack.
 const CHECK_DELAY_S: f64 = 45.0;
 
 /// The final result of a commit.
@@ -97,13 +97,14 @@ impl TableModel {
     }
 
     /// Outcomes must be applied in order of `finished_s`. Their versions may be in any order.
-    pub fn apply_outcome(&mut self, outcome: &CommitOutcome) {
+    /// Answers after `watermark_s` are unchecked, so their history stays however long a commit holds it.
+    pub fn apply_outcome(&mut self, outcome: &CommitOutcome, watermark_s: f64) {
         let plan = &outcome.plan;
         let Some(version) = outcome.version else {
             self.uncertain_ids.extend(&plan.ids);
             return;
         };
-        self.truncate_history(outcome.finished_s - self.history_window_s);
+        self.truncate_history(watermark_s.min(outcome.finished_s) - self.history_window_s);
         if version > self.get_highest_version() {
             self.last_acknowledgement = (outcome.finished_s, version);
             self.acknowledgements.push_back(self.last_acknowledgement);

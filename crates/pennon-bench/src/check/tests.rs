@@ -36,7 +36,7 @@ impl Fixture {
 
     fn apply_commit(&mut self, plan: CommitPlan, version: Option<u64>, finished_s: f64) {
         let version = version.map(Version);
-        self.models[0].apply_outcome(&CommitOutcome { plan, version, finished_s });
+        self.models[0].apply_outcome(&CommitOutcome { plan, version, finished_s }, finished_s);
     }
 
     fn encode_row(&self, id: u64, generation: Generation) -> Option<Vec<u8>> {
@@ -145,6 +145,20 @@ fn rule_3_grades_a_latest_answer_by_the_age_of_the_missing_commit() {
     assert_eq!(check(20.001), (vec![], Freshness::Recent));
     assert_eq!(check(20.2), (vec![], Freshness::Stale));
     assert_eq!(check(21.1), (vec![Rule::StaleLatest], Freshness::Stale));
+}
+
+#[test]
+fn answer_is_checked_exactly_however_long_a_commit_holds_the_watermark() {
+    let check_after_commit = |watermark_s, version| {
+        let mut fixture = Fixture::new();
+        let (plan, finished_s) = (build_plan(2, Operation::Upsert, 9), 200.0);
+        let outcome = CommitOutcome { plan, version: Some(Version(5)), finished_s };
+        fixture.models[0].apply_outcome(&outcome, watermark_s);
+        fixture.check_fetch(build_latest_fetch(version, 15.0), 1, fixture.encode_row(1, 0)).0
+    };
+    assert_eq!(check_after_commit(14.0, 2), []);
+    assert_eq!(check_after_commit(14.0, 1), [Rule::StaleLatest]);
+    assert_eq!(check_after_commit(200.0, 2), [Rule::StaleLatest], "its history is truncated");
 }
 
 #[test]

@@ -47,6 +47,8 @@ pub struct Ledger {
     start_times: BTreeMap<u64, f64>,
     last_acknowledgement_s: f64,
     unsent_outcomes: Vec<CommitOutcome>,
+    /// The decisions before this time have been checked.
+    checked_watermark_s: f64,
     last_commits: VecDeque<CommitPlan>,
     commits_near_events: Vec<CommitPlan>,
     pub statistics: CommitStatistics,
@@ -75,6 +77,7 @@ impl Ledger {
             start_times: BTreeMap::new(),
             last_acknowledgement_s: 0.0,
             unsent_outcomes: Vec::new(),
+            checked_watermark_s: f64::NEG_INFINITY,
             last_commits: VecDeque::new(),
             commits_near_events: Vec::new(),
             statistics: CommitStatistics {
@@ -172,7 +175,7 @@ impl Ledger {
     }
 
     fn publish_outcome(&mut self, outcome: CommitOutcome) {
-        self.models[outcome.plan.table as usize].apply_outcome(&outcome);
+        self.models[outcome.plan.table as usize].apply_outcome(&outcome, self.checked_watermark_s);
         self.unsent_outcomes.push(outcome);
     }
 
@@ -210,6 +213,7 @@ impl Ledger {
             watermark_s,
             &mut self.statistics.violations,
         );
+        self.checked_watermark_s = watermark_s;
         (std::mem::take(&mut self.unsent_outcomes), watermark_s)
     }
 

@@ -191,8 +191,9 @@ impl Traffic {
     async fn apply_outcomes(self: Rc<Self>, mut incoming: mpsc::Receiver<ToWorker>) {
         while let Some(ToWorker::Outcomes { outcomes, watermark_s }) = incoming.recv().await {
             let mut state = self.state.borrow_mut();
+            let checked_s = state.checker.find_oldest_answer_s().unwrap_or(state.watermark_s);
             for outcome in &outcomes {
-                state.models[outcome.plan.table as usize].apply_outcome(outcome);
+                state.models[outcome.plan.table as usize].apply_outcome(outcome, checked_s);
             }
             state.watermark_s = watermark_s;
         }
