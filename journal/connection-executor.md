@@ -43,4 +43,19 @@ and one commit for 50 fetches, and `perf` was attached. The old build is 7d8f85c
 that the tail halves when cores are short. Without pipelining, the samples of the event loop fell from 31% to 24% of those of the kernel's
 network code. With pipelining they did not change. The poll interval stays at 1 ms.
 
-**Not measured:** 200,000 fetches/s without pipelining beside six busy threads, which is the goal.
+On an idle machine, e8ceda9b and the commit before these changes, a020a539, were then timed alternately, three times each and without link-time optimization.
+Each run is 15 s of `hubline.toml` with no event. e8ceda9b also has the table barrier and the prefetch.
+
+| | a020a539 | e8ceda9b |
+|---|---|---|
+| Pipelined: fetches a CPU-second | 15,991, 19,015, 16,727 | 18,143, 15,569, 17,831 |
+| p99, ms | 9.9, 7.9, 9.7 | 7.6, 9.8, 7.8 |
+| Commit p99, ms | 118, 134, 132 | 117, 154, **692**, which fails and is not traced |
+| Not pipelined, beside six busy threads: fetches answered a second | 181,702, 167,009, 176,516 | 199,770, 191,786, 198,083 |
+| Its p99, ms | Infinite in all three | 79, infinite, 356 |
+| Its fetches a CPU-second | 12,630, 11,841, 12,503 | 13,991, 13,162, 13,528 |
+| 5,000 fetches/s from two workers: p99 of `latest`, ms | 1.72, 1.90, 1.70 | 1.76, 2.22, 1.87 |
+| Seconds that the machine waited for its host's CPUs | 6, 13, 18 | 16, 89, 10 |
+
+With pipelining the difference is inside the spread, so no gain is shown. Beside busy threads the service answers 12% more, and every run of both commits fails, with 29 busy cores and a late
+generator. At light load nothing changed. The 3.2 ms that one worker had measured there was mostly its own polling.

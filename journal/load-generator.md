@@ -177,3 +177,9 @@ pennon bench overload $flags --set duration_s=18 --capacity 63814
 The bench took 96 MB and 2,500 bytes a commit from the cache for each catalog node, which used 960. With
 9,000 tables and few commits, the nodes' resident memory was 128 to 194 MB, with the executable. The
 reserve is now 48 MB, 8,000 bytes a table and 960 a commit. The total budget is checked as before.
+
+## The checker's history
+
+A starved run of `many-tables.toml` reported 5,204 stale `latest` answers and one wrong conflict decision. One commit had taken 65 s, and no answer is checked until the commits before it have ended.
+The model kept 45 s of history by the time of the newest commit, so it compared those answers with a later version. It now keeps the history of every unchecked answer.
+A unit test shows that false report and its absence. The run itself was not repeated, so that this was its only cause is an inference.

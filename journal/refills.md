@@ -42,6 +42,9 @@ threads mostly wait for a core. An empty node copied 700 to 750 MB of 400 tables
 | Before | 7.2, 2.5 | 663, 955 |
 | After | 4.2, 2.2 | 1,400, 755 |
 
+With no other work on the machine and `dd` at 743 MB/s, two refills ran at 327 and 509 MB/s, or 288 and 443 from the node's start, against about 305 before. On tmpfs they ran at 474 and 486, against about 360,
+so the disk is probably not the limit. First-touch page faults and the single encoding thread are the suspects.
+
 A node logs the rate of each refill of 64 MiB or more:
 
 ```sh

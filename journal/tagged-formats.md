@@ -39,6 +39,20 @@ decode and encode them again, where they copied the bytes.
 | A tag is a position, so an inserted field shifts the later ones | The same test refuses it |
 | Postcard concatenates: a request of three values was decoded as its first two, `()` was an empty body, and a list was its length and its items | Five callers relied on that, and were changed |
 
+## The decoder
+
+`serde_cbor_2` inlines a type's visitor once for each form of a length, and twice more for indefinite ones. One codegen unit of its decoders was 15 MB in the binary crate and 11 MB in the
+catalog's, and the build waited for each. `encoding/decoder.rs` reads an item's header in one function that is not generic. The library still encodes, and a property test compares the two decoders.
+
+| | The library | `decoder.rs` |
+|---|---|---|
+| Compiling the binary crate, s | 198 | 88 |
+| Generating the catalog crate's code, s | 132 | 53 |
+| Decoding an append's delta of 205 bytes, ns: best of 200 batches, three times alternately | 1,597, 921, 902 | 818, 816, 813 |
+
+The builds are single runs at load averages of 60 to 100, with 256 codegen units. The guess that the library's decoder explained the 7% of `hubline.toml` is not supported: a decoding gains only a tenth.
+`minicbor-serde` and `ciborium` were not tried.
+
 ## The converter
 
 | Option | Result |
