@@ -306,7 +306,12 @@ impl CatalogClient {
     /// The sink gets no call for the table after this returns. It waits for a call in progress, so
     /// do not call it from the sink or under a lock that the sink takes.
     pub fn unsubscribe(&self, table_id: TableId) {
-        self.shared.sessions.replica.unsubscribe(table_id);
+        self.unsubscribe_if(table_id, || true);
+    }
+
+    /// As [`Self::unsubscribe`], if `detach_table` returns true. No call of the sink lies between the two.
+    pub fn unsubscribe_if(&self, table_id: TableId, detach_table: impl FnOnce() -> bool) {
+        self.shared.sessions.replica.unsubscribe_if(table_id, detach_table);
     }
 
     /// A rejection is not recorded: call [`Self::reject`] before a client sees it.

@@ -120,8 +120,11 @@ impl Replica {
         receiver
     }
 
-    pub fn unsubscribe(&self, table_id: TableId) {
+    pub fn unsubscribe_if(&self, table_id: TableId, detach_table: impl FnOnce() -> bool) {
         let mut state = self.state.lock();
+        if !detach_table() {
+            return;
+        }
         if let (Some(_), Some(session)) = (state.tables.remove(&table_id), &state.session) {
             session.change_subscriptions(Vec::new(), vec![table_id]);
         }

@@ -2,8 +2,8 @@
 //!
 //! A segment has the current vector of a live row only if it covers the row's fragment: an upsert
 //! keeps the row id, and moves the row to a new fragment. Coverage of an unchanged fragment stays true
-//! in other versions. So while the node loads a new segment, the segments that it replaces stand in
-//! for it, and no search waits for the store.
+//! in other versions that revive none of its rows. So while the node loads a new segment, the segments
+//! that it replaces stand in for it, and no search waits for the store.
 
 use std::sync::Arc;
 
@@ -31,6 +31,13 @@ pub struct Plan<'a> {
 
 fn covers_fragment(index: &Index, state: &FragmentState) -> bool {
     index.fragment_ids.as_ref().is_some_and(|ids| ids.contains(state.fragment.id.0))
+}
+
+/// A segment of `previous` may lack its deleted rows, which are live in an older or a restored version.
+fn keeps_deletions(previous: &FragmentState, state: &FragmentState) -> bool {
+    previous.deletions.as_ref().is_none_or(|previous| {
+        state.deletions.as_ref().is_some_and(|it| previous.offsets.is_subset(&it.offsets))
+    })
 }
 
 /// As in Lance, that of the column's index.
@@ -91,7 +98,7 @@ impl<'a> Plan<'a> {
                 previous
                     .fragments
                     .get(&state.fragment.id)
-                    .is_some_and(|it| it.fragment == state.fragment)
+                    .is_some_and(|it| it.fragment == state.fragment && keeps_deletions(it, state))
             };
             let segments =
                 list_vector_segments(&previous, &table.source.schemas.lance, column.index)?;

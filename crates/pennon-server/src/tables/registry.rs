@@ -157,9 +157,13 @@ impl TableRegistry {
     /// Ends the subscription. A request that still holds the table gets a retryable error.
     pub(crate) fn close_table(&self, table: &Arc<Table>) {
         let table_id = table.get_id();
-        table.close(error!(Unavailable, "this node no longer follows table {table_id}"));
-        self.cluster.catalog.unsubscribe(table_id);
-        self.remove_table(table);
+        // The feed replaces a closed table when it installs a history. That one needs the subscription.
+        self.cluster.catalog.unsubscribe_if(table_id, || {
+            let is_current = self.read_table(table_id, |it| Arc::ptr_eq(it, table)) == Some(true);
+            table.close(error!(Unavailable, "this node no longer follows table {table_id}"));
+            self.remove_table(table);
+            is_current
+        });
     }
 
     /// Runs a task that the table's readers wait for. If it panics, the table is subscribed again.
