@@ -62,7 +62,7 @@ impl BoundColumn<'_> {
         match Literal::from_expression(expression) {
             None => Err(refuse_expression(expression, "a literal")),
             Some(Literal::Null) => Ok(None),
-            Some(literal) => literal.convert_for_type(&self.compared_type).map(Some).ok_or_else(|| {
+            Some(literal) => literal.convert_for_type(self.field.data_type()).map(Some).ok_or_else(|| {
                 error!(
                     InvalidInput,
                     "the filter compares column {:?} of type {} with {}, which is not a value of that type; for a cast, {ENGINE_ADVICE}",

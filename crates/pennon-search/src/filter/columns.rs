@@ -38,19 +38,20 @@ impl ColumnPath {
             for &index in &self.child_indexes {
                 array = nullif(array.as_struct().column(index), &is_null(&array)?)?;
             }
-            let array = cast(&array, &get_compared_type(array.data_type()))?;
-            // Arrow orders -0 before 0, and this sum is 0.
-            Ok::<ArrayRef, _>(match array.data_type() {
-                DataType::Float32 => Arc::new(
-                    array.as_primitive::<Float32Type>().unary::<_, Float32Type>(|it| it + 0.0),
-                ),
-                DataType::Float64 => Arc::new(
-                    array.as_primitive::<Float64Type>().unary::<_, Float64Type>(|it| it + 0.0),
-                ),
-                _ => array,
-            })
+            cast(&array, &get_compared_type(array.data_type())).map(normalize_floats)
         };
         extract_values().map_err(convert_error)
+    }
+}
+
+/// Arrow orders floats by their bits: -0 before 0, and a NaN with the sign bit before all numbers.
+pub(super) fn normalize_floats(array: ArrayRef) -> ArrayRef {
+    if let Some(floats) = array.as_primitive_opt::<Float32Type>() {
+        Arc::new(floats.unary::<_, Float32Type>(|it| if it.is_nan() { f32::NAN } else { it + 0.0 }))
+    } else if let Some(floats) = array.as_primitive_opt::<Float64Type>() {
+        Arc::new(floats.unary::<_, Float64Type>(|it| if it.is_nan() { f64::NAN } else { it + 0.0 }))
+    } else {
+        array
     }
 }
 

@@ -5,13 +5,15 @@ use std::sync::Arc;
 
 use arrow::{
     array::{
-        Array, ArrayRef, AsArray, BinaryArray, BooleanArray, Float32Array, Float64Array,
-        StringArray, make_array,
+        Array, ArrayRef, BinaryArray, BooleanArray, Float32Array, Float64Array, StringArray,
+        make_array,
     },
     compute::{CastOptions, cast, cast_with_options},
-    datatypes::{DECIMAL256_MAX_PRECISION, DataType, Int64Type, TimeUnit},
+    datatypes::{DECIMAL256_MAX_PRECISION, DataType, TimeUnit},
 };
 use sqlparser::ast::{Expr, UnaryOperator, Value};
+
+use super::columns::{get_compared_type, normalize_floats};
 
 /// With this many digits after the point, a `Decimal256` still holds every `Decimal128`.
 const WIDE_SCALE: i8 = 38;
@@ -49,11 +51,19 @@ impl Literal {
         })
     }
 
-    /// An array of one value, which has `data_type` or a type that holds all values of `data_type`.
-    /// `None` if the literal cannot be compared with them.
-    pub fn convert_for_type(&self, data_type: &DataType) -> Option<ArrayRef> {
+    /// An array of one value, which has the compared type of `column_type`, or a type that holds all
+    /// its values. `None` if the literal cannot be compared with them.
+    pub fn convert_for_type(&self, column_type: &DataType) -> Option<ArrayRef> {
         use DataType::*;
+        if let Dictionary(_, value_type) = column_type {
+            return self.convert_for_type(value_type);
+        }
+        let data_type = &get_compared_type(column_type);
         match (self, data_type) {
+            (Self::Number(_), _) if *column_type == Float16 => {
+                let rounded = cast(&self.convert_for_type(data_type)?, column_type).ok()?;
+                cast(&rounded, data_type).ok().map(normalize_floats)
+            }
             (Self::Boolean(value), Boolean) => Some(Arc::new(BooleanArray::from(vec![*value]))),
             (Self::Number(digits), Float32) => {
                 Some(Arc::new(Float32Array::from(vec![digits.parse::<f32>().ok()? + 0.0])))
@@ -80,6 +90,22 @@ fn parse_text(text: &str, data_type: &DataType) -> Option<ArrayRef> {
     cast_with_options(&StringArray::from(vec![text]), data_type, &options).ok()
 }
 
+/// The same number without an exponent. `None` if the exponent exceeds the digits of every decimal.
+fn expand_exponent(number: &str) -> Option<String> {
+    let Some((mantissa, exponent)) = number.split_once(['e', 'E']) else {
+        return Some(number.to_owned());
+    };
+    let exponent = isize::from(exponent.parse::<i8>().ok()?);
+    let (sign, mantissa) = mantissa.split_at(mantissa.starts_with('-').into());
+    let (integer, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
+    let padding = "0".repeat(exponent.unsigned_abs());
+    let digits = format!("{padding}{integer}{fraction}{padding}");
+    let point_index = (padding.len() + integer.len()).checked_add_signed(exponent)?;
+    let (integer, fraction) = digits.split_at_checked(point_index)?;
+    let (integer, fraction) = (integer.trim_start_matches('0'), fraction.trim_end_matches('0'));
+    Some(format!("{sign}{integer:0>1}.{fraction}").trim_end_matches('.').to_owned())
+}
+
 /// For a column of integers or decimals.
 fn convert_exact_number(digits: &str, data_type: &DataType) -> Option<ArrayRef> {
     if data_type.is_integer()
@@ -87,10 +113,7 @@ fn convert_exact_number(digits: &str, data_type: &DataType) -> Option<ArrayRef> 
     {
         return Some(integer);
     }
-    let digits = match digits.contains(['e', 'E']) {
-        true => digits.parse::<f64>().ok()?.to_string(),
-        false => digits.to_owned(),
-    };
+    let digits = expand_exponent(digits)?;
     let scale = digits.split_once('.').map_or(0, |(_, fraction)| fraction.len());
     let wide_type = match *data_type {
         DataType::Decimal256(..) => data_type.clone(),
@@ -104,19 +127,28 @@ fn convert_exact_number(digits: &str, data_type: &DataType) -> Option<ArrayRef> 
 
 /// A time with no offset is in UTC. `None` if the text is more precise than `data_type`.
 fn convert_text(text: &str, data_type: &DataType) -> Option<ArrayRef> {
-    use {DataType::*, TimeUnit::Nanosecond};
-    let (parsed_type, precise_type) = match data_type {
-        Timestamp(unit, _) => (Timestamp(*unit, None), Timestamp(Nanosecond, None)),
-        Date32 | Date64 => (Date32, Timestamp(Nanosecond, None)),
-        Time32(_) | Time64(_) => (data_type.clone(), Time64(Nanosecond)),
+    use {DataType::*, TimeUnit::*};
+    let (parsed_type, unit) = match *data_type {
+        Timestamp(unit, _) => (Timestamp(unit, None), unit),
+        Date32 | Date64 => (Date32, Second),
+        Time32(unit) | Time64(unit) => (data_type.clone(), unit),
         _ => return parse_text(text, data_type),
     };
+    let max_fraction_length = match unit {
+        Second => 0,
+        Millisecond => 3,
+        Microsecond => 6,
+        Nanosecond => 9,
+    };
+    let fraction = text.split_once('.').map_or("", |(_, rest)| rest).bytes();
+    if fraction.take_while(u8::is_ascii_digit).skip(max_fraction_length).any(|it| it != b'0') {
+        return None;
+    }
     let value = parse_text(text, &parsed_type)?;
-    let get_ticks =
-        |array: ArrayRef| Some(cast(&array, &Int64).ok()?.as_primitive::<Int64Type>().value(0));
-    // Nanoseconds reach only the years 1677 to 2262.
-    if let Some(ticks) = parse_text(text, &precise_type).and_then(get_ticks)
-        && cast(&value, &precise_type).ok().and_then(get_ticks) != Some(ticks)
+    let time_type = Timestamp(Second, None);
+    if parsed_type == Date32
+        && let Some(time) = parse_text(text, &time_type)
+        && *cast(&value, &time_type).ok()? != *time
     {
         return None;
     }
@@ -125,5 +157,24 @@ fn convert_text(text: &str, data_type: &DataType) -> Option<ArrayRef> {
             value.to_data().into_builder().data_type(data_type.clone()).build().ok().map(make_array)
         }
         _ => cast(&value, data_type).ok(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn exponent_moves_the_point_and_changes_no_digit() {
+        for (number, expected) in [
+            ("9007199254740993e0", "9007199254740993"),
+            ("-1.250E1", "-12.5"),
+            ("12e+3", "12000"),
+            (".5e-2", "0.005"),
+            ("0e5", "0"),
+        ] {
+            assert_eq!(expand_exponent(number).as_deref(), Some(expected));
+        }
+        assert_eq!(expand_exponent("1e-400"), None);
     }
 }
